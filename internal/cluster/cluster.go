@@ -1,0 +1,40 @@
+// Package cluster reads the cluster file, which says what servers there are,
+// which shard each belongs to, and what limits hold.
+package cluster
+
+import "github.com/tollgate-clearing/tollgate/internal/domain"
+
+// A Config is the cluster file. Every server of a cluster has the same one,
+// except that addresses and folders may differ and may change.
+type Config struct {
+	// ID is random, and ties certificates and data folders to this cluster.
+	ID      string        `yaml:"id"`
+	Limits  domain.Limits `yaml:"limits"`
+	Servers []Server      `yaml:"servers"`
+}
+
+// A Server is one process: a replica of one shard, and a door.
+type Server struct {
+	ID    domain.ServerID `yaml:"id"`
+	Shard domain.ShardID  `yaml:"shard"`
+	Site  string          `yaml:"site,omitempty"`
+
+	Door    string `yaml:"door"`    // host:port for terminals and operators
+	Peer    string `yaml:"peer"`    // host:port for other servers
+	Monitor string `yaml:"monitor"` // host:port for metrics, health, profiles and the console
+
+	Data    string `yaml:"data"`              // the data folder
+	Witness string `yaml:"witness,omitempty"` // a memory-backed folder; /dev/shm by default
+}
+
+// Server returns the server with the given id, which must exist.
+func (c *Config) Server(id domain.ServerID) Server { return c.Servers[id-1] }
+
+// Topology returns who replicates what.
+func (c *Config) Topology() *domain.Topology {
+	shardOf := make([]domain.ShardID, len(c.Servers))
+	for i, s := range c.Servers {
+		shardOf[i] = s.Shard
+	}
+	return domain.NewTopology(shardOf)
+}

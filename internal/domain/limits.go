@@ -1,0 +1,74 @@
+package domain
+
+import "time"
+
+// Bounds that are part of the API.
+const (
+	MaxLegs       = 16
+	MaxVoters     = 8 // besides signers and holders
+	MaxFences     = 4
+	MaxMemo       = 140
+	MaxName       = 128
+	MaxValue      = 4096
+	MaxDelegates  = 16
+	MaxSharedWith = 256
+	MaxSlots      = 10_000
+	MaxPage       = 200
+
+	DefaultVoteTimeout = 10 * time.Second
+	DefaultLease       = 10 * time.Second
+)
+
+// Limits are the bounds that a cluster chooses.
+type Limits struct {
+	Shard    ShardLimits  `yaml:"shard"`
+	Terminal CallerLimits `yaml:"terminal"`
+	Gateway  CallerLimits `yaml:"gateway"`
+}
+
+// ShardLimits bound a shard's replicated state. They take effect through the
+// log, so that replicas whose files differ still agree.
+type ShardLimits struct {
+	MaxVoteTimeout time.Duration `yaml:"max_vote_timeout"`
+	MaxLease       time.Duration `yaml:"max_lease"`
+	// MaxHold is how long renewals can keep a lease while others wait.
+	MaxHold time.Duration `yaml:"max_hold"`
+
+	// These are shared out between members: each may hold as many as remain free.
+	OpenPayments        int `yaml:"open_payments"`
+	InvitationsPerVoter int `yaml:"invitations_per_voter"`
+	Claims              int `yaml:"claims"` // leases and waiters together
+	WaitersPerResource  int `yaml:"waiters_per_resource"`
+
+	ClaimsPerTerminal int `yaml:"claims_per_terminal"`
+	ClaimsPerGateway  int `yaml:"claims_per_gateway"`
+	// StoredPerMember bounds the pools and values that a member keeps on disk.
+	StoredPerMember int `yaml:"stored_per_member"`
+}
+
+// CallerLimits bound what one identity may ask of one door.
+type CallerLimits struct {
+	RequestsPerSecond int `yaml:"requests_per_second"`
+	InFlight          int `yaml:"in_flight"`
+	Connections       int `yaml:"connections"`
+}
+
+// DefaultLimits returns the limits of a cluster file that sets none.
+func DefaultLimits() Limits {
+	return Limits{
+		Shard: ShardLimits{
+			MaxVoteTimeout:      5 * time.Minute,
+			MaxLease:            time.Minute,
+			MaxHold:             time.Minute,
+			OpenPayments:        700_000,
+			InvitationsPerVoter: 20_000,
+			Claims:              400_000,
+			WaitersPerResource:  40_000,
+			ClaimsPerTerminal:   64,
+			ClaimsPerGateway:    20_000,
+			StoredPerMember:     100_000,
+		},
+		Terminal: CallerLimits{RequestsPerSecond: 2_000, InFlight: 512, Connections: 8},
+		Gateway:  CallerLimits{RequestsPerSecond: 200_000, InFlight: 32_768, Connections: 64},
+	}
+}

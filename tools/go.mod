@@ -1,0 +1,3 @@
+module github.com/tollgate-clearing/tollgate/tools
+
+go 1.26
