@@ -1,0 +1,42 @@
+package codec
+
+import (
+	"fmt"
+	"reflect"
+)
+
+// A Union codes a value of an interface type as a tag and the value's fields.
+type Union[I Value] struct {
+	types []reflect.Type
+	tags  map[reflect.Type]uint8
+}
+
+// NewUnion takes a pointer of each type in the union. A type's tag is its place
+// in the list, so the order is part of the data format: add only at the end.
+func NewUnion[I Value](members ...I) *Union[I] {
+	u := &Union[I]{tags: map[reflect.Type]uint8{}}
+	for tag, m := range members {
+		u.types = append(u.types, reflect.TypeOf(m).Elem())
+		u.tags[reflect.TypeOf(m)] = uint8(tag)
+	}
+	return u
+}
+
+// Code writes or reads *v.
+func (u *Union[I]) Code(c *Coder, v *I) {
+	if c.reading {
+		tag := c.readUint()
+		if c.failed || tag >= uint64(len(u.types)) {
+			c.fail()
+			return
+		}
+		*v = reflect.New(u.types[tag]).Interface().(I)
+	} else {
+		tag, ok := u.tags[reflect.TypeOf(*v)]
+		if !ok {
+			panic(fmt.Sprintf("codec: %T is not in its union", *v))
+		}
+		Uint(c, &tag)
+	}
+	(*v).Code(c)
+}

@@ -1,0 +1,87 @@
+package domain
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/codec"
+)
+
+// A Code says why a request had no result or a payment aborted. The numbers are
+// those of the public API, which explains them.
+type Code uint8
+
+// The codes.
+const (
+	OK Code = iota
+	Unavailable
+	Overloaded
+	Quota
+	Malformed
+	Unbalanced
+	BadAmount
+	TooLarge
+	NotPermitted
+	Revoked
+	IDReused
+	NotFound
+	WrongDigest
+	AccountExists
+	UnknownAccount
+	WrongCurrency
+	InsufficientFunds
+	Declined
+	TimedOut
+	Cancelled
+	Recalled
+	StaleToken
+	NotHolder
+	Busy
+	QueueFull
+	NotWaiting
+	VersionConflict
+)
+
+var codeNames = [...]string{
+	"ok", "unavailable", "overloaded", "quota", "malformed", "unbalanced", "bad-amount", "too-large",
+	"not-permitted", "revoked", "id-reused", "not-found", "wrong-digest", "account-exists",
+	"unknown-account", "wrong-currency", "insufficient-funds", "declined", "timed-out", "cancelled",
+	"recalled", "stale-token", "not-holder", "busy", "queue-full", "not-waiting", "version-conflict",
+}
+
+func (c Code) String() string { return codeNames[c] }
+
+// A Problem is the answer to a request that has no result.
+type Problem struct {
+	// Unknown means that the attempt may have had effect. Otherwise it certainly had none.
+	Unknown    bool
+	Reason     Code
+	Message    string // the facts, and what to do
+	RetryAfter time.Duration
+}
+
+// Refuse returns the problem of an attempt that had no effect.
+func Refuse(code Code, format string, args ...any) *Problem {
+	return &Problem{Reason: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// After sets how long the caller should wait before it asks again.
+func (p *Problem) After(d time.Duration) *Problem {
+	p.RetryAfter = d
+	return p
+}
+
+// InDoubt returns the same problem for an attempt that may have had effect.
+func (p Problem) InDoubt() *Problem {
+	p.Unknown = true
+	return &p
+}
+
+func (p *Problem) Error() string { return p.Reason.String() + ": " + p.Message }
+
+func (p *Problem) Code(c *codec.Coder) {
+	c.Bool(&p.Unknown)
+	codec.Uint(c, &p.Reason)
+	c.String(&p.Message)
+	codec.Int(c, &p.RetryAfter)
+}

@@ -1,0 +1,157 @@
+package domain
+
+import "time"
+
+// These are what callers are shown. The public API documents their fields.
+
+// A State is how far a payment has come.
+type State uint8
+
+// The states, numbered as in the public API.
+const (
+	Pending State = iota + 1
+	Committed
+	Aborted
+)
+
+func (s State) String() string { return [...]string{"", "pending", "committed", "aborted"}[s] }
+
+// An Outcome is a payment's state and, if it aborted, why.
+type Outcome struct {
+	State   State
+	Reason  Code
+	Culprit TerminalID
+	Account AccountID
+}
+
+// A Payment is what a coordinator knows of one.
+type Payment struct {
+	ID PaymentID
+	Outcome
+	Detail *PaymentDetail
+}
+
+// A PaymentDetail says what a payment is and what it waits for.
+type PaymentDetail struct {
+	Terms         Terms // without legs if the id was cancelled before it was proposed
+	Digest        Digest
+	AwaitedVoters []TerminalID
+	AwaitedShards []ShardID
+	PaymentTimes
+}
+
+// PaymentTimes are for people; the zero time has not come.
+type PaymentTimes struct {
+	Proposed, Deadline, Decided, Settled WallTime
+}
+
+// An Invitation asks a voter for its vote.
+type Invitation struct {
+	ID        PaymentID
+	Terms     Terms
+	Digest    Digest
+	Remaining time.Duration
+}
+
+// Evidence is kept against a terminal that contradicted itself.
+type Evidence struct {
+	Terminal                 TerminalID
+	DoubleVotes, DoubleTerms uint64
+	LastPayment              PaymentID
+	LastAt                   WallTime
+}
+
+// AccountSettings are what an account is opened with.
+type AccountSettings struct {
+	Owner    MemberID
+	Currency Currency
+	Floor    int64
+	Opening  int64
+}
+
+// An AccountRun is Count accounts with consecutive numbers and the same settings.
+type AccountRun struct {
+	First AccountID
+	Count uint32
+	AccountSettings
+	Delegates []MemberID
+}
+
+// An Account is one account's settings and money.
+type Account struct {
+	ID AccountID
+	AccountSettings
+	Delegates               []MemberID
+	Balance, Held, Incoming Sum
+}
+
+// Available returns the balance less what is held.
+func (a *Account) Available() Sum { return a.Balance.Minus(a.Held) }
+
+// A Posting is one committed leg.
+type Posting struct {
+	Number   uint64 // on its shard, from 1
+	Previous uint64 // the number of the account's posting before this one, or 0
+	Payment  PaymentID
+	Account  AccountID
+	Amount   int64
+	Currency Currency
+	Balance  Sum
+	At       WallTime
+}
+
+// Postings are a page from one shard.
+type Postings struct {
+	Shard    ShardID
+	Postings []Posting
+	Cursor   uint64 // for the next request
+	More     bool
+}
+
+// A Lease is the right to one slot of a resource.
+type Lease struct {
+	Resource Resource
+	Holder   TerminalID
+	Token    Token
+	Slot     uint32
+	// ValidFor is the expiry less the lease time at which this attempt was
+	// stamped. The holder adds it to the time at which it sent this attempt.
+	ValidFor time.Duration
+}
+
+// A Standing is a ticket's lease, or else its place in the queue.
+type Standing struct {
+	Lease    *Lease
+	Position uint32
+}
+
+// Released says whether there was a lease or a wait to end.
+type Released struct{ Ended bool }
+
+// A ResourceState is a resource's holders and queue.
+type ResourceState struct {
+	Resource                 Resource
+	Slots                    uint32
+	SharedWith               []MemberID
+	Holders                  []Lease
+	Waiters                  []TerminalID
+	HolderCount, WaiterCount uint32
+	Draining, BlockedDebits  uint32
+}
+
+// A Value is the small piece of data that a resource can carry.
+type Value struct {
+	Version uint64
+	Token   Token
+	Data    []byte
+}
+
+// A Survey is what a shard is working on.
+type Survey struct {
+	Open      []Payment
+	Contended []ResourceState
+	Evidence  []Evidence
+}
+
+// Done is the answer to a request that has nothing to report.
+type Done struct{}

@@ -1,0 +1,35 @@
+// Package door is the untrusted edge of a server. It authenticates terminals,
+// checks and limits what they send, and passes it to the owning shard's leader.
+package door
+
+import (
+	"context"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A Backend is the rest of the server. Its methods may be called from any goroutine.
+type Backend interface {
+	// Submit checks a call and queues it for its shard's leader. done is called
+	// exactly once, within 2 s, perhaps before Submit returns. It must not block
+	// or call the Backend.
+	Submit(c call.Call, done func(call.Answer))
+	// Flush sends what Submit has queued. Call it once after each batch.
+	Flush()
+	// Arrive and Depart say that a terminal now listens at this door, or no
+	// longer does. Arriving again, as a new stream does, brings the open
+	// invitations again.
+	Arrive(domain.TerminalID)
+	Depart(domain.TerminalID)
+	// Revoked reports whether this server's replica has applied the revocation.
+	Revoked(domain.TerminalID) bool
+
+	// These serve the operator's calls of the same names. Errors are *domain.Problem.
+	Describe(context.Context) (*pb.ServerState, error)
+	Vouch(context.Context) error
+	HandOver(ctx context.Context, to domain.ServerID) error
+	// ShunLeadership gives leadership up and keeps from taking it, or ends that.
+	ShunLeadership(ctx context.Context, shun bool) error
+}
