@@ -2,7 +2,11 @@
 // which shard each belongs to, and what limits hold.
 package cluster
 
-import "github.com/tollgate-clearing/tollgate/internal/domain"
+import (
+	"net"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
 
 // A Config is the cluster file. Every server of a cluster has the same one,
 // except that addresses and folders may differ and may change.
@@ -37,4 +41,21 @@ func (c *Config) Topology() *domain.Topology {
 		shardOf[i] = s.Shard
 	}
 	return domain.NewTopology(shardOf)
+}
+
+// Doors returns every server's address for terminals.
+func (c *Config) Doors() []string {
+	doors := make([]string, len(c.Servers))
+	for i, s := range c.Servers {
+		doors[i] = s.Door
+	}
+	return doors
+}
+
+// Hosts returns the hosts in the server's addresses.
+func (s Server) Hosts() []string { return []string{host(s.Door), host(s.Peer), host(s.Monitor)} }
+
+func host(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
 }
