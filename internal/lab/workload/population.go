@@ -1,0 +1,97 @@
+package workload
+
+import (
+	"math"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+// Every account is opened alike, with more than any run can spend.
+const (
+	Currency       = "EUR"
+	OpeningBalance = 1_000_000_000_000_000
+)
+
+// A Party numbers a gateway or a terminal, from 0. Gateways come first.
+type Party int32
+
+// Parties returns the number of gateways and terminals.
+func (s *Size) Parties() int { return s.Gateways + s.Terminals }
+
+// IsGateway reports whether the party is a gateway.
+func (s *Size) IsGateway(p Party) bool { return int(p) < s.Gateways }
+
+// Terminal returns a party's identity. Parties are dealt to the members in turn.
+func (s *Size) Terminal(p Party) domain.TerminalID {
+	return domain.Terminal(domain.MemberID(int(p)%s.Members+1), uint32(int(p)/s.Members+1))
+}
+
+// Party returns the party with an identity, if the workload has it.
+func (s *Size) Party(t domain.TerminalID) (Party, bool) {
+	member, number := int(t.Member()), int(t.Number())
+	p := (number-1)*s.Members + member - 1
+	return Party(p), member >= 1 && member <= s.Members && number >= 1 && p < s.Parties()
+}
+
+// partyOf draws one of a member's gateways or terminals. Members count from 0 here.
+func (s *Size) partyOf(member int, gateway bool, d *dice) Party {
+	from, to := s.Gateways, s.Parties()
+	if gateway {
+		from, to = 0, s.Gateways
+	}
+	first := from + (member-from%s.Members+s.Members)%s.Members
+	return Party(first + s.Members*d.below((to-first+s.Members-1)/s.Members))
+}
+
+// A Run is one member's accounts, which are numbered consecutively.
+type Run struct {
+	Owner domain.MemberID
+	First domain.AccountID
+	Count int
+}
+
+// Runs returns every account, in one run for each member.
+func (s *Size) Runs() []Run {
+	runs := make([]Run, s.Members)
+	for m := range runs {
+		runs[m] = Run{domain.MemberID(m + 1), s.firstAccount(m), int(s.firstAccount(m+1) - s.firstAccount(m))}
+	}
+	return runs
+}
+
+func (s *Size) firstAccount(member int) domain.AccountID {
+	return domain.AccountID(1 + member*(s.Accounts/s.Members) + min(member, s.Accounts%s.Members))
+}
+
+// A place is an account's position in the order: fees, merchants from the
+// busiest, businesses from the busiest, personal accounts. Places are dealt to
+// the members in turn, so that no member has all the busy accounts.
+type place int
+
+const feePlace place = 0
+
+func (s *Size) merchant(rank int) place { return place(1 + rank) }
+func (s *Size) business(rank int) place { return place(1 + s.Merchants + rank) }
+func (s *Size) personal(rank int) place { return place(1 + s.Merchants + s.Businesses + rank) }
+func (s *Size) personals() int          { return s.Accounts - int(s.personal(0)) }
+func (s *Size) owner(p place) int       { return int(p) % s.Members }
+
+func (s *Size) account(p place) domain.AccountID {
+	return s.firstAccount(s.owner(p)) + domain.AccountID(int(p)/s.Members)
+}
+
+// Lie returns how a party behaves until it is told otherwise.
+//
+// Multiples of the golden ratio spread evenly over any range, so the share of
+// liars, and of each lie among them, is close to exact even in a small workload.
+func (w *Workload) Lie(p Party) Lie {
+	share := w.Liars.Terminals
+	if w.Size.IsGateway(p) {
+		share = w.Liars.Gateways
+	}
+	_, spot := math.Modf(float64(p+1) * math.Phi)
+	if spot >= share {
+		return Honest
+	}
+	return w.Liars.Lies[int(spot/share*float64(len(w.Liars.Lies)))]
+}

@@ -1,0 +1,192 @@
+// Package workload turns a YAML description of traffic into a plan: who exists,
+// who lies, and what each terminal does when.
+//
+// A plan is a pure function of the file. Processes that share nothing but the
+// file and a start time therefore agree on every payment, vote and think time.
+package workload
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// A Workload is a workload file. Every share is a fraction from 0 to 1.
+type Workload struct {
+	Seed uint64 `yaml:"seed"`
+	// Warmup is traffic before the measured Duration. It is checked, not timed.
+	Warmup   time.Duration `yaml:"warmup"`
+	Duration time.Duration `yaml:"duration"`
+
+	Size     Size     `yaml:"size"`
+	Payments Payments `yaml:"payments"`
+	Voters   Voters   `yaml:"voters"`
+	Leases   Leases   `yaml:"leases"`
+	Pools    Pools    `yaml:"pools"`
+	Reads    Reads    `yaml:"reads"`
+	Liars    Liars    `yaml:"liars"`
+}
+
+// Size says what exists. Accounts, terminals and gateways are dealt out evenly to the members.
+type Size struct {
+	// Shards and Replicas shape a fresh cluster. A given cluster keeps its own.
+	Shards   int `yaml:"shards"`
+	Replicas int `yaml:"replicas"`
+
+	Members int `yaml:"members"`
+	// Accounts counts them all: one for fees, the merchants', the businesses' and the personal rest.
+	Accounts   int `yaml:"accounts"`
+	Merchants  int `yaml:"merchants"`
+	Businesses int `yaml:"businesses"`
+	Terminals  int `yaml:"terminals"`
+	Gateways   int `yaml:"gateways"`
+}
+
+// Arrivals is how the gaps between payments are chosen.
+type Arrivals string
+
+// The kinds of arrivals.
+const (
+	Poisson Arrivals = "poisson"
+	Even    Arrivals = "even"
+)
+
+// Payments describes the main job.
+type Payments struct {
+	Rate     Rate     `yaml:"rate"`
+	Arrivals Arrivals `yaml:"arrivals"`
+
+	// ByGateway is the share of proposers and voters that are gateways.
+	ByGateway float64 `yaml:"by_gateway"`
+	// ByPayee is the share that the payee's member proposes, so that the payer votes.
+	ByPayee float64 `yaml:"by_payee"`
+	// FromBusiness is the share of payers that are businesses. The rest are personal, and uniform.
+	FromBusiness float64 `yaml:"from_business"`
+	TwoPayers    float64 `yaml:"two_payers"`
+	WithFee      float64 `yaml:"with_fee"`
+	// Unfunded is the share that ask for more than any account has.
+	Unfunded float64 `yaml:"unfunded"`
+
+	// The skews are Zipf exponents. Zero is uniform.
+	BusinessSkew float64 `yaml:"business_skew"`
+	MerchantSkew float64 `yaml:"merchant_skew"`
+}
+
+// Voters describes the parties other than the proposer.
+type Voters struct {
+	// Shares[n] is the share of payments with n voters. Signers always vote, and count among them.
+	Shares []float64 `yaml:"shares"`
+	Think  Lognormal `yaml:"think"`
+	// Decline is the share of honest votes that are no.
+	Decline float64       `yaml:"decline"`
+	Timeout time.Duration `yaml:"timeout"`
+}
+
+// A Lognormal is a distribution of times, cut off at Max.
+type Lognormal struct {
+	Median time.Duration `yaml:"median"`
+	Sigma  float64       `yaml:"sigma"`
+	Max    time.Duration `yaml:"max"`
+}
+
+// Leases describes payments made under a lease on the first payer, and the terms of every lease.
+type Leases struct {
+	Payments  float64       `yaml:"payments"`
+	TTL       time.Duration `yaml:"ttl"`
+	WaitLimit time.Duration `yaml:"wait_limit"`
+}
+
+// Pools describes named pools, which terminals of the owning member lease, hold and release.
+type Pools struct {
+	Rate  Rate      `yaml:"rate"`
+	Count int       `yaml:"count"`
+	Slots int       `yaml:"slots"`
+	Hold  Lognormal `yaml:"hold"`
+	// Write is the share of holders that write the pool's value under their token.
+	Write float64 `yaml:"write"`
+}
+
+// Reads are of recent payments and of payers' accounts.
+type Reads struct {
+	Status  Rate `yaml:"status"`
+	Balance Rate `yaml:"balance"`
+}
+
+// Liars says what share of terminals and of gateways misbehave. Each tells one of the Lies.
+type Liars struct {
+	Terminals float64 `yaml:"terminals"`
+	Gateways  float64 `yaml:"gateways"`
+	Lies      []Lie   `yaml:"lies"`
+}
+
+// Default returns what a file that sets nothing but rates means.
+func Default() *Workload {
+	return &Workload{
+		Seed:     1,
+		Warmup:   2 * time.Second,
+		Duration: 10 * time.Second,
+		Size:     Size{Shards: 2, Replicas: 3, Members: 4, Accounts: 10_000, Merchants: 100, Businesses: 100, Terminals: 100},
+		Payments: Payments{Arrivals: Poisson},
+		Voters:   Voters{Shares: []float64{1}, Timeout: 10 * time.Second},
+		Leases:   Leases{TTL: 5 * time.Second, WaitLimit: 2 * time.Second},
+		Pools:    Pools{Count: 1, Slots: 1},
+		Liars:    Liars{Lies: []Lie{Vanish, Stall, Replay, Contradict}},
+	}
+}
+
+// Load reads and validates a workload file.
+func Load(path string) (*Workload, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read workload: %w", err)
+	}
+	w, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("workload %s: %w", path, err)
+	}
+	return w, nil
+}
+
+// Parse reads and validates the text of a workload file.
+func Parse(text []byte) (*Workload, error) {
+	w := Default()
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(w); err != nil {
+		return nil, fmt.Errorf("%w\ndocs/workloads.md lists the settings", err)
+	}
+	if err := w.Validate(); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+// Text returns a file that Parse reads back as w.
+func (w *Workload) Text() ([]byte, error) { return yaml.Marshal(w) }
+
+// SetRate makes perSecond the highest rate of payments. Every other rate changes
+// in proportion, so that the mix stays the same.
+func (w *Workload) SetRate(perSecond float64) {
+	peak := w.Payments.Rate.Peak()
+	if peak == 0 {
+		w.Payments.Rate = Steady(perSecond)
+		return
+	}
+	for _, r := range []*Rate{&w.Payments.Rate, &w.Pools.Rate, &w.Reads.Status, &w.Reads.Balance} {
+		*r = r.times(perSecond / peak)
+	}
+}
+
+// SetAccounts changes the number of accounts. The merchants and businesses
+// shrink in proportion if there would be few personal accounts left.
+func (w *Workload) SetAccounts(accounts int) {
+	s := &w.Size
+	if s.Merchants+s.Businesses > accounts/2 {
+		s.Merchants = max(1, s.Merchants*accounts/s.Accounts)
+		s.Businesses = max(1, s.Businesses*accounts/s.Accounts)
+	}
+	s.Accounts = accounts
+}
