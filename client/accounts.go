@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"math/big"
+	"time"
+
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// An Account is a balance in one currency. Balances have 128 bits.
+type Account struct {
+	ID    uint64 `json:"id"`
+	Owner uint32 `json:"owner"`
+	// Delegates are further members that may debit, lease and read it.
+	Delegates []uint32 `json:"delegates,omitempty"`
+	Currency  string   `json:"currency"`
+	// Floor is the least that Available may be.
+	Floor   int64    `json:"floor"`
+	Balance *big.Int `json:"balance"`
+	// Held and Incoming are the debits and credits that are not yet decided.
+	Held      *big.Int `json:"held"`
+	Incoming  *big.Int `json:"incoming"`
+	Available *big.Int `json:"available"`
+}
+
+// A Posting is one committed leg. Its shard and number identify it.
+type Posting struct {
+	Shard    uint32    `json:"shard"`
+	Number   uint64    `json:"number"`
+	Payment  PaymentID `json:"payment"`
+	Account  uint64    `json:"account"`
+	Amount   int64     `json:"amount"`
+	Currency string    `json:"currency"`
+	// Balance is the account's, after this posting.
+	Balance *big.Int  `json:"balance"`
+	Posted  time.Time `json:"posted"`
+}
+
+// A Page is part of a statement or of the feed.
+type Page struct {
+	Postings []Posting `json:"postings"`
+	// Cursor asks for the next page.
+	Cursor string `json:"cursor"`
+	// More says that there is more to read now, even if this page is empty.
+	More bool `json:"more"`
+}
+
+// Account reads an account.
+func (c *Client) Account(ctx context.Context, account uint64) (Account, error) {
+	return c.account(ctx, &api.Request{Body: &api.Request_GetAccount{GetAccount: &api.GetAccountRequest{Account: account}}})
+}
+
+// SetDelegates replaces the members that may use an account besides its owner.
+func (c *Client) SetDelegates(ctx context.Context, account uint64, delegates ...uint32) (Account, error) {
+	return c.account(ctx, &api.Request{Body: &api.Request_SetDelegates{
+		SetDelegates: &api.SetDelegatesRequest{Account: account, Delegates: delegates}}})
+}
+
+// Statement reads a page of an account's postings, newest first. The first
+// page's cursor is empty. A limit of zero means the most, which is 200.
+func (c *Client) Statement(ctx context.Context, account uint64, cursor string, limit uint32) (Page, error) {
+	return c.page(ctx, &api.Request{Body: &api.Request_Statement{
+		Statement: &api.StatementRequest{Account: account, Cursor: cursor, Limit: limit}}})
+}
+
+// Feed reads a page of the postings of all the member's accounts, oldest first
+// on each shard. A cursor is good for ever: store it with what was read.
+func (c *Client) Feed(ctx context.Context, cursor string, limit uint32) (Page, error) {
+	return c.page(ctx, &api.Request{Body: &api.Request_Feed{Feed: &api.FeedRequest{Cursor: cursor, Limit: limit}}})
+}
+
+func (c *Client) account(ctx context.Context, request *api.Request) (Account, error) {
+	response, err := c.Do(ctx, request)
+	if err != nil {
+		return Account{}, err
+	}
+	a := response.GetAccount()
+	return Account{
+		ID:        a.GetId(),
+		Owner:     a.GetOwner(),
+		Delegates: a.GetDelegates(),
+		Currency:  a.GetCurrency(),
+		Floor:     a.GetFloor(),
+		Balance:   decimal(a.GetBalance()),
+		Held:      decimal(a.GetHeld()),
+		Incoming:  decimal(a.GetIncoming()),
+		Available: decimal(a.GetAvailable()),
+	}, nil
+}
+
+func (c *Client) page(ctx context.Context, request *api.Request) (Page, error) {
+	response, err := c.Do(ctx, request)
+	page := response.GetPostings()
+	return Page{Postings: each(page.GetPostings(), postingFrom), Cursor: page.GetCursor(), More: page.GetMore()}, err
+}
+
+func postingFrom(p *api.Posting) Posting {
+	return Posting{
+		Shard:    p.Shard,
+		Number:   p.Number,
+		Payment:  idFrom(p.Payment),
+		Account:  p.Account,
+		Amount:   p.Amount,
+		Currency: p.Currency,
+		Balance:  decimal(p.Balance),
+		Posted:   timeFrom(p.PostedAtUs),
+	}
+}
+
+// decimal reads a balance. Servers are trusted to write digits.
+func decimal(s string) *big.Int {
+	n := new(big.Int)
+	n.SetString(s, 10)
+	return n
+}

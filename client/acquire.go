@@ -1,0 +1,161 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// LeaseOptions say how to take a lease. The zero value suits most uses.
+type LeaseOptions struct {
+	// TTL is how long the lease outlasts a holder that dies. The default is 10 s.
+	TTL time.Duration
+	// Try refuses with Busy instead of waiting.
+	Try bool
+	// NoRenewal lets the lease run out after TTL.
+	NoRenewal bool
+	// Queued, if set, is told the caller's place in the queue, from 1, whenever
+	// the cluster reports it. By then the place is durable.
+	Queued func(position int)
+}
+
+// Acquire takes a lease on a resource, or on one slot of a pool. It waits its
+// turn until the context ends, which it reports as Busy. The context bounds only
+// the wait: the lease lasts until it is released or lost.
+func (c *Client) Acquire(ctx context.Context, resource Resource, options LeaseOptions) (*Lease, error) {
+	for {
+		ticket := 1 + rand.Uint64N(math.MaxUint64)
+		granted, err := c.queue(ctx, resource, ticket, options)
+		switch {
+		case err == nil:
+			return c.hold(resource, granted, options), nil
+		case errors.Is(err, NotWaiting):
+			// This process was silent for so long that it lost its place. It queues afresh.
+		case errors.Is(err, ErrUnknown):
+			c.withdraw(resource, ticket)
+			return nil, err
+		default:
+			return nil, err
+		}
+	}
+}
+
+// queue returns the attempt whose answer was the grant.
+func (c *Client) queue(ctx context.Context, resource Resource, ticket uint64, options LeaseOptions) (*Attempt, error) {
+	acquire := &api.AcquireRequest{Resource: resource.Proto(), Ticket: ticket, TtlMs: millis(options.TTL), WaitLimitMs: math.MaxUint32}
+	if options.Try {
+		acquire.WaitLimitMs = 0
+	} else if deadline, ok := ctx.Deadline(); ok {
+		acquire.WaitLimitMs = max(1, millis(time.Until(deadline)))
+	}
+	a, err := c.call(ctx, &api.Request{Body: &api.Request_Acquire{Acquire: acquire}})
+	if err != nil {
+		return nil, err
+	}
+
+	await := &api.Request{Body: &api.Request_Await{Await: &api.AwaitRequest{Resource: acquire.Resource, Ticket: ticket, Wait: true}}}
+	for a.Response.GetStanding().GetLease() == nil {
+		position := int(a.Response.GetStanding().GetPosition())
+		if options.Queued != nil {
+			options.Queued(position)
+		}
+		if a, err = c.call(ctx, await); err != nil {
+			if ctx.Err() != nil {
+				busy := refusal(Busy, "gave up waiting for %s at place %d in its queue", resource, position)
+				busy.cause = context.Cause(ctx)
+				err = busy
+			}
+			return nil, afterEffect(err)
+		}
+	}
+	return a, nil
+}
+
+// withdraw gives up a ticket, and its lease if the grant came first. It waits
+// only a moment, in case the program is about to exit, and then carries on alone.
+// If it fails, the cluster drops the silent waiter by itself.
+func (c *Client) withdraw(resource Resource, ticket uint64) {
+	ctx, done := context.WithTimeout(c.ctx, 5*time.Second)
+	go func() {
+		defer done()
+		c.Do(ctx, releaseRequest(&api.ReleaseRequest{Resource: resource.Proto(), Ticket: ticket}))
+	}()
+	c.sleep(ctx, 100*time.Millisecond)
+}
+
+func releaseRequest(r *api.ReleaseRequest) *api.Request {
+	return &api.Request{Body: &api.Request_Release{Release: r}}
+}
+
+// Leases are held together.
+type Leases struct {
+	// Each is in the order that the leases were taken.
+	Each []*Lease
+	ctx  context.Context
+}
+
+// AcquireAll takes a lease on every resource, or on none. All clients take them
+// in the same order, so none can deadlock with another.
+func (c *Client) AcquireAll(ctx context.Context, resources []Resource, options LeaseOptions) (*Leases, error) {
+	ordered := each(resources, func(r Resource) Resource {
+		if r.Account == 0 && r.Owner == 0 {
+			r.Owner = c.Self().Member
+		}
+		return r
+	})
+	slices.SortFunc(ordered, func(a, b Resource) int {
+		return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Name, b.Name))
+	})
+
+	// Losing one lease while waiting for the next ends the wait.
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	held, lose := context.WithCancelCause(c.ctx)
+	all := new(Leases)
+	for _, resource := range slices.Compact(ordered) {
+		l, err := c.Acquire(ctx, resource, options)
+		if err != nil {
+			lose(err)
+			cleanup, done := context.WithTimeout(c.ctx, time.Second)
+			defer done()
+			if all.Release(cleanup) != nil {
+				err = afterEffect(err)
+			}
+			return nil, err
+		}
+		all.Each = append(all.Each, l)
+		context.AfterFunc(l.ctx, func() {
+			lose(context.Cause(l.ctx))
+			stop(context.Cause(l.ctx))
+		})
+	}
+	all.ctx = checkedContext{held, func() {
+		for _, l := range all.Each {
+			if err := l.Err(); err != nil {
+				lose(err)
+			}
+		}
+	}}
+	return all, nil
+}
+
+// Context ends before any of the leases can have ended.
+func (ls *Leases) Context() context.Context { return ls.ctx }
+
+// Fences makes a payment conditional on all the leases.
+func (ls *Leases) Fences() []Fence { return each(ls.Each, (*Lease).Fence) }
+
+// Release releases every lease.
+func (ls *Leases) Release(ctx context.Context) error {
+	var errs []error
+	for _, l := range slices.Backward(ls.Each) {
+		errs = append(errs, l.Release(ctx))
+	}
+	return errors.Join(errs...)
+}

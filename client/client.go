@@ -1,0 +1,242 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const (
+	// idleJitter spreads out the idle clients that lose a server together.
+	idleJitter = 200 * time.Millisecond
+	// maxConnectTime is what the time allowed for connecting grows to.
+	maxConnectTime = 16 * time.Second
+)
+
+// A Client is one terminal's way into a cluster. It is safe for concurrent use.
+type Client struct {
+	cfg   Config
+	ctx   context.Context // ends at Close
+	close context.CancelCauseFunc
+	hurry chan struct{} // tells the search that a caller is waiting
+
+	mu      sync.Mutex
+	conn    *Conn   // nil between servers
+	search  *search // nil unless a server is being looked for
+	welcome *api.Welcome
+	tried   string // the server tried or used last
+	failure *Error // why it was no good
+	doubt   doubt
+
+	followers followers
+	ballots   ballots
+}
+
+// A search for a server ends with a Conn, or with an error that trying on would not cure.
+type search struct {
+	done chan struct{}
+	err  *Error
+}
+
+// Dial connects to a cluster. It tries the servers in turn until one answers,
+// the credentials are rejected or the context ends. The context bounds only that.
+func Dial(ctx context.Context, cfg Config) (*Client, error) {
+	if len(cfg.Servers) == 0 && cfg.First != "" {
+		cfg.Servers = []string{cfg.First}
+	}
+	if len(cfg.Servers) == 0 {
+		return nil, refusal(Malformed, "no address to connect to: set Config.Servers")
+	}
+	c := &Client{cfg: cfg, hurry: make(chan struct{}, 1)}
+	c.ctx, c.close = context.WithCancelCause(context.Background())
+	if _, err := c.connection(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close ends every call and stops renewing leases. It releases nothing.
+func (c *Client) Close() {
+	c.close(ErrClosed)
+	c.mu.Lock()
+	conn := c.conn
+	c.mu.Unlock()
+	if conn != nil {
+		conn.Close()
+	}
+}
+
+// Self returns the terminal that the client's certificate names.
+func (c *Client) Self() Terminal { return terminalFrom(c.lastWelcome().You) }
+
+// Server returns the number of the server in use, or used last.
+func (c *Client) Server() uint32 { return c.lastWelcome().Server }
+
+// Servers returns every server's address. Server n is at index n-1.
+func (c *Client) Servers() []string { return slices.Clone(c.lastWelcome().Servers) }
+
+func (c *Client) lastWelcome() *api.Welcome {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.welcome
+}
+
+// connection returns the Conn in use, waiting for one if need be.
+func (c *Client) connection(ctx context.Context) (*Conn, error) {
+	for ctx.Err() == nil && c.ctx.Err() == nil {
+		c.mu.Lock()
+		if conn := c.conn; conn != nil {
+			c.mu.Unlock()
+			return conn, nil
+		}
+		s := c.startSearch()
+		c.mu.Unlock()
+
+		select {
+		case c.hurry <- struct{}{}:
+		default:
+		}
+		select {
+		case <-s.done:
+			if s.err != nil {
+				e := *s.err
+				return nil, &e
+			}
+		case <-ctx.Done():
+		}
+	}
+
+	e := &Error{Code: Unavailable, Message: "not sent", cause: c.ended(ctx)}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.failure != nil {
+		e.Message = "no server could be reached (" + c.failure.Error() + ")"
+	}
+	return nil, e
+}
+
+// ended says why a call with this context must stop, or is nil.
+func (c *Client) ended(ctx context.Context) error {
+	if c.ctx.Err() != nil {
+		return ErrClosed
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+// lost replaces the Conn: at once if the client listens, and otherwise when it is next needed.
+func (c *Client) lost(conn *Conn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.conn != conn {
+		return
+	}
+	c.conn = nil
+	if c.cfg.listens() && c.ctx.Err() == nil {
+		c.startSearch()
+	}
+}
+
+// startSearch returns the search under way, or starts one. The caller holds c.mu.
+func (c *Client) startSearch() *search {
+	if c.search == nil {
+		select {
+		case <-c.hurry: // left over from the last search
+		default:
+		}
+		c.search = &search{done: make(chan struct{})}
+		go c.runSearch(c.search)
+	}
+	return c.search
+}
+
+func (c *Client) runSearch(s *search) {
+	select {
+	case <-c.hurry:
+	case <-time.After(rand.N(idleJitter)):
+	}
+	conn, first, err := c.findServer()
+
+	c.mu.Lock()
+	c.search, s.err = nil, err
+	if conn != nil {
+		c.conn, c.welcome, c.failure = conn, conn.welcome, nil
+		c.doubt.since = time.Time{}
+	}
+	c.mu.Unlock()
+	close(s.done)
+
+	if conn != nil {
+		// A new goroutine, so that the stack that the handshake needed is freed.
+		go conn.read(first)
+		if c.ctx.Err() != nil {
+			conn.Close()
+		}
+	}
+}
+
+// findServer tries the servers in rounds. It returns nothing if the client is closed.
+func (c *Client) findServer() (*Conn, *api.ServerBatch, *Error) {
+	limit := c.cfg.silence()
+	var pauses backoff
+	for failures := 0; ; {
+		for _, address := range c.candidates() {
+			ctx, cancel := context.WithTimeout(c.ctx, limit)
+			conn, first, err := connect(ctx, address, &c.cfg, c)
+			if ctx.Err() != nil {
+				// Perhaps the server is frozen, or perhaps every server is busy with handshakes.
+				limit = max(limit, min(limit*3/2, maxConnectTime))
+			}
+			cancel()
+
+			c.mu.Lock()
+			c.tried = address
+			welcomed := c.welcome != nil
+			if err != nil {
+				c.failure = asError(err)
+			}
+			c.mu.Unlock()
+			switch {
+			case err == nil:
+				return conn, first, nil
+			case errors.Is(err, Revoked), !welcomed && !asError(err).passing():
+				return nil, nil, asError(err)
+			}
+			// A few dead servers are no reason to slow down.
+			if failures++; failures > 3 {
+				c.sleep(c.ctx, pauses.next())
+			}
+			if c.ctx.Err() != nil {
+				return nil, nil, nil
+			}
+		}
+	}
+}
+
+// candidates returns the known servers in random order, with the one tried last at the end.
+func (c *Client) candidates() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	all := slices.Clone(c.cfg.Servers)
+	if !c.cfg.OnlyThese {
+		all = append(all, c.welcome.GetServers()...)
+	}
+	slices.Sort(all)
+	all = slices.DeleteFunc(slices.Compact(all), func(s string) bool { return s == c.tried })
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	switch {
+	case c.tried != "":
+		all = append(all, c.tried)
+	case c.cfg.First != "":
+		all = slices.Insert(all, 0, c.cfg.First)
+	}
+	return all
+}

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A Config says how to reach a cluster, and as whom. Only Servers and TLS are needed.
+type Config struct {
+	// Servers are some servers' addresses. The client learns the rest.
+	Servers []string
+	// TLS holds the caller's certificate and the cluster's authority. See LoadCredentials.
+	TLS *tls.Config
+
+	// Vote makes the client a participant. It is called once for each invitation,
+	// on a goroutine of its own, with a context that ends at the vote's deadline.
+	// An error casts no vote; if the invitation comes again, Vote is asked again.
+	Vote func(context.Context, Invitation) (yes bool, err error)
+	// Outcome, if set, is told how each payment that Vote answered has ended.
+	Outcome func(Invitation, Payment)
+	// Listen has invitations and outcomes pushed here even though Vote is not set.
+	// Of a terminal's streams that listen, only the newest gets them.
+	Listen bool
+
+	// First is the server to try first. By default it is a random one of Servers.
+	First string
+	// OnlyThese keeps the client to Servers, as behind a proxy or within one site.
+	OnlyThese bool
+	// Pace is the least time between two batches. A busy gateway that sets a
+	// millisecond or so costs its server less. By default nothing is held back.
+	Pace time.Duration
+	// Silence is how long a server that owes an answer may say nothing before it is
+	// taken for dead. It is pinged after three tenths of that. The default is 1 s.
+	Silence time.Duration
+	// KeepAlive is the time between an idle connection's TCP keepalives. The
+	// default is 5 s, and a negative value sends none.
+	KeepAlive time.Duration
+	// Dial replaces the TCP dialer, and KeepAlive with it.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+
+	Observer Observer
+}
+
+// An Observer sees what crosses the wire. Its functions are optional. They are
+// called from many goroutines, and must neither block nor change what they see.
+type Observer struct {
+	// Sending is called before an attempt can reach the server.
+	Sending func(*Attempt)
+	// Answered is called once for every attempt that Sending saw, with the same
+	// pointer, even if the caller has stopped waiting or no answer ever came.
+	Answered func(*Attempt)
+	// Invited and Notified see every invitation and outcome that is pushed.
+	Invited  func(invitation *api.Invitation, received time.Time)
+	Notified func(outcome *api.Payment, received time.Time)
+}
+
+// An Attempt is one request, sent once to one server.
+type Attempt struct {
+	Server  uint32
+	Request *api.Request
+	// Sent is no later than the request left.
+	Sent time.Time
+	// Response is nil if no answer came, and then the attempt's fate is unknown.
+	Response *api.Response
+	// Received is when the answer came, or was given up.
+	Received time.Time
+	// Mark is the observer's own: Sending may set it for Answered to read.
+	Mark uint64
+
+	done chan struct{}
+	lost error // why Response is nil
+}
+
+func (cfg *Config) listens() bool { return cfg.Listen || cfg.Vote != nil }
+
+func (cfg *Config) silence() time.Duration { return cmp.Or(cfg.Silence, time.Second) }
+
+// channel returns a gRPC channel to one server, which costs little while idle.
+func (cfg *Config) channel(address string) (*grpc.ClientConn, error) {
+	if cfg.TLS == nil {
+		return nil, refusal(NotPermitted, "no credentials: set Config.TLS")
+	}
+	// A window of fixed size needs no pings to estimate it, and takes no memory until used.
+	const window = 4 << 20
+	dial := cfg.Dial
+	if dial == nil {
+		dial = cfg.dialTCP
+	}
+	channel, err := grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(credentials.NewTLS(cfg.TLS)),
+		grpc.WithAuthority(cmp.Or(cfg.TLS.ServerName, ServerName)),
+		grpc.WithContextDialer(dial),
+		grpc.WithReadBufferSize(0), // TLS has a buffer of its own
+		grpc.WithStaticStreamWindowSize(window),
+		grpc.WithStaticConnWindowSize(window),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)),
+		grpc.WithIdleTimeout(0),
+		grpc.WithDisableRetry(),
+	)
+	if err != nil {
+		return nil, refusal(Malformed, "cannot use the address %q: %v", address, err)
+	}
+	return channel, nil
+}
+
+func (cfg *Config) dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1}
+	if idle := cmp.Or(cfg.KeepAlive, 5*time.Second); idle > 0 {
+		dialer.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: idle, Interval: time.Second, Count: 3}
+	}
+	return dialer.DialContext(ctx, "tcp", address)
+}

@@ -1,0 +1,283 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A Conn is one stream to one server. It batches requests, matches answers to
+// them and notices a silent server. It never retries, and never reconnects.
+// Most programs want a Client.
+type Conn struct {
+	cfg     *Config
+	address string
+	welcome *api.Welcome
+	owner   owner
+	channel *grpc.ClientConn
+	stream  api.Clearing_ConnectClient
+	done    chan struct{}
+
+	mu      sync.Mutex
+	lastTag uint64
+	open    map[uint64]*Attempt // by tag; each has one caller, which bounds them
+	outbox  outbox
+	watch   watch
+	retired bool  // takes no new requests, and closes after its last answer
+	err     error // why it closed
+}
+
+// An owner hears what a Conn is told without having asked.
+type owner interface {
+	invited(*api.Invitation)
+	notified(*api.Payment)
+	// lost says that the Conn takes no more requests. It may be said twice.
+	lost(*Conn)
+}
+
+type nobody struct{}
+
+func (nobody) invited(*api.Invitation) {}
+func (nobody) notified(*api.Payment)   {}
+func (nobody) lost(*Conn)              {}
+
+// Connect opens a stream to the server at address. The context bounds only that.
+// Invitations and outcomes go to cfg.Observer, if cfg.Listen is set.
+func Connect(ctx context.Context, address string, cfg Config) (*Conn, error) {
+	c, first, err := connect(ctx, address, &cfg, nobody{})
+	if err != nil {
+		return nil, err
+	}
+	go c.read(first)
+	return c, nil
+}
+
+// connect returns a Conn that is not reading yet, and the server's first batch.
+func connect(ctx context.Context, address string, cfg *Config, owner owner) (*Conn, *api.ServerBatch, error) {
+	channel, err := cfg.channel(address)
+	if err != nil {
+		return nil, nil, err
+	}
+	c := &Conn{cfg: cfg, address: address, owner: owner, channel: channel, done: make(chan struct{})}
+	stop := context.AfterFunc(ctx, func() { channel.Close() })
+	first, err := c.greet()
+	switch {
+	case !stop():
+		return nil, nil, refusal(Unavailable, "%s did not answer in time", address)
+	case err != nil:
+		channel.Close()
+		e := statusError(address, err)
+		e.Unknown = false // no request was sent
+		return nil, nil, e
+	case first.Welcome == nil || first.Leave:
+		channel.Close()
+		return nil, nil, refusal(Unavailable, "%s is stopping or draining", address)
+	}
+	c.welcome = first.Welcome
+	return c, first, nil
+}
+
+func (c *Conn) greet() (_ *api.ServerBatch, err error) {
+	c.stream, err = api.NewClearingClient(c.channel).Connect(context.Background())
+	if err != nil {
+		return nil, err
+	}
+	// If sending fails, receiving says why.
+	_ = c.stream.Send(&api.ClientBatch{Hello: &api.Hello{Listen: c.cfg.listens()}})
+	return c.stream.Recv()
+}
+
+// Welcome returns what the server first said.
+func (c *Conn) Welcome() *api.Welcome { return c.welcome }
+
+// Done is closed when the stream has ended.
+func (c *Conn) Done() <-chan struct{} { return c.done }
+
+// Err says why the stream ended, or is nil.
+func (c *Conn) Err() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.err
+}
+
+// Close ends the stream. The fate of unanswered attempts is unknown.
+func (c *Conn) Close() { c.fail(ErrClosed) }
+
+// Do sends a request once and waits for its result. A Problem is returned as an
+// *Error. The request's tag is ignored.
+func (c *Conn) Do(ctx context.Context, request *api.Request) (*api.Response, error) {
+	a, err := c.attempt(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return a.Response, nil
+}
+
+// Send sends a request once without waiting. Only the observer sees the answer.
+func (c *Conn) Send(request *api.Request) error {
+	_, err := c.start(request)
+	return err
+}
+
+func (c *Conn) attempt(ctx context.Context, request *api.Request) (*Attempt, error) {
+	a, err := c.start(request)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-a.done:
+	case <-ctx.Done():
+		return nil, unanswered(c.address, context.Cause(ctx))
+	}
+	if a.Response == nil {
+		return nil, unanswered(c.address, a.lost)
+	}
+	if p := a.Response.GetProblem(); p != nil {
+		return nil, problemError(p)
+	}
+	return a, nil
+}
+
+func (c *Conn) start(request *api.Request) (*Attempt, error) {
+	c.mu.Lock()
+	c.lastTag++
+	tag, usable := c.lastTag, c.err == nil && !c.retired
+	c.mu.Unlock()
+	if !usable {
+		return nil, refusal(Unavailable, "the stream to %s has ended", c.address)
+	}
+
+	a := &Attempt{Server: c.welcome.Server, Request: &api.Request{Tag: tag, Body: request.Body}, done: make(chan struct{})}
+	encoded, err := encode(a.Request)
+	if err != nil {
+		return nil, err
+	}
+	a.Sent = time.Now()
+	if observe := c.cfg.Observer.Sending; observe != nil {
+		observe(a)
+	}
+
+	c.mu.Lock()
+	if err = c.err; err == nil {
+		if len(c.open) == 0 {
+			c.startWatch(a.Sent)
+		}
+		if c.open == nil {
+			c.open = map[uint64]*Attempt{}
+		}
+		c.open[tag] = a
+		c.post(encoded)
+	}
+	c.mu.Unlock()
+	if err != nil {
+		a.lost = err
+		c.finish(a, time.Now())
+	}
+	return a, nil
+}
+
+// finish is called by whoever took the attempt out of c.open.
+func (c *Conn) finish(a *Attempt, now time.Time) {
+	a.Received = now
+	if observe := c.cfg.Observer.Answered; observe != nil {
+		observe(a)
+	}
+	close(a.done)
+}
+
+// read is a Conn's only lasting goroutine.
+func (c *Conn) read(batch *api.ServerBatch) {
+	for {
+		c.receive(batch, time.Now())
+		var err error
+		if batch, err = c.stream.Recv(); err != nil {
+			c.fail(streamError(c.address, err))
+			return
+		}
+	}
+}
+
+// streamError says why a stream ended. It must match neither ErrRefused nor
+// ErrUnknown, because it becomes the cause of errors that have their own fate.
+func streamError(address string, err error) error {
+	e := statusError(address, err)
+	if e.cause != nil {
+		return e.cause
+	}
+	return errors.New(e.Code.String() + ": " + e.Message)
+}
+
+func (c *Conn) receive(batch *api.ServerBatch, now time.Time) {
+	answered := make([]*Attempt, 0, 8)
+	c.mu.Lock()
+	c.watch.heard(now)
+	for _, response := range batch.Responses {
+		if a := c.open[response.Tag]; a != nil {
+			delete(c.open, response.Tag)
+			a.Response = response
+			answered = append(answered, a)
+		}
+	}
+	retired := c.retired
+	c.mu.Unlock()
+
+	if batch.Leave || retired {
+		c.retire() // first, so that those who are woken below go elsewhere
+	}
+	for _, a := range answered {
+		c.finish(a, now)
+	}
+	for _, invitation := range batch.Invitations {
+		if observe := c.cfg.Observer.Invited; observe != nil {
+			observe(invitation, now)
+		}
+		c.owner.invited(invitation)
+	}
+	for _, outcome := range batch.Outcomes {
+		if observe := c.cfg.Observer.Notified; observe != nil {
+			observe(outcome, now)
+		}
+		c.owner.notified(outcome)
+	}
+}
+
+var errRetired = errors.New("the stream was left for another server")
+
+// retire takes no more requests, and closes the stream if no answer is owed.
+func (c *Conn) retire() {
+	c.mu.Lock()
+	c.retired = true
+	idle := len(c.open) == 0
+	c.mu.Unlock()
+	c.owner.lost(c)
+	if idle {
+		c.fail(errRetired)
+	}
+}
+
+func (c *Conn) fail(err error) {
+	c.mu.Lock()
+	if c.err != nil {
+		c.mu.Unlock()
+		return
+	}
+	open := c.open
+	c.err, c.open = err, nil
+	c.watch.stop()
+	c.mu.Unlock()
+
+	c.owner.lost(c)
+	now := time.Now()
+	for _, a := range open {
+		a.lost = err
+		c.finish(a, now)
+	}
+	close(c.done)
+	// Closing can wait seconds for a frozen server to take its last bytes.
+	go c.channel.Close()
+}

@@ -1,0 +1,34 @@
+package client
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// ServerName is the name in every server's certificate, whatever its address.
+const ServerName = "tollgate"
+
+// LoadCredentials reads a folder made by `tollgate enrol`: ca.pem, cert.pem and key.pem.
+func LoadCredentials(folder string) (*tls.Config, error) {
+	cert, err := tls.LoadX509KeyPair(filepath.Join(folder, "cert.pem"), filepath.Join(folder, "key.pem"))
+	if err != nil {
+		return nil, fmt.Errorf("load credentials: %w", err)
+	}
+	authority, err := os.ReadFile(filepath.Join(folder, "ca.pem"))
+	if err != nil {
+		return nil, fmt.Errorf("load credentials: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(authority) {
+		return nil, fmt.Errorf("load credentials: %s holds no certificate", filepath.Join(folder, "ca.pem"))
+	}
+	return &tls.Config{
+		Certificates: []tls.Certificate{cert},
+		RootCAs:      roots,
+		ServerName:   ServerName,
+		MinVersion:   tls.VersionTLS13,
+	}, nil
+}

@@ -1,0 +1,161 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+var (
+	// ErrRefused means that a call certainly had no effect.
+	ErrRefused = errors.New("refused")
+	// ErrUnknown means that a call may have had effect, or may yet.
+	ErrUnknown = errors.New("outcome unknown")
+	// ErrClosed means that the client or connection was closed.
+	ErrClosed = errors.New("the client is closed")
+)
+
+// A Code says why a call had no result or a payment aborted. Codes are stable.
+// A Code is an error, so that errors.Is(err, client.StaleToken) works.
+type Code int32
+
+// The codes are explained in docs/api.md.
+const (
+	Unavailable = Code(api.Code_CODE_UNAVAILABLE)
+	Overloaded  = Code(api.Code_CODE_OVERLOADED)
+	Quota       = Code(api.Code_CODE_QUOTA)
+
+	Malformed     = Code(api.Code_CODE_MALFORMED)
+	Unbalanced    = Code(api.Code_CODE_UNBALANCED)
+	BadAmount     = Code(api.Code_CODE_BAD_AMOUNT)
+	TooLarge      = Code(api.Code_CODE_TOO_LARGE)
+	NotPermitted  = Code(api.Code_CODE_NOT_PERMITTED)
+	Revoked       = Code(api.Code_CODE_REVOKED)
+	IDReused      = Code(api.Code_CODE_ID_REUSED)
+	NotFound      = Code(api.Code_CODE_NOT_FOUND)
+	WrongDigest   = Code(api.Code_CODE_WRONG_DIGEST)
+	AccountExists = Code(api.Code_CODE_ACCOUNT_EXISTS)
+
+	UnknownAccount    = Code(api.Code_CODE_UNKNOWN_ACCOUNT)
+	WrongCurrency     = Code(api.Code_CODE_WRONG_CURRENCY)
+	InsufficientFunds = Code(api.Code_CODE_INSUFFICIENT_FUNDS)
+	Declined          = Code(api.Code_CODE_DECLINED)
+	TimedOut          = Code(api.Code_CODE_TIMED_OUT)
+	Cancelled         = Code(api.Code_CODE_CANCELLED)
+	Recalled          = Code(api.Code_CODE_RECALLED)
+
+	StaleToken      = Code(api.Code_CODE_STALE_TOKEN)
+	NotHolder       = Code(api.Code_CODE_NOT_HOLDER)
+	Busy            = Code(api.Code_CODE_BUSY)
+	QueueFull       = Code(api.Code_CODE_QUEUE_FULL)
+	NotWaiting      = Code(api.Code_CODE_NOT_WAITING)
+	VersionConflict = Code(api.Code_CODE_VERSION_CONFLICT)
+)
+
+// String returns the code's name, such as "stale_token".
+func (c Code) String() string {
+	return strings.ToLower(strings.TrimPrefix(api.Code(c).String(), "CODE_"))
+}
+
+func (c Code) Error() string { return c.String() }
+
+func (c Code) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
+
+func (c *Code) UnmarshalText(text []byte) error {
+	n, ok := api.Code_value["CODE_"+strings.ToUpper(string(text))]
+	if !ok {
+		return fmt.Errorf("%q is not a code", text)
+	}
+	*c = Code(n)
+	return nil
+}
+
+// An Error says why a call had no result. It matches its Code, one of ErrRefused
+// and ErrUnknown, and the context's error if that ended the call.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+	// Unknown is set if any of the call's attempts may have had effect.
+	Unknown bool `json:"unknown"`
+
+	retryAfter time.Duration
+	cause      error
+}
+
+func (e *Error) Error() string {
+	text := fmt.Sprintf("%v (%s): %s", e.fate(), e.Code.String(), e.Message)
+	if e.cause != nil {
+		text += ": " + e.cause.Error()
+	}
+	return text
+}
+
+func (e *Error) Is(target error) bool { return target == e.fate() || target == error(e.Code) }
+
+func (e *Error) Unwrap() error { return e.cause }
+
+func (e *Error) fate() error {
+	if e.Unknown {
+		return ErrUnknown
+	}
+	return ErrRefused
+}
+
+// passing reports whether asking again may get another answer.
+func (e *Error) passing() bool {
+	return e.Code == Unavailable || e.Code == Overloaded || e.Code == Quota
+}
+
+func refusal(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// unanswered is the error of an attempt that was sent and has no answer.
+func unanswered(server string, cause error) *Error {
+	return &Error{Code: Unavailable, Unknown: true, Message: "no answer from " + server, cause: cause}
+}
+
+// afterEffect returns err for a call that has had effect already, and so must
+// not be reported as refused.
+func afterEffect(err error) error {
+	e := *asError(err)
+	e.Unknown = true
+	return &e
+}
+
+// asError is for this package's own errors, which are all of one type.
+func asError(err error) *Error { return err.(*Error) }
+
+func problemError(p *api.Problem) *Error {
+	return &Error{
+		Code:       Code(p.Code),
+		Message:    p.Message,
+		Unknown:    p.Fate != api.Fate_FATE_REFUSED,
+		retryAfter: time.Duration(p.RetryAfterMs) * time.Millisecond,
+	}
+}
+
+// statusError explains the failure of a plain call, or of a whole stream.
+func statusError(server string, err error) *Error {
+	s := status.Convert(err)
+	for _, detail := range s.Details() {
+		if p, ok := detail.(*api.Problem); ok {
+			return problemError(p)
+		}
+	}
+	// gRPC keeps only the text of a failed handshake.
+	switch text := s.Message(); {
+	case strings.Contains(text, "x509:"), strings.Contains(text, "remote error: tls:"):
+		return refusal(NotPermitted, "%s and this client do not trust each other: use credentials that this cluster's authority issued (%s)", server, text)
+	case s.Code() == codes.PermissionDenied, s.Code() == codes.Unauthenticated:
+		return refusal(NotPermitted, "%s", text)
+	default:
+		return unanswered(server, errors.New(text))
+	}
+}

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A Survey shows what a shard is working on.
+type Survey struct {
+	Shard uint32 `json:"shard"`
+	// OpenPayments are undecided, nearest deadline first.
+	OpenPayments []Payment `json:"open_payments,omitempty"`
+	// Contended resources have waiters, longest queue first.
+	Contended []ResourceState `json:"contended,omitempty"`
+	Evidence  []Evidence      `json:"evidence,omitempty"`
+}
+
+// Evidence is kept against a terminal that contradicted itself.
+type Evidence struct {
+	Terminal Terminal `json:"terminal"`
+	// DoubleVotes counts payments on which it voted both ways.
+	DoubleVotes uint64 `json:"double_votes"`
+	// DoubleTerms counts proposals of one id with different terms.
+	DoubleTerms uint64    `json:"double_terms"`
+	LastPayment PaymentID `json:"last_payment"`
+	Last        time.Time `json:"last"`
+}
+
+// Revoke bars a terminal or an operator for ever. It is for operators.
+func (c *Client) Revoke(ctx context.Context, terminal Terminal) error {
+	_, err := operate(ctx, c, api.OperatorClient.Revoke, &api.RevokeRequest{Terminal: terminal.Proto()})
+	return err
+}
+
+// EndLease ends a lease by force, and reports whether there was one. It is for operators.
+func (c *Client) EndLease(ctx context.Context, resource Resource, token uint64) (bool, error) {
+	released, err := operate(ctx, c, api.OperatorClient.EndLease, &api.EndLeaseRequest{Resource: resource.Proto(), Token: token})
+	return released.GetEnded(), err
+}
+
+// Survey reads up to limit entries, at most 200, of each of a shard's lists. It is for operators.
+func (c *Client) Survey(ctx context.Context, shard, limit uint32) (Survey, error) {
+	s, err := operate(ctx, c, api.OperatorClient.Survey, &api.SurveyRequest{Shard: shard, Limit: limit})
+	return Survey{
+		Shard:        shard,
+		OpenPayments: each(s.GetOpenPayments(), paymentFrom),
+		Contended:    each(s.GetContended(), resourceStateFrom),
+		Evidence: each(s.GetEvidence(), func(e *api.Evidence) Evidence {
+			return Evidence{terminalFrom(e.Terminal), e.DoubleVotes, e.DoubleTerms, idFrom(e.LastPayment), timeFrom(e.LastAtUs)}
+		}),
+	}, err
+}
+
+type operatorCall[In, Out any] func(api.OperatorClient, context.Context, In, ...grpc.CallOption) (Out, error)
+
+// operate makes a plain call beside the stream, and retries it as Do would.
+func operate[In, Out any](ctx context.Context, c *Client, call operatorCall[In, Out], in In) (out Out, err error) {
+	err = c.retry(ctx, func(conn *Conn) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, answerLimit)
+		defer cancel()
+		if out, err = call(api.NewOperatorClient(conn.channel), ctx, in); err != nil {
+			return statusError(conn.address, err)
+		}
+		return nil
+	})
+	return out, err
+}

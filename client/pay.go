@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// NewID returns a fresh id for a payment with these terms, anchored at its first payer.
+func (c *Client) NewID(terms Terms) PaymentID {
+	id := PaymentID{Proposer: c.Self(), Key: NewKey()}
+	for _, leg := range terms.Legs {
+		if id.Anchor == 0 || leg.Amount < 0 {
+			id.Anchor = leg.Account
+		}
+		if leg.Amount < 0 {
+			break
+		}
+	}
+	return id
+}
+
+// Pay proposes a payment and waits for its outcome. An abort is an outcome and
+// not an error, so check [Payment.Committed].
+//
+// After ErrUnknown, call Pay again with the same id and terms, or Cancel. Never
+// pay again under a new id until this one has aborted.
+func (c *Client) Pay(ctx context.Context, id PaymentID, terms Terms) (Payment, error) {
+	return c.decide(ctx, id, payRequest(id, terms, true))
+}
+
+// Propose is Pay without the wait: it returns once the payment is logged. With
+// [Terms.VoteLater] it starts an authorisation, which Capture or Cancel ends.
+func (c *Client) Propose(ctx context.Context, id PaymentID, terms Terms) (Payment, error) {
+	return c.payment(ctx, payRequest(id, terms, false))
+}
+
+// Capture casts the proposer's own yes, and waits for the outcome.
+func (c *Client) Capture(ctx context.Context, id PaymentID) (Payment, error) {
+	return c.Vote(ctx, id, nil, true)
+}
+
+// Vote answers an invitation by hand, and waits for the outcome. The digest is
+// the invitation's, or the one that Explain gives. See also [Config.Vote].
+func (c *Client) Vote(ctx context.Context, id PaymentID, digest []byte, yes bool) (Payment, error) {
+	return c.decide(ctx, id, voteRequest(id, digest, yes, true))
+}
+
+// Cancel aborts the caller's own payment unless it is decided, and returns the
+// outcome, which may be committed. An id that was never proposed now never can be.
+func (c *Client) Cancel(ctx context.Context, id PaymentID) (Payment, error) {
+	return c.decide(ctx, id, &api.Request{Body: &api.Request_Cancel{Cancel: &api.CancelRequest{Id: id.Proto()}}})
+}
+
+// Status returns a payment's state now. NotFound is not final: a proposal may
+// still be on its way.
+func (c *Client) Status(ctx context.Context, id PaymentID) (Payment, error) {
+	return c.payment(ctx, statusRequest(&api.StatusRequest{Id: id.Proto()}))
+}
+
+// Explain is Status with the payment's Detail.
+func (c *Client) Explain(ctx context.Context, id PaymentID) (Payment, error) {
+	return c.payment(ctx, statusRequest(&api.StatusRequest{Id: id.Proto(), Detail: true}))
+}
+
+// Wait waits for the outcome of a payment that has been proposed.
+func (c *Client) Wait(ctx context.Context, id PaymentID) (Payment, error) {
+	return c.decide(ctx, id, statusRequest(&api.StatusRequest{Id: id.Proto(), Wait: true}))
+}
+
+// decide sends a request, and follows the payment if the answer is not yet its outcome.
+func (c *Client) decide(ctx context.Context, id PaymentID, request *api.Request) (Payment, error) {
+	p, err := c.payment(ctx, request)
+	if err == nil && !p.Decided() {
+		if p, err = c.follow(ctx, p.ID); err != nil {
+			err = afterEffect(err)
+		}
+	}
+	if err != nil {
+		return Payment{ID: id}, err
+	}
+	return p, nil
+}
+
+func (c *Client) payment(ctx context.Context, request *api.Request) (Payment, error) {
+	response, err := c.Do(ctx, request)
+	return paymentFrom(response.GetPayment()), err
+}
+
+func payRequest(id PaymentID, terms Terms, wait bool) *api.Request {
+	return &api.Request{Body: &api.Request_Pay{Pay: &api.PayRequest{Id: id.Proto(), Terms: terms.Proto(), Wait: wait}}}
+}
+
+func voteRequest(id PaymentID, digest []byte, yes, wait bool) *api.Request {
+	return &api.Request{Body: &api.Request_Vote{Vote: &api.VoteRequest{Id: id.Proto(), Digest: digest, Yes: yes, Wait: wait}}}
+}
+
+func statusRequest(r *api.StatusRequest) *api.Request {
+	return &api.Request{Body: &api.Request_Status{Status: r}}
+}

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A Server is an operator's line to one server. Its calls are made once, and
+// work while the server is draining or its shard has no leader.
+type Server struct {
+	address string
+	channel *grpc.ClientConn
+}
+
+// A ServerState is what a server says of itself.
+type ServerState struct {
+	Server uint32 `json:"server"`
+	Shard  uint32 `json:"shard"`
+	// Role is "leader", "follower", "candidate", "catching up" or "rejoining".
+	Role string `json:"role"`
+	Term uint64 `json:"term"`
+	// Leader is the server that leads the shard, or 0.
+	Leader       uint32 `json:"leader"`
+	LastIndex    uint64 `json:"last_index"`
+	AppliedIndex uint64 `json:"applied_index"`
+	// Troubles say what is wrong or awaited, and what to do.
+	Troubles []string         `json:"troubles,omitempty"`
+	Figures  map[string]int64 `json:"figures,omitempty"`
+}
+
+// OpenServer returns a line to the server at address. It connects when first used.
+func OpenServer(address string, cfg Config) (*Server, error) {
+	channel, err := cfg.channel(address)
+	if err != nil {
+		return nil, err
+	}
+	return &Server{address, channel}, nil
+}
+
+// Close closes the line.
+func (s *Server) Close() { s.channel.Close() }
+
+// Describe asks the server how it is.
+func (s *Server) Describe(ctx context.Context) (ServerState, error) {
+	m, err := api.NewOperatorClient(s.channel).Describe(ctx, &api.DescribeRequest{})
+	if err != nil {
+		return ServerState{}, s.explain(err)
+	}
+	return ServerState{m.Server, m.Shard, m.Role, m.Term, m.Leader, m.LastIndex, m.AppliedIndex, m.Troubles, m.Figures}, nil
+}
+
+// Vouch tells a replica that waits to rejoin that its disk is the true one.
+// Vouching for an old copy of a disk can lose confirmed payments.
+func (s *Server) Vouch(ctx context.Context) error {
+	_, err := api.NewOperatorClient(s.channel).Vouch(ctx, &api.VouchRequest{})
+	return s.explain(err)
+}
+
+// HandOver asks a leader to pass leadership to another server of its shard, or
+// to the most up to date if to is 0.
+func (s *Server) HandOver(ctx context.Context, to uint32) error {
+	_, err := api.NewOperatorClient(s.channel).HandOver(ctx, &api.HandOverRequest{To: to})
+	return s.explain(err)
+}
+
+// Drain makes the server give up leadership and send its terminals elsewhere,
+// or, if drain is false, serve again.
+func (s *Server) Drain(ctx context.Context, drain bool) error {
+	_, err := api.NewOperatorClient(s.channel).Drain(ctx, &api.DrainRequest{Undo: !drain})
+	return s.explain(err)
+}
+
+func (s *Server) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return statusError(s.address, err)
+}

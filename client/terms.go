@@ -1,0 +1,112 @@
+package client
+
+import (
+	"fmt"
+	"time"
+)
+
+// Terms say what a payment does, and who must agree. They never change.
+type Terms struct {
+	// Legs are on different accounts, and sum to zero in each currency.
+	Legs []Leg `json:"legs"`
+	// Voters must say yes, besides the signers of debits and the holders of fences.
+	Voters []Terminal `json:"voters,omitempty"`
+	Fences []Fence    `json:"fences,omitempty"`
+	// VoteTimeout is how long voters have. The default is 10 s.
+	VoteTimeout time.Duration `json:"vote_timeout_ns,omitzero"`
+	Memo        string        `json:"memo,omitempty"`
+	// VoteLater holds back the proposer's own yes: see Propose.
+	VoteLater bool `json:"vote_later,omitzero"`
+}
+
+// A Leg moves money out of one account (a negative amount) or into it.
+type Leg struct {
+	Account uint64 `json:"account"`
+	// Amount is in the currency's smallest unit.
+	Amount   int64  `json:"amount"`
+	Currency string `json:"currency"`
+	// Signer authorises a debit. By default it is the proposer.
+	Signer Terminal `json:"signer,omitzero"`
+}
+
+// Transfer returns the terms of a payment from one account to another.
+func Transfer(from, to uint64, amount int64, currency string) Terms {
+	return Terms{Legs: []Leg{
+		{Account: from, Amount: -amount, Currency: currency},
+		{Account: to, Amount: amount, Currency: currency},
+	}}
+}
+
+// A Fence makes a write conditional on a lease.
+type Fence struct {
+	Resource Resource `json:"resource"`
+	Token    uint64   `json:"token"`
+	// Holder is by default the caller.
+	Holder Terminal `json:"holder,omitzero"`
+}
+
+// A State is how far a payment has come. Committed and Aborted are final.
+type State int32
+
+const (
+	Pending State = iota + 1
+	Committed
+	Aborted
+)
+
+var stateNames = map[State]string{Pending: "pending", Committed: "committed", Aborted: "aborted"}
+
+func (s State) String() string { return stateNames[s] }
+
+func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+func (s *State) UnmarshalText(text []byte) error {
+	for state, name := range stateNames {
+		if name == string(text) {
+			*s = state
+			return nil
+		}
+	}
+	return fmt.Errorf("%q is not a payment's state", text)
+}
+
+// A Payment is what the cluster says of one.
+type Payment struct {
+	ID    PaymentID `json:"id"`
+	State State     `json:"state"`
+	// Reason says why it aborted, and the culprits whom or what that is about.
+	Reason         Code     `json:"reason,omitzero"`
+	Culprit        Terminal `json:"culprit,omitzero"`
+	CulpritAccount uint64   `json:"culprit_account,omitzero"`
+	// Detail is set by Explain and Survey.
+	Detail *Detail `json:"detail,omitempty"`
+}
+
+// Committed reports whether the money has moved, durably and on every shard.
+func (p Payment) Committed() bool { return p.State == Committed }
+
+// Decided reports whether the payment has its outcome.
+func (p Payment) Decided() bool { return p.State == Committed || p.State == Aborted }
+
+// Detail says what a payment is and what it waits for. Times are the coordinator's.
+type Detail struct {
+	// Terms are empty if the id was cancelled before it was proposed.
+	Terms         Terms      `json:"terms,omitzero"`
+	Digest        []byte     `json:"digest,omitempty"`
+	AwaitedVoters []Terminal `json:"awaited_voters,omitempty"`
+	// AwaitedShards have yet to prepare, or to apply the outcome.
+	AwaitedShards []uint32  `json:"awaited_shards,omitempty"`
+	Proposed      time.Time `json:"proposed,omitzero"`
+	Deadline      time.Time `json:"deadline,omitzero"`
+	Decided       time.Time `json:"decided,omitzero"`
+	Settled       time.Time `json:"settled,omitzero"`
+}
+
+// An Invitation asks a terminal to vote. Its terms have every default filled in.
+type Invitation struct {
+	ID     PaymentID `json:"id"`
+	Terms  Terms     `json:"terms"`
+	Digest []byte    `json:"digest"`
+	// Deadline is roughly when the payment aborts, by this machine's clock.
+	Deadline time.Time `json:"deadline"`
+}

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// ballotMemory is how long a finished ballot is kept, so that an invitation
+// that was delayed on its way is still known for a repeat.
+const ballotMemory = 10 * time.Second
+
+// ballots are the invitations that the client has taken up. The cluster bounds
+// how many are open; finished ones are forgotten as new ones come.
+type ballots struct {
+	mu       sync.Mutex
+	of       map[PaymentID]ballot
+	finished []finishedBallot // oldest first
+}
+
+type ballot uint8
+
+const (
+	thinking ballot = iota + 1
+	votedYes
+	votedNo
+)
+
+type finishedBallot struct {
+	id PaymentID
+	at time.Time
+}
+
+// take returns the ballot as it was, and opens one if there was none.
+func (bs *ballots) take(id PaymentID, now time.Time) ballot {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	for len(bs.finished) > 0 && now.Sub(bs.finished[0].at) > ballotMemory {
+		delete(bs.of, bs.finished[0].id)
+		bs.finished = bs.finished[1:]
+	}
+	if bs.of == nil {
+		bs.of = map[PaymentID]ballot{}
+	}
+	b, known := bs.of[id]
+	if !known {
+		bs.of[id] = thinking
+	}
+	return b
+}
+
+func (bs *ballots) mark(id PaymentID, yes bool) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	bs.of[id] = votedNo
+	if yes {
+		bs.of[id] = votedYes
+	}
+}
+
+func (bs *ballots) abandon(id PaymentID) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	delete(bs.of, id)
+}
+
+func (bs *ballots) finish(id PaymentID) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	bs.finished = append(bs.finished, finishedBallot{id, time.Now()})
+}
+
+// invited never asks the handler twice, for it might answer differently, and a
+// terminal that votes both ways is recorded as a liar.
+func (c *Client) invited(m *api.Invitation) {
+	if c.cfg.Vote == nil {
+		return
+	}
+	id, now := idFrom(m.Id), time.Now()
+	switch b := c.ballots.take(id, now); b {
+	case thinking:
+	case votedYes, votedNo:
+		go c.Do(c.ctx, voteRequest(id, m.Digest, b == votedYes, false))
+	default:
+		deadline := now.Add(time.Duration(m.RemainingMs) * time.Millisecond)
+		go c.participate(Invitation{ID: id, Terms: termsFrom(m.Terms), Digest: m.Digest, Deadline: deadline})
+	}
+}
+
+func (c *Client) participate(invitation Invitation) {
+	id := invitation.ID
+	ctx, cancel := context.WithDeadline(c.ctx, invitation.Deadline)
+	yes, err := c.cfg.Vote(ctx, invitation)
+	cancel()
+	if err != nil {
+		c.ballots.abandon(id)
+		return
+	}
+	c.ballots.mark(id, yes)
+	defer c.ballots.finish(id)
+
+	// A late vote is still sent: its answer is how the voter learns the outcome.
+	if c.cfg.Outcome == nil {
+		c.Do(c.ctx, voteRequest(id, invitation.Digest, yes, true))
+	} else if p, err := c.Vote(c.ctx, id, invitation.Digest, yes); err == nil {
+		c.cfg.Outcome(invitation, p)
+	}
+}

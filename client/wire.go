@@ -1,0 +1,118 @@
+package client
+
+import (
+	"math"
+	"time"
+
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// This file converts between the package's types and the API's messages.
+
+// Proto returns the terminal as a message, or nil for the zero value.
+func (t Terminal) Proto() *api.Terminal {
+	if t == (Terminal{}) {
+		return nil
+	}
+	return &api.Terminal{Member: t.Member, Number: t.Number}
+}
+
+// Proto returns the id as a message.
+func (id PaymentID) Proto() *api.PaymentId {
+	return &api.PaymentId{Proposer: id.Proposer.Proto(), Anchor: id.Anchor, Key: id.Key[:]}
+}
+
+// Proto returns the resource as a message.
+func (r Resource) Proto() *api.Resource {
+	return &api.Resource{Account: r.Account, Owner: r.Owner, Name: r.Name}
+}
+
+// Proto returns the terms as a message.
+func (t Terms) Proto() *api.Terms {
+	return &api.Terms{
+		Legs: each(t.Legs, func(l Leg) *api.Leg {
+			return &api.Leg{Account: l.Account, Amount: l.Amount, Currency: l.Currency, Signer: l.Signer.Proto()}
+		}),
+		Voters: each(t.Voters, Terminal.Proto),
+		Fences: each(t.Fences, func(f Fence) *api.Fence {
+			return &api.Fence{Resource: f.Resource.Proto(), Token: f.Token, Holder: f.Holder.Proto()}
+		}),
+		VoteTimeoutMs: millis(t.VoteTimeout),
+		Memo:          t.Memo,
+		VoteLater:     t.VoteLater,
+	}
+}
+
+func terminalFrom(t *api.Terminal) Terminal { return Terminal{t.GetMember(), t.GetNumber()} }
+
+func idFrom(m *api.PaymentId) PaymentID {
+	id := PaymentID{Proposer: terminalFrom(m.GetProposer()), Anchor: m.GetAnchor()}
+	copy(id.Key[:], m.GetKey())
+	return id
+}
+
+func resourceFrom(r *api.Resource) Resource {
+	return Resource{Account: r.GetAccount(), Owner: r.GetOwner(), Name: r.GetName()}
+}
+
+func termsFrom(t *api.Terms) Terms {
+	return Terms{
+		Legs: each(t.GetLegs(), func(l *api.Leg) Leg {
+			return Leg{Account: l.Account, Amount: l.Amount, Currency: l.Currency, Signer: terminalFrom(l.Signer)}
+		}),
+		Voters: each(t.GetVoters(), terminalFrom),
+		Fences: each(t.GetFences(), func(f *api.Fence) Fence {
+			return Fence{Resource: resourceFrom(f.Resource), Token: f.Token, Holder: terminalFrom(f.Holder)}
+		}),
+		VoteTimeout: time.Duration(t.GetVoteTimeoutMs()) * time.Millisecond,
+		Memo:        t.GetMemo(),
+		VoteLater:   t.GetVoteLater(),
+	}
+}
+
+func paymentFrom(m *api.Payment) Payment {
+	p := Payment{
+		ID:             idFrom(m.GetId()),
+		State:          State(m.GetState()),
+		Reason:         Code(m.GetReason()),
+		Culprit:        terminalFrom(m.GetCulprit()),
+		CulpritAccount: m.GetCulpritAccount(),
+	}
+	if d := m.GetDetail(); d != nil {
+		p.Detail = &Detail{
+			Terms:         termsFrom(d.Terms),
+			Digest:        d.Digest,
+			AwaitedVoters: each(d.AwaitedVoters, terminalFrom),
+			AwaitedShards: d.AwaitedShards,
+			Proposed:      timeFrom(d.ProposedAtUs),
+			Deadline:      timeFrom(d.DeadlineUs),
+			Decided:       timeFrom(d.DecidedAtUs),
+			Settled:       timeFrom(d.SettledAtUs),
+		}
+	}
+	return p
+}
+
+func timeFrom(micros int64) time.Time {
+	if micros == 0 {
+		return time.Time{}
+	}
+	return time.UnixMicro(micros)
+}
+
+// millis rounds up, so that a short time does not become zero, which means the default.
+func millis(d time.Duration) uint32 {
+	d = min(max(d, 0), math.MaxUint32*time.Millisecond)
+	return uint32((d + time.Millisecond - 1) / time.Millisecond)
+}
+
+func each[A, B any](in []A, convert func(A) B) []B {
+	if len(in) == 0 {
+		return nil
+	}
+	out := make([]B, len(in))
+	for i, a := range in {
+		out[i] = convert(a)
+	}
+	return out
+}
