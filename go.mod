@@ -18,3 +18,5 @@ require (
 	golang.org/x/text v0.43.0 // indirect
 	google.golang.org/genproto/googleapis/rpc v0.0.0-20261104224025-d1e00e9f33ab // indirect
 )
+
+tool github.com/tollgate-clearing/tollgate/cmd/tollgate

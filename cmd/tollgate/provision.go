@@ -1,0 +1,212 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/internal/cluster"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/identity"
+	"github.com/tollgate-clearing/tollgate/internal/provision"
+)
+
+// defaultFolder is where init and up put a cluster, and where enrol looks for one.
+const defaultFolder = "tollgate-cluster"
+
+func folderFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("dir", defaultFolder, "the cluster's folder")
+}
+
+// authorityFlags returns a function that opens the folder, for a command that issues certificates.
+func authorityFlags(cmd *cobra.Command) func() (*provision.Folder, error) {
+	dir := folderFlag(cmd)
+	days := cmd.Flags().Uint16("days", uint16(identity.DefaultValidity/(24*time.Hour)), "how long new certificates last")
+	return func() (*provision.Folder, error) {
+		folder, err := provision.Open(*dir)
+		if err != nil {
+			return nil, err
+		}
+		folder.Authority.Validity = time.Duration(*days) * 24 * time.Hour
+		return folder, nil
+	}
+}
+
+func initCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Make a new cluster's file, authority and server bundles",
+		Long: `Make a new cluster's file, its authority, an operator's credentials, and a bundle for each server.
+
+Each shard's replicas are spread over different sites, then different hosts. A server takes three
+ports: its door, its peer port and its monitor. Copy each bundle to its host, and keep the rest:
+no server needs the authority's key.`,
+		Example: `  tollgate init --shards 16 --hosts db1=east,db2=west,db3=north --data /var/lib/tollgate`,
+		Args:    cobra.NoArgs,
+	}
+	var layout cluster.Layout
+	dir := folderFlag(cmd)
+	hosts := cmd.Flags().StringSlice("hosts", []string{"127.0.0.1"}, "the machines, each as HOST or HOST=SITE")
+	cmd.Flags().IntVar(&layout.Shards, "shards", 4, "how many shards; this cannot change later")
+	cmd.Flags().IntVar(&layout.Replicas, "replicas", 3, "servers for each shard: 1, 3 or 5")
+	cmd.Flags().IntVar(&layout.Port, "port", cluster.DefaultPort, "the first port on each host")
+	cmd.Flags().StringVar(&layout.Data, "data", "", "a folder under which each server keeps its data (default: in its bundle)")
+	cmd.Flags().StringVar(&layout.Witness, "witness", "", "a memory-backed folder on each host (default /dev/shm)")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		for _, host := range *hosts {
+			layout.Hosts = append(layout.Hosts, parseHost(host))
+		}
+		config, err := cluster.New(layout)
+		if err != nil {
+			return err
+		}
+		folder, err := provision.Init(*dir, config)
+		if err != nil {
+			return err
+		}
+		out := cmd.OutOrStdout()
+		fmt.Fprintf(out, "Made cluster %s in %s.\n\n", config.ID, *dir)
+		for _, s := range config.Servers {
+			fmt.Fprintf(out, "  %s  shard %d  %s  %s\n", folder.Bundle(s.ID), s.Shard, s.Door, s.Site)
+		}
+		fmt.Fprintf(out, `
+Copy each bundle to its host, and there run:
+  tollgate format --bundle BUNDLE    once only
+  tollgate server --bundle BUNDLE
+An operator's credentials are in %s. Keep the authority folder secret, and backed up.
+`, folder.OperatorDir())
+		return nil
+	}
+	return cmd
+}
+
+func parseHost(text string) cluster.Host {
+	name, site, _ := strings.Cut(text, "=")
+	return cluster.Host{Name: name, Site: site}
+}
+
+func enrolCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "enrol MEMBER.NUMBER...",
+		Short: "Issue credentials to terminals, gateways or operators",
+		Long: `Issue a credentials folder to each terminal named. Either part of a name may be a range.
+
+Member 0 is the network's operators. Enrolling a terminal again renews it: the old certificate
+stays good until it expires. Servers need not be told.`,
+		Example: `  tollgate enrol 12.1
+  tollgate enrol 12.100 --gateway
+  tollgate enrol 1-50.1-200    10,000 terminals
+  tollgate enrol 0.2           a second operator`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	open := authorityFlags(cmd)
+	gateway := cmd.Flags().Bool("gateway", false, "give them a gateway's higher limits")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		terminals, err := provision.ParseTerminals(args)
+		if err != nil {
+			return err
+		}
+		ids := make([]identity.Identity, len(terminals))
+		for i, terminal := range terminals {
+			switch {
+			case *gateway:
+				ids[i] = identity.Gateway(terminal)
+			case terminal.Operator():
+				ids[i] = identity.Operator(terminal.Number())
+			default:
+				ids[i] = identity.Terminal(terminal)
+			}
+		}
+		folder, err := open()
+		if err != nil {
+			return err
+		}
+		if err := folder.Enrol(ids...); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Enrolled %s in %s", ids[0], folder.TerminalDir(terminals[0]))
+		if len(ids) > 1 {
+			fmt.Fprintf(cmd.OutOrStdout(), ", and %d more beside it", len(ids)-1)
+		}
+		fmt.Fprintln(cmd.OutOrStdout())
+		return nil
+	}
+	return cmd
+}
+
+func renewCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "renew [SERVER...]",
+		Short: "Renew servers' certificates, without downtime",
+		Long: `Put a new key and certificate in the named servers' bundles, or in all.
+
+Copy key.pem and cert.pem over those on each host. A running server uses them from its next
+handshake, and keeps its connections. To renew a terminal or an operator, enrol it again.`,
+		Example: "  tollgate renew\n  tollgate renew 4 5 --days 90",
+	}
+	open := authorityFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		ids := make([]domain.ServerID, len(args))
+		for i, arg := range args {
+			if ids[i], err = parseServerID(arg); err != nil {
+				return err
+			}
+		}
+		folder, err := open()
+		if err != nil {
+			return err
+		}
+		if err := folder.Renew(ids...); err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.OutOrStdout(), "Renewed. Copy key.pem and cert.pem from each bundle to its host; nothing needs a restart.")
+		return nil
+	}
+	return cmd
+}
+
+func moveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "move SERVER HOST[=SITE]",
+		Short: "Give a server a new address",
+		Long: `Give a server a new address in every bundle, and a certificate for it.
+
+This is also how a lost machine is replaced. Its data may come along or not: on an empty folder
+the server catches up from the rest of its shard.`,
+		Example: "  tollgate move 7 db9=west",
+		Args:    cobra.ExactArgs(2),
+	}
+	open := authorityFlags(cmd)
+	port := cmd.Flags().Int("port", cluster.DefaultPort, "the first of its three ports")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		id, err := parseServerID(args[0])
+		if err != nil {
+			return err
+		}
+		folder, err := open()
+		if err != nil {
+			return err
+		}
+		if err := folder.Move(id, parseHost(args[1]), *port); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), `Server %d is now at %s. Next:
+  1. Stop it on the old host, if it still runs.
+  2. Copy %s to every other server's bundle. They need no restart.
+  3. Copy %s to the new host and run "tollgate server" there. Do not format.
+`, id, folder.Config.Server(id).Door, cluster.FileName, folder.Bundle(id))
+		return nil
+	}
+	return cmd
+}
+
+func parseServerID(text string) (domain.ServerID, error) {
+	id, err := strconv.ParseUint(text, 10, 16)
+	if err != nil {
+		return 0, fmt.Errorf("%q is not a server: give its number, from 1", text)
+	}
+	return domain.ServerID(id), nil
+}

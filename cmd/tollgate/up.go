@@ -1,0 +1,46 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/internal/cluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/provision"
+)
+
+func upCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a lasting cluster on this machine",
+		Long: `Run a cluster on this machine until Ctrl-C, each server a process of its own.
+
+The first run makes the cluster's folder. Later runs restart from it, with all its data.`,
+		Example: "  tollgate up\n  tollgate up --dir big --shards 16 --port 8100",
+		Args:    cobra.NoArgs,
+	}
+	var options local.Options
+	dir := folderFlag(cmd)
+	cmd.Flags().IntVar(&options.Shards, "shards", 4, "how many shards")
+	cmd.Flags().IntVar(&options.Replicas, "replicas", 3, "servers for each shard: 1, 3 or 5")
+	cmd.Flags().IntVar(&options.Port, "port", cluster.DefaultPort, "the first port, or 0 for any that are free")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		options.Dir = *dir
+		for _, flag := range []string{"shards", "replicas", "port"} {
+			if cmd.Flags().Changed(flag) && provision.Exists(*dir) {
+				return fmt.Errorf("%s holds a cluster already: leave out --%s to restart it, or name another --dir", *dir, flag)
+			}
+		}
+		c, err := local.Start(cmd.Context(), options)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%d shards on %d servers are up. The first door is %s, and logs are in %s.\nCtrl-C stops them.\n",
+			c.Topology.Shards(), c.Topology.Servers(), c.Config.Server(1).Door, c.Dir+"/servers/*/server.log")
+		<-cmd.Context().Done()
+		return errors.Join(c.Crashes(), c.Close())
+	}
+	return cmd
+}

@@ -1,0 +1,70 @@
+// Package localtest starts local clusters for tests.
+package localtest
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+)
+
+// The go command keeps the programs that `go tool` builds in its cache, so every
+// package's tests share one build and nothing is left to clean up.
+var build = sync.OnceValues(func() (string, error) {
+	if err := dependOnSources(); err != nil {
+		return "", err
+	}
+	path, err := exec.Command("go", "tool", "-n", "tollgate").Output()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		err = fmt.Errorf("%w\n%s", err, exit.Stderr)
+	}
+	return strings.TrimSpace(string(path)), err
+})
+
+// dependOnSources lists the program's folders, which `go test` notices. Otherwise
+// it would reuse a passing result after the server had changed.
+func dependOnSources() error {
+	module, err := exec.Command("go", "env", "GOMOD").Output()
+	for _, top := range []string{"client", "cmd", "internal", "proto"} {
+		root := filepath.Join(filepath.Dir(string(module)), top)
+		err = errors.Join(err, filepath.WalkDir(root, func(string, fs.DirEntry, error) error { return nil }))
+	}
+	return err
+}
+
+// Binary returns the path of the tollgate program, built from this tree.
+func Binary(t testing.TB) string {
+	t.Helper()
+	path, err := build()
+	if err != nil {
+		t.Fatal("build tollgate:", err)
+	}
+	return path
+}
+
+// Start starts a cluster that ends with the test. The test fails if a server crashes.
+func Start(t testing.TB, options local.Options) *local.Cluster {
+	t.Helper()
+	options.Binary = Binary(t)
+	c, err := local.Start(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			for _, id := range c.Servers() {
+				t.Logf("server %d:\n%s", id, c.LogTail(id))
+			}
+		}
+		if err := errors.Join(c.Crashes(), c.Close()); err != nil {
+			t.Error(err)
+		}
+	})
+	return c
+}
