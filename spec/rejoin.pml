@@ -1,0 +1,375 @@
+/*
+ * Rejoining: one shard's replicas run Raft while they reboot, and while their
+ * disks are wiped or replaced by old copies.
+ *
+ * Each turn of the main loop is one event and the exchange that it starts.
+ * Any message may be lost, or held back and delivered after any number of
+ * later events. A replica's writes are durable before its message leaves.
+ */
+#include "common.pml"
+
+promise(OneLeaderPerTerm);
+promise(AppliedEntriesAgree);   /* durability: nothing replicated is ever replaced */
+promise(NobodyIsShutOut);       /* running replicas do not ignore each other for ever */
+
+#ifndef N
+#define N 3             /* replicas */
+#endif
+#ifndef TERMS
+#define TERMS 2         /* the highest term; at most 3 */
+#endif
+#ifndef ENTRIES
+#define ENTRIES 1       /* the longest log; at most 3 */
+#endif
+#ifndef RESTARTS
+#define RESTARTS 1      /* reboots, old disks and empty disks, in all */
+#endif
+#ifndef HOLDS
+#define HOLDS true      /* which messages the network can hold back, one at a time */
+#endif
+
+#define MAJORITY (N / 2 + 1)
+
+/* A log is its entries' terms, two bits each, first entry lowest. */
+#define LENGTH(log) ((log > 0) + (log > 3) + (log > 15))
+#define PREFIX(log, n) (log & (BIT(2 * (n)) - 1))
+#define EXTENDS(log, start) (PREFIX(log, LENGTH(start)) == start)
+#define TERM_AT(log, n) (log << 2 >> 2 * (n) & 3)
+/* END orders logs by their last entry's (term, index). */
+#define END(log) (4 * TERM_AT(log, LENGTH(log)) + LENGTH(log))
+
+typedef Disk {
+	byte term;
+	byte vote;          /* the set voted for in term: one replica, or none */
+	byte log;
+	byte floor;         /* an END that the replica may once have acknowledged */
+	byte number[N];     /* every replica's incarnation, its own included */
+	byte nonce[N];      /* the attempt that each number came from */
+	bool rejoining;
+	bool lost           /* known to have forgotten, and still rejoining */
+}
+
+typedef Memory {
+	bool leader;
+	byte votes;         /* a candidate's */
+	byte match[N];      /* a leader's */
+	byte commit;
+	byte answered;      /* a rejoiner's: who accepted its number, */
+	byte saidLost;      /* and the most that they reported */
+	byte bestTerm;
+	byte bestEnd;
+	byte bestNumber[N]
+}
+
+mtype = { Ask, Answer, Refusal, Campaign, Vote, Append, Ack, Heartbeat };
+
+typedef Message {
+	mtype kind;
+	byte from, to;
+	byte fromNumber, toNumber;
+	byte term;
+	byte value;         /* a log, an END, an index or a number, by kind */
+	byte nonce;
+	byte number[N];
+	bool lost
+}
+
+Disk disk[N];
+Memory memory[N];
+chan oldCopy = [1] of { Disk };     /* of replica 0's disk: the replicas are alike */
+chan held = [1] of { Message };
+hidden Disk discarded;
+byte restarts;
+
+/* What really happened. Only the checks and the faults read these. */
+byte elected;           /* the terms that have had a leader */
+byte applied;           /* the longest log that anyone has applied */
+byte forgot;            /* the replicas that lost data and have not rejoined yet */
+bool unnoticed;         /* replica 0 is one of them, and cannot tell */
+
+/* Replica r is handling message m, or talking to peer. All zero between turns. */
+byte r, peer, i, n;
+Message m;
+#define D disk[r]
+#define M memory[r]
+#define EACH(i) for (i : 0 .. N - 1)
+
+inline dropMessage() {
+	m.kind = 0; m.from = 0; m.to = 0; m.fromNumber = 0; m.toNumber = 0;
+	m.term = 0; m.value = 0; m.nonce = 0; m.lost = false;
+	EACH(i) { m.number[i] = 0 }
+}
+
+#define send(what, payload) n = payload; address(what)
+
+inline address(what) {
+	dropMessage();
+	m.kind = what; m.from = r; m.to = peer; m.value = n;
+	m.fromNumber = D.number[r];
+	when(what != Ask, m.toNumber = D.number[peer]; m.term = D.term)
+}
+
+/* ---- Raft ---- */
+
+inline apply(index) {
+	n = PREFIX(D.log, index);
+	check(AppliedEntriesAgree, LENGTH(n) == index && (EXTENDS(applied, n) || EXTENDS(n, applied)));
+	applied = MAX(applied, n)
+}
+
+inline stepDown() {
+	M.leader = false; M.votes = 0; M.commit = 0;
+	EACH(i) { M.match[i] = 0 }
+}
+
+inline propose() {
+	when(LENGTH(D.log) < ENTRIES, D.log = D.log | D.term << 2 * LENGTH(D.log))
+}
+
+inline onCampaign() {
+	if
+	:: (D.vote == 0 || D.vote == BIT(peer)) && m.value >= MAX(END(D.log), D.floor) ->
+		D.vote = BIT(peer);
+		send(Vote, 0)
+	:: else -> dropMessage()
+	fi
+}
+
+inline onVote() {
+	when(M.votes != 0, M.votes = M.votes | BIT(peer));
+	if
+	:: SIZE(M.votes) >= MAJORITY ->
+		check(OneLeaderPerTerm, !HAS(elected, D.term));
+		elected = elected | BIT(D.term);
+		M.votes = 0; M.leader = true;
+		propose()
+	:: else
+	fi;
+	dropMessage()
+}
+
+/* An append carries the leader's whole log, which stands for Raft's probing. */
+inline onAppend() {
+	stepDown();
+	when(!EXTENDS(D.log, m.value), D.log = m.value);
+	when(END(D.log) >= D.floor, D.floor = 0);
+	send(Ack, LENGTH(m.value))
+}
+
+inline onAck() {
+	if
+	:: M.leader && m.value > M.match[peer] ->
+		M.match[peer] = m.value;
+		n = 1;
+		EACH(i) { n = n + (M.match[i] >= m.value) };
+		when(n >= MAJORITY && m.value > M.commit && TERM_AT(D.log, m.value) == D.term,
+			M.commit = m.value; apply(M.commit))
+	:: else
+	fi;
+	dropMessage()
+}
+
+/* As in the Raft library, a heartbeat's commit index is taken on trust. */
+inline onHeartbeat() {
+	stepDown();
+	apply(m.value);
+	dropMessage()
+}
+
+/* ---- Rejoining ---- */
+
+inline forgetAnswers() {
+	M.answered = 0; M.saidLost = 0; M.bestTerm = 0; M.bestEnd = 0;
+	EACH(i) { M.bestNumber[i] = 0 }
+}
+
+inline startRejoining(above) {
+	stepDown();
+	forgetAnswers();
+	D.rejoining = true;
+	D.number[r] = above + 1;
+	D.nonce[r] = restarts       /* stands for a random number */
+}
+
+/* From here on the peer's earlier incarnations are not heard. */
+inline acceptNumber(attempt) {
+	D.number[peer] = m.fromNumber;
+	D.nonce[peer] = attempt;
+#ifndef KEEP_MATCH
+	M.match[peer] = 0
+#endif
+}
+
+/* Rejoining replicas answer too: after a power cut there is nobody else. */
+inline onAsk() {
+	when(m.fromNumber > D.number[peer], acceptNumber(m.nonce));
+	m.toNumber = m.fromNumber; m.fromNumber = 0; m.from = r; m.to = peer;
+	if
+	:: m.toNumber == D.number[peer] && m.nonce == D.nonce[peer] ->
+		m.kind = Answer; m.term = D.term; m.lost = D.lost;
+#ifdef ANSWER_WITHOUT_FLOOR
+		m.value = END(D.log);
+#else
+		m.value = MAX(END(D.log), D.floor);
+#endif
+		EACH(i) { m.number[i] = D.number[i] };
+#ifdef ANSWER_WITH_OLD_NUMBER
+		m.number[r] = m.number[r] - D.rejoining
+#endif
+	:: else ->
+		m.kind = Refusal; m.value = D.number[peer]
+	fi
+}
+
+#define FOR_THIS_ATTEMPT (D.rejoining && m.toNumber == D.number[r] && m.nonce == D.nonce[r])
+
+#ifdef ASK_A_MAJORITY
+#define HEARD_ENOUGH (SIZE(M.answered) >= MAJORITY)
+#else
+#define HEARD_ENOUGH (SIZE(M.answered) == N - 1)
+#endif
+
+#ifdef IGNORE_LOST
+#define MAJORITY_LOST false
+#else
+#define MAJORITY_LOST (SIZE(M.saidLost) + D.lost >= MAJORITY)
+#endif
+
+inline finishRejoining() {
+	D.term = MAX(D.term, M.bestTerm);
+	D.vote = BIT(r);
+#ifndef NO_FLOOR
+	when(M.bestEnd > END(D.log), D.floor = MAX(D.floor, M.bestEnd));
+#endif
+	EACH(i) {
+		when(i != r && M.bestNumber[i] > D.number[i], D.number[i] = M.bestNumber[i]; D.nonce[i] = 0)
+	};
+	D.rejoining = false; D.lost = false;
+	forgetAnswers();
+	forgot = forgot & ~BIT(r);
+	when(r == 0, unnoticed = false)
+}
+
+inline onAnswer() {
+	if
+	:: FOR_THIS_ATTEMPT ->
+		M.answered = M.answered | BIT(peer);
+		M.saidLost = M.saidLost & ~BIT(peer) | m.lost << peer;
+		M.bestTerm = MAX(M.bestTerm, m.term);
+		M.bestEnd = MAX(M.bestEnd, m.value);
+		EACH(i) { M.bestNumber[i] = MAX(M.bestNumber[i], m.number[i]) };
+		if
+		:: HEARD_ENOUGH && !MAJORITY_LOST -> finishRejoining()
+		:: else
+		fi
+	:: else
+	fi;
+	dropMessage()
+}
+
+inline onRefusal() {
+	when(FOR_THIS_ATTEMPT, startRejoining(m.value));
+	dropMessage()
+}
+
+/*
+ * A peer can know a higher number for a replica than the replica does: an ask
+ * from a dead attempt arrives after a later attempt finished with less.
+ */
+inline onRaftMessage() {
+#ifndef STAY_OUTNUMBERED
+	when(!D.rejoining && m.toNumber > D.number[r], startRejoining(m.toNumber));
+#endif
+	check(NobodyIsShutOut, D.rejoining || m.toNumber <= D.number[r] && m.fromNumber <= D.number[peer]);
+	if
+#ifdef HEAR_OLD_INCARNATIONS
+	:: D.rejoining || m.term < D.term ->
+#else
+	:: D.rejoining || m.term < D.term || m.toNumber != D.number[r] || m.fromNumber != D.number[peer] ->
+#endif
+		dropMessage()
+	:: else ->
+		when(m.term > D.term, stepDown(); D.term = m.term; D.vote = 0);
+		if
+		:: m.kind == Campaign  -> onCampaign()
+		:: m.kind == Vote      -> onVote()
+		:: m.kind == Append    -> onAppend()
+		:: m.kind == Ack       -> onAck()
+		:: m.kind == Heartbeat -> onHeartbeat()
+		fi
+	fi
+}
+
+inline receive() {
+	r = m.to; peer = m.from;
+	if
+	:: m.kind == Ask     -> onAsk()
+	:: m.kind == Answer  -> onAnswer()
+	:: m.kind == Refusal -> onRefusal()
+	:: else              -> onRaftMessage()
+	fi
+}
+
+/* ---- Faults ---- */
+
+inline wipe() {
+	D.term = 0; D.vote = 0; D.log = 0; D.floor = 0;
+	EACH(i) { D.number[i] = 0; D.nonce[i] = 0 }
+}
+
+/*
+ * The one assumption: while a replica has forgotten without knowing it, only a
+ * minority has forgotten. Losses that their replicas know of are unlimited.
+ */
+#define STILL_A_MINORITY (SIZE(forgot | BIT(r)) < MAJORITY)
+
+inline restart() {
+	restarts++;
+	if
+	:: true                                         /* a reboot, with the true disk */
+	:: !unnoticed || STILL_A_MINORITY ->
+		if
+		:: wipe()
+		:: r == 0 && nempty(oldCopy) -> oldCopy ? <D>   /* the witness shows it up */
+		fi;
+		D.lost = true; forgot = forgot | BIT(r)
+	:: r == 0 && len(oldCopy) > 0 && STILL_A_MINORITY ->
+		oldCopy ? <D>;                              /* with a reboot, so no witness */
+		unnoticed = true; forgot = forgot | BIT(r)
+	fi;
+	when(restarts == RESTARTS && len(oldCopy) > 0, oldCopy ? discarded);
+#ifdef TRUST_THE_DISK
+	stepDown(); D.lost = false
+#else
+	startRejoining(D.number[r])
+#endif
+}
+
+active proctype shard() {
+	do
+	:: atomic {
+		select (r : 0 .. N - 1);
+		select (peer : 0 .. N - 1);
+		if
+		:: r == peer && !D.rejoining && D.term < TERMS && END(D.log) >= D.floor ->
+			stepDown(); D.term++; D.vote = BIT(r); M.votes = BIT(r)
+		:: r == peer && M.leader            -> propose()
+		:: r != peer && M.votes != 0        -> send(Campaign, END(D.log))
+		:: r != peer && M.leader            -> send(Append, D.log)
+		:: r != peer && M.leader            -> send(Heartbeat, MIN(M.match[peer], M.commit))
+		:: r != peer && D.rejoining         -> send(Ask, 0); m.nonce = D.nonce[r]
+		:: r == peer && restarts < RESTARTS -> restart()
+		:: r + peer == 0 && restarts < RESTARTS && len(oldCopy) == 0 -> oldCopy ! D
+		:: r + peer == 0 && len(held) > 0   -> held ? m
+		:: else
+		fi;
+		do
+		:: m.kind == 0                            -> break
+		:: m.kind != 0                            -> d_step { receive(); i = 0 }
+		:: m.kind != 0                            -> d_step { dropMessage(); i = 0 }
+		:: m.kind != 0 && len(held) == 0 && HOLDS -> d_step { held ! m; dropMessage(); i = 0 }
+		od;
+		r = 0; peer = 0; i = 0; n = 0
+	}
+	od
+}
