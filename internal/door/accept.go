@@ -1,0 +1,232 @@
+package door
+
+import (
+	"container/list"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/identity"
+)
+
+const (
+	handshakeTimeout = 15 * time.Second
+	// Beyond maxHandshakes, one that has kept the door waiting makes room. If
+	// there is none, newcomers wait in the kernel's backlog.
+	maxHandshakes = 2048
+	stalledAfter  = time.Second
+)
+
+func (d *Door) accept(l net.Listener) error {
+	for {
+		raw, err := l.Accept()
+		switch {
+		case err == nil:
+		case d.stopping.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept at the door: %w", err)
+		default: // out of descriptors, most likely
+			d.Log.Warn("the door cannot accept", "error", err)
+			sleep(d.stopping, time.Second)
+			continue
+		}
+		s := &socket{Conn: raw, door: d}
+		for !d.handshakes.begin(s, d.now()) {
+			if !sleep(d.stopping, 5*time.Millisecond) {
+				raw.Close()
+				return nil
+			}
+		}
+		go d.greet(s)
+	}
+}
+
+// greet learns who is calling, and hands the connection to gRPC or to HTTP.
+func (d *Door) greet(s *socket) {
+	noticeDeath(s.Conn)
+	s.SetDeadline(time.Now().Add(handshakeTimeout))
+	secure := tls.Server(s, d.TLS)
+	err := secure.Handshake()
+	d.handshakes.end(s)
+
+	var who identity.Identity
+	state := secure.ConnectionState()
+	if err == nil {
+		who, err = identity.Of(state)
+	}
+	if err != nil {
+		d.counts.failedHandshakes.Add(1)
+		d.Log.Debug("handshake failed", "from", s.RemoteAddr(), "error", err)
+		s.Close()
+		return
+	}
+	s.SetDeadline(time.Time{})
+	c := &conn{Conn: secure, socket: s, expires: state.PeerCertificates[0].NotAfter}
+	d.connect(who, c)
+	if state.NegotiatedProtocol == "h2" {
+		d.grpcConns.give(c)
+	} else {
+		d.httpConns.give(c)
+	}
+}
+
+// handshakes bounds the memory and the processors that strangers can take.
+type handshakes struct {
+	// A handshake holds a turn while it computes, and never while it waits for
+	// the other end. So a storm takes a few cores at most, and a staller none.
+	turns chan struct{}
+
+	mu      sync.Mutex
+	pending list.List // of *socket, oldest first
+}
+
+func newHandshakes() *handshakes {
+	return &handshakes{turns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8))}
+}
+
+// begin reports whether there is room for s.
+func (h *handshakes) begin(s *socket, now time.Duration) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for e := h.pending.Front(); h.pending.Len() >= maxHandshakes; e = e.Next() {
+		if e == nil || now-e.Value.(*socket).accepted < stalledAfter {
+			return false
+		}
+		if old := e.Value.(*socket); old.awaited.Load() {
+			old.Close()
+			h.pending.Remove(e)
+			break
+		}
+	}
+	s.accepted, s.handshake = now, h.pending.PushBack(s)
+	return true
+}
+
+func (h *handshakes) end(s *socket) {
+	s.giveTurn()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.pending.Remove(s.handshake)
+	s.handshake = nil
+}
+
+func (h *handshakes) closeAll() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for e := h.pending.Front(); e != nil; e = e.Next() {
+		e.Value.(*socket).Close()
+	}
+}
+
+// A socket lies under TLS, and meters what is read.
+type socket struct {
+	net.Conn
+	door   *Door
+	caller *caller // nil during the handshake
+
+	handshake *list.Element
+	accepted  time.Duration
+	awaited   atomic.Bool // the handshake waits for the other end
+	hasTurn   bool
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	if s.caller == nil {
+		return s.readHandshake(b)
+	}
+	n, err := s.Conn.Read(b)
+	// This slows every kind of flood, also those that never amount to a request.
+	if debt := s.caller.chargeBytes(n, s.door.now()); debt > 0 {
+		time.Sleep(debt)
+	}
+	return n, err
+}
+
+func (s *socket) readHandshake(b []byte) (int, error) {
+	s.giveTurn()
+	s.awaited.Store(true)
+	n, err := s.Conn.Read(b)
+	s.awaited.Store(false)
+	if err == nil {
+		s.door.handshakes.turns <- struct{}{}
+		s.hasTurn = true
+	}
+	return n, err
+}
+
+func (s *socket) Write(b []byte) (int, error) {
+	if s.caller == nil {
+		s.giveTurn() // the write may block, and a read comes next
+	}
+	return s.Conn.Write(b)
+}
+
+func (s *socket) giveTurn() {
+	if s.hasTurn {
+		s.hasTurn = false
+		<-s.door.handshakes.turns
+	}
+}
+
+// A conn is an authenticated connection.
+type conn struct {
+	net.Conn
+	socket  *socket
+	expires time.Time // with its certificate
+}
+
+func (c *conn) caller() *caller { return c.socket.caller }
+
+// cut closes the connection without a word, so it cannot block.
+func (c *conn) cut() {
+	c.socket.Close()
+	if c.caller().disconnect(c) {
+		c.socket.door.counts.connections.Add(-1)
+	}
+}
+
+func (c *conn) Close() error {
+	defer c.cut()
+	return c.Conn.Close()
+}
+
+// A handover is a listener whose connections the door has already accepted.
+type handover struct {
+	conns  chan net.Conn
+	closed chan struct{}
+	once   sync.Once
+}
+
+func newHandover() *handover {
+	return &handover{conns: make(chan net.Conn), closed: make(chan struct{})}
+}
+
+func (h *handover) give(c *conn) {
+	select {
+	case h.conns <- c:
+	case <-h.closed:
+		c.cut()
+	}
+}
+
+func (h *handover) Accept() (net.Conn, error) {
+	select {
+	case c := <-h.conns:
+		return c, nil
+	case <-h.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (h *handover) Close() error {
+	h.once.Do(func() { close(h.closed) })
+	return nil
+}
+
+func (h *handover) Addr() net.Addr { return &net.TCPAddr{} }

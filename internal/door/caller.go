@@ -1,0 +1,249 @@
+package door
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/identity"
+)
+
+const (
+	// A caller may send this many bytes for each request of its rate, and in
+	// any case a full batch a second.
+	bytesPerRequest = 256
+	// readCost is the least that one read is charged, since dribbled bytes cost a system call each.
+	readCost = 128
+	// maxReceiving is how many plain calls of one caller are read at once. The
+	// others hold no more than their flow-control windows.
+	maxReceiving = 8
+)
+
+// A caller is one identity, over all its connections to this door. It outlives
+// them while it has calls in flight, passes or debts, so reconnecting resets nothing.
+type caller struct {
+	id        domain.TerminalID
+	gateway   bool
+	limits    domain.CallerLimits
+	receiving chan struct{}
+
+	mu        sync.Mutex
+	conns     []*conn    // oldest first; beyond the limit, the oldest is closed
+	sessions  []*session // oldest first
+	listeners []*session // those that listen, oldest first
+	streams   int
+	calls     int // plain calls that are open
+	inFlight  int // by weight
+	requests  bucket
+	bytes     bucket
+	passes    passes
+}
+
+// A bucket lets a second's worth through at once. It holds the time at which it will be full again.
+type bucket time.Duration
+
+// take charges for n and returns the debt: how long until that would have been allowed.
+func (b *bucket) take(n, perSecond int, now time.Duration) time.Duration {
+	full := max(time.Duration(*b), now) + time.Duration(n)*time.Second/time.Duration(perSecond)
+	*b = bucket(full)
+	return max(full-now-time.Second, 0)
+}
+
+// try is take, but charges nothing if there would be a debt.
+func (b *bucket) try(n, perSecond int, now time.Duration) time.Duration {
+	after := *b
+	debt := after.take(n, perSecond, now)
+	if debt == 0 {
+		*b = after
+	}
+	return debt
+}
+
+func (c *caller) chargeBytes(n int, now time.Duration) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes.take(max(n, readCost), max(c.limits.RequestsPerSecond*bytesPerRequest, maxMessage), now)
+}
+
+// chargePing returns the debt that a batch with no requests leaves.
+func (c *caller) chargePing(now time.Duration) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.requests.take(1, c.limits.RequestsPerSecond, now)
+}
+
+// connect files a connection under its caller.
+func (d *Door) connect(who identity.Identity, newest *conn) {
+	d.counts.connections.Add(1)
+	d.mu.Lock()
+	c := d.callers[who.Terminal]
+	if c == nil {
+		c = &caller{id: who.Terminal, gateway: who.Role == identity.RoleGateway, limits: d.Limits.Gateway}
+		if who.Role == identity.RoleTerminal {
+			c.limits = d.Limits.Terminal
+		}
+		c.receiving = make(chan struct{}, maxReceiving)
+		d.callers[c.id] = c
+	}
+	newest.socket.caller = c
+	c.mu.Lock()
+	c.conns = append(c.conns, newest)
+	// The oldest goes, not the newest: it may be dead, and would lock its terminal out for minutes.
+	surplus := slices.Clone(c.conns[:max(len(c.conns)-c.limits.Connections, 0)])
+	c.mu.Unlock()
+	d.mu.Unlock()
+
+	for _, old := range surplus {
+		d.counts.cut.Add(1)
+		old.cut()
+	}
+}
+
+// disconnect reports whether the connection was still filed.
+func (c *caller) disconnect(gone *conn) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return remove(&c.conns, gone)
+}
+
+func remove[T comparable](from *[]T, item T) bool {
+	i := slices.Index(*from, item)
+	if i >= 0 {
+		*from = slices.Delete(*from, i, i+1)
+	}
+	return i >= 0
+}
+
+func (c *caller) hangUp() {
+	c.mu.Lock()
+	conns := slices.Clone(c.conns)
+	c.mu.Unlock()
+	for _, conn := range conns {
+		conn.cut()
+	}
+}
+
+// open counts a stream or a plain call, until the returned function is called.
+func (c *caller) open(stream bool) (func(), *domain.Problem) {
+	count, most, what := &c.calls, min(c.limits.InFlight, maxOpenCalls), "plain calls"
+	if stream {
+		count, most, what = &c.streams, 2*c.limits.Connections, "streams"
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if *count >= most {
+		return nil, domain.Refuse(domain.Quota, "%s has %d %s open at this server: let one end first", c.id, most, what).After(retrySoon)
+	}
+	*count++
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		*count--
+	}, nil
+}
+
+func (c *caller) allSessions() []*session {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.sessions)
+}
+
+// sweep drops expired passes, and returns the connections that must be cut.
+func (c *caller) sweep(now time.Duration) (doomed []*conn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.passes.expire(now)
+	for _, s := range c.sessions {
+		if s.out.stuck(now) {
+			doomed = append(doomed, s.conn)
+		}
+	}
+	for _, conn := range c.conns {
+		if time.Now().After(conn.expires) {
+			doomed = append(doomed, conn)
+		}
+	}
+	return doomed
+}
+
+func (d *Door) forgetIdle(now time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	maps.DeleteFunc(d.callers, func(_ domain.TerminalID, c *caller) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return len(c.conns)+c.streams+c.calls+c.inFlight+len(c.passes.held) == 0 &&
+			time.Duration(max(c.requests, c.bytes)) <= now
+	})
+}
+
+func (d *Door) caller(id domain.TerminalID) *caller {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.callers[id]
+}
+
+func (d *Door) allCallers() []*caller {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return slices.AppendSeq(make([]*caller, 0, len(d.callers)), maps.Values(d.callers))
+}
+
+// listener returns a terminal's newest listening session, or nil.
+func (d *Door) listener(id domain.TerminalID) (*caller, *session) {
+	c := d.caller(id)
+	if c == nil {
+		return nil, nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.listeners) == 0 {
+		return c, nil
+	}
+	return c, c.listeners[len(c.listeners)-1]
+}
+
+func (d *Door) join(s *session, listen bool) {
+	c := s.conn.caller()
+	d.counts.sessions.Add(1)
+	d.presence.Lock()
+	defer d.presence.Unlock()
+	c.mu.Lock()
+	c.sessions = append(c.sessions, s)
+	if listen {
+		c.listeners = append(c.listeners, s)
+	}
+	c.mu.Unlock()
+	if listen {
+		d.Backend.Arrive(c.id)
+	}
+}
+
+// stopListening lets the newest listener that remains take over. Invitations
+// may have been lost with s, so the terminal arrives again.
+func (d *Door) stopListening(s *session) {
+	c := s.conn.caller()
+	d.presence.Lock()
+	defer d.presence.Unlock()
+	c.mu.Lock()
+	wasNewest := len(c.listeners) > 0 && c.listeners[len(c.listeners)-1] == s
+	remove(&c.listeners, s)
+	others := len(c.listeners) > 0
+	c.mu.Unlock()
+	switch {
+	case wasNewest && others:
+		d.Backend.Arrive(c.id)
+	case wasNewest:
+		d.Backend.Depart(c.id)
+	}
+}
+
+func (d *Door) part(s *session) {
+	c := s.conn.caller()
+	d.counts.sessions.Add(-1)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	remove(&c.sessions, s)
+}

@@ -1,0 +1,197 @@
+package door
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+const (
+	sweepEvery = 2 * time.Second
+	// linger is how long a stopping door gives terminals to hang up by
+	// themselves, once all that it took is answered.
+	linger = 250 * time.Millisecond
+)
+
+// A Config is what a door needs.
+type Config struct {
+	Server    domain.ServerID
+	Topology  *domain.Topology
+	Addresses func() []string // of every door
+	Limits    domain.Limits
+	TLS       *tls.Config
+	Backend   Backend
+	Log       *slog.Logger
+}
+
+// A Door serves terminals and operators on one port.
+type Door struct {
+	Config
+	started time.Time
+
+	handshakes *handshakes
+	shedder    *shedder
+	counts     counts
+	writers    writers
+
+	grpc      *grpc.Server
+	http      *http.Server
+	health    *health.Server
+	grpcConns *handover
+	httpConns *handover
+	draining  atomic.Bool
+	stopping  context.Context
+	beginStop context.CancelFunc
+
+	// presence keeps calls of Arrive and Depart in the order of the changes that
+	// they report. Nothing that the backend calls takes it.
+	presence sync.Mutex
+
+	mu      sync.RWMutex // taken before any caller's
+	callers map[domain.TerminalID]*caller
+}
+
+// New returns a door that is ready to Serve.
+func New(config Config) *Door {
+	config.Log = cmp.Or(config.Log, slog.Default())
+	config.TLS = config.TLS.Clone()
+	// The server's order decides. gRPC clients offer only h2, and curl offers
+	// both, so the handshake alone tells gRPC from JSON.
+	config.TLS.NextProtos = []string{"http/1.1", "h2"}
+	config.TLS.DynamicRecordSizingDisabled = true // one record, and so one write, for a batch
+
+	d := &Door{
+		Config:     config,
+		started:    time.Now(),
+		handshakes: newHandshakes(),
+		shedder:    newShedder(config.Topology.Shards()),
+		health:     health.NewServer(),
+		grpcConns:  newHandover(),
+		httpConns:  newHandover(),
+		callers:    make(map[domain.TerminalID]*caller),
+	}
+	d.stopping, d.beginStop = context.WithCancel(context.Background())
+	d.writers = writers{work: make(chan *session), stop: d.stopping.Done()}
+	d.grpc, d.http = d.newGRPC(), d.newHTTP()
+	return d
+}
+
+// now is the door's monotonic clock.
+func (d *Door) now() time.Duration { return time.Since(d.started) }
+
+// Serve admits connections until Stop, and then returns nil. Call it once.
+func (d *Door) Serve(l net.Listener) error {
+	defer context.AfterFunc(d.stopping, func() { l.Close() })()
+	go d.grpc.Serve(d.grpcConns)
+	go d.http.Serve(d.httpConns)
+	go d.sweep()
+	return d.accept(l)
+}
+
+// Stop sends terminals elsewhere, answers what the door has taken, and closes
+// every connection. If ctx ends first, it closes them then.
+func (d *Door) Stop(ctx context.Context) {
+	d.beginStop()
+	d.health.Shutdown()
+	d.sayLeave()
+
+	var gone sync.WaitGroup
+	defer gone.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	gone.Go(d.grpc.GracefulStop)
+	gone.Go(func() { d.http.Shutdown(ctx) })
+	pollUntil(ctx, func() bool { return d.counts.inFlight.Load() == 0 })
+	defer time.AfterFunc(linger, cancel).Stop()
+	pollUntil(ctx, func() bool { return d.counts.connections.Load() == 0 })
+
+	d.handshakes.closeAll()
+	for _, c := range d.allCallers() {
+		c.hangUp()
+	}
+	d.grpcConns.Close()
+	d.httpConns.Close()
+	d.grpc.Stop()
+}
+
+func pollUntil(ctx context.Context, done func() bool) {
+	for !done() && sleep(ctx, 2*time.Millisecond) {
+	}
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Leaving reports whether the door is draining or stopping.
+func (d *Door) Leaving() bool { return d.draining.Load() || d.stopping.Err() != nil }
+
+func (d *Door) sayLeave() {
+	for _, c := range d.allCallers() {
+		for _, s := range c.allSessions() {
+			s.out.post(func(m *mail) { m.leave = true })
+		}
+	}
+}
+
+// Invite passes an invitation to a terminal, if it listens here. The invitation
+// must not change afterwards.
+func (d *Door) Invite(to domain.TerminalID, invitation *domain.Invitation) {
+	c, s := d.listener(to)
+	if s == nil {
+		return
+	}
+	c.grantVote(invitation.ID, d.now()+invitation.Remaining)
+	if s.out.invite(invitation) {
+		d.counts.invitations.Add(1)
+	} else {
+		d.counts.dropped.Add(1)
+	}
+}
+
+// Notify passes an outcome to a terminal, if it listens here. The payment must
+// not change afterwards.
+func (d *Door) Notify(to domain.TerminalID, payment *domain.Payment) {
+	if _, s := d.listener(to); s != nil && !s.out.notify(payment) {
+		d.counts.dropped.Add(1)
+	}
+}
+
+// Evict closes a revoked terminal's connections. It learns why when it comes back.
+func (d *Door) Evict(id domain.TerminalID) {
+	if c := d.caller(id); c != nil {
+		go c.hangUp()
+	}
+}
+
+// sweep does, for all callers at once, what would otherwise take a timer each.
+func (d *Door) sweep() {
+	for sleep(d.stopping, sweepEvery) {
+		now := d.now()
+		for _, c := range d.allCallers() {
+			for _, conn := range c.sweep(now) {
+				d.Log.Info("closing a connection that does not read, or whose certificate has expired", "terminal", c.id)
+				d.counts.cut.Add(1)
+				conn.cut()
+			}
+		}
+		d.forgetIdle(now)
+	}
+}

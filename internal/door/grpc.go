@@ -1,0 +1,197 @@
+package door
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
+	protocodec "google.golang.org/grpc/encoding/proto"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+const (
+	maxMessage = 1 << 20
+	// maxOpenCalls bounds one caller's plain calls. More than that belong on a stream.
+	maxOpenCalls = 2048
+)
+
+func (d *Door) newGRPC() *grpc.Server {
+	server := grpc.NewServer(
+		grpc.Creds(greeted{insecure.NewCredentials()}),
+		grpc.ForceServerCodecV2(lenientCodec{encoding.GetCodecV2(protocodec.Name)}),
+		grpc.StreamInterceptor(d.countStream),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.MaxRecvMsgSize(maxMessage),
+		grpc.MaxConcurrentStreams(maxOpenCalls),
+		grpc.MaxHeaderListSize(8<<10),
+		// TLS has a read buffer already, and an idle connection needs no write buffer.
+		grpc.ReadBufferSize(0),
+		grpc.SharedWriteBuffer(true),
+		// Fixed windows spare each request a ping to measure the path.
+		grpc.StaticStreamWindowSize(128<<10),
+		grpc.StaticConnWindowSize(1<<20),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
+	)
+	for _, service := range services {
+		desc := grpc.ServiceDesc{ServiceName: string(service.FullName()), Metadata: service.ParentFile().Path()}
+		for m := range methodsOf(service) {
+			// On the wire a plain call is a stream. Taken as one, it is counted before it is read.
+			handler := d.servePlain(m)
+			if m.IsStreamingClient() {
+				handler = d.serveSession
+			}
+			desc.Streams = append(desc.Streams, grpc.StreamDesc{StreamName: string(m.Name()), Handler: handler,
+				ClientStreams: m.IsStreamingClient(), ServerStreams: m.IsStreamingServer()})
+		}
+		server.RegisterService(&desc, nil)
+	}
+	server.RegisterService(asStreams(healthpb.Health_ServiceDesc), d.health)
+	reflection.Register(server)
+	return server
+}
+
+func asStreams(desc grpc.ServiceDesc) *grpc.ServiceDesc {
+	desc.Streams = append([]grpc.StreamDesc(nil), desc.Streams...)
+	for _, m := range desc.Methods {
+		desc.Streams = append(desc.Streams, grpc.StreamDesc{StreamName: m.MethodName, Handler: func(impl any, s grpc.ServerStream) error {
+			out, err := m.Handler(impl, s.Context(), s.RecvMsg, nil)
+			if err != nil {
+				return err
+			}
+			return s.SendMsg(out)
+		}})
+	}
+	desc.Methods = nil
+	return &desc
+}
+
+func (d *Door) countStream(impl any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	c := connOf(stream.Context()).caller()
+	done, p := c.open(info.IsClientStream)
+	if p != nil {
+		d.counts.overQuota.Add(1)
+		return statusOf(p)
+	}
+	defer done()
+	if !info.IsClientStream {
+		stream = gatedStream{stream, c.receiving}
+	}
+	return handler(impl, stream)
+}
+
+// A gatedStream takes its turn to be read, which bounds what half-sent messages can hold.
+type gatedStream struct {
+	grpc.ServerStream
+	turns chan struct{}
+}
+
+func (s gatedStream) RecvMsg(m any) error {
+	select {
+	case s.turns <- struct{}{}:
+		defer func() { <-s.turns }()
+		return s.ServerStream.RecvMsg(m)
+	case <-s.Context().Done():
+		return status.FromContextError(s.Context().Err()).Err()
+	}
+}
+
+func (d *Door) servePlain(m method) grpc.StreamHandler {
+	return func(_ any, stream grpc.ServerStream) error {
+		in := m.input.New().Interface()
+		if err := receive(stream, in); err != nil {
+			return err
+		}
+		out, p := d.plain(stream.Context(), connOf(stream.Context()).caller(), m, in)
+		if p != nil {
+			return statusOf(p)
+		}
+		return stream.SendMsg(out)
+	}
+}
+
+// greeted tells gRPC of the handshake that the door has already made.
+type greeted struct {
+	credentials.TransportCredentials
+}
+
+func (greeted) ServerHandshake(c net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return c, c.(*conn), nil
+}
+
+func (*conn) AuthType() string { return "tls" }
+
+func connOf(ctx context.Context) *conn {
+	p, _ := peer.FromContext(ctx)
+	return p.AuthInfo.(*conn)
+}
+
+// A parcel brings a decoding error to the handler. Left to itself gRPC would
+// call it an internal error, with no Problem.
+type parcel struct {
+	message proto.Message
+	err     error
+}
+
+type lenientCodec struct{ encoding.CodecV2 }
+
+func (c lenientCodec) Unmarshal(data mem.BufferSlice, v any) error {
+	if p, ok := v.(*parcel); ok {
+		p.err = c.CodecV2.Unmarshal(data, p.message)
+		return nil
+	}
+	return c.CodecV2.Unmarshal(data, v)
+}
+
+func receive(stream grpc.ServerStream, m proto.Message) error {
+	p := parcel{message: m}
+	if err := stream.RecvMsg(&p); err != nil {
+		return err
+	}
+	if p.err != nil {
+		return statusOf(domain.Refuse(domain.Malformed, "these bytes are not a %s: encode it as the proto files say", proto.MessageName(m)))
+	}
+	return nil
+}
+
+func statusOf(p *domain.Problem) error {
+	s, err := status.New(grpcCode(p), p.Error()).WithDetails(problemOut(p))
+	if err != nil {
+		panic(err) // problemOut makes only valid messages, and the code is never OK
+	}
+	return s.Err()
+}
+
+func grpcCode(p *domain.Problem) codes.Code {
+	switch p.Reason {
+	case domain.Unavailable:
+		return codes.Unavailable
+	case domain.Overloaded, domain.Quota, domain.QueueFull:
+		return codes.ResourceExhausted
+	case domain.Malformed, domain.Unbalanced, domain.BadAmount, domain.TooLarge, domain.WrongDigest:
+		return codes.InvalidArgument
+	case domain.NotPermitted:
+		return codes.PermissionDenied
+	case domain.Revoked:
+		return codes.Unauthenticated
+	case domain.IDReused, domain.AccountExists:
+		return codes.AlreadyExists
+	case domain.NotFound, domain.UnknownAccount:
+		return codes.NotFound
+	case domain.Busy, domain.VersionConflict:
+		return codes.Aborted
+	}
+	return codes.FailedPrecondition
+}

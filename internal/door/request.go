@@ -1,0 +1,203 @@
+package door
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+// bulky is the weight of a request whose answer can be a page or more. Others weigh 1.
+const bulky = 32
+
+// A request is one call on its way through the door, whether it came on a
+// stream, as a plain call or as JSON.
+type request struct {
+	door   *Door
+	caller *caller
+	call   call.Request
+
+	// The answer goes to session under tag, or else to reply.
+	session *session
+	tag     uint64
+	reply   chan<- call.Answer
+
+	weight   int
+	rank     rank
+	pass     passKey // in use by this request, or zero
+	usesUp   bool    // the pass
+	mayWait  bool    // for a voter
+	sent     time.Duration
+	shards   []domain.ShardID // the one that answers comes first
+	shardBuf [6]domain.ShardID
+}
+
+// submit admits a request and passes it on, or returns why not. The backend must be flushed afterwards.
+func (r *request) submit(now time.Duration) *domain.Problem {
+	d := r.door
+	d.counts.requests.Add(1)
+	// Counted first, so that Stop either waits for this request or is seen by it.
+	d.counts.inFlight.Add(1)
+	r.sent = now
+	if p := r.admit(); p != nil {
+		d.counts.inFlight.Add(-1)
+		return p
+	}
+	if f, ok := r.call.(*feed); ok {
+		go func() { r.answered(d.readFeed(r.caller, f)) }()
+	} else {
+		d.Backend.Submit(r.caller.makes(r.call), r.answered)
+	}
+	return nil
+}
+
+func (c *caller) makes(r call.Request) call.Call {
+	return call.Call{Caller: c.id, Gateway: c.gateway, Request: r}
+}
+
+func (r *request) admit() *domain.Problem {
+	d, c := r.door, r.caller
+	if d.stopping.Err() != nil {
+		return d.stopped()
+	}
+	r.classify()
+	if p := c.take(r); p != nil {
+		d.counts.overQuota.Add(1)
+		return p
+	}
+	if r.pass != 0 || c.id.Operator() {
+		r.rank = neverShed
+		return nil
+	}
+	if after := d.shedder.admit(c.id.Member(), r.shards, r.rank, r.sent); after > 0 {
+		d.counts.shed.Add(1)
+		p := &domain.Problem{Reason: domain.Overloaded, RetryAfter: after,
+			Message: "a shard is overloaded, and your member has its share of it: wait, then ask again"}
+		c.giveBack(r, p, r.sent)
+		return p
+	}
+	return nil
+}
+
+func (d *Door) stopped() *domain.Problem {
+	return domain.Refuse(domain.Unavailable, "server %d is stopping: ask another", d.Server)
+}
+
+func (r *request) classify() {
+	t := r.door.Topology
+	r.weight, r.rank = 1, shedLast
+	r.shards = append(r.shardBuf[:0], r.call.Shard(t))
+	switch k := r.call.(type) {
+	case *call.Pay:
+		r.rank, r.mayWait = shedFirst, k.Wait && needsVotes(&k.Terms, r.caller.id)
+		for _, leg := range k.Terms.Legs[:min(len(k.Terms.Legs), domain.MaxLegs)] {
+			if shard := t.ShardOfAccount(leg.Account); !slices.Contains(r.shards, shard) {
+				r.shards = append(r.shards, shard)
+			}
+		}
+	case *call.Vote:
+		r.mayWait = k.Wait
+	case *call.Status, *call.Acquire:
+		r.rank = shedFirst
+	case *call.Statement, *call.Inspect:
+		r.weight = bulky
+	case *feed:
+		r.weight, r.rank, r.shards = bulky, shedFirst, nil
+	}
+	r.weight = min(r.weight, r.caller.limits.InFlight, r.caller.limits.RequestsPerSecond)
+}
+
+func needsVotes(t *domain.Terms, proposer domain.TerminalID) bool {
+	other := func(party domain.TerminalID) bool { return party != 0 && party != proposer }
+	return t.VoteLater || slices.ContainsFunc(t.Voters, other) ||
+		slices.ContainsFunc(t.Legs, func(l domain.Leg) bool { return other(l.Signer) }) ||
+		slices.ContainsFunc(t.Fences, func(f domain.Fence) bool { return other(f.Holder) })
+}
+
+// take charges a request to its caller's quotas, and finds its pass if it has one.
+func (c *caller) take(r *request) *domain.Problem {
+	key, once := passFor(r.call)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if key != 0 && c.passes.use(key) {
+		r.pass, r.usesUp = key, once
+	}
+	if r.pass == 0 && c.inFlight+r.weight > c.limits.InFlight {
+		return &domain.Problem{Reason: domain.Quota, RetryAfter: retrySoon,
+			Message: "too many of your requests are in flight at this server: wait for some answers"}
+	}
+	if !r.usesUp {
+		if debt := c.requests.try(r.weight, c.limits.RequestsPerSecond, r.sent); debt > 0 {
+			c.passes.putBack(r.pass)
+			return &domain.Problem{Reason: domain.Quota, RetryAfter: max(debt, retrySoon),
+				Message: "you are over your rate of requests at this server: slow down, or ask the operator for a higher limit"}
+		}
+	}
+	if r.pass == 0 {
+		c.inFlight += r.weight
+	}
+	return nil
+}
+
+// giveBack undoes take, and learns from the answer.
+func (c *caller) giveBack(r *request, answer call.Answer, now time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p, failed := answer.(*domain.Problem)
+	switch {
+	case r.pass == 0:
+		c.inFlight -= r.weight
+	case failed && passing(p), !failed && !r.usesUp:
+		c.passes.putBack(r.pass)
+	default:
+		c.passes.drop(r.pass)
+	}
+	c.learn(r.call, answer, now)
+}
+
+// passing reports whether the same request should be made again.
+func passing(p *domain.Problem) bool {
+	return p.Reason == domain.Unavailable || p.Reason == domain.Overloaded || p.Reason == domain.Quota
+}
+
+// answered runs on the backend's goroutine, so it only takes short locks.
+func (r *request) answered(answer call.Answer) {
+	d, now := r.door, r.door.now()
+	r.measure(answer, now)
+	if r.rank != neverShed {
+		d.shedder.release(r.caller.id.Member(), r.shards)
+	}
+	r.caller.giveBack(r, answer, now)
+	if r.session != nil {
+		r.session.out.respond(response{r.tag, r.weight, answer})
+	} else {
+		r.reply <- answer
+	}
+	d.counts.inFlight.Add(-1)
+}
+
+// measure passes on what an answer's delay says of its shard. A failure, or a
+// wait that ran out, says nothing: another shard may be dead.
+func (r *request) measure(answer call.Answer, now time.Duration) {
+	d := r.door
+	if p, ok := answer.(*domain.Problem); ok {
+		if p.Reason == domain.Unavailable {
+			d.counts.unavailable.Add(1)
+		}
+		return
+	}
+	if len(r.shards) == 0 || call.Reads(r.call) || r.caller.id.Operator() {
+		return
+	}
+	if pay, ok := r.call.(*call.Pay); ok && pay.Wait {
+		state := answer.(*domain.Payment).State
+		if !r.mayWait && state != domain.Aborted {
+			d.counts.waits.add(now - r.sent)
+		}
+		if state == domain.Pending {
+			return
+		}
+	}
+	d.shedder.observe(r.shards[0], r.sent, now, r.mayWait)
+}
