@@ -1,0 +1,149 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+type (
+	instant  = history.Time
+	terminal = history.Terminal
+)
+
+const never = history.Never
+
+type event struct{ history.Event }
+
+// refused reports whether the server said that the attempt had no effect.
+func (e *event) refused() bool { return e.Response.GetProblem().GetFate() == pb.Fate_FATE_REFUSED }
+
+func (e *event) refusedAs(code pb.Code) bool {
+	return e.refused() && e.Response.GetProblem().GetCode() == code
+}
+
+// succeeded reports whether the attempt got a result.
+func (e *event) succeeded() bool { return e.Response != nil && e.Response.GetProblem() == nil }
+
+// doneBy returns when an attempt that was not refused had had its effect.
+func (e *event) doneBy() instant {
+	if e.succeeded() {
+		return e.End
+	}
+	return never
+}
+
+// told returns what the terminal was told of a payment, or nil.
+func (e *event) told() *pb.Payment { return cmp.Or(e.Outcome, e.Response.GetPayment()) }
+
+func (e *event) String() string {
+	switch e.Kind {
+	case history.KindInvitation:
+		return fmt.Sprintf("%v %v was invited to %s", e.End, e.Terminal, brief(e.Invitation.GetTerms()))
+	case history.KindOutcome:
+		return fmt.Sprintf("%v %v was notified of %s", e.End, e.Terminal, brief(e.Outcome))
+	case history.KindForced:
+		return fmt.Sprintf("%v an operator ended %s", e.Start, brief(e.Forced))
+	}
+	answer := "no answer"
+	if e.Response != nil {
+		answer = brief(e.Response)
+	}
+	return fmt.Sprintf("%v %v sent %s; %v got %s", e.Start, e.Terminal, brief(e.Request), e.End, answer)
+}
+
+// brief prints a message on one line, without the parts that a whole trace shares.
+func brief(m proto.Message) string {
+	m = proto.Clone(m)
+	switch m := m.(type) {
+	case *pb.Request:
+		m.Tag = 0
+		if pay := m.GetPay(); pay != nil {
+			pay.Id = nil
+		} else if vote := m.GetVote(); vote != nil {
+			vote.Id, vote.Digest = nil, fmt.Appendf(nil, "%.4x", vote.Digest)
+		} else if status := m.GetStatus(); status != nil {
+			status.Id = nil
+		}
+	case *pb.Response:
+		m.Tag = 0
+		if payment := m.GetPayment(); payment != nil {
+			payment.Id, payment.Detail = nil, nil
+		}
+	case *pb.Payment:
+		m.Id = nil
+	}
+	return fmt.Sprintf("%.400s", strings.Join(strings.Fields(prototext.MarshalOptions{}.Format(m)), " "))
+}
+
+// orCaller fills in a terminal that was left out.
+func orCaller(t *pb.Terminal, caller terminal) terminal {
+	return cmp.Or(history.TerminalOf(t), caller)
+}
+
+// orDefault reads a vote timeout or a lease's length. The cluster may cut it.
+func orDefault(ms uint32) time.Duration {
+	return cmp.Or(time.Duration(ms)*time.Millisecond, defaultTimeout)
+}
+
+// lessDrift returns the least that a recording clock can advance while a
+// server's clock advances by d.
+func lessDrift(d time.Duration) time.Duration { return d - d/1000 }
+
+type paymentID struct {
+	proposer terminal
+	anchor   uint64
+	key      string
+}
+
+func (id paymentID) String() string {
+	return fmt.Sprintf("payment %v/%d/%x", id.proposer, id.anchor, id.key)
+}
+
+func (id paymentID) proto() *pb.PaymentId {
+	return &pb.PaymentId{Proposer: id.proposer.Proto(), Anchor: id.anchor, Key: []byte(id.key)}
+}
+
+// paymentOf returns the payment that an event is about, if any.
+func paymentOf(e *event) (paymentID, bool) {
+	r := e.Request
+	id := cmp.Or(r.GetPay().GetId(), r.GetVote().GetId(), r.GetCancel().GetId(), r.GetStatus().GetId(),
+		e.Invitation.GetId(), e.Outcome.GetId())
+	return paymentID{orCaller(id.GetProposer(), e.Terminal), id.GetAnchor(), string(id.GetKey())}, id != nil
+}
+
+type resourceID struct {
+	account uint64
+	owner   uint32
+	name    string
+}
+
+func newResourceID(r *pb.Resource, caller terminal) resourceID {
+	if r.GetAccount() != 0 {
+		return resourceID{account: r.GetAccount(), name: r.GetName()}
+	}
+	return resourceID{owner: cmp.Or(r.GetOwner(), caller.Member()), name: r.GetName()}
+}
+
+func (id resourceID) String() string {
+	if id.account != 0 {
+		return fmt.Sprintf("account %d", id.account)
+	}
+	return fmt.Sprintf("resource %d/%q", id.owner, id.name)
+}
+
+// resourceOf returns the resource that an event is about, if any.
+func resourceOf(e *event) (resourceID, bool) {
+	r := e.Request
+	resource := cmp.Or(r.GetAcquire().GetResource(), r.GetAwait().GetResource(), r.GetRenew().GetResource(),
+		r.GetRelease().GetResource(), r.GetInspect().GetResource(), r.GetDeclarePool().GetResource(),
+		r.GetPut().GetResource(), r.GetGet().GetResource(), r.GetCheckToken().GetResource(), e.Forced.GetResource())
+	return newResourceID(resource, e.Terminal), resource != nil
+}

@@ -1,0 +1,206 @@
+package check
+
+import (
+	"cmp"
+	"errors"
+	"hash/maphash"
+	"iter"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+)
+
+// parts is how many pieces the subjects are dealt into. A worker holds one
+// piece at a time.
+const parts = 512
+
+// A shelf collects items from every worker without locks, by part.
+type shelf[T any] [][parts][]T
+
+func (s shelf[T]) put(w *worker, key uint64, item T) {
+	pile := &s[w.index][key%parts]
+	*pile = append(*pile, item)
+}
+
+// take removes and returns one part.
+func (s shelf[T]) take(part int) []T {
+	piles := make([][]T, len(s))
+	for i := range s {
+		piles[i], s[i][part] = s[i][part], nil
+	}
+	return slices.Concat(piles...)
+}
+
+// An entry files an event under its subject's hash, or under an account's number.
+type entry struct {
+	key uint64
+	ref history.Ref
+}
+
+var seed = maphash.MakeSeed()
+
+func hash[K comparable](subject K) uint64 { return maphash.Comparable(seed, subject) }
+
+// load opens a history and files every event under its subject.
+func load(dir string, options Options) (*run, error) {
+	h, err := history.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if options.ClockError == 0 && h.Machines() > 1 {
+		options.ClockError = DefaultClockError
+	}
+	n := runtime.GOMAXPROCS(0)
+	r := &run{
+		Options: options, history: h, setup: newSetup(),
+		payments: make(shelf[entry], n), resources: make(shelf[entry], n), accountReads: make(shelf[entry], n),
+		writes: make(shelf[paymentWrite], n), legs: make(shelf[leg], n),
+	}
+
+	batches := make(chan []history.Ref, n)
+	var filing, scanning sync.WaitGroup
+	for i := range n {
+		w := &worker{run: r, index: i}
+		r.workers = append(r.workers, w)
+		filing.Go(func() {
+			for batch := range batches {
+				for _, ref := range batch {
+					w.file(ref)
+				}
+			}
+		})
+	}
+	failures := make([]error, h.Files())
+	for i := range failures {
+		scanning.Go(func() { failures[i] = scan(h, i, batches) })
+	}
+	scanning.Wait()
+	close(batches)
+	filing.Wait()
+	r.setup.sort()
+
+	if err := errors.Join(errors.Join(failures...), r.err()); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	return r, nil
+}
+
+func scan(h *history.History, file int, batches chan<- []history.Ref) error {
+	var batch []history.Ref
+	for ref, err := range h.Scan(file) {
+		if err != nil {
+			return err
+		}
+		if batch = append(batch, ref); len(batch) == 1024 {
+			batches <- batch
+			batch = make([]history.Ref, 0, 1024)
+		}
+	}
+	batches <- batch
+	return nil
+}
+
+func (w *worker) file(ref history.Ref) {
+	e, ok := w.read(ref)
+	if !ok {
+		return
+	}
+	w.setup.note(&e)
+	if e.Kind == history.KindAttempt {
+		w.timeAnswer(&e)
+	}
+	if id, ok := paymentOf(&e); ok {
+		key := hash(id)
+		w.payments.put(w, key, entry{key, ref})
+	} else if id, ok := resourceOf(&e); ok {
+		key := hash(id)
+		w.resources.put(w, key, entry{key, ref})
+	} else if e.Response.GetAccount() != nil {
+		key := cmp.Or(e.Request.GetGetAccount().GetAccount(), e.Request.GetSetDelegates().GetAccount())
+		w.accountReads.put(w, key, entry{key, ref})
+	}
+}
+
+// timeAnswer measures answers against their deadline. A late one is no breach,
+// because the client or its door may have been frozen or cut off.
+func (w *worker) timeAnswer(e *event) {
+	f := &w.report
+	f.Attempts++
+	if e.End == never {
+		return
+	}
+	took := e.End.Sub(e.Start) - w.ClockError
+	switch {
+	case took > answerWithin && e.Response == nil:
+		f.Unanswered++
+	case took > answerWithin:
+		f.LateAnswers++
+	}
+	if e.Response.GetProblem() != nil {
+		f.RefusalMax = max(f.RefusalMax, took)
+	}
+}
+
+// eachPart shares the parts out among the workers, and waits for them.
+func (r *run) eachPart(do func(w *worker, part int)) {
+	var next atomic.Int64
+	var working sync.WaitGroup
+	for _, w := range r.workers {
+		working.Go(func() {
+			for part := next.Add(1) - 1; part < parts; part = next.Add(1) - 1 {
+				do(w, int(part))
+			}
+		})
+	}
+	working.Wait()
+}
+
+// subjects yields each subject of a part with its events, in order of Start.
+func subjects[K comparable](w *worker, entries []entry, subjectOf func(*event) (K, bool)) iter.Seq2[K, []*event] {
+	return func(yield func(K, []*event) bool) {
+		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.key, b.key) })
+		for len(entries) > 0 {
+			var same []entry
+			same, entries = cutRun(entries, entries[0].key, func(e entry) uint64 { return e.key })
+			// One round, unless two subjects share a hash.
+			for events := w.readAll(same); len(events) > 0; {
+				subject, _ := subjectOf(events[0])
+				var others []*event
+				events = slices.DeleteFunc(events, func(e *event) bool {
+					s, _ := subjectOf(e)
+					if s != subject {
+						others = append(others, e)
+					}
+					return s != subject
+				})
+				if !yield(subject, events) {
+					return
+				}
+				events = others
+			}
+		}
+	}
+}
+
+func (w *worker) readAll(entries []entry) []*event {
+	events := make([]*event, 0, len(entries))
+	for _, entry := range entries {
+		if e, ok := w.read(entry.ref); ok {
+			events = append(events, &e)
+		}
+	}
+	slices.SortFunc(events, func(a, b *event) int { return cmp.Compare(a.Start, b.Start) })
+	return events
+}
+
+// cutRun splits off the items at the front that have the given key.
+func cutRun[T any](items []T, key uint64, keyOf func(T) uint64) (run, rest []T) {
+	n := 0
+	for n < len(items) && keyOf(items[n]) == key {
+		n++
+	}
+	return items[:n], items[n:]
+}

@@ -1,0 +1,170 @@
+package check
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A payment is what the history shows of one id.
+type payment struct {
+	id     paymentID
+	events []*event
+
+	// When anyone was first told that it exists, committed, or aborted.
+	loggedBy, committedBy, abortedBy instant
+	// The Start of the last attempt that was told pending.
+	pendingAt instant
+	// The last read of the final state that got a definite answer.
+	final *event
+
+	proposals []proposal
+	// The terms that the coordinator owned to. There should be one set at most.
+	accepted []terms
+}
+
+// A proposal is one set of terms that may have reached the coordinator.
+type proposal struct {
+	terms
+	from instant // its first attempt that was not refused
+}
+
+func newPayment(id paymentID, events []*event) *payment {
+	p := &payment{id: id, events: events, loggedBy: never, committedBy: never, abortedBy: never}
+	for _, e := range events {
+		told := e.told()
+		if pay := e.Request.GetPay(); pay != nil && e.Terminal == id.proposer && !e.refused() {
+			t := p.terms(pay.Terms)
+			if p.proposal(t) == nil {
+				p.proposals = append(p.proposals, proposal{t, e.Start})
+			}
+			// An id that was cancelled first is aborted whatever terms follow.
+			if told != nil && told.Reason != pb.Code_CODE_CANCELLED {
+				p.accept(t)
+			}
+		}
+		if e.Kind == history.KindFinal && (told != nil || e.refusedAs(pb.Code_CODE_NOT_FOUND)) {
+			p.final = e
+		}
+		if told == nil {
+			continue
+		}
+		if t := told.GetDetail().GetTerms(); t != nil {
+			p.accept(p.terms(t))
+		}
+		p.loggedBy = min(p.loggedBy, e.End)
+		switch {
+		case told.State == pb.State_STATE_COMMITTED:
+			p.committedBy = min(p.committedBy, e.End)
+		case told.State == pb.State_STATE_ABORTED:
+			p.abortedBy = min(p.abortedBy, e.End)
+		case e.Request != nil:
+			p.pendingAt = e.Start
+		}
+	}
+	return p
+}
+
+func (p *payment) terms(t *pb.Terms) terms { return terms{t, p.id.proposer} }
+
+func (p *payment) accept(t terms) {
+	if !slices.ContainsFunc(p.accepted, t.same) {
+		p.accepted = append(p.accepted, t)
+	}
+}
+
+func (p *payment) proposal(t terms) *proposal {
+	if i := slices.IndexFunc(p.proposals, func(q proposal) bool { return q.same(t) }); i >= 0 {
+		return &p.proposals[i]
+	}
+	return nil
+}
+
+// logged returns the proposal that the coordinator holds, or nil if the
+// history leaves that open.
+func (p *payment) logged() *proposal {
+	switch {
+	case len(p.accepted) > 0:
+		return p.proposal(p.accepted[0])
+	case len(p.proposals) == 1:
+		return &p.proposals[0]
+	}
+	return nil
+}
+
+// firstSent returns the Start of the first attempt that fits and was not refused.
+func (p *payment) firstSent(fits func(*event) bool) instant {
+	for _, e := range p.events {
+		if e.Request != nil && !e.refused() && fits(e) {
+			return e.Start
+		}
+	}
+	return never
+}
+
+func (p *payment) cancels(e *event) bool {
+	return e.Request.GetCancel() != nil && e.Terminal == p.id.proposer
+}
+
+// digestFits compares a vote's digest with those that servers gave out for the
+// terms. If they gave out none, it may fit and is not certain to.
+func (p *payment) digestFits(t terms, vote *event) (may, must bool) {
+	digest := vote.Request.GetVote().GetDigest()
+	if len(digest) == 0 {
+		return vote.Terminal == t.proposer, vote.Terminal == t.proposer
+	}
+	may = true
+	for _, e := range p.events {
+		shown, given := e.Invitation.GetTerms(), e.Invitation.GetDigest()
+		if detail := e.told().GetDetail(); detail != nil {
+			shown, given = detail.Terms, detail.Digest
+		}
+		if shown == nil || len(given) == 0 || !t.same(p.terms(shown)) {
+			continue
+		}
+		if bytes.Equal(given, digest) {
+			return true, true
+		}
+		may = false
+	}
+	return may, false
+}
+
+// yesFrom returns the earliest that a voter's yes to a proposal can have counted.
+func (p *payment) yesFrom(q *proposal, voter terminal) instant {
+	if !q.votes(voter) {
+		return q.from
+	}
+	return max(q.from, p.firstSent(func(e *event) bool {
+		if e.Terminal != voter || !e.Request.GetVote().GetYes() {
+			return false
+		}
+		may, _ := p.digestFits(q.terms, e)
+		return may
+	}))
+}
+
+// commitFrom returns the earliest that a proposal can have committed.
+func (p *payment) commitFrom(q *proposal) instant {
+	from := q.from
+	for _, voter := range q.voters() {
+		from = max(from, p.yesFrom(q, voter))
+	}
+	return from
+}
+
+// party reports whether a terminal may learn of the payment. If the terms are
+// not known, only the proposer's member and operators are certain to.
+func (p *payment) party(t terminal) (may, must bool) {
+	if t.Member() == 0 || t.Member() == p.id.proposer.Member() {
+		return true, true
+	}
+	q := p.logged()
+	if q == nil {
+		return true, false
+	}
+	is := slices.ContainsFunc(q.voters(), func(v terminal) bool { return v.Member() == t.Member() })
+	return is, is && len(p.accepted) > 0
+}

@@ -1,0 +1,160 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const (
+	readsPerBatch = 500
+	readStreams   = 24
+	rereadAfter   = 100 * time.Millisecond
+	// patience is how long one batch is asked again. It covers a long vote
+	// timeout, and a cluster that is still healing.
+	patience = 3 * time.Minute
+)
+
+// A reader asks many questions on streams, and records them as the final state.
+type reader struct {
+	doors  []pb.ClearingClient
+	record *history.Writer
+	weary  atomic.Bool // patience ran out once, so any definite answer will now do
+}
+
+// A verdict says whether an answer is the last that is needed.
+type verdict func(*pb.Request, *pb.Response) bool
+
+func (r *reader) readAll(ctx context.Context, batches iter.Seq[[]*pb.Request], settled verdict) error {
+	if len(r.doors) == 0 {
+		return errors.New("no doors to read from")
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	queue := make(chan []*pb.Request)
+	var reading sync.WaitGroup
+	for i := range readStreams {
+		reading.Go(func() {
+			s := stream{reader: r, door: i, hangUp: func() {}}
+			defer func() { s.hangUp() }()
+			for batch := range queue {
+				if err := s.read(ctx, batch, settled); err != nil {
+					cancel(err)
+				}
+			}
+		})
+	}
+	for batch := range batches {
+		if queue <- batch; ctx.Err() != nil {
+			break
+		}
+	}
+	close(queue)
+	reading.Wait()
+	return context.Cause(ctx)
+}
+
+// A stream has one batch in flight, and moves to the next door when it fails.
+type stream struct {
+	*reader
+	door   int
+	conn   pb.Clearing_ConnectClient
+	hangUp context.CancelFunc
+}
+
+// read asks until every request of a batch is settled.
+func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict) error {
+	for began := time.Now(); ; {
+		responses, trouble := s.exchange(ctx, batch)
+		late := time.Since(began) > patience
+		var again []*pb.Request
+		for i, request := range batch {
+			switch problem := responses[i].GetProblem(); {
+			case responses[i] == nil:
+			case problem != nil && !definite(request, problem):
+				trouble = fmt.Errorf("%v: %s", problem.Code, problem.Message)
+			case settled(request, responses[i]) || s.weary.Load():
+				continue
+			case late:
+				s.weary.Store(true)
+				continue
+			}
+			again = append(again, request)
+		}
+		if batch = again; len(batch) == 0 {
+			return nil
+		}
+		if late {
+			return fmt.Errorf("no answer to %s in %v: %w", brief(batch[0]), patience, trouble)
+		}
+		select {
+		case <-ctx.Done():
+			return errors.Join(context.Cause(ctx), trouble)
+		case <-time.After(rereadAfter):
+		}
+	}
+}
+
+// definite reports whether a problem is an answer about the final state. Liars
+// make up ids that cannot exist, but every account that is read was opened.
+func definite(request *pb.Request, problem *pb.Problem) bool {
+	return request.GetStatus() != nil && (problem.Code == pb.Code_CODE_NOT_FOUND || problem.Code == pb.Code_CODE_MALFORMED)
+}
+
+// exchange sends a batch once. A response is nil if none came.
+func (s *stream) exchange(ctx context.Context, batch []*pb.Request) (responses []*pb.Response, err error) {
+	responses = make([]*pb.Response, len(batch))
+	defer func() {
+		if err != nil {
+			s.hangUp()
+			s.conn, s.door = nil, s.door+1
+		}
+	}()
+	if err := ctx.Err(); err != nil {
+		return responses, err
+	}
+	message := &pb.ClientBatch{Requests: batch}
+	if s.conn == nil {
+		ctx, s.hangUp = context.WithCancel(ctx)
+		message.Hello = &pb.Hello{}
+	}
+	watchdog := time.AfterFunc(3*answerWithin, s.hangUp)
+	defer watchdog.Stop()
+	if s.conn == nil {
+		if s.conn, err = s.doors[s.door%len(s.doors)].Connect(ctx); err != nil {
+			return responses, err
+		}
+	}
+
+	attempts := make([]uint64, len(batch))
+	for i, request := range batch {
+		request.Tag = uint64(i + 1)
+		attempts[i] = s.record.SentFinal(request)
+	}
+	if err := s.conn.Send(message); err != nil {
+		return responses, err
+	}
+	for waiting := len(batch); waiting > 0; {
+		reply, err := s.conn.Recv()
+		if err != nil {
+			return responses, err
+		}
+		for _, response := range reply.Responses {
+			i := response.Tag - 1
+			if i >= uint64(len(batch)) || responses[i] != nil {
+				return responses, fmt.Errorf("an answer with tag %d, which is not awaited", response.Tag)
+			}
+			s.record.Answered(attempts[i], response)
+			responses[i] = response
+			waiting--
+		}
+	}
+	return responses, nil
+}

@@ -1,0 +1,272 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A resource is what the history shows of one lock, pool or leased account.
+type resource struct {
+	id     resourceID
+	events []*event
+	writes []paymentWrite
+
+	tickets      map[ticketID]*ticket
+	byTerminal   map[terminal][]*ticket
+	byToken      map[uint64]*lease
+	leases       []*lease // in order of token
+	declarations []*event // that may have had effect
+	longestTTL   time.Duration
+	forced       bool // an operator tried to end some lease
+}
+
+type ticketID struct {
+	waiter terminal
+	number uint64
+}
+
+// A ticket is one acquisition. If an Acquire is repeated after its ticket has
+// left the queue, the ticket joins again, so it can have several leases.
+type ticket struct {
+	ticketID
+	acquires    []*event // that were not refused
+	answers     []*event // standings, and refusals as not waiting
+	leases      []*lease
+	withdrawnAt instant // the first Release that names it
+}
+
+// A lease is one grant, and the bounds that the history puts on it.
+type lease struct {
+	token  uint64
+	holder terminal
+	slot   uint32
+	ticket *ticket // nil if only others saw the lease
+	grant  *event  // the first answer to show it
+
+	// It was granted between askedAt and seenAt.
+	askedAt, seenAt instant
+	// It was promised until promisedTo, unless ended by a request sent at givenUpAt.
+	promisedTo, givenUpAt instant
+	// It had certainly ended by endedBy, and its slot been granted again by succeededBy.
+	endedBy, succeededBy instant
+	ending, succession   *event // what shows that
+
+	renewals []*event // that were not refused
+}
+
+// heldTo returns until when its holder could rely on it.
+func (l *lease) heldTo() instant { return min(l.promisedTo, l.givenUpAt) }
+
+func (l *lease) end(by instant, shown *event) {
+	if by < l.endedBy {
+		l.endedBy, l.ending = by, shown
+	}
+}
+
+func (w *worker) checkResources(part int) {
+	writes := map[resourceID][]paymentWrite{}
+	for _, write := range w.writes.take(part) {
+		writes[write.resource] = append(writes[write.resource], write)
+	}
+	for id, events := range subjects(w, w.resources.take(part), resourceOf) {
+		w.checkResource(&resource{id: id, events: events, writes: writes[id]})
+		delete(writes, id)
+	}
+	for id, writes := range writes {
+		w.checkResource(&resource{id: id, writes: writes})
+	}
+}
+
+func (w *worker) checkResource(r *resource) {
+	r.findTickets()
+	w.findLeases(r)
+	if !w.checkTokens(r) {
+		return // all else takes the order of grants from their tokens
+	}
+	r.findEnds()
+	r.findSuccessors()
+	if w.Stall > 0 {
+		r.findExpiries(w.Stall)
+	}
+	w.checkExclusion(r)
+	puts := gatherPuts(r)
+	w.checkFencing(r, puts)
+	w.checkValue(r, puts)
+	w.checkFairness(r)
+}
+
+func (r *resource) findTickets() {
+	r.tickets, r.byTerminal = map[ticketID]*ticket{}, map[terminal][]*ticket{}
+	for _, e := range r.events {
+		acquire, await, release := e.Request.GetAcquire(), e.Request.GetAwait(), e.Request.GetRelease()
+		if e.Request.GetDeclarePool() != nil && !e.refused() {
+			r.declarations = append(r.declarations, e)
+		}
+		r.forced = r.forced || e.Forced != nil
+		if acquire == nil && await == nil && release.GetTicket() == 0 || e.refused() && !e.refusedAs(pb.Code_CODE_NOT_WAITING) {
+			continue
+		}
+		id := ticketID{e.Terminal, cmp.Or(acquire.GetTicket(), await.GetTicket(), release.GetTicket())}
+		t := r.tickets[id]
+		if t == nil {
+			t = &ticket{ticketID: id, withdrawnAt: never}
+			r.tickets[id] = t
+			r.byTerminal[id.waiter] = append(r.byTerminal[id.waiter], t)
+		}
+		if release != nil {
+			t.withdrawnAt = min(t.withdrawnAt, e.Start)
+			continue
+		}
+		// An Acquire that is told "not waiting" may have queued and been dropped.
+		if acquire != nil {
+			t.acquires = append(t.acquires, e)
+			r.longestTTL = max(r.longestTTL, orDefault(acquire.TtlMs))
+		}
+		if e.succeeded() || e.refused() {
+			t.answers = append(t.answers, e)
+		}
+	}
+}
+
+func (t *ticket) askedAt() instant {
+	if len(t.acquires) == 0 {
+		return never
+	}
+	return t.acquires[0].Start
+}
+
+// findLeases gathers every lease that an answer showed.
+func (w *worker) findLeases(r *resource) {
+	r.byToken = map[uint64]*lease{}
+	for _, e := range r.events {
+		if shown := cmp.Or(e.Response.GetStanding().GetLease(), e.Response.GetLease()); shown != nil {
+			w.noteLease(r, shown, e)
+		}
+		for _, shown := range e.Response.GetResource().GetHolders() {
+			w.noteLease(r, shown, e)
+		}
+	}
+	r.leases = slices.SortedFunc(maps.Values(r.byToken), func(a, b *lease) int { return cmp.Compare(a.token, b.token) })
+	w.report.Leases += len(r.leases)
+
+	for _, l := range r.leases {
+		tickets := r.byTerminal[l.holder]
+		if l.ticket != nil {
+			tickets = []*ticket{l.ticket}
+		}
+		for _, t := range tickets {
+			l.askedAt, l.givenUpAt = min(l.askedAt, t.askedAt()), min(l.givenUpAt, t.withdrawnAt)
+		}
+	}
+}
+
+func (w *worker) noteLease(r *resource, shown *pb.Lease, e *event) {
+	holder := orCaller(shown.Holder, e.Terminal)
+	l := r.byToken[shown.Token]
+	if l == nil {
+		l = &lease{
+			token: shown.Token, holder: holder, slot: shown.Slot,
+			askedAt: never, seenAt: never, givenUpAt: never, endedBy: never, succeededBy: never,
+		}
+		r.byToken[l.token] = l
+	}
+	t := l.ticket
+	if e.Response.GetStanding() != nil {
+		t = r.tickets[ticketID{e.Terminal, cmp.Or(e.Request.GetAcquire().GetTicket(), e.Request.GetAwait().GetTicket())}]
+	}
+	if holder != l.holder || shown.Slot != l.slot || l.ticket != nil && t != l.ticket || t != nil && t.waiter != holder {
+		w.report.breach(RisingTokens, r.id, []*event{l.grant, e}, "token %d names two different grants", l.token)
+		return
+	}
+	if t != l.ticket {
+		l.ticket, t.leases = t, append(t.leases, l)
+	}
+	if e.End < l.seenAt {
+		l.seenAt, l.grant = e.End, e
+	}
+	if shown.ValidForUs > 0 {
+		l.promisedTo = max(l.promisedTo, e.Start.Add(lessDrift(time.Duration(shown.ValidForUs)*time.Microsecond)))
+	}
+}
+
+// findEnds notes the requests that may have ended or extended each lease, and
+// the answers that show that it had ended.
+func (r *resource) findEnds() {
+	for _, e := range r.events {
+		release := e.Request.GetRelease()
+		if t := r.tickets[ticketID{e.Terminal, release.GetTicket()}]; release != nil && t != nil && e.succeeded() {
+			for _, l := range t.leases {
+				if l.seenAt < e.Start {
+					l.end(e.End, e)
+				}
+			}
+		}
+		l := r.byToken[tokenOf(e)]
+		if l == nil {
+			continue
+		}
+		releases := release != nil && e.Terminal == l.holder
+		if (releases || e.Forced != nil) && !e.refused() {
+			l.givenUpAt = min(l.givenUpAt, e.Start)
+		}
+		if e.Request.GetRenew() != nil && e.Terminal == l.holder && !e.refused() {
+			l.renewals = append(l.renewals, e)
+		}
+		// Until a lease is granted, its token is stale without having ended.
+		if l.seenAt < e.Start && (releases && e.succeeded() || e.refusedAs(pb.Code_CODE_STALE_TOKEN)) {
+			l.end(e.End, e)
+		}
+	}
+}
+
+func tokenOf(e *event) uint64 {
+	r := e.Request
+	return cmp.Or(r.GetRenew().GetToken(), r.GetRelease().GetToken(), r.GetPut().GetToken(),
+		r.GetCheckToken().GetToken(), e.Forced.GetToken())
+}
+
+// findSuccessors ends each lease by the first sight of a later one in its slot.
+func (r *resource) findSuccessors() {
+	firstSeen := map[uint32]*lease{}
+	for _, l := range slices.Backward(r.leases) {
+		next := firstSeen[l.slot]
+		if next != nil {
+			l.succeededBy, l.succession = next.seenAt, next.grant
+			l.end(next.seenAt, next.grant)
+		}
+		if next == nil || l.seenAt < next.seenAt {
+			firstSeen[l.slot] = l
+		}
+	}
+}
+
+// findExpiries ends each lease by the latest that it can have expired, if its
+// shard's clock stood still for no longer than stall.
+func (r *resource) findExpiries(stall time.Duration) {
+	for _, l := range r.leases {
+		ttl := r.longestTTL
+		if l.ticket != nil {
+			ttl = l.ticket.longestTTL()
+		}
+		latest := l.seenAt.Add(ttl + stall)
+		for _, e := range l.renewals {
+			if e.Start > latest {
+				break
+			}
+			// A renewal of unknown fate may have arrived at the last moment.
+			latest = max(latest, min(e.doneBy(), latest).Add(orDefault(e.Request.GetRenew().TtlMs)+stall))
+		}
+		l.end(latest, nil)
+	}
+}
+
+func (t *ticket) longestTTL() (ttl time.Duration) {
+	for _, e := range t.acquires {
+		ttl = max(ttl, orDefault(e.Request.GetAcquire().TtlMs))
+	}
+	return ttl
+}

@@ -1,0 +1,237 @@
+package check
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+func TestExclusion(t *testing.T) {
+	runPlants(t, []plant{
+		{"a second grant before expiry", OneHolder, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.wait(either(s, 10*time.Second, 9*time.Second))
+			s.do(bob, s.acquire(1), granted(2))
+		}},
+		{"a renewal is forgotten", OneHolder, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.wait(5 * time.Second)
+			s.do(alice, s.renew(1), either(s, unknown, renewed(1)))
+			s.wait(6 * time.Second)
+			s.do(bob, s.acquire(1), granted(2))
+		}},
+		{"a refused release ends the lease", OneHolder, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.do(alice, s.release(1), either(s, nil, shed))
+			s.do(bob, s.acquire(1), granted(2))
+		}},
+		{"only an operator ends another's lease", OneHolder, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.do(bob, s.release(1), nil)
+			if !s.planted {
+				s.Forced(&pb.EndLeaseRequest{Resource: s.resource, Token: 1})
+			}
+			s.do(bob, s.acquire(1), granted(2))
+		}},
+		{"one holder more than the pool has slots", OneHolder, func(s *story) {
+			s.declare(either[uint32](s, 3, 2))
+			s.do(alice, s.acquire(1), granted(1, 0))
+			s.do(bob, s.acquire(1), granted(2, 1))
+			s.do(carol, s.acquire(1), granted(3, 2))
+		}},
+		{"a shrunken pool is filled again", OneHolder, func(s *story) {
+			s.declare(3)
+			s.do(alice, s.acquire(1), granted(1, 2))
+			s.declare(either[uint32](s, 2, 1))
+			s.do(bob, s.acquire(1), granted(2, 0))
+		}},
+		{"tokens fall", RisingTokens, func(s *story) {
+			s.do(alice, s.acquire(1), granted(5))
+			s.wait(time.Minute)
+			s.do(bob, s.acquire(1), granted(either[uint64](s, 6, 4)))
+		}},
+		{"a token is issued twice", RisingTokens, func(s *story) {
+			s.do(alice, s.acquire(1), granted(5))
+			s.do(alice, s.acquire(either[uint64](s, 1, 2)), granted(5))
+		}},
+		{"a lease ends early", FullTerm, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.wait(either(s, 10*time.Second, 9*time.Second))
+			s.do(alice, s.renew(1), stale)
+		}},
+		{"a refused acquire is granted", NoCause, func(s *story) {
+			s.do(alice, s.acquire(1), either(s, unknown, shed))
+			s.do(alice, s.await(1), granted(1))
+		}},
+		{"a debit passes another's lease", LeasedAccount, func(s *story) {
+			s.resource = &pb.Resource{Account: 1}
+			colleague := &pb.Terminal{Member: 1, Number: 2}
+			s.do(colleague, s.acquire(1), granted(1))
+			s.do(alice, s.pay(transfer(1, 2, 10)), either(s, pending, committed))
+			s.do(colleague, s.release(1), released)
+			s.do(alice, s.status(), committed)
+		}},
+	})
+}
+
+func TestFencing(t *testing.T) {
+	runPlants(t, []plant{
+		{"a write after a successor", Fenced, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.wait(30 * time.Second)
+			s.do(bob, s.acquire(1), granted(2))
+			s.do(alice, s.put(1, 1, "a"), either(s, stale, written))
+		}},
+		{"a write after expiry, with no successor", Fenced, func(s *story) {
+			s.options.Stall = 5 * time.Second
+			s.do(alice, s.acquire(1), granted(1))
+			s.wait(9 * time.Second)
+			s.do(alice, s.renew(1), either(s, unknown, shed))
+			s.wait(9 * time.Second)
+			s.do(alice, s.fenced(transfer(1, 2, 10), 1), committed)
+		}},
+		{"only a repeat of an earlier write succeeds after release", Fenced, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.do(alice, s.put(1, 1, "a"), either(s, unknown, shed))
+			s.do(alice, s.release(1), released)
+			s.do(alice, s.put(1, 1, "a"), written)
+		}},
+		{"a refused stale write is read", Linearizable, func(s *story) {
+			s.do(alice, s.put(7, 1, "a"), stale)
+			s.do(alice, s.get(), either(s, stored(0, 0, ""), stored(7, 1, "a")))
+		}},
+		{"a borrowed token", Fenced, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.do(either(s, alice, bob), s.put(1, 1, "a"), written)
+		}},
+		{"an invented token, unless its grant was lost", Fenced, func(s *story) {
+			s.do(alice, s.acquire(1), either(s, unknown, shed))
+			s.do(alice, s.fenced(transfer(1, 2, 10), 99), committed)
+		}},
+		{"an ended lease is renewed", Fenced, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.do(alice, s.release(1), released)
+			s.do(alice, s.renew(1), either(s, stale, renewed(1)))
+		}},
+		{"an open payment outlives its lease", Fenced, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.do(alice, s.fenced(transfer(1, 2, 10, carol), 1), pending)
+			s.wait(11 * time.Second)
+			s.do(bob, s.acquire(1), either(s, queued(1), granted(2)))
+			s.do(carol, s.vote(true, digest), committed)
+			s.do(bob, s.await(1), granted(2))
+		}},
+		{"a fenced write lands after a newer grant", Balance, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.do(alice, s.fenced(transfer(1, 2, 10), 1), unknown)
+			s.wait(11 * time.Second)
+			s.do(bob, s.acquire(1), granted(2))
+			s.do(bob, accountRequest(2), balance(either(s, 110, 100), 0))
+			s.final(s.status(), committed)
+			s.final(accountRequest(2), balance(110, 0))
+		}},
+	})
+}
+
+func TestValues(t *testing.T) {
+	runPlants(t, []plant{
+		{"a stale read", Linearizable, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.do(alice, s.put(1, 1, "a"), written)
+			s.do(alice, s.put(1, 2, "b"), either(s, unknown, written))
+			s.do(bob, s.get(), stored(1, 1, "a"))
+			s.do(bob, s.get(), stored(1, 2, "b"))
+		}},
+		{"a version is written twice", Linearizable, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.do(alice, s.put(1, 1, "a"), either(s, nil, written))
+			s.do(alice, s.put(1, 1, "b"), written)
+		}},
+		{"a version is skipped", Linearizable, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.do(alice, s.put(1, 1, "a"), either(s, unknown, shed))
+			s.do(alice, s.put(1, 1, "b"), either(s, unknown, shed))
+			s.do(alice, s.put(1, 2, "c"), written)
+		}},
+		{"a lost Put lands after a newer grant", Linearizable, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.do(alice, s.put(1, 1, "a"), nil)
+			s.wait(11 * time.Second)
+			s.do(bob, s.acquire(1), granted(2))
+			s.do(bob, s.get(), either(s, stored(1, 1, "a"), stored(0, 0, "")))
+			s.do(bob, s.get(), stored(1, 1, "a"))
+		}},
+		{"a stale read from several pieces ago", Linearizable, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			const last = 3 * accessesPerPiece
+			for version := uint64(1); version <= last; version++ {
+				s.do(alice, s.put(1, version, strconv.Itoa(int(version))), unknown)
+			}
+			s.do(bob, s.get(), stored(1, last, strconv.Itoa(last)))
+			s.do(bob, s.get(), either(s, stored(1, last, strconv.Itoa(last)), stored(1, 2, "2")))
+		}},
+	})
+}
+
+func TestFairness(t *testing.T) {
+	runPlants(t, []plant{
+		{"grants out of order", FirstCome, func(s *story) {
+			answer := s.begin(alice, s.acquire(1))
+			if s.planted {
+				answer(queued(1))
+			}
+			s.do(bob, s.acquire(1), queued(1))
+			if !s.planted { // the two raced
+				answer(queued(2))
+			}
+			s.do(bob, s.await(1), granted(1))
+			s.do(bob, s.release(1), released)
+			s.do(alice, s.await(1), granted(2))
+		}},
+		{"a newcomer passes a waiter that is never served", FirstCome, func(s *story) {
+			s.do(alice, s.acquire(1), queued(1))
+			s.wait(7 * time.Second)
+			s.do(bob, s.acquire(1), granted(1))
+			s.do(alice, s.await(1), either(s, refusal(pb.Code_CODE_NOT_WAITING), queued(1)))
+		}},
+		{"a retry goes to the back, unless it had been silent", FirstCome, func(s *story) {
+			s.do(alice, s.acquire(1), queued(1))
+			s.do(bob, s.acquire(1), queued(2))
+			s.wait(either(s, 7*time.Second, time.Second))
+			s.do(alice, s.acquire(1), queued(2))
+			s.do(bob, s.await(1), granted(1))
+			s.do(bob, s.release(1), released)
+			s.do(alice, s.await(1), granted(2))
+		}},
+		{"a waiter that keeps asking is dropped", Served, func(s *story) {
+			s.do(alice, s.acquire(1), queued(1))
+			s.wait(either(s, 6*time.Second, 5*time.Second))
+			s.do(alice, s.await(1), refusal(pb.Code_CODE_NOT_WAITING))
+		}},
+		{"the queue stands still", Served, func(s *story) {
+			s.options.Stall = time.Second
+			s.do(bob, s.acquire(1), granted(1))
+			s.do(alice, s.acquire(1), queued(1))
+			for range 6 {
+				s.wait(4 * time.Second)
+				s.do(bob, s.renew(1), either(s, renewed(1), shed))
+				s.do(alice, s.await(1), queued(1))
+			}
+		}},
+	})
+}
+
+func TestStaleWritesAreCounted(t *testing.T) {
+	s := newStory(t, false)
+	s.do(alice, s.acquire(1), granted(1))
+	s.do(alice, s.put(1, 1, "a"), written)
+	s.do(alice, s.release(1), released)
+	s.do(alice, s.put(1, 2, "b"), stale)
+	s.do(alice, s.fenced(transfer(1, 2, 10), 1), told(pb.State_STATE_ABORTED, pb.Code_CODE_STALE_TOKEN))
+	s.do(bob, s.put(8, 2, "c"), written)
+	if r := s.verdict(); r.FencedWrites != 2 || r.StaleWritesSent != 3 || r.StaleWritesAccepted != 1 {
+		t.Errorf("got %+v", *r)
+	}
+}

@@ -1,0 +1,62 @@
+package check
+
+import (
+	"encoding/binary"
+	"flag"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+var benchPayments = flag.Int("payments", 200_000, "how many payments BenchmarkRun checks")
+
+// BenchmarkRun checks payments that each have a voter and a fee, so five records
+// and three legs, and reads the final balance of the fee account.
+func BenchmarkRun(b *testing.B) {
+	const files, accounts, fees = 8, 20_000_000, 4
+	s := newStory(b, false)
+	s.Opened(&pb.AccountRun{First: fees, Count: accounts, Owner: 1, Currency: "EUR", OpeningBalance: 1e9})
+	var writing sync.WaitGroup
+	for file := range uint64(files) {
+		w, err := history.Create(s.dir, "load")
+		if err != nil {
+			b.Fatal(err)
+		}
+		writing.Go(func() {
+			defer w.Close()
+			s := &story{Writer: w}
+			for n := range uint64(*benchPayments / files) {
+				payer := fees + 1 + rand.Uint64N(accounts-2)
+				s.id = &pb.PaymentId{Proposer: alice, Anchor: payer, Key: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n), file)}
+				terms := transfer(payer, payer+1, 10, bob)
+				terms.Legs[1].Amount--
+				terms.Legs = append(terms.Legs, &pb.Leg{Account: fees, Amount: 1, Currency: "EUR"})
+				outcome := told(pb.State_STATE_COMMITTED, 0)
+				outcome.GetPayment().Id = s.id
+
+				attempt := w.Sent(alice, s.pay(terms))
+				s.invite(bob, terms)
+				w.Answered(w.Sent(bob, s.vote(true, digest)), outcome)
+				w.Answered(attempt, outcome)
+			}
+		})
+	}
+	writing.Wait()
+	w, err := history.Create(s.dir, "final")
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer w.Close()
+	total := *benchPayments / files * files
+	w.Answered(w.SentFinal(accountRequest(fees)), balance(1e9+total, 0))
+
+	s.options.ClockError = 1
+	for b.Loop() {
+		if r := s.verdict(); r.Violations != 0 || r.Committed != total {
+			b.Fatal(r)
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const (
+	// Beyond about this many payments, only a sample of the plain commits is read
+	// again. Final balances still account for every one.
+	commitsToReread = 2_000_000
+	// About this many accounts that no payment names are read too.
+	idleAccountsToRead = 10_000
+)
+
+// Settle adds the final state to the history in dir, by reading it through the
+// given doors with an operator's credentials. Call it when every client has
+// stopped and every fault is healed. It waits for open payments to end and for
+// their holds to be returned; whatever outlasts its patience is left for Run
+// to report.
+func Settle(ctx context.Context, dir string, doors []pb.ClearingClient) error {
+	payments, accounts, err := questions(dir)
+	if err != nil {
+		return err
+	}
+	record, err := history.Create(dir, "final")
+	if err != nil {
+		return err
+	}
+	err = settle(ctx, &reader{doors: doors, record: record}, payments, accounts)
+	return errors.Join(err, record.Close())
+}
+
+func settle(ctx context.Context, r *reader, payments []statusQuestion, accounts []uint64) error {
+	missing, err := readStatuses(ctx, r, payments)
+	for err == nil {
+		if err := r.readAll(ctx, requests(accounts, accountRequest), nothingHeld); err != nil {
+			return fmt.Errorf("read final balances: %w", err)
+		}
+		// "Not found" is not final: a proposal may still have been on its way. The
+		// balances stand only if none arrived while they were read.
+		before := len(missing)
+		if missing, err = readStatuses(ctx, r, missing); err == nil && len(missing) == before {
+			return nil
+		}
+	}
+	return fmt.Errorf("read final statuses: %w", err)
+}
+
+type statusQuestion struct {
+	id     paymentID
+	detail bool
+}
+
+// questions returns the payments and the accounts that the final state must cover.
+func questions(dir string) (payments []statusQuestion, accounts []uint64, err error) {
+	r, err := load(dir, Options{})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer r.history.Close()
+
+	var mu sync.Mutex
+	named := make(shelf[uint64], len(r.workers))
+	r.eachPart(func(w *worker, part int) {
+		var doubtful, plain []statusQuestion
+		for id, events := range subjects(w, r.payments.take(part), paymentOf) {
+			p := newPayment(id, events)
+			if p.committedBy != never && len(p.proposals) == 1 {
+				plain = append(plain, statusQuestion{id: id})
+			} else if p.loggedBy != never || slices.ContainsFunc(events, func(e *event) bool { return e.Request.GetPay() != nil }) {
+				doubtful = append(doubtful, statusQuestion{id: id, detail: true})
+			}
+			for _, e := range events {
+				for _, l := range e.Request.GetPay().GetTerms().GetLegs() {
+					named.put(w, l.Account, l.Account)
+				}
+			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		// They are in order of a seeded hash, so the first are a fair sample.
+		payments = append(append(payments, doubtful...), plain[:min(len(plain), commitsToReread/parts)]...)
+	})
+	r.eachPart(func(w *worker, part int) {
+		numbers := named.take(part)
+		slices.Sort(numbers)
+		numbers = slices.DeleteFunc(slices.Compact(numbers), func(n uint64) bool { return r.setup.opening(n) == nil })
+		mu.Lock()
+		defer mu.Unlock()
+		accounts = append(accounts, numbers...)
+	})
+	accounts = append(accounts, r.setup.sample(idleAccountsToRead)...)
+	slices.Sort(accounts)
+	return payments, slices.Compact(accounts), r.err()
+}
+
+// readStatuses reads until each payment is decided, and returns those not found.
+func readStatuses(ctx context.Context, r *reader, payments []statusQuestion) (missing []statusQuestion, err error) {
+	var mu sync.Mutex
+	err = r.readAll(ctx, requests(payments, statusRequest), func(request *pb.Request, response *pb.Response) bool {
+		if response.GetProblem().GetCode() == pb.Code_CODE_NOT_FOUND {
+			id, _ := paymentOf(&event{history.Event{Request: request}})
+			mu.Lock()
+			defer mu.Unlock()
+			missing = append(missing, statusQuestion{id: id, detail: true})
+		}
+		payment := response.GetPayment()
+		return payment.GetState() != pb.State_STATE_PENDING && len(payment.GetDetail().GetAwaitedShards()) == 0
+	})
+	return missing, err
+}
+
+func nothingHeld(_ *pb.Request, response *pb.Response) bool {
+	account := response.GetAccount()
+	return account == nil || account.Held == "0" && account.Incoming == "0"
+}
+
+func statusRequest(q statusQuestion) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: q.id.proto(), Detail: q.detail}}}
+}
+
+func accountRequest(number uint64) *pb.Request {
+	return &pb.Request{Body: &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: number}}}
+}
+
+// requests yields a request for each item, a batch at a time.
+func requests[T any](items []T, request func(T) *pb.Request) iter.Seq[[]*pb.Request] {
+	return func(yield func([]*pb.Request) bool) {
+		for chunk := range slices.Chunk(items, readsPerBatch) {
+			batch := make([]*pb.Request, len(chunk))
+			for i, item := range chunk {
+				batch[i] = request(item)
+			}
+			if !yield(batch) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package check
+
+import (
+	"slices"
+
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// terms are a payment's terms, read with their defaults.
+type terms struct {
+	*pb.Terms
+	proposer terminal
+}
+
+func (t terms) signer(l *pb.Leg) terminal       { return orCaller(l.Signer, t.proposer) }
+func (t terms) holder(f *pb.Fence) terminal     { return orCaller(f.Holder, t.proposer) }
+func (t terms) resource(f *pb.Fence) resourceID { return newResourceID(f.Resource, t.proposer) }
+
+// voters returns everyone whose yes is needed, the proposer included, in order.
+func (t terms) voters() []terminal {
+	voters := append(make([]terminal, 0, 8), t.proposer)
+	for _, l := range t.GetLegs() {
+		if l.Amount < 0 {
+			voters = append(voters, t.signer(l))
+		}
+	}
+	for _, f := range t.GetFences() {
+		voters = append(voters, t.holder(f))
+	}
+	for _, v := range t.GetVoters() {
+		voters = append(voters, orCaller(v, t.proposer))
+	}
+	slices.Sort(voters)
+	return slices.Compact(voters)
+}
+
+// votes reports whether a voter says yes by voting, and not by proposing.
+func (t terms) votes(voter terminal) bool { return voter != t.proposer || t.GetVoteLater() }
+
+// same reports whether two sets of terms mean the same. It ignores the timeout,
+// which the cluster cuts to a cap that the API does not show.
+func (t terms) same(u terms) bool {
+	return t.Terms == u.Terms || t.GetMemo() == u.GetMemo() && t.GetVoteLater() == u.GetVoteLater() &&
+		slices.EqualFunc(t.GetLegs(), u.GetLegs(), func(a, b *pb.Leg) bool {
+			return a.Account == b.Account && a.Amount == b.Amount && a.Currency == b.Currency && t.signer(a) == u.signer(b)
+		}) &&
+		slices.EqualFunc(t.GetFences(), u.GetFences(), func(a, b *pb.Fence) bool {
+			return t.resource(a) == u.resource(b) && a.Token == b.Token && t.holder(a) == u.holder(b)
+		}) &&
+		slices.Equal(t.voters(), u.voters())
+}
+
+// fence returns the fence on an account, or nil.
+func (t terms) fence(account uint64) *pb.Fence {
+	for _, f := range t.GetFences() {
+		if f.GetResource().GetAccount() == account {
+			return f
+		}
+	}
+	return nil
+}
+
+// unbalanced returns a currency whose legs do not sum to zero.
+func (t terms) unbalanced() (currency string, found bool) {
+	for _, l := range t.GetLegs() {
+		var total sum
+		for _, m := range t.Legs {
+			if m.Currency == l.Currency {
+				total = total.plus(sumOf(m.Amount))
+			}
+		}
+		if total != (sum{}) {
+			return l.Currency, true
+		}
+	}
+	return "", false
+}
