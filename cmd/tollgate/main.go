@@ -29,5 +29,6 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(initCommand(), enrolCommand(), renewCommand(), moveCommand(), upCommand())
+	root.AddCommand(checkCommand())
 	return root
 }

@@ -1,0 +1,73 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A scriptedDoor gives each kind of question its answers in turn, and then
+// repeats the last. A nil answer breaks the stream.
+type scriptedDoor struct {
+	pb.ClearingClient
+	mu      sync.Mutex
+	answers map[uint64][]*pb.Response // by account; 0 for a status
+}
+
+type scriptedStream struct {
+	pb.Clearing_ConnectClient
+	door  *scriptedDoor
+	asked []*pb.Request
+}
+
+func (d *scriptedDoor) Connect(context.Context, ...grpc.CallOption) (pb.Clearing_ConnectClient, error) {
+	return &scriptedStream{door: d}, nil
+}
+
+func (s *scriptedStream) Send(batch *pb.ClientBatch) error {
+	s.asked = batch.Requests
+	return nil
+}
+
+func (s *scriptedStream) Recv() (*pb.ServerBatch, error) {
+	s.door.mu.Lock()
+	defer s.door.mu.Unlock()
+	request := s.asked[0]
+	s.asked = s.asked[1:]
+	account := request.GetGetAccount().GetAccount()
+	answers := s.door.answers[account]
+	if len(answers) > 1 {
+		s.door.answers[account] = answers[1:]
+	}
+	if answers[0] == nil {
+		return nil, errors.New("connection reset")
+	}
+	response := proto.CloneOf(answers[0])
+	response.Tag = request.Tag
+	return &pb.ServerBatch{Responses: []*pb.Response{response}}, nil
+}
+
+// The proposal lands between the reads of the two balances.
+func TestSettleOutwaitsALateProposal(t *testing.T) {
+	s := newStory(t, false)
+	s.options.ClockError = 1
+	s.begin(alice, s.pay(transfer(1, 2, 10)))
+	door := &scriptedDoor{answers: map[uint64][]*pb.Response{
+		0: {nil, shed, notFound, unknown, committed},
+		1: {balance(100, 0), balance(90, 0)},
+		2: {balance(110, 0)},
+		3: {unknown, balance(100, 5), balance(100, 0)},
+	}}
+	if err := Settle(t.Context(), s.dir, []pb.ClearingClient{door}); err != nil {
+		t.Fatal(err)
+	}
+	if r := s.verdict(); r.Violations != 0 || r.Committed != 1 || r.FinalBalances != 3 || r.BalanceReads != 7 {
+		t.Errorf("got %+v", *r)
+	}
+}
