@@ -1,5 +1,3 @@
-// Package cli is the command line for terminals and operators. It reaches a
-// cluster only through the public client.
 package cli
 
 import (

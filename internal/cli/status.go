@@ -1,0 +1,168 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/client"
+)
+
+// describeTime is how long a server may take before it is shown as down.
+const describeTime = 2 * time.Second
+
+// A report is what one server said of itself, or why it said nothing.
+type report struct {
+	Address string `json:"address"`
+	client.ServerState
+	// Lag is how many entries it has yet to apply that its leader has applied.
+	Lag  uint64 `json:"lag"`
+	Down string `json:"down,omitempty"`
+}
+
+type clusterStatus struct {
+	// Serving means that every shard that was heard from has a leader.
+	Serving    bool     `json:"serving"`
+	Shards     int      `json:"shards"`
+	Up         int      `json:"up"`
+	Leaderless []int    `json:"leaderless,omitempty"`
+	Servers    []report `json:"servers"`
+}
+
+func statusCommand() *cobra.Command {
+	return configured(&cobra.Command{
+		Use:     "status",
+		Short:   "Show every server's role, lag and troubles",
+		Long:    "Show every server's role, lag and troubles. The exit code is 1 if a shard has no leader.",
+		Example: "  tollgate status",
+		Args:    cobra.NoArgs,
+	}, func(r *run) error {
+		s, err := r.clusterStatus()
+		if err != nil {
+			return err
+		}
+		if err := r.print(s, s.write); err != nil || s.Serving {
+			return err
+		}
+		if s.Up == 0 {
+			return exit{exitFailed, errors.New("no server answered: see that the cluster is running")}
+		}
+		return exit{exitFailed, fmt.Errorf("shard %s has no leader, so its payments are refused: start its servers that are down", list(s.Leaderless))}
+	})
+}
+
+// addresses returns every server's address, in order. If no server takes a
+// stream, as when all are down, it makes do with the addresses that were given.
+func (r *run) addresses() ([]string, error) {
+	if r.Client == nil {
+		ctx, cancel := context.WithTimeout(r.ctx, 2*describeTime)
+		defer cancel()
+		if err := r.connect(ctx); errors.Is(err, client.Unavailable) {
+			return r.config.Servers, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return r.Servers(), nil
+}
+
+func (r *run) clusterStatus() (*clusterStatus, error) {
+	addresses, err := r.addresses()
+	if err != nil {
+		return nil, err
+	}
+	s := &clusterStatus{Servers: make([]report, len(addresses))}
+	errs := make([]error, len(addresses))
+	var group sync.WaitGroup
+	for i, address := range addresses {
+		group.Go(func() {
+			s.Servers[i].Address = address
+			s.Servers[i].ServerState, errs[i] = r.describe(address)
+		})
+	}
+	group.Wait()
+
+	refusals := 0
+	for i, err := range errs {
+		if err == nil {
+			continue
+		}
+		if errors.Is(err, client.NotPermitted) {
+			if refusals++; refusals > len(errs)/2 {
+				return nil, err // the caller is at fault, and not the servers
+			}
+		}
+		if cause := errors.Unwrap(err); cause != nil {
+			err = cause
+		}
+		down := &s.Servers[i]
+		down.Server, down.Role, down.Down = uint32(i+1), "down", err.Error()
+	}
+	s.summarise(r.chosen.shards())
+	return s, nil
+}
+
+func (r *run) describe(address string) (client.ServerState, error) {
+	server, err := client.OpenServer(address, r.config)
+	if err != nil {
+		return client.ServerState{}, err
+	}
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(r.ctx, describeTime)
+	defer cancel()
+	return server.Describe(ctx)
+}
+
+// summarise takes the number of shards, if that is known other than from the servers.
+func (s *clusterStatus) summarise(shards int) {
+	s.Shards = shards
+	leaders := map[uint32]report{}
+	for _, server := range s.Servers {
+		if server.Down != "" {
+			continue
+		}
+		s.Up++
+		s.Shards = max(s.Shards, int(server.Shard)+1)
+		if server.Role == "leader" && server.Term >= leaders[server.Shard].Term {
+			leaders[server.Shard] = server
+		}
+	}
+	for i, server := range s.Servers {
+		if leader := leaders[server.Shard]; server.Down == "" && leader.AppliedIndex > server.AppliedIndex {
+			s.Servers[i].Lag = leader.AppliedIndex - server.AppliedIndex
+		}
+	}
+	for shard := range s.Shards {
+		if _, ok := leaders[uint32(shard)]; !ok {
+			s.Leaderless = append(s.Leaderless, shard)
+		}
+	}
+	s.Serving = s.Up > 0 && len(s.Leaderless) == 0
+}
+
+func (s *clusterStatus) write(w io.Writer) {
+	fmt.Fprintln(w, "SERVER\tADDRESS\tSHARD\tROLE\tTERM\tLAG\tSESSIONS\tPENDING\tLEASES\tWAITERS")
+	for _, server := range s.Servers {
+		if server.Down != "" {
+			fmt.Fprintf(w, "%d\t%s\t\tdown\t\t\t\t\t\t\n", server.Server, server.Address)
+			continue
+		}
+		f := server.Figures
+		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%d\t%d\t%d\t%d\t%d\t%d\n", server.Server, server.Address, server.Shard, server.Role,
+			server.Term, server.Lag, f["sessions"], f["open_payments"], f["leases"], f["waiters"])
+	}
+	fmt.Fprintf(w, "\n%d of %d servers are up, and %d of %d shards have a leader.\n", s.Up, len(s.Servers), s.Shards-len(s.Leaderless), s.Shards)
+	for _, server := range s.Servers {
+		if server.Down != "" {
+			fmt.Fprintf(w, "server %d: %s\n", server.Server, server.Down)
+		}
+		for _, trouble := range server.Troubles {
+			fmt.Fprintf(w, "server %d: %s\n", server.Server, trouble)
+		}
+	}
+}
