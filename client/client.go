@@ -116,7 +116,7 @@ func (c *Client) connection(ctx context.Context) (*Conn, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.failure != nil {
-		e.Message = "no server could be reached (" + c.failure.Error() + ")"
+		e.Message = "no server could be reached (" + c.failure.Message + ")"
 	}
 	return nil, e
 }

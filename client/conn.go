@@ -196,20 +196,10 @@ func (c *Conn) read(batch *api.ServerBatch) {
 		c.receive(batch, time.Now())
 		var err error
 		if batch, err = c.stream.Recv(); err != nil {
-			c.fail(streamError(c.address, err))
+			c.fail(errors.New(statusError(c.address, err).Message))
 			return
 		}
 	}
-}
-
-// streamError says why a stream ended. It must match neither ErrRefused nor
-// ErrUnknown, because it becomes the cause of errors that have their own fate.
-func streamError(address string, err error) error {
-	e := statusError(address, err)
-	if e.cause != nil {
-		return e.cause
-	}
-	return errors.New(e.Code.String() + ": " + e.Message)
 }
 
 func (c *Conn) receive(batch *api.ServerBatch, now time.Time) {

@@ -96,9 +96,17 @@ func (e *Error) Error() string {
 	return text
 }
 
-func (e *Error) Is(target error) bool { return target == e.fate() || target == error(e.Code) }
-
-func (e *Error) Unwrap() error { return e.cause }
+// Is never takes a fate or a code from the cause. Otherwise: one payment is
+// refused, an errgroup cancels the others with that error, and they seem refused too.
+func (e *Error) Is(target error) bool {
+	if code, ok := target.(Code); ok {
+		return code == e.Code
+	}
+	if target == ErrRefused || target == ErrUnknown {
+		return target == e.fate()
+	}
+	return errors.Is(e.cause, target)
+}
 
 func (e *Error) fate() error {
 	if e.Unknown {
@@ -156,6 +164,6 @@ func statusError(server string, err error) *Error {
 	case s.Code() == codes.PermissionDenied, s.Code() == codes.Unauthenticated:
 		return refusal(NotPermitted, "%s", text)
 	default:
-		return unanswered(server, errors.New(text))
+		return &Error{Code: Unavailable, Unknown: true, Message: server + ": " + text}
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/internal/cli"
 )
 
 func main() {
@@ -17,7 +19,7 @@ func main() {
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "tollgate:", err)
-		os.Exit(1)
+		os.Exit(cli.ExitCode(err))
 	}
 }
 
@@ -30,5 +32,6 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(initCommand(), enrolCommand(), renewCommand(), moveCommand(), upCommand())
 	root.AddCommand(checkCommand())
+	cli.AddCommands(root)
 	return root
 }

@@ -82,7 +82,9 @@ func (r *run) step() (context.Context, context.CancelFunc) {
 }
 
 // note tells a person something on the error stream, which scripts do not parse.
-func (r *run) note(format string, args ...any) { fmt.Fprintf(r.cmd.ErrOrStderr(), format+"\n", args...) }
+func (r *run) note(format string, args ...any) {
+	fmt.Fprintf(r.cmd.ErrOrStderr(), format+"\n", args...)
+}
 
 // A printer writes results, for people or as one JSON object a line.
 type printer struct {

@@ -97,11 +97,11 @@ func (r *run) clusterStatus() (*clusterStatus, error) {
 				return nil, err // the caller is at fault, and not the servers
 			}
 		}
-		if cause := errors.Unwrap(err); cause != nil {
-			err = cause
-		}
 		down := &s.Servers[i]
 		down.Server, down.Role, down.Down = uint32(i+1), "down", err.Error()
+		if e, ok := errors.AsType[*client.Error](err); ok {
+			down.Down = e.Message
+		}
 	}
 	s.summarise(r.chosen.shards())
 	return s, nil

@@ -1,0 +1,67 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"log"
+
+	"github.com/tollgate-clearing/tollgate/client"
+)
+
+// A participant agrees to small payments.
+func ExampleConfig_participant() {
+	tls, err := client.LoadCredentials("terminals/12.3")
+	if err != nil {
+		log.Fatal(err)
+	}
+	c, err := client.Dial(context.Background(), client.Config{
+		Servers: []string{"pay1.example:7100"},
+		TLS:     tls,
+		Vote: func(_ context.Context, i client.Invitation) (bool, error) {
+			for _, leg := range i.Terms.Legs {
+				if leg.Amount < -5000 {
+					return false, nil
+				}
+			}
+			return true, nil
+		},
+		Outcome: func(_ client.Invitation, p client.Payment) { log.Println(p.ID, p.State) },
+	})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+}
+
+var (
+	c   *client.Client
+	ctx context.Context
+)
+
+func ExampleClient_Pay() {
+	terms := client.Transfer(7, 8, 250, "EUR")
+	id := c.NewID(terms) // store it first, if the payment must survive a crash
+	switch p, err := c.Pay(ctx, id, terms); {
+	case errors.Is(err, client.ErrUnknown):
+		log.Println("ask again later, with the same id:", id)
+	case err != nil:
+		log.Println("nothing happened:", err)
+	case p.Committed():
+		log.Println("paid")
+	default:
+		log.Println("aborted:", p.Reason)
+	}
+}
+
+func ExampleClient_Acquire() {
+	lease, err := c.Acquire(ctx, client.Resource{Account: 7}, client.LeaseOptions{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer lease.Release(ctx)
+
+	// The fence aborts the payment if the lease has ended, whatever this process believes.
+	terms := client.Transfer(7, 8, 250, "EUR")
+	terms.Fences = []client.Fence{lease.Fence()}
+	log.Println(c.Pay(lease.Context(), c.NewID(terms), terms))
+}

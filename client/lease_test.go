@@ -1,0 +1,187 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+func (r request) standing(s *api.Standing) {
+	r.reply(&api.Response{Body: &api.Response_Standing{Standing: s}})
+}
+
+func (r request) queued() { r.standing(&api.Standing{Position: 1}) }
+
+func (r request) grant(token uint64, validFor time.Duration) {
+	r.standing(&api.Standing{Lease: &api.Lease{Token: token, ValidForUs: validFor.Microseconds()}})
+}
+
+func (r request) renewed(validFor time.Duration) {
+	r.reply(&api.Response{Body: &api.Response_Lease{Lease: &api.Lease{ValidForUs: validFor.Microseconds()}}})
+}
+
+func (r request) released() {
+	r.reply(&api.Response{Body: &api.Response_Released{Released: &api.Released{}}})
+}
+
+func acquire(ctx context.Context, c *client.Client, options client.LeaseOptions) func() (*client.Lease, error) {
+	return start(func() (*client.Lease, error) { return c.Acquire(ctx, client.Resource{Name: "job"}, options) })
+}
+
+// held returns a lease of 10 s that has just been granted.
+func (f *fake) held() *client.Lease {
+	result := acquire(f.Context(), f.dial(), client.LeaseOptions{})
+	f.next("acquire").grant(5, 10*time.Second)
+	return must(result())
+}
+
+// endsJustBefore checks that a context ends before end, and not much before.
+func (f *fake) endsJustBefore(ctx context.Context, end time.Time) {
+	f.Helper()
+	<-ctx.Done()
+	if margin := time.Until(end); margin <= 0 || margin > 200*time.Millisecond {
+		f.Fatalf("the context ended %v before the lease", margin)
+	}
+	f.is(context.Cause(ctx), client.ErrLeaseLost)
+}
+
+func TestLeaseCountsFromWhenTheAnsweredAttemptWasSent(t *testing.T) {
+	withFake(t, func(f *fake) {
+		result := acquire(f.Context(), f.dial(), client.LeaseOptions{NoRenewal: true})
+		f.next("acquire").queued()
+		for range 59 {
+			r := f.next("await")
+			time.Sleep(time.Second)
+			r.queued()
+		}
+		r, sent := f.next("await"), time.Now()
+		time.Sleep(2 * time.Second) // the answer is slow on its way
+		r.grant(5, 10*time.Second)
+		f.endsJustBefore(must(result()).Context(), sent.Add(10*time.Second))
+	})
+}
+
+func TestLeaseRenewsItselfUntilTheClusterFallsSilent(t *testing.T) {
+	withFake(t, func(f *fake) {
+		l := f.held()
+		for range 20 {
+			f.next("renew").renewed(10 * time.Second)
+		}
+		f.endsJustBefore(l.Context(), time.Now().Add(10*time.Second))
+		_, err := l.Put(f.Context(), 1, nil)
+		f.is(err, client.ErrRefused, client.StaleToken, client.ErrLeaseLost)
+	})
+}
+
+func TestRenewalsStopAtTheMaximumHold(t *testing.T) {
+	withFake(t, func(f *fake) {
+		l, end := f.held(), time.Now().Add(10*time.Second)
+		for renewals := 0; l.Err() == nil; {
+			select {
+			case r := <-f.requests:
+				r.renewed(time.Until(end))
+				if renewals++; renewals > 20 {
+					f.Fatal("it keeps renewing")
+				}
+			case <-l.Context().Done():
+			}
+		}
+		f.endsJustBefore(l.Context(), end)
+	})
+}
+
+func TestLeaseEndedByForceIsLostAtItsNextRenewal(t *testing.T) {
+	withFake(t, func(f *fake) {
+		l := f.held()
+		f.next("renew").refuse(client.StaleToken)
+		f.quietFor(time.Millisecond)
+		f.is(l.Err(), client.ErrLeaseLost)
+	})
+}
+
+func TestLeaseIsLostEvenIfItsTimersHaveNotRun(t *testing.T) {
+	withFake(t, func(f *fake) {
+		l := f.held()
+		ctx := l.Context()
+		l.StopTimers()
+		time.Sleep(10 * time.Second)
+		f.is(ctx.Err(), context.Canceled)
+	})
+}
+
+func TestReleaseEndsTheContextFirst(t *testing.T) {
+	withFake(t, func(f *fake) {
+		l := f.held()
+		go l.Release(f.Context())
+		r := f.next("release")
+		f.is(l.Err(), client.ErrReleased)
+		f.equal(r.GetRelease().Token, 5)
+		r.released()
+		f.quietFor(time.Minute)
+	})
+}
+
+func TestWaiterKeepsItsTicketAndWithdrawsIt(t *testing.T) {
+	withFake(t, func(f *fake) {
+		result := acquire(f.within(3*time.Second), f.dial(), client.LeaseOptions{})
+		first := f.next("acquire")
+		ticket := first.GetAcquire().Ticket
+		first.crash()
+		second := f.next("acquire")
+		second.queued()
+		f.equal(second.GetAcquire().Ticket, ticket)
+		f.equal(f.next("await").GetAwait().Ticket, ticket)
+		f.equal(f.next("release").GetRelease().Ticket, ticket)
+		_, err := result()
+		f.is(err, client.Busy, context.DeadlineExceeded)
+	})
+}
+
+func TestDroppedWaiterQueuesAfresh(t *testing.T) {
+	withFake(t, func(f *fake) {
+		result := acquire(f.Context(), f.dial(), client.LeaseOptions{})
+		first := f.next("acquire")
+		first.queued()
+		f.next("await").refuse(client.NotWaiting)
+		second := f.next("acquire")
+		f.equal(second.GetAcquire().Ticket == first.GetAcquire().Ticket, false)
+		second.grant(9, time.Second)
+		f.equal(must(result()).Token, 9)
+	})
+}
+
+func acquireAll(f *fake, resources ...client.Resource) func() (*client.Leases, error) {
+	c := f.dial()
+	return start(func() (*client.Leases, error) {
+		return c.AcquireAll(f.Context(), resources, client.LeaseOptions{NoRenewal: true})
+	})
+}
+
+func TestSeveralResourcesAreTakenInOneOrder(t *testing.T) {
+	withFake(t, func(f *fake) {
+		result := acquireAll(f, client.Resource{Account: 9}, client.Resource{Name: "b"}, client.Resource{Account: 2},
+			client.Resource{Owner: 12, Name: "a"}, client.Resource{Owner: 12, Name: "b"})
+		for _, seconds := range []time.Duration{10, 3, 10, 10} {
+			f.next("acquire").grant(1, seconds*time.Second)
+		}
+		all := must(result())
+		f.equal(all.Fences(), "[{12/a 1 0.0} {12/b 1 0.0} {account:2 1 0.0} {account:9 1 0.0}]")
+		f.endsJustBefore(all.Context(), time.Now().Add(3*time.Second))
+	})
+}
+
+func TestSeveralResourcesAreAllOrNone(t *testing.T) {
+	withFake(t, func(f *fake) {
+		result := acquireAll(f, client.Resource{Account: 1}, client.Resource{Account: 2})
+		f.next("acquire").grant(4, 10*time.Second)
+		f.next("acquire").refuse(client.QueueFull)
+		r := f.next("release")
+		f.equal(r.GetRelease().Token, 4)
+		r.released()
+		_, err := result()
+		f.is(err, client.ErrRefused, client.QueueFull)
+	})
+}

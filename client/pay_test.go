@@ -1,0 +1,117 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+func TestPendingPaymentIsNeverRefused(t *testing.T) {
+	withFake(t, func(f *fake) {
+		result := pay(f.Context(), f.dial())
+		f.next("pay").state(client.Pending)
+		f.next("status").refuse(client.NotPermitted)
+		p, err := result()
+		f.is(err, client.ErrUnknown)
+		f.equal(p.ID, id)
+	})
+}
+
+func TestLongWaitPollsLittleAndEndsAtAPush(t *testing.T) {
+	withFake(t, func(f *fake) {
+		f.config.Listen = true
+		result := pay(f.Context(), f.dial())
+		f.next("pay").state(client.Pending)
+		polls := 0
+		for began := time.Now(); time.Since(began) < time.Minute; polls++ {
+			r := f.next("status")
+			time.Sleep(time.Second)
+			r.state(client.Pending)
+		}
+		if polls > 24 {
+			f.Fatalf("%d polls in a minute", polls)
+		}
+		pushed := time.Now()
+		f.newest().send(&api.ServerBatch{Outcomes: []*api.Payment{{Id: id.Proto(), State: api.State_STATE_COMMITTED}}})
+		f.equal(must(result()).State, client.Committed)
+		f.equal(time.Since(pushed), "0s")
+	})
+}
+
+func (f *fake) invite() {
+	f.newest().send(&api.ServerBatch{Invitations: []*api.Invitation{
+		{Id: id.Proto(), Terms: terms.Proto(), Digest: []byte("digest"), RemainingMs: 10_000}}})
+}
+
+func TestRepeatedInvitationGetsTheSameVote(t *testing.T) {
+	withFake(t, func(f *fake) {
+		var asked atomic.Int32
+		outcomes := make(chan client.Payment, 10)
+		f.config.Vote = func(context.Context, client.Invitation) (bool, error) {
+			time.Sleep(time.Second)
+			return asked.Add(1) == 1, nil // it would say no the second time
+		}
+		f.config.Outcome = func(_ client.Invitation, p client.Payment) { outcomes <- p }
+		f.dial()
+
+		f.invite()
+		f.invite() // while it thinks
+		vote := f.next("vote")
+		f.equal([]any{vote.GetVote().Yes, string(vote.GetVote().Digest)}, "[true digest]")
+		vote.state(client.Committed)
+		f.equal((<-outcomes).State, client.Committed)
+
+		f.invite() // after the outcome
+		again := f.next("vote")
+		f.equal(again.GetVote().Yes, true)
+		again.state(client.Committed)
+		f.quietFor(time.Minute)
+		f.equal([]int{int(asked.Load()), len(outcomes)}, "[1 0]")
+	})
+}
+
+func TestVoterThatFailsCastsNoVoteAndIsAskedAgain(t *testing.T) {
+	withFake(t, func(f *fake) {
+		var asked atomic.Int32
+		f.config.Vote = func(context.Context, client.Invitation) (bool, error) {
+			if asked.Add(1) == 1 {
+				return true, errors.New("the database is down")
+			}
+			return false, nil
+		}
+		f.dial()
+		f.invite()
+		f.quietFor(time.Second)
+		f.invite()
+		f.equal(f.next("vote").GetVote().Yes, false)
+	})
+}
+
+func TestIdleListenerComesBack(t *testing.T) {
+	withFake(t, func(f *fake) {
+		f.config.Vote = func(context.Context, client.Invitation) (bool, error) { return true, nil }
+		f.dial()
+		f.newest().crash()
+		time.Sleep(200 * time.Millisecond)
+		f.invite()
+		f.equal(f.next("vote").server == 1, false)
+	})
+}
+
+func TestNewIDIsAnchoredAtTheFirstPayerAndOrderedByTime(t *testing.T) {
+	withFake(t, func(f *fake) {
+		c := f.dial()
+		legs := client.Terms{Legs: []client.Leg{{Account: 1, Amount: 5}, {Account: 2, Amount: -3}, {Account: 3, Amount: -2}}}
+		first := c.NewID(legs)
+		time.Sleep(time.Millisecond)
+		f.equal(first.Anchor, 2)
+		f.equal(first.Key.String()[:13] < c.NewID(legs).Key.String()[:13], true)
+		f.equal(first.Key[6]>>4, 7)
+		f.equal(must(client.ParsePaymentID(first.String())), first)
+	})
+}
