@@ -78,7 +78,7 @@ func (p *Plan) Ballot(n uint64, voter Party) (think time.Duration, yes bool) {
 
 // Pool returns the name of pool i.
 func (p *Plan) Pool(i int) domain.Resource {
-	return domain.Resource{Owner: domain.MemberID(i%p.Size.Members + 1), Name: fmt.Sprint("pool-", i)}
+	return domain.Resource{Owner: domain.MemberID(i%p.Size.Members + 1), Name: fmt.Sprintf("pool-%d-%d", p.Size.FirstAccount, i)}
 }
 
 // A PoolLease is one use of a pool.
@@ -102,6 +102,16 @@ func (p *Plan) BalanceRead(n uint64) (Party, domain.AccountID) {
 	payer := p.payer(&d)
 	return p.party(p.Size.owner(payer), &d), p.Size.account(payer)
 }
+
+// BalanceReader returns only who makes read n.
+func (p *Plan) BalanceReader(n uint64) Party {
+	reader, _ := p.BalanceRead(n)
+	return reader
+}
+
+// StatusReader returns who makes read n of a status. That is the proposer of a payment
+// drawn like any other, so that those who pay most also ask most.
+func (p *Plan) StatusReader(n uint64) Party { return p.Proposer(^n) }
 
 // party draws who acts for a member.
 func (p *Plan) party(member int, d *dice) Party {

@@ -60,7 +60,7 @@ func (s *Size) Runs() []Run {
 }
 
 func (s *Size) firstAccount(member int) domain.AccountID {
-	return domain.AccountID(1 + member*(s.Accounts/s.Members) + min(member, s.Accounts%s.Members))
+	return domain.AccountID(s.FirstAccount + member*(s.Accounts/s.Members) + min(member, s.Accounts%s.Members))
 }
 
 // A place is an account's position in the order: fees, merchants from the

@@ -52,6 +52,7 @@ func (v *faults) size(s *Size, p *Payments) {
 	v.need(s.Shards >= 1, "size.shards is %d: it must be at least 1", s.Shards)
 	v.need(s.Replicas == 1 || s.Replicas == 3 || s.Replicas == 5, "size.replicas is %d: it must be 1, 3 or 5", s.Replicas)
 	v.need(s.Members >= 1 && s.Members <= s.Accounts, "size.members is %d: it must be from 1 to size.accounts", s.Members)
+	v.need(s.FirstAccount >= 1, "size.first_account is %d: accounts are numbered from 1", s.FirstAccount)
 	v.need(s.Merchants >= 1, "size.merchants is %d: it must be at least 1", s.Merchants)
 	v.need(s.Businesses >= 1, "size.businesses is %d: it must be at least 1", s.Businesses)
 	v.need(s.personals() >= 2, "size.accounts is %d: it must be at least %d, for the fees, the merchants, the businesses and two personal accounts",

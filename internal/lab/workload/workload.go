@@ -43,6 +43,8 @@ type Size struct {
 	Businesses int `yaml:"businesses"`
 	Terminals  int `yaml:"terminals"`
 	Gateways   int `yaml:"gateways"`
+	// FirstAccount is the lowest account number. Each run on a cluster needs accounts of its own.
+	FirstAccount int `yaml:"first_account"`
 }
 
 // Arrivals is how the gaps between payments are chosen.
@@ -128,7 +130,7 @@ func Default() *Workload {
 		Seed:     1,
 		Warmup:   2 * time.Second,
 		Duration: 10 * time.Second,
-		Size:     Size{Shards: 2, Replicas: 3, Members: 4, Accounts: 10_000, Merchants: 100, Businesses: 100, Terminals: 100},
+		Size:     Size{Shards: 2, Replicas: 3, Members: 4, Accounts: 10_000, Merchants: 100, Businesses: 100, Terminals: 100, FirstAccount: 1},
 		Payments: Payments{Arrivals: Poisson},
 		Voters:   Voters{Shares: []float64{1}, Timeout: 10 * time.Second},
 		Leases:   Leases{TTL: 5 * time.Second, WaitLimit: 2 * time.Second},

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
+	"github.com/tollgate-clearing/tollgate/internal/lab/terminal"
+	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+)
+
+func benchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "bench FILE",
+		Short: "Run a workload, time it, and check the history",
+		Long: `Run a workload, time it, and check the history. It starts a fresh local cluster
+unless given one, and fails if a promise broke. docs/workloads.md explains the
+file and the figures.`,
+		Example: `  tollgate bench workloads/small.yaml
+  tollgate bench workloads/peak.yaml --rate 10000 --terminals 20000 --json
+  tollgate bench workloads/peak.yaml --cluster prod-test --listen :7000`,
+		Args: cobra.ExactArgs(1),
+	}
+	var options bench.Options
+	flags := cmd.Flags()
+	load := workloadFlags(flags)
+	asJSON := flags.Bool("json", false, "end with the figures as one line of JSON")
+	results := flags.String("results", "", "write the figures, and those of each second, to this JSON file")
+	openOnly := flags.Bool("open-only", false, "only open the workload's accounts on --cluster")
+	flags.StringVar(&options.Cluster, "cluster", "", "use a running cluster: the folder with its cluster file and authority")
+	flags.StringVar(&options.Dir, "keep", "", "keep the history, the logs and a fresh cluster's data in this new folder")
+	flags.StringVar(&options.Profiles, "profiles", "", "save a CPU profile of each server and local part in this folder")
+	flags.StringVar(&options.Listen, "listen", "", "collect from parts on other machines at this address, instead of starting any")
+	flags.IntVar(&options.Parts, "parts", 0, "processes to share the terminals (default: as few as will do)")
+	flags.DurationVar(&options.Check.ClockError, "clock-error", 0, "the most that two load machines' clocks differ (default 50ms)")
+	flags.BoolVar(&options.Followers, "followers", false, "connect terminals only to servers that do not lead")
+
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if options.Workload, err = load(args[0]); err != nil {
+			return err
+		}
+		if *openOnly {
+			return openWorkloadAccounts(cmd, options.Cluster, options.Workload)
+		}
+		options.Log = cmd.ErrOrStderr()
+		result, err := bench.Run(cmd.Context(), options)
+		if result == nil {
+			return err
+		}
+		fmt.Fprint(cmd.OutOrStdout(), result.Figures.String())
+		fmt.Fprintln(cmd.OutOrStdout(), result.Report)
+		if *results != "" {
+			text, marshalErr := json.Marshal(result)
+			err = errors.Join(err, marshalErr, os.WriteFile(*results, append(text, '\n'), 0o644))
+		}
+		if *asJSON {
+			err = errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(result.Figures))
+		}
+		if result.Violations > 0 {
+			err = errors.Join(err, fmt.Errorf("promises were broken %d times: run with --keep to keep the history", result.Violations))
+		}
+		return err
+	}
+	return cmd
+}
+
+func openWorkloadAccounts(cmd *cobra.Command, cluster string, w *workload.Workload) error {
+	if cluster == "" {
+		return errors.New("--open-only needs --cluster")
+	}
+	target, err := terminal.OpenTarget(cluster)
+	if err != nil {
+		return err
+	}
+	defer target.Close()
+	return bench.OpenAccounts(cmd.Context(), target, w)
+}

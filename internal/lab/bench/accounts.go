@@ -1,0 +1,75 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/terminal"
+	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// accountsPerCall keeps a call well inside the time that a server gives it, even on a busy machine.
+const accountsPerCall = 1 << 15
+
+// accountRuns returns a workload's accounts in runs of at most limit.
+func accountRuns(w *workload.Workload, limit int) (runs []*pb.AccountRun) {
+	for _, run := range w.Size.Runs() {
+		for done := 0; done < run.Count; done += limit {
+			runs = append(runs, &pb.AccountRun{
+				First: uint64(run.First) + uint64(done), Count: uint32(min(limit, run.Count-done)),
+				Owner: uint32(run.Owner), Currency: workload.Currency, OpeningBalance: workload.OpeningBalance,
+			})
+		}
+	}
+	return runs
+}
+
+// OpenAccounts opens a workload's accounts. The checker must know what each held
+// at the start, so it refuses accounts that an earlier run has used.
+func OpenAccounts(ctx context.Context, target *terminal.Target, w *workload.Workload) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(8)
+	for i, run := range accountRuns(w, accountsPerCall) {
+		group.Go(func() error {
+			return persist(groupCtx, target, i, func(conn *grpc.ClientConn) error {
+				_, err := pb.NewOperatorClient(conn).OpenAccounts(groupCtx, &pb.OpenAccountsRequest{Runs: []*pb.AccountRun{run}})
+				return err
+			})
+		})
+	}
+	elsewhere := "give the run accounts of its own with --first-account, or use a fresh cluster"
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("open accounts: %w\nif they exist already, %s", err, elsewhere)
+	}
+	first := workload.NewPlan(w).Payment(0)
+	return persist(ctx, target, 0, func(conn *grpc.ClientConn) error {
+		account, err := pb.NewClearingClient(conn).GetAccount(ctx, &pb.GetAccountRequest{Account: uint64(first.Anchor())})
+		if err == nil && account.Balance != strconv.Itoa(workload.OpeningBalance) {
+			return fmt.Errorf("account %d has been used before: %s", account.Id, elsewhere)
+		}
+		return err
+	})
+}
+
+// persist tries a call on one server after another, for up to a minute, while the failure is a passing one.
+func persist(ctx context.Context, target *terminal.Target, server int, call func(*grpc.ClientConn) error) error {
+	for start := time.Now(); ; server++ {
+		err := call(target.Conns[server%len(target.Conns)])
+		switch status.Code(err) {
+		case codes.Unavailable, codes.ResourceExhausted, codes.DeadlineExceeded:
+			if ctx.Err() == nil && time.Since(start) < time.Minute {
+				time.Sleep(100 * time.Millisecond)
+				continue
+			}
+		}
+		return err
+	}
+}

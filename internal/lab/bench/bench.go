@@ -1,0 +1,249 @@
+// Package bench puts a workload on a cluster, times it, and checks the history.
+//
+// The load comes from parts, which are `tollgate terminal` processes on this
+// machine or on others. Run does everything. A drill calls Start, injects its
+// faults, heals them, and calls Finish.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/check"
+	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/terminal"
+	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// Options say what load to put where. Start needs the first two, and Run only the first.
+type Options struct {
+	Workload *workload.Workload
+	// Cluster is a running cluster's folder, with its cluster file and its authority.
+	Cluster string
+
+	// Dir is a new folder to keep the history, the records and the logs in. If empty, it is temporary.
+	Dir string
+	// Binary is the tollgate program; empty for the one that is running.
+	Binary string
+	// Parts is how many processes share the terminals; zero for as few as will do.
+	Parts int
+	// Listen is an address at which to wait for parts on other machines. If set, none is started here.
+	Listen string
+	// Followers keeps terminals off the servers that lead at the start.
+	Followers bool
+	// Profiles is a folder for a CPU profile of each server and each local part.
+	Profiles string
+	Check    check.Options
+	// Observe, if set, is shown every timed payment during Finish, one at a time and in no order.
+	Observe func(Timed)
+	// Log is told of progress.
+	Log io.Writer
+}
+
+// A Load is a workload that is running.
+type Load struct {
+	options   Options
+	temporary bool
+	plan      *workload.Plan
+	target    *terminal.Target
+	parts     []*part
+	meter     *meter
+	profiling errgroup.Group
+
+	began, origin time.Time
+	end           time.Duration // from origin
+}
+
+// Run runs a workload from start to finish, on a fresh local cluster unless given one.
+func Run(ctx context.Context, options Options) (result *Result, err error) {
+	if options.Cluster == "" {
+		size := options.Workload.Size
+		fresh := local.Options{Shards: size.Shards, Replicas: size.Replicas, Binary: options.Binary}
+		if options.Dir != "" {
+			fresh.Dir = filepath.Join(options.Dir, "cluster")
+		}
+		cluster, startErr := local.Start(ctx, fresh)
+		if startErr != nil {
+			return nil, startErr
+		}
+		defer func() { err = errors.Join(err, cluster.Crashes(), cluster.Close()) }()
+		options.Cluster = cluster.Dir
+	}
+	load, err := Start(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, load.Close()) }()
+	return load.Finish(ctx)
+}
+
+// Start opens the workload's accounts, connects every terminal, and returns as
+// the warm-up begins. The caller must Close the load.
+func Start(ctx context.Context, options Options) (*Load, error) {
+	if err := options.Workload.Validate(); err != nil {
+		return nil, err
+	}
+	l := &Load{options: options, plan: workload.NewPlan(options.Workload), began: time.Now(), end: options.Workload.Duration}
+	if err := l.start(ctx); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}
+
+func (l *Load) start(ctx context.Context) (err error) {
+	if l.temporary = l.options.Dir == ""; l.temporary {
+		if l.options.Dir, err = os.MkdirTemp("", "tollgate-bench-"); err != nil {
+			return err
+		}
+	}
+	if old, _ := terminal.RecordFiles(l.History()); len(old) > 0 {
+		return fmt.Errorf("%s holds the records of another run: choose a new folder", l.options.Dir)
+	}
+	if l.target, err = terminal.OpenTarget(l.options.Cluster); err != nil {
+		return err
+	}
+	size := l.plan.Size
+	l.log("opening %d accounts on %d servers", size.Accounts, len(l.target.Conns))
+	if err := OpenAccounts(ctx, l.target, l.plan.Workload); err != nil {
+		return err
+	}
+	opened, err := history.Create(l.History(), "accounts")
+	if err != nil {
+		return err
+	}
+	opened.Opened(accountRuns(l.plan.Workload, math.MaxInt32)...)
+	if err := opened.Close(); err != nil {
+		return err
+	}
+
+	l.log("connecting %d terminals and %d gateways", size.Terminals, size.Gateways)
+	if l.options.Listen != "" {
+		err = l.acceptParts(ctx)
+	} else {
+		err = l.spawnParts(ctx)
+	}
+	if err != nil {
+		return err
+	}
+
+	const notice = 200 * time.Millisecond // for every part to hear the time
+	l.origin = time.Now().Add(notice + l.plan.Warmup)
+	l.meter = startMeter(ctx, l.target.Conns, l.origin)
+	if l.options.Profiles != "" {
+		l.profiling.Go(func() error { return l.profile(ctx) })
+	}
+	l.log("warming up for %v, then timing %v, with %d parts", l.plan.Warmup, l.plan.Duration, len(l.parts))
+	return l.sayToAll(terminal.StartOrder(l.origin))
+}
+
+// Origin returns when the warm-up ends. A result's seconds count from it.
+func (l *Load) Origin() time.Time { return l.origin }
+
+// History returns the folder of the history. Any other client that uses the
+// workload's accounts or pools must record there, and stop before Finish.
+func (l *Load) History() string { return filepath.Join(l.options.Dir, "history") }
+
+// Tell makes parties tell a lie from now on, or be honest again.
+func (l *Load) Tell(lie workload.Lie, parties ...workload.Party) error {
+	return l.order(lie.String(), parties)
+}
+
+// Crash drops the parties' connections. They stay away until Tell.
+func (l *Load) Crash(parties ...workload.Party) error { return l.order(terminal.CrashOrder, parties) }
+
+// Reconnect makes every party drop its connection and dial again. That excuses no payment.
+func (l *Load) Reconnect() error { return l.sayToAll(terminal.ReconnectOrder + " all") }
+
+func (l *Load) order(verb string, parties []workload.Party) (err error) {
+	for _, party := range parties {
+		err = errors.Join(err, l.parts[int(party)%len(l.parts)].say(verb+" "+l.plan.Size.Terminal(party).String()))
+	}
+	return err
+}
+
+// Stop cuts the schedule short, within a second. Call Finish next.
+func (l *Load) Stop() error {
+	l.end = min(l.end, (time.Since(l.origin) + 1100*time.Millisecond).Truncate(time.Second))
+	return l.sayToAll(terminal.StopOrder(l.end))
+}
+
+// Finish waits for the schedule to end and for open payments to drain. Then it
+// reads the final state and checks the history. The cluster must be healed by then.
+func (l *Load) Finish(ctx context.Context) (*Result, error) {
+	// A part that has finished must go on voting until all have.
+	if err := l.eachPart(ctx, (*part).awaitFinished); err != nil {
+		return nil, err
+	}
+	if err := l.eachPart(ctx, func(p *part) error { return p.dismiss(l.History()) }); err != nil {
+		return nil, err
+	}
+	if err := l.profiling.Wait(); err != nil {
+		l.log("some profiles are missing: %v", err)
+	}
+
+	l.log("reading the final state")
+	var doors []pb.ClearingClient
+	for _, conn := range l.target.Conns {
+		doors = append(doors, pb.NewClearingClient(conn))
+	}
+	if err := check.Settle(ctx, l.History(), doors); err != nil {
+		return nil, err
+	}
+	l.meter.stop()
+
+	l.log("checking the history")
+	var (
+		group  errgroup.Group
+		report *check.Report
+		tally  *tally
+	)
+	group.Go(func() (err error) {
+		report, err = check.Run(l.History(), l.options.Check)
+		return err
+	})
+	group.Go(func() (err error) {
+		tally, err = newTally(l.plan, l.target.Config.Topology(), l.History(), l.end, l.options.Observe)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	l.log("done")
+	result := newResult(tally, l.meter, report)
+	text, err := l.plan.Text()
+	result.Workload, result.Origin = string(text), l.origin
+	return result, err
+}
+
+// Close ends whatever still runs, and removes a temporary folder.
+func (l *Load) Close() (err error) {
+	for _, p := range l.parts {
+		p.abandon()
+	}
+	if l.meter != nil {
+		l.meter.stop()
+	}
+	if l.target != nil {
+		err, l.target = l.target.Close(), nil
+	}
+	if l.temporary {
+		err = errors.Join(err, os.RemoveAll(l.options.Dir))
+	}
+	return err
+}
+
+func (l *Load) log(format string, args ...any) {
+	if l.options.Log != nil {
+		fmt.Fprintf(l.options.Log, "%5.1fs  %s\n", time.Since(l.began).Seconds(), fmt.Sprintf(format, args...))
+	}
+}

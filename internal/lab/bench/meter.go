@@ -1,0 +1,80 @@
+package bench
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A meter reads every server's own figures once a second.
+type meter struct {
+	gauges  []*gauge
+	cancel  context.CancelFunc
+	reading sync.WaitGroup
+}
+
+// A gauge follows one server.
+type gauge struct {
+	server pb.OperatorClient
+	last   map[string]int64 // the latest reading
+	lastAt int              // its second
+
+	cpu      map[int]float64 // microseconds in each second
+	rss      map[int]int64   // bytes at the start of each second
+	messages int64
+}
+
+// startMeter takes a first reading now, and then one at each whole second from origin.
+func startMeter(ctx context.Context, conns []*grpc.ClientConn, origin time.Time) *meter {
+	m := new(meter)
+	ctx, m.cancel = context.WithCancel(ctx)
+	for _, conn := range conns {
+		g := &gauge{server: pb.NewOperatorClient(conn), cpu: map[int]float64{}, rss: map[int]int64{}}
+		m.gauges = append(m.gauges, g)
+		m.reading.Go(func() {
+			for second := int(time.Since(origin)/time.Second) - 1; ctx.Err() == nil; {
+				g.read(second)
+				second = max(second+1, int(time.Since(origin)/time.Second))
+				select {
+				case <-time.After(time.Until(origin.Add(time.Duration(second) * time.Second))):
+				case <-ctx.Done():
+					g.read(second)
+				}
+			}
+		})
+	}
+	return m
+}
+
+// stop takes a last reading. The gauges may be looked at afterwards.
+func (m *meter) stop() {
+	m.cancel()
+	m.reading.Wait()
+}
+
+// read leaves a gap if the server does not answer, since drills kill servers.
+func (g *gauge) read(second int) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	if state, err := g.server.Describe(ctx, &pb.DescribeRequest{}); err == nil {
+		g.note(second, state.Figures)
+	}
+}
+
+func (g *gauge) note(second int, now map[string]int64) {
+	if g.last != nil {
+		if now["cpu_us_total"] < g.last["cpu_us_total"] {
+			g.last = nil // it restarted, and counts from zero again
+		}
+		g.messages += now["protocol_messages_total"] - g.last["protocol_messages_total"]
+		for s := g.lastAt; s < second; s++ {
+			g.cpu[s] += float64(now["cpu_us_total"]-g.last["cpu_us_total"]) / float64(second-g.lastAt)
+		}
+	}
+	g.rss[second] = now["rss_bytes"]
+	g.last, g.lastAt = now, second
+}

@@ -1,0 +1,175 @@
+package bench
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/check"
+)
+
+// A Result is what a run showed.
+type Result struct {
+	Figures
+	// Workload is the workload file with every default and flag filled in.
+	Workload string `json:"workload"`
+	// Origin is the end of the warm-up, from which Seconds count.
+	Origin  time.Time     `json:"origin"`
+	Seconds []Second      `json:"seconds"`
+	Report  *check.Report `json:"-"`
+}
+
+// Figures sum up a run. docs/workloads.md defines each.
+type Figures struct {
+	Violations int `json:"violations"`
+	Committed  int `json:"committed"`
+
+	OfferedPerS      float64 `json:"offered_per_s"`
+	CommittedPerS    float64 `json:"committed_per_s"`
+	CleanCommitShare float64 `json:"clean_commit_share"`
+	Waits
+	Worst10sP99MS float64 `json:"worst_10s_p99_ms"`
+	SendLagP99MS  float64 `json:"send_lag_p99_ms"`
+
+	ServerCPUUSPerCommit      float64 `json:"server_cpu_us_per_commit"`
+	MessagesPerCommit         float64 `json:"messages_per_commit"`
+	Plain2PCMessagesPerCommit float64 `json:"plain_2pc_messages_per_commit"`
+	ServerRSSMaxMB            float64 `json:"server_rss_max_mb"`
+	ServerCores               float64 `json:"server_cores"`
+
+	GeneratorCPUUSPerCommit float64 `json:"generator_cpu_us_per_commit"`
+	GeneratorCores          float64 `json:"generator_cores"`
+
+	WarmupS   float64 `json:"warmup_s"`
+	DurationS float64 `json:"duration_s"`
+	// Clean counts the timed payments that were clean, and CleanFailed those of them that did not commit.
+	Clean       int `json:"clean"`
+	CleanFailed int `json:"clean_failed"`
+	// Unclean counts the other timed payments, by reason.
+	Unclean map[string]int `json:"unclean"`
+	// Lies counts what misbehaving terminals really did, by lie.
+	Lies         map[string]int     `json:"lies"`
+	P99MSByClass map[string]float64 `json:"p99_ms_by_class"`
+}
+
+// Waits are quantiles of the wait of clean payments. An infinite one is NeverMS.
+type Waits struct {
+	P50MS  float64 `json:"p50_ms"`
+	P99MS  float64 `json:"p99_ms"`
+	P999MS float64 `json:"p999_ms"`
+}
+
+func waitsOf(samples ...sample) Waits {
+	return Waits{quantile(0.5, samples...), quantile(0.99, samples...), quantile(0.999, samples...)}
+}
+
+// A Second describes the payments that were due in one second of a run.
+type Second struct {
+	Second  int `json:"second"`
+	Offered int `json:"offered"`
+	Clean   int `json:"clean"`
+	// Failed counts the clean ones that never committed.
+	Failed int `json:"failed"`
+	Waits
+	// These are about the second itself, whenever the payments were due.
+	Committed      int     `json:"committed"`
+	ServerCores    float64 `json:"server_cores"`
+	ServerRSSMaxMB float64 `json:"server_rss_max_mb"`
+
+	waits sample
+}
+
+// WaitsOver returns the quantiles over several seconds together.
+func WaitsOver(seconds []Second) Waits {
+	samples := make([]sample, len(seconds))
+	for i, s := range seconds {
+		samples[i] = s.waits
+	}
+	return waitsOf(samples...)
+}
+
+func newResult(t *tally, m *meter, report *check.Report) *Result {
+	r := &Result{Seconds: t.seconds, Report: report}
+	var offered, committed, serverCPU, messages float64
+	for i := range r.Seconds {
+		s, cpu := &r.Seconds[i], 0.0
+		s.Second, s.waits, s.Waits = i, t.waits[i], waitsOf(t.waits[i])
+		for _, g := range m.gauges {
+			cpu += g.cpu[i]
+			s.ServerRSSMaxMB = max(s.ServerRSSMaxMB, float64(g.rss[i]>>20))
+		}
+		s.ServerCores = ratio(cpu, 1e6)
+		offered, committed, serverCPU = offered+float64(s.Offered), committed+float64(s.Committed), serverCPU+cpu
+		r.Clean, r.CleanFailed = r.Clean+s.Clean, r.CleanFailed+s.Failed
+	}
+	for _, g := range m.gauges {
+		messages += float64(g.messages)
+		for _, rss := range g.rss {
+			r.ServerRSSMaxMB = max(r.ServerRSSMaxMB, float64(rss>>20))
+		}
+	}
+
+	r.Violations, r.Committed = report.Violations, report.Committed
+	r.WarmupS, r.DurationS = t.plan.Warmup.Seconds(), t.end.Seconds()
+	r.OfferedPerS, r.CommittedPerS = ratio(offered, r.DurationS), ratio(committed, r.DurationS)
+	r.CleanCommitShare = float64(r.Clean-r.CleanFailed) / float64(max(r.Clean, 1))
+	r.Waits, r.Worst10sP99MS, r.SendLagP99MS = waitsOf(t.waits...), worstP99(t.waits), quantile(0.99, t.lag)
+	r.ServerCPUUSPerCommit, r.ServerCores = ratio(serverCPU, committed), ratio(serverCPU/1e6, r.DurationS)
+	r.GeneratorCPUUSPerCommit = ratio(float64(t.generatorCPU.Microseconds()), committed)
+	r.GeneratorCores = ratio(t.generatorCPU.Seconds(), r.DurationS)
+	r.MessagesPerCommit = ratio(messages, float64(r.Committed))
+	r.Plain2PCMessagesPerCommit = ratio(float64(t.plainMessages), float64(r.Committed))
+	r.Unclean, r.Lies, r.P99MSByClass = t.unclean, t.lies, map[string]float64{}
+	for name, class := range t.classes {
+		r.P99MSByClass[name] = quantile(0.99, *class)
+	}
+	return r
+}
+
+// ratio divides, to three decimal places. It gives zero when there is nothing to divide by.
+func ratio(a, b float64) float64 {
+	if b <= 0 {
+		return 0
+	}
+	return math.Round(1000*a/b) / 1000
+}
+
+// String sums up the run for people.
+func (f *Figures) String() string {
+	var b strings.Builder
+	line := func(name, format string, args ...any) {
+		fmt.Fprintf(&b, "%-11s %s\n", name, fmt.Sprintf(format, args...))
+	}
+	count := func(n int) string { return fmt.Sprint(n) }
+	line("payments", "%.0f/s offered, %.0f/s committed, over %.4g s after %.4g s of warm-up", f.OfferedPerS, f.CommittedPerS, f.DurationS, f.WarmupS)
+	line("clean", "%d, of which %d did not commit (%.3f%% did)", f.Clean, f.CleanFailed, 100*f.CleanCommitShare)
+	line("not clean", "%s", list(f.Unclean, count))
+	line("lies told", "%s", list(f.Lies, count))
+	line("wait", "p50 %s, p99 %s, p99.9 %s; p99 in the worst 10 s %s", ms(f.P50MS), ms(f.P99MS), ms(f.P999MS), ms(f.Worst10sP99MS))
+	line("p99 of", "%s", list(f.P99MSByClass, ms))
+	line("servers", "%.1f cores, %.0f µs a commit; the largest took %.0f MiB", f.ServerCores, f.ServerCPUUSPerCommit, f.ServerRSSMaxMB)
+	line("messages", "%.2f a commit; plain two-phase commit would send %.2f", f.MessagesPerCommit, f.Plain2PCMessagesPerCommit)
+	line("generator", "%.1f cores, %.0f µs a commit; p99 send lag %s", f.GeneratorCores, f.GeneratorCPUUSPerCommit, ms(f.SendLagP99MS))
+	return b.String()
+}
+
+func ms(wait float64) string {
+	if wait >= NeverMS {
+		return "never"
+	}
+	return fmt.Sprintf("%.1f ms", wait)
+}
+
+func list[V any](m map[string]V, show func(V) string) string {
+	if len(m) == 0 {
+		return "none"
+	}
+	var items []string
+	for _, name := range slices.Sorted(maps.Keys(m)) {
+		items = append(items, name+" "+show(m[name]))
+	}
+	return strings.Join(items, ", ")
+}

@@ -1,0 +1,133 @@
+package bench
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/check"
+	"github.com/tollgate-clearing/tollgate/internal/lab/terminal"
+	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+)
+
+const milli = time.Millisecond
+
+// pretend returns the result of a made-up run, in which every payment commits 5 ms
+// after its last vote unless edit changes its record or returns false to lose it.
+func pretend(t *testing.T, file string, edit func(*terminal.Record) bool, more ...terminal.Record) *Result {
+	t.Helper()
+	w, err := workload.Parse([]byte(file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, dir := workload.NewPlan(w), t.TempDir()
+	records, err := terminal.NewRecorder(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for n, due := range plan.PaymentTimes() {
+		pay := plan.Payment(n)
+		think, _ := plan.Think(&pay)
+		r := terminal.Record{Number: n, Due: due, Sent: due, Done: due + think.Truncate(time.Microsecond) + 5*milli + time.Microsecond}
+		if edit == nil || edit(&r) {
+			records.Add(r)
+		}
+	}
+	for _, r := range more {
+		records.Add(r)
+	}
+	if err := records.Close(); err != nil {
+		t.Fatal(err)
+	}
+	tally, err := newTally(plan, domain.NewTopology([]domain.ShardID{0}), dir, w.Duration, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return newResult(tally, new(meter), new(check.Report))
+}
+
+const steady = "duration: 30s\npayments: {rate: 100, arrivals: even}\n"
+
+func within(r *terminal.Record, from, to time.Duration) bool { return r.Due >= from && r.Due < to }
+
+func TestOnlyTheLongestThinkTimeIsSubtracted(t *testing.T) {
+	r := pretend(t, steady+"voters: {shares: [0, 0, 1], think: {median: 50ms, sigma: 1, max: 2s}}", func(r *terminal.Record) bool {
+		r.Sent += 3 * milli // the generator's lateness is part of the wait
+		return true
+	})
+	if r.P50MS != 5 || r.P999MS > 5.001 || r.SendLagP99MS != 3 || r.OfferedPerS != 100 || r.CleanCommitShare != 1 {
+		t.Errorf("want every wait 5 ms, a lag of 3 ms and 100/s:\n%s", &r.Figures)
+	}
+}
+
+func TestTheWorstTenSecondsCannotHideInTheRun(t *testing.T) {
+	// Twelve slow payments in 3,000, on either side of a multiple of ten seconds.
+	r := pretend(t, steady, func(r *terminal.Record) bool {
+		if within(r, 9940*milli, 10060*milli) || within(r, -time.Second, 0) {
+			r.Done = r.Due + 700*milli
+		}
+		return true
+	})
+	if r.P99MS > 6 || r.Worst10sP99MS != 700 {
+		t.Errorf("want a p99 of 5 ms, and of 700 ms in the worst 10 s:\n%s", &r.Figures)
+	}
+}
+
+func TestCleanPaymentsThatDoNotCommitWaitForEver(t *testing.T) {
+	for name, spoil := range map[string]func(*terminal.Record) bool{
+		"aborted":    func(r *terminal.Record) bool { r.Result = terminal.Failed; return true },
+		"unanswered": func(r *terminal.Record) bool { r.Result = terminal.Unknown; return true },
+		"unrecorded": func(*terminal.Record) bool { return false },
+	} {
+		r := pretend(t, steady, func(r *terminal.Record) bool { return !within(r, time.Second, 1600*milli) || spoil(r) })
+		if r.CleanFailed != 60 || r.CleanCommitShare != 0.98 || r.P99MS != NeverMS || r.OfferedPerS != 100 {
+			t.Errorf("%s: want 60 of 3,000 to wait for ever:\n%s", name, &r.Figures)
+		}
+	}
+}
+
+func TestABacklogIsNotThroughput(t *testing.T) {
+	r := pretend(t, steady+"warmup: 0s", func(r *terminal.Record) bool {
+		r.Done = 2 * r.Due
+		return true
+	})
+	if r.CommittedPerS < 49 || r.CommittedPerS > 50 {
+		t.Errorf("a cluster at half the pace committed %v/s, not 50", r.CommittedPerS)
+	}
+}
+
+func TestALeaseExcusesOnlyThePaymentsThatItMeets(t *testing.T) {
+	// One payment leases the only payer from 1 s to 1.5 s. It meets those due from 0.9 s to 1.5 s.
+	r := pretend(t, "duration: 3s\nsize: {businesses: 1}\npayments: {rate: 100, arrivals: even, from_business: 1}", func(r *terminal.Record) bool {
+		if r.Due == time.Second {
+			r.Leased = 500 * milli
+		}
+		return true
+	})
+	if want := map[string]int{"met_lease": 60}; !maps.Equal(r.Unclean, want) {
+		t.Errorf("not clean: %v, want %v", r.Unclean, want)
+	}
+}
+
+func TestALiarIsExcusedOnlyWhileItLies(t *testing.T) {
+	r := pretend(t, steady+"size: {members: 1, terminals: 1}", nil,
+		terminal.Record{Kind: terminal.Change, Due: 2 * time.Second, Result: terminal.Failed},
+		terminal.Record{Kind: terminal.Change, Due: 3 * time.Second, Result: terminal.Succeeded})
+	if want := map[string]int{"liar": 110}; !maps.Equal(r.Unclean, want) {
+		t.Errorf("not clean: %v, want %v", r.Unclean, want)
+	}
+}
+
+func TestCountersSurviveARestart(t *testing.T) {
+	g := &gauge{cpu: map[int]float64{}, rss: map[int]int64{}}
+	note := func(second int, cpu, messages int64) {
+		g.note(second, map[string]int64{"cpu_us_total": cpu, "protocol_messages_total": messages})
+	}
+	note(0, 5000, 70)
+	note(1, 6000, 80)
+	note(3, 400, 3) // restarted, and silent at second 2
+	if want := map[int]float64{0: 1000, 1: 200, 2: 200}; !maps.Equal(g.cpu, want) || g.messages != 13 {
+		t.Errorf("CPU %v and %d messages, want %v and 13", g.cpu, g.messages, want)
+	}
+}
