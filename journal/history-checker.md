@@ -1,0 +1,54 @@
+# The history checker
+
+**The problem.** Every run ends with a check of what clients saw, up to 25 million payments, while the clients are being
+killed and frozen. A false alarm teaches people to ignore it, and a blind spot hides a lost payment.
+
+## Getting a request on file before it is sent
+
+If a killed client's last requests are missing, the checker finds a commit with no yes, or money from nowhere.
+
+| Option | Why, or why not |
+|---|---|
+| A buffer, flushed now and then | The checker would have to excuse whatever a killed process might have done. Liars are killed all the time, so most rules would go blind. Not built. |
+| A `write` before each batch is sent | Sound. But a terminal's batch is one request, so it is a system call for each, and the client would need a hook for batches. Not built. |
+| Append to a mapped file | Sound, since the pages outlive the process. A request and its answer take 1.06 µs with no allocation (`BenchmarkAttempt`). **Chosen.** |
+
+A record's first byte is written last, so half a record is none. The file grows by writing zeros and not by truncation,
+since a full disk under a sparse mapping is a signal and not an error.
+
+## Checking 25 million payments
+
+Holding decoded events would take well over 1 KB a payment. A fixed-size digest of each event would be small, but then
+every new rule changes the digest, and a breach cannot show its events. Instead the first pass keeps 24 bytes an event:
+its subject's hash and where it is on file. The second decodes one subject's events again, so rules are plain code over
+the API's own messages. Decoding twice is the price: about two thirds of the checker's CPU. Measured: 2 million payments
+in 5.3 s on 8 cores, and 25 million in 46 s and 7.5 GB on 32, with other work on the machine.
+
+## Balances without a search
+
+Linearizability of a ledger is too large a question for Porcupine: one fee account has millions of overlapping credits.
+But each leg has a time from which it is possible, and one by which it is certain. Those give every read a least and a
+most balance, by prefix sums over the account's reads. For the final read the two are equal, so "opening balance plus
+committed legs" needs no rule of its own. Nor does "no write lands after a newer grant": the newer grant only brings
+forward the time by which a fenced payment's legs are certain. What is lost is exactness while payments overlap a read.
+
+## Porcupine for values
+
+A Put of unknown fate stays open for ever, and each doubles the search. Porcupine also keeps a bit set for each step, so
+its memory is quadratic. Versions solve both. They say which Puts took effect, so the others are dropped. And a write
+was done by the first sight of any later version, which lets a history be cut into pieces of 1,000 operations without
+losing a stale read that spans them. A test plants one three pieces back.
+
+## Time that stands still
+
+My first thought was that a token used 30 s into a 10 s lease is stale. That is not sound: lease time stops while a shard
+has no leader, and a renewal of unknown fate may have landed. Yet "accepts an expired token" must be caught with no
+successor to prove it. So the caller may state the longest stall that its faults can have caused, and only then is
+anything called late.
+
+## What the tests corrected
+
+- Falling tokens broke three rules at once, two with misleading messages, since the others take the order of grants from
+  the tokens. Tokens are now checked first, and nothing else is said of a resource on which they fall.
+- A script for the final reader showed a credit and then answered "pending". I had meant it as a correct cluster. The checker
+  was right to object.
