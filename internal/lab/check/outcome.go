@@ -134,17 +134,13 @@ func (w *worker) checkDecided(p *payment) {
 	if p.final != nil && p.final.told().GetState() == pb.State_STATE_PENDING {
 		w.paymentBreach(Decided, p, "still pending in the final state")
 	}
-	var timeout time.Duration
 	for _, e := range p.events {
-		if pay := e.Request.GetPay(); pay != nil {
-			timeout = max(timeout, orDefault(pay.GetTerms().GetVoteTimeoutMs()))
-		}
 		if d := e.told().GetDetail(); d.GetDeadlineUs() != 0 {
 			overrun := time.Duration(max(d.SettledAtUs, d.DecidedAtUs)-d.DeadlineUs) * time.Microsecond
 			w.report.DecideOverrunMax = max(w.report.DecideOverrunMax, overrun)
 		}
 	}
-	if p.loggedBy == never || timeout == 0 {
+	if p.loggedBy == never || p.timeout == 0 {
 		return
 	}
 	// A payment that committed was still open when its last yes was sent.
@@ -152,7 +148,7 @@ func (w *worker) checkDecided(p *payment) {
 	if q := p.logged(); q != nil && p.loggedBy < p.committedBy && p.committedBy != never {
 		openAt = max(openAt, min(p.commitFrom(q), p.committedBy))
 	}
-	overrun := openAt.Sub(p.loggedBy.Add(timeout))
+	overrun := openAt.Sub(p.loggedBy.Add(p.timeout))
 	w.report.DecideOverrunMax = max(w.report.DecideOverrunMax, overrun)
 	if w.Stall > 0 && overrun > decideWithin+w.Stall {
 		w.paymentBreach(Decided, p, "still undecided %v after its deadline", overrun)

@@ -3,6 +3,7 @@ package check
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/history"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -20,6 +21,9 @@ type payment struct {
 	// The last read of the final state that got a definite answer.
 	final *event
 
+	// The longest vote timeout that was sent, or zero if no Pay was.
+	timeout time.Duration
+
 	proposals []proposal
 	// The terms that the coordinator owned to. There should be one set at most.
 	accepted []terms
@@ -34,8 +38,11 @@ type proposal struct {
 func newPayment(id paymentID, events []*event) *payment {
 	p := &payment{id: id, events: events, loggedBy: never, committedBy: never, abortedBy: never}
 	for _, e := range events {
-		told := e.told()
-		if pay := e.Request.GetPay(); pay != nil && e.Terminal == id.proposer && !e.refused() {
+		pay, told := e.Request.GetPay(), e.told()
+		if pay != nil {
+			p.timeout = max(p.timeout, orDefault(pay.GetTerms().GetVoteTimeoutMs()))
+		}
+		if pay != nil && e.Terminal == id.proposer && !e.refused() {
 			t := p.terms(pay.Terms)
 			if p.proposal(t) == nil {
 				p.proposals = append(p.proposals, proposal{t, e.Start})

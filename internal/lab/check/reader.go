@@ -17,16 +17,14 @@ const (
 	readsPerBatch = 500
 	readStreams   = 24
 	rereadAfter   = 100 * time.Millisecond
-	// patience is how long one batch is asked again. It covers a long vote
-	// timeout, and a cluster that is still healing.
-	patience = 3 * time.Minute
 )
 
 // A reader asks many questions on streams, and records them as the final state.
 type reader struct {
-	doors  []pb.ClearingClient
-	record *history.Writer
-	weary  atomic.Bool // patience ran out once, so any definite answer will now do
+	doors    []pb.ClearingClient
+	record   *history.Writer
+	patience time.Duration // how long one batch is asked again
+	weary    atomic.Bool   // patience ran out once, so any definite answer will now do
 }
 
 // A verdict says whether an answer is the last that is needed.
@@ -73,7 +71,7 @@ type stream struct {
 func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict) error {
 	for began := time.Now(); ; {
 		responses, trouble := s.exchange(ctx, batch)
-		late := time.Since(began) > patience
+		late := time.Since(began) > s.patience
 		var again []*pb.Request
 		for i, request := range batch {
 			switch problem := responses[i].GetProblem(); {
@@ -92,7 +90,7 @@ func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict)
 			return nil
 		}
 		if late {
-			return fmt.Errorf("no answer to %s in %v: %w", brief(batch[0]), patience, trouble)
+			return fmt.Errorf("no answer to %s in %v: %w", brief(batch[0]), s.patience, trouble)
 		}
 		select {
 		case <-ctx.Done():

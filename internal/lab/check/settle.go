@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/history"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -18,6 +19,11 @@ const (
 	commitsToReread = 2_000_000
 	// About this many accounts that no payment names are read too.
 	idleAccountsToRead = 10_000
+
+	// The reader waits this long for a cluster that is still healing, and then for
+	// the longest vote timeout. Liars ask for timeouts that no cluster allows.
+	healingTime    = time.Minute
+	longestTimeout = 10 * time.Minute
 )
 
 // Settle adds the final state to the history in dir, by reading it through the
@@ -34,7 +40,11 @@ func Settle(ctx context.Context, dir string, doors []pb.ClearingClient) error {
 	if err != nil {
 		return err
 	}
-	err = settle(ctx, &reader{doors: doors, record: record}, payments, accounts)
+	var timeout time.Duration
+	for _, q := range payments {
+		timeout = max(timeout, min(q.timeout, longestTimeout))
+	}
+	err = settle(ctx, &reader{doors: doors, record: record, patience: healingTime + timeout}, payments, accounts)
 	return errors.Join(err, record.Close())
 }
 
@@ -55,8 +65,9 @@ func settle(ctx context.Context, r *reader, payments []statusQuestion, accounts 
 }
 
 type statusQuestion struct {
-	id     paymentID
-	detail bool
+	id      paymentID
+	detail  bool
+	timeout time.Duration
 }
 
 // questions returns the payments and the accounts that the final state must cover.
@@ -75,8 +86,8 @@ func questions(dir string) (payments []statusQuestion, accounts []uint64, err er
 			p := newPayment(id, events)
 			if p.committedBy != never && len(p.proposals) == 1 {
 				plain = append(plain, statusQuestion{id: id})
-			} else if p.loggedBy != never || slices.ContainsFunc(events, func(e *event) bool { return e.Request.GetPay() != nil }) {
-				doubtful = append(doubtful, statusQuestion{id: id, detail: true})
+			} else if p.loggedBy != never || p.timeout > 0 {
+				doubtful = append(doubtful, statusQuestion{id: id, detail: true, timeout: p.timeout})
 			}
 			for _, e := range events {
 				for _, l := range e.Request.GetPay().GetTerms().GetLegs() {
