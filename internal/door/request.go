@@ -23,12 +23,11 @@ type request struct {
 	tag     uint64
 	reply   chan<- call.Answer
 
-	weight   int
-	rank     rank
-	pass     passKey // in use by this request, or zero
-	usesUp   bool    // the pass
-	mayWait  bool    // for a voter
-	sent     time.Duration
+	weight int
+	rank   rank
+	pass   passKey // in use by this request, or zero
+	usesUp bool    // the pass
+	sample
 	shards   []domain.ShardID // the one that answers comes first
 	shardBuf [6]domain.ShardID
 }
@@ -45,9 +44,9 @@ func (r *request) submit(now time.Duration) *domain.Problem {
 		return p
 	}
 	if f, ok := r.call.(*feed); ok {
-		go func() { r.answered(d.readFeed(r.caller, f)) }()
+		go func() { r.finish(d.readFeed(r.caller, f)) }()
 	} else {
-		d.Backend.Submit(r.caller.makes(r.call), r.answered)
+		d.Backend.Submit(r.caller.makes(r.call), r.finish)
 	}
 	return nil
 }
@@ -68,9 +67,9 @@ func (r *request) admit() *domain.Problem {
 	}
 	if r.pass != 0 || c.id.Operator() {
 		r.rank = neverShed
-		return nil
 	}
-	if after := d.shedder.admit(c.id.Member(), r.shards, r.rank, r.sent); after > 0 {
+	var after time.Duration
+	if r.ahead, after = d.shedder.admit(c.id.Member(), r.shards, r.rank, r.sent); after > 0 {
 		d.counts.shed.Add(1)
 		p := &domain.Problem{Reason: domain.Overloaded, RetryAfter: after,
 			Message: "a shard is overloaded, and your member has its share of it: wait, then ask again"}
@@ -90,14 +89,14 @@ func (r *request) classify() {
 	r.shards = append(r.shardBuf[:0], r.call.Shard(t))
 	switch k := r.call.(type) {
 	case *call.Pay:
-		r.rank, r.mayWait = shedFirst, k.Wait && needsVotes(&k.Terms, r.caller.id)
+		r.rank, r.mayHaveWaited = shedFirst, k.Wait && needsVotes(&k.Terms, r.caller.id)
 		for _, leg := range k.Terms.Legs[:min(len(k.Terms.Legs), domain.MaxLegs)] {
 			if shard := t.ShardOfAccount(leg.Account); !slices.Contains(r.shards, shard) {
 				r.shards = append(r.shards, shard)
 			}
 		}
 	case *call.Vote:
-		r.mayWait = k.Wait
+		r.mayHaveWaited = k.Wait
 	case *call.Status, *call.Acquire:
 		r.rank = shedFirst
 	case *call.Statement, *call.Inspect:
@@ -161,10 +160,11 @@ func passing(p *domain.Problem) bool {
 	return p.Reason == domain.Unavailable || p.Reason == domain.Overloaded || p.Reason == domain.Quota
 }
 
-// answered runs on the backend's goroutine, so it only takes short locks.
-func (r *request) answered(answer call.Answer) {
+// finish runs on the backend's goroutine, so it only takes short locks.
+func (r *request) finish(answer call.Answer) {
 	d, now := r.door, r.door.now()
-	r.measure(answer, now)
+	r.answered = now
+	r.measure(answer)
 	if r.rank != neverShed {
 		d.shedder.release(r.caller.id.Member(), r.shards)
 	}
@@ -177,27 +177,28 @@ func (r *request) answered(answer call.Answer) {
 	d.counts.inFlight.Add(-1)
 }
 
-// measure passes on what an answer's delay says of its shard. A failure, or a
-// wait that ran out, says nothing: another shard may be dead.
-func (r *request) measure(answer call.Answer, now time.Duration) {
+// measure passes on what an answer's delay says of its shard.
+func (r *request) measure(answer call.Answer) {
 	d := r.door
-	if p, ok := answer.(*domain.Problem); ok {
-		if p.Reason == domain.Unavailable {
+	telling := len(r.shards) > 0 && !call.Reads(r.call) && !r.caller.id.Operator()
+	switch a := answer.(type) {
+	case *domain.Problem:
+		if a.Reason == domain.Unavailable {
 			d.counts.unavailable.Add(1)
 		}
-		return
-	}
-	if len(r.shards) == 0 || call.Reads(r.call) || r.caller.id.Operator() {
-		return
-	}
-	if pay, ok := r.call.(*call.Pay); ok && pay.Wait {
-		state := answer.(*domain.Payment).State
-		if !r.mayWait && state != domain.Aborted {
-			d.counts.waits.add(now - r.sent)
-		}
-		if state == domain.Pending {
-			return
+		// A refusal may never have queued. A timeout is all that a drowned shard shows.
+		telling = telling && a.Unknown && r.delay() > time.Second
+		r.mayHaveWaited = false
+	case *domain.Payment:
+		if pay, ok := r.call.(*call.Pay); ok && pay.Wait {
+			if !r.mayHaveWaited && a.State != domain.Aborted {
+				d.counts.waits.add(r.delay())
+			}
+			// The shard has logged it, and waits for another, which may be dead.
+			telling = telling && a.State != domain.Pending
 		}
 	}
-	d.shedder.observe(r.shards[0], r.sent, now, r.mayWait)
+	if telling {
+		d.shedder.observe(r.shards[0], r.sample)
+	}
 }

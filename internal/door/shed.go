@@ -16,11 +16,11 @@ const (
 	roundLength  = 100 * time.Millisecond
 	roundSamples = 4
 	// A round that finds too few samples for this long says nothing of a queue.
-	roundTimeout = 2 * time.Second
+	roundTimeout = 3 * time.Second
 	// maxBase is the longest delay that is put down to distance.
 	maxBase = 250 * time.Millisecond
 
-	minWindow = 16
+	minWindow = 8
 	// All windows together hold about this many requests at most.
 	doorCapacity = 1 << 19
 
@@ -58,17 +58,29 @@ type window struct {
 	size, inFlight int
 	base           time.Duration // the delay with no queue
 	retryAfter     time.Duration
+	// Requests sent before the last cut are not looked at, so that one queue is not answered for twice.
+	cutAt time.Duration
 	round
 }
 
-// A round looks only at requests sent since it began, so that one queue is not
-// answered for twice, nor the backlog of an election at all.
+// A round is the evidence for one change of a window.
 type round struct {
 	began          time.Duration
+	first          sample
 	quick, slow    int
 	least          time.Duration
+	served         float64 // the sum of the rates, in requests a second, that slow samples show
 	admitted, shed int
 }
+
+// A sample is one answer to a logged request.
+type sample struct {
+	sent, answered time.Duration
+	ahead          int  // requests in flight when it was sent
+	mayHaveWaited  bool // for a voter; then it can show that there is no queue, but not that there is one
+}
+
+func (s sample) delay() time.Duration { return s.answered - s.sent }
 
 func newShedder(shards int) *shedder {
 	s := &shedder{maxWindow: min(max(doorCapacity/shards, 1<<12), 1<<16), windows: make([]window, shards), held: make(map[holding]int)}
@@ -80,7 +92,8 @@ func newShedder(shards int) *shedder {
 
 // admit takes room at each shard that a request involves, or says when to try
 // again. A member may hold as much as remains free, so the heaviest are shed first.
-func (s *shedder) admit(member domain.MemberID, shards []domain.ShardID, r rank, now time.Duration) (retryAfter time.Duration) {
+// ahead is what was in flight at the first shard.
+func (s *shedder) admit(member domain.MemberID, shards []domain.ShardID, r rank, now time.Duration) (ahead int, retryAfter time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, shard := range shards {
@@ -88,17 +101,22 @@ func (s *shedder) admit(member domain.MemberID, shards []domain.ShardID, r rank,
 		if now-w.began > roundTimeout {
 			w.resize(2*w.size, s.maxWindow, now)
 		}
-		if s.held[holding{member, shard}] >= w.size*int(r)-w.inFlight {
+		if r != neverShed && s.held[holding{member, shard}] >= w.size*int(r)-w.inFlight {
 			w.shed++
-			return w.retryAfter + rand.N(w.retryAfter/2)
+			return 0, w.retryAfter + rand.N(w.retryAfter/2)
 		}
 	}
-	for _, shard := range shards {
-		s.held[holding{member, shard}]++
-		s.windows[shard].inFlight++
-		s.windows[shard].admitted++
+	if len(shards) > 0 {
+		ahead = s.windows[shards[0]].inFlight
 	}
-	return 0
+	if r != neverShed {
+		for _, shard := range shards {
+			s.held[holding{member, shard}]++
+			s.windows[shard].inFlight++
+			s.windows[shard].admitted++
+		}
+	}
+	return ahead, 0
 }
 
 // release gives back what admit took.
@@ -115,47 +133,50 @@ func (s *shedder) release(member domain.MemberID, shards []domain.ShardID) {
 	}
 }
 
-// observe takes the delay of a logged request that a shard has served. If it
-// may have waited for a voter, it can show that there is no queue, but not that there is one.
-func (s *shedder) observe(shard domain.ShardID, sent, now time.Duration, mayHaveWaited bool) {
+func (s *shedder) observe(shard domain.ShardID, latest sample) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	w, delay := &s.windows[shard], now-sent
+	w, delay := &s.windows[shard], latest.delay()
 	w.base = min(w.base, delay)
 	slow := delay > w.target()
-	if sent < w.began || slow && mayHaveWaited {
+	if latest.sent < w.cutAt || slow && latest.mayHaveWaited {
 		return
 	}
-	if w.quick+w.slow == 0 || delay < w.least {
-		w.least = delay
+	if w.quick+w.slow == 0 {
+		w.first, w.least = latest, delay
 	}
+	w.least = min(w.least, delay)
 	if slow {
 		w.slow++
+		w.served += float64(latest.ahead+1) / delay.Seconds() // Little's law
 	} else {
 		w.quick++
 	}
-	if now-w.began >= roundLength && w.quick+w.slow >= roundSamples {
-		w.endRound(s.maxWindow, now)
+	if latest.answered-w.first.answered >= roundLength && w.quick+w.slow >= roundSamples {
+		w.endRound(latest, s.maxWindow)
 	}
 }
 
 func (w *window) target() time.Duration { return queueTarget + 2*w.base }
 
-func (w *window) endRound(most int, now time.Duration) {
-	size := w.size
+func (w *window) endRound(last sample, most int) {
+	size, queued := w.size, w.slow > 3*w.quick
 	switch {
-	case w.slow > w.quick && size == minWindow:
+	case queued && w.first.delay()-last.delay() > (last.answered-w.first.answered)/4:
+		// The queue is going by itself, as it does after an election.
+	case queued && size == minWindow:
 		// Shedding has not helped, so the shard may simply be farther away than it was.
-		w.base = min(w.base+max(w.least-w.base, 0)/16, maxBase)
-	case w.slow > w.quick:
-		cut := min(max(float64(w.target())/float64(w.least), 0.5), 0.9)
-		size = int(cut * float64(min(size, 2*w.inFlight)))
+		w.base = min(w.base+(w.least-w.base)/64, maxBase)
+	case queued:
+		// One member fills half a window, and many fill it all.
+		enough := 1.5 * w.served / float64(w.slow) * w.target().Seconds()
+		size, w.cutAt = min(int(enough), size-size/8), last.answered
 	case w.shed == 0 || w.least < w.target()/4:
 		size += size / 2
 	default:
 		size += size / 16
 	}
-	w.resize(size, most, now)
+	w.resize(size, most, last.answered)
 }
 
 func (w *window) resize(size, most int, now time.Duration) {

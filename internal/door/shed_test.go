@@ -1,0 +1,168 @@
+package door
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+// A scene is doors in front of one shard, in simulated time. The shard serves
+// in order, and an answer that takes 2 s is too late to be of use.
+type scene struct {
+	doors    int
+	capacity float64       // requests a second
+	distance time.Duration // added to every answer
+	// load gives the rates at a time, as multiples of the capacity: of many small members, and of one heavy one.
+	load func(time.Duration) (light, heavy float64)
+	// The shard does nothing for a second from stallAt, as in an election.
+	stallAt time.Duration
+}
+
+// A tally covers the requests that were sent in one second.
+type tally struct {
+	light, lightShed, shed, useful int
+	delays                         []time.Duration
+}
+
+type event struct {
+	at time.Duration
+	do func()
+}
+
+type events []event
+
+func (e events) Len() int           { return len(e) }
+func (e events) Less(i, j int) bool { return e[i].at < e[j].at }
+func (e events) Swap(i, j int)      { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(x any)        { *e = append(*e, x.(event)) }
+func (e *events) Pop() (last any) {
+	last, *e = (*e)[len(*e)-1], (*e)[:len(*e)-1]
+	return last
+}
+
+func (s scene) run(seconds int) []tally {
+	random := rand.New(rand.NewPCG(1, 2))
+	doors := each(make([]int, s.doors), func(int) *shedder { return newShedder(1) })
+	tallies, shard := make([]tally, seconds), []domain.ShardID{0}
+	var due events
+	var now, free time.Duration
+	for {
+		light, heavy := s.load(now)
+		now += time.Duration(random.ExpFloat64() / ((light + heavy) * s.capacity) * 1e9)
+		if now >= time.Duration(seconds)*time.Second {
+			return tallies
+		}
+		for len(due) > 0 && due[0].at <= now {
+			heap.Pop(&due).(event).do()
+		}
+		t, door, member := &tallies[now/time.Second], doors[random.IntN(s.doors)], domain.MemberID(1)
+		isLight := random.Float64()*(light+heavy) < light
+		if isLight {
+			member += 1 + domain.MemberID(random.IntN(1000))
+			t.light++
+		}
+		ahead, retryAfter := door.admit(member, shard, shedFirst, now)
+		if retryAfter > 0 {
+			if t.shed++; isLight {
+				t.lightShed++
+			}
+			continue
+		}
+		free = max(free, now) + time.Duration(1e9/s.capacity)
+		if s.stallAt > 0 && free > s.stallAt && free < s.stallAt+time.Second {
+			free = s.stallAt + time.Second
+		}
+		sent, delay := now, min(free+s.distance-now, 2*time.Second)
+		t.delays = append(t.delays, delay)
+		if delay < 2*time.Second {
+			t.useful++
+		}
+		heap.Push(&due, event{sent + delay, func() {
+			door.observe(0, sample{sent: sent, answered: sent + delay, ahead: ahead})
+			door.release(member, shard)
+		}})
+	}
+}
+
+func total(tallies []tally) (sum tally) {
+	for _, t := range tallies {
+		sum = tally{sum.light + t.light, sum.lightShed + t.lightShed, sum.shed + t.shed, sum.useful + t.useful, append(sum.delays, t.delays...)}
+	}
+	slices.Sort(sum.delays)
+	return sum
+}
+
+func (t tally) p99() time.Duration { return t.delays[len(t.delays)*99/100].Round(time.Millisecond) }
+
+func TestOverloadKeepsGoodputAndRecovers(t *testing.T) {
+	for _, c := range []struct {
+		name         string
+		doors        int
+		capacity     float64
+		light, heavy float64
+	}{
+		{"one door, everyone", 1, 2500, 3, 0},
+		{"one door, one heavy member", 1, 2500, 0.5, 2.5},
+		{"48 doors, everyone", 48, 2500, 3, 0},
+		{"48 doors, one heavy member", 48, 2500, 0.5, 2.5},
+		{"12 doors, a fast shard", 12, 10_000, 0, 3},
+		{"12 doors, a slow shard", 12, 500, 3, 0},
+		{"12 doors, ten times over", 12, 2500, 10, 0},
+	} {
+		tallies := scene{doors: c.doors, capacity: c.capacity, distance: 5 * time.Millisecond, load: func(now time.Duration) (float64, float64) {
+			if now > 2*time.Second && now < 22*time.Second {
+				return c.light, c.heavy
+			}
+			return 0.7, 0
+		}}.run(27)
+		storm, settled, after := total(tallies[2:22]), total(tallies[12:22]), total(tallies[24:])
+		goodput := float64(storm.useful) / (20 * c.capacity)
+		t.Logf("%-28s goodput %.2f, settled p99 %v, light shed %d of %d, p99 after %v", c.name, goodput, settled.p99(), settled.lightShed, settled.light, after.p99())
+		if goodput < 0.8 || settled.p99() > 500*time.Millisecond {
+			t.Errorf("%s: too little goodput, or too long a queue", c.name)
+		}
+		if c.heavy > 0 && settled.lightShed > settled.light/50 {
+			t.Errorf("%s: light members suffered for the heavy one", c.name)
+		}
+		if after.shed > 0 || after.p99() > 50*time.Millisecond {
+			t.Errorf("%s: no recovery 2 s after the storm: %d shed", c.name, after.shed)
+		}
+	}
+}
+
+func TestDistanceAndElectionsAreNotOverload(t *testing.T) {
+	steady := func(time.Duration) (float64, float64) { return 0.2, 0.3 }
+	for name, s := range map[string]scene{
+		"far away":    {doors: 3, capacity: 2500, distance: 300 * time.Millisecond, load: steady},
+		"an election": {doors: 12, capacity: 2500, distance: 5 * time.Millisecond, load: steady, stallAt: 3 * time.Second},
+	} {
+		if sum := total(s.run(10)); sum.shed > 0 {
+			t.Errorf("%s: %d were shed", name, sum.shed)
+		}
+	}
+}
+
+func TestDeadShardFillsOnlyItsOwnWindow(t *testing.T) {
+	s := newShedder(4)
+	admits := func(r rank, shards ...domain.ShardID) bool {
+		_, retryAfter := s.admit(1, shards, r, 0)
+		return retryAfter == 0
+	}
+	admitted := 0
+	for admits(shedFirst, domain.ShardID(admitted%3), 3) {
+		admitted++
+	}
+	if admitted > s.maxWindow/2+1 {
+		t.Errorf("one member holds %d of %d", admitted, s.maxWindow)
+	}
+	if !admits(shedFirst, 0, 1, 2) {
+		t.Error("a request that avoids the dead shard was shed")
+	}
+	if !admits(shedLast, 3) {
+		t.Error("a later rank was shed with the first")
+	}
+}
