@@ -108,24 +108,29 @@ func leaderOf(replicas []*pb.ServerState) domain.ServerID {
 	return 0
 }
 
-// WaitReady waits until every shard has a leader, and every server that is awake
-// leads or follows. It gives up at once if a server has crashed.
+// WaitReady is WaitShard for every shard.
 func (c *Cluster) WaitReady(ctx context.Context) error {
+	for shard := range domain.ShardID(c.Topology.Shards()) {
+		if err := c.WaitShard(ctx, shard); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WaitShard waits until a shard has a leader, and each replica that is awake
+// leads or follows. It gives up at once if one has crashed.
+func (c *Cluster) WaitShard(ctx context.Context, shard domain.ShardID) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return Poll(ctx, func() error {
-		for _, id := range c.Servers() {
+		for _, id := range c.Topology.Replicas(shard) {
 			if err := c.down(id); err != nil {
 				cancel()
 				return err
 			}
 		}
-		for shard := range domain.ShardID(c.Topology.Shards()) {
-			if err := c.ready(ctx, shard); err != nil {
-				return err
-			}
-		}
-		return nil
+		return c.ready(ctx, shard)
 	})
 }
 

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/drill"
+)
+
+func drillCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "drill NAME",
+		Short: "Inject faults into a fresh local cluster under load, and check every promise",
+		Long: `Start a local cluster, put load on it, inject faults, and check the history.
+The exit status is not zero if a promise broke. A missed target is only reported.
+
+The drills:`,
+		Example: "  tollgate drill liars\n  tollgate drill failover --full --json\n  tollgate drill chaos --seed 7 --dir /tmp/chaos-7",
+		Args:    cobra.ExactArgs(1),
+	}
+	for _, d := range drill.All {
+		cmd.Long += fmt.Sprintf("\n  %-15s %s", d.Name, d.Summary)
+		cmd.ValidArgs = append(cmd.ValidArgs, cobra.CompletionWithDesc(d.Name, d.Summary))
+	}
+	var options drill.Options
+	asJSON := cmd.Flags().Bool("json", false, "end with the figures as one line of JSON")
+	cmd.Flags().BoolVar(&options.Full, "full", false, "run at the real size, which needs about 32 cores")
+	cmd.Flags().Uint64Var(&options.Seed, "seed", 1, "chooses the traffic and the random faults")
+	cmd.Flags().Float64Var(&options.Rate, "rate", 0, "payments a second, in place of the drill's own")
+	cmd.Flags().StringVar(&options.Dir, "dir", "", "a new folder in which to keep data, logs and history")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		out := cmd.OutOrStdout()
+		options.Log = out
+		result, err := drill.Run(cmd.Context(), args[0], options)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			err = json.NewEncoder(out).Encode(result)
+		} else {
+			_, err = fmt.Fprintf(out, "\n%s", result)
+		}
+		return errors.Join(err, result.Err())
+	}
+	return cmd
+}

@@ -1,0 +1,156 @@
+package drill
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// chaos runs several lanes of faults at once, each over its own shards. A lane
+// lets a shard recover before striking again, so that no two disks are lost together.
+func chaos(r *run) {
+	w := r.workload()
+	w.Size.Shards = sized(r, 4, w.Size.Shards)
+	w.Liars.Terminals = 0.1
+	w.Liars.Lies = append(w.Liars.Lies, workload.DieHolding, workload.DieWaiting, workload.Forge)
+	w.Leases.Payments, w.Pools.Write = 0.1, 0.5
+	w.Pools.Count, w.Pools.Slots = sized(r, 4, 40), 2
+	w.Pools.Rate = workload.Steady(sized(r, 20.0, 400))
+	r.start(w, local.Options{Cuttable: true}, 0)
+
+	lanes, end := sized(r, 2, 4), sized(r, 20*time.Second, 75*time.Second)
+	var waits []func()
+	for lane := range lanes {
+		random := rand.New(rand.NewPCG(r.Seed, uint64(lane)))
+		waits = append(waits, r.spawn(func() {
+			for r.now() < end {
+				r.strike(domain.ShardID(lane+lanes*random.IntN(w.Size.Shards/lanes)), random)
+				r.sleep(time.Duration(random.Int64N(int64(2 * time.Second))))
+			}
+		}))
+	}
+	for _, wait := range waits {
+		wait()
+	}
+	report := r.finish().Report
+	r.figure("leases", float64(report.Leases))
+	r.figure("stale_writes_sent", float64(report.StaleWritesSent))
+	r.figure("decide_overrun_max_ms", ms(report.DecideOverrunMax))
+}
+
+// strike deals one fault to a shard's leader or a follower, and half the time a
+// second to another replica. It undoes them, and waits for the shard to recover.
+func (r *run) strike(shard domain.ShardID, random *rand.Rand) {
+	a, b, c := r.replicas(shard)
+	if random.IntN(2) == 0 {
+		a, b = b, a
+	}
+	pause := func() { r.sleep(time.Duration(random.Int64N(int64(1500 * time.Millisecond)))) }
+	passing := r.passingFaults(random)
+	all := append(append(r.diskFaults(pause), r.shardFaults(a, b, c)...), passing...)
+
+	type dealt struct {
+		fault
+		to domain.ServerID
+	}
+	hand := []dealt{{all[random.IntN(len(all))], a}, {passing[random.IntN(len(passing))], b}}[:1+random.IntN(2)]
+	for _, d := range hand {
+		r.must(d.deal(d.to))
+		r.inject("shard %d, server %d: %s", shard, d.to, d.told)
+		pause()
+	}
+	random.Shuffle(len(hand), func(i, j int) { hand[i], hand[j] = hand[j], hand[i] })
+	for _, d := range hand {
+		r.must(d.undo(d.to))
+		pause()
+	}
+	if err := r.cluster.WaitShard(r.ctx, shard); err != nil {
+		r.must(fmt.Errorf("shard %d did not recover: %w", shard, err))
+	}
+}
+
+type fault struct {
+	told       string
+	deal, undo func(domain.ServerID) error
+}
+
+func always(do func(...domain.ServerID)) func(domain.ServerID) error {
+	return func(id domain.ServerID) error { do(id); return nil }
+}
+
+func (r *run) restart(id domain.ServerID) error { return r.cluster.Restart(id) }
+
+// passingFaults cost time, and destroy nothing.
+func (r *run) passingFaults(random *rand.Rand) []fault {
+	c := r.cluster
+	var some []domain.ServerID
+	for _, id := range c.Servers() {
+		if random.IntN(3) == 0 {
+			some = append(some, id)
+		}
+	}
+	cut := func(told string, cut func(id, other domain.ServerID), others []domain.ServerID) fault {
+		return fault{told, func(id domain.ServerID) error {
+			for _, other := range others {
+				cut(id, other)
+			}
+			return nil
+		}, func(id domain.ServerID) error { c.Reconnect(id, others...); return nil }}
+	}
+	both := func(id, other domain.ServerID) { c.Cut(id, other) }
+	return []fault{
+		{"killed", always(c.Kill), r.restart},
+		{"stopped", func(id domain.ServerID) error { return c.Stop(id) }, r.restart},
+		{"frozen", always(c.Freeze), always(c.Thaw)},
+		cut("cut off", both, c.Servers()),
+		cut("cut off from a third of the servers", both, some),
+		cut("mute", func(id, other domain.ServerID) { c.CutOneWay(id, other) }, c.Servers()),
+		cut("deaf", func(id, other domain.ServerID) { c.CutOneWay(other, id) }, c.Servers()),
+	}
+}
+
+func (r *run) diskFaults(pause func()) []fault {
+	c := r.cluster
+	rollBack := func(id domain.ServerID) error {
+		r.copyDisk(id)
+		pause()
+		return c.RollBackDisk(id)
+	}
+	return []fault{
+		{"rebooted", c.DropWitness, r.restart},
+		{"disk rolled back", rollBack, r.restart},
+		{"disk rolled back, and rebooted", r.rebooted(rollBack), r.restart},
+		{"disk wiped", c.WipeDisk, r.restart},
+		{"disk corrupted", c.CorruptDisk, r.restart},
+	}
+}
+
+func (r *run) shardFaults(replicas ...domain.ServerID) []fault {
+	c := r.cluster
+	restart := func(domain.ServerID) error { return c.Restart(replicas...) }
+	drain := func(undo bool) func(domain.ServerID) error {
+		return func(id domain.ServerID) error {
+			return local.Poll(r.ctx, func() error {
+				_, err := c.Operate(id).Drain(r.ctx, &pb.DrainRequest{Undo: undo})
+				return err
+			})
+		}
+	}
+	return []fault{
+		{"drained", drain(false), drain(true)},
+		{"killed with its whole shard", func(domain.ServerID) error { c.Kill(replicas...); return nil }, restart},
+		{"rebooted with its whole shard", func(domain.ServerID) (err error) {
+			c.Kill(replicas...)
+			for _, id := range replicas {
+				err = errors.Join(err, c.DropWitness(id))
+			}
+			return err
+		}, restart},
+	}
+}

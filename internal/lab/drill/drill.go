@@ -1,0 +1,132 @@
+// Package drill injects faults into a cluster of real processes under load, and
+// checks the history against the promises.
+//
+// A drill is a script: it starts a cluster and a load, injects, heals, finishes,
+// and works out its figures. A broken promise fails it. A missed target is only
+// reported, since speed depends on the machine.
+package drill
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Drill is one script.
+type Drill struct {
+	Name, Summary string
+	script        func(*run)
+}
+
+// All lists the drills.
+var All = []Drill{
+	{"liars", "a third of the terminals lie in four ways while leaders are killed", liars},
+	{"failover", "the busiest leader is killed, frozen and cut off; then every server restarts in turn", failover},
+	{"no-majority", "a shard loses its majority in three ways", noMajority},
+	{"old-disk", "replicas come back on old copies of their disks, or after a reboot", oldDisk},
+	{"empty-disk", "replicas come back on empty or corrupt disks", emptyDisk},
+	{"pile-up", "a coordinator restarts while it holds a mass of payments whose voters are dead", pileUp},
+	{"storm", "three times the load that the cluster can take, and a hostile gateway", storm},
+	{"chaos", "every fault, at random", chaos},
+}
+
+// Options say how to run a drill.
+type Options struct {
+	// Full is the real size, which needs about 32 cores. Otherwise two will do.
+	Full bool
+	// Seed chooses the traffic and the random faults. Timing still varies.
+	Seed uint64
+	// Rate replaces the drill's own number of payments a second.
+	Rate float64
+	// Untimed leaves out the checker's rules about lateness, for a machine too busy to keep time.
+	Untimed bool
+	// Dir is a new folder in which to keep data, logs and history. If empty, nothing is kept.
+	Dir string
+	// Binary is the tollgate program; empty for the one that is running.
+	Binary string
+	// Log is told the story as it happens.
+	Log io.Writer
+}
+
+// A Result is what a drill showed.
+type Result struct {
+	// Violations counts broken promises, and Breaches describes them.
+	Violations int
+	Breaches   []string
+	// Injected counts the faults and lies that were really delivered.
+	Injected  int
+	Committed int
+	// Missed describes each figure that fell short of its target.
+	Missed  []string
+	Figures map[string]any
+}
+
+// Run runs the named drill. An error means that it could not be carried through.
+// For what it found, see Result.Err.
+func Run(ctx context.Context, name string, options Options) (result *Result, err error) {
+	i := slices.IndexFunc(All, func(d Drill) bool { return d.Name == name })
+	if i < 0 {
+		return nil, fmt.Errorf("no drill is called %q: `tollgate drill --help` lists them", name)
+	}
+	r := &run{Options: options, began: time.Now()}
+	r.result.Figures = map[string]any{"drill": name, "full": options.Full, "seed": options.Seed}
+	r.ctx, r.abort = context.WithCancelCause(ctx)
+	r.spawn(func() { All[i].script(r) })()
+
+	err = context.Cause(r.ctx)
+	if err := errors.Join(err, r.close(err != nil)); err != nil {
+		return nil, fmt.Errorf("drill %s: %w", name, errors.Join(err, r.result.breached()))
+	}
+	return &r.result, nil
+}
+
+// Err says why the drill failed, or is nil.
+func (r *Result) Err() error {
+	switch {
+	case r.Violations > 0:
+		return r.breached()
+	case r.Injected == 0:
+		return errors.New("no fault was delivered, so nothing was shown")
+	case r.Committed == 0:
+		return errors.New("no payment committed, so nothing was shown")
+	}
+	return nil
+}
+
+func (r *Result) breached() error {
+	if r.Violations == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d violations:\n%s", r.Violations, strings.Join(r.Breaches, "\n"))
+}
+
+func (r *Result) all() map[string]any {
+	all := map[string]any{"violations": r.Violations, "injected": r.Injected, "committed": r.Committed}
+	maps.Copy(all, r.Figures)
+	return all
+}
+
+// MarshalJSON gives one flat object.
+func (r *Result) MarshalJSON() ([]byte, error) {
+	all := r.all()
+	all["missed"] = append([]string{}, r.Missed...)
+	return json.Marshal(all)
+}
+
+func (r *Result) String() string {
+	var b strings.Builder
+	all := r.all()
+	for _, key := range slices.Sorted(maps.Keys(all)) {
+		fmt.Fprintf(&b, "%-32s %v\n", key, all[key])
+	}
+	for _, missed := range r.Missed {
+		fmt.Fprintln(&b, "missed:", missed)
+	}
+	return b.String()
+}

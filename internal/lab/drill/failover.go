@@ -1,0 +1,81 @@
+package drill
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+)
+
+// A blow is a way to take a leader out.
+type blow struct {
+	key, told  string
+	deal, undo func(leader domain.ServerID)
+}
+
+func (r *run) blows(shard domain.ShardID) []blow {
+	c := r.cluster
+	heal := func(domain.ServerID) { c.Heal() }
+	return []blow{
+		{"killed", "killed", func(id domain.ServerID) { c.Kill(id) }, func(id domain.ServerID) { r.must(c.Restart(id)) }},
+		{"frozen", "frozen", func(id domain.ServerID) { c.Freeze(id) }, func(id domain.ServerID) { c.Thaw(id) }},
+		{"cut_off", "cut off from every server", c.Isolate, heal},
+		{"deaf", "able to send but not hear", func(id domain.ServerID) {
+			for _, other := range c.Servers() {
+				c.CutOneWay(other, id)
+			}
+		}, heal},
+		// No election follows this one, so only relaying can help.
+		{"cut_from_leaders", "cut off from the other shards' leaders", func(id domain.ServerID) {
+			for _, other := range r.shards() {
+				if other != shard {
+					c.Cut(id, r.leader(other))
+				}
+			}
+		}, heal},
+	}
+}
+
+// failover's outage is the longest time in which no clean payment that involves
+// the shard committed, from a blow until after it is undone.
+func failover(r *run) {
+	w := r.workload()
+	w.SetRate(cmp.Or(r.Rate, sized(r, 200.0, 40_000)))
+	r.start(w, local.Options{Cuttable: true}, 10*time.Second)
+	shard := r.busiest(w)
+
+	spans := map[string]span{}
+	for _, blow := range r.blows(shard) {
+		leader, from := r.leader(shard), r.now()
+		blow.deal(leader)
+		r.inject("server %d, the leader of shard %d, is %s", leader, shard, blow.told)
+		r.sleep(sized(r, 2500*time.Millisecond, 4*time.Second))
+		blow.undo(leader)
+		r.ready()
+		r.sleep(sized(r, time.Second, 2*time.Second))
+		spans[blow.key] = span{from, r.now()}
+	}
+
+	rolling := span{from: r.now()}
+	for _, id := range r.cluster.Servers() {
+		r.must(r.cluster.Stop(id))
+		r.must(r.cluster.Restart(id))
+		r.count(1)
+		r.ready()
+	}
+	rolling.to = r.now()
+	r.say("restarted every server in turn")
+
+	r.finish()
+	var worst time.Duration
+	for key, s := range spans {
+		outage := r.load.clean.involving(shard).outage(s)
+		worst = max(worst, outage)
+		r.figure("outage_"+key+"_ms", ms(outage))
+		r.figure("p99_"+key+"_ms", ms(r.load.clean.dueIn(s).wait(0.99)))
+	}
+	r.atMost("outage_max_ms", ms(worst), 1500)
+	r.atMost("rolling_restart_failed", float64(r.load.clean.dueIn(rolling).failed()), 0)
+	r.figure("rolling_restart_p99_ms", ms(r.load.clean.dueIn(rolling).wait(0.99)))
+}

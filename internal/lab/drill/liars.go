@@ -1,0 +1,42 @@
+package drill
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+)
+
+func liars(r *run) {
+	w := r.workload()
+	w.Liars.Terminals = 1.0 / 3
+	r.start(w, local.Options{}, 5*time.Second)
+
+	// The kills go on well past the first vote deadlines, so that some fall due during an election.
+	random := rand.New(rand.NewPCG(r.Seed, 0))
+	for r.now() < w.Voters.Timeout+sized(r, 5*time.Second, 30*time.Second) {
+		r.sleep(time.Second)
+		shard := r.shards()[random.IntN(w.Size.Shards)]
+		leader := r.leader(shard)
+		r.cluster.Kill(leader)
+		r.inject("killed server %d, the leader of shard %d", leader, shard)
+		r.leader(shard)
+		r.must(r.cluster.Restart(leader))
+		r.ready()
+	}
+	r.figure("leaders_killed", float64(r.result.Injected))
+
+	result := r.finish()
+	for _, lie := range w.Liars.Lies {
+		told := result.Lies[lie.String()]
+		if told == 0 {
+			r.must(fmt.Errorf("no terminal got to %s", lie))
+		}
+		r.count(told)
+		r.figure("lies_"+lie.String(), float64(told))
+	}
+	r.atMost("decide_overrun_max_ms", ms(result.Report.DecideOverrunMax), 5000)
+	r.figure("plain_2pc_messages_per_commit", result.Plain2PCMessagesPerCommit)
+	r.atMost("messages_per_commit", result.MessagesPerCommit, 1.1*result.Plain2PCMessagesPerCommit)
+}

@@ -1,0 +1,138 @@
+package drill
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+	"github.com/tollgate-clearing/tollgate/workloads"
+)
+
+// A load is the traffic that runs while a drill injects its faults.
+type load struct {
+	*bench.Load
+	clean timeline // filled by finish
+}
+
+// workload returns the reference mix, at a rate that leaves room to recover. It
+// runs until finish. A full run has the peak's servers but fewer accounts and
+// terminals, so that it starts in seconds.
+func (r *run) workload() *workload.Workload {
+	w, err := workload.Parse(sized(r, workloads.Small, workloads.Peak))
+	r.must(err)
+	w.Seed, w.Warmup, w.Duration = r.Seed, time.Second, time.Hour
+	w.Size.Shards = sized(r, 3, 16)
+	w.Size.Terminals = sized(r, 120, 10_000)
+	w.SetAccounts(sized(r, 20_000, 2_000_000))
+	w.SetRate(cmp.Or(r.Rate, sized(r, 200.0, 10_000)))
+	w.Voters.Timeout = sized(r, 3*time.Second, w.Voters.Timeout)
+	w.Leases.TTL = sized(r, 2*time.Second, w.Leases.TTL)
+	return w
+}
+
+// start starts a cluster and puts the workload on it. See startLoad for stall.
+func (r *run) start(w *workload.Workload, options local.Options, stall time.Duration) {
+	options.Shards, options.Replicas = w.Size.Shards, w.Size.Replicas
+	r.startCluster(options)
+	r.startLoad(w, bench.Options{}, stall)
+}
+
+// startLoad returns once the warm-up is over. Stall is the longest that the
+// drill's faults may keep a shard from working, beyond which the checker calls
+// things late; zero means that there is no bound.
+func (r *run) startLoad(w *workload.Workload, options bench.Options, stall time.Duration) {
+	l, plan := new(load), workload.NewPlan(w)
+	options.Workload, options.Cluster, options.Binary = w, r.cluster.Dir, r.Binary
+	options.Observe = func(t bench.Timed) { l.clean.add(t, plan, r.cluster.Topology) }
+	if !r.Untimed {
+		options.Check.Stall = stall
+	}
+	if r.Dir != "" {
+		options.Dir = filepath.Join(r.Dir, fmt.Sprint("load-from-account-", w.Size.FirstAccount))
+	}
+	var err error
+	l.Load, err = bench.Start(r.ctx, options)
+	r.must(err)
+	r.load, r.cleanups = l, append(r.cleanups, l.Close)
+	r.sleep(time.Until(l.Origin()))
+	r.say("%d terminals and %d gateways are paying", w.Size.Terminals, w.Size.Gateways)
+}
+
+// now returns the time since the warm-up ended, in which a timeline counts.
+func (r *run) now() time.Duration { return time.Since(r.load.Origin()) }
+
+// finish ends the load and checks its history. Every fault must be healed, and
+// the script's own terminals are closed. First it sees that every shard works again.
+func (r *run) finish() *bench.Result {
+	r.ready()
+	for _, shard := range r.shards() {
+		r.commitOn(shard)
+	}
+	r.must(r.dismissClients())
+	r.must(r.load.Stop())
+	r.say("draining, and checking the history")
+	result, err := r.load.Finish(r.ctx)
+	r.must(err)
+
+	if err := r.cluster.Crashes(); err != nil {
+		r.violate("%v", err)
+	}
+	r.result.Committed += result.Committed
+	if result.Violations > 0 {
+		r.result.Violations += result.Violations
+		r.result.Breaches = append(r.result.Breaches, result.Report.String())
+	}
+	r.figure("offered_per_s", result.OfferedPerS)
+	r.figure("clean_commit_share", result.CleanCommitShare)
+	r.figure("send_lag_p99_ms", result.SendLagP99MS)
+	return result
+}
+
+// ready waits until every shard has a leader, and every awake server has caught up.
+func (r *run) ready() { r.must(r.cluster.WaitReady(r.ctx)) }
+
+func (r *run) shards() []domain.ShardID {
+	shards := make([]domain.ShardID, r.cluster.Topology.Shards())
+	for i := range shards {
+		shards[i] = domain.ShardID(i)
+	}
+	return shards
+}
+
+func (r *run) leader(shard domain.ShardID) domain.ServerID {
+	leader, err := r.cluster.Leader(r.ctx, shard)
+	r.must(err)
+	return leader
+}
+
+// replicas returns the three servers of a shard, the leader first.
+func (r *run) replicas(shard domain.ShardID) (leader, second, third domain.ServerID) {
+	leader = r.leader(shard)
+	var followers []domain.ServerID
+	for _, id := range r.cluster.Topology.Replicas(shard) {
+		if id != leader {
+			followers = append(followers, id)
+		}
+	}
+	return leader, followers[0], followers[1]
+}
+
+// busiest returns the shard that the most of a workload's legs are on.
+func (r *run) busiest(w *workload.Workload) (busiest domain.ShardID) {
+	plan, legs := workload.NewPlan(w), map[domain.ShardID]int{}
+	for n := range uint64(10_000) {
+		payment := plan.Payment(n)
+		for _, leg := range payment.Legs() {
+			shard := r.cluster.Topology.ShardOfAccount(leg.Account)
+			if legs[shard]++; legs[shard] > legs[busiest] {
+				busiest = shard
+			}
+		}
+	}
+	return busiest
+}

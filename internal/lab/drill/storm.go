@@ -1,0 +1,106 @@
+package drill
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+)
+
+// storm gives each server one thread. Otherwise the generator, which shares the
+// machine, could not offer three times what they can take.
+func storm(r *run) {
+	r.startCluster(local.Options{Shards: sized(r, 1, 2), Env: []string{"GOMAXPROCS=1"}})
+	options := bench.Options{Parts: sized(r, 1, 8)}
+	best := r.capacity(options)
+
+	calm, length := 2*time.Second, sized(r, 4*time.Second, 20*time.Second)
+	storm := span{calm, calm + length}
+	after := span{storm.to, storm.to + 14*time.Second}
+	w := r.stormWorkload()
+	w.Size.FirstAccount += w.Size.Accounts
+	w.Payments.Rate = surge(storm, best/4, 3*best)
+	w.Reads.Status = surge(storm, best/80, best/2)
+	r.startLoad(w, options, 0)
+	hostile := r.newHostile()
+	terms := r.terms()
+
+	r.sleep(storm.from - r.now())
+	r.inject("the storm begins: %.0f payments/s and %.0f status polls/s", 3*best, best/2)
+	stop := hostile.attack()
+	r.sleep(length / 3)
+	r.must(r.load.Reconnect())
+	r.inject("every terminal reconnects")
+	r.sleep(storm.to - r.now())
+	r.count(stop())
+	r.say("the storm is over")
+	r.sleep(after.to - r.now())
+	elections := r.terms() - terms
+
+	result := r.finish()
+	goodput := 0.0
+	for _, second := range result.Seconds[storm.from/time.Second : storm.to/time.Second] {
+		goodput += float64(second.Committed) / length.Seconds()
+	}
+	r.figure("best_per_s", best)
+	r.figure("offered_per_s", 3*best)
+	r.figure("goodput_per_s", goodput)
+	r.atLeast("goodput_ratio", goodput/best, 0.8)
+	r.atMost("recovery_s", r.load.clean.recovery(after, 100*time.Millisecond).Seconds(), 10)
+	r.atMost("server_rss_max_mb", result.ServerRSSMaxMB, 1024)
+	r.atMost("elections", float64(elections), 0)
+}
+
+// stormWorkload has no pools, whose names could not be used by two loads.
+func (r *run) stormWorkload() *workload.Workload {
+	w := r.workload()
+	w.SetAccounts(sized(r, 20_000, 500_000))
+	w.Size.Terminals = sized(r, 120, 4000)
+	w.Pools.Rate, w.Reads = nil, workload.Reads{}
+	return w
+}
+
+// capacity raises the load each second until the cluster falls behind. It
+// returns the most that committed in a second, averaged over the best two in a row.
+func (r *run) capacity(options bench.Options) (best float64) {
+	const first, growth, ceiling = 1000, 1.4, 300_000
+	w := r.stormWorkload()
+	w.Payments.Rate = nil
+	for at, rate := time.Duration(0), float64(first); rate < ceiling; at, rate = at+time.Second, rate*growth {
+		w.Payments.Rate = append(w.Payments.Rate, workload.Point{At: at, PerSecond: rate})
+	}
+	r.startLoad(w, options, 0)
+	for behind := 0; behind < 2; {
+		began, before := r.now(), r.cluster.Sum(r.ctx, "committed_total")
+		r.sleep(time.Second / 2)
+		committed := float64(r.cluster.Sum(r.ctx, "committed_total")-before) / (r.now() - began).Seconds()
+		if behind++; committed > 0.7*w.Payments.Rate.At(began) && began < w.Payments.Rate[len(w.Payments.Rate)-1].At {
+			behind = 0
+		}
+	}
+	seconds := r.finish().Seconds
+	for i := 1; i < len(seconds); i++ {
+		best = max(best, float64(seconds[i-1].Committed+seconds[i].Committed)/2)
+	}
+	r.say("the cluster can take %.0f payments/s", best)
+	return best
+}
+
+// surge returns a rate that is low outside a span and high within it.
+func surge(s span, low, high float64) workload.Rate {
+	return workload.Rate{{At: s.from, PerSecond: low}, {At: s.from, PerSecond: high}, {At: s.to, PerSecond: high}, {At: s.to, PerSecond: low}}
+}
+
+// terms adds up the shards' Raft terms, so that it grows with each election.
+func (r *run) terms() (sum uint64) {
+	for _, shard := range r.shards() {
+		var terms []uint64
+		for _, state := range r.cluster.States(r.ctx, r.cluster.Topology.Replicas(shard)...) {
+			terms = append(terms, state.GetTerm())
+		}
+		sum += slices.Max(terms)
+	}
+	return sum
+}
