@@ -31,7 +31,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(initCommand(), enrolCommand(), renewCommand(), moveCommand(), upCommand())
-	root.AddCommand(benchCommand(), terminalCommand(), checkCommand())
+	root.AddCommand(benchCommand(), terminalCommand(), checkCommand(), drillCommand(), demoCommand())
 	cli.AddCommands(root)
 	return root
 }

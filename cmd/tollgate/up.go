@@ -37,8 +37,16 @@ The first run makes the cluster's folder. Later runs restart from it, with all i
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "%d shards on %d servers are up. The first door is %s, and logs are in %s.\nCtrl-C stops them.\n",
-			c.Topology.Shards(), c.Topology.Servers(), c.Config.Server(1).Door, c.Dir+"/servers/*/server.log")
+		out := cmd.OutOrStdout()
+		fmt.Fprintf(out, "%d shards on %d servers are up, with their data and logs in %s.\n", c.Topology.Shards(), c.Topology.Servers(), c.Dir)
+		defer suggest(out, "local", c.Dir, []string{
+			"status",
+			"enrol 1.1 --dir " + c.Dir,
+			"account open 7 --owner 1 --currency EUR --balance 1000",
+			"account open 8 --owner 2 --currency EUR",
+			"pay --as 1.1 --from 7 --to 8 --amount 250 --currency EUR",
+		})()
+		fmt.Fprintln(out, "Ctrl-C stops the servers and keeps their data.")
 		<-cmd.Context().Done()
 		return errors.Join(c.Crashes(), c.Close())
 	}

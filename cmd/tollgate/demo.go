@@ -1,0 +1,69 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/internal/cli"
+	"github.com/tollgate-clearing/tollgate/internal/lab/demo"
+)
+
+func demoCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Start a cluster, and watch it clear payments while terminals lie and a server dies",
+		Args:  cobra.NoArgs,
+	}
+	exit := cmd.Flags().Bool("exit", false, "end after the story, instead of staying up")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		ctx, out := cmd.Context(), cmd.OutOrStdout()
+		defer func() {
+			if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+				err = nil // Ctrl-C is how a demo ends
+			}
+		}()
+		d, err := demo.Start(ctx, "", out)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, d.Close()) }()
+		suggestions, err := d.Tell(ctx)
+		if err != nil || *exit {
+			return err
+		}
+		if err := d.KeepBusy(ctx); err != nil {
+			return err
+		}
+		fmt.Fprintln(out, "\nThe cluster stays up.")
+		defer suggest(out, "demo", d.Dir, suggestions)()
+		fmt.Fprintln(out, "Ctrl-C stops every process and removes the data.")
+		<-ctx.Done()
+		return nil
+	}
+	return cmd
+}
+
+// suggest points the command line at a local cluster, until the result is called,
+// and prints commands to try.
+func suggest(out io.Writer, context, dir string, suggestions []string) (forget func()) {
+	program := os.Args[0]
+	if strings.Contains(program, "go-build") {
+		program = "go run ./cmd/tollgate"
+	}
+	if err := cli.SaveContext(context, cli.Context{Cluster: dir}); err != nil {
+		program = "TOLLGATE_CLUSTER=" + dir + " " + program
+	} else {
+		fmt.Fprintf(out, "It is now the current context, %q. ", context)
+	}
+	fmt.Fprint(out, "In another shell, try:\n\n")
+	for _, arguments := range suggestions {
+		fmt.Fprintf(out, "  %s %s\n", program, arguments)
+	}
+	fmt.Fprintln(out)
+	return func() { _ = cli.RemoveContext(context) } // it may never have been saved
+}
