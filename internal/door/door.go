@@ -158,7 +158,7 @@ func (d *Door) Invite(to domain.TerminalID, invitation *domain.Invitation) {
 	if s == nil {
 		return
 	}
-	c.grantVote(invitation.ID, d.now()+invitation.Remaining)
+	c.grantVote(invitation, d.now())
 	if s.out.invite(invitation) {
 		d.counts.invitations.Add(1)
 	} else {

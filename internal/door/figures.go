@@ -14,8 +14,8 @@ var WaitBounds = [...]time.Duration{
 	100 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond, time.Second, 2 * time.Second,
 }
 
-// These figures make a histogram of the wait: the time that payments which need
-// no vote spend behind this door. No terminal's think time is in it.
+// These figures make a histogram of the wait: the time from a payment's last
+// yes reaching this door to its answer. No terminal's think time is in it.
 const (
 	WaitCount = "wait_count_total"
 	WaitSum   = "wait_us_total"

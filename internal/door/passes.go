@@ -18,6 +18,7 @@ type pass struct {
 	until time.Duration
 	cause domain.MemberID // the proposer's member, or the caller's own
 	inUse bool
+	last  bool // the vote is the only one that its payment needs
 }
 
 // A passKey is a keyed hash of what a pass is for. Zero is no pass.
@@ -69,15 +70,15 @@ type passes struct {
 	shares shares
 }
 
-// use reports whether the pass is there and free, and takes it if so.
-func (ps *passes) use(key passKey) bool {
+// use takes a pass, if it is there and free.
+func (ps *passes) use(key passKey) (pass, bool) {
 	p, ok := ps.held[key]
 	if !ok || p.inUse {
-		return false
+		return p, false
 	}
 	p.inUse = true
 	ps.held[key] = p
-	return true
+	return p, true
 }
 
 func (ps *passes) putBack(key passKey) {
@@ -109,23 +110,28 @@ func (ps *passes) expire(now time.Duration) {
 func (c *caller) backlog() int { return max(4096, 4*c.limits.InFlight) }
 
 // grant gives a pass, or extends it. The caller's lock is held.
-func (c *caller) grant(key passKey, cause domain.MemberID, until time.Duration) {
+func (c *caller) grant(key passKey, p pass) {
 	ps := &c.passes
-	p, ok := ps.held[key]
-	if !ok && !ps.shares.admit(cause, len(ps.held), c.backlog()) {
+	old, ok := ps.held[key]
+	if !ok && !ps.shares.admit(p.cause, len(ps.held), c.backlog()) {
 		return
 	}
 	if ps.held == nil {
 		ps.held = make(map[passKey]pass)
 	}
-	p.cause, p.until = cause, until
+	p.inUse = old.inUse
 	ps.held[key] = p
 }
 
-func (c *caller) grantVote(id domain.PaymentID, until time.Duration) {
+func (c *caller) grantOwn(key passKey, until time.Duration) {
+	c.grant(key, pass{cause: c.id.Member(), until: until})
+}
+
+func (c *caller) grantVote(i *domain.Invitation, now time.Duration) {
+	key, last := voteKey(i.ID), !awaitsOthers(&i.Terms, i.ID.Proposer, c.id)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.grant(voteKey(id), id.Proposer.Member(), until)
+	c.grant(key, pass{cause: i.ID.Proposer.Member(), until: now + i.Remaining, last: last})
 }
 
 // learn grants and ends the passes that an answer gives reason to. The caller's lock is held.
@@ -133,7 +139,7 @@ func (c *caller) learn(r call.Request, answer call.Answer, now time.Duration) {
 	switch a := answer.(type) {
 	case *domain.Payment:
 		if pay, ok := r.(*call.Pay); ok && pay.Terms.VoteLater && a.State == domain.Pending {
-			c.grant(voteKey(a.ID), c.id.Member(), now+min(pay.Terms.VoteTimeout, time.Hour))
+			c.grantOwn(voteKey(a.ID), now+min(pay.Terms.VoteTimeout, time.Hour))
 		}
 	case *domain.Lease:
 		if _, ok := r.(*call.Renew); ok {
@@ -156,16 +162,16 @@ func (c *caller) learn(r call.Request, answer call.Answer, now time.Duration) {
 func (c *caller) learnStanding(resource domain.Resource, ticket domain.Ticket, s *domain.Standing, now time.Duration) {
 	await, release := leaseKey(toAwait, resource, 0, ticket), leaseKey(toRelease, resource, 0, ticket)
 	if s.Lease == nil {
-		c.grant(await, c.id.Member(), now+waiterGrace)
-		c.grant(release, c.id.Member(), now+waiterGrace)
+		c.grantOwn(await, now+waiterGrace)
+		c.grantOwn(release, now+waiterGrace)
 		return
 	}
 	c.passes.drop(await)
-	c.grant(release, c.id.Member(), now+s.Lease.ValidFor)
+	c.grantOwn(release, now+s.Lease.ValidFor)
 	c.learnLease(s.Lease, now)
 }
 
 func (c *caller) learnLease(l *domain.Lease, now time.Duration) {
-	c.grant(leaseKey(toRenew, l.Resource, l.Token, 0), c.id.Member(), now+l.ValidFor)
-	c.grant(leaseKey(toRelease, l.Resource, l.Token, 0), c.id.Member(), now+l.ValidFor)
+	c.grantOwn(leaseKey(toRenew, l.Resource, l.Token, 0), now+l.ValidFor)
+	c.grantOwn(leaseKey(toRelease, l.Resource, l.Token, 0), now+l.ValidFor)
 }

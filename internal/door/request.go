@@ -27,6 +27,7 @@ type request struct {
 	rank   rank
 	pass   passKey // in use by this request, or zero
 	usesUp bool    // the pass
+	held   bool    // for a payment's outcome
 	sample
 	shards   []domain.ShardID // the one that answers comes first
 	shardBuf [6]domain.ShardID
@@ -89,14 +90,15 @@ func (r *request) classify() {
 	r.shards = append(r.shardBuf[:0], r.call.Shard(t))
 	switch k := r.call.(type) {
 	case *call.Pay:
-		r.rank, r.mayHaveWaited = shedFirst, k.Wait && needsVotes(&k.Terms, r.caller.id)
+		r.rank, r.held = shedFirst, k.Wait
+		r.mayHaveWaited = k.Wait && awaitsOthers(&k.Terms, r.caller.id, 0)
 		for _, leg := range k.Terms.Legs[:min(len(k.Terms.Legs), domain.MaxLegs)] {
 			if shard := t.ShardOfAccount(leg.Account); !slices.Contains(r.shards, shard) {
 				r.shards = append(r.shards, shard)
 			}
 		}
 	case *call.Vote:
-		r.mayHaveWaited = k.Wait
+		r.held, r.mayHaveWaited = k.Wait, k.Wait
 	case *call.Status, *call.Acquire:
 		r.rank = shedFirst
 	case *call.Statement, *call.Inspect:
@@ -107,8 +109,9 @@ func (r *request) classify() {
 	r.weight = min(r.weight, r.caller.limits.InFlight, r.caller.limits.RequestsPerSecond)
 }
 
-func needsVotes(t *domain.Terms, proposer domain.TerminalID) bool {
-	other := func(party domain.TerminalID) bool { return party != 0 && party != proposer }
+// awaitsOthers reports whether a payment needs any vote but voter's.
+func awaitsOthers(t *domain.Terms, proposer, voter domain.TerminalID) bool {
+	other := func(party domain.TerminalID) bool { return party != 0 && party != proposer && party != voter }
 	return t.VoteLater || slices.ContainsFunc(t.Voters, other) ||
 		slices.ContainsFunc(t.Legs, func(l domain.Leg) bool { return other(l.Signer) }) ||
 		slices.ContainsFunc(t.Fences, func(f domain.Fence) bool { return other(f.Holder) })
@@ -119,8 +122,9 @@ func (c *caller) take(r *request) *domain.Problem {
 	key, once := passFor(r.call)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if key != 0 && c.passes.use(key) {
+	if p, ok := c.passes.use(key); ok {
 		r.pass, r.usesUp = key, once
+		r.mayHaveWaited = r.mayHaveWaited && !p.last
 	}
 	if r.pass == 0 && c.inFlight+r.weight > c.limits.InFlight {
 		return &domain.Problem{Reason: domain.Quota, RetryAfter: retrySoon,
@@ -190,13 +194,11 @@ func (r *request) measure(answer call.Answer) {
 		telling = telling && a.Unknown && r.delay() > time.Second
 		r.mayHaveWaited = false
 	case *domain.Payment:
-		if pay, ok := r.call.(*call.Pay); ok && pay.Wait {
-			if !r.mayHaveWaited && a.State != domain.Aborted {
-				d.counts.waits.add(r.delay())
-			}
-			// The shard has logged it, and waits for another, which may be dead.
-			telling = telling && a.State != domain.Pending
+		if r.held && !r.mayHaveWaited && a.State != domain.Aborted {
+			d.counts.waits.add(r.delay())
 		}
+		// If a hold ran out, the shard has logged the request and waits for another, which may be dead.
+		telling = telling && !(r.held && a.State == domain.Pending)
 	}
 	if telling {
 		d.shedder.observe(r.shards[0], r.sample)

@@ -21,6 +21,9 @@ const (
 	maxBase = 250 * time.Millisecond
 
 	minWindow = 8
+	// reserve is further room for members that hold none. Without it, chance
+	// alone often fills a small window.
+	reserve = 4
 	// All windows together hold about this many requests at most.
 	doorCapacity = 1 << 19
 
@@ -101,7 +104,11 @@ func (s *shedder) admit(member domain.MemberID, shards []domain.ShardID, r rank,
 		if now-w.began > roundTimeout {
 			w.resize(2*w.size, s.maxWindow, now)
 		}
-		if r != neverShed && s.held[holding{member, shard}] >= w.size*int(r)-w.inFlight {
+		held, free := s.held[holding{member, shard}], w.size*int(r)-w.inFlight
+		if held == 0 {
+			free += reserve
+		}
+		if r != neverShed && held >= free {
 			w.shed++
 			return 0, w.retryAfter + rand.N(w.retryAfter/2)
 		}

@@ -59,7 +59,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		buckets[bound.Seconds()] = uint64(state.Figures[door.WaitBucket(bound)])
 		inHistogram[door.WaitBucket(bound)] = true
 	}
-	out <- prometheus.MustNewConstHistogram(desc("wait_seconds", "How long payments that need no vote spend behind this door."),
+	out <- prometheus.MustNewConstHistogram(desc("wait_seconds", "From a payment's last yes reaching this door to its answer."),
 		uint64(state.Figures[door.WaitCount]), float64(state.Figures[door.WaitSum])/1e6, buckets)
 
 	for figure, value := range state.Figures {
