@@ -24,7 +24,7 @@ func AddCommands(root *cobra.Command) {
 	group("leases", "Leases:",
 		lockCommand(), holdersCommand(), poolCommand(), putCommand(), getCommand(), checkTokenCommand())
 	group("operating", "Operating:",
-		statusCommand(), handOverCommand(), drainCommand(), vouchCommand(),
+		statusCommand(), consoleCommand(), handOverCommand(), drainCommand(), vouchCommand(),
 		evidenceCommand(), revokeCommand(), endLeaseCommand(), contextCommand())
 }
 

@@ -1,0 +1,151 @@
+package console
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const (
+	// A view serves every open page for this long, so more pages cost the cluster nothing.
+	viewLife = 700 * time.Millisecond
+	// lookTimeout keeps a frozen server from freezing the page.
+	lookTimeout = 500 * time.Millisecond
+	findTimeout = 3 * time.Second
+	listLength  = 12
+)
+
+// A cluster is the console's connections, and what it last saw through them.
+type cluster struct {
+	conns []*grpc.ClientConn
+
+	mu     sync.Mutex
+	last   view
+	looked time.Time
+}
+
+// A view is the cluster at one moment. The page works out rates from two of them.
+type view struct {
+	AtMs    int64        `json:"at_ms"`
+	Servers []serverView `json:"servers"`
+}
+
+type serverView struct {
+	Address string  `json:"address"`
+	Shard   *uint32 `json:"shard"` // nil if it has never answered
+	Down    string  `json:"down,omitempty"`
+	State   message `json:"state"`
+	Survey  message `json:"survey"` // a leader's
+}
+
+// A message is written as protobuf's JSON, with every field.
+type message struct{ proto.Message }
+
+func (m message) MarshalJSON() ([]byte, error) {
+	if m.Message == nil {
+		return []byte("null"), nil
+	}
+	return protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(m.Message)
+}
+
+func dial(addresses []string, config *tls.Config) (*cluster, error) {
+	c := new(cluster)
+	eager := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: viewLife, Multiplier: 1, MaxDelay: viewLife}, MinConnectTimeout: findTimeout}
+	for _, address := range addresses {
+		conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithConnectParams(eager))
+		if err != nil {
+			c.close()
+			return nil, fmt.Errorf("reach %s: %w", address, err)
+		}
+		c.conns = append(c.conns, conn)
+		c.last.Servers = append(c.last.Servers, serverView{Address: address})
+	}
+	return c, nil
+}
+
+func (c *cluster) close() {
+	for _, conn := range c.conns {
+		conn.Close()
+	}
+}
+
+func (c *cluster) look() view {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.looked) > viewLife {
+		c.looked = time.Now()
+		c.last = view{AtMs: c.looked.UnixMilli(), Servers: slices.Clone(c.last.Servers)}
+		var all sync.WaitGroup
+		for i, conn := range c.conns {
+			all.Go(func() { c.last.Servers[i].refresh(pb.NewOperatorClient(conn)) })
+		}
+		all.Wait()
+	}
+	return c.last
+}
+
+func (s *serverView) refresh(server pb.OperatorClient) {
+	ctx, cancel := context.WithTimeout(context.Background(), lookTimeout)
+	defer cancel()
+	*s = serverView{Address: s.Address, Shard: s.Shard}
+	state, err := server.Describe(ctx, &pb.DescribeRequest{})
+	if err != nil {
+		s.Down = status.Convert(err).Message()
+		return
+	}
+	s.Shard, s.State = &state.Shard, message{state}
+	if state.Role == "leader" {
+		if survey, err := server.Survey(ctx, &pb.SurveyRequest{Shard: state.Shard, Limit: listLength}); err == nil {
+			s.Survey = message{survey}
+		}
+	}
+}
+
+// find looks up a payment's id or an account's number.
+func (c *cluster) find(ctx context.Context, query string) (map[string]message, error) {
+	ctx, cancel := context.WithTimeout(ctx, findTimeout)
+	defer cancel()
+	up := slices.IndexFunc(c.look().Servers, func(s serverView) bool { return s.Down == "" })
+	if up < 0 {
+		return nil, errors.New("no server answers")
+	}
+	server, query := pb.NewClearingClient(c.conns[up]), strings.TrimSpace(query)
+
+	if id, err := client.ParsePaymentID(query); err == nil {
+		payment, err := server.Status(ctx, &pb.StatusRequest{Id: id.Proto(), Detail: true})
+		return map[string]message{"payment": {payment}}, plainly(err)
+	}
+	number, err := strconv.ParseUint(query, 10, 64)
+	if err != nil {
+		return nil, errors.New("give an account's number, or a payment's id as PROPOSER:ANCHOR:KEY")
+	}
+	account, err := server.GetAccount(ctx, &pb.GetAccountRequest{Account: number})
+	if err != nil {
+		return nil, plainly(err)
+	}
+	statement, err := server.Statement(ctx, &pb.StatementRequest{Account: number, Limit: listLength})
+	return map[string]message{"account": {account}, "statement": {statement}}, plainly(err)
+}
+
+func plainly(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.New(status.Convert(err).Message())
+}

@@ -1,0 +1,172 @@
+// Asks for a view of the cluster each second, and draws it.
+
+import {drawChart, span} from './chart.js';
+import {showFound} from './found.js';
+import {amount, awaited, count, duration, html, link, meter, paymentLink, pill, resource, soft, table, terminal} from './parts.js';
+import {figure, sample, sum} from './rates.js';
+
+const $ = id => document.getElementById(id);
+const show = (id, ...children) => $(id).replaceChildren(...children.flat());
+
+let view, samples = [];
+let pressed = false; // a redraw between press and release would swallow the click
+
+async function api(path, method = 'GET') {
+  const response = await fetch(`api/${path}`, {method, headers: {Authorization: `Bearer ${location.hash.slice(1)}`}});
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+// shardsOf groups the servers. Those that have never answered come last, under null.
+function shardsOf(servers) {
+  return [...Map.groupBy(servers, server => server.shard)].map(([id, replicas]) => ({
+    id, replicas,
+    leader: replicas.filter(s => s.state?.role === 'leader').sort((a, b) => b.state.term - a.state.term)[0],
+  })).sort((a, b) => (a.id ?? Infinity) - (b.id ?? Infinity));
+}
+
+function setHealth(tone, text) {
+  $('health').className = `pill ${tone}`;
+  $('health').textContent = text;
+}
+
+function drawHealth(shards) {
+  const known = shards.filter(shard => shard.id !== null), up = view.servers.filter(s => s.state).length;
+  const leaderless = known.filter(shard => !shard.leader).map(shard => shard.id);
+  const servers = `${up} of ${view.servers.length} servers up`;
+  if (!up) setHealth('bad', `No server answers: ${view.servers[0].down}`);
+  else if (leaderless.length) setHealth('bad', `No leader on shard ${leaderless.join(', ')} · ${servers}`);
+  else setHealth(up < view.servers.length ? 'warn' : 'good', `${known.length} of ${known.length} shards serving · ${servers}`);
+
+  const troubles = view.servers.flatMap(s => s.state?.troubles.map(text => html('li', {}, `Server ${s.id}: ${text}`)) ?? []);
+  $('troubles').hidden = !troubles.length;
+  show('troubles', troubles);
+}
+
+function drawFigures(leaders, last) {
+  const total = (servers, name) => count(sum(servers, s => figure(s, name)));
+  show('figures', [
+    ['Committed', last ? count(last.committed) : '–', 'a second'],
+    ['Median wait', duration(last?.p50 ?? NaN), `p99 ${duration(last?.p99 ?? NaN)}`],
+    ['Open payments', total(leaders, 'open_payments')],
+    ['Leases', total(leaders, 'leases'), `${total(leaders, 'waiters')} waiting`],
+    ['Terminals connected', total(view.servers, 'sessions')],
+    ['Accounts', total(leaders, 'accounts')],
+  ].map(([name, value, note]) => html('div', {}, html('dt', {}, name), html('dd', {}, value, html('small', {}, note ?? '')))));
+}
+
+function replicaRow(server, leader) {
+  const role = !server.state ? 'down' : figure(server, 'draining') ? 'draining' : server.state.role;
+  const tone = {leader: 'good', follower: '', down: 'bad'}[role] ?? 'warn';
+  const lag = server.state && leader && server !== leader && Math.max(leader.state.applied_index - server.state.applied_index, 0);
+  const cells = [
+    html('span', {title: server.down ?? server.address}, `Server ${server.id}`),
+    html('span', {class: `role ${tone}`}, role),
+    soft(server === leader ? `term ${server.state.term}` : Number.isInteger(lag) ? `lag ${count(lag)}` : ''),
+  ];
+  if (view.demo) {
+    const [act, label, danger] = server.state ? ['kill', 'Kill', 'bad'] : ['restart', 'Start', 'good'];
+    cells.push(html('button', {class: danger, 'data-act': `${act}/${server.id}`, 'aria-label': `${label} server ${server.id}`}, label));
+  }
+  return cells;
+}
+
+function drawShards(shards, last) {
+  show('shards', shards.map(({id, replicas, leader}) => html('section', {class: leader ? '' : 'bad'},
+    html('h2', {}, id === null ? 'Not heard from' : `Shard ${id}`,
+      html('small', {}, leader ? `${count(last?.committedOn(id) ?? 0)} a second · ${count(figure(leader, 'open_payments'))} open` : 'no leader')),
+    table(null, replicas.map(server => replicaRow(server, leader))))));
+}
+
+function moves(terms) {
+  const {currency} = terms.legs[0];
+  const credits = terms.legs.filter(leg => leg.currency === currency && leg.amount > 0);
+  return [`${amount(credits.reduce((total, leg) => total + BigInt(leg.amount), 0n))} ${currency} `, soft(`${terms.legs.length} legs`)];
+}
+
+function drawSurveys(leaders) {
+  const all = (list, order, most) => leaders.flatMap(s => s.survey?.[list] ?? []).sort(order).slice(0, most);
+  const since = us => view.at_ms - us / 1000;
+
+  show('open', table(['Payment', 'Moves', 'Age, of its timeout', 'Waits for'],
+    all('open_payments', (a, b) => a.detail.proposed_at_us - b.detail.proposed_at_us, 10).map(({id, detail}) => {
+      const age = since(detail.proposed_at_us), part = age / (age - since(detail.deadline_us));
+      return [paymentLink(id), moves(detail.terms), [meter(part > 0.75 ? 'bad' : 'warn', part), duration(age)], awaited(detail)];
+    }), 'No payment is open.'));
+
+  const few = (terminals, total, most) => [terminals.slice(0, most).map(terminal).join(', '), total > most && soft(` and ${count(total - most)} more`)];
+  show('locks', table(['Resource', 'Held by', 'Queue', 'Waiting'],
+    all('contended', (a, b) => b.waiter_count - a.waiter_count, 4).map(lock => [
+      lock.resource.name ? html('span', {class: 'name'}, resource(lock.resource)) : link(lock.resource.account, resource(lock.resource)),
+      few(lock.holders.map(lease => lease.holder), lock.holder_count, 1), few(lock.waiters, lock.waiter_count, 3), count(lock.waiter_count),
+    ]), 'Nobody is waiting for a lock.'));
+
+  show('evidence', table(['Terminal', 'Voted both ways', 'Changed terms', 'Last payment', 'When'],
+    byTerminal(all('evidence', (a, b) => b.last_at_us - a.last_at_us)).slice(0, 4).map(e => [
+      pill('bad', terminal(e.terminal)), count(e.double_votes), count(e.double_terms), paymentLink(e.last_payment),
+      soft(`${duration(since(e.last_at_us))} ago`),
+    ]), 'No terminal has been caught.'));
+}
+
+// byTerminal adds up what each shard holds against a terminal.
+function byTerminal(evidence) {
+  return [...Map.groupBy(evidence, e => terminal(e.terminal)).values()].map(all => ({
+    ...all[0], double_votes: sum(all, e => Number(e.double_votes)), double_terms: sum(all, e => Number(e.double_terms)),
+  }));
+}
+
+function draw() {
+  const shards = shardsOf(view.servers), leaders = shards.map(shard => shard.leader).filter(Boolean), last = samples.at(-1);
+  drawHealth(shards);
+  drawFigures(leaders, last);
+  drawChart($('rate'), samples, {committed: 'good', aborted: 'warn', shed: 'bad'}, count);
+  drawChart($('wait'), samples, {p99: 'info', p50: 'good'}, duration);
+  drawShards(shards, last);
+  drawSurveys(leaders);
+  Object.assign($('lie'), {hidden: !view.demo, className: view.lying ? 'warn' : '', textContent: view.lying ? 'Stop the lying' : 'Make terminals lie'});
+  $('lie').dataset.act = `lie/${!view.lying}`;
+}
+
+// keepFocus gives the keyboard back to the button that a redraw has replaced.
+function keepFocus(redraw) {
+  const {act, find} = document.activeElement.dataset;
+  redraw();
+  if ((act || find) && document.activeElement === document.body) {
+    document.querySelector(act ? `[data-act="${act}"]` : `[data-find="${find}"]`)?.focus({preventScroll: true});
+  }
+}
+
+async function refresh() {
+  try {
+    const next = await api('view');
+    next.servers.forEach((server, i) => server.id = i + 1);
+    if (view && next.at_ms > view.at_ms) samples = [...samples, sample(view, next)].filter(s => next.at_ms - s.at <= span);
+    view = next;
+    if (!pressed) keepFocus(draw);
+    document.querySelector('main').className = '';
+  } catch (error) {
+    setHealth('bad', `Not up to date: ${error.message}`);
+    document.querySelector('main').className = 'stale';
+  }
+  setTimeout(refresh, 1000);
+}
+
+function openDialog(children) {
+  $('found').lastElementChild.replaceChildren(...children);
+  if (!$('found').open) $('found').showModal();
+}
+
+const complain = error => openDialog([html('p', {role: 'alert'}, error.message)]);
+const find = query => api(`find?q=${encodeURIComponent(query)}`).then(showFound).then(openDialog, complain);
+
+$('find').addEventListener('submit', event => {
+  event.preventDefault();
+  find(event.target.q.value);
+});
+addEventListener('click', ({target}) => {
+  if (target.dataset.find) find(target.dataset.find);
+  if (target.dataset.act) api(target.dataset.act, 'POST').catch(complain);
+});
+addEventListener('pointerdown', event => pressed = event.button === 0);
+for (const end of ['pointerup', 'pointercancel']) addEventListener(end, () => pressed = false);
+refresh();

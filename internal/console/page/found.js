@@ -1,0 +1,51 @@
+// What a look-up shows.
+
+import {amount, awaited, clock, html, link, paymentId, paymentLink, pill, resource, table, terminal, words} from './parts.js';
+
+const facts = pairs => html('dl', {}, pairs.filter(([, value]) => value && value.length !== 0)
+  .flatMap(([name, value]) => [html('dt', {}, name), html('dd', {}, value)]));
+
+export const showFound = found => found.payment ? payment(found.payment) : account(found.account, found.statement);
+
+function payment(p) {
+  const {detail} = p, {terms} = detail, state = words(p.state);
+  const time = us => Number(us) > 0 && clock(us);
+  const about = p.culprit ? `, terminal ${terminal(p.culprit)}` : Number(p.culprit_account) ? `, account ${p.culprit_account}` : '';
+  return [
+    html('h3', {}, 'Payment ', pill({pending: 'warn', committed: 'good', aborted: 'bad'}[state], state)),
+    facts([
+      ['Id', paymentId(p.id)],
+      ['Reason', state === 'aborted' && words(p.reason) + about],
+      ['Waits for', state === 'pending' && awaited(detail)],
+      ['Memo', terms?.memo],
+      ['Further voters', terms?.voters.map(terminal).join(', ')],
+      ['Fences', terms?.fences.map(f => `${resource(f.resource)} with token ${f.token}`).join(', ')],
+      ['Proposed', time(detail.proposed_at_us)],
+      ['Deadline', time(detail.deadline_us)],
+      ['Decided', time(detail.decided_at_us)],
+      ['Applied everywhere', time(detail.settled_at_us)],
+    ]),
+    table(['Account', 'Signer', 'Amount'],
+      (terms?.legs ?? []).map(leg => [link(leg.account), leg.signer ? terminal(leg.signer) : '', `${amount(leg.amount)} ${leg.currency}`]),
+      'It was cancelled before it was proposed.'),
+  ];
+}
+
+function account(a, statement) {
+  const money = digits => `${amount(digits)} ${a.currency}`;
+  return [
+    html('h3', {}, `Account ${a.id}`),
+    facts([
+      ['Owner', `member ${a.owner}`],
+      ['Delegates', a.delegates.join(', ')],
+      ['Balance', money(a.balance)],
+      ['Held', money(a.held)],
+      ['Available', money(a.available)],
+      ['Incoming', money(a.incoming)],
+      ['Floor', money(a.floor)],
+    ]),
+    table(['Posted', 'Payment', 'Amount', 'Balance'],
+      statement.postings.map(p => [clock(p.posted_at_us), paymentLink(p.payment), amount(p.amount), amount(p.balance)]),
+      'No postings yet.'),
+  ];
+}

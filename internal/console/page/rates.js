@@ -1,0 +1,37 @@
+// Servers report totals. Rates and waits come from the growth between two views.
+
+export const figure = (server, name) => Number(server.state?.figures[name] ?? 0);
+export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
+
+// sample describes the time between two views. A server counts only if it ran throughout.
+export function sample(before, after) {
+  const seconds = (after.at_ms - before.at_ms) / 1000;
+  const pairs = after.servers.map((server, i) => [before.servers[i], server])
+    .filter(([was, is]) => was.state && is.state && figure(is, 'requests_total') >= figure(was, 'requests_total'));
+  const growth = (name, of = pairs) => sum(of, ([was, is]) => Math.max(figure(is, name) - figure(was, name), 0));
+
+  const buckets = Object.keys(pairs[0]?.[1].state.figures ?? {})
+    .map(name => name.match(/^wait_le_(\d+)ms_total$/)).filter(Boolean)
+    .map(([name, ms]) => ({ms: Number(ms), waits: growth(name)})).sort((a, b) => a.ms - b.ms);
+  const waits = growth('wait_count_total');
+  return {
+    at: after.at_ms,
+    committed: growth('committed_total') / seconds,
+    aborted: growth('aborted_total') / seconds,
+    shed: growth('shed_total') / seconds,
+    p50: quantile(buckets, 0.5 * waits),
+    p99: quantile(buckets, 0.99 * waits),
+    committedOn: shard => growth('committed_total', pairs.filter(([, is]) => is.shard === shard)) / seconds,
+  };
+}
+
+// quantile finds the wait of the given rank in cumulative buckets, as Prometheus does.
+function quantile(buckets, rank) {
+  if (!rank) return NaN;
+  let below = {ms: 0, waits: 0};
+  for (const bucket of buckets) {
+    if (bucket.waits >= rank) return below.ms + (bucket.ms - below.ms) * (rank - below.waits) / (bucket.waits - below.waits);
+    below = bucket;
+  }
+  return below.ms;
+}
