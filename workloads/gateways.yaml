@@ -2,6 +2,7 @@
 # docs/workloads.md explains the settings.
 warmup: 5s
 duration: 30s
+gateway_pace: 5ms
 
 size:
   shards: 16

@@ -1,6 +1,7 @@
 # Every payment credits the one merchant.
 warmup: 5s
 duration: 30s
+gateway_pace: 5ms
 
 size:
   shards: 16

@@ -1,6 +1,7 @@
 # Every payment debits the one business, as on a payday.
 warmup: 5s
 duration: 30s
+gateway_pace: 5ms
 
 size:
   shards: 16

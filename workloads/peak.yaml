@@ -2,6 +2,7 @@
 # docs/workloads.md explains the settings.
 warmup: 5s
 duration: 60s
+gateway_pace: 2ms
 
 size:
   shards: 16

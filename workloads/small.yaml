@@ -2,6 +2,7 @@
 # docs/workloads.md explains the settings.
 warmup: 2s
 duration: 10s
+gateway_pace: 2ms
 
 size:
   shards: 2

@@ -25,7 +25,7 @@ import (
 // What one part can carry. A process may be limited to 20,000 open files.
 const (
 	partiesPerPart  = 16_000
-	paymentsPerPart = 20_000
+	paymentsPerPart = 15_000
 )
 
 // A part is the near end of the conversation with one `tollgate terminal`.

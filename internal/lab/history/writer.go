@@ -92,6 +92,16 @@ func (w *Writer) Notified(terminal *pb.Terminal, outcome *pb.Payment) {
 	w.record(KindOutcome, uint64(TerminalOf(terminal)), outcome)
 }
 
+// Encoded is Sent, Invited or Notified, by kind, for a message as it is on the wire.
+func (w *Writer) Encoded(kind Kind, terminal Terminal, message []byte) uint64 {
+	return w.append(kind, uint64(terminal), message)
+}
+
+// AnsweredEncoded is Answered for a response as it is on the wire.
+func (w *Writer) AnsweredEncoded(attempt uint64, response []byte) {
+	w.append(kindAnswer, attempt, response)
+}
+
 // Opened records accounts that exist before any payment names them. The
 // balances of other accounts cannot be checked.
 func (w *Writer) Opened(runs ...*pb.AccountRun) {

@@ -1,6 +1,6 @@
 // Package terminal simulates terminals and gateways. A Host runs one part of a
 // workload's plan. Each of its terminals has its own certificate and connection,
-// uses the ordinary Go client while it is honest, and can be told to lie.
+// and can be told to lie.
 package terminal
 
 import (
@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	"github.com/tollgate-clearing/tollgate/internal/lab/line"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
 
@@ -56,18 +57,16 @@ type Host struct {
 	terminals []*terminal
 	history   *history.Writer
 	records   *Recorder
+	agenda    *line.Agenda
 
-	life context.Context // every call ends with it
+	life context.Context // ends at Close
 	end  context.CancelFunc
 
 	origin   time.Time    // the end of the warm-up; set before anything runs
 	stopAt   atomic.Int64 // the end of the schedule, from origin
 	finished chan struct{}
 
-	// Invariant: nothing is recorded after Close. Work starts only through spawn,
-	// which refuses once closed is set, and Close waits for it.
-	mu      sync.RWMutex
-	closed  bool
+	mu      sync.Mutex // keeps spawn from adding to working once Close waits for it
 	working sync.WaitGroup
 	open    atomic.Int64 // scheduled operations under way, at most maxOpen
 }
@@ -90,6 +89,7 @@ func Connect(ctx context.Context, options Options) (_ *Host, err error) {
 	if h.records, err = NewRecorder(options.Records); err != nil {
 		return nil, errors.Join(err, h.history.Close())
 	}
+	h.agenda = line.NewAgenda()
 	h.stopAt.Store(int64(h.plan.Duration))
 	h.life, h.end = context.WithCancel(context.Background())
 	for party := h.part.Index - 1; party < h.plan.Size.Parties(); party += h.part.Count {
@@ -129,31 +129,11 @@ func (h *Host) now() time.Duration { return time.Since(h.origin) }
 
 // spawn runs work on a goroutine of its own, unless the host is closed.
 func (h *Host) spawn(work func()) {
-	if h.enter() {
-		go func() {
-			defer h.working.Done()
-			work()
-		}()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.life.Err() == nil {
+		h.working.Go(work)
 	}
-}
-
-// after is spawn after a delay. Until then it costs only a timer.
-func (h *Host) after(delay time.Duration, work func()) {
-	time.AfterFunc(delay, func() {
-		if h.enter() {
-			defer h.working.Done()
-			work()
-		}
-	})
-}
-
-func (h *Host) enter() bool {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	if !h.closed {
-		h.working.Add(1)
-	}
-	return !h.closed
 }
 
 // sleep returns early if the host closes.
@@ -170,26 +150,22 @@ func (h *Host) Tell(party workload.Party, lie workload.Lie) { h.terminal(party).
 // Crash drops a party's connection. It stays away until Tell.
 func (h *Host) Crash(party workload.Party) { h.terminal(party).crash() }
 
-// Reconnect makes a party drop its connection. Its client dials again and carries on.
+// Reconnect makes a party drop its connection. It dials again and carries on.
 func (h *Host) Reconnect(party workload.Party) {
-	h.spawn(func() {
-		if c := h.terminal(party).client.Load(); c != nil {
-			if conn, err := c.Conn(h.life); err == nil {
-				conn.Close()
-			}
-		}
-	})
+	if l := h.terminal(party).line.Load(); l != nil {
+		l.Drop()
+	}
 }
 
 // Close gives up on every open operation, disconnects, and closes the files.
 func (h *Host) Close() error {
 	h.mu.Lock()
-	h.closed = true
-	h.mu.Unlock()
 	h.end()
-	h.working.Wait()
+	h.mu.Unlock()
 	for _, t := range h.terminals {
 		t.hangUp()
 	}
+	h.working.Wait()
+	h.agenda.Close()
 	return errors.Join(h.history.Close(), h.records.Close())
 }

@@ -1,84 +1,106 @@
 package terminal
 
 import (
-	"context"
-	"errors"
+	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/lab/line"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // underLease calls use while it holds a lease, if it gets one. It returns a time
 // after which it neither held nor queued for the resource.
-func (t *terminal) underLease(c *client.Client, resource client.Resource, use func(client.Fence)) time.Duration {
-	h, lie, terms := t.host, t.behaviour(), t.host.plan.Leases
-	if lie == workload.DieWaiting {
-		t.dieWaiting(c, resource)
-		return h.now() + terms.WaitLimit + terms.TTL
+func (t *terminal) underLease(op *operation, resource *pb.Resource, use func(*pb.Fence)) time.Duration {
+	h, terms, ticket := t.host, t.host.plan.Leases, rand.Uint64()|1
+	response := op.line.Do(line.Encode(&pb.Request{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{
+		Resource: resource, Ticket: ticket, TtlMs: millis(terms.TTL), WaitLimitMs: millis(terms.WaitLimit)}}}))
+	if op.lie == workload.DieWaiting {
+		t.vanish(op.lie)
+		response = nil
 	}
-	lease, err := h.acquire(c, resource, client.LeaseOptions{TTL: terms.TTL, NoRenewal: lie == workload.Stall})
-	switch {
-	case errors.Is(err, client.ErrClosed):
+	for response.GetStanding() != nil && response.GetStanding().Lease == nil {
+		response = op.line.Do(line.Encode(&pb.Request{Body: &pb.Request_Await{Await: &pb.AwaitRequest{Resource: resource, Ticket: ticket, Wait: true}}}))
+	}
+	if response == nil { // it died, perhaps in the queue
 		return h.now() + terms.WaitLimit + terms.TTL
-	case err != nil:
+	} else if response.GetStanding() == nil {
 		return h.now()
-	case lie == workload.Vanish || lie == workload.DieHolding:
-		t.vanish(lie)
-		return h.now() + terms.TTL
-	case lie == workload.Stall:
-		return t.stallPastLease(c, lease, use)
 	}
-	use(lease.Fence())
-	if lease.Release(h.life) != nil {
+
+	fence := &pb.Fence{Resource: resource, Token: response.GetStanding().Lease.Token}
+	switch op.lie {
+	case workload.Vanish, workload.DieHolding:
+		t.vanish(op.lie)
+		return h.now() + terms.TTL
+	case workload.Stall:
+		// It wakes after the lease has ended, and writes, renews and releases as if it had not.
+		h.sleep(terms.TTL + rand.N(stallSpread))
+		t.lied(op.lie)
+		use(fence)
+		op.line.Do(renewRequest(fence, terms.TTL))
+	default:
+		var done atomic.Bool
+		h.keepRenewing(op.line, fence, &done)
+		use(fence)
+		done.Store(true)
+	}
+	if op.line.Do(releaseRequest(fence)) == nil {
 		return h.now() + terms.TTL
 	}
-	if lie == workload.Replay {
-		t.replay(&pb.Request{Body: &pb.Request_Release{Release: &pb.ReleaseRequest{Resource: resource.Proto(), Token: lease.Token}}})
+	if op.lie == workload.Replay {
+		t.replay(releaseRequest(fence))
 	}
 	return h.now()
 }
 
-// acquire gives up after the wait limit in a queue, but not because of an outage.
-func (h *Host) acquire(c *client.Client, resource client.Resource, options client.LeaseOptions) (*client.Lease, error) {
-	for {
-		ctx, cancel := context.WithTimeout(h.life, h.plan.Leases.WaitLimit)
-		lease, err := c.Acquire(ctx, resource, options)
-		cancel()
-		if !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.Busy) {
-			return lease, err
+func (h *Host) keepRenewing(l *line.Line, fence *pb.Fence, done *atomic.Bool) {
+	ttl := h.plan.Leases.TTL
+	h.agenda.After(ttl/3, func() {
+		if !done.Load() {
+			l.Call(renewRequest(fence, ttl), func(line.Answer) { h.keepRenewing(l, fence, done) })
 		}
-	}
+	})
 }
 
-func (h *Host) pool(i int) client.Resource {
+func (h *Host) pool(i int) *pb.Resource {
 	pool := h.plan.Pool(i)
-	return client.Resource{Owner: uint32(pool.Owner), Name: pool.Name}
+	return &pb.Resource{Owner: uint32(pool.Owner), Name: pool.Name}
 }
 
-// usePool leases a slot, perhaps writes, holds it and releases it. The record ends at the grant.
-func (t *terminal) usePool(c *client.Client, r *Record) {
-	h := t.host
-	planned := h.plan.PoolLease(r.Number)
-	pool := h.pool(planned.Pool)
-	if t.behaviour() == workload.Forge {
-		t.borrowToken(c, pool)
-		return
-	}
-	r.Result = Failed
-	t.underLease(c, pool, func(fence client.Fence) {
-		r.Done, r.Result = h.now(), Succeeded
-		if planned.Write || t.behaviour() == workload.Stall {
-			t.write(c, fence)
+// usePool leases a slot, perhaps writes, holds it and releases it. The operation ends at the grant.
+func (t *terminal) usePool(op *operation) {
+	planned := t.host.plan.PoolLease(op.Number)
+	pool := t.host.pool(planned.Pool)
+	op.spawn(func() {
+		op.Result = Failed
+		if op.lie == workload.Forge {
+			t.borrowToken(op.line, pool)
+			return
 		}
-		h.sleep(planned.Hold)
+		t.underLease(op, pool, func(fence *pb.Fence) {
+			op.end(Succeeded)
+			if planned.Write || op.lie == workload.Stall {
+				t.write(op.line, fence)
+			}
+			t.host.sleep(planned.Hold)
+		})
 	})
 }
 
 // write puts the next version of a resource's value. Another holder of the pool may get there first.
-func (t *terminal) write(c *client.Client, fence client.Fence) {
-	if value, err := c.Get(t.host.life, fence.Resource); err == nil {
-		c.Put(t.host.life, fence, value.Version+1, []byte(t.id.String()))
+func (t *terminal) write(l *line.Line, fence *pb.Fence) {
+	if value := l.Do(line.Encode(&pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Resource: fence.Resource}}})).GetValue(); value != nil {
+		put := &pb.PutRequest{Resource: fence.Resource, Token: fence.Token, Version: value.Version + 1, Data: []byte(t.id.String())}
+		l.Do(line.Encode(&pb.Request{Body: &pb.Request_Put{Put: put}}))
 	}
+}
+
+func renewRequest(fence *pb.Fence, ttl time.Duration) line.Request {
+	return line.Encode(&pb.Request{Body: &pb.Request_Renew{Renew: &pb.RenewRequest{Resource: fence.Resource, Token: fence.Token, TtlMs: millis(ttl)}}})
+}
+
+func releaseRequest(fence *pb.Fence) line.Request {
+	return line.Encode(&pb.Request{Body: &pb.Request_Release{Release: &pb.ReleaseRequest{Resource: fence.Resource, Token: fence.Token}}})
 }

@@ -1,94 +1,120 @@
 package terminal
 
 import (
-	"errors"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/line"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// pay makes the planned payment, under a lease if the plan says so.
-func (t *terminal) pay(c *client.Client, r *Record) {
-	h, lie := t.host, t.behaviour()
-	planned := h.plan.Payment(r.Number)
-	id := client.PaymentID{Proposer: wireName(t.id), Anchor: uint64(planned.Anchor()), Key: workload.Key(r.Number, h.origin.Add(r.Due))}
-	terms := h.terms(&planned)
-	payer := client.Resource{Account: id.Anchor}
+// minPollGap keeps a server that says pending at once from being asked in a tight loop.
+const minPollGap = 100 * time.Millisecond
 
-	propose := func() {
-		var outcome client.Payment
-		var err error
-		if lie == workload.Honest {
-			outcome, err = c.Pay(h.life, id, terms)
-		} else {
-			outcome, err = t.proposeFalsely(c, lie, id, terms)
-		}
-		r.Done, r.Result = h.now(), resultOf(err)
-		if err == nil {
-			t.remember(id)
-			if !outcome.Committed() {
-				r.Result = Failed
-			}
-		}
-	}
-	if !planned.Leased {
-		propose()
+// pay makes the planned payment. The common kind needs no goroutine.
+func (t *terminal) pay(op *operation) {
+	planned := t.host.plan.Payment(op.Number)
+	request := t.host.payRequest(&planned, op.Due)
+	if op.lie == workload.Honest && !planned.Leased {
+		t.decide(op, request.Id, payRequest(request), op.finish)
 		return
 	}
-	r.Leased = t.underLease(c, payer, func(fence client.Fence) {
-		terms.Fences = []client.Fence{fence}
-		propose()
-	}) - r.Due
+	leased := planned.Leased
+	op.spawn(func() {
+		if !leased {
+			t.propose(op, request)
+			return
+		}
+		op.Leased = t.underLease(op, &pb.Resource{Account: request.Id.Anchor}, func(fence *pb.Fence) {
+			request.Terms.Fences = []*pb.Fence{fence}
+			t.propose(op, request)
+		}) - op.Due
+	})
 }
 
-func (h *Host) terms(planned *workload.Payment) client.Terms {
-	size := &h.plan.Size
-	terms := client.Terms{Legs: make([]client.Leg, len(planned.Legs())), VoteTimeout: h.plan.Voters.Timeout}
-	for i, leg := range planned.Legs() {
-		terms.Legs[i] = client.Leg{Account: uint64(leg.Account), Amount: leg.Amount, Currency: workload.Currency}
-		if leg.Amount < 0 && leg.Signer != planned.Proposer {
-			terms.Legs[i].Signer = wireName(size.Terminal(leg.Signer))
+// decide sends a request, asks for the status while the payment is pending, ends the operation and calls done.
+func (t *terminal) decide(op *operation, id *pb.PaymentId, request line.Request, done func()) {
+	asked := t.host.now()
+	op.line.Call(request, func(a line.Answer) {
+		switch a.State() {
+		case pb.State_STATE_PENDING:
+			t.host.agenda.After(asked+minPollGap-t.host.now(), func() { t.decide(op, id, statusRequest(id, true), done) })
+			return
+		case pb.State_STATE_COMMITTED:
+			op.end(Succeeded)
+			t.latest.Store(id)
+		case pb.State_STATE_ABORTED:
+			op.end(Failed)
+			t.latest.Store(id)
+		default:
+			op.end(resultOf(a))
 		}
+		done()
+	})
+}
+
+// awaitDecision is decide for a caller that can wait.
+func (t *terminal) awaitDecision(op *operation, id *pb.PaymentId, request line.Request) {
+	decided := make(chan struct{})
+	t.decide(op, id, request, func() { close(decided) })
+	<-decided
+}
+
+// invited thinks and then votes. The plan fixes both, so an invitation that
+// comes twice gets the same answer with nothing remembered.
+func (t *terminal) invited(invitation line.Invitation) {
+	h := t.host
+	think, yes := h.plan.Ballot(workload.Number(invitation.Key()), t.party)
+	if lie := t.behaviour(); lie != workload.Honest {
+		t.voteFalsely(lie, invitation, think, yes)
+		return
+	}
+	vote := invitation.Vote(yes)
+	h.agenda.After(think, func() { t.send(vote) })
+}
+
+// send is for a request whose answer matters only to the history.
+func (t *terminal) send(request line.Request) {
+	if l := t.line.Load(); l != nil {
+		l.Call(request, func(line.Answer) {})
+	}
+}
+
+func (h *Host) payRequest(planned *workload.Payment, due time.Duration) *pb.PayRequest {
+	size, legs := &h.plan.Size, make([]pb.Leg, len(planned.Legs()))
+	terms := &pb.Terms{Legs: make([]*pb.Leg, len(legs)), VoteTimeoutMs: millis(h.plan.Voters.Timeout)}
+	for i, planLeg := range planned.Legs() {
+		leg := &legs[i]
+		leg.Account, leg.Amount, leg.Currency = uint64(planLeg.Account), planLeg.Amount, workload.Currency
+		if leg.Amount < 0 && planLeg.Signer != planned.Proposer {
+			leg.Signer = wireName(size.Terminal(planLeg.Signer))
+		}
+		terms.Legs[i] = leg
 	}
 	for _, voter := range planned.Voters() {
 		if !planned.Signs(voter) {
 			terms.Voters = append(terms.Voters, wireName(size.Terminal(voter)))
 		}
 	}
-	return terms
+	return &pb.PayRequest{Id: h.paymentID(planned.Proposer, planned.Anchor(), planned.Number, due), Terms: terms, Wait: true}
 }
 
-func resultOf(err error) Result {
-	switch {
-	case err == nil:
-		return Succeeded
-	case errors.Is(err, client.ErrRefused):
-		return Failed
-	}
-	return Unknown
+func (h *Host) paymentID(proposer workload.Party, anchor domain.AccountID, n uint64, due time.Duration) *pb.PaymentId {
+	key := workload.Key(n, h.origin.Add(due))
+	return &pb.PaymentId{Proposer: wireName(h.plan.Size.Terminal(proposer)), Anchor: uint64(anchor), Key: key[:]}
 }
 
-// invited thinks and then votes. The plan fixes both, so an invitation that
-// comes twice gets the same answer with nothing remembered.
-func (t *terminal) invited(invitation *pb.Invitation, received time.Time) {
-	h := t.host
-	think, yes := h.plan.Ballot(workload.Number([16]byte(invitation.Id.Key)), t.party)
-	vote := &pb.VoteRequest{Id: invitation.Id, Digest: invitation.Digest, Yes: yes, Wait: true}
-	deadline := received.Add(time.Duration(invitation.RemainingMs) * time.Millisecond)
-	h.after(think-time.Since(received), func() {
-		c, lie := t.client.Load(), t.behaviour()
-		switch {
-		case c == nil:
-		case lie == workload.Honest:
-			c.Do(h.life, voteRequest(vote)) // the answer matters only to the history
-		default:
-			t.voteFalsely(c, lie, vote, deadline)
-		}
-	})
+func wireName(id domain.TerminalID) *pb.Terminal {
+	return &pb.Terminal{Member: uint32(id.Member()), Number: id.Number()}
 }
 
-func voteRequest(vote *pb.VoteRequest) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Vote{Vote: vote}}
+func millis(d time.Duration) uint32 { return uint32(d.Milliseconds()) }
+
+func payRequest(request *pb.PayRequest) line.Request {
+	return line.Encode(&pb.Request{Body: &pb.Request_Pay{Pay: request}})
+}
+
+func statusRequest(id *pb.PaymentId, wait bool) line.Request {
+	return line.Encode(&pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id, Wait: wait}}})
 }

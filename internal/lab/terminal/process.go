@@ -31,15 +31,11 @@ func (p Process) Run(ctx context.Context, orders io.Reader, reports, complaints 
 		}
 		defer os.RemoveAll(p.Records)
 	}
-	if os.Getenv("GOMAXPROCS") == "" {
-		// With more, the scheduler spends longer looking for work than doing it.
-		runtime.GOMAXPROCS(min(2, runtime.NumCPU()))
-	}
 	host, err := Connect(ctx, p.Options)
 	if err != nil {
 		return err
 	}
-	tuneGC()
+	p.tuneRuntime()
 	if p.Collector == "" {
 		return p.converse(ctx, host, orders, reports, complaints)
 	}
@@ -75,10 +71,18 @@ func (p Process) converse(ctx context.Context, host *Host, orders io.Reader, rep
 	return host.Converse(ctx, orders, reports, complaints, p.Wait)
 }
 
-// tuneGC clears out the garbage of connecting before the clock starts,
-// and lets a small heap grow by some hundreds of megabytes between collections.
-func tuneGC() {
+// tuneRuntime clears out the garbage of connecting before the clock starts, and
+// lets a small heap grow by some hundreds of megabytes between collections.
+func (p Process) tuneRuntime() {
 	runtime.GC()
+	if os.Getenv("GOMAXPROCS") == "" {
+		// A second thread costs two fifths more CPU, which matters only beside the servers.
+		threads := 1
+		if p.Collector != "" {
+			threads = 2
+		}
+		runtime.GOMAXPROCS(threads)
+	}
 	if os.Getenv("GOGC") == "" {
 		var stats runtime.MemStats
 		runtime.ReadMemStats(&stats)

@@ -6,7 +6,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
 
@@ -26,8 +25,8 @@ type schedule struct {
 	kind  Kind
 	times workload.Schedule
 	who   func(n uint64) workload.Party
-	// do fills in the record's Result, and Done if that is before it returns.
-	do func(*terminal, *client.Client, *Record)
+	// do must not block, and must see that the operation is finished.
+	do func(*terminal, *operation)
 }
 
 // Start runs the schedule, with the warm-up ending at origin. It does not wait.
@@ -77,21 +76,12 @@ func (h *Host) follow(s schedule) {
 		if !h.waitUntil(due, spin) {
 			return
 		}
-		r := Record{Kind: s.kind, Number: n, Due: due, Result: Unsent}
-		c, honest, room := t.client.Load(), t.behaviour() == workload.Honest, h.open.Add(1) <= maxOpen
-		h.spawn(func() {
-			r.Sent = h.now()
-			if c != nil && room {
-				s.do(t, c, &r)
-			}
-			if r.Done == 0 {
-				r.Done = h.now()
-			}
-			if s.kind == Payment || honest && r.Result != Unsent {
-				h.records.Add(r)
-			}
-			h.open.Add(-1)
-		})
+		op := &operation{Record{Kind: s.kind, Number: n, Due: due, Sent: h.now(), Result: Unsent}, h, t.line.Load(), t.behaviour()}
+		if h.open.Add(1) > maxOpen || op.line == nil {
+			op.finish()
+		} else {
+			s.do(t, op)
+		}
 	}
 }
 

@@ -3,19 +3,17 @@ package terminal
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
+	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	"github.com/tollgate-clearing/tollgate/internal/lab/line"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
-
-// gatewayPace is the least time between a gateway's batches.
-const gatewayPace = 2 * time.Millisecond
 
 // A terminal is one simulated terminal or gateway. While idle it has no timer,
 // and no goroutine but its connection's.
@@ -25,15 +23,15 @@ type terminal struct {
 	id    domain.TerminalID
 	tls   *tls.Config
 
-	client atomic.Pointer[client.Client] // nil while it is away
+	line   atomic.Pointer[line.Line] // nil while it is away
 	lie    atomic.Uint32
+	latest atomic.Pointer[pb.PaymentId] // the last payment that it proposed and saw decided
 
 	mu sync.Mutex
 	// orders counts what it has been told, so that a return that was planned under an earlier order is dropped.
 	orders int
-	latest client.PaymentID // the last that it proposed and saw decided
-	second *client.Conn     // to another server, for lying
-	said   []*pb.Request    // for replaying; at most replayMemory
+	second *line.Line     // to another server, for lying
+	said   []line.Request // for replaying; at most replayMemory
 }
 
 func newTerminal(h *Host, party workload.Party) *terminal {
@@ -44,14 +42,10 @@ func newTerminal(h *Host, party workload.Party) *terminal {
 
 func (t *terminal) behaviour() workload.Lie { return workload.Lie(t.lie.Load()) }
 
-func wireName(id domain.TerminalID) client.Terminal {
-	return client.Terminal{Member: uint32(id.Member()), Number: id.Number()}
-}
-
 // enrol gets a certificate and connects. Each member's first party declares the member's pools.
 func (t *terminal) enrol(ctx context.Context, authority *identity.Authority) error {
-	plan, who := t.host.plan, identity.Terminal(t.id)
-	if plan.Size.IsGateway(t.party) {
+	h, who := t.host, identity.Terminal(t.id)
+	if h.plan.Size.IsGateway(t.party) {
 		who = identity.Gateway(t.id)
 	}
 	credentials, err := authority.Issue(who)
@@ -59,38 +53,34 @@ func (t *terminal) enrol(ctx context.Context, authority *identity.Authority) err
 		return err
 	}
 	t.tls = credentials.ClientTLS()
-	c, err := client.Dial(ctx, t.config(true))
+	l, err := line.Dial(ctx, t.config())
 	if err != nil {
 		return err
 	}
-	t.client.Store(c)
-	if t.id.Number() == 1 && plan.Pools.Rate.Peak() > 0 {
-		for i := int(t.party); i < plan.Pools.Count && err == nil; i += plan.Size.Members {
-			_, err = c.DeclarePool(ctx, t.host.pool(i), uint32(plan.Pools.Slots))
+	t.line.Store(l)
+	if t.id.Number() > 1 || h.plan.Pools.Rate.Peak() == 0 {
+		return nil
+	}
+	defer context.AfterFunc(ctx, l.Close)()
+	for i := int(t.party); i < h.plan.Pools.Count; i += h.plan.Size.Members {
+		declare := &pb.DeclarePoolRequest{Resource: h.pool(i), Slots: uint32(h.plan.Pools.Slots)}
+		if response := l.Do(line.Encode(&pb.Request{Body: &pb.Request_DeclarePool{DeclarePool: declare}})); response.GetResource() == nil {
+			return fmt.Errorf("declare pool %s: got %v", declare.Resource.Name, response)
 		}
 	}
-	return err
+	return nil
 }
 
-// config records everything that crosses the wire in the history.
-func (t *terminal) config(listen bool) client.Config {
-	h, self := t.host, wireName(t.id).Proto()
-	cfg := client.Config{
-		Servers: h.doors, First: h.doors[int(t.party)%len(h.doors)], OnlyThese: true, TLS: t.tls, Listen: listen,
-		Observer: client.Observer{
-			Sending:  func(a *client.Attempt) { a.Mark = h.history.Sent(self, a.Request) },
-			Answered: func(a *client.Attempt) { h.history.Answered(a.Mark, a.Response) },
-			Notified: func(outcome *pb.Payment, _ time.Time) { h.history.Notified(self, outcome) },
-			Invited: func(invitation *pb.Invitation, received time.Time) {
-				h.history.Invited(self, invitation)
-				t.invited(invitation, received)
-			},
-		},
+func (t *terminal) config() line.Config {
+	h := t.host
+	config := line.Config{
+		Self: history.Terminal(t.id), TLS: t.tls, Doors: h.doors, First: int(t.party) % len(h.doors),
+		Invited: t.invited, History: h.history, Agenda: h.agenda,
 	}
 	if h.plan.Size.IsGateway(t.party) {
-		cfg.Pace = gatewayPace
+		config.Pace = h.plan.GatewayPace
 	}
-	return cfg
+	return config
 }
 
 func (t *terminal) tell(lie workload.Lie) {
@@ -123,51 +113,46 @@ func (t *terminal) newOrder() int {
 	return t.orders
 }
 
-// vanish drops the connection, and returns once every vote that it owed is overdue.
-func (t *terminal) vanish(lie workload.Lie) {
+func (t *terminal) lastOrder() int {
 	t.mu.Lock()
-	order := t.orders
-	t.mu.Unlock()
-	if t.hangUp() {
+	defer t.mu.Unlock()
+	return t.orders
+}
+
+// vanish drops the connection. The terminal returns once every vote that it owed is overdue.
+func (t *terminal) vanish(lie workload.Lie) {
+	if h, order := t.host, t.lastOrder(); t.hangUp() {
 		t.lied(lie)
-		t.host.after(t.host.plan.Voters.Timeout, func() { t.comeBack(order) })
+		h.agenda.After(h.plan.Voters.Timeout, func() { h.spawn(func() { t.comeBack(order) }) })
 	}
 }
 
 // hangUp reports whether the terminal was connected.
 func (t *terminal) hangUp() bool {
 	t.mu.Lock()
-	c, second := t.client.Swap(nil), t.second
+	l, second := t.line.Swap(nil), t.second
 	t.second = nil
 	t.mu.Unlock()
 	if second != nil {
 		second.Close()
 	}
-	if c != nil {
-		c.Close()
+	if l != nil {
+		l.Close()
 	}
-	return c != nil
+	return l != nil
 }
 
 // comeBack connects if need be. It reports whether the terminal is connected, and has had no later order.
 func (t *terminal) comeBack(order int) bool {
-	current := func() bool {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		return t.orders == order
+	if current := t.lastOrder() == order; !current || t.line.Load() != nil {
+		return current
 	}
-	if t.client.Load() != nil || !current() {
-		return current()
-	}
-	c, err := client.Dial(t.host.life, t.config(true))
-	if err != nil {
-		return false
-	}
+	l, err := line.Dial(t.host.life, t.config())
 	t.mu.Lock()
-	kept := t.orders == order && t.client.CompareAndSwap(nil, c)
+	kept := err == nil && t.host.life.Err() == nil && t.orders == order && t.line.CompareAndSwap(nil, l)
 	t.mu.Unlock()
 	if !kept {
-		c.Close()
+		l.Close()
 	}
 	return kept
 }

@@ -20,6 +20,8 @@ type Workload struct {
 	// Warmup is traffic before the measured Duration. It is checked, not timed.
 	Warmup   time.Duration `yaml:"warmup"`
 	Duration time.Duration `yaml:"duration"`
+	// GatewayPace is the least time between a gateway's batches. It is part of the wait.
+	GatewayPace time.Duration `yaml:"gateway_pace"`
 
 	Size     Size     `yaml:"size"`
 	Payments Payments `yaml:"payments"`

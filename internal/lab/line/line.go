@@ -1,0 +1,229 @@
+// Package line is a client made for generating load. It speaks the same gRPC
+// stream as the Go client, and retries, pings and changes server by the same
+// rules, but it has one goroutine a connection and none for a request. It records
+// all that it sends and gets in a history. journal/load-generator.md has the
+// figures that called for it.
+package line
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const (
+	firstPause, maxPause = 10 * time.Millisecond, 500 * time.Millisecond
+	// idleJitter spreads out the idle lines that lose a server together.
+	idleJitter = 200 * time.Millisecond
+	// maxConnectTime is what the time allowed for connecting grows to.
+	maxConnectTime = 16 * time.Second
+)
+
+// A Config says how to reach a cluster, and as whom.
+type Config struct {
+	Self  history.Terminal
+	TLS   *tls.Config
+	Doors []string
+	// First is the index of the door to try first.
+	First int
+	// Pace is the least time between two batches.
+	Pace time.Duration
+	// Invited, if set, makes the line listen. It must neither block nor keep the invitation.
+	Invited func(Invitation)
+
+	History *history.Writer
+	Agenda  *Agenda
+}
+
+// A Line is one terminal's way into a cluster. It is safe for concurrent use.
+type Line struct {
+	config Config
+
+	mu      sync.Mutex // guards its sessions too
+	session *session   // nil between servers
+	retired []*session // these still owe answers
+	waiting []*call    // for a session; the caller bounds them
+	door    int        // in use, or tried last
+	moves   int        // since the last useful answer
+	// cancelSearch is set while a server is being looked for.
+	cancelSearch context.CancelFunc
+	used, closed bool
+}
+
+// A call is a request that has yet to get a lasting answer.
+type call struct {
+	request Request
+	done    func(Answer)
+	pause   time.Duration // the ceiling of the last pause
+	// These are about the present attempt.
+	sent time.Duration
+	mark uint64
+}
+
+// New returns a line that connects when it is first used.
+func New(config Config) *Line { return &Line{config: config, door: config.First} }
+
+// Dial returns a line that is connected. It tries every door until the context ends.
+func Dial(ctx context.Context, config Config) (*Line, error) {
+	l := New(config)
+	return l, l.search(ctx, true)
+}
+
+// Door returns the index of the door in use, or tried last.
+func (l *Line) Door() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.door
+}
+
+// Call sends a request until it has a result or a lasting problem, or the line
+// is closed. Then it calls done, which must neither block nor keep the answer.
+func (l *Line) Call(request Request, done func(Answer)) {
+	l.attempt(&call{request: request, done: done})
+}
+
+// Do is Call for those who can wait. It returns nil if the line was closed.
+func (l *Line) Do(request Request) *pb.Response {
+	answered := make(chan *pb.Response, 1)
+	l.Call(request, func(a Answer) { answered <- a.Decode() })
+	return <-answered
+}
+
+func (l *Line) attempt(c *call) {
+	l.mu.Lock()
+	closed := l.closed
+	if l.session != nil {
+		l.session.post(c)
+	} else if !closed {
+		l.waiting = append(l.waiting, c)
+		l.startSearch()
+	}
+	l.mu.Unlock()
+	if closed {
+		c.done(nil)
+	}
+}
+
+// retry makes another attempt after a pause.
+func (l *Line) retry(c *call, atLeast time.Duration) {
+	l.config.Agenda.After(atLeast+nextPause(&c.pause), func() { l.attempt(c) })
+}
+
+func nextPause(ceiling *time.Duration) time.Duration {
+	*ceiling = min(max(2**ceiling, firstPause), maxPause)
+	return *ceiling/2 + rand.N(*ceiling/2)
+}
+
+// Drop breaks the connection. The line finds a server again and carries on.
+func (l *Line) Drop() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.session != nil {
+		l.session.end()
+	}
+}
+
+// Close drops the connection for good. Every call is done soon after.
+func (l *Line) Close() {
+	l.mu.Lock()
+	l.closed = true
+	if l.session != nil {
+		l.session.end()
+	}
+	for len(l.retired) > 0 {
+		l.retired[0].end()
+	}
+	if l.cancelSearch != nil {
+		l.cancelSearch()
+	}
+	waiting := l.waiting
+	l.waiting = nil
+	l.mu.Unlock()
+	for _, c := range waiting {
+		c.done(nil)
+	}
+}
+
+// lost stops using a session. A line that listens looks for another even if it
+// has nothing to send. The caller holds l.mu.
+func (l *Line) lost(s *session) {
+	if l.session != s {
+		return
+	}
+	l.session = nil
+	if l.config.Invited != nil {
+		l.config.Agenda.After(rand.N(idleJitter), func() {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.startSearch()
+		})
+	}
+}
+
+// startSearch does nothing if no search is needed. The caller holds l.mu.
+func (l *Line) startSearch() {
+	if l.session != nil || l.cancelSearch != nil || l.closed {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	l.cancelSearch = cancel
+	go func(stay bool) {
+		defer cancel()
+		l.search(ctx, stay) // fails only if the line is closed
+	}(!l.used)
+}
+
+// search tries doors until one welcomes it: first the present one if told to, and then others at random.
+func (l *Line) search(ctx context.Context, stay bool) error {
+	door, limit, pause := l.Door(), silence, time.Duration(0)
+	for failures := 0; ; failures++ {
+		if doors := len(l.config.Doors); doors > 1 && (failures > 0 || !stay) {
+			door = (door + 1 + rand.N(doors-1)) % doors
+		}
+		attempt, cancel := context.WithTimeout(ctx, limit)
+		err := l.connect(attempt, door)
+		if attempt.Err() != nil {
+			// Perhaps the server is frozen, or perhaps every server is busy with handshakes.
+			limit = min(limit*3/2, maxConnectTime)
+		}
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if failures >= 3 { // a few dead servers are no reason to slow down
+			select {
+			case <-time.After(nextPause(&pause)):
+			case <-ctx.Done():
+			}
+		}
+		if ctx.Err() != nil {
+			return errors.Join(ctx.Err(), err)
+		}
+	}
+}
+
+func (l *Line) connect(ctx context.Context, door int) error {
+	s, first, err := openSession(ctx, l, l.config.Doors[door])
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		s.stream.close()
+		return nil
+	}
+	l.session, l.door, l.cancelSearch, l.used = s, door, nil, true
+	for _, c := range l.waiting {
+		s.post(c)
+	}
+	l.waiting = nil
+	go s.read(first) // a new goroutine, without the stack that the handshake needed
+	return nil
+}
