@@ -60,9 +60,10 @@ type operatorCall[In, Out any] func(api.OperatorClient, context.Context, In, ...
 // operate makes a plain call beside the stream, and retries it as Do would.
 func operate[In, Out any](ctx context.Context, c *Client, call operatorCall[In, Out], in In) (out Out, err error) {
 	err = c.retry(ctx, func(conn *Conn) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, answerLimit)
-		defer cancel()
-		if out, err = call(api.NewOperatorClient(conn.channel), ctx, in); err != nil {
+		// No pings watch a plain call, so a server that lets one wait so long is left.
+		defer time.AfterFunc(answerLimit, conn.Close).Stop()
+		out, err = call(api.NewOperatorClient(conn.channel), ctx, in)
+		if err != nil {
 			return statusError(conn.address, err)
 		}
 		return nil

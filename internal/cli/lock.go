@@ -85,7 +85,11 @@ func (r *run) acquire(resource client.Resource, options client.LeaseOptions, wai
 			r.note("waiting for %s, at place %d in its queue", resource, position)
 		}
 	}
-	return r.Acquire(ctx, resource, options)
+	lease, err := r.Acquire(ctx, resource, options)
+	if e, ok := errors.AsType[*client.Error](err); ok {
+		e.Unknown = false // the ticket is withdrawn or runs out, and the command certainly did not run
+	}
+	return lease, err
 }
 
 func (r *run) release(lease *client.Lease) {

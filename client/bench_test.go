@@ -1,0 +1,38 @@
+package client_test
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/identity"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+)
+
+// BenchmarkIdleClient measures what a connected, listening client keeps. Run it with -benchtime 2000x.
+func BenchmarkIdleClient(b *testing.B) {
+	c := localtest.Start(b, local.Options{Shards: 1, Replicas: 1})
+	var configs []client.Config
+	for n := range uint32(b.N) {
+		credentials := must(c.Authority.Issue(identity.Terminal(domain.Terminal(1, n+1))))
+		configs = append(configs, client.Config{Servers: c.Config.Doors(), TLS: credentials.ClientTLS(), Listen: true})
+	}
+	inUse := func() float64 {
+		var m runtime.MemStats
+		for range 3 { // each collection halves a stack at most
+			runtime.GC()
+		}
+		runtime.ReadMemStats(&m)
+		return float64(m.HeapAlloc + m.StackInuse)
+	}
+	memory, goroutines := inUse(), runtime.NumGoroutine()
+	b.ResetTimer()
+	for _, cfg := range configs {
+		b.Cleanup(must(client.Dial(b.Context(), cfg)).Close)
+	}
+	b.StopTimer()
+	b.ReportMetric((inUse()-memory)/float64(b.N)/1024, "KiB/client")
+	b.ReportMetric(float64(runtime.NumGoroutine()-goroutines)/float64(b.N), "goroutines/client")
+}
