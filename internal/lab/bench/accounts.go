@@ -49,14 +49,23 @@ func OpenAccounts(ctx context.Context, target *terminal.Target, w *workload.Work
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("open accounts: %w\nif they exist already, %s", err, elsewhere)
 	}
-	first := workload.NewPlan(w).Payment(0)
-	return persist(ctx, target, 0, func(conn *grpc.ClientConn) error {
-		account, err := pb.NewClearingClient(conn).GetAccount(ctx, &pb.GetAccountRequest{Account: uint64(first.Anchor())})
-		if err == nil && account.Balance != strconv.Itoa(workload.OpeningBalance) {
-			return fmt.Errorf("account %d has been used before: %s", account.Id, elsewhere)
+	// The first payments' payees are likely to have been paid by any earlier run.
+	plan := workload.NewPlan(w)
+	for n := range 20 {
+		pay := plan.Payment(uint64(n))
+		read := &pb.GetAccountRequest{Account: uint64(pay.Legs()[len(pay.Legs())-1].Account)}
+		err := persist(ctx, target, n, func(conn *grpc.ClientConn) error {
+			account, err := pb.NewClearingClient(conn).GetAccount(ctx, read)
+			if err == nil && account.Balance != strconv.Itoa(workload.OpeningBalance) {
+				return fmt.Errorf("account %d has been used before: %s", account.Id, elsewhere)
+			}
+			return err
+		})
+		if err != nil {
+			return err
 		}
-		return err
-	})
+	}
+	return nil
 }
 
 // persist tries a call on one server after another, for up to a minute, while the failure is a passing one.

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"math"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -164,5 +165,20 @@ func BenchmarkProposer(b *testing.B) {
 	plan := load(b, "peak.yaml")
 	for n := uint64(0); b.Loop(); n++ {
 		plan.Proposer(n)
+	}
+}
+
+func TestTheDocumentedDefaultsAreTheDefaults(t *testing.T) {
+	doc, err := os.ReadFile("../../../docs/workloads.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, text, _ := strings.Cut(string(doc), "```yaml")
+	text, _, _ = strings.Cut(text, "```")
+	got, err := Parse([]byte(text))
+	want := Default()
+	want.Payments.Rate, want.Pools.Rate, want.Reads = Steady(0), Steady(0), Reads{Steady(0), Steady(0)}
+	if err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("documented: %+v, %v\n   default: %+v", got, err, want)
 	}
 }
