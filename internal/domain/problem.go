@@ -85,3 +85,14 @@ func (p *Problem) Code(c *codec.Coder) {
 	c.String(&p.Message)
 	codec.Int(c, &p.RetryAfter)
 }
+
+// AccountProblem puts into words a member's lack of access to an account. It is nil for OK.
+func AccountProblem(code Code, account AccountID, member MemberID) *Problem {
+	switch code {
+	case OK:
+		return nil
+	case UnknownAccount:
+		return Refuse(code, "there is no account %d: check the number, or have an operator open it", account)
+	}
+	return Refuse(code, "account %d is not member %d's: ask its owner to add you as a delegate", account, member)
+}

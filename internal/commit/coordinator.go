@@ -1,0 +1,253 @@
+package commit
+
+import (
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/codec"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/quota"
+	"github.com/tollgate-clearing/tollgate/internal/rows"
+	"github.com/tollgate-clearing/tollgate/internal/timers"
+)
+
+// retryAfter is the hint that comes with a refusal that will pass.
+const retryAfter = 100 * time.Millisecond
+
+// A Coordinator decides the payments whose anchor is on its shard.
+type Coordinator struct {
+	*Env
+	journal *rows.Journal
+
+	// Vote deadlines run on this clock, which with each entry advances by
+	// whichever of lease time and the wall clock advanced more. Lease time alone
+	// would stand still during elections, and aborting early is safe.
+	clock    domain.LeaseTime
+	arrivals uint64
+
+	// Bounded by Limits.OpenPayments, shared out by proposing member. When a
+	// member has its share, its proposals are refused.
+	open     map[domain.PaymentID]*Payment
+	byMember quota.Tally[domain.MemberID]
+
+	deadlines timers.Queue[*Payment]
+	invited   invitations
+	owed      [][]owed // by shard, in order of number
+	evidence  evidence
+
+	// What the last entry did, for the leader. The shard empties them.
+	Proposed, Decided []*Payment
+}
+
+var coordinatorKey = rows.Globals.Key('o')
+
+func (c *Coordinator) Code(d *codec.Coder) {
+	codec.Int(d, &c.clock)
+	codec.Uint(d, &c.arrivals)
+}
+
+// LoadCoordinator returns the coordinator that is on disk.
+func LoadCoordinator(env *Env, journal *rows.Journal) *Coordinator {
+	c := &Coordinator{Env: env, journal: journal, open: map[domain.PaymentID]*Payment{},
+		owed: make([][]owed, env.Topology.Shards())}
+	journal.Get(coordinatorKey, c)
+	c.evidence.load(journal)
+	rows.Load(journal.Disk(), rows.Open, func(p *Payment) { c.track(p.derive(c.Topology)) })
+	c.sortOwed()
+	return c
+}
+
+// Checkpoint gives w the counters. The journal has the rest.
+func (c *Coordinator) Checkpoint(w rows.Writer) { c.journal.Write(w, coordinatorKey, c) }
+
+func (c *Coordinator) track(p *Payment) {
+	c.open[p.ID] = p
+	c.byMember.Add(p.ID.Proposer.Member(), 1)
+	if p.Final() {
+		c.noteOwed(p)
+	} else {
+		c.deadlines.Set(p, p.Due)
+		c.invited.add(p)
+	}
+}
+
+// Find returns a payment, open or settled, or nil.
+func (c *Coordinator) Find(id domain.PaymentID) *Payment {
+	if p := c.open[id]; p != nil {
+		return p
+	}
+	var settled Record
+	if !c.journal.Get(settledKey(id), &settled) {
+		return nil
+	}
+	return (&Payment{Record: settled}).derive(c.Topology)
+}
+
+func settledKey(id domain.PaymentID) []byte { return id.AppendKey(rows.Settled.Key()) }
+
+// Propose starts a payment, or finds the one that has this id and these terms.
+func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms) (*Payment, *domain.Problem) {
+	if p := c.Find(id); p != nil {
+		if len(p.Terms.Legs) > 0 && p.digest != terms.Digest(id) {
+			c.evidence.note(id.Proposer, id, c.Now.Wall).DoubleTerms++
+			return nil, domain.Refuse(domain.IDReused, "payment %s has other terms: repeat them exactly, or use a new key for a new payment", id)
+		}
+		return p, nil
+	}
+	p := (&Payment{Record: Record{ID: id, Terms: terms}}).derive(c.Topology)
+	if problem := c.admit(p); problem != nil {
+		return nil, problem
+	}
+	if !terms.VoteLater {
+		p.Yes = p.bit(id.Proposer)
+	}
+	timeout := min(terms.VoteTimeout, c.Limits.MaxVoteTimeout)
+	c.arrivals++
+	p.State, p.Timer = domain.Pending, timers.Timer{Due: c.clock.Add(timeout), Arrival: c.arrivals}
+	p.Proposed, p.Deadline = c.Now.Wall, c.Now.Wall+domain.WallTime(timeout)
+	c.track(p)
+	c.Proposed = append(c.Proposed, p)
+	c.advance(p)
+	return p, nil
+}
+
+func (c *Coordinator) admit(p *Payment) *domain.Problem {
+	member := p.ID.Proposer.Member()
+	if !c.byMember.Admits(member, c.Limits.OpenPayments) {
+		return domain.Refuse(domain.Quota, "member %d has its share of shard %d's open payments: finish or cancel some", member, c.Self).After(retryAfter)
+	}
+	for _, voter := range p.parties[1:] {
+		if !c.invited.admits(voter, member, c.Limits.InvitationsPerVoter) {
+			return domain.Refuse(domain.Quota, "member %d has its share of voter %s's invitations: wait for its votes", member, voter).After(retryAfter)
+		}
+	}
+	for _, shard := range p.shards {
+		if c.Links.Stalled(shard) {
+			return domain.Refuse(domain.Unavailable, "shard %d is not answering: ask again with the same id", shard).After(retryAfter)
+		}
+	}
+	return nil
+}
+
+// Weigh looks at a vote without counting it. A vote counts only for its
+// authenticated sender, this id and this digest. It is news, and worth logging,
+// only if it is the voter's first yes or first no and either comes in time or
+// contradicts the other.
+func (c *Coordinator) Weigh(voter domain.TerminalID, id domain.PaymentID, digest domain.Digest, yes bool) (p *Payment, news bool, _ *domain.Problem) {
+	if p = c.Find(id); p == nil {
+		return nil, false, NotFound(id)
+	}
+	bit := p.bit(voter)
+	same, opposite := p.Yes, p.No
+	if !yes {
+		same, opposite = opposite, same
+	}
+	switch {
+	case bit == 0:
+		return nil, false, domain.Refuse(domain.NotPermitted, "%s is not a voter on payment %s: vote only when invited", voter, id)
+	case digest != p.digest && (voter != id.Proposer || digest != domain.Digest{}):
+		return nil, false, domain.Refuse(domain.WrongDigest, "the vote is for other terms than payment %s has: use the digest in the invitation", id)
+	}
+	return p, same&bit == 0 && (!p.Final() || opposite&bit != 0), nil
+}
+
+// NotFound is the answer about an id that the coordinator has not logged.
+func NotFound(id domain.PaymentID) *domain.Problem {
+	return domain.Refuse(domain.NotFound, "payment %s is not known, but may yet arrive: its proposer can cancel it to be sure", id)
+}
+
+// Vote counts a vote.
+func (c *Coordinator) Vote(voter domain.TerminalID, id domain.PaymentID, digest domain.Digest, yes bool) (*Payment, *domain.Problem) {
+	p, news, problem := c.Weigh(voter, id, digest, yes)
+	if !news {
+		return p, problem
+	}
+	c.expireIfDue(p) // its slice may not have come yet
+	bit := p.bit(voter)
+	if yes {
+		p.Yes |= bit
+	} else {
+		p.No |= bit
+	}
+	if p.Yes&p.No&bit != 0 {
+		c.evidence.note(voter, id, c.Now.Wall).DoubleVotes++
+	}
+	switch {
+	case p.Final():
+		c.save(p)
+	case yes:
+		c.invited.answered(p, voter)
+		c.advance(p)
+	default:
+		c.abort(p, domain.Outcome{Reason: domain.Declined, Culprit: voter})
+	}
+	return p, nil
+}
+
+// Cancel aborts a payment unless it is decided. An unknown id is recorded as
+// aborted, so that a proposal still on its way can have no effect.
+func (c *Coordinator) Cancel(id domain.PaymentID) *Payment {
+	cancelled := domain.Outcome{State: domain.Aborted, Reason: domain.Cancelled, Culprit: id.Proposer}
+	p := c.Find(id)
+	if p == nil {
+		p = (&Payment{Record: Record{ID: id, Outcome: cancelled}}).derive(c.Topology)
+		p.Decided, p.Settled = c.Now.Wall, c.Now.Wall
+		c.save(p)
+	} else if !p.Final() {
+		c.abort(p, cancelled)
+	}
+	return p
+}
+
+func (c *Coordinator) save(p *Payment) {
+	if c.open[p.ID] != nil {
+		c.journal.Touch(p)
+	} else {
+		c.journal.Put(settledKey(p.ID), &p.Record)
+	}
+}
+
+// Prepared counts a participant's yes.
+func (c *Coordinator) Prepared(m *Prepared) {
+	if p := c.undecided(m.ID); p != nil {
+		p.prepared |= m.Items
+		c.advance(p)
+	}
+}
+
+// Objection aborts a payment unless it is decided.
+func (c *Coordinator) Objection(m *Objection) {
+	if p := c.undecided(m.ID); p != nil {
+		c.abort(p, domain.Outcome{Reason: m.Reason, Account: m.Account})
+	}
+}
+
+func (c *Coordinator) undecided(id domain.PaymentID) *Payment {
+	p := c.open[id]
+	if p == nil {
+		return nil
+	}
+	if c.expireIfDue(p); p.Final() {
+		return nil
+	}
+	return p
+}
+
+// advance asks for whatever can now be prepared, or commits.
+func (c *Coordinator) advance(p *Payment) {
+	c.journal.Touch(p)
+	for shard, part := range p.byShard(p.signed() &^ p.asked) {
+		p.asked |= part
+		c.Links.Send(shard, p.prepare(part))
+	}
+	if p.allSaidYes() && p.prepared == p.allItems() {
+		c.decide(p, domain.Outcome{State: domain.Committed})
+	}
+}
+
+func (c *Coordinator) abort(p *Payment, why domain.Outcome) {
+	why.State = domain.Aborted
+	c.decide(p, why)
+}
+
+// Open returns the number of payments that are not settled.
+func (c *Coordinator) Open() int { return len(c.open) }

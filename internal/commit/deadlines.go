@@ -1,0 +1,60 @@
+package commit
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+// Advance moves the deadline clock. The shard calls it before it changes Now.
+// A jump of the wall clock counts for no more than it takes to expire everything.
+func (c *Coordinator) Advance(to domain.Stamp) {
+	byWall := min(time.Duration(to.Wall-c.Now.Wall), c.Limits.MaxVoteTimeout)
+	c.clock = c.clock.Add(max(to.Lease.Sub(c.Now.Lease), byWall))
+}
+
+// Expire aborts at most limit overdue payments, so that a great many falling
+// due together do not stall the live ones.
+func (c *Coordinator) Expire(limit int) {
+	for range limit {
+		if p, ok := c.deadlines.First(); !ok || !c.expireIfDue(p) {
+			return
+		}
+	}
+}
+
+func (c *Coordinator) expireIfDue(p *Payment) bool {
+	if p.Final() || p.Due > c.clock {
+		return false
+	}
+	why := domain.Outcome{Reason: domain.TimedOut}
+	if !p.allSaidYes() {
+		why.Culprit = p.parties[bits.TrailingZeros32(^p.Yes)]
+	}
+	c.abort(p, why)
+	return true
+}
+
+// NextDue returns the lease time of the nearest deadline, if there is one.
+func (c *Coordinator) NextDue() (domain.LeaseTime, bool) {
+	if p, ok := c.deadlines.First(); ok {
+		return c.Now.Lease.Add(p.Due.Sub(c.clock)), true
+	}
+	return 0, false
+}
+
+// Urgent returns up to limit undecided payments, nearest deadline first.
+func (c *Coordinator) Urgent(limit int) []*Payment {
+	var urgent []*Payment
+	for p := range c.deadlines.All() {
+		// The top of the heap holds nearly all of the earliest, and spares the leader a long sort.
+		if urgent = append(urgent, p); len(urgent) == 16*limit {
+			break
+		}
+	}
+	slices.SortFunc(urgent, func(a, b *Payment) int { return cmp.Compare(a.Due, b.Due) })
+	return urgent[:min(limit, len(urgent))]
+}

@@ -1,0 +1,52 @@
+package commit
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+// This is the participant as the leases see it.
+
+// Pinned reports whether a payment fenced by the token may yet land somewhere.
+func (s *Participant) Pinned(token domain.Token) bool { return len(s.pins[token]) > 0 }
+
+// Recall asks the coordinators to abort the payments fenced by a token whose lease has ended.
+func (s *Participant) Recall(token domain.Token) {
+	for _, p := range s.pins[token] {
+		s.object(p.ID, domain.Recalled, 0)
+	}
+}
+
+// Blocked returns how many debits wait for an account's lease to end.
+func (s *Participant) Blocked(account domain.AccountID) int { return len(s.blocked[account]) }
+
+// Unblock prepares the debits that waited for an account's lease to end, in order.
+func (s *Participant) Unblock(account domain.AccountID) {
+	for _, p := range s.blocked[account] {
+		i := p.leg(account)
+		p.waiting &^= 1 << i
+		s.journal.Touch(p)
+		if s.hold(p, i) {
+			s.answerIfPrepared(p)
+		}
+	}
+	delete(s.blocked, account)
+}
+
+// remove takes a part off a list, and reports whether that emptied it.
+func remove[K comparable](lists map[K][]*part, key K, p *part) (emptied bool) {
+	list := lists[key]
+	if len(list) == 1 {
+		delete(lists, key)
+		return true
+	}
+	i, _ := slices.BinarySearchFunc(list, p, func(a, b *part) int { return cmp.Compare(a.arrival, b.arrival) })
+	if i == 0 { // the usual case, which must not cost the list's length
+		list[0], lists[key] = nil, list[1:]
+	} else {
+		lists[key] = slices.Delete(list, i, i+1)
+	}
+	return false
+}

@@ -1,0 +1,210 @@
+package commit
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/codec"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/ledger"
+	"github.com/tollgate-clearing/tollgate/internal/quota"
+	"github.com/tollgate-clearing/tollgate/internal/rows"
+)
+
+// Leases is what a participant needs from its shard's leases.
+type Leases interface {
+	Check(domain.Fence) (*domain.Lease, *domain.Problem)
+	Leased(domain.AccountID) bool
+	Unpinned(domain.Token)
+}
+
+// A Participant prepares and finishes the legs and fences that are on its
+// shard. It has no timers: what it has prepared, only the coordinator can end.
+type Participant struct {
+	*Env
+	Leases  Leases // set once, after both are loaded
+	journal *rows.Journal
+	ledger  *ledger.Ledger
+
+	arrivals uint64
+	// Bounded by Limits.OpenPayments, shared out by proposing member. When a
+	// member has its share, the answer is no.
+	parts    map[domain.PaymentID]*part // the first of each payment's
+	byMember quota.Tally[domain.MemberID]
+
+	// Both are in order of arrival.
+	pins    map[domain.Token][]*part
+	blocked map[domain.AccountID][]*part
+}
+
+// A part is one Prepare and how far it has come.
+type part struct {
+	Prepare
+	arrival uint64
+	held    items // of Legs: prepared in the ledger
+	waiting items // of Legs: debits that wait for a lease to end
+	pinned  items // of Fences
+	rows.Mark
+	next *part // of the same payment
+}
+
+func (p *part) AppendKey(b []byte) []byte { return rows.Parts.AppendKey(b, p.arrival) }
+
+func (p *part) Code(c *codec.Coder) {
+	p.Prepare.Code(c)
+	codec.Uint(c, &p.arrival)
+	codec.Uint(c, &p.held)
+	codec.Uint(c, &p.waiting)
+	codec.Uint(c, &p.pinned)
+}
+
+var participantKey = rows.Globals.Key('p')
+
+func (s *Participant) Code(c *codec.Coder) { codec.Uint(c, &s.arrivals) }
+
+// LoadParticipant returns the participant that is on disk, and puts its holds back in the ledger.
+func LoadParticipant(env *Env, journal *rows.Journal, accounts *ledger.Ledger) *Participant {
+	s := &Participant{Env: env, journal: journal, ledger: accounts, parts: map[domain.PaymentID]*part{},
+		pins: map[domain.Token][]*part{}, blocked: map[domain.AccountID][]*part{}}
+	journal.Get(participantKey, s)
+	rows.Load(journal.Disk(), rows.Parts, func(p *part) {
+		s.track(p)
+		for i, leg := range p.Legs {
+			if p.held.has(i) {
+				accounts.Restore(leg)
+			} else if p.waiting.has(i) {
+				s.blocked[leg.Account] = append(s.blocked[leg.Account], p)
+			}
+		}
+		for i, fence := range p.Fences {
+			if p.pinned.has(i) {
+				s.pins[fence.Token] = append(s.pins[fence.Token], p)
+			}
+		}
+	})
+	return s
+}
+
+// Checkpoint gives w the counter. The journal has the rest.
+func (s *Participant) Checkpoint(w rows.Writer) { s.journal.Write(w, participantKey, s) }
+
+func (s *Participant) track(p *part) {
+	s.byMember.Add(p.ID.Proposer.Member(), 1)
+	last := s.parts[p.ID]
+	if last == nil {
+		s.parts[p.ID] = p
+		return
+	}
+	for last.next != nil {
+		last = last.next
+	}
+	last.next = p
+}
+
+// Prepare takes on a part. If it objects halfway, what it has taken stays until
+// the abort arrives, as one must.
+func (s *Participant) Prepare(m *Prepare) {
+	if !s.byMember.Admits(m.ID.Proposer.Member(), s.Limits.OpenPayments) {
+		s.object(m.ID, domain.Overloaded, 0)
+		return
+	}
+	s.arrivals++
+	p := &part{Prepare: *m, arrival: s.arrivals}
+	s.track(p)
+	s.journal.Touch(p)
+
+	for i, fence := range p.Fences {
+		if _, problem := s.Leases.Check(fence); problem != nil {
+			s.object(p.ID, problem.Reason, fence.Resource.Account)
+			return
+		}
+		p.pinned |= 1 << i
+		s.pins[fence.Token] = append(s.pins[fence.Token], p)
+	}
+	for i, leg := range p.Legs {
+		// A lease is the exclusive right to take money out. Credits are never
+		// blocked: a locked merchant is still paid.
+		if leg.Debit() && s.Leases.Leased(leg.Account) && !p.fencesAccount(leg.Account) {
+			if code := s.ledger.Check(leg); code != domain.OK {
+				s.object(p.ID, code, leg.Account)
+				return
+			}
+			p.waiting |= 1 << i
+			s.blocked[leg.Account] = append(s.blocked[leg.Account], p)
+		} else if !s.hold(p, i) {
+			return
+		}
+	}
+	s.answerIfPrepared(p)
+}
+
+func (p *part) fencesAccount(id domain.AccountID) bool {
+	return slices.ContainsFunc(p.Fences, func(f domain.Fence) bool { return f.Resource.Account == id })
+}
+
+func (p *part) leg(id domain.AccountID) int {
+	return slices.IndexFunc(p.Legs, func(l domain.Leg) bool { return l.Account == id })
+}
+
+func (s *Participant) hold(p *part, i int) bool {
+	if code := s.ledger.Prepare(p.Legs[i]); code != domain.OK {
+		s.object(p.ID, code, p.Legs[i].Account)
+		return false
+	}
+	p.held |= 1 << i
+	return true
+}
+
+func (s *Participant) answerIfPrepared(p *part) {
+	if p.held == 1<<len(p.Legs)-1 {
+		s.Links.Send(s.Topology.ShardOfAccount(p.ID.Anchor), &Prepared{p.ID, p.Items})
+	}
+}
+
+func (s *Participant) object(id domain.PaymentID, reason domain.Code, account domain.AccountID) {
+	s.Links.Send(s.Topology.ShardOfAccount(id.Anchor), &Objection{id, reason, account})
+}
+
+// Decision finishes a payment's parts.
+func (s *Participant) Decision(m *Decision) {
+	first := s.parts[m.ID]
+	if m.Commit && first == nil {
+		panic(fmt.Sprintf("commit: payment %s committed with nothing prepared on shard %d", m.ID, s.Self))
+	}
+	for p := first; p != nil; p = p.next {
+		for i, leg := range p.Legs {
+			switch {
+			case p.held.has(i) && m.Commit:
+				s.ledger.Commit(leg, p.ID, s.Now.Wall)
+			case m.Commit:
+				panic(fmt.Sprintf("commit: payment %s committed though %+v was not prepared", m.ID, leg))
+			case p.held.has(i):
+				s.ledger.Abort(leg)
+			case p.waiting.has(i):
+				remove(s.blocked, leg.Account, p)
+			}
+		}
+		p.held, p.waiting = 0, 0
+		s.journal.Touch(p)
+	}
+	if !m.KeepPins {
+		s.Settled(m.ID)
+	}
+}
+
+// Settled forgets a finished payment, and lets the leases that it pinned hand over.
+func (s *Participant) Settled(id domain.PaymentID) {
+	for p := s.parts[id]; p != nil; p = p.next {
+		for i, fence := range p.Fences {
+			if p.pinned.has(i) && remove(s.pins, fence.Token, p) {
+				s.Leases.Unpinned(fence.Token)
+			}
+		}
+		s.byMember.Add(id.Proposer.Member(), -1)
+		s.journal.Drop(p)
+	}
+	delete(s.parts, id)
+}
+
+// Open returns the number of parts.
+func (s *Participant) Open() int { return s.byMember.Total() }

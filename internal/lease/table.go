@@ -1,0 +1,245 @@
+// Package lease keeps one shard's locks and pools. A lock is a pool of one:
+// there is one implementation, with one queue for each resource, in log order.
+//
+// It keeps two promises. Exclusion: a slot has at most one lease, and a token
+// is accepted only while its lease is current. Fairness: first come, first served.
+package lease
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/codec"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/quota"
+	"github.com/tollgate-clearing/tollgate/internal/rows"
+	"github.com/tollgate-clearing/tollgate/internal/timers"
+)
+
+// Payments is what leases need from the payments that this shard takes part in.
+type Payments interface {
+	// Pinned reports whether a payment fenced by the token may yet land somewhere.
+	Pinned(domain.Token) bool
+	// Recall asks for the undecided payments fenced by the token to be aborted.
+	Recall(domain.Token)
+	// Blocked returns how many debits wait for the account's lease to end.
+	Blocked(domain.AccountID) int
+	// Unblock prepares them, in order.
+	Unblock(domain.AccountID)
+}
+
+// Accounts says who may lease an account.
+type Accounts interface {
+	Access(domain.AccountID, domain.MemberID) domain.Code
+}
+
+// A Key names one acquisition.
+type Key struct {
+	Resource domain.Resource
+	Terminal domain.TerminalID
+	Ticket   domain.Ticket
+}
+
+func (k *Key) Code(c *codec.Coder) {
+	k.Resource.Code(c)
+	k.Terminal.Code(c)
+	codec.Uint(c, &k.Ticket)
+}
+
+// A Table is every resource that is held or waited for. An idle one takes no memory.
+type Table struct {
+	journal  *rows.Journal
+	now      *domain.Stamp
+	limits   *domain.ShardLimits
+	accounts Accounts
+	payments Payments
+
+	// Invariant (exclusion): every token ever granted here is at most lastToken.
+	lastToken domain.Token
+	arrivals  uint64
+
+	active     map[domain.Resource]*pool
+	claims     map[claimKey]*claim
+	leases     map[domain.Token]*claim // current or draining
+	timers     timers.Queue[*claim]
+	byTerminal quota.Tally[domain.TerminalID]
+	byMember   quota.Tally[domain.MemberID]
+
+	// Moved lists the waiters that have left their queues, granted or not. The
+	// shard empties it before each entry.
+	Moved []Key
+}
+
+// A pool leases a resource's slots.
+type pool struct {
+	resource domain.Resource
+	declaration
+
+	// Invariant (exclusion): each slot has at most one claim. In order of token.
+	leases []*claim
+	taken  []uint64 // a bit for each slot
+
+	// Invariant (fairness): if anyone waits, no slot is free.
+	// Otherwise: A waits, B releases, C arrives and overtakes A.
+	// In order of arrival. When full, newcomers are refused; nobody is evicted.
+	waiters []*claim
+	queued  quota.Tally[domain.MemberID]
+}
+
+// A claim is a waiter, which becomes a lease, which may have to drain.
+type claim struct {
+	// Due is when a waiter gives up or a lease expires.
+	timers.Timer
+	claimKey
+	ttl     time.Duration
+	token   domain.Token // zero while waiting
+	granted domain.LeaseTime
+	slot    uint32
+	// A draining lease has ended, but keeps its slot until no payment that it
+	// fenced can land any more. Otherwise: the fence is on shard F and the debit
+	// on D; the commit reaches F first; F grants the next token; its holder
+	// reads D; and then the old token's write lands there.
+	draining bool
+	rows.Mark
+}
+
+type claimKey struct {
+	pool     *pool
+	terminal domain.TerminalID
+	ticket   domain.Ticket
+}
+
+func (c *claim) key() Key { return Key{c.pool.resource, c.terminal, c.ticket} }
+
+func (c *claim) AppendKey(b []byte) []byte { return rows.Claims.AppendKey(b, c.Arrival) }
+
+func (c *claim) Code(d *codec.Coder) {
+	if d.Reading() {
+		c.pool = new(pool) // Load swaps in the shared one
+	}
+	c.pool.resource.Code(d)
+	c.terminal.Code(d)
+	codec.Uint(d, &c.ticket)
+	c.Timer.Code(d)
+	codec.Int(d, &c.ttl)
+	codec.Uint(d, &c.token)
+	codec.Int(d, &c.granted)
+	codec.Uint(d, &c.slot)
+	d.Bool(&c.draining)
+}
+
+var countersKey = rows.Globals.Key('c')
+
+func (t *Table) Code(c *codec.Coder) {
+	codec.Uint(c, &t.lastToken)
+	codec.Uint(c, &t.arrivals)
+}
+
+// Load returns the table that is on disk. It reads the time and the limits
+// through the pointers, which the shard keeps up to date.
+func Load(journal *rows.Journal, now *domain.Stamp, limits *domain.ShardLimits, accounts Accounts, payments Payments) *Table {
+	t := &Table{journal: journal, now: now, limits: limits, accounts: accounts, payments: payments,
+		active: map[domain.Resource]*pool{}, claims: map[claimKey]*claim{}, leases: map[domain.Token]*claim{}}
+	journal.Get(countersKey, t)
+	// Claims load in order of arrival, which within a pool is also the order of tokens.
+	rows.Load(journal.Disk(), rows.Claims, func(c *claim) {
+		c.pool = t.pool(c.pool.resource)
+		t.admit(c)
+		if c.token == 0 {
+			c.pool.enqueue(c)
+		} else {
+			t.seat(c)
+		}
+		if !c.draining {
+			t.timers.Set(c, c.Due)
+		}
+	})
+	return t
+}
+
+// Checkpoint gives w the counters. The journal has the rest.
+func (t *Table) Checkpoint(w rows.Writer) { t.journal.Write(w, countersKey, t) }
+
+// SkipTokens makes every later token exceed floor. A restored backup needs it,
+// since the lost cluster went on granting after the backup was taken.
+func (t *Table) SkipTokens(floor domain.Token) { t.lastToken = max(t.lastToken, floor) }
+
+// pool returns a resource's pool, which is a new one if the resource is idle.
+func (t *Table) pool(r domain.Resource) *pool {
+	if p := t.active[r]; p != nil {
+		return p
+	}
+	return &pool{resource: r, declaration: t.declaration(r)}
+}
+
+func (t *Table) admit(c *claim) {
+	t.active[c.pool.resource] = c.pool
+	t.claims[c.claimKey] = c
+	t.byTerminal.Add(c.terminal, 1)
+	t.byMember.Add(c.terminal.Member(), 1)
+}
+
+func (t *Table) forget(c *claim) {
+	delete(t.claims, c.claimKey)
+	t.byTerminal.Add(c.terminal, -1)
+	t.byMember.Add(c.terminal.Member(), -1)
+	t.timers.Stop(c)
+	t.journal.Drop(c)
+}
+
+func (t *Table) seat(c *claim) {
+	p := c.pool
+	for int(c.slot/64) >= len(p.taken) {
+		p.taken = append(p.taken, 0)
+	}
+	p.taken[c.slot/64] |= 1 << (c.slot % 64)
+	p.leases = append(p.leases, c)
+	t.leases[c.token] = c
+}
+
+func (t *Table) unseat(c *claim) {
+	p := c.pool
+	p.taken[c.slot/64] &^= 1 << (c.slot % 64)
+	p.leases = without(p.leases, c)
+	delete(t.leases, c.token)
+}
+
+func (p *pool) hasRoom() bool { return len(p.leases) < int(p.slots) }
+
+func (p *pool) lowestFreeSlot() uint32 {
+	for i, word := range p.taken {
+		if ^word != 0 {
+			return uint32(i*64 + bits.TrailingZeros64(^word))
+		}
+	}
+	return uint32(len(p.taken) * 64)
+}
+
+func (p *pool) enqueue(c *claim) {
+	p.waiters = append(p.waiters, c)
+	p.queued.Add(c.terminal.Member(), 1)
+}
+
+func (p *pool) dequeue(c *claim) {
+	p.waiters = without(p.waiters, c)
+	p.queued.Add(c.terminal.Member(), -1)
+}
+
+// indexOf finds c among claims that are in order of arrival.
+func indexOf(claims []*claim, c *claim) int {
+	i, _ := slices.BinarySearchFunc(claims, c, func(a, b *claim) int { return cmp.Compare(a.Arrival, b.Arrival) })
+	return i
+}
+
+// without removes c, moving whichever side is shorter: the head leaves for free.
+func without(claims []*claim, c *claim) []*claim {
+	i := indexOf(claims, c)
+	if i > len(claims)/2 {
+		return slices.Delete(claims, i, i+1)
+	}
+	copy(claims[1:], claims[:i])
+	claims[0] = nil
+	return claims[1:]
+}

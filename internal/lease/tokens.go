@@ -1,0 +1,121 @@
+package lease
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+// maxListed bounds the holders, and the waiters, in one answer.
+const maxListed = 1000
+
+// current returns the lease that a fence names, if it is current, unexpired and
+// the fence's holder's. "No higher token seen" would not do: it admits a stale
+// write that beats the successor's, and lets a liar lock everyone out.
+func (t *Table) current(f domain.Fence) (*claim, *domain.Problem) {
+	c := t.leases[f.Token]
+	switch {
+	case c == nil || c.pool.resource != f.Resource || c.draining || c.Due <= t.now.Lease:
+		return nil, domain.Refuse(domain.StaleToken, "token %d is not a current lease on %s: acquire a new one, and read again before writing", f.Token, f.Resource)
+	case f.Holder != 0 && f.Holder != c.terminal:
+		return nil, domain.Refuse(domain.NotHolder, "token %d on %s is not %s's: only its holder may use it", f.Token, f.Resource, f.Holder)
+	}
+	return c, nil
+}
+
+// Check returns the current lease that a fence names. A zero holder matches any.
+func (t *Table) Check(f domain.Fence) (*domain.Lease, *domain.Problem) {
+	c, problem := t.current(f)
+	if problem != nil {
+		return nil, problem
+	}
+	return c.lease(t.now.Lease), nil
+}
+
+// Leased reports whether debits of an account need a token.
+func (t *Table) Leased(account domain.AccountID) bool {
+	return t.active[domain.Resource{Account: account}] != nil
+}
+
+func (c *claim) lease(asked domain.LeaseTime) *domain.Lease {
+	return &domain.Lease{Resource: c.pool.resource, Holder: c.terminal, Token: c.token, Slot: c.slot, ValidFor: c.Due.Sub(asked)}
+}
+
+// claim returns an acquisition that waits or holds, or nil.
+func (t *Table) claim(k Key) *claim {
+	c := t.claims[claimKey{t.active[k.Resource], k.Terminal, k.Ticket}]
+	if c == nil || c.draining || c.Due <= t.now.Lease {
+		return nil
+	}
+	return c
+}
+
+// Standing says where an acquisition stands, in answer to an attempt that was
+// stamped at asked. A lease's validity is counted from then, and not from when
+// the waiter first came: the holder adds it to the time it sent that attempt.
+func (t *Table) Standing(k Key, asked domain.LeaseTime) (*domain.Standing, *domain.Problem) {
+	switch c := t.claim(k); {
+	case c == nil:
+		return nil, domain.Refuse(domain.NotWaiting, "ticket %d neither holds nor waits for %s: its wait or its lease is over, so acquire with a new one", k.Ticket, k.Resource)
+	case c.token == 0:
+		return &domain.Standing{Position: uint32(indexOf(c.pool.waiters, c) + 1)}, nil
+	default:
+		return &domain.Standing{Lease: c.lease(asked)}, nil
+	}
+}
+
+// Waits reports whether an acquisition is in a queue.
+func (t *Table) Waits(k Key) bool {
+	c := t.claim(k)
+	return c != nil && c.token == 0
+}
+
+// Waiters visits every waiter.
+func (t *Table) Waiters() iter.Seq[Key] {
+	return func(yield func(Key) bool) {
+		for c := range t.timers.All() {
+			if c.token == 0 && !yield(c.key()) {
+				return
+			}
+		}
+	}
+}
+
+// Count returns how many leases and waiters there are.
+func (t *Table) Count() (leases, waiters int) { return len(t.leases), len(t.claims) - len(t.leases) }
+
+// Inspect returns a resource's holders and queue.
+func (t *Table) Inspect(r domain.Resource) *domain.ResourceState {
+	return t.describe(t.pool(r), maxListed)
+}
+
+func (t *Table) describe(p *pool, listed int) *domain.ResourceState {
+	s := &domain.ResourceState{Resource: p.resource, Slots: p.slots, SharedWith: p.sharedWith,
+		WaiterCount: uint32(len(p.waiters)), BlockedDebits: uint32(t.payments.Blocked(p.resource.Account))}
+	for _, c := range p.leases {
+		if c.draining || c.Due <= t.now.Lease {
+			s.Draining++
+		} else if s.HolderCount++; len(s.Holders) < listed {
+			s.Holders = append(s.Holders, *c.lease(t.now.Lease))
+		}
+	}
+	for _, c := range p.waiters[:min(len(p.waiters), listed)] {
+		s.Waiters = append(s.Waiters, c.terminal)
+	}
+	return s
+}
+
+// Contended returns the resources with the longest queues.
+func (t *Table) Contended(limit int) (states []domain.ResourceState) {
+	pools := slices.DeleteFunc(slices.Collect(maps.Values(t.active)), func(p *pool) bool { return len(p.waiters) == 0 })
+	slices.SortFunc(pools, func(a, b *pool) int {
+		return cmp.Or(cmp.Compare(len(b.waiters), len(a.waiters)), cmp.Compare(a.waiters[0].Arrival, b.waiters[0].Arrival))
+	})
+	for _, p := range pools[:min(len(pools), limit)] {
+		states = append(states, *t.describe(p, 10))
+	}
+	return states
+}

@@ -1,0 +1,35 @@
+// Package quota shares out what strangers can fill.
+package quota
+
+// A Tally counts things by key, and spends no memory on a key with none.
+type Tally[K comparable] struct {
+	by    map[K]int32
+	total int
+}
+
+// Add changes key's count by n.
+func (t *Tally[K]) Add(key K, n int32) {
+	if t.by == nil {
+		t.by = map[K]int32{}
+	}
+	t.total += int(n)
+	if count := t.by[key] + n; count != 0 {
+		t.by[key] = count
+	} else {
+		delete(t.by, key)
+	}
+}
+
+// Of returns key's count.
+func (t *Tally[K]) Of(key K) int { return int(t.by[key]) }
+
+// Total returns the sum of the counts.
+func (t *Tally[K]) Total() int { return t.total }
+
+// Admits reports whether key may have one more of a shared capacity.
+func (t *Tally[K]) Admits(key K, capacity int) bool { return Admits(t.Of(key), t.total, capacity) }
+
+// Admits is the rule for sharing: nobody takes more once it has as many as
+// remain free. One hoarder stops at a half, two at a third each, and so on, so
+// there is room for a newcomer without knowing in advance who will come.
+func Admits(mine, total, capacity int) bool { return mine < capacity-total }

@@ -1,0 +1,115 @@
+package rows
+
+import "github.com/tollgate-clearing/tollgate/internal/codec"
+
+// A Live row is kept in memory by its owner. It embeds a Mark.
+type Live interface {
+	codec.Value
+	AppendKey([]byte) []byte
+	mark() *Mark
+}
+
+// A Mark is the journal's note on a live row.
+type Mark struct{ dirty, saved, gone bool }
+
+func (m *Mark) mark() *Mark { return m }
+
+// A Journal gathers the changes since the last checkpoint. Most open work comes
+// and goes between two checkpoints, and so never reaches the disk.
+type Journal struct {
+	disk  Disk
+	dirty []Live
+
+	// History written since the last checkpoint, and before that: the last
+	// checkpoint may still be on its way to the disk.
+	fresh, saving map[string][]byte
+	order         []string // fresh's keys
+
+	coder codec.Coder
+	key   []byte
+}
+
+// NewJournal returns a journal of changes to disk.
+func NewJournal(disk Disk) *Journal {
+	return &Journal{disk: disk, fresh: map[string][]byte{}, saving: map[string][]byte{}}
+}
+
+// Disk returns the rows as of a checkpoint, for loading.
+func (j *Journal) Disk() Disk { return j.disk }
+
+// Touch notes that a live row is new or has changed.
+func (j *Journal) Touch(row Live) {
+	if m := row.mark(); !m.dirty {
+		m.dirty = true
+		j.dirty = append(j.dirty, row)
+	}
+}
+
+// Drop notes that a live row is gone for good.
+func (j *Journal) Drop(row Live) {
+	j.Touch(row)
+	row.mark().gone = true
+}
+
+// Put writes a row of history.
+func (j *Journal) Put(key []byte, v codec.Value) {
+	k := string(key)
+	if _, again := j.fresh[k]; !again {
+		j.order = append(j.order, k)
+	}
+	j.fresh[k] = append([]byte(nil), j.encode(v)...)
+}
+
+// Get reads a row of history into v, and reports whether there is one.
+func (j *Journal) Get(key []byte, v codec.Value) bool {
+	value := j.fresh[string(key)]
+	if value == nil {
+		value = j.saving[string(key)]
+	}
+	if value == nil {
+		value = j.disk.Get(key)
+	}
+	if value == nil {
+		return false
+	}
+	Decode(key, value, v)
+	return true
+}
+
+// Write gives w one row, during a checkpoint.
+func (j *Journal) Write(w Writer, key []byte, v codec.Value) { w.Set(key, j.encode(v)) }
+
+// Checkpoint gives w every change since the last checkpoint, which must by now
+// be readable from the disk.
+func (j *Journal) Checkpoint(w Writer) {
+	for _, row := range j.dirty {
+		m := row.mark()
+		switch {
+		case !m.gone:
+			j.key = row.AppendKey(j.key[:0])
+			j.Write(w, j.key, row)
+		case m.saved:
+			j.key = row.AppendKey(j.key[:0])
+			w.Delete(j.key)
+		}
+		m.dirty, m.saved = false, true
+	}
+	for _, k := range j.order {
+		j.key = append(j.key[:0], k...)
+		w.Set(j.key, j.fresh[k])
+	}
+	clear(j.dirty)
+	clear(j.order)
+	clear(j.saving)
+	j.dirty, j.order = j.dirty[:0], j.order[:0]
+	j.fresh, j.saving = j.saving, j.fresh
+}
+
+// Pending returns how many rows the next checkpoint will look at.
+func (j *Journal) Pending() int { return len(j.dirty) + len(j.order) }
+
+func (j *Journal) encode(v codec.Value) []byte {
+	j.coder.Reset(j.coder.Buffer()[:0])
+	v.Code(&j.coder)
+	return j.coder.Buffer()
+}

@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"fmt"
+	"iter"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/commit"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lease"
+	"github.com/tollgate-clearing/tollgate/internal/rows"
+)
+
+// A Result is a call's answer, or else the payment that the answer is about.
+// Only the leader knows when a payment's outcome may be told.
+type Result struct {
+	Answer  call.Answer
+	Payment *commit.Payment
+}
+
+func answer[A call.Answer](a A, problem *domain.Problem) Result {
+	if problem != nil {
+		return Result{Answer: problem}
+	}
+	return Result{Answer: a}
+}
+
+func payment(p *commit.Payment, problem *domain.Problem) Result {
+	if problem != nil {
+		return Result{Answer: problem}
+	}
+	return Result{Payment: p}
+}
+
+// Barred refuses a caller that has been revoked.
+func (s *Shard) Barred(caller domain.TerminalID) *domain.Problem {
+	if s.revoked[caller] {
+		return domain.Refuse(domain.Revoked, "%s has been revoked: ask an operator to enrol a new terminal", caller)
+	}
+	return nil
+}
+
+// execute carries out a call that was logged.
+func (s *Shard) execute(c call.Call) Result {
+	if problem := s.Barred(c.Caller); problem != nil {
+		return Result{Answer: problem}
+	}
+	switch r := c.Request.(type) {
+	case *call.Pay:
+		return payment(s.Coordinator.Propose(r.ID, r.Terms))
+	case *call.Vote:
+		return payment(s.Coordinator.Vote(c.Caller, r.ID, r.Digest, r.Yes))
+	case *call.Cancel:
+		return Result{Payment: s.Coordinator.Cancel(r.ID)}
+
+	case *call.Acquire:
+		return answer(s.Leases.Acquire(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, r.TTL, r.WaitLimit, c.Gateway))
+	case *call.Renew:
+		return answer(s.Leases.Renew(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: c.Caller}, r.TTL))
+	case *call.Release:
+		if r.Ticket != 0 {
+			return Result{Answer: &domain.Released{Ended: s.Leases.Withdraw(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket})}}
+		}
+		return s.release(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: c.Caller})
+	case *call.EndLease:
+		return s.release(domain.Fence{Resource: r.Resource, Token: r.Token})
+	case *call.DeclarePool:
+		problem := s.Leases.Declare(r.Resource, r.Slots, r.SharedWith)
+		return answer(s.Leases.Inspect(r.Resource), problem)
+	case *call.Put:
+		return answer(&r.Value, s.Leases.Put(r.Resource, c.Caller, r.Value))
+
+	case *call.SetDelegates:
+		return answer(s.setDelegates(c.Caller, r))
+	case *call.OpenAccounts:
+		return answer(&domain.Done{}, s.openAccounts(r))
+	case *call.Revoke:
+		s.revoked[r.Terminal] = true
+		s.NewlyRevoked = append(s.NewlyRevoked, r.Terminal)
+		s.journal.Put(rows.Revoked.Key(uint64(r.Terminal)), &r.Terminal)
+		return Result{Answer: &domain.Done{}}
+	case *call.Cut:
+		if s.Cut != r.Number { // the leader has put it in the entry, unless there was a higher one
+			return Result{Answer: domain.Refuse(domain.Busy, "cut %d has been overtaken by cut %d: take a higher one", r.Number, s.Cut)}
+		}
+		return Result{Answer: &domain.Done{}}
+	}
+	panic(fmt.Sprintf("shard: a %T was logged", c.Request))
+}
+
+func (s *Shard) release(f domain.Fence) Result {
+	ended, problem := s.Leases.Release(f)
+	return answer(&domain.Released{Ended: ended}, problem)
+}
+
+func (s *Shard) setDelegates(caller domain.TerminalID, r *call.SetDelegates) (*domain.Account, *domain.Problem) {
+	if problem := s.mayRead(caller, r.Account); problem != nil {
+		return nil, problem
+	}
+	if owner := s.Ledger.Account(r.Account).Owner; owner != caller.Member() && !caller.Operator() {
+		return nil, domain.Refuse(domain.NotPermitted, "delegates cannot name delegates: ask member %d, who owns account %d", owner, r.Account)
+	}
+	s.Ledger.SetDelegates(r.Account, r.Delegates)
+	return s.Ledger.Account(r.Account), nil
+}
+
+func (s *Shard) openAccounts(r *call.OpenAccounts) *domain.Problem {
+	for id, run := range s.ownAccounts(r.Runs) {
+		if s.Ledger.Conflicts(id, run.AccountSettings) {
+			return domain.Refuse(domain.AccountExists, "account %d exists with other settings: repeat them exactly, or use another number", id)
+		}
+	}
+	if !r.CheckOnly {
+		for id, run := range s.ownAccounts(r.Runs) {
+			s.Ledger.Open(id, run.AccountSettings, run.Delegates)
+		}
+	}
+	return nil
+}
+
+func (s *Shard) ownAccounts(runs []domain.AccountRun) iter.Seq2[domain.AccountID, *domain.AccountRun] {
+	return func(yield func(domain.AccountID, *domain.AccountRun) bool) {
+		for i := range runs {
+			run := &runs[i]
+			for id := run.First; id < run.First+domain.AccountID(run.Count); id++ {
+				if s.Topology.ShardOfAccount(id) == s.Self && !yield(id, run) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/commit"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lease"
+)
+
+// Read answers a call that changes nothing. It is linearizable if the last
+// entry applied was stamped after the call arrived.
+func (s *Shard) Read(c call.Call) Result {
+	switch r := c.Request.(type) {
+	case *call.Status:
+		return payment(s.status(c.Caller, r.ID))
+	case *call.GetAccount:
+		return answer(s.Ledger.Account(r.Account), s.mayRead(c.Caller, r.Account))
+	case *call.Statement:
+		return answer(s.statement(c.Caller, r))
+	case *call.Feed:
+		page := s.Ledger.Feed(c.Caller.Member(), r.Cursor, r.Limit)
+		page.Shard = s.Self
+		return Result{Answer: page}
+	case *call.OpenAccounts:
+		return answer(&domain.Done{}, s.openAccounts(r))
+
+	case *call.Await:
+		return answer(s.Leases.Standing(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, s.Now.Lease))
+	case *call.Inspect:
+		return answer(s.Leases.Inspect(r.Resource), s.Leases.Permit(r.Resource, c.Caller))
+	case *call.Get:
+		return answer(s.Leases.Get(r.Resource), s.Leases.Permit(r.Resource, c.Caller))
+	case *call.CheckToken:
+		if problem := s.Leases.Permit(r.Resource, c.Caller); problem != nil {
+			return Result{Answer: problem}
+		}
+		return answer(s.Leases.Check(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: r.Holder}))
+
+	case *call.Survey:
+		survey := &domain.Survey{Contended: s.Leases.Contended(r.Limit), Evidence: s.Coordinator.Evidence(r.Limit)}
+		for _, p := range s.Coordinator.Urgent(r.Limit) {
+			survey.Open = append(survey.Open, domain.Payment{ID: p.ID, Outcome: p.Outcome, Detail: p.Detail(s.Ends.Trimmed)})
+		}
+		return Result{Answer: survey}
+	}
+	panic(fmt.Sprintf("shard: a %T is not a read", c.Request))
+}
+
+func (s *Shard) status(caller domain.TerminalID, id domain.PaymentID) (*commit.Payment, *domain.Problem) {
+	switch p := s.Coordinator.Find(id); {
+	case p == nil:
+		return nil, commit.NotFound(id)
+	case !p.Readable(caller):
+		return nil, domain.Refuse(domain.NotPermitted, "member %d is no party to payment %s: ask its proposer", caller.Member(), id)
+	default:
+		return p, nil
+	}
+}
+
+func (s *Shard) mayRead(caller domain.TerminalID, account domain.AccountID) *domain.Problem {
+	code := s.Ledger.Access(account, caller.Member())
+	if code == domain.NotPermitted && caller.Operator() {
+		return nil
+	}
+	return domain.AccountProblem(code, account, caller.Member())
+}
+
+func (s *Shard) statement(caller domain.TerminalID, r *call.Statement) (*domain.Postings, *domain.Problem) {
+	if problem := s.mayRead(caller, r.Account); problem != nil {
+		return nil, problem
+	}
+	page := s.Ledger.Statement(r.Account, r.Cursor, r.Limit)
+	if page == nil {
+		return nil, domain.Refuse(domain.Malformed, "the cursor is not from a statement of account %d: start again without one", r.Account)
+	}
+	page.Shard = s.Self
+	return page, nil
+}

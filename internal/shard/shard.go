@@ -1,0 +1,205 @@
+// Package shard joins the ledger, the leases, open commit and the link ends into
+// one deterministic state machine. It has no clock, disk, socket or goroutine.
+package shard
+
+import (
+	"fmt"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/codec"
+	"github.com/tollgate-clearing/tollgate/internal/commit"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lease"
+	"github.com/tollgate-clearing/tollgate/internal/ledger"
+	"github.com/tollgate-clearing/tollgate/internal/link"
+	"github.com/tollgate-clearing/tollgate/internal/rows"
+)
+
+// expirySlice is the most payments, and the most leases, that one entry expires.
+const expirySlice = 1024
+
+// An Entry is one entry of a shard's log: everything that its leader gathered
+// since the one before.
+type Entry struct {
+	domain.Stamp
+	// Cut is the highest cut that the leader has heard of. If it is a new one,
+	// the state just before this entry is this shard's part of that cut.
+	Cut     uint64
+	Limits  *domain.ShardLimits // if they change
+	Acks    []link.Ack
+	Batches []link.Batch
+	Silent  []lease.Key // waiters to drop
+	Calls   []call.Call
+}
+
+func (e *Entry) Code(c *codec.Coder) {
+	e.Stamp.Code(c)
+	codec.Uint(c, &e.Cut)
+	codec.Optional(c, &e.Limits)
+	codec.Slice(c, &e.Acks)
+	codec.Slice(c, &e.Batches)
+	codec.Slice(c, &e.Silent)
+	codec.Slice(c, &e.Calls)
+}
+
+// A Shard is the state machine. Its leader may read the exported fields, and
+// nothing but Apply changes them.
+type Shard struct {
+	commit.Env
+	Cut uint64
+
+	Ledger      *ledger.Ledger
+	Leases      *lease.Table
+	Coordinator *commit.Coordinator
+	Participant *commit.Participant
+	Ends        *link.Ends
+
+	// NewlyRevoked lists whom the last entry revoked.
+	NewlyRevoked []domain.TerminalID
+
+	journal *rows.Journal
+	revoked map[domain.TerminalID]bool
+	local   []commit.Message // to this shard itself
+	results []Result
+	coder   codec.Coder
+}
+
+var shardKey = rows.Globals.Key('s')
+
+func (s *Shard) Code(c *codec.Coder) {
+	s.Now.Code(c)
+	s.Limits.Code(c)
+	codec.Uint(c, &s.Cut)
+}
+
+// Load returns the shard that is on disk. An empty disk holds a new shard.
+func Load(self domain.ShardID, topology *domain.Topology, disk rows.Disk) *Shard {
+	s := &Shard{journal: rows.NewJournal(disk), revoked: map[domain.TerminalID]bool{}}
+	s.Env = commit.Env{Self: self, Topology: topology, Links: links{s}}
+	s.journal.Get(shardKey, s)
+	s.Ledger = ledger.Load(s.journal)
+	s.Ends = link.Load(s.journal, topology.Shards())
+	s.Coordinator = commit.LoadCoordinator(&s.Env, s.journal)
+	s.Participant = commit.LoadParticipant(&s.Env, s.journal, s.Ledger)
+	s.Leases = lease.Load(s.journal, &s.Now, &s.Limits, s.Ledger, s.Participant)
+	s.Participant.Leases = s.Leases
+	rows.Load(disk, rows.Revoked, func(t *domain.TerminalID) { s.revoked[*t] = true })
+	return s
+}
+
+// Checkpoint gives w every change since the last checkpoint, which must by now
+// be readable from the disk.
+func (s *Shard) Checkpoint(w rows.Writer) {
+	s.journal.Write(w, shardKey, s)
+	s.Ledger.Checkpoint(w)
+	s.Ends.Checkpoint(w)
+	s.Coordinator.Checkpoint(w)
+	s.Participant.Checkpoint(w)
+	s.Leases.Checkpoint(w)
+	s.journal.Checkpoint(w)
+}
+
+// Pending returns roughly how many rows the next checkpoint will look at.
+func (s *Shard) Pending() int { return s.journal.Pending() + s.Ledger.Pending() }
+
+// Apply applies an entry and returns a result for each of its calls. The
+// results, and the lists of what the entry did, are good until the next Apply.
+func (s *Shard) Apply(e *Entry) []Result {
+	if e.Lease < s.Now.Lease {
+		panic(fmt.Sprintf("shard: lease time ran back from %d to %d", s.Now.Lease, e.Lease))
+	}
+	s.results, s.NewlyRevoked, s.Leases.Moved = reset(s.results), reset(s.NewlyRevoked), reset(s.Leases.Moved)
+	s.Coordinator.Proposed, s.Coordinator.Decided = reset(s.Coordinator.Proposed), reset(s.Coordinator.Decided)
+
+	s.Coordinator.Advance(e.Stamp)
+	s.Now, s.Cut = e.Stamp, max(s.Cut, e.Cut)
+	if e.Limits != nil {
+		s.Limits = *e.Limits
+	}
+	// The silent go first, so that an expiry in this entry does not grant to one.
+	for _, waiter := range e.Silent {
+		s.Leases.Drop(waiter)
+	}
+	s.Leases.Expire(expirySlice)
+	s.Coordinator.Expire(expirySlice)
+	for _, ack := range e.Acks {
+		s.Ends.Trim(ack)
+		s.Coordinator.Acknowledged(ack.From, ack.Through)
+	}
+	s.drainLocal()
+
+	for _, batch := range e.Batches {
+		for _, body := range s.Ends.Receive(batch) {
+			s.deliver(decodeMessage(body))
+			s.drainLocal()
+		}
+	}
+	for _, c := range e.Calls {
+		s.results = append(s.results, s.execute(c))
+		s.drainLocal()
+	}
+	return s.results
+}
+
+func reset[T any](list []T) []T {
+	clear(list)
+	return list[:0]
+}
+
+// NextDue returns the lease time at which a timer next fires, if any runs.
+func (s *Shard) NextDue() (domain.LeaseTime, bool) {
+	vote, votes := s.Coordinator.NextDue()
+	expiry, leases := s.Leases.NextDue()
+	if votes && (!leases || vote < expiry) {
+		return vote, true
+	}
+	return expiry, leases
+}
+
+// Revoked returns everyone who has been revoked. The caller must not change it.
+func (s *Shard) Revoked() map[domain.TerminalID]bool { return s.revoked }
+
+func (s *Shard) deliver(m commit.Message) {
+	switch m := m.(type) {
+	case *commit.Prepare:
+		s.Participant.Prepare(m)
+	case *commit.Decision:
+		s.Participant.Decision(m)
+	case *commit.Settled:
+		s.Participant.Settled(m.ID)
+	case *commit.Prepared:
+		s.Coordinator.Prepared(m)
+	case *commit.Objection:
+		s.Coordinator.Objection(m)
+	}
+}
+
+func (s *Shard) drainLocal() {
+	for i := 0; i < len(s.local); i++ { // delivering may add more
+		s.deliver(s.local[i])
+	}
+	s.local = reset(s.local)
+}
+
+func decodeMessage(body []byte) (m commit.Message) {
+	c := codec.Reader(body)
+	if commit.Messages.Code(c, &m); c.Err() != nil {
+		panic(fmt.Sprintf("shard: another shard sent %x", body))
+	}
+	return m
+}
+
+// links is the shard as open commit sees it.
+type links struct{ *Shard }
+
+func (s links) Send(to domain.ShardID, m commit.Message) uint64 {
+	if to == s.Self {
+		s.local = append(s.local, m)
+		return 0
+	}
+	s.coder.Reset(s.coder.Buffer()[:0])
+	commit.Messages.Code(&s.coder, &m)
+	return s.Ends.Send(to, append([]byte(nil), s.coder.Buffer()...), s.Now.Lease)
+}
+
+func (s links) Stalled(to domain.ShardID) bool { return s.Ends.Stalled(to, s.Now.Lease) }
