@@ -64,12 +64,13 @@ func (c *Coder) Err() error {
 	return nil
 }
 
-func (c *Coder) fail() { c.buf, c.failed = nil, true }
+// Fail marks what is being read as malformed.
+func (c *Coder) Fail() { c.buf, c.failed = nil, true }
 
 func (c *Coder) readUint() uint64 {
 	v, n := binary.Uvarint(c.buf)
 	if n <= 0 {
-		c.fail()
+		c.Fail()
 		return 0
 	}
 	c.buf = c.buf[n:]
@@ -82,7 +83,7 @@ func (c *Coder) length(n int) int {
 	u := uint64(n)
 	Uint(c, &u)
 	if c.reading && u > uint64(len(c.buf)) {
-		c.fail()
+		c.Fail()
 		return 0
 	}
 	return int(u)
@@ -129,7 +130,7 @@ func (c *Coder) Fixed(v []byte) {
 	case !c.reading:
 		c.buf = append(c.buf, v...)
 	case len(c.buf) < len(v):
-		c.fail()
+		c.Fail()
 	default:
 		c.buf = c.buf[copy(v, c.buf):]
 	}

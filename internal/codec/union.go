@@ -27,7 +27,7 @@ func (u *Union[I]) Code(c *Coder, v *I) {
 	if c.reading {
 		tag := c.readUint()
 		if c.failed || tag >= uint64(len(u.types)) {
-			c.fail()
+			c.Fail()
 			return
 		}
 		*v = reflect.New(u.types[tag]).Interface().(I)

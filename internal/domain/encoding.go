@@ -189,3 +189,8 @@ func (l *ShardLimits) Code(c *codec.Coder) {
 	codec.Int(c, &l.ClaimsPerGateway)
 	codec.Int(c, &l.StoredPerMember)
 }
+
+func (p *Position) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Term)
+	codec.Uint(c, &p.Index)
+}

@@ -109,3 +109,18 @@ type Stamp struct {
 	Lease LeaseTime
 	Wall  WallTime
 }
+
+// A Clock is a server's sense of time, or a simulator's.
+type Clock interface {
+	// Now is monotonic, and counts from when the process started.
+	Now() time.Duration
+	Wall() WallTime
+}
+
+// A Position is a place in a Raft log.
+type Position struct{ Term, Index uint64 }
+
+// Behind reports whether a log that ends at p is less up to date than one that ends at q.
+func (p Position) Behind(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}

@@ -4,6 +4,8 @@ package shard
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/codec"
@@ -156,8 +158,8 @@ func (s *Shard) NextDue() (domain.LeaseTime, bool) {
 	return expiry, leases
 }
 
-// Revoked returns everyone who has been revoked. The caller must not change it.
-func (s *Shard) Revoked() map[domain.TerminalID]bool { return s.revoked }
+// Revoked returns everyone who has been revoked.
+func (s *Shard) Revoked() []domain.TerminalID { return slices.Sorted(maps.Keys(s.revoked)) }
 
 func (s *Shard) deliver(m commit.Message) {
 	switch m := m.(type) {

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/internal/server"
+)
+
+func formatCommand() *cobra.Command {
+	var o server.Options
+	cmd := &cobra.Command{
+		Use:   "format --bundle DIR",
+		Short: "Create a server's data folder, once, for a new cluster",
+		Long: `Format creates a server's replica of a new, empty shard. Run it once on each
+server of a new cluster. A server that replaces a lost one needs no format: start
+it on an empty folder, and it copies from the others.`,
+		Example: "  tollgate format --bundle /etc/tollgate",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			o.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			if err := server.Format(o, nil); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Formatted. Start it with: tollgate server --bundle %s\n", o.Bundle)
+			return nil
+		},
+	}
+	bundleFlags(cmd, &o)
+	return cmd
+}
+
+func serverCommand() *cobra.Command {
+	var o server.Options
+	var level slog.Level
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "server --bundle DIR",
+		Short: "Run one server",
+		Long: `Server runs one replica of one shard, and a door for terminals. On SIGTERM or
+Ctrl-C it hands its leadership and its terminals to others before it stops.`,
+		Example: "  tollgate server --bundle /etc/tollgate --data /var/lib/tollgate",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			options := &slog.HandlerOptions{Level: level}
+			o.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+			if asJSON {
+				o.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+			}
+			return server.Run(cmd.Context(), o)
+		},
+	}
+	bundleFlags(cmd, &o)
+	cmd.Flags().StringVar(&o.Witness, "witness", "", "a memory-backed folder (default: the cluster file's, or /dev/shm)")
+	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	cmd.Flags().BoolVar(&asJSON, "log-json", false, "write the log as JSON lines")
+	return cmd
+}
+
+func bundleFlags(cmd *cobra.Command, o *server.Options) {
+	cmd.Flags().StringVar(&o.Bundle, "bundle", "", "the server's folder from tollgate init")
+	cmd.Flags().StringVar(&o.Data, "data", "", "the data folder (default: the cluster file's)")
+	cmd.MarkFlagRequired("bundle")
+}

@@ -1,0 +1,151 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/commit"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/peer"
+	"github.com/tollgate-clearing/tollgate/internal/quota"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/timers"
+)
+
+// An ask is a call from a door, until it is answered.
+type ask struct {
+	timers.Timer // Due is when it must be answered
+	door         domain.ServerID
+	tag          uint64
+	call         call.Call
+	arrived      domain.LeaseTime
+	read         bool // it waits for an entry, but is not in it
+	answered     bool
+
+	payment *commit.Payment // that it is held for
+	next    *ask            // held for the same payment
+}
+
+// Each queue is shared out by member. A member that has its share is refused.
+const (
+	maxNewWork = 8192  // proposals and reads
+	maxOldWork = 65536 // what finishes work already taken on
+	retryAfter = 50 * time.Millisecond
+)
+
+// queues hold the asks that wait for an entry. Under overload, finishing
+// payments and leases goes before starting more.
+type queues struct{ old, new queue }
+
+type queue struct {
+	asks     []*ask
+	byMember quota.Tally[domain.MemberID]
+}
+
+func (q *queues) len() int { return len(q.old.asks) + len(q.new.asks) }
+
+func (q *queue) add(a *ask, capacity int) bool {
+	if !q.byMember.Admits(a.call.Caller.Member(), capacity) {
+		return false
+	}
+	q.byMember.Add(a.call.Caller.Member(), 1)
+	q.asks = append(q.asks, a)
+	return true
+}
+
+func (q *queues) take(limit int) []*ask {
+	// New work keeps a quarter, so that no flood of the other kind can starve it.
+	reserved := min(len(q.new.asks), limit/4)
+	taken := q.old.take(make([]*ask, 0, min(limit, q.len())), limit-reserved)
+	return q.new.take(taken, limit-len(taken))
+}
+
+func (q *queue) take(taken []*ask, limit int) []*ask {
+	n := min(limit, len(q.asks))
+	for _, a := range q.asks[:n] {
+		q.byMember.Add(a.call.Caller.Member(), -1)
+	}
+	taken = append(taken, q.asks[:n]...)
+	left := copy(q.asks, q.asks[n:])
+	clear(q.asks[left:])
+	q.asks = q.asks[:left]
+	return taken
+}
+
+func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
+	l.arrivals++
+	a := &ask{door: door, tag: m.Tag, call: m.Call, arrived: l.now(), read: call.Reads(m.Call.Request)}
+	a.Timer = timers.Timer{Due: a.arrived.Add(m.Hold), Arrival: l.arrivals}
+	if problem := l.shard.Barred(a.call.Caller); problem != nil {
+		l.reply(a, problem)
+		return
+	}
+	switch r := a.call.Request.(type) {
+	case *call.Vote:
+		l.Tally.Messages++
+		l.receiveVote(a, r)
+	case *call.Await:
+		l.receiveAwait(a, r)
+	case *call.Release:
+		l.enqueue(a, l.holds(a.call.Caller, r.Resource, r.Token, r.Ticket))
+	case *call.Renew:
+		l.enqueue(a, l.holds(a.call.Caller, r.Resource, r.Token, 0))
+	default:
+		l.enqueue(a, a.call.Caller.Operator() && !a.read)
+	}
+}
+
+// enqueue queues an ask for an entry. finishes must be earned: a liar can invent
+// any number of votes and releases.
+func (l *Leader) enqueue(a *ask, finishes bool) {
+	if finishes && l.queues.old.add(a, maxOldWork) || l.queues.new.add(a, maxNewWork) {
+		return
+	}
+	l.Tally.Shed++
+	l.forgetBallot(a)
+	l.reply(a, domain.Refuse(domain.Overloaded, "shard %d is overloaded: ask again shortly", l.shard.Self).After(retryAfter))
+}
+
+func (l *Leader) reply(a *ask, answer call.Answer) {
+	if _, vote := a.call.Request.(*call.Vote); vote {
+		l.Tally.Messages++
+	}
+	a.answered = true
+	l.held.Stop(a)
+	l.Network.Send(a.door, &peer.Reply{Tag: a.tag, Answer: answer})
+}
+
+// takeResult answers an ask, or holds it if it is about a payment.
+func (l *Leader) takeResult(a *ask, result shard.Result) {
+	l.forgetBallot(a)
+	if result.Payment != nil {
+		l.holdForPayment(a, result.Payment)
+		return
+	}
+	if r, ok := a.call.Request.(*call.Acquire); ok {
+		l.heardFrom(keyOf(a, r.Resource, r.Ticket))
+	}
+	l.reply(a, result.Answer)
+}
+
+// read answers an ask whose entry has been applied.
+func (l *Leader) read(a *ask) {
+	switch r := a.call.Request.(type) {
+	case *call.Vote:
+		l.rereadVote(a, r)
+	case *call.Await:
+		l.rereadAwait(a, r)
+	default:
+		l.takeResult(a, l.shard.Read(a.call))
+		l.answerIfReady(a)
+	}
+}
+
+// holdEnded answers an ask that has been held for as long as its door allows.
+func (l *Leader) holdEnded(a *ask) {
+	if r, ok := a.call.Request.(*call.Await); ok {
+		l.answerAwait(a, keyOf(a, r.Resource, r.Ticket))
+	} else {
+		l.answerAboutPayment(a)
+	}
+}

@@ -1,0 +1,28 @@
+package node
+
+import "github.com/tollgate-clearing/tollgate/internal/replica"
+
+// Describe returns the replica's status and the shard's figures. It belongs to the replica's side.
+func (n *Node) Describe() (replica.Status, map[string]int64) {
+	status := n.Replica.Status()
+	if n.leader != nil {
+		status.Troubles = append(status.Troubles, n.leader.Troubles()...)
+	}
+	leases, waiters := n.Shard.Leases.Count()
+	return status, map[string]int64{
+		"accounts":        int64(n.Shard.Ledger.Len()),
+		"open_payments":   int64(n.Shard.Coordinator.Open()),
+		"open_parts":      int64(n.Shard.Participant.Open()),
+		"leases":          int64(leases),
+		"waiters":         int64(waiters),
+		"outbox_messages": int64(n.Shard.Ends.Backlog()),
+		"disk_free_bytes": n.store.FreeBytes(),
+
+		"committed_total":         n.tally.Committed,
+		"aborted_total":           n.tally.Aborted,
+		"protocol_messages_total": n.tally.Messages,
+		"entries_total":           n.tally.Entries,
+		"leader_shed_total":       n.tally.Shed,
+		"decide_overrun_max_ms":   n.tally.Overrun.Milliseconds(),
+	}
+}

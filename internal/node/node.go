@@ -1,0 +1,217 @@
+// Package node is a whole server except for its sockets, goroutines and clock:
+// a replica of one shard, its leader when it leads, and a door's router, on one
+// mesh. The real server and the simulator both run it.
+//
+// It has two sides. The door's side is safe for concurrent use and never touches
+// the disk, so callers are answered even if the disk stalls. The replica's side
+// belongs to whichever one goroutine calls Work.
+package node
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/codec"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/leader"
+	"github.com/tollgate-clearing/tollgate/internal/peer"
+	"github.com/tollgate-clearing/tollgate/internal/replica"
+	"github.com/tollgate-clearing/tollgate/internal/router"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/store"
+)
+
+// DoorTick is how often TickDoor must be called.
+const DoorTick = 25 * time.Millisecond
+
+// maxInbox bounds the messages that wait for the replica's side. Beyond it they
+// are dropped, and that is handled like any other loss.
+const maxInbox = 1 << 17
+
+// Terminals is the door, as the node pushes to it. No method may block.
+type Terminals interface {
+	router.Terminals
+	Evict(domain.TerminalID)
+}
+
+// Config is what a node needs.
+type Config struct {
+	Self      domain.ServerID
+	Topology  *domain.Topology
+	Limits    domain.ShardLimits
+	Store     store.Options
+	Witness   replica.Witness
+	Wire      peer.Wire
+	Terminals Terminals
+	Clock     domain.Clock
+	Rand      *rand.Rand
+	Log       *slog.Logger
+	// Wake asks for Work to be called soon. It must not block.
+	Wake func()
+	// KeepEntries is how far behind a replica may fall and still catch up from the log.
+	KeepEntries uint64
+}
+
+// A Node is one server's logic.
+type Node struct {
+	Config
+
+	// The door's side.
+	Mesh    *peer.Mesh
+	Router  *router.Router
+	revoked sync.Map
+	inbox   inbox
+	cut     atomic.Pointer[cut]
+
+	// The replica's side.
+	Replica *replica.Replica
+	Shard   *shard.Shard
+	store   *store.Store
+	leader  *leader.Leader // nil unless it leads
+	tally   leader.Tally
+}
+
+// Open loads a node from its data folder.
+func Open(cfg Config) (*Node, error) {
+	n := &Node{Config: cfg}
+	n.Mesh = peer.NewMesh(n.Self, n.Rand.Uint32(), n.Topology, n.Clock, n.Wire)
+	var err error
+	n.store, err = store.Open(cfg.Store, func(s *store.Store) {
+		machine{n}.Load(s.State)
+		n.Replica = replica.Start(replica.Config{Self: n.Self, Replicas: n.Topology.Replicas(n.Topology.ShardOfServer(n.Self)),
+			Store: s, Witness: n.Witness, Machine: machine{n}, Network: network{n},
+			Clock: n.Clock, Rand: n.Rand, Log: n.Log, KeepEntries: n.KeepEntries})
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.Router = router.New(n.Topology, n.Clock, n.Mesh, n.Terminals, n.Rand.Uint64()>>16)
+	return n, nil
+}
+
+// Close closes the data folder. It belongs to the replica's side.
+func (n *Node) Close() error {
+	n.Replica.Stop()
+	return n.store.Close()
+}
+
+// Receive takes a packet from the wire.
+func (n *Node) Receive(via domain.ServerID, packet []byte) error {
+	return n.Mesh.Receive(via, packet, n.deliver)
+}
+
+func (n *Node) deliver(d peer.Delivery) {
+	rest := d.Messages[:0]
+	for _, m := range d.Messages {
+		if !n.Router.Receive(d.From, m) {
+			rest = append(rest, m)
+		}
+	}
+	if d.Lost || d.NewLeader {
+		n.Router.Resync(d.From)
+	}
+	if d.Messages = rest; len(rest) > 0 || d.Lost || d.NewLeader {
+		n.inbox.put(d)
+		n.Wake()
+	}
+}
+
+// TickDoor keeps the paths alive and the callers answered.
+func (n *Node) TickDoor() {
+	n.Router.Tick()
+	n.Mesh.Tick()
+}
+
+// Revoked reports whether this replica has applied a revocation.
+func (n *Node) Revoked(terminal domain.TerminalID) bool {
+	_, revoked := n.revoked.Load(terminal)
+	return revoked
+}
+
+// Work does whatever the replica's side has to do, and returns how soon it must
+// be called again. After an error the node can only be closed.
+func (n *Node) Work() (wait time.Duration, err error) {
+	err = n.Guard(func() { wait = n.work() })
+	return wait, err
+}
+
+// Guard runs f, which may use the replica's side, and returns the disk failure that stopped it, if any.
+func (n *Node) Guard(f func()) (err error) {
+	defer func() { n.store.Condemn(err) }()
+	defer store.Recover(&err)
+	f()
+	return nil
+}
+
+func (n *Node) work() time.Duration {
+	for _, d := range n.inbox.take() {
+		for _, m := range d.Messages {
+			if !n.Replica.Receive(d.From, m) && n.leader != nil {
+				n.leader.Receive(d.From, m)
+			}
+		}
+		if d.Lost && n.leader != nil {
+			n.leader.Lost(d.From)
+		}
+	}
+	if n.leader != nil && n.Replica.CanPropose() {
+		if entry := n.leader.Propose(); entry != nil {
+			n.Replica.Propose(codec.Append(nil, entry))
+		}
+	}
+	wait := n.Replica.Work()
+	network{n}.Flush()
+	if n.leader != nil && n.Replica.CanPropose() {
+		wait = min(wait, n.leader.Due())
+	}
+	n.expireCut()
+	return wait
+}
+
+// network is the mesh as the replica sees it. Whenever it flushes, as it does
+// before waiting for the disk, the leader adds what it has.
+type network struct{ *Node }
+
+func (n network) Send(to domain.ServerID, m peer.Message) { n.Mesh.Send(to, m) }
+
+func (n network) Flush() {
+	if n.leader != nil {
+		n.leader.Tend()
+	}
+	n.Mesh.Flush()
+}
+
+// An inbox passes deliveries from the door's side to the replica's.
+type inbox struct {
+	mu       sync.Mutex
+	waiting  []peer.Delivery
+	taken    []peer.Delivery
+	messages int
+	dropped  map[domain.ServerID]bool
+}
+
+func (in *inbox) put(d peer.Delivery) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.messages >= maxInbox {
+		if in.dropped[d.From] {
+			return
+		} else if in.dropped == nil {
+			in.dropped = map[domain.ServerID]bool{}
+		}
+		in.dropped[d.From], d.Messages, d.Lost = true, nil, true
+	}
+	in.waiting, in.messages = append(in.waiting, d), in.messages+1+len(d.Messages)
+}
+
+// take returns what has arrived. It is good until the next call.
+func (in *inbox) take() []peer.Delivery {
+	clear(in.taken)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.taken, in.waiting, in.messages, in.dropped = in.waiting, in.taken[:0], 0, nil
+	return in.taken
+}

@@ -1,0 +1,242 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+const (
+	// maxBacklog bounds what waits to be written to one server. Beyond it,
+	// packets are dropped, which the mesh notices and every protocol survives.
+	maxBacklog = 32 << 20
+	maxPacket  = 64 << 20
+	redialIn   = 100 * time.Millisecond
+	// deadAfter closes a connection that has gone quiet. Live ones carry pings.
+	deadAfter = 3 * time.Second
+)
+
+// TransportConfig is what a Transport needs.
+type TransportConfig struct {
+	Self    domain.ServerID
+	Servers int
+	Address func(domain.ServerID) string
+	// AcceptTLS and DialTLS must admit only this cluster's servers, and Identify says which one it is.
+	AcceptTLS *tls.Config
+	DialTLS   func(domain.ServerID) *tls.Config
+	Identify  func(tls.ConnectionState) (domain.ServerID, error)
+	Log       *slog.Logger
+}
+
+// A Transport is a Wire of framed TLS connections. Two servers share one
+// connection, dialled by the lower id, so that TCP's acknowledgements ride on replies.
+type Transport struct {
+	TransportConfig
+	receive func(via domain.ServerID, packet []byte) error
+	conns   []atomic.Pointer[conn] // by server - 1
+	own     chan []byte            // packets to this server itself
+
+	BytesSent, PacketsSent atomic.Int64
+}
+
+// NewTransport returns a transport that drops every packet until it runs.
+func NewTransport(cfg TransportConfig) *Transport {
+	return &Transport{TransportConfig: cfg, conns: make([]atomic.Pointer[conn], cfg.Servers), own: make(chan []byte, 4096)}
+}
+
+// Write implements Wire.
+func (t *Transport) Write(to domain.ServerID, head, body []byte) {
+	if to == t.Self {
+		select {
+		case t.own <- append(append(make([]byte, 0, len(head)+len(body)), head...), body...):
+		default:
+		}
+	} else if c := t.conns[to-1].Load(); c != nil {
+		c.write(head, body)
+		t.BytesSent.Add(int64(len(head) + len(body)))
+		t.PacketsSent.Add(1)
+	}
+}
+
+// Run keeps connections to all servers and passes their packets to receive, until ctx ends.
+func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func(domain.ServerID, []byte) error) {
+	t.receive = receive
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer listener.Close()
+	for id := t.Self + 1; int(id) <= t.Servers; id++ {
+		running.Go(func() { t.keepDialling(ctx, id) })
+	}
+	running.Go(func() {
+		for ctx.Err() == nil {
+			if raw, err := listener.Accept(); err == nil {
+				running.Go(func() { t.report(ctx, raw.RemoteAddr().String(), t.serve(ctx, raw, 0)) })
+			} else {
+				sleep(ctx, redialIn)
+			}
+		}
+	})
+	for {
+		select {
+		case packet := <-t.own:
+			t.report(ctx, "itself", receive(t.Self, packet))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (t *Transport) keepDialling(ctx context.Context, id domain.ServerID) {
+	dialer := net.Dialer{Timeout: time.Second}
+	var last string
+	for ; ctx.Err() == nil; sleep(ctx, redialIn) {
+		raw, err := dialer.DialContext(ctx, "tcp", t.Address(id))
+		if err == nil {
+			err = t.serve(ctx, raw, id)
+		}
+		var passing *net.OpError // whose text names a new port each time
+		if errors.As(err, &passing) {
+			err = passing.Err
+		}
+		if err.Error() != last {
+			last = err.Error()
+			t.report(ctx, fmt.Sprint("server ", id), err)
+		}
+	}
+}
+
+func (t *Transport) report(ctx context.Context, peer string, err error) {
+	if err != nil && ctx.Err() == nil {
+		t.Log.Info("no connection", "to", peer, "error", err)
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+// serve runs a connection until it fails. dialled is 0 if it was accepted.
+func (t *Transport) serve(ctx context.Context, raw net.Conn, dialled domain.ServerID) error {
+	defer raw.Close()
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	secure := tls.Server(raw, t.AcceptTLS)
+	if dialled != 0 {
+		secure = tls.Client(raw, t.DialTLS(dialled))
+	}
+	raw.SetDeadline(time.Now().Add(deadAfter))
+	id, err := t.greet(secure)
+	if err != nil {
+		return err
+	}
+	raw.SetDeadline(time.Time{})
+
+	c := &conn{raw: raw, wake: make(chan struct{}, 1)}
+	if old := t.conns[id-1].Swap(c); old != nil {
+		old.raw.Close()
+	}
+	defer t.conns[id-1].CompareAndSwap(c, nil)
+	done := make(chan struct{})
+	defer close(done)
+	go c.keepWriting(secure, done)
+	return t.keepReading(id, secure)
+}
+
+func (t *Transport) greet(secure *tls.Conn) (domain.ServerID, error) {
+	version := []byte{Version}
+	if _, err := secure.Write(version); err != nil {
+		return 0, err
+	}
+	if _, err := io.ReadFull(secure, version); err != nil {
+		return 0, err
+	}
+	id, err := t.Identify(secure.ConnectionState())
+	switch {
+	case err != nil:
+		return 0, err
+	case id == 0 || int(id) > t.Servers || id == t.Self:
+		return 0, fmt.Errorf("server %d is not a peer in this cluster file: give every server the same list", id)
+	case version[0] != Version:
+		return 0, fmt.Errorf("server %d speaks protocol version %d and this one %d: run the same release on both", id, version[0], Version)
+	}
+	return id, nil
+}
+
+func (t *Transport) keepReading(from domain.ServerID, secure *tls.Conn) error {
+	in := bufio.NewReaderSize(secure, 16<<10)
+	var extended time.Time
+	var length [4]byte
+	for {
+		if now := time.Now(); now.Sub(extended) > deadAfter/4 {
+			extended = now
+			secure.SetReadDeadline(now.Add(deadAfter))
+		}
+		if _, err := io.ReadFull(in, length[:]); err != nil {
+			return err
+		}
+		n := binary.BigEndian.Uint32(length[:])
+		if n > maxPacket {
+			return fmt.Errorf("a packet of %d bytes", n)
+		}
+		packet := make([]byte, n)
+		if _, err := io.ReadFull(in, packet); err != nil {
+			return err
+		}
+		if err := t.receive(from, packet); err != nil {
+			return err
+		}
+	}
+}
+
+// A conn queues frames for a goroutine that writes them.
+type conn struct {
+	raw  net.Conn
+	wake chan struct{}
+
+	mu      sync.Mutex
+	backlog []byte
+}
+
+func (c *conn) write(head, body []byte) {
+	c.mu.Lock()
+	if len(c.backlog) < maxBacklog {
+		c.backlog = binary.BigEndian.AppendUint32(c.backlog, uint32(len(head)+len(body)))
+		c.backlog = append(append(c.backlog, head...), body...)
+	}
+	c.mu.Unlock()
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (c *conn) keepWriting(w io.Writer, done <-chan struct{}) {
+	var frames []byte
+	for {
+		select {
+		case <-c.wake:
+		case <-done:
+			return
+		}
+		c.mu.Lock()
+		frames, c.backlog = c.backlog, frames[:0]
+		c.mu.Unlock()
+		if _, err := w.Write(frames); err != nil {
+			c.raw.Close()
+			return
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+// The replica, not the library, decides when to campaign. So a replica that is
+// catching up can stay out, rivals take turns instead of splitting the vote, and
+// a simulation needs no global randomness. None of these times affects safety.
+const (
+	tick           = 50 * time.Millisecond
+	heartbeatEvery = 2 * tick
+	// leaderLease is how long a follower stands by a silent leader, and how often
+	// a leader checks that a majority still answers.
+	leaderLease = 8 * tick
+	turn        = 3 * tick
+
+	// A leader gives way if its disk has been slow for slowSyncs running. One whose
+	// disk has stalled needs no rule: it is stuck in fsync, and sends no heartbeats.
+	slowSync      = 40 * time.Millisecond
+	slowSyncs     = 20
+	shunningDelay = 2 * time.Second
+)
+
+type elections struct {
+	tickAt     time.Duration
+	campaignAt time.Duration
+	lastLeader domain.ServerID
+	attempts   int // real elections since there was a leader
+	slowSyncs  int
+	shunning   bool
+}
+
+func (r *Replica) startElections() {
+	// Shards take different replicas first, which spreads leaders over sites.
+	n := len(r.Replicas)
+	r.elections.lastLeader = r.Replicas[(int(r.Store.Label.Shard)+n-1)%n]
+	r.elections.tickAt = r.Clock.Now()
+	r.postponeCampaign()
+	if n == 1 {
+		r.elections.campaignAt = 0
+	}
+}
+
+func (r *Replica) postponeCampaign() {
+	e, n := &r.elections, len(r.Replicas)
+	place := (r.rank(r.Self) - r.rank(e.lastLeader) + n - 1) % n
+	wait := leaderLease + tick + time.Duration(place)*turn + time.Duration(r.Rand.Int64N(int64(tick)))
+	if e.attempts > 1 { // the votes are split, or disks are too slow for them to come in time
+		wait += time.Duration(r.Rand.Int64N(int64(min(e.attempts, 8)) * int64(leaderLease)))
+	}
+	if e.shunning {
+		wait += shunningDelay
+	}
+	e.campaignAt = r.Clock.Now() + wait
+}
+
+func (r *Replica) noteForElections(m *raftpb.Message) {
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if r.raft.BasicStatus().Lead == m.GetFrom() {
+			r.elections.lastLeader, r.elections.attempts = domain.ServerID(m.GetFrom()), 0
+			r.postponeCampaign()
+		}
+	case raftpb.MsgTimeoutNow:
+		r.postponeCampaign()
+	}
+}
+
+func (r *Replica) tickElections(now time.Duration) {
+	e, status := &r.elections, r.raft.BasicStatus()
+	missed := (now - e.tickAt) / tick
+	e.tickAt += (missed + 1) * tick
+	if status.RaftState == raft.StateLeader {
+		// One tick however many were missed: followers must have time to answer.
+		r.raft.Tick()
+		e.lastLeader, e.attempts = r.Self, 0
+		r.postponeCampaign()
+		if (e.shunning || e.slowSyncs >= slowSyncs) && r.HandOver(0) == nil {
+			e.slowSyncs = 0
+		}
+		return
+	}
+	for range min(missed+1, leaderLease/tick) {
+		//lint:ignore SA1019 It is the one way to let a leader's lease run out without campaigning.
+		r.raft.TickQuiesced()
+	}
+	if now >= e.campaignAt && r.caughtUp() {
+		if status.RaftState == raft.StateCandidate {
+			e.attempts++
+		}
+		r.raft.Campaign()
+		r.postponeCampaign()
+	}
+}
+
+func (r *Replica) noteSync(took time.Duration) {
+	if r.elections.slowSyncs++; took < slowSync || r.leading == 0 {
+		r.elections.slowSyncs = 0
+	}
+}
+
+// HandOver starts passing leadership to a replica or, given 0, to the most up to date.
+func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
+	if r.raft == nil || r.raft.BasicStatus().RaftState != raft.StateLeader {
+		return domain.Refuse(domain.NotFound, "server %d does not lead its shard: ask the one that does", r.Self)
+	}
+	if to == 0 && r.raft.BasicStatus().LeadTransferee != raft.None {
+		return nil
+	}
+	var best domain.ServerID
+	for _, i := range r.Rand.Perm(len(r.Replicas)) { // at random among equals, since one may be shunning too
+		id := r.Replicas[i]
+		if (to == 0 || id == to) && r.answers(id) && r.progress(id).Match+nearlyThere >= r.applied.Index &&
+			(best == 0 || r.progress(id).Match > r.progress(best).Match+maxInOneGo) {
+			best = id
+		}
+	}
+	if best == 0 {
+		return domain.Refuse(domain.Unavailable, "no such replica of this shard is answering and up to date: see tollgate status")
+	}
+	r.raft.TransferLeader(uint64(best))
+	return nil
+}
+
+// nearlyThere is how many entries an heir may lack. Proposals stop while it catches up.
+const nearlyThere = 100
+
+func (r *Replica) answers(id domain.ServerID) bool {
+	return r.others[id] != nil && r.Clock.Now()-r.others[id].heardAt < leaderLease
+}
+
+// Shun makes the replica give leadership up, and take it only if nobody else will.
+func (r *Replica) Shun(shun bool) { r.elections.shunning = shun }

@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/store"
+)
+
+// Checkpoints copy the machine's changes into the store, flushes make them
+// durable, and the log is cut behind the flushes. None of it is waited for by any answer.
+const (
+	checkpointEvery = 200 * time.Millisecond
+	maxPending      = 4096
+	// flushEvery bounds how much of the log a restart applies again.
+	flushEvery = 10 * time.Second
+	// A follower that is catching up holds the log back, up to this many times KeepEntries.
+	maxHoldBack = 20
+)
+
+type saving struct {
+	checkpointAt, flushAt time.Duration
+}
+
+func (r *Replica) save(now time.Duration) {
+	state := r.Store.State
+	if now >= r.saving.checkpointAt || r.Machine.Pending() >= maxPending {
+		r.saving.checkpointAt = now + checkpointEvery
+		r.checkpoint()
+	}
+	if durable := state.Durable(); now >= r.saving.flushAt || r.applied.Index > durable+r.KeepEntries {
+		// Replicas that started together drift apart, so they do not all flush at once.
+		r.saving.flushAt = now + flushEvery + time.Duration(r.Rand.Int64N(int64(flushEvery/2)))
+		r.cutLog(durable)
+		if r.applied.Index > durable {
+			r.checkpoint()
+			state.Flush()
+		}
+	}
+}
+
+func (r *Replica) checkpoint() {
+	if r.applied != r.Store.State.Applied() {
+		r.Store.State.Save(r.applied, r.Machine.Checkpoint)
+	}
+}
+
+// View returns the rows as of the last entry applied. The caller must close it.
+func (r *Replica) View() *store.View {
+	r.checkpoint()
+	return r.Store.State.View()
+}
+
+func (r *Replica) cutLog(durable uint64) {
+	through := min(durable, r.applied.Index-min(r.applied.Index, r.KeepEntries))
+	for _, id := range r.Replicas {
+		needs := through
+		if s := r.snapshots.sending[id]; s != nil {
+			needs = s.view.Applied.Index
+		} else if r.leading != 0 && r.answers(id) {
+			needs = r.progress(id).Match
+		}
+		if needs+maxHoldBack*r.KeepEntries > r.applied.Index {
+			through = min(through, needs)
+		}
+	}
+	r.Store.Log.Cut(through)
+}

@@ -1,0 +1,114 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/replica"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// This is the server as its door sees it.
+
+func (s *server) Submit(c call.Call, done func(call.Answer)) { s.node.Router.Submit(c, done) }
+func (s *server) Flush()                                     { s.node.Mesh.Flush() }
+func (s *server) Arrive(t domain.TerminalID)                 { s.node.Router.SetPresent(t, true) }
+func (s *server) Depart(t domain.TerminalID)                 { s.node.Router.SetPresent(t, false) }
+func (s *server) Revoked(t domain.TerminalID) bool           { return s.node.Revoked(t) }
+
+// errandWithin keeps an operator's call from hanging on a stalled disk.
+const errandWithin = 1500 * time.Millisecond
+
+// onReplica runs f on the replica's side.
+func onReplica[T any](ctx context.Context, s *server, f func() T) (none T, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, errandWithin)
+	defer cancel()
+	result := make(chan T, 1)
+	stuck := domain.Refuse(domain.Unavailable, "server %d's replica is not responding: check its disk", s.self.ID)
+	select {
+	case s.errand <- func() { result <- f() }:
+	case <-ctx.Done():
+		return none, stuck
+	}
+	select {
+	case r := <-result:
+		return r, nil
+	case <-ctx.Done():
+		return none, stuck.InDoubt()
+	}
+}
+
+func (s *server) ask(ctx context.Context, f func() *domain.Problem) error {
+	problem, err := onReplica(ctx, s, f)
+	if problem != nil {
+		return problem
+	}
+	return err
+}
+
+func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
+	state, err := onReplica(ctx, s, func() *pb.ServerState {
+		status, figures := s.node.Describe()
+		return &pb.ServerState{Server: uint32(s.self.ID), Shard: uint32(s.self.Shard), Role: status.Role, Term: status.Term,
+			Leader: uint32(status.Leader), LastIndex: status.LastIndex, AppliedIndex: status.AppliedIndex,
+			Troubles: status.Troubles, Figures: figures}
+	})
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(state.Figures, s.door.Figures())
+	state.Figures["peer_bytes_sent_total"] = s.transport.BytesSent.Load()
+	state.Figures["peer_packets_sent_total"] = s.transport.PacketsSent.Load()
+	state.Figures["cpu_us_total"], state.Figures["rss_bytes"] = processUsage()
+	return state, nil
+}
+
+func processUsage() (cpuMicros, residentBytes int64) {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	var size, resident int64
+	if pages, err := os.ReadFile("/proc/self/statm"); err == nil {
+		fmt.Sscan(string(pages), &size, &resident)
+	}
+	return (usage.Utime.Nano() + usage.Stime.Nano()) / 1000, resident * int64(os.Getpagesize())
+}
+
+func (s *server) Vouch(ctx context.Context) error { return s.ask(ctx, s.node.Replica.Vouch) }
+
+func (s *server) HandOver(ctx context.Context, to domain.ServerID) error {
+	if to == s.self.ID {
+		return nil
+	}
+	if err := s.ask(ctx, func() *domain.Problem { return s.node.Replica.HandOver(to) }); err != nil {
+		return err
+	}
+	return s.awaitSuccessor(ctx)
+}
+
+func (s *server) ShunLeadership(ctx context.Context, shun bool) error {
+	// With nobody to take over there is nothing to wait for.
+	handing, err := onReplica(ctx, s, func() bool {
+		s.node.Replica.Shun(shun)
+		return shun && s.node.Replica.HandOver(0) == nil
+	})
+	if !handing {
+		return err
+	}
+	return s.awaitSuccessor(ctx)
+}
+
+func (s *server) awaitSuccessor(ctx context.Context) error {
+	for deadline := time.Now().Add(errandWithin); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		status, err := onReplica[replica.Status](ctx, s, s.node.Replica.Status)
+		if err != nil || status.Leader != 0 && status.Leader != s.self.ID {
+			return err
+		}
+	}
+	return domain.Refuse(domain.Unavailable, "no other replica has taken over yet: see tollgate status").InDoubt()
+}

@@ -1,0 +1,100 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/cluster"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/identity"
+	"github.com/tollgate-clearing/tollgate/internal/rows"
+	"github.com/tollgate-clearing/tollgate/internal/store"
+)
+
+// Options say which server to be.
+type Options struct {
+	// Bundle is a folder with the cluster file and this server's credentials.
+	Bundle string
+	// Data and Witness override the cluster file's folders.
+	Data, Witness string
+	Log           *slog.Logger
+}
+
+// A bundle is a server's settings.
+type bundle struct {
+	Options
+	keeper   *identity.Keeper
+	self     cluster.Server
+	topology *domain.Topology
+
+	mu     sync.Mutex
+	config *cluster.Config
+	readAt time.Time
+}
+
+func openBundle(o Options) (*bundle, error) {
+	keeper, err := identity.Keep(o.Bundle)
+	if err != nil {
+		return nil, err
+	}
+	config, err := cluster.Load(filepath.Join(o.Bundle, cluster.FileName))
+	if err != nil {
+		return nil, err
+	}
+	if id := keeper.Server(); keeper.Cluster() != config.ID || int(id) > len(config.Servers) {
+		return nil, fmt.Errorf("the certificate in %s is for server %d of cluster %s, which is not in its cluster file: use one bundle as tollgate init made it",
+			o.Bundle, id, keeper.Cluster())
+	}
+	b := &bundle{Options: o, keeper: keeper, config: config, self: config.Server(keeper.Server()), topology: config.Topology()}
+	b.Data = cmp.Or(o.Data, b.self.Data)
+	b.Witness = cmp.Or(o.Witness, b.self.Witness, "/dev/shm")
+	b.Log = o.Log.With("server", b.self.ID, "shard", b.self.Shard)
+	return b, nil
+}
+
+// current returns the cluster file as it is now, since servers may move.
+func (b *bundle) current() *cluster.Config {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if time.Since(b.readAt) > 2*time.Second {
+		b.readAt = time.Now()
+		config, err := cluster.Load(filepath.Join(b.Bundle, cluster.FileName))
+		if err == nil && config.ID == b.config.ID && len(config.Servers) == len(b.config.Servers) {
+			b.config = config
+		}
+	}
+	return b.config
+}
+
+func (b *bundle) storeOptions() store.Options {
+	return store.Options{FS: vfs.Default, Dir: b.Data, Label: store.LabelOf(b.keeper.Cluster(), b.topology, b.self.ID), Log: b.Log}
+}
+
+// listen takes an address's port, on all interfaces unless its host is loopback.
+func listen(address string) (net.Listener, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	if host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		host = ""
+	}
+	return net.Listen("tcp", net.JoinHostPort(host, port))
+}
+
+// Format creates a server's replica of a new shard, with the rows that fill
+// writes if it is not nil. It is the only thing that ever creates a shard.
+func Format(o Options, fill func(rows.Writer) error) error {
+	b, err := openBundle(o)
+	if err != nil {
+		return err
+	}
+	return store.Format(b.storeOptions(), fill)
+}

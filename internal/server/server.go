@@ -1,0 +1,171 @@
+// Package server runs one node for real: with sockets, a disk, a clock and goroutines.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/door"
+	"github.com/tollgate-clearing/tollgate/internal/identity"
+	"github.com/tollgate-clearing/tollgate/internal/monitor"
+	"github.com/tollgate-clearing/tollgate/internal/node"
+	"github.com/tollgate-clearing/tollgate/internal/peer"
+)
+
+const (
+	// keepEntries is about two minutes of a busy leader's log.
+	keepEntries = 60_000
+	// stopWithin bounds each step of a graceful stop.
+	stopWithin = 3 * time.Second
+)
+
+type server struct {
+	*bundle
+	node      *node.Node
+	door      *door.Door
+	transport *peer.Transport
+
+	wake   chan struct{}
+	errand chan func() // to run on the replica's side
+	failed chan error
+}
+
+// Run runs a server until ctx ends, and then hands leadership and terminals
+// over before it returns. If the disk fails it returns at once, and the process must exit.
+func Run(ctx context.Context, o Options) error {
+	b, err := openBundle(o)
+	if err != nil {
+		return err
+	}
+	witness, err := openWitness(b.Witness, b.keeper.Cluster(), b.self.ID)
+	if err != nil {
+		return err
+	}
+	defer witness.Close()
+	s := &server{bundle: b, wake: make(chan struct{}, 1), errand: make(chan func()), failed: make(chan error, 1)}
+	if err := s.assemble(witness); err != nil {
+		return err
+	}
+
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	if err := s.serve(running); err != nil {
+		return errors.Join(err, s.node.Close())
+	}
+	stopped := make(chan error, 1)
+	go func() { stopped <- s.runReplica(running) }()
+	go s.tickDoor(running)
+	s.Log.Info("serving", "door", s.self.Door, "data", s.Data)
+
+	select {
+	case err = <-s.failed:
+	case err = <-stopped:
+	case <-ctx.Done():
+		s.leave()
+		stop()
+		return errors.Join(<-stopped, s.node.Close())
+	}
+	return fmt.Errorf("this replica has stopped, and the others carry on; mend or empty its disk and start it again: %w", err)
+}
+
+func (s *server) assemble(witness *witnessFile) (err error) {
+	s.transport = peer.NewTransport(peer.TransportConfig{
+		Self: s.self.ID, Servers: s.topology.Servers(), Log: s.Log,
+		Address:   func(id domain.ServerID) string { return s.current().Server(id).Peer },
+		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS,
+		Identify: func(state tls.ConnectionState) (domain.ServerID, error) {
+			who, err := identity.Of(state)
+			return who.Server, err
+		},
+	})
+	limits := s.current().Limits
+	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, TLS: s.keeper.DoorTLS(),
+		Addresses: func() []string { return s.current().Doors() }, Backend: s, Log: s.Log})
+
+	disk := s.storeOptions()
+	disk.Failed = s.fail
+	s.node, err = node.Open(node.Config{Self: s.self.ID, Topology: s.topology, Limits: limits.Shard,
+		Store: disk, Witness: witness, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries,
+		Wake: func() {
+			select {
+			case s.wake <- struct{}{}:
+			default:
+			}
+		}})
+	return err
+}
+
+func (s *server) fail(err error) {
+	select {
+	case s.failed <- err:
+	default:
+	}
+}
+
+func (s *server) serve(ctx context.Context) error {
+	var listeners [3]net.Listener
+	for i, address := range []string{s.self.Peer, s.self.Door, s.self.Monitor} {
+		l, err := listen(address)
+		if err != nil {
+			return fmt.Errorf("%w: free the port, or change it in the cluster file", err)
+		}
+		listeners[i] = l
+		context.AfterFunc(ctx, func() { l.Close() })
+	}
+	go s.transport.Run(ctx, listeners[0], s.node.Receive)
+	go s.door.Serve(listeners[1])
+	go monitor.Serve(ctx, listeners[2], s, s.keeper)
+	return nil
+}
+
+func (s *server) runReplica(ctx context.Context) error {
+	timer := time.NewTimer(0)
+	for {
+		wait, err := s.node.Work()
+		if err != nil {
+			return err
+		}
+		timer.Reset(wait)
+		select {
+		case <-s.wake:
+		case <-timer.C:
+		case errand := <-s.errand:
+			if err := s.node.Guard(errand); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (s *server) tickDoor(ctx context.Context) {
+	for ticks := time.Tick(node.DoorTick); ctx.Err() == nil; <-ticks {
+		s.node.TickDoor()
+	}
+}
+
+// leave passes on leadership, and then the terminals.
+func (s *server) leave() {
+	s.Log.Info("stopping")
+	ctx, cancel := context.WithTimeout(context.Background(), stopWithin)
+	defer cancel()
+	if err := s.ShunLeadership(ctx, true); err != nil {
+		s.Log.Warn("could not hand leadership over", "error", err)
+	}
+	ctx, cancel = context.WithTimeout(context.Background(), stopWithin)
+	defer cancel()
+	s.door.Stop(ctx)
+}
+
+type clock struct{ started time.Time }
+
+func (c clock) Now() time.Duration  { return time.Since(c.started) }
+func (clock) Wall() domain.WallTime { return domain.WallTime(time.Now().UnixNano()) }

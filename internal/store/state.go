@@ -1,0 +1,124 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tollgate-clearing/tollgate/internal/codec"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/rows"
+)
+
+// appliedKey holds the position of the last entry whose changes the rows have.
+// It sorts before every table.
+var appliedKey = []byte{'!'}
+
+// A State is a shard's rows on disk. It is a rows.Disk.
+type State struct {
+	store *Store
+	db    *pebble.DB
+	open  map[*View]bool
+
+	applied  domain.Position
+	durable  uint64          // the applied index that a crash would leave, at least
+	flushed  <-chan struct{} // of the flush that is running, if any
+	flushing uint64
+}
+
+func openState(s *Store) *State {
+	s.State = &State{store: s, db: s.openRows(stateDir), open: map[*View]bool{}}
+	if value := s.State.Get(appliedKey); value != nil {
+		rows.Decode(appliedKey, value, &s.State.applied)
+	}
+	s.State.durable = s.State.applied.Index
+	return s.State
+}
+
+func (s *State) close() error {
+	for view := range s.open {
+		view.Close()
+	}
+	return closeDB(s.db)
+}
+
+// Applied returns the position of the last Save.
+func (s *State) Applied() domain.Position { return s.applied }
+
+func (s *State) Get(key []byte) []byte { return s.store.get(s.db, key) }
+
+func (s *State) Scan(prefix []byte, visit func(key, value []byte)) {
+	s.store.scan(s.db, prefix, prefixEnd(prefix), func(key, value []byte) bool {
+		visit(key, value)
+		return true
+	})
+}
+
+func (s *Store) scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) {
+	it, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	s.check("read", err)
+	defer it.Close()
+	for it.First(); it.Valid() && visit(it.Key(), it.Value()); it.Next() {
+	}
+	s.check("read", it.Error())
+}
+
+// prefixEnd returns the first key after all that have the prefix, or nil if there is none.
+func prefixEnd(prefix []byte) []byte {
+	for i := len(prefix) - 1; i >= 0; i-- {
+		if prefix[i] != 0xff {
+			return append(prefix[:i:i], prefix[i]+1)
+		}
+	}
+	return nil
+}
+
+// Save atomically writes the changes up to a position.
+func (s *State) Save(applied domain.Position, changes func(rows.Writer)) {
+	batch := s.db.NewBatch()
+	changes(batchWriter{batch})
+	batch.Set(appliedKey, codec.Append(nil, &applied), nil)
+	s.store.check("write rows", errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
+	s.applied = applied
+}
+
+// A batchWriter cannot fail: a batch without an index only appends to memory.
+type batchWriter struct{ batch *pebble.Batch }
+
+func (w batchWriter) Set(key, value []byte) { w.batch.Set(key, value, nil) }
+func (w batchWriter) Delete(key []byte)     { w.batch.Delete(key, nil) }
+
+// fill writes any number of rows, not atomically.
+func (s *State) fill(with func(rows.Writer) error) error { return with(directWriter{s}) }
+
+type directWriter struct{ *State }
+
+func (w directWriter) Set(key, value []byte) {
+	w.store.check("write rows", w.db.Set(key, value, pebble.NoSync))
+}
+func (w directWriter) Delete(key []byte) {
+	w.store.check("write rows", w.db.Delete(key, pebble.NoSync))
+}
+
+// Flush starts making what has been saved durable, unless that is under way.
+func (s *State) Flush() {
+	if s.Durable(); s.flushed != nil {
+		return
+	}
+	flushed, err := s.db.AsyncFlush()
+	s.store.check("flush rows", err)
+	s.flushed, s.flushing = flushed, s.applied.Index
+	if s.store.Inline {
+		<-flushed
+	}
+}
+
+// Durable returns an index through which the log is no longer needed here.
+func (s *State) Durable() uint64 {
+	select {
+	case <-s.flushed:
+		s.durable, s.flushed = s.flushing, nil
+	default:
+	}
+	return s.durable
+}
