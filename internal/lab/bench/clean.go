@@ -12,7 +12,7 @@ import (
 )
 
 // exposure is how long after its last vote is due a payment is taken to be
-// exposed to other terminals. It is fixed, so that a slow server cannot win
+// exposed to others' leases. It is fixed, so that a slow server cannot win
 // excuses by keeping a payment open until something gets in its way.
 const exposure = 100 * time.Millisecond
 
@@ -68,11 +68,12 @@ const (
 	leased   flaw = "met_lease"
 )
 
-// flaw judges a payment that was due at a time. It also returns the longest think time.
-func (j *judge) flaw(pay *workload.Payment, due time.Duration) (flaw, time.Duration) {
+// flaw judges a payment that was open from due until done. It also returns the longest think time.
+func (j *judge) flaw(pay *workload.Payment, due, done time.Duration) (flaw, time.Duration) {
 	think, allYes := j.plan.Think(pay)
 	until := due + think + exposure
-	misbehaved := func(p workload.Party) bool { return j.misbehaved(p, due, until) }
+	// A party that is told to lie may do so about any payment that is still open.
+	misbehaved := func(p workload.Party) bool { return j.misbehaved(p, due, max(until, done)) }
 	switch {
 	case misbehaved(pay.Proposer) || slices.ContainsFunc(pay.Voters(), misbehaved):
 		return liar, think

@@ -79,7 +79,7 @@ func newTally(plan *workload.Plan, topology *domain.Topology, dir string, end ti
 			break
 		}
 		if int(n) >= len(recorded) || !recorded[n] {
-			t.payment(terminal.Record{Result: terminal.Unsent, Number: n, Due: due, Sent: due})
+			t.payment(terminal.Record{Result: terminal.Unsent, Number: n, Due: due, Sent: due, Done: due})
 		}
 	}
 	t.sort()
@@ -105,7 +105,7 @@ func (t *tally) payment(r terminal.Record) {
 	second.Offered++
 	t.lag.add(r.Sent - r.Due)
 
-	flaw, think := t.judge.flaw(&pay, r.Due)
+	flaw, think := t.judge.flaw(&pay, r.Due, r.Done)
 	wait := never
 	if committed {
 		wait = r.Done - r.Due - think
