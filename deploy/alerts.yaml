@@ -1,0 +1,113 @@
+# Each alert has an entry in docs/runbook.md. A page needs someone now; a ticket can wait for the morning.
+groups:
+  - name: tollgate
+    rules:
+      - alert: ShardHasNoLeader
+        expr: max by (shard) (tollgate_leading) == 0
+          or (max by (shard) (max_over_time(tollgate_leading[1h])) unless max by (shard) (tollgate_leading))
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no leader, so its payments are refused."
+          runbook: docs/runbook.md#shardhasnoleader
+
+      - alert: ServerDown
+        expr: up{job="tollgate"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Its shard has less to spare."
+          runbook: docs/runbook.md#serverdown
+
+      - alert: ReplicaOutOfService
+        expr: tollgate_in_service == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Server {{ $labels.server }} runs, but does not count towards its shard's majority."
+          runbook: docs/runbook.md#replicaoutofservice
+
+      - alert: ServerInTrouble
+        expr: tollgate_troubles > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Server {{ $labels.server }} reports a trouble. `tollgate status` says which."
+          runbook: docs/runbook.md#serverintrouble
+
+      - alert: ReplicaLagging
+        expr: max by (shard) (tollgate_applied_index offset 1m) > on (shard) group_right tollgate_applied_index
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Server {{ $labels.server }} is more than a minute behind its shard."
+          runbook: docs/runbook.md#replicalagging
+
+      - alert: FrequentElections
+        expr: max by (shard) (delta(tollgate_term[15m])) > 6
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shard {{ $labels.shard }} keeps changing its leader."
+          runbook: docs/runbook.md#frequentelections
+
+      - alert: SlowPayments
+        expr: histogram_quantile(0.99, sum by (le) (rate(tollgate_wait_seconds_bucket[2m]))) > 0.2
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "One payment in a hundred waits more than {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#slowpayments
+
+      - alert: Shedding
+        expr: sum(rate(tollgate_shed_total[2m])) / sum(rate(tollgate_requests_total[2m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Doors are shedding {{ $value | humanizePercentage }} of requests."
+          runbook: docs/runbook.md#shedding
+
+      - alert: ManyAborts
+        expr: sum(rate(tollgate_aborted_total[5m])) / sum(rate(tollgate_committed_total[5m]) + rate(tollgate_aborted_total[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of payments abort."
+          runbook: docs/runbook.md#manyaborts
+
+      - alert: PaymentsPilingUp
+        expr: max by (shard) (tollgate_open_payments) > 200000
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has {{ $value | humanize }} open payments."
+          runbook: docs/runbook.md#paymentspilingup
+
+      - alert: LateDecisions
+        expr: tollgate_decide_overrun_max_seconds > 5 and delta(tollgate_decide_overrun_max_seconds[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shard {{ $labels.shard }} settled a payment {{ $value | humanizeDuration }} after its deadline."
+          runbook: docs/runbook.md#latedecisions
+
+      - alert: DiskFilling
+        expr: predict_linear(tollgate_disk_free_bytes[1h], 12 * 3600) < 0
+        for: 30m
+        labels: {severity: page}
+        annotations:
+          summary: "Server {{ $labels.server }}'s disk will be full within 12 hours."
+          runbook: docs/runbook.md#diskfilling
+
+      - alert: RunningOutOfDescriptors
+        expr: process_open_fds{job="tollgate"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} will soon take no more connections."
+          runbook: docs/runbook.md#runningoutofdescriptors
+
+      - alert: CertificateExpiring
+        expr: tollgate_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "Server {{ $labels.server }}'s certificate expires in {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#certificateexpiring

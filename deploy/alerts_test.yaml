@@ -1,0 +1,131 @@
+# promtool test rules alerts_test.yaml
+rule_files: [alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_leading{server="1",shard="0"}', values: 1 1 0x5}
+      - {series: 'tollgate_leading{server="4",shard="1"}', values: 1x6}
+      - {series: 'tollgate_leading{server="7",shard="2"}', values: 1 stale}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="ShardHasNoLeader", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{shard="0"}', value: 1}, {labels: '{shard="2"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tollgate",instance="a"}', values: 1 0x5}
+      - {series: 'up{job="tollgate",instance="b"}', values: 1 1 1 1 0 0}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="ServerDown", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{instance="a",job="tollgate"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_in_service{server="1",shard="0"}', values: 0x8}
+      - {series: 'tollgate_in_service{server="2",shard="0"}', values: 1x8}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="ReplicaOutOfService", alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{server="1",shard="0"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_troubles{server="1",shard="0"}', values: 1x6}
+      - {series: 'tollgate_troubles{server="2",shard="0"}', values: 1 0x5}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="ServerInTrouble", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{server="1",shard="0"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_applied_index{server="1",shard="0"}', values: 0+10x10}
+      - {series: 'tollgate_applied_index{server="2",shard="0"}', values: 0+1000x10}
+      - {series: 'tollgate_applied_index{server="3",shard="0"}', values: 0+990x10}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="ReplicaLagging", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{server="1",shard="0"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_term{server="1",shard="0"}', values: 1+1x15}
+      - {series: 'tollgate_term{server="4",shard="1"}', values: 1x7 2x7}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="FrequentElections", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{shard="0"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_wait_seconds_bucket{le="0.2"}', values: 0+90x10}
+      - {series: 'tollgate_wait_seconds_bucket{le="0.5"}', values: 0+100x10}
+      - {series: 'tollgate_wait_seconds_bucket{le="+Inf"}', values: 0+100x10}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="SlowPayments", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_shed_total{server="1",shard="0"}', values: 0+5x10}
+      - {series: 'tollgate_requests_total{server="1",shard="0"}', values: 0+100x10}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="Shedding", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_aborted_total{server="1",shard="0"}', values: 0+20x15}
+      - {series: 'tollgate_committed_total{server="1",shard="0"}', values: 0+80x15}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="ManyAborts", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_open_payments{server="1",shard="0"}', values: 300000x8}
+      - {series: 'tollgate_open_payments{server="4",shard="1"}', values: 500x8}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="PaymentsPilingUp", alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{shard="0"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_decide_overrun_max_seconds{server="1",shard="0"}', values: 1x12 7x3}
+      - {series: 'tollgate_decide_overrun_max_seconds{server="4",shard="1"}', values: 7x16}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="LateDecisions", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{server="1",shard="0"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_disk_free_bytes{server="1",shard="0"}', values: 5000-10x40}
+      - {series: 'tollgate_disk_free_bytes{server="4",shard="1"}', values: 5000-1x40}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="DiskFilling", alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{server="1",shard="0"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'process_open_fds{job="tollgate"}', values: 900x8}
+      - {series: 'process_max_fds{job="tollgate"}', values: 1000x8}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="RunningOutOfDescriptors", alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{job="tollgate"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_certificate_expiry_timestamp_seconds{server="1",shard="0"}', values: 86400x2}
+      - {series: 'tollgate_certificate_expiry_timestamp_seconds{server="4",shard="1"}', values: 8640000x2}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="CertificateExpiring", alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{labels: '{server="1",shard="0"}', value: 1}]
