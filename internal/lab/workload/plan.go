@@ -27,6 +27,7 @@ const (
 	statusTimes
 	balanceTimes
 	balanceTerms
+	liars
 )
 
 // NewPlan returns the plan of a workload, which must not change afterwards.

@@ -82,16 +82,21 @@ func (s *Size) account(p place) domain.AccountID {
 
 // Lie returns how a party behaves until it is told otherwise.
 //
-// Multiples of the golden ratio spread evenly over any range, so the share of
-// liars, and of each lie among them, is close to exact even in a small workload.
+// The parties are cut into stretches with one liar each, at a random spot, and
+// the stretches take the lies in turn. So even a small workload has its share of each.
 func (w *Workload) Lie(p Party) Lie {
-	share := w.Liars.Terminals
-	if w.Size.IsGateway(p) {
-		share = w.Liars.Gateways
+	i, share := int(p), w.Liars.Gateways
+	if !w.Size.IsGateway(p) {
+		i, share = i-w.Size.Gateways, w.Liars.Terminals
 	}
-	_, spot := math.Modf(float64(p+1) * math.Phi)
-	if spot >= share {
+	if share == 0 {
 		return Honest
 	}
-	return w.Liars.Lies[int(spot/share*float64(len(w.Liars.Lies)))]
+	start := func(stretch int) int { return int(math.Ceil(float64(stretch)/share - 1e-9)) }
+	stretch := int(float64(i)*share + 1e-9*share)
+	d := dice(w.Seed).with(liars).with(uint64(stretch))
+	if i != start(stretch)+d.below(start(stretch+1)-start(stretch)) {
+		return Honest
+	}
+	return w.Liars.Lies[stretch%len(w.Liars.Lies)]
 }

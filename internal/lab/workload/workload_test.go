@@ -182,3 +182,17 @@ func TestTheDocumentedDefaultsAreTheDefaults(t *testing.T) {
 		t.Errorf("documented: %+v, %v\n   default: %+v", got, err, want)
 	}
 }
+
+func TestASmallWorkloadHasItsShareOfEachLie(t *testing.T) {
+	for share, want := range map[float64][5]int{0.01: {594, 2, 2, 1, 1}, 1.0 / 3: {400, 50, 50, 50, 50}, 1: {0, 150, 150, 150, 150}} {
+		w := Default()
+		w.Size.Terminals, w.Liars.Terminals = 600, share
+		var got [5]int
+		for p := range Party(600) {
+			got[w.Lie(p)]++
+		}
+		if got != want {
+			t.Errorf("a share of %v gives %v honest terminals and liars, not %v", share, got, want)
+		}
+	}
+}

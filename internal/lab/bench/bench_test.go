@@ -1,0 +1,115 @@
+package bench_test
+
+import (
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+)
+
+const mixed = `
+warmup: 0s
+duration: 2s
+size: {members: 4, terminals: 40, gateways: 4}
+payments: {rate: 150, by_gateway: 0.2, by_payee: 0.3, two_payers: 0.1, with_fee: 0.5, unfunded: 0.05}
+voters: {shares: [0.3, 0.6, 0.1], think: {median: 10ms, sigma: 1, max: 100ms}, decline: 0.05, timeout: 3s}
+leases: {payments: 0.1, ttl: 3s}
+pools: {rate: 150, count: 4, slots: 30, write: 0.2}
+reads: {status: 20, balance: 20}
+`
+
+func options(t *testing.T) bench.Options {
+	t.Helper()
+	w, err := workload.Parse([]byte(mixed))
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := localtest.Start(t, local.Options{Shards: 2, Replicas: 1})
+	return bench.Options{Workload: w, Cluster: cluster.Dir, Binary: cluster.Binary}
+}
+
+func requireSound(t *testing.T, r *bench.Result, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Violations > 0 || r.Clean == 0 || r.CleanFailed > 0 || r.Committed < r.Clean || r.MessagesPerCommit == 0 || r.ServerCPUUSPerCommit == 0 {
+		t.Fatalf("want every clean payment committed, checked and metered:\n%s%s", &r.Figures, r.Report)
+	}
+}
+
+func TestTerminalsTellEveryLieWhenToldAndHurtNoCleanPayment(t *testing.T) {
+	o := options(t)
+	o.Parts, o.Workload.Duration = 2, time.Hour
+	load, err := bench.Start(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer load.Close()
+	for lie := workload.Vanish; lie <= workload.Forge; lie++ {
+		if err := load.Tell(lie, workload.Party(10+lie), workload.Party(20+lie)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	time.Sleep(time.Until(load.Origin().Add(time.Second)))
+	for _, err := range []error{load.Crash(5), load.Reconnect(), load.Tell(workload.Honest, 5)} {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	time.Sleep(time.Second)
+	if err := load.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	r, err := load.Finish(t.Context())
+	requireSound(t, r, err)
+	for lie := workload.Vanish; lie <= workload.Forge; lie++ {
+		if r.Lies[lie.String()] == 0 {
+			t.Errorf("nobody was seen to %v: %v", lie, r.Lies)
+		}
+	}
+	if r.Report.StaleWritesSent == 0 || r.Report.FencedWrites == 0 {
+		t.Errorf("the history shows no stale write, or no good one:\n%s", r.Report)
+	}
+}
+
+func TestACollectorMergesPartsFromElsewhere(t *testing.T) {
+	o := options(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	o.Listen = listener.Addr().String()
+	listener.Close()
+	file := filepath.Join(t.TempDir(), "mixed.yaml")
+	if err := os.WriteFile(file, []byte(mixed), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	for _, part := range []string{"2/2", "1/2"} {
+		cmd := exec.Command(o.Binary, "terminal", file, "--cluster", o.Cluster, "--part", part, "--collector", o.Listen)
+		cmd.Stderr = os.Stderr
+		process, err := local.Spawn(cmd)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer process.Stop(5 * time.Second)
+	}
+	r, err := bench.Run(t.Context(), o)
+	requireSound(t, r, err)
+
+	o.Listen = ""
+	if _, err := bench.Run(t.Context(), o); err == nil || !strings.Contains(err.Error(), "--first-account") {
+		t.Errorf("a second run on the same accounts gave %v", err)
+	}
+	o.Workload.Size.FirstAccount = 1_000_000
+	r, err = bench.Run(t.Context(), o)
+	requireSound(t, r, err)
+}
