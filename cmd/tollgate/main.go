@@ -31,7 +31,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(initCommand(), enrolCommand(), renewCommand(), moveCommand(), upCommand(), formatCommand(), serverCommand())
-	root.AddCommand(benchCommand(), terminalCommand(), checkCommand(), drillCommand(), demoCommand())
+	root.AddCommand(benchCommand(), terminalCommand(), checkCommand(), puppetCommand(), drillCommand(), demoCommand())
 	cli.AddCommands(root)
 	return root
 }

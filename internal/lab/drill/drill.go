@@ -34,6 +34,11 @@ var All = []Drill{
 	{"pile-up", "a coordinator restarts while it holds a mass of payments whose voters are dead", pileUp},
 	{"storm", "three times the load that the cluster can take, and a hostile gateway", storm},
 	{"chaos", "every fault, at random", chaos},
+	{"hot-account", "thousands wait for one account, which is being paid, while its leader is killed", hotAccount},
+	{"dead-waiters", "a holder and 5,000 waiters die or freeze ahead of a live one", deadWaiters},
+	{"paused-holder", "a gateway is frozen past its leases, wakes, and writes", pausedHolder},
+	{"pools", "a busy pool has an election, is resized, and loses every holder", pools},
+	{"lock-churn", "millions of locks come and go while hostile terminals fill queues", lockChurn},
 }
 
 // Options say how to run a drill.
