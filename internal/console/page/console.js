@@ -88,7 +88,7 @@ function drawSurveys(leaders) {
   const all = (list, order, most) => leaders.flatMap(s => s.survey?.[list] ?? []).sort(order).slice(0, most);
   const since = us => view.at_ms - us / 1000;
 
-  show('open', table(['Payment', 'Moves', 'Age, of its timeout', 'Waits for'],
+  show('open', table(['Payment', 'Moves', 'Age', 'Waits for'],
     all('open_payments', (a, b) => a.detail.proposed_at_us - b.detail.proposed_at_us, 10).map(({id, detail}) => {
       const age = since(detail.proposed_at_us), part = age / (age - since(detail.deadline_us));
       return [paymentLink(id), moves(detail.terms), [meter(part > 0.75 ? 'bad' : 'warn', part), duration(age)], awaited(detail)];
