@@ -35,6 +35,8 @@ type Options struct {
 	Dir string
 	// Binary is the tollgate program; empty for the one that is running.
 	Binary string
+	// ServerEnv is added to the environment of a fresh cluster's servers, and not of the parts.
+	ServerEnv []string
 	// Parts is how many processes share the terminals; zero for as few as will do.
 	Parts int
 	// Listen is an address at which to wait for parts on other machines. If set, none is started here.
@@ -68,7 +70,7 @@ type Load struct {
 func Run(ctx context.Context, options Options) (result *Result, err error) {
 	if options.Cluster == "" {
 		size := options.Workload.Size
-		fresh := local.Options{Shards: size.Shards, Replicas: size.Replicas, Binary: options.Binary}
+		fresh := local.Options{Shards: size.Shards, Replicas: size.Replicas, Binary: options.Binary, Env: options.ServerEnv}
 		if options.Dir != "" {
 			fresh.Dir = filepath.Join(options.Dir, "cluster")
 		}
