@@ -97,15 +97,17 @@ func (p *Payment) bit(terminal domain.TerminalID) uint32 {
 }
 
 // signed returns the items that may be prepared: credits, and whatever its
-// signer has said yes to. So nobody can tie up another's money or lease.
+// signer has said yes to or proposed. So nobody can tie up another's money or
+// lease, and a proposer that votes later still holds its own: that is an authorisation.
 func (p *Payment) signed() (s items) {
+	willing := p.Yes | p.bit(p.ID.Proposer)
 	for i, leg := range p.Terms.Legs {
-		if !leg.Debit() || p.Yes&p.bit(leg.Signer) != 0 {
+		if !leg.Debit() || willing&p.bit(leg.Signer) != 0 {
 			s |= 1 << i
 		}
 	}
 	for i, fence := range p.Terms.Fences {
-		if p.Yes&p.bit(fence.Holder) != 0 {
+		if willing&p.bit(fence.Holder) != 0 {
 			s |= 1 << (len(p.Terms.Legs) + i)
 		}
 	}
