@@ -39,7 +39,11 @@ func demoCommand() *cobra.Command {
 		if err := d.KeepBusy(ctx); err != nil {
 			return err
 		}
-		fmt.Fprintln(out, "\nThe cluster stays up.")
+		url, err := d.ServeConsole()
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(out, "\nThe cluster stays up. Watch it, kill servers and make terminals lie at", url)
 		defer suggest(out, "demo", d.Dir, suggestions)()
 		fmt.Fprintln(out, "Ctrl-C stops every process and removes the data.")
 		<-ctx.Done()

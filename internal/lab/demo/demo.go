@@ -27,6 +27,7 @@ type Demo struct {
 
 	traffic *workload.Workload
 	crowd   *bench.Load
+	closers []func()
 }
 
 // Start starts the cluster and the crowd. Binary is the tollgate program, or
@@ -78,27 +79,19 @@ func (d *Demo) verify(ctx context.Context) error {
 // KeepBusy starts a new crowd after the story. It pays for an hour, and is not checked.
 func (d *Demo) KeepBusy(ctx context.Context) error {
 	d.traffic.Size.FirstAccount += d.traffic.Size.Accounts
+	// A lock that is often contended gives the console a queue to show.
+	d.traffic.Pools.Count, d.traffic.Pools.Slots, d.traffic.Pools.Rate = 1, 1, workload.Steady(10)
 	if err := d.crowd.Close(); err != nil {
 		return err
 	}
 	return d.startCrowd(ctx)
 }
 
-// Lie makes a third of the crowd's terminals misbehave, or behave again.
-func (d *Demo) Lie(on bool) (err error) {
-	size, lies := d.traffic.Size, d.traffic.Liars.Lies
-	for i := range size.Terminals / 3 {
-		lie := workload.Honest
-		if on {
-			lie = lies[i%len(lies)]
-		}
-		err = errors.Join(err, d.crowd.Tell(lie, workload.Party(size.Gateways+i)))
-	}
-	return err
-}
-
 // Close ends every process and removes every file.
 func (d *Demo) Close() (err error) {
+	for _, closer := range d.closers {
+		closer()
+	}
 	if d.crowd != nil {
 		err = d.crowd.Close()
 	}

@@ -140,7 +140,7 @@ func (c *cast) vanish(ctx context.Context) error {
 		return err
 	}
 	terms := client.Transfer(c.alice.account, c.shop.account, 40_00, currency)
-	terms.VoteLater, terms.VoteTimeout = true, 2*time.Second
+	terms.VoteLater, terms.VoteTimeout = true, 3*time.Second
 	c.abandoned = card.NewID(terms)
 	if _, err := card.Propose(ctx, c.abandoned, terms); err != nil {
 		return err

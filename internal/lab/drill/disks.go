@@ -128,8 +128,7 @@ func (r *run) rebootOneOfTwo(shard domain.ShardID) {
 	r.expectWaiting(b)
 	r.expectRefusal(shard, payment, r.refusalTime())
 
-	_, err := r.cluster.Operate(b).Vouch(r.ctx, &pb.VouchRequest{})
-	r.must(err)
+	r.vouch(b)
 	began := time.Now()
 	r.commitOn(shard)
 	r.figure("resumed_when_vouched_s", time.Since(began).Seconds())
@@ -138,7 +137,8 @@ func (r *run) rebootOneOfTwo(shard domain.ShardID) {
 	r.ready()
 }
 
-// loseTwoDisks wipes a majority. It must not start the shard afresh.
+// loseTwoDisks wipes a majority. It must not start the shard afresh, nor go on
+// until an operator vouches for the disk that is left.
 func (r *run) loseTwoDisks(shard domain.ShardID) {
 	cluster := r.cluster
 	payment := r.commitOn(shard)
@@ -152,9 +152,20 @@ func (r *run) loseTwoDisks(shard domain.ShardID) {
 	r.expectWaiting(b)
 	r.expectRefusal(shard, payment, r.refusalTime())
 
+	// Nor can A know that it has everything.
 	r.must(cluster.Restart(a))
+	r.expectRefusal(shard, payment, r.refusalTime())
+	r.vouch(a)
 	r.ready()
 	r.expectCommitted(payment)
+}
+
+func (r *run) vouch(id domain.ServerID) {
+	r.must(local.Poll(r.ctx, func() error {
+		_, err := r.cluster.Operate(id).Vouch(r.ctx, &pb.VouchRequest{})
+		return err
+	}))
+	r.say("an operator vouches for server %d", id)
 }
 
 // expectWaiting waits until a server says that it is rejoining, and what it waits for.
