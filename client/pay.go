@@ -30,7 +30,8 @@ func (c *Client) Pay(ctx context.Context, id PaymentID, terms Terms) (Payment, e
 }
 
 // Propose is Pay without the wait: it returns once the payment is logged. With
-// [Terms.VoteLater] it starts an authorisation, which Capture or Cancel ends.
+// [Terms.VoteLater] it starts an authorisation, which Capture or Cancel ends. A
+// debit is held once its signer has said yes, so the proposer's own are not held.
 func (c *Client) Propose(ctx context.Context, id PaymentID, terms Terms) (Payment, error) {
 	return c.payment(ctx, payRequest(id, terms, false))
 }
@@ -44,6 +45,11 @@ func (c *Client) Capture(ctx context.Context, id PaymentID) (Payment, error) {
 // the invitation's, or the one that Explain gives. See also [Config.Vote].
 func (c *Client) Vote(ctx context.Context, id PaymentID, digest []byte, yes bool) (Payment, error) {
 	return c.decide(ctx, id, voteRequest(id, digest, yes, true))
+}
+
+// Cast is Vote without the wait: it returns once the vote is logged or no longer matters.
+func (c *Client) Cast(ctx context.Context, id PaymentID, digest []byte, yes bool) (Payment, error) {
+	return c.payment(ctx, voteRequest(id, digest, yes, false))
 }
 
 // Cancel aborts the caller's own payment unless it is decided, and returns the

@@ -82,7 +82,7 @@ func (c *Client) invited(m *api.Invitation) {
 	switch b := c.ballots.take(id, now); b {
 	case thinking:
 	case votedYes, votedNo:
-		go c.Do(c.ctx, voteRequest(id, m.Digest, b == votedYes, false))
+		go c.Cast(c.ctx, id, m.Digest, b == votedYes)
 	default:
 		deadline := now.Add(time.Duration(m.RemainingMs) * time.Millisecond)
 		go c.participate(Invitation{ID: id, Terms: termsFrom(m.Terms), Digest: m.Digest, Deadline: deadline})

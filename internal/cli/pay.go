@@ -39,8 +39,8 @@ the command with --id; without it, the command makes a second payment.`,
   # The merchant asks, the customer's terminal 1.1 must agree, and a fee is taken.
   tollgate pay --currency EUR --leg 7:-250,signer=1.1 --leg 8:245 --leg 9:5
 
-  # Authorise now, and capture later with "tollgate vote ID yes".
-  tollgate pay --from 7 --to 8 --amount 250 --currency EUR --vote-later --vote-timeout 2m`,
+  # Have the customer authorise it now, and capture it later with "tollgate vote ID yes".
+  tollgate pay --from 7 --signer 1.1 --to 8 --amount 250 --currency EUR --vote-later --vote-timeout 2m`,
 		Args: cobra.NoArgs,
 	}, func(r *run) error {
 		terms, err := t.parse()

@@ -123,7 +123,7 @@ func (p *printer) printError(err error) {
 	}
 	problem := client.Error{Code: client.Malformed, Message: err.Error()}
 	if e, ok := errors.AsType[*client.Error](err); ok {
-		problem.Code, problem.Unknown = e.Code, e.Unknown
+		problem = *e
 	}
 	p.print(object{"error": problem}, nil)
 }

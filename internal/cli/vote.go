@@ -11,7 +11,8 @@ import (
 )
 
 func voteCommand() *cobra.Command {
-	return connected(&cobra.Command{
+	var noWait bool
+	cmd := connected(&cobra.Command{
 		Use:   "vote ID yes|no",
 		Short: "Vote on a payment and wait for its outcome",
 		Long: `Vote on a payment and wait for its outcome. "tollgate payment why ID" shows its terms.
@@ -37,7 +38,11 @@ The exit code is 3 if the payment aborts in spite of a yes.`,
 		if err != nil {
 			return err
 		}
-		if p, err = r.Vote(r.ctx, id, p.Detail.Digest, yes); err != nil {
+		vote := r.Vote
+		if noWait {
+			vote = r.Cast
+		}
+		if p, err = vote(r.ctx, id, p.Detail.Digest, yes); err != nil {
 			return err
 		}
 		if yes {
@@ -45,6 +50,8 @@ The exit code is 3 if the payment aborts in spite of a yes.`,
 		}
 		return r.printWanting(p, client.Aborted)
 	})
+	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the vote is logged")
+	return cmd
 }
 
 func parseVote(s string) (bool, error) {
