@@ -1,0 +1,163 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// The bad input that a command can express is in testdata/bad-input.txt.
+
+func TestHostileBytesChangeNothingAndCrashNothing(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Shards: 2, Replicas: 1})
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: 3, Owner: 7, Currency: "EUR", OpeningBalance: 100})
+	hostile, err := client.LoadCredentials(localtest.Enrol(t, c, "1.1"))
+	noError(t, err)
+	door, seed := c.Config.Server(1).Door, rand.NewChaCha8([32]byte{})
+	noise := func(n int) []byte {
+		b := make([]byte, n)
+		seed.Read(b)
+		return b
+	}
+
+	t.Run("inside TLS", func(t *testing.T) {
+		for _, protocol := range []string{"h2", "http/1.1"} {
+			config := hostile.Clone()
+			config.NextProtos = []string{protocol}
+			conn, err := tls.Dial("tcp", door, config)
+			noError(t, err)
+			conn.Write(noise(10_000))
+			conn.Close()
+		}
+	})
+
+	t.Run("as a message", func(t *testing.T) {
+		channel, err := grpc.NewClient(door, grpc.WithTransportCredentials(credentials.NewTLS(hostile)))
+		noError(t, err)
+		defer channel.Close()
+		garbled := new(api.PayRequest)
+		garbled.ProtoReflect().SetUnknown(noise(100))
+		_, err = api.NewClearingClient(channel).Pay(t.Context(), garbled)
+		if status.Code(err) != codes.InvalidArgument {
+			t.Errorf("random bytes got %v", err)
+		}
+		_, err = api.NewClearingClient(channel).Put(t.Context(), &api.PutRequest{Data: noise(2 << 20)})
+		if status.Code(err) != codes.ResourceExhausted {
+			t.Errorf("2 MiB got %v", err)
+		}
+	})
+
+	t.Run("as requests", func(t *testing.T) {
+		conn, err := client.Connect(t.Context(), door, client.Config{TLS: hostile, Silence: time.Minute})
+		noError(t, err)
+		defer conn.Close()
+		random, seen := rand.New(seed), map[client.Code]bool{}
+		for range 1500 {
+			request := new(api.Request)
+			fill(random, request.ProtoReflect())
+			_, err := conn.Do(t.Context(), request)
+			if e, ok := errors.AsType[*client.Error](err); ok {
+				if seen[e.Code] = true; e.Code == 0 || e.Message == "" || conn.Err() != nil {
+					t.Fatalf("%v got %v", request, err)
+				}
+			}
+		}
+		if len(seen) < 6 {
+			t.Errorf("the requests reached only %v", seen)
+		}
+	})
+
+	owner := localtest.Dial(t, c, "7.1", client.Config{})
+	for account := range uint64(3) {
+		a, err := owner.Account(t.Context(), account+1)
+		if noError(t, err); a.Available.Int64() != 100 || a.Balance.Int64() != 100 || len(a.Delegates) > 0 {
+			t.Errorf("changed: %+v", a)
+		}
+	}
+	terms := client.Transfer(1, 2, 100, "EUR")
+	if p, err := owner.Pay(t.Context(), owner.NewID(terms), terms); !p.Committed() {
+		t.Fatal(p, err)
+	}
+}
+
+// fill sets random fields, to values that are often valid and often extreme.
+func fill(r *rand.Rand, m protoreflect.Message) {
+	fields := m.Descriptor().Fields()
+	for _, i := range r.Perm(fields.Len()) {
+		switch field := fields.Get(i); {
+		case field.Name() == "wait", r.IntN(3) == 0 && field.Name() != "key":
+		case field.IsList():
+			list := m.Mutable(field).List()
+			for range pick(r, 1, 2, 2, 20) {
+				list.Append(randomValue(r, field, list.NewElement()))
+			}
+		default:
+			m.Set(field, randomValue(r, field, m.NewField(field)))
+		}
+	}
+}
+
+func randomValue(r *rand.Rand, field protoreflect.FieldDescriptor, blank protoreflect.Value) protoreflect.Value {
+	number := pick[uint64](r, 1, 1, 2, 3, 1<<63, 1<<63-1, 1<<64-1)
+	switch field.Kind() {
+	case protoreflect.MessageKind:
+		fill(r, blank.Message())
+		return blank
+	case protoreflect.BoolKind:
+		return protoreflect.ValueOf(true)
+	case protoreflect.StringKind:
+		return protoreflect.ValueOf(pick(r, "EUR", "EUR", "\x00", "€", string(make([]byte, 5000))))
+	case protoreflect.BytesKind:
+		return protoreflect.ValueOf(make([]byte, pick(r, 16, 16, 16, 32, 5000)))
+	case protoreflect.Uint32Kind:
+		return protoreflect.ValueOf(uint32(number))
+	case protoreflect.Sint64Kind:
+		return protoreflect.ValueOf(int64(number))
+	}
+	return protoreflect.ValueOf(number)
+}
+
+func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+func TestWithoutAMajorityEveryRequestIsAnswered(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Shards: 1, Replicas: 3})
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 100})
+	credentials, err := client.LoadCredentials(localtest.Enrol(t, c, "1.1"))
+	noError(t, err)
+	leader, err := c.Leader(t.Context(), 0)
+	noError(t, err)
+	conn, err := client.Connect(t.Context(), c.Config.Server(leader).Door, client.Config{TLS: credentials, Silence: time.Minute})
+	noError(t, err)
+	defer conn.Close()
+	c.Kill(leader%3+1, (leader+1)%3+1)
+
+	id := client.PaymentID{Anchor: 1, Key: client.NewKey()}.Proto()
+	for _, request := range []*api.Request{
+		{Body: &api.Request_Pay{Pay: &api.PayRequest{Id: id, Terms: client.Transfer(1, 2, 1, "EUR").Proto(), Wait: true}}},
+		{Body: &api.Request_Status{Status: &api.StatusRequest{Id: id, Wait: true}}},
+		{Body: &api.Request_GetAccount{GetAccount: &api.GetAccountRequest{Account: 1}}},
+		{Body: &api.Request_Acquire{Acquire: &api.AcquireRequest{Resource: &api.Resource{Account: 1}, Ticket: 1, WaitLimitMs: 60_000}}},
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		if _, err := conn.Do(ctx, request); !errors.Is(err, client.Unavailable) || ctx.Err() != nil || conn.Err() != nil {
+			t.Errorf("%v got %v", request, err)
+		}
+		cancel()
+	}
+}

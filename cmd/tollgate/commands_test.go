@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+)
+
+// TestCommands plays each transcript in testdata against a cluster of its own.
+func TestCommands(t *testing.T) {
+	for name, size := range map[string]local.Options{
+		"payments":  {Shards: 2, Replicas: 1},
+		"leases":    {Shards: 2, Replicas: 1},
+		"bad-input": {Shards: 2, Replicas: 1},
+		"operating": {Shards: 1, Replicas: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := localtest.Start(t, size)
+			localtest.Enrol(t, c, "1-3.1-2")
+			env := []string{"CLUSTER=" + c.Dir, "FOREIGN=" + localtest.Foreign(t)}
+			for _, id := range c.Servers() {
+				env = append(env, fmt.Sprintf("DOOR%d=%s", id, c.Config.Server(id).Door), fmt.Sprintf("PID%d=%d", id, c.Pid(id)))
+			}
+			sh := newShell(t, env...)
+			sh.run(step{command: `tollgate context save test --cluster "$CLUSTER" >/dev/null`})
+			sh.run(step{command: `eventually() { for _ in {1..300}; do eval "$1" &>/dev/null && return; sleep 0.1; done; false; }`})
+			for _, s := range parseSteps(read(t, filepath.Join("testdata", name+".txt"))) {
+				sh.run(s)
+			}
+			c.Thaw(c.Servers()...)
+		})
+	}
+}
+
+func TestStepsAcceptOnlyWhatTheySay(t *testing.T) {
+	for _, test := range []struct {
+		want, got string
+		accepts   bool
+	}{
+		{"a ... c", "a  b c", true},
+		{"a ...", "a b\nc", false},
+		{"...\nc", "a\nb\nc", true},
+		{"...", "a\n[exit 1]", false},
+		{"a", "a\n[exit 1]", false},
+		{"", "a", false},
+	} {
+		if got := (step{want: strings.Split(test.want, "\n")}).accepts(strings.Split(test.got, "\n")); got != test.accepts {
+			t.Errorf("%+v: got %v", test, got)
+		}
+	}
+}

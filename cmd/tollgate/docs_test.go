@@ -1,0 +1,104 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/cluster"
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+func TestTutorial(t *testing.T) { playDocument(t, "../../docs/tutorial.md") }
+
+var (
+	codeBlock = regexp.MustCompile("(?ms)^```(console|sh|bash)\n(.*?)^```")
+	// These are what is running now, or has been done before it.
+	alreadyDone = regexp.MustCompile(`^(go test|go install|git clone|cd tollgate$|\.ci/run)`)
+	staysUp     = regexp.MustCompile(`^tollgate (up|demo)\b`)
+)
+
+// documentSteps returns the commands in a document's blocks. A console block
+// shows their output; in a shell block they need only succeed.
+func documentSteps(t *testing.T, path string) (steps []step) {
+	for _, block := range codeBlock.FindAllStringSubmatch(read(t, path), -1) {
+		if block[1] == "console" {
+			steps = append(steps, parseSteps(block[2])...)
+			continue
+		}
+		for line := range strings.Lines(strings.ReplaceAll(block[2], "\\\n", "")) {
+			if command, _, _ := strings.Cut(" "+line, " #"); strings.TrimSpace(command) != "" {
+				steps = append(steps, step{strings.TrimSpace(command), []string{"..."}})
+			}
+		}
+	}
+	if len(steps) == 0 {
+		t.Fatal(path, "has no commands")
+	}
+	return steps
+}
+
+// playDocument runs a document's commands as a reader would, but on free ports.
+func playDocument(t *testing.T, path string) {
+	const firstDoor = "127.0.0.1:7100"
+	sh, door, stop := newShell(t), firstDoor, func() {}
+	workloads, err := filepath.Abs("../../workloads")
+	noError(t, err)
+	noError(t, os.Symlink(workloads, filepath.Join(sh.dir, "workloads")))
+	_, noCurl := exec.LookPath("curl")
+
+	for _, s := range documentSteps(t, path) {
+		s.command = strings.NewReplacer("go run ./cmd/tollgate", "tollgate", firstDoor, door).Replace(s.command)
+		switch {
+		case alreadyDone.MatchString(s.command):
+		case strings.HasPrefix(s.command, "curl") && noCurl != nil && os.Getenv("CI") == "":
+			t.Log("curl is not installed, so this was not run:", s.command)
+		case staysUp.MatchString(s.command) && !strings.Contains(s.command, "--exit"):
+			stop()
+			stop = sh.leaveRunning(s)
+			if config, err := cluster.Load(filepath.Join(sh.dir, "tollgate-cluster", cluster.FileName)); err == nil {
+				door = config.Server(1).Door
+			}
+		default:
+			sh.run(s)
+		}
+	}
+}
+
+// leaveRunning starts a cluster as if in a second window, and waits until it says how to stop it.
+func (sh *shell) leaveRunning(s step) (stop func()) {
+	if strings.HasPrefix(s.command, "tollgate up") {
+		s.command += " --port 0"
+	}
+	_, out, stop := sh.start("exec " + s.command)
+	var got []string
+	for out.Scan() {
+		if got = append(got, out.Text()); strings.Contains(out.Text(), "Ctrl-C") {
+			sh.compare(s, got)
+			return stop
+		}
+	}
+	sh.t.Fatalf("$ %s\ndid not stay up:\n%s", s.command, strings.Join(got, "\n"))
+	return nil
+}
+
+func TestEveryCallAndCodeIsDocumented(t *testing.T) {
+	var names []string
+	for number, name := range api.Code_name {
+		if number != 0 {
+			names = append(names, strings.ToLower(strings.TrimPrefix(name, "CODE_")))
+		}
+	}
+	for _, method := range append(api.Clearing_ServiceDesc.Methods, api.Operator_ServiceDesc.Methods...) {
+		names = append(names, method.MethodName)
+	}
+	document := read(t, "../../docs/api.md")
+	for _, name := range names {
+		if !strings.Contains(document, "`"+name+"`") {
+			t.Errorf("docs/api.md leaves out %s", name)
+		}
+	}
+}

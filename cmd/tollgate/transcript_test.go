@@ -1,0 +1,140 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+)
+
+// A step is a line that starts with "$ " and the output that follows it. There,
+// "..." stands for anything on one line, or alone for any lines, and a last line
+// of "[exit N]" for a failure. Empty lines and the width of spaces do not count.
+type step struct {
+	command string
+	want    []string
+}
+
+func parseSteps(transcript string) (steps []step) {
+	for line := range strings.Lines(strings.ReplaceAll(transcript, "\\\n", "")) {
+		if command, ok := strings.CutPrefix(line, "$ "); ok {
+			steps = append(steps, step{command: strings.TrimSpace(command)})
+		} else if !strings.HasPrefix(line, "#") && len(steps) > 0 {
+			last := &steps[len(steps)-1]
+			last.want = append(last.want, line)
+		}
+	}
+	return steps
+}
+
+func tidy(lines []string) (tidied []string) {
+	for _, line := range lines {
+		if line = strings.Join(strings.Fields(line), " "); line != "" {
+			tidied = append(tidied, line+"\n")
+		}
+	}
+	return tidied
+}
+
+func (s step) accepts(got []string) bool {
+	pattern := "^"
+	for _, line := range tidy(s.want) {
+		if line == "...\n" {
+			pattern += `(?:[^\[\n].*\n|\[[^e].*\n)*` // any lines but an exit code
+		} else {
+			pattern += strings.ReplaceAll(regexp.QuoteMeta(line), `\.\.\.`, ".*")
+		}
+	}
+	return regexp.MustCompile(pattern + "$").MatchString(strings.Join(tidy(got), ""))
+}
+
+// A shell is one bash, in an empty folder, with tollgate on its path and no saved context.
+type shell struct {
+	t   *testing.T
+	dir string
+	env []string
+	in  io.Writer
+	out *bufio.Scanner
+}
+
+func newShell(t *testing.T, env ...string) *shell {
+	bin := t.TempDir()
+	noError(t, os.Symlink(localtest.Binary(t), filepath.Join(bin, "tollgate")))
+	sh := &shell{t: t, dir: t.TempDir(), env: []string{
+		"PATH=" + bin + ":" + os.Getenv("PATH"), "TOLLGATE_CONFIG=" + filepath.Join(bin, "contexts.json")}}
+	for _, variable := range os.Environ() {
+		if !strings.HasPrefix(variable, "TOLLGATE_") && !strings.HasPrefix(variable, "PATH=") {
+			sh.env = append(sh.env, variable)
+		}
+	}
+	sh.env = append(sh.env, env...)
+	sh.in, sh.out, _ = sh.start("exec bash")
+	return sh
+}
+
+// start runs a command until it is stopped or the test ends.
+func (sh *shell) start(command string) (in io.Writer, out *bufio.Scanner, stop func()) {
+	cmd := exec.Command("bash", "-c", command)
+	cmd.Dir, cmd.Env, cmd.SysProcAttr = sh.dir, sh.env, &syscall.SysProcAttr{Setpgid: true}
+	in, err := cmd.StdinPipe()
+	noError(sh.t, err)
+	output, err := cmd.StdoutPipe()
+	noError(sh.t, err)
+	cmd.Stderr = cmd.Stdout
+	noError(sh.t, cmd.Start())
+	stop = func() {
+		if cmd.ProcessState == nil {
+			syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM)
+			cmd.Wait()
+		}
+	}
+	sh.t.Cleanup(stop)
+	return in, bufio.NewScanner(output), stop
+}
+
+func (sh *shell) run(s step) {
+	sh.t.Helper()
+	const end = "=== exit "
+	fmt.Fprintf(sh.in, "{ %s\n} </dev/null; printf '\\n%s%%d\\n' $?\n", s.command, end)
+	var got []string
+	for sh.out.Scan() {
+		if code, ended := strings.CutPrefix(sh.out.Text(), end); ended {
+			if code != "0" {
+				got = append(got, "[exit "+code+"]")
+			}
+			sh.compare(s, got)
+			return
+		}
+		got = append(got, sh.out.Text())
+	}
+	sh.t.Fatalf("$ %s\nended the shell:\n%s", s.command, strings.Join(got, "\n"))
+}
+
+func (sh *shell) compare(s step, got []string) {
+	sh.t.Helper()
+	if !s.accepts(got) {
+		sh.t.Errorf("$ %s\ngot:\n%s\nwant:\n%s", s.command, strings.Join(got, "\n"), strings.Join(s.want, ""))
+	}
+}
+
+func noError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func read(t *testing.T, path string) string {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	noError(t, err)
+	return string(text)
+}
