@@ -1,0 +1,85 @@
+//go:build integration
+
+package examples
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+)
+
+func TestGatewayKilledInDoubtAgreesWithEveryOutcome(t *testing.T) {
+	const (
+		sold     = "SELECT name FROM seats WHERE payment IS NOT NULL ORDER BY name"
+		prepared = "SELECT count(*) FROM pg_prepared_xacts"
+	)
+	ctx, c := t.Context(), start(t)
+	db := startPostgres(t, "gateway/schema.sql")
+	must(db.Exec(ctx, "INSERT INTO seats (name, price) VALUES ('A1', 100), ('A2', 100), ('A3', 100)"))
+	program, theatre := build(t, c, "gateway"), client.Terminal{Member: 2, Number: 1}
+	run := func() *exec.Cmd {
+		cmd := program(theatre.String(), "-database", db.address, "-account", "2")
+		cmd.Stderr = t.Output()
+		if err := cmd.Start(); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { cmd.Wait() })
+		return cmd
+	}
+	buyer := localtest.Dial(t, c, "1.1", client.Config{})
+	order := func(seat string, voteLater bool) (client.PaymentID, client.Terms) {
+		terms := client.Transfer(1, 2, 100, "EUR")
+		terms.Memo, terms.Voters, terms.VoteLater, terms.VoteTimeout = seat, []client.Terminal{theatre}, voteLater, 2*time.Minute
+		return buyer.NewID(terms), terms
+	}
+	buy := func(seat string) client.Payment {
+		id, terms := order(seat, false)
+		return must(buyer.Pay(ctx, id, terms))
+	}
+
+	// The buyer holds back its own yes, so the gateway votes and is left in doubt.
+	gateway := run()
+	ids := map[string]client.PaymentID{}
+	for _, seat := range []string{"A1", "A2", "A3"} {
+		id, terms := order(seat, true)
+		ids[seat] = must(buyer.Propose(ctx, id, terms)).ID
+		localtest.Eventually(t, func(ctx context.Context) error {
+			if slices.Contains(must(buyer.Explain(ctx, id)).Detail.AwaitedVoters, theatre) {
+				return fmt.Errorf("no vote on %s", seat)
+			}
+			return nil
+		})
+	}
+	if p := buy("A1"); p.Reason != client.Declined {
+		t.Fatalf("a seat in doubt was offered again: %+v", p)
+	}
+	gateway.Process.Kill()
+	gateway.Wait()
+
+	if !must(buyer.Capture(ctx, ids["A1"])).Committed() || must(buyer.Cancel(ctx, ids["A2"])).Committed() {
+		t.Fatal("want A1 committed and A2 aborted")
+	}
+	db.await(prepared, "[3]")
+	db.await(sold, "[]")
+
+	run()
+	db.await(prepared, "[1]") // A3 is pending, and must be left alone
+	db.await(sold, "[A1]")
+	must(buyer.Capture(ctx, ids["A3"]))
+	db.await(sold, "[A1 A3]")
+
+	if buy("A1").Committed() || !buy("A2").Committed() {
+		t.Fatal("want A1 taken and A2 free")
+	}
+	db.await(sold, "[A1 A2 A3]")
+	db.await(prepared, "[0]")
+	if paid := must(localtest.Operator(t, c).Account(ctx, 2)).Balance.Int64(); paid != 300 {
+		t.Fatalf("the theatre has %d for three seats", paid)
+	}
+}
