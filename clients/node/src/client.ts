@@ -1,0 +1,169 @@
+import { create } from "@bufbuild/protobuf";
+import type { Credentials } from "./credentials.js";
+import { TollgateError } from "./errors.js";
+import type { Invitation, Value } from "./gen/tollgate/v1/clearing_pb.js";
+import {
+  type Account,
+  Code,
+  type Payment,
+  type PaymentId,
+  PaymentIdSchema,
+  State,
+  type Terminal,
+} from "./gen/tollgate/v1/types_pb.js";
+import { formatId, newKey, type ResourceInit, type TermsInit } from "./ids.js";
+import { acquire, type Lease, type LeaseOptions } from "./lease.js";
+import { Session } from "./session.js";
+import { sleep } from "./signals.js";
+import type { RequestBody } from "./stream.js";
+
+export interface Config {
+  /** Some servers' addresses. The client learns the rest. */
+  servers: string[];
+  credentials: Credentials;
+  /**
+   * Makes the client a participant. It is called once for each invitation, with a signal that aborts
+   * at the vote's deadline. If it throws, no vote is cast, and a repeated invitation asks it again.
+   */
+  vote?(invitation: Invitation, signal: AbortSignal): boolean | Promise<boolean>;
+  /** Told how each payment that `vote` answered has ended. */
+  outcome?(invitation: Invitation, payment: Payment): void | Promise<void>;
+  /** Told what `vote` and `outcome` throw. By default that becomes a process warning. */
+  error?(error: unknown): void;
+}
+
+// A finished ballot is kept this long, so that a delayed invitation is known for a repeat.
+const ballotMemoryMs = 10_000;
+
+/**
+ * One terminal's way into a cluster. Calls are repeated, on another server if need be,
+ * until they are answered or their signal aborts. They fail with a TollgateError.
+ */
+export class Client {
+  readonly #session: Session;
+  readonly #ballots = new Set<string>();
+
+  private constructor(private readonly config: Config) {
+    const invited = (invitation: Invitation) => void this.#participate(invitation);
+    this.#session = new Session(config.servers, config.credentials, config.vote && invited);
+  }
+
+  /** Tries the servers until one answers, the credentials are rejected or the signal aborts. */
+  static async connect(config: Config, signal?: AbortSignal): Promise<Client> {
+    if (config.servers.length === 0) throw new TollgateError(Code.MALFORMED, false, "no address to connect to: give servers");
+    const client = new Client(config);
+    try {
+      await client.#session.connection(signal);
+    } catch (error) {
+      client.close();
+      throw error;
+    }
+    return client;
+  }
+
+  /** Ends every call and stops renewing leases. It releases nothing. */
+  close(): void {
+    this.#session.close();
+  }
+
+  /** The terminal that the client's certificate names. */
+  get self(): Terminal {
+    return this.#session.welcome!.you!;
+  }
+
+  /** The number of the server in use, or used last. */
+  get server(): number {
+    return this.#session.welcome!.server;
+  }
+
+  /** A fresh id, anchored at the first payer. Store it before paying, and use it on every retry. */
+  newId({ legs = [] }: TermsInit): PaymentId {
+    const anchor = (legs.find((leg) => (leg.amount ?? 0n) < 0n) ?? legs[0])?.account;
+    return create(PaymentIdSchema, { proposer: this.self, anchor, key: newKey() });
+  }
+
+  /**
+   * Proposes a payment and waits for its outcome. An abort is an outcome and not an error, so check
+   * the state. After an error whose `unknown` is true, pay again with the same id and terms, or cancel.
+   */
+  pay(id: PaymentId, terms: TermsInit, signal?: AbortSignal): Promise<Payment> {
+    return this.#decide({ case: "pay", value: { id, terms, wait: true } }, signal);
+  }
+
+  /** Pays without the wait. With `voteLater` it starts an authorisation, which capture or cancel ends. */
+  propose(id: PaymentId, terms: TermsInit, signal?: AbortSignal): Promise<Payment> {
+    return this.call({ case: "pay", value: { id, terms } }, signal);
+  }
+
+  /** Casts the proposer's own yes, and waits for the outcome. */
+  capture(id: PaymentId, signal?: AbortSignal): Promise<Payment> {
+    return this.#decide({ case: "vote", value: { id, yes: true, wait: true } }, signal);
+  }
+
+  /** Aborts the caller's own payment unless it is decided. The outcome may be committed. */
+  cancel(id: PaymentId, signal?: AbortSignal): Promise<Payment> {
+    return this.#decide({ case: "cancel", value: { id } }, signal);
+  }
+
+  /** A payment's state now, with its detail. NOT_FOUND is not final: cancel makes it so. */
+  status(id: PaymentId, signal?: AbortSignal): Promise<Payment> {
+    return this.call({ case: "status", value: { id, detail: true } }, signal);
+  }
+
+  account(account: bigint, signal?: AbortSignal): Promise<Account> {
+    return this.call({ case: "getAccount", value: { account } }, signal);
+  }
+
+  /** Takes a lease on a resource, or on one slot of a pool, waiting its turn. */
+  acquire(resource: ResourceInit, options: LeaseOptions = {}): Promise<Lease> {
+    return acquire(this.#session, resource, options);
+  }
+
+  /** Reads a resource's value. It needs no lease. */
+  get(resource: ResourceInit, signal?: AbortSignal): Promise<Value> {
+    return this.call({ case: "get", value: { resource } }, signal);
+  }
+
+  /** Makes any request of the API, with the same retries. T is the result that the API gives it. */
+  async call<T>(request: RequestBody, signal?: AbortSignal): Promise<T> {
+    return (await this.#session.call(request, signal)).body.value as T;
+  }
+
+  async #decide(request: RequestBody, signal?: AbortSignal): Promise<Payment> {
+    let payment = await this.call<Payment>(request, signal);
+    try {
+      while (payment.state === State.PENDING) {
+        const asked = performance.now();
+        payment = await this.call({ case: "status", value: { id: payment.id, wait: true } }, signal);
+        // A server holds that for about a second, unless it is stopping.
+        if (payment.state === State.PENDING && performance.now() - asked < 100) await sleep(100, signal);
+      }
+    } catch (error) {
+      throw error instanceof TollgateError ? error.withFate(true) : error; // it has had effect already
+    }
+    return payment;
+  }
+
+  // The handler is never asked twice, for a terminal that votes both ways is recorded as a liar.
+  // A repeat needs no answer of its own: the first vote is sent until it is logged.
+  async #participate(invitation: Invitation): Promise<void> {
+    const { id, digest, remainingMs } = invitation;
+    const ballot = formatId(id!);
+    if (this.#ballots.has(ballot)) return;
+    this.#ballots.add(ballot);
+    let yes: boolean | undefined;
+    try {
+      yes = (await this.config.vote!(invitation, AbortSignal.timeout(remainingMs))) === true;
+      const payment = await this.#decide({ case: "vote", value: { id, digest, yes, wait: true } });
+      await this.config.outcome?.(invitation, payment);
+    } catch (error) {
+      if (!this.#session.closed.aborted) (this.config.error ?? warn)(error);
+    }
+    if (yes === undefined) this.#ballots.delete(ballot);
+    else setTimeout(() => this.#ballots.delete(ballot), ballotMemoryMs).unref();
+  }
+}
+
+function warn(error: unknown): void {
+  process.emitWarning(error instanceof Error ? error : String(error));
+}

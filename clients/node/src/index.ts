@@ -1,0 +1,17 @@
+export { Client, type Config } from "./client.js";
+export { loadCredentials, type Credentials } from "./credentials.js";
+export { TollgateError } from "./errors.js";
+export { formatId, parseId, transfer, type ResourceInit, type TermsInit } from "./ids.js";
+export { Lease, type LeaseOptions } from "./lease.js";
+export * from "./gen/tollgate/v1/clearing_pb.js";
+export {
+  Code,
+  State,
+  type Account,
+  type Fence,
+  type Leg,
+  type Payment,
+  type PaymentId,
+  type Terminal,
+  type Terms,
+} from "./gen/tollgate/v1/types_pb.js";

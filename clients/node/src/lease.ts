@@ -1,0 +1,132 @@
+import { randomBytes } from "node:crypto";
+import { TollgateError } from "./errors.js";
+import type { Standing, Value } from "./gen/tollgate/v1/clearing_pb.js";
+import { Code, type Lease as Grant } from "./gen/tollgate/v1/types_pb.js";
+import type { ResourceInit } from "./ids.js";
+import type { Session } from "./session.js";
+
+export interface LeaseOptions {
+  /** How long the lease outlasts a holder that dies. The default is 10 s. */
+  ttlMs?: number;
+  /** Refuse with BUSY instead of waiting. */
+  try?: boolean;
+  /** Ends the wait. It has no say over the lease once that is granted. */
+  signal?: AbortSignal;
+  /** Told the caller's place in the queue, from 1, whenever the cluster reports it. */
+  queued?(position: number): void;
+}
+
+const trustedShare = 0.99; // allows for a clock that runs 1% slower than the leader's
+const timerSlackMs = 5;
+const minRenewalGapMs = 20;
+
+/**
+ * The right to a resource for a time. It renews itself until it is released. A process
+ * can be paused at any instant, so every write must carry the token.
+ */
+export class Lease {
+  readonly token: bigint;
+  /** From 0 to k-1 in a pool of k. */
+  readonly slot: number;
+
+  readonly #ending = new AbortController();
+  readonly #onClose = () => this.#end("the client is closed");
+  #expiry = -Infinity; // by performance.now(); the cluster cannot expire the lease before it
+  #wallExpiry = -Infinity; // that clock stands still while a machine is suspended
+  #timers: NodeJS.Timeout[] = [];
+
+  constructor(
+    private readonly session: Session,
+    readonly resource: ResourceInit,
+    private readonly ttlMs: number | undefined,
+    grant: Grant,
+    sent: number,
+  ) {
+    this.token = grant.token;
+    this.slot = grant.slot;
+    session.closed.addEventListener("abort", this.#onClose);
+    this.#extend(grant, sent);
+  }
+
+  /** Aborts before the lease can have expired. Reading it checks the clock, in case timers are late. */
+  get signal(): AbortSignal {
+    if (performance.now() >= this.#expiry || Date.now() >= this.#wallExpiry) this.#runOut();
+    return this.#ending.signal;
+  }
+
+  /** Makes a payment conditional on the lease. Add it to the terms' fences. */
+  get fence() {
+    return { resource: this.resource, token: this.token };
+  }
+
+  /** Writes the resource's value. The version must be one more than the present one. */
+  async put(version: bigint, data: Uint8Array, signal?: AbortSignal): Promise<Value> {
+    const { body } = await this.session.call({ case: "put", value: { ...this.fence, version, data } }, signal);
+    return body.value as Value;
+  }
+
+  /** Aborts the lease's signal, and then ends the lease. If that fails, the lease runs out. */
+  async release(signal?: AbortSignal): Promise<void> {
+    this.#end("the lease was released");
+    await this.session.call({ case: "release", value: this.fence }, signal);
+  }
+
+  // It counts from when the answered attempt was sent: the cluster cannot have stamped it before that.
+  #extend(grant: Grant, sent: number): void {
+    this.#expiry = Math.max(this.#expiry, sent + (Number(grant.validForUs) / 1000) * trustedShare - timerSlackMs);
+    const left = this.#expiry - performance.now();
+    this.#wallExpiry = Date.now() + left;
+    this.#timers.forEach(clearTimeout);
+    this.#timers = [setTimeout(() => this.#runOut(), Math.max(left, 0))];
+    if (left / 3 >= minRenewalGapMs) this.#timers.push(setTimeout(() => this.#renew(), left / 3));
+  }
+
+  async #renew(): Promise<void> {
+    try {
+      const { body, sent } = await this.session.call({ case: "renew", value: { ...this.fence, ttlMs: this.ttlMs } }, this.signal);
+      if (!this.signal.aborted) this.#extend(body.value as Grant, sent);
+    } catch (error) {
+      // After any other failure, what was granted still holds until it runs out.
+      const ended = [Code.STALE_TOKEN, Code.NOT_HOLDER, Code.REVOKED];
+      if (error instanceof TollgateError && ended.includes(error.code)) this.#end(`the lease was lost: ${error.detail}`);
+    }
+  }
+
+  #runOut(): void {
+    this.#end("the lease ran out before it could be renewed");
+  }
+
+  #end(why: string): void {
+    this.#timers.forEach(clearTimeout);
+    this.session.closed.removeEventListener("abort", this.#onClose);
+    this.#ending.abort(new Error(why));
+  }
+}
+
+export async function acquire(session: Session, resource: ResourceInit, options: LeaseOptions): Promise<Lease> {
+  const { ttlMs, signal } = options;
+  for (;;) {
+    const ticket = randomBytes(8).readBigUInt64BE() | 1n;
+    let position = 0;
+    try {
+      const waitLimitMs = options.try ? 0 : 2 ** 32 - 1;
+      let answer = await session.call({ case: "acquire", value: { resource, ticket, ttlMs, waitLimitMs } }, signal);
+      for (;;) {
+        const standing = answer.body.value as Standing;
+        if (standing.lease) return new Lease(session, resource, ttlMs, standing.lease, answer.sent);
+        position = standing.position;
+        options.queued?.(position);
+        answer = await session.call({ case: "await", value: { resource, ticket, wait: true } }, signal);
+      }
+    } catch (error) {
+      if (!(error instanceof TollgateError)) throw error;
+      // This process was silent for so long that it lost its place. It queues afresh.
+      if (error.code === Code.NOT_WAITING) continue;
+      if (position === 0 && !error.unknown) throw error;
+      // If withdrawing fails, the cluster drops the silent waiter by itself.
+      session.call({ case: "release", value: { resource, ticket } }, AbortSignal.timeout(5000)).catch(() => {});
+      if (position === 0 || !signal?.aborted) throw error.withFate(true);
+      throw new TollgateError(Code.BUSY, true, `gave up waiting at place ${position} in the queue`);
+    }
+  }
+}

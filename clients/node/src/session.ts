@@ -1,0 +1,131 @@
+import { setMaxListeners } from "node:events";
+import type { Credentials } from "./credentials.js";
+import { TollgateError } from "./errors.js";
+import type { Invitation, Welcome } from "./gen/tollgate/v1/clearing_pb.js";
+import { Code } from "./gen/tollgate/v1/types_pb.js";
+import { backoff, sleep, unlessAborted } from "./signals.js";
+import { type Answer, type RequestBody, Stream } from "./stream.js";
+
+// gRPC for Node sends no TCP keepalives, so an idle listener pings.
+const probeEveryMs = 10_000;
+// A server that says only "unavailable" for this long may be cut off from the rest.
+const firstPatienceMs = 1500;
+
+/** Keeps a stream to some server, and repeats requests until they are answered. */
+export class Session {
+  welcome?: Welcome;
+
+  readonly #closing = new AbortController();
+  readonly closed = this.#closing.signal;
+  readonly #prober?: NodeJS.Timeout;
+  #stream?: Stream;
+  #search?: Promise<Stream | undefined>;
+  #tried?: string;
+  #failure = "not sent";
+  #failingSince?: number;
+  #moves = 0;
+
+  constructor(
+    private readonly servers: string[],
+    private readonly credentials: Credentials,
+    private readonly invited?: (invitation: Invitation) => void,
+  ) {
+    setMaxListeners(0, this.closed);
+    if (invited) this.#prober = setInterval(() => this.#stream?.probe(), probeEveryMs);
+  }
+
+  close(): void {
+    this.#closing.abort(new Error("the client is closed"));
+    clearInterval(this.#prober);
+    this.#stream?.close();
+  }
+
+  /** Sends a request until it has a result, is refused for a lasting reason, or the signal aborts. */
+  async call(body: RequestBody, signal?: AbortSignal): Promise<Answer> {
+    // Once an attempt's fate is unknown, the call's is. Otherwise: attempt 1 is lost
+    // and commits, attempt 2 is refused, and the caller pays again under a new id.
+    let unknown = false;
+    for (let failures = 0; ; failures++) {
+      let stream: Stream | undefined;
+      try {
+        stream = await this.connection(signal);
+        const answer = await unlessAborted(stream.send(body), signal, this.closed);
+        if (!answer) throw new TollgateError(Code.UNAVAILABLE, true, `gave up waiting for ${stream.address}`);
+        [this.#failingSince, this.#moves] = [undefined, 0];
+        return answer;
+      } catch (error) {
+        if (!(error instanceof TollgateError)) throw error;
+        unknown ||= error.unknown;
+        if (stream && error.code === Code.UNAVAILABLE && !signal?.aborted) this.#doubt(stream);
+        if (!error.passing || !(await sleep(error.retryAfterMs + backoff(failures), signal, this.closed))) {
+          throw error.withFate(unknown);
+        }
+      }
+    }
+  }
+
+  /** Returns the stream in use, waiting for one if need be. */
+  async connection(signal?: AbortSignal): Promise<Stream> {
+    if (!signal?.aborted && !this.closed.aborted) {
+      if (this.#stream?.usable) return this.#stream;
+      this.#search ??= this.#findServer().finally(() => (this.#search = undefined));
+      const stream = await unlessAborted(this.#search, signal, this.closed);
+      if (stream) return stream;
+    }
+    throw new TollgateError(Code.UNAVAILABLE, false, this.closed.aborted ? "the client is closed" : `gave up: ${this.#failure}`);
+  }
+
+  // If a shard is down, moving cures nothing, so each further move waits twice as long.
+  #doubt(stream: Stream): void {
+    if (!stream.usable) return;
+    this.#failingSince ??= performance.now();
+    if (performance.now() - this.#failingSince < firstPatienceMs << Math.min(this.#moves, 4)) return;
+    this.#moves++;
+    stream.retire();
+  }
+
+  async #findServer(): Promise<Stream | undefined> {
+    for (let failures = 0; ; ) {
+      for (const address of this.#candidates()) {
+        if (failures > 3) await sleep(backoff(failures - 4), this.closed);
+        if (this.closed.aborted) return undefined;
+        try {
+          return await this.#connect(address, Math.min(1000 * 1.5 ** failures, 8000));
+        } catch (error) {
+          if (!(error instanceof TollgateError)) throw error;
+          if (error.code === Code.REVOKED || (!this.welcome && !error.passing)) throw error;
+          this.#failure = error.detail;
+          failures++;
+        }
+      }
+    }
+  }
+
+  async #connect(address: string, limitMs: number): Promise<Stream> {
+    this.#tried = address;
+    const stream = new Stream(address, this.credentials, this.invited);
+    const welcome = await unlessAborted(stream.welcome, AbortSignal.timeout(Math.round(limitMs)), this.closed);
+    if (!welcome) {
+      stream.close();
+      throw new TollgateError(Code.UNAVAILABLE, false, `${address} did not answer in time`);
+    }
+    [this.welcome, this.#stream, this.#failingSince, this.#failure] = [welcome, stream, undefined, "not sent"];
+    if (this.invited) {
+      // A listener comes back unasked, at a random moment so that not all come at once.
+      // Only revocation can make that fail, and the next call reports it.
+      stream.lost
+        .then(() => sleep(Math.random() * 200, this.closed))
+        .then(() => this.connection())
+        .catch(() => {});
+    }
+    return stream;
+  }
+
+  /** The known servers in random order, with the one tried last at the end. */
+  #candidates(): string[] {
+    return [...new Set([...this.servers, ...(this.welcome?.servers ?? [])])]
+      .map((address) => ({ address, rank: address === this.#tried ? 1 : Math.random() }))
+      .sort((a, b) => a.rank - b.rank)
+      .map(({ address }) => address);
+  }
+}

@@ -1,0 +1,120 @@
+// These tests need a cluster. node_test.go starts one, and says where it is.
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, Code, type Config, formatId, loadCredentials, parseId, type Payment, State, transfer } from "../src/index.js";
+
+const cluster: { dir: string; foreign: string; servers: string[]; pids: number[] } = JSON.parse(process.env.TEST_CLUSTER!);
+
+// Member 1 owns account 1, which opens with 1,000,000. Member 2 owns account 2.
+const customer = { member: 1, number: 1 };
+const ownPayment = transfer(1n, 2n, 1n, "EUR");
+
+function charge(amount: bigint) {
+  const { legs } = transfer(1n, 2n, amount, "EUR");
+  return { legs: [{ ...legs[0], signer: customer }, legs[1]] };
+}
+
+async function connect(t: TestContext, terminal: string, config: Partial<Config> = {}): Promise<Client> {
+  const credentials = loadCredentials(join(cluster.dir, "terminals", terminal));
+  const client = await Client.connect({ servers: cluster.servers, credentials, ...config });
+  t.after(() => client.close());
+  return client;
+}
+
+function deferred<T>() {
+  let resolve!: (value: T) => void;
+  return { promise: new Promise<T>((r) => (resolve = r)), resolve };
+}
+
+/** Freezes the client's server until the test ends. */
+function freezeServerOf(t: TestContext, client: Client): void {
+  const pid = cluster.pids[client.server - 1];
+  process.kill(pid, "SIGSTOP");
+  t.after(() => process.kill(pid, "SIGCONT"));
+}
+
+test("a payment moves money once, however often it is sent", async (t) => {
+  const client = await connect(t, "1.1");
+  const before = BigInt((await client.account(1n)).balance);
+  const id = client.newId(ownPayment);
+  assert.equal((await client.pay(id, ownPayment)).state, State.COMMITTED);
+  assert.equal((await client.pay(parseId(formatId(id)), ownPayment)).state, State.COMMITTED);
+  await assert.rejects(client.pay(id, transfer(1n, 2n, 2n, "EUR")), { code: Code.ID_REUSED, unknown: false });
+  await assert.rejects(client.pay(id, transfer(1n, 2n, 2n ** 64n, "EUR")), { code: Code.MALFORMED, unknown: false });
+  assert.equal(BigInt((await client.account(1n)).balance), before - 1n);
+});
+
+test("more payments at once than a batch or the terminal's quota holds", async (t) => {
+  const client = await connect(t, "1.1");
+  const payments = await Promise.all(Array.from({ length: 1500 }, () => client.pay(client.newId(ownPayment), ownPayment)));
+  assert.equal(payments.filter((p) => p.state === State.COMMITTED).length, 1500);
+});
+
+test("a participant votes, however slowly, and hears the outcome", async (t) => {
+  const heard = deferred<Payment>();
+  await connect(t, "1.1", {
+    vote: async ({ terms }) => terms!.legs[0].amount >= -100n && sleep(2500, true),
+    outcome: (_, payment) => heard.resolve(payment),
+  });
+  const shop = await connect(t, "2.1");
+  assert.equal((await shop.pay(shop.newId(charge(100n)), charge(100n))).state, State.COMMITTED);
+  assert.equal((await heard.promise).state, State.COMMITTED);
+  assert.equal((await shop.pay(shop.newId(charge(101n)), charge(101n))).reason, Code.DECLINED);
+});
+
+test("giving up on a pending payment is unknown, and cancel settles it", async (t) => {
+  const shop = await connect(t, "2.1");
+  const id = shop.newId(charge(5n));
+  await shop.propose(id, charge(5n));
+  await assert.rejects(shop.pay(id, charge(5n), AbortSignal.timeout(1500)), { unknown: true });
+  assert.equal((await shop.cancel(id)).reason, Code.CANCELLED);
+});
+
+test("authorise, then capture", async (t) => {
+  const client = await connect(t, "1.1");
+  const id = client.newId(ownPayment);
+  assert.equal((await client.propose(id, { ...ownPayment, voteLater: true })).state, State.PENDING);
+  assert.equal((await client.capture(id)).state, State.COMMITTED);
+});
+
+test("a lease renews itself, excludes, hands over and fences", async (t) => {
+  const [first, second] = [await connect(t, "1.1"), await connect(t, "1.2")];
+  const job = { name: "job" };
+  const held = await first.acquire(job, { ttlMs: 2000 });
+  await assert.rejects(second.acquire(job, { try: true }), { code: Code.BUSY, unknown: false });
+  await assert.rejects(second.acquire(job, { signal: AbortSignal.timeout(2500) }), { code: Code.BUSY });
+  assert.equal(held.signal.aborted, false);
+  await held.put(1n, Buffer.from("first"));
+
+  const queued = deferred<number>();
+  const waiting = second.acquire(job, { queued: queued.resolve });
+  await queued.promise;
+  await held.release();
+  const next = await waiting;
+  assert.ok(held.signal.aborted && next.token > held.token);
+  await assert.rejects(held.put(2n, Buffer.from("stale")), { code: Code.STALE_TOKEN });
+  assert.equal(Buffer.from((await second.get(job)).data).toString(), "first");
+  for (const [client, lease, state] of [[first, held, State.ABORTED], [second, next, State.COMMITTED]] as const) {
+    assert.equal((await client.pay(client.newId(ownPayment), { ...ownPayment, fences: [lease.fence] })).state, state);
+  }
+});
+
+test("a holder that was paused knows before any timer has run", async (t) => {
+  const lease = await (await connect(t, "1.1")).acquire({ name: "paused" }, { ttlMs: 1000 });
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1000);
+  assert.ok(lease.signal.aborted);
+});
+
+test("revoked and foreign credentials are refused", async (t) => {
+  await assert.rejects(connect(t, "9.9"), { code: Code.REVOKED, unknown: false });
+  await assert.rejects(connect(t, "1.1", { credentials: loadCredentials(cluster.foreign) }), { code: Code.NOT_PERMITTED });
+});
+
+test("a frozen server is left for one that the client was never given", async (t) => {
+  const client = await connect(t, "1.1", { servers: [cluster.servers[0]] });
+  freezeServerOf(t, client);
+  assert.equal((await client.pay(client.newId(ownPayment), ownPayment)).state, State.COMMITTED);
+  assert.notEqual(client.server, 1);
+});
