@@ -28,10 +28,7 @@ func TestCommands(t *testing.T) {
 			}
 			sh := newShell(t, env...)
 			sh.run(step{command: `tollgate context save test --cluster "$CLUSTER" >/dev/null`})
-			sh.run(step{command: `eventually() { for _ in {1..300}; do eval "$1" &>/dev/null && return; sleep 0.1; done; false; }`})
-			for _, s := range parseSteps(read(t, filepath.Join("testdata", name+".txt"))) {
-				sh.run(s)
-			}
+			sh.play(read(t, filepath.Join("testdata", name+".txt")))
 			c.Thaw(c.Servers()...)
 		})
 	}
@@ -53,4 +50,22 @@ func TestStepsAcceptOnlyWhatTheySay(t *testing.T) {
 			t.Errorf("%+v: got %v", test, got)
 		}
 	}
+}
+
+func TestVouchLetsARebootedServerRejoinWithoutItsDeadPeer(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Shards: 1, Replicas: 3})
+	c.Kill(3)
+	noError(t, c.DropWitness(2))
+	noError(t, c.Restart(2))
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
+$ eventually 'tollgate status | grep "^server 2: .*vouch"'
+$ tollgate account open 7 --owner 1 --currency EUR --timeout 2s
+tollgate: ... (unavailable): ...
+[exit ...]
+$ tollgate vouch 2
+vouched for server 2
+$ tollgate account open 7 --owner 1 --currency EUR
+account 7 is open
+`)
 }

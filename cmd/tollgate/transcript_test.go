@@ -100,6 +100,15 @@ func (sh *shell) start(command string) (in io.Writer, out *bufio.Scanner, stop f
 	return in, bufio.NewScanner(output), stop
 }
 
+// play runs a transcript, which may wait for a command to succeed with `eventually`.
+func (sh *shell) play(transcript string) {
+	sh.t.Helper()
+	sh.run(step{command: `eventually() { for _ in {1..300}; do eval "$1" &>/dev/null && return; sleep 0.1; done; false; }`})
+	for _, s := range parseSteps(transcript) {
+		sh.run(s)
+	}
+}
+
 func (sh *shell) run(s step) {
 	sh.t.Helper()
 	const end = "=== exit "
