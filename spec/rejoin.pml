@@ -24,6 +24,9 @@ promise(NobodyIsShutOut);       /* running replicas do not ignore each other for
 #ifndef RESTARTS
 #define RESTARTS 1      /* reboots, old disks and empty disks, in all */
 #endif
+#ifndef VICTIMS
+#define VICTIMS N       /* how many of the replicas can restart */
+#endif
 #ifndef HOLDS
 #define HOLDS true      /* which messages the network can hold back, one at a time */
 #endif
@@ -358,7 +361,7 @@ active proctype shard() {
 		:: r != peer && M.leader            -> send(Append, D.log)
 		:: r != peer && M.leader            -> send(Heartbeat, MIN(M.match[peer], M.commit))
 		:: r != peer && D.rejoining         -> send(Ask, 0); m.nonce = D.nonce[r]
-		:: r == peer && restarts < RESTARTS -> restart()
+		:: r == peer && r < VICTIMS && restarts < RESTARTS -> restart()
 		:: r + peer == 0 && restarts < RESTARTS && len(oldCopy) == 0 -> oldCopy ! D
 		:: r + peer == 0 && len(held) > 0   -> held ? m
 		:: else
