@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+)
+
+func TestSearchClosesInFromEitherSide(t *testing.T) {
+	for _, limit := range []float64{120, 3_999, 4_000, 70_000} {
+		var best float64
+		_ = search(4_000, func(rate float64) (bool, error) {
+			if rate <= limit {
+				best = max(best, rate)
+			}
+			return rate <= limit, nil
+		})
+		if best < limit*0.9 {
+			t.Errorf("the limit is %v, but the search reached only %v", limit, best)
+		}
+	}
+}
+
+// A slowLedger does one transfer at a time.
+type slowLedger struct {
+	turn     chan struct{}
+	takes    time.Duration
+	accounts int
+	moved    map[int64]int64
+}
+
+func (l *slowLedger) pay(_ context.Context, t transfer) error {
+	time.Sleep(t.vote)
+	l.turn <- struct{}{}
+	defer func() { <-l.turn }()
+	time.Sleep(l.takes)
+	l.moved[t.payer] -= t.amount
+	l.moved[t.payee] += t.amount
+	return nil
+}
+
+func (l *slowLedger) balances(_ context.Context, each func(account, balance int64)) error {
+	for account := int64(1); account <= int64(l.accounts); account++ {
+		each(account, workload.OpeningBalance+l.moved[account])
+	}
+	return nil
+}
+
+func TestDriver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, err := workload.Load(filepath.Join("workloads", "zipf-vote.yaml"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.SetAccounts(1_000)
+		l := &slowLedger{make(chan struct{}, 1), 10 * time.Millisecond, w.Size.Accounts, map[int64]int64{}}
+		d := newDriver(l, &yard{}, w)
+
+		if got, _ := d.try(t.Context(), 10); !got.passed() || got.P50 != 10 {
+			t.Errorf("a light load should wait 10 ms besides the vote: %v", got)
+		}
+		if got, _ := d.try(t.Context(), 95); got.passed() {
+			t.Errorf("time spent queueing should count: %v", got)
+		}
+		if got, _ := d.try(t.Context(), 400); !got.swamped() {
+			t.Errorf("four times the capacity should swamp it: %v", got)
+		}
+
+		if err := d.audit(t.Context()); err != nil {
+			t.Error(err)
+		}
+		l.moved[7]++
+		if err := d.audit(t.Context()); err == nil || !strings.Contains(err.Error(), "account 7 ") {
+			t.Errorf("the audit missed a wrong balance: %v", err)
+		}
+	})
+}

@@ -1,0 +1,165 @@
+// Command bench runs the same transfers against etcd, PostgreSQL and Tollgate in
+// turn, and finds the best rate of each. Run it in this folder: go run .
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+)
+
+// A system is one of the things compared, set up for one workload.
+type system interface {
+	// try offers the workload at one rate.
+	try(ctx context.Context, rate float64) (trial, error)
+	// audit checks every balance against the payments that were confirmed.
+	audit(ctx context.Context) error
+}
+
+type contender struct {
+	name      string
+	firstRate float64 // where the search starts; it goes either way
+	start     func(context.Context, *yard, *workload.Workload) (system, error)
+}
+
+var contenders = []contender{
+	{"etcd", 4_000, startEtcdLedger},
+	{"postgres", 4_000, startPostgresLedger},
+	{"tollgate", 32_000, startTollgate},
+}
+
+var (
+	systems   = flag.String("systems", "etcd,postgres,tollgate", "the systems to run")
+	workloads = flag.String("workloads", "uniform,zipf,uniform-vote,zipf-vote", "the files in workloads/ to run")
+	waiters   = flag.String("waiters", "100,5000", "the queues for which to time etcd's lock")
+	duration  = flag.Duration("duration", 10*time.Second, "the measured length of each trial")
+	fixedRate = flag.Float64("rate", 0, "offer only this rate, instead of searching")
+	accounts  = flag.Int("accounts", 0, "use this many accounts, instead of the workload's")
+	output    = flag.String("out", "", "append every trial to this file, as lines of JSON")
+)
+
+func main() {
+	log.SetFlags(log.Ltime)
+	flag.Parse()
+	debug.SetGCPercent(400) // keeps the generator's own pauses out of the figures
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := run(ctx); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context) error {
+	var chosen []contender
+	for _, name := range list(*systems) {
+		i := slices.IndexFunc(contenders, func(c contender) bool { return c.name == name })
+		if i < 0 {
+			return fmt.Errorf("no system %q: choose from %s", name, flag.Lookup("systems").DefValue)
+		}
+		chosen = append(chosen, contenders[i])
+	}
+
+	var summary strings.Builder
+	defer func() { fmt.Print(summary.String()) }()
+	for _, name := range list(*workloads) {
+		for _, c := range chosen {
+			trials, err := measure(ctx, c, name)
+			if err != nil {
+				return fmt.Errorf("%s, %s: %w", c.name, name, err)
+			}
+			fmt.Fprintf(&summary, "%-8s %-12s %s\n", c.name, name, summarise(trials))
+		}
+	}
+
+	if !slices.Contains(list(*systems), "etcd") {
+		return nil
+	}
+	for _, text := range list(*waiters) {
+		n, err := strconv.Atoi(text)
+		if err != nil || n < 1 {
+			return fmt.Errorf("-waiters has %q: give positive numbers", text)
+		}
+		rate, err := etcdHandoffs(ctx, n, *duration)
+		if err != nil {
+			return fmt.Errorf("etcd's lock, %d waiters: %w", n, err)
+		}
+		fmt.Fprintf(&summary, "etcd     lock         %.0f handoffs/s with %d waiters\n", rate, n)
+		if err := record(map[string]any{"system": "etcd", "workload": "lock", "waiters": n, "handoffs_per_s": rate}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// measure runs one workload on a fresh copy of one system.
+func measure(ctx context.Context, c contender, name string) ([]trial, error) {
+	w, err := workload.Load(filepath.Join("workloads", name+".yaml"))
+	if err != nil {
+		return nil, err
+	}
+	w.Duration = *duration
+	if *accounts > 0 {
+		w.SetAccounts(*accounts)
+	}
+
+	y, err := newYard()
+	if err != nil {
+		return nil, err
+	}
+	defer y.close()
+	s, err := c.start(ctx, y, w)
+	if err != nil {
+		return nil, err
+	}
+	syscall.Sync() // so that no trial waits for the setup's writes
+
+	var trials []trial
+	passes := func(rate float64) (bool, error) {
+		t, err := s.try(ctx, rate)
+		if err != nil {
+			return false, err
+		}
+		t.System, t.Workload, t.Rate = c.name, name, rate
+		log.Printf("%s %s: %v", c.name, name, t)
+		trials = append(trials, t)
+		return t.passed(), record(t)
+	}
+	if *fixedRate > 0 {
+		_, err = passes(*fixedRate)
+	} else {
+		err = search(c.firstRate, passes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return trials, s.audit(ctx)
+}
+
+func record(result any) error {
+	if *output == "" {
+		return nil
+	}
+	file, err := os.OpenFile(*output, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(file).Encode(result), file.Close())
+}
+
+func list(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return r == ',' })
+}
