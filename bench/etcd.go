@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,7 @@ const (
 	etcdMembers     = 3
 	etcdConnections = 8
 	etcdLoadBatch   = 5_000
+	etcdBackoff     = 100 * time.Millisecond
 )
 
 // etcdClients are connections to the leader, which saves each request a hop.
@@ -165,11 +167,17 @@ func (l *etcdLedger) advance(ctx context.Context, t transfer, version int, state
 		conditions = append(conditions, etcd.Compare(etcd.ModRevision(string(found.Key)), "=", found.ModRevision))
 		writes = append(writes, etcd.OpPut(string(found.Key), strconv.FormatInt(balance+c.amount, 10)))
 	}
-	written, err := client.Txn(ctx).If(conditions...).Then(writes...).Commit()
-	if err == nil && !written.Succeeded {
-		return errors.New("a conflict, though transfers take turns: has the leader changed?")
+	for {
+		written, err := client.Txn(ctx).If(conditions...).Then(writes...).Commit()
+		switch {
+		case errors.Is(err, rpctypes.ErrTooManyRequests): // refused, with no effect
+			time.Sleep(etcdBackoff)
+		case err == nil && !written.Succeeded:
+			return errors.New("a conflict, though transfers take turns: has the leader changed?")
+		default:
+			return err
+		}
 	}
-	return err
 }
 
 func (l *etcdLedger) balances(ctx context.Context, each func(account, balance int64)) error {
