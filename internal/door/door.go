@@ -104,7 +104,7 @@ func (d *Door) Serve(l net.Listener) error {
 func (d *Door) Stop(ctx context.Context) {
 	d.beginStop()
 	d.health.Shutdown()
-	d.sayLeave()
+	d.SayLeave()
 
 	var gone sync.WaitGroup
 	defer gone.Wait()
@@ -143,7 +143,8 @@ func sleep(ctx context.Context, d time.Duration) bool {
 // Leaving reports whether the door is draining or stopping.
 func (d *Door) Leaving() bool { return d.draining.Load() || d.stopping.Err() != nil }
 
-func (d *Door) sayLeave() {
+// SayLeave asks the terminals that are here now to move to another door.
+func (d *Door) SayLeave() {
 	for _, c := range d.allCallers() {
 		for _, s := range c.allSessions() {
 			s.out.post(func(m *mail) { m.leave = true })

@@ -93,7 +93,7 @@ func (d *Door) drain(ctx context.Context, on bool) *domain.Problem {
 	serving := healthpb.HealthCheckResponse_SERVING
 	if on {
 		serving = healthpb.HealthCheckResponse_NOT_SERVING
-		d.sayLeave()
+		d.SayLeave()
 	}
 	d.health.SetServingStatus("", serving)
 	if p := problemOf(d.Backend.ShunLeadership(ctx, on)); p != nil {

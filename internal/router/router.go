@@ -21,6 +21,8 @@ const (
 	maxHold    = 1200 * time.Millisecond
 	holdMargin = 300 * time.Millisecond
 	retryAfter = 100 * time.Millisecond
+	// strandedAfter counts from when the mesh has given the last leader up.
+	strandedAfter = 300 * time.Millisecond
 )
 
 // Terminals is the door, as the router pushes to it. Neither method may block.
@@ -42,6 +44,7 @@ type Router struct {
 	calls    []*pending
 	firstTag uint64
 	shards   []shardState
+	everLed  bool // some shard has had a leader within reach
 
 	present map[domain.TerminalID]struct{}
 	moved   []domain.TerminalID // since the leaders were last told
@@ -109,6 +112,15 @@ func leaderless(shard domain.ShardID) *domain.Problem {
 func (r *Router) led(shard domain.ShardID) bool {
 	leader := r.shards[shard].leader
 	return leader.Server != 0 && leader == r.mesh.Leader(shard) && r.mesh.Alive(leader.Server)
+}
+
+// Stranded reports whether every shard's leader has gone out of reach, for
+// longer than an election explains.
+func (r *Router) Stranded() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := r.clock.Now()
+	return r.everLed && !slices.ContainsFunc(r.shards, func(s shardState) bool { return now-s.ledAt < strandedAfter })
 }
 
 func (r *Router) send(i int, now time.Duration) {
@@ -207,7 +219,7 @@ func (r *Router) tick() (overdue []*pending) {
 		if s.lapsed { // its leader was only quiet, and calls have gathered
 			r.sendCalls(shard, false)
 		}
-		s.ledAt, s.lapsed = now, false
+		s.ledAt, s.lapsed, r.everLed = now, false, true
 	}
 	r.tellPresence()
 	return overdue

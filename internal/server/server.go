@@ -147,8 +147,17 @@ func (s *server) runReplica(ctx context.Context) error {
 }
 
 func (s *server) tickDoor(ctx context.Context) {
+	wasStranded := false
 	for ticks := time.Tick(node.DoorTick); ctx.Err() == nil; <-ticks {
 		s.node.TickDoor()
+		// A voter that only listens would never learn that this server is cut off.
+		// It is told once, so that it may come back if the others are no better.
+		stranded := s.node.Router.Stranded()
+		if stranded && !wasStranded {
+			s.Log.Warn("no leader is within reach; sending terminals elsewhere")
+			s.door.SayLeave()
+		}
+		wasStranded = stranded
 	}
 }
 
