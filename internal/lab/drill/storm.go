@@ -59,6 +59,8 @@ func (r *run) stormWorkload() *workload.Workload {
 	w.SetAccounts(sized(r, 20_000, 500_000))
 	w.Size.Terminals = sized(r, 120, 4000)
 	w.Pools.Rate, w.Reads = nil, workload.Reads{}
+	// If nobody gave up, each second of the storm would leave nearly three of backlog, whatever the servers did.
+	w.Patience = 5 * time.Second
 	return w
 }
 

@@ -61,6 +61,7 @@ type call struct {
 	request Request
 	done    func(Answer)
 	pause   time.Duration // the ceiling of the last pause
+	until   time.Duration // no retry starts later; zero for no limit
 	// These are about the present attempt.
 	sent time.Duration
 	mark uint64
@@ -88,6 +89,16 @@ func (l *Line) Call(request Request, done func(Answer)) {
 	l.attempt(&call{request: request, done: done})
 }
 
+// CallWithin is Call for a caller that retries only for so long, and then is done
+// with no answer. Zero is for ever.
+func (l *Line) CallWithin(patience time.Duration, request Request, done func(Answer)) {
+	c := &call{request: request, done: done}
+	if patience > 0 {
+		c.until = l.config.Agenda.now() + patience
+	}
+	l.attempt(c)
+}
+
 // Do is Call for those who can wait. It returns nil if the line was closed.
 func (l *Line) Do(request Request) *pb.Response {
 	answered := make(chan *pb.Response, 1)
@@ -112,7 +123,12 @@ func (l *Line) attempt(c *call) {
 
 // retry makes another attempt after a pause.
 func (l *Line) retry(c *call, atLeast time.Duration) {
-	l.config.Agenda.After(atLeast+nextPause(&c.pause), func() { l.attempt(c) })
+	agenda, pause := l.config.Agenda, atLeast+nextPause(&c.pause)
+	if c.until != 0 && agenda.now()+pause > c.until {
+		agenda.After(0, func() { c.done(nil) }) // the caller may hold the lock
+		return
+	}
+	agenda.After(pause, func() { l.attempt(c) })
 }
 
 func nextPause(ceiling *time.Duration) time.Duration {

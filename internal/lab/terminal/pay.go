@@ -36,7 +36,7 @@ func (t *terminal) pay(op *operation) {
 // decide sends a request, asks for the status while the payment is pending, ends the operation and calls done.
 func (t *terminal) decide(op *operation, id *pb.PaymentId, request line.Request, done func()) {
 	asked := t.host.now()
-	op.line.Call(request, func(a line.Answer) {
+	op.line.CallWithin(t.host.plan.Patience, request, func(a line.Answer) {
 		switch a.State() {
 		case pb.State_STATE_PENDING:
 			t.host.agenda.After(asked+minPollGap-t.host.now(), func() { t.decide(op, id, statusRequest(id, true), done) })

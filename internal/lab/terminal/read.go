@@ -8,7 +8,7 @@ import (
 func (t *terminal) readBalance(op *operation) {
 	_, account := t.host.plan.BalanceRead(op.Number)
 	read := &pb.GetAccountRequest{Account: uint64(account)}
-	op.line.Call(line.Encode(&pb.Request{Body: &pb.Request_GetAccount{GetAccount: read}}), func(a line.Answer) {
+	op.line.CallWithin(t.host.plan.Patience, line.Encode(&pb.Request{Body: &pb.Request_GetAccount{GetAccount: read}}), func(a line.Answer) {
 		op.end(resultOf(a))
 		op.finish()
 	})
@@ -23,7 +23,7 @@ func (t *terminal) readStatus(op *operation) {
 		_, anchor := t.host.plan.BalanceRead(op.Number)
 		id = t.host.paymentID(t.party, anchor, ^op.Number, op.Due)
 	}
-	op.line.Call(statusRequest(id, false), func(a line.Answer) {
+	op.line.CallWithin(t.host.plan.Patience, statusRequest(id, false), func(a line.Answer) {
 		if !proposed && a.Problem().GetCode() == pb.Code_CODE_NOT_FOUND {
 			op.end(Succeeded)
 		} else {

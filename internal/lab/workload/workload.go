@@ -20,6 +20,8 @@ type Workload struct {
 	// Warmup is traffic before the measured Duration. It is checked, not timed.
 	Warmup   time.Duration `yaml:"warmup"`
 	Duration time.Duration `yaml:"duration"`
+	// Patience is how long a proposal or a read is retried. Zero is for ever.
+	Patience time.Duration `yaml:"patience"`
 	// GatewayPace is the least time between a gateway's batches. It is part of the wait.
 	GatewayPace time.Duration `yaml:"gateway_pace"`
 
