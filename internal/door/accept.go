@@ -127,8 +127,9 @@ func (h *handshakes) closeAll() {
 // A socket lies under TLS, and meters what is read.
 type socket struct {
 	net.Conn
-	door   *Door
-	caller *caller // nil during the handshake
+	door    *Door
+	caller  *caller // nil during the handshake
+	drained bool    // the last read took all that there was
 
 	handshake *list.Element
 	accepted  time.Duration
@@ -140,11 +141,13 @@ func (s *socket) Read(b []byte) (int, error) {
 	if s.caller == nil {
 		return s.readHandshake(b)
 	}
-	n, err := s.Conn.Read(b)
-	// This slows every kind of flood, also those that never amount to a request.
-	if debt := s.caller.chargeBytes(n, s.door.now()); debt > 0 {
-		time.Sleep(debt)
+	if s.drained {
+		time.Sleep(s.caller.readPause(s.door.now()))
 	}
+	n, err := s.Conn.Read(b)
+	s.drained = n < len(b)
+	// This slows every kind of flood, also those that never amount to a request.
+	time.Sleep(s.caller.chargeRead(n, s.door.now()))
 	return n, err
 }
 

@@ -15,7 +15,12 @@ const (
 	// any case a full batch a second.
 	bytesPerRequest = 256
 	// readCost is the least that one read is charged, since dribbled bytes cost a system call each.
-	readCost = 128
+	readCost = 256
+	// A caller may be refused at its rate over refusalCost, and in any case a full batch a second.
+	refusalCost = 8
+	// For gatherUntil after a refusal, a caller's connections are read every gatherFor.
+	gatherFor   = 25 * time.Millisecond
+	gatherUntil = 250 * time.Millisecond
 	// maxReceiving is how many plain calls of one caller are read at once. The
 	// others hold no more than their flow-control windows.
 	maxReceiving = 8
@@ -38,6 +43,8 @@ type caller struct {
 	inFlight  int // by weight
 	requests  bucket
 	bytes     bucket
+	refusals  bucket
+	refusedAt time.Duration
 	passes    passes
 }
 
@@ -61,17 +68,40 @@ func (b *bucket) try(n, perSecond int, now time.Duration) time.Duration {
 	return debt
 }
 
-func (c *caller) chargeBytes(n int, now time.Duration) time.Duration {
+// chargeRead returns how long a connection must wait before it acts on what it has read.
+func (c *caller) chargeRead(bytes int, now time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.bytes.take(max(n, readCost), max(c.limits.RequestsPerSecond*bytesPerRequest, maxMessage), now)
+	return c.bytes.take(max(bytes, readCost), max(c.limits.RequestsPerSecond*bytesPerRequest, maxMessage), now)
 }
 
-// chargePing returns the debt that a batch with no requests leaves.
+// chargeRefusals returns how long a stream must go unread. Refusing costs the
+// door too, so a caller that ignores refusals is made to wait for them.
+func (c *caller) chargeRefusals(n int, now time.Duration) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.refusedAt = now
+	return c.refusals.take(n, c.refusalRate(), now)
+}
+
+// chargePing is chargeRefusals for an empty batch, which does no work either.
 func (c *caller) chargePing(now time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.requests.take(1, c.limits.RequestsPerSecond, now)
+	return c.refusals.take(1, c.refusalRate(), now)
+}
+
+func (c *caller) refusalRate() int { return max(c.limits.RequestsPerSecond/refusalCost, maxBatch) }
+
+// readPause returns how long a connection rests between reads. While its requests
+// are being refused they gather, so that one read and one write serve many.
+func (c *caller) readPause(now time.Duration) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.refusedAt == 0 || now-c.refusedAt > gatherUntil {
+		return 0
+	}
+	return gatherFor
 }
 
 // connect files a connection under its caller.
@@ -175,7 +205,7 @@ func (d *Door) forgetIdle(now time.Duration) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		return len(c.conns)+c.streams+c.calls+c.inFlight+len(c.passes.held) == 0 &&
-			time.Duration(max(c.requests, c.bytes)) <= now
+			time.Duration(max(c.requests, c.bytes, c.refusals)) <= now
 	})
 }
 

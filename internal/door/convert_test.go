@@ -41,10 +41,10 @@ func TestCodesAndStatesMatchTheAPI(t *testing.T) {
 }
 
 const (
-	goodID    = `id {anchor: 1 key: "0123456789abcdef"}`
-	fullTerms = `legs {account: 1 amount: -5 currency: "EUR" signer {member: 2 number: 1}} legs {account: 2 amount: 5 currency: "EUR"}
-		voters {member: 3 number: 4} fences {resource {owner: 1 name: "a"} token: 9 holder {member: 1 number: 1}}
-		vote_timeout_ms: 70 memo: "m" vote_later: true`
+	goodID        = `id {anchor: 1 key: "0123456789abcdef"}`
+	unfencedTerms = `legs {account: 1 amount: -5 currency: "EUR" signer {member: 2 number: 1}} legs {account: 2 amount: 5 currency: "EUR"}
+		voters {member: 3 number: 4} vote_timeout_ms: 70 memo: "m" vote_later: true`
+	fullTerms = unfencedTerms + ` fences {resource {owner: 1 name: "a"} token: 9 holder {member: 1 number: 1}}`
 )
 
 func TestTermsComeBackUnchanged(t *testing.T) {

@@ -31,7 +31,7 @@ const (
 func (d *Door) newGRPC() *grpc.Server {
 	server := grpc.NewServer(
 		grpc.Creds(greeted{insecure.NewCredentials()}),
-		grpc.ForceServerCodecV2(lenientCodec{encoding.GetCodecV2(protocodec.Name)}),
+		grpc.ForceServerCodecV2(doorCodec{encoding.GetCodecV2(protocodec.Name)}),
 		grpc.StreamInterceptor(d.countStream),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxRecvMsgSize(maxMessage),
@@ -111,7 +111,13 @@ func (s gatedStream) RecvMsg(m any) error {
 func (d *Door) servePlain(m method) grpc.StreamHandler {
 	return func(_ any, stream grpc.ServerStream) error {
 		in := m.input.New().Interface()
-		if err := receive(stream, in); err != nil {
+		request := parcel{decode: func(data []byte) *domain.Problem {
+			if proto.Unmarshal(data, in) != nil {
+				return undecodable(string(m.Input().Name()))
+			}
+			return nil
+		}}
+		if err := request.receive(stream); err != nil {
 			return err
 		}
 		out, p := d.plain(stream.Context(), connOf(stream.Context()).caller(), m, in)
@@ -138,30 +144,40 @@ func connOf(ctx context.Context) *conn {
 	return p.AuthInfo.(*conn)
 }
 
-// A parcel brings a decoding error to the handler. Left to itself gRPC would
-// call it an internal error, with no Problem.
+// A parcel decodes itself, and brings any failure to the handler. Left to itself
+// gRPC would call that an internal error, with no Problem.
 type parcel struct {
-	message proto.Message
-	err     error
+	decode  func([]byte) *domain.Problem
+	problem *domain.Problem
 }
 
-type lenientCodec struct{ encoding.CodecV2 }
+// doorCodec adds parcels and encoders to the protobuf codec.
+type doorCodec struct{ encoding.CodecV2 }
 
-func (c lenientCodec) Unmarshal(data mem.BufferSlice, v any) error {
-	if p, ok := v.(*parcel); ok {
-		p.err = c.CodecV2.Unmarshal(data, p.message)
-		return nil
+func (c doorCodec) Unmarshal(data mem.BufferSlice, v any) error {
+	p, ok := v.(*parcel)
+	if !ok {
+		return c.CodecV2.Unmarshal(data, v)
 	}
-	return c.CodecV2.Unmarshal(data, v)
+	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer whole.Free()
+	p.problem = p.decode(whole.ReadOnlyData())
+	return nil
 }
 
-func receive(stream grpc.ServerStream, m proto.Message) error {
-	p := parcel{message: m}
-	if err := stream.RecvMsg(&p); err != nil {
+func (c doorCodec) Marshal(v any) (mem.BufferSlice, error) {
+	if e, ok := v.(*encoder); ok {
+		return mem.BufferSlice{mem.Copy(e.data, mem.DefaultBufferPool())}, nil
+	}
+	return c.CodecV2.Marshal(v)
+}
+
+func (p *parcel) receive(stream grpc.ServerStream) error {
+	if err := stream.RecvMsg(p); err != nil {
 		return err
 	}
-	if p.err != nil {
-		return statusOf(domain.Refuse(domain.Malformed, "these bytes are not a %s: encode it as the proto files say", proto.MessageName(m)))
+	if p.problem != nil {
+		return statusOf(p.problem)
 	}
 	return nil
 }

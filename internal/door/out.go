@@ -16,16 +16,6 @@ import (
 
 // This file turns answers into the API's messages.
 
-func (m *mail) batch() *pb.ServerBatch {
-	return &pb.ServerBatch{
-		Welcome:     m.welcome,
-		Responses:   each(m.responses, responseOut),
-		Invitations: each(m.invitations, invitationOut),
-		Outcomes:    each(m.outcomes, paymentOut),
-		Leave:       m.leave,
-	}
-}
-
 func responseOut(r response) *pb.Response {
 	out := &pb.Response{Tag: r.tag}
 	switch m := answerOut(r.answer).(type) {
@@ -90,12 +80,14 @@ func answerOut(answer call.Answer) proto.Message {
 }
 
 func problemOut(p *domain.Problem) *pb.Problem {
-	out := &pb.Problem{Fate: pb.Fate_FATE_REFUSED, Code: pb.Code(p.Reason), RetryAfterMs: millisOut(p.RetryAfter),
-		Message: strings.ToValidUTF8(p.Message, "?")}
+	return &pb.Problem{Fate: fateOut(p), Code: pb.Code(p.Reason), Message: strings.ToValidUTF8(p.Message, "?"), RetryAfterMs: millisOut(p.RetryAfter)}
+}
+
+func fateOut(p *domain.Problem) pb.Fate {
 	if p.Unknown {
-		out.Fate = pb.Fate_FATE_UNKNOWN
+		return pb.Fate_FATE_UNKNOWN
 	}
-	return out
+	return pb.Fate_FATE_REFUSED
 }
 
 func paymentOut(p *domain.Payment) *pb.Payment {

@@ -133,10 +133,11 @@ func (o *outbox) stuck(now time.Duration) bool {
 	return o.since != 0 && now-o.since > stuckAfter
 }
 
-// write sends batches until nothing is due. spare is empty mail whose lists it may fill.
-func (o *outbox) write(spare *mail) {
+// write sends batches until nothing is due. It reuses the writer's spare mail and encoder.
+func (o *outbox) write(spare *mail, e *encoder) {
 	for o.take(spare) {
-		err := o.session.stream.SendMsg(spare.batch())
+		e.batch(spare)
+		err := o.session.stream.SendMsg(e)
 		clear(spare.responses)
 		clear(spare.invitations)
 		clear(spare.outcomes)
@@ -209,8 +210,9 @@ func (w *writers) start(s *session) {
 
 func (w *writers) run(s *session) {
 	var spare mail
+	var e encoder
 	for s != nil {
-		s.out.write(&spare)
+		s.out.write(&spare, &e)
 		s = w.next()
 	}
 }

@@ -99,7 +99,11 @@ func (r *request) classify() {
 		}
 	case *call.Vote:
 		r.held, r.mayHaveWaited = k.Wait, k.Wait
-	case *call.Status, *call.Acquire:
+	case *call.Status:
+		r.rank, r.held, r.mayHaveWaited = shedFirst, k.Wait, k.Wait
+	case *call.Await:
+		r.mayHaveWaited = k.Wait
+	case *call.Acquire:
 		r.rank = shedFirst
 	case *call.Statement, *call.Inspect:
 		r.weight = bulky
@@ -184,7 +188,7 @@ func (r *request) finish(answer call.Answer) {
 // measure passes on what an answer's delay says of its shard.
 func (r *request) measure(answer call.Answer) {
 	d := r.door
-	telling := len(r.shards) > 0 && !call.Reads(r.call) && !r.caller.id.Operator()
+	telling := len(r.shards) > 0 && !r.caller.id.Operator()
 	switch a := answer.(type) {
 	case *domain.Problem:
 		if a.Reason == domain.Unavailable {

@@ -2,7 +2,6 @@ package door
 
 import (
 	"io"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -10,28 +9,29 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-const (
-	maxBatch = 1024
-	// maxPenalty is the longest that a stream goes unread after a batch that was over its quota.
-	maxPenalty = 100 * time.Millisecond
-)
+const maxBatch = 1024
 
 // A session is one Connect stream. Its only goroutine of its own is gRPC's handler, which reads.
 type session struct {
 	door   *Door
 	conn   *conn
 	stream grpc.ServerStream
+	in     parcel
+	batch  batch // the one being taken
 	out    outbox
 }
 
 func (d *Door) serveSession(_ any, stream grpc.ServerStream) error {
 	s := &session{door: d, conn: connOf(stream.Context()), stream: stream}
 	s.out.init(s)
-	batch := new(pb.ClientBatch)
-	if err := s.receive(batch); err != nil {
+	s.in.decode = func(data []byte) (p *domain.Problem) {
+		s.batch, p = d.batchIn(s.conn.caller().id, data)
+		return p
+	}
+	if err := s.receive(); err != nil {
 		return ignoreEOF(err)
 	}
-	if batch.Hello == nil {
+	if s.batch.hello == nil {
 		return statusOf(domain.Refuse(domain.Malformed, "the first batch has no hello: begin every stream with one"))
 	}
 
@@ -39,15 +39,15 @@ func (d *Door) serveSession(_ any, stream grpc.ServerStream) error {
 		m.welcome = &pb.Welcome{You: terminalOut(s.conn.caller().id), Server: uint32(d.Server), Servers: d.Addresses()}
 		m.leave = d.Leaving()
 	})
-	d.join(s, batch.Hello.Listen)
+	d.join(s, s.batch.hello.Listen)
 	defer d.part(s)
 	if d.Leaving() { // it may have begun to, just before the session joined
 		s.out.post(func(m *mail) { m.leave = true })
 	}
 
 	var err error
-	for ; err == nil; err = s.receive(batch) {
-		s.take(batch)
+	for ; err == nil; err = s.receive() {
+		s.take()
 		s.out.awaitRoom()
 	}
 	d.stopListening(s)
@@ -62,16 +62,13 @@ func ignoreEOF(err error) error {
 	return err
 }
 
-func (s *session) receive(batch *pb.ClientBatch) error {
-	batch.Reset() // an idle stream keeps nothing of the last one
-	if err := receive(s.stream, batch); err != nil {
+func (s *session) receive() error {
+	s.batch = batch{} // an idle stream keeps nothing of the last one
+	if err := s.in.receive(s.stream); err != nil {
 		return err
 	}
 	if p := s.door.checkRevoked(s.conn.caller()); p != nil {
 		return statusOf(p)
-	}
-	if n := len(batch.Requests); n > maxBatch {
-		return statusOf(domain.Refuse(domain.TooLarge, "%d requests in a batch: send at most %d at a time", n, maxBatch))
 	}
 	return nil
 }
@@ -84,31 +81,31 @@ func (d *Door) checkRevoked(c *caller) *domain.Problem {
 }
 
 // take submits a batch's requests.
-func (s *session) take(batch *pb.ClientBatch) {
+func (s *session) take() {
 	d, c, now := s.door, s.conn.caller(), s.door.now()
-	if len(batch.Requests) == 0 {
-		if batch.Hello == nil {
+	if len(s.batch.asks) == 0 {
+		if s.batch.hello == nil {
 			s.out.post(func(*mail) {})
 		}
-		time.Sleep(min(c.chargePing(now), maxPenalty))
+		sleep(s.stream.Context(), c.chargePing(now))
 		return
 	}
 
-	s.out.expect(len(batch.Requests))
-	wasted := 0
-	for _, in := range batch.Requests {
-		k, p := d.requestIn(c.id, bodyOf(in))
-		if p == nil {
-			p = (&request{door: d, caller: c, call: k, session: s, tag: in.Tag}).submit(now)
+	s.out.expect(len(s.batch.asks))
+	refused := 0
+	for _, a := range s.batch.asks {
+		if a.problem == nil {
+			a.problem = (&request{door: d, caller: c, call: a.call, session: s, tag: a.tag}).submit(now)
 		}
-		if p != nil {
-			s.out.respond(response{in.Tag, 1, p})
-			if p.Reason == domain.Quota || !passing(p) {
-				wasted++
-			}
+		if a.problem != nil {
+			s.out.respond(response{a.tag, 1, a.problem})
+			refused++
 		}
 	}
-	d.Backend.Flush()
-	// Refusing costs the door too, so a flood is read no faster than its caller's rate.
-	time.Sleep(min(time.Duration(wasted)*time.Second/time.Duration(c.limits.RequestsPerSecond), maxPenalty))
+	if refused < len(s.batch.asks) {
+		d.Backend.Flush()
+	}
+	if refused > 0 {
+		sleep(s.stream.Context(), c.chargeRefusals(refused, now))
+	}
 }

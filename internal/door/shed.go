@@ -31,13 +31,13 @@ const (
 	retryLate = 2 * time.Second
 )
 
-// A rank says how soon a request is shed. It multiplies the window.
+// A rank says how soon a request is shed.
 type rank int
 
 const (
-	neverShed rank = 0
-	shedFirst rank = 1 // new work, and polls
-	shedLast  rank = 2
+	neverShed rank = iota
+	shedFirst      // new work, and polls
+	shedLast
 )
 
 // A shedder keeps queues short, by bounding the requests that this door has in
@@ -76,11 +76,11 @@ type round struct {
 	admitted, shed int
 }
 
-// A sample is one answer to a logged request.
+// A sample is one answer from a shard.
 type sample struct {
 	sent, answered time.Duration
 	ahead          int  // requests in flight when it was sent
-	mayHaveWaited  bool // for a voter; then it can show that there is no queue, but not that there is one
+	mayHaveWaited  bool // for a voter or a lease; then it can show that there is no queue, but not that there is one
 }
 
 func (s sample) delay() time.Duration { return s.answered - s.sent }
@@ -104,7 +104,11 @@ func (s *shedder) admit(member domain.MemberID, shards []domain.ShardID, r rank,
 		if now-w.began > roundTimeout {
 			w.resize(2*w.size, s.maxWindow, now)
 		}
-		held, free := s.held[holding{member, shard}], w.size*int(r)-w.inFlight
+		held, free := s.held[holding{member, shard}], w.size-w.inFlight
+		if r == shedLast {
+			// Only a little more, or a flood of invented votes would fill the whole window.
+			free += w.size / 8
+		}
 		if held == 0 {
 			free += reserve
 		}

@@ -166,3 +166,17 @@ func TestDeadShardFillsOnlyItsOwnWindow(t *testing.T) {
 		t.Error("a later rank was shed with the first")
 	}
 }
+
+func TestInventedVotesLeaveRoomForOthersProposals(t *testing.T) {
+	s := newShedder(1)
+	fill := func(member domain.MemberID, r rank) (admitted int) {
+		for ; ; admitted++ {
+			if _, retryAfter := s.admit(member, []domain.ShardID{0}, r, 0); retryAfter > 0 {
+				return admitted
+			}
+		}
+	}
+	if votes, proposals := fill(1, shedLast), fill(2, shedFirst); proposals < votes/3 {
+		t.Errorf("after %d invented votes there was room for %d proposals", votes, proposals)
+	}
+}
