@@ -15,14 +15,12 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/socket"
 )
 
 const (
-	// maxBacklog bounds what waits to be written to one server. Beyond it,
-	// packets are dropped, which the mesh notices and every protocol survives.
-	maxBacklog = 32 << 20
-	maxPacket  = 64 << 20
-	redialIn   = 100 * time.Millisecond
+	maxPacket = 64 << 20
+	redialIn  = 100 * time.Millisecond
 	// deadAfter closes a connection that has gone quiet. Live ones carry pings.
 	deadAfter = 3 * time.Second
 )
@@ -63,7 +61,7 @@ func (t *Transport) Write(to domain.ServerID, head, body []byte) {
 		default:
 		}
 	} else if c := t.conns[to-1].Load(); c != nil {
-		c.write(head, body)
+		c.send(head, body)
 		t.BytesSent.Add(int64(len(head) + len(body)))
 		t.PacketsSent.Add(1)
 	}
@@ -133,26 +131,24 @@ func sleep(ctx context.Context, d time.Duration) {
 func (t *Transport) serve(ctx context.Context, raw net.Conn, dialled domain.ServerID) error {
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
-	secure := tls.Server(raw, t.AcceptTLS)
+	c := &conn{Conn: socket.Wrap(raw.(*net.TCPConn))}
+	c.secure = tls.Server(c, t.AcceptTLS)
 	if dialled != 0 {
-		secure = tls.Client(raw, t.DialTLS(dialled))
+		c.secure = tls.Client(c, t.DialTLS(dialled))
 	}
 	raw.SetDeadline(time.Now().Add(deadAfter))
-	id, err := t.greet(secure)
+	id, err := t.greet(c.secure)
 	if err != nil {
 		return err
 	}
 	raw.SetDeadline(time.Time{})
 
-	c := &conn{raw: raw, wake: make(chan struct{}, 1)}
+	c.greeted = true
 	if old := t.conns[id-1].Swap(c); old != nil {
-		old.raw.Close()
+		old.Close()
 	}
 	defer t.conns[id-1].CompareAndSwap(c, nil)
-	done := make(chan struct{})
-	defer close(done)
-	go c.keepWriting(secure, done)
-	return t.keepReading(id, secure)
+	return t.keepReading(id, c.secure)
 }
 
 func (t *Transport) greet(secure *tls.Conn) (domain.ServerID, error) {
@@ -197,46 +193,6 @@ func (t *Transport) keepReading(from domain.ServerID, secure *tls.Conn) error {
 		}
 		if err := t.receive(from, packet); err != nil {
 			return err
-		}
-	}
-}
-
-// A conn queues frames for a goroutine that writes them.
-type conn struct {
-	raw  net.Conn
-	wake chan struct{}
-
-	mu      sync.Mutex
-	backlog []byte
-}
-
-func (c *conn) write(head, body []byte) {
-	c.mu.Lock()
-	if len(c.backlog) < maxBacklog {
-		c.backlog = binary.BigEndian.AppendUint32(c.backlog, uint32(len(head)+len(body)))
-		c.backlog = append(append(c.backlog, head...), body...)
-	}
-	c.mu.Unlock()
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
-}
-
-func (c *conn) keepWriting(w io.Writer, done <-chan struct{}) {
-	var frames []byte
-	for {
-		select {
-		case <-c.wake:
-		case <-done:
-			return
-		}
-		c.mu.Lock()
-		frames, c.backlog = c.backlog, frames[:0]
-		c.mu.Unlock()
-		if _, err := w.Write(frames); err != nil {
-			c.raw.Close()
-			return
 		}
 	}
 }
