@@ -14,6 +14,8 @@ type (
 		ID    domain.PaymentID
 		Terms domain.Terms
 		Wait  bool
+		// Certain has a bit for each credit that cannot be refused. Only the leader sets it.
+		Certain uint16
 	}
 	// Vote says yes or no. The proposer's digest may be zero.
 	Vote struct {
@@ -64,6 +66,7 @@ func (r *Status) Shard(t *domain.Topology) domain.ShardID { return t.ShardOfAcco
 func (r *Pay) Code(c *codec.Coder) {
 	r.ID.Code(c)
 	r.Terms.Code(c)
+	codec.Uint(c, &r.Certain)
 	c.Bool(&r.Wait)
 }
 

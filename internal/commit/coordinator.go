@@ -85,7 +85,8 @@ func (c *Coordinator) Find(id domain.PaymentID) *Payment {
 func settledKey(id domain.PaymentID) []byte { return id.AppendKey(rows.Settled.Key()) }
 
 // Propose starts a payment, or finds the one that has this id and these terms.
-func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms) (*Payment, *domain.Problem) {
+// certain has a bit for each leg that is a credit to an account known to exist in its currency.
+func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms, certain uint16) (*Payment, *domain.Problem) {
 	if p := c.Find(id); p != nil {
 		if len(p.Terms.Legs) > 0 && p.digest != terms.Digest(id) {
 			c.evidence.note(id.Proposer, id, c.Now.Wall).DoubleTerms++
@@ -93,7 +94,7 @@ func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms) (*Payment
 		}
 		return p, nil
 	}
-	p := (&Payment{Record: Record{ID: id, Terms: terms}}).derive(c.Topology)
+	p := (&Payment{Record: Record{ID: id, Terms: terms}, certain: items(certain)}).derive(c.Topology)
 	if problem := c.admit(p); problem != nil {
 		return nil, problem
 	}
@@ -235,11 +236,11 @@ func (c *Coordinator) undecided(id domain.PaymentID) *Payment {
 // advance asks for whatever can now be prepared, or commits.
 func (c *Coordinator) advance(p *Payment) {
 	c.journal.Touch(p)
-	for shard, part := range p.byShard(p.signed() &^ p.asked) {
+	for shard, part := range p.byShard(p.signed() &^ p.asked &^ p.certain) {
 		p.asked |= part
 		c.Links.Send(shard, p.prepare(part))
 	}
-	if p.allSaidYes() && p.prepared == p.allItems() {
+	if p.allSaidYes() && p.prepared|p.certain == p.allItems() {
 		c.decide(p, domain.Outcome{State: domain.Committed})
 	}
 }

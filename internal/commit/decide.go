@@ -15,7 +15,7 @@ type owed struct {
 	payment *Payment
 }
 
-// decide fixes the outcome and sends it to every shard that was asked to prepare.
+// decide fixes the outcome and sends it to every shard that has something to do.
 func (c *Coordinator) decide(p *Payment, outcome domain.Outcome) {
 	if p.Final() {
 		panic(fmt.Sprintf("commit: payment %s is %+v and would become %+v", p.ID, p.Outcome, outcome))
@@ -27,8 +27,12 @@ func (c *Coordinator) decide(p *Payment, outcome domain.Outcome) {
 	c.Decided = append(c.Decided, p)
 
 	commit := p.State == domain.Committed
-	for shard, part := range p.byShard(p.asked) {
-		number := c.Links.Send(shard, &Decision{ID: p.ID, Commit: commit, KeepPins: c.keepsPins(p, shard, part)})
+	concerned := p.asked
+	if commit {
+		concerned = p.allItems()
+	}
+	for shard, part := range p.byShard(concerned) {
+		number := c.Links.Send(shard, &Decision{ID: p.ID, Commit: commit, KeepPins: c.keepsPins(p, shard, part), Credits: p.legs(part & p.certain)})
 		if shard != c.Self {
 			p.owed = append(p.owed, decisionSent{shard, number})
 		}

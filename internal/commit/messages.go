@@ -50,6 +50,8 @@ type (
 		Commit bool
 		// KeepPins is set when a third shard has yet to apply the commit. Settled follows.
 		KeepPins bool
+		// Credits are those of a commit that needed no prepare.
+		Credits []domain.Leg
 	}
 	// Settled says that every involved shard has applied the commit.
 	Settled struct{ ID domain.PaymentID }
@@ -82,6 +84,7 @@ func (m *Decision) Code(c *codec.Coder) {
 	m.ID.Code(c)
 	c.Bool(&m.Commit)
 	c.Bool(&m.KeepPins)
+	codec.Slice(c, &m.Credits)
 }
 
 func (m *Settled) Code(c *codec.Coder) { m.ID.Code(c) }

@@ -167,8 +167,11 @@ func (s *Participant) object(id domain.PaymentID, reason domain.Code, account do
 
 // Decision finishes a payment's parts.
 func (s *Participant) Decision(m *Decision) {
+	for _, credit := range m.Credits {
+		s.ledger.Credit(credit, m.ID, s.Now.Wall)
+	}
 	first := s.parts[m.ID]
-	if m.Commit && first == nil {
+	if m.Commit && first == nil && len(m.Credits) == 0 {
 		panic(fmt.Sprintf("commit: payment %s committed with nothing prepared on shard %d", m.ID, s.Self))
 	}
 	for p := first; p != nil; p = p.next {
@@ -187,7 +190,7 @@ func (s *Participant) Decision(m *Decision) {
 		p.held, p.waiting = 0, 0
 		s.journal.Touch(p)
 	}
-	if !m.KeepPins {
+	if first != nil && !m.KeepPins {
 		s.Settled(m.ID)
 	}
 }

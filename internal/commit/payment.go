@@ -38,6 +38,7 @@ type Payment struct {
 	rows.Mark
 
 	asked, prepared items
+	certain         items // credits that nobody is asked about, and that travel with the commit
 	// Invariant (durability): nobody is told "committed" until each of these
 	// messages has been applied.
 	owed []decisionSent
@@ -66,6 +67,7 @@ func (p *Payment) Code(c *codec.Coder) {
 	p.Timer.Code(c)
 	codec.Uint(c, &p.asked)
 	codec.Uint(c, &p.prepared)
+	codec.Uint(c, &p.certain)
 	codec.Slice(c, &p.owed)
 }
 
@@ -136,13 +138,17 @@ func (p *Payment) byShard(set items) iter.Seq2[domain.ShardID, items] {
 	}
 }
 
-func (p *Payment) prepare(part items) *Prepare {
-	m := &Prepare{ID: p.ID, Items: part}
+func (p *Payment) legs(set items) (legs []domain.Leg) {
 	for i, leg := range p.Terms.Legs {
-		if part.has(i) {
-			m.Legs = append(m.Legs, leg)
+		if set.has(i) {
+			legs = append(legs, leg)
 		}
 	}
+	return legs
+}
+
+func (p *Payment) prepare(part items) *Prepare {
+	m := &Prepare{ID: p.ID, Items: part, Legs: p.legs(part)}
 	for i, fence := range p.Terms.Fences {
 		if part.has(len(p.Terms.Legs) + i) {
 			m.Fences = append(m.Fences, fence)

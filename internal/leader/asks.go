@@ -81,6 +81,9 @@ func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 		return
 	}
 	switch r := a.call.Request.(type) {
+	case *call.Pay:
+		l.markCertain(r)
+		l.enqueue(a, false)
 	case *call.Vote:
 		l.Tally.Messages++
 		l.receiveVote(a, r)

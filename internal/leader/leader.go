@@ -50,7 +50,8 @@ type Config struct {
 type Tally struct {
 	Committed, Aborted int64
 	// Messages counts, before batching: link messages sent or sent again, the
-	// acknowledgement of each decision, invitations, votes, and what voters are told.
+	// acknowledgement of each decision, enquiries and assurances,
+	// invitations, votes, and what voters are told.
 	Messages int64
 	Entries  int64
 	Shed     int64
@@ -76,6 +77,7 @@ type Leader struct {
 	voting    map[ballot]bool // votes that are queued or in flight
 	links     []linkState     // by shard
 	presence  presence
+	known     knowledge
 	held      timers.Queue[*ask]
 	arrivals  uint64
 	onPayment map[domain.PaymentID]*ask // held asks, chained
@@ -128,6 +130,10 @@ func (l *Leader) Receive(from domain.ServerID, message peer.Message) {
 		}
 	case *peer.Link:
 		l.receiveLink(l.shard.Topology.ShardOfServer(from), m)
+	case *peer.Enquiry:
+		l.answerEnquiry(from, m)
+	case *peer.Assurance:
+		l.receiveAssurance(l.shard.Topology.ShardOfServer(from), m)
 	case *peer.LinkQuery:
 		l.answerQuery(from, m)
 	case *peer.LinkReport:

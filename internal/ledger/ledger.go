@@ -170,6 +170,15 @@ func (l *Ledger) Commit(leg domain.Leg, payment domain.PaymentID, at domain.Wall
 	l.post(a, leg, payment, at)
 }
 
+// Credit commits a credit that was not prepared, because it is known to be good.
+func (l *Ledger) Credit(leg domain.Leg, payment domain.PaymentID, at domain.WallTime) {
+	a := l.find(leg.Account)
+	if code := l.check(a, leg); code != domain.OK || leg.Debit() {
+		panic(fmt.Sprintf("ledger: payment %s committed %+v unprepared, and it is %s", payment, leg, code))
+	}
+	l.post(a, leg, payment, at)
+}
+
 func (l *Ledger) post(a *account, leg domain.Leg, payment domain.PaymentID, at domain.WallTime) {
 	a.balance = a.balance.Plus(domain.SumOf(leg.Amount))
 	if a.balance.Minus(a.held).Less(domain.SumOf(a.Floor)) {

@@ -21,6 +21,7 @@ var messages = codec.NewUnion[Message](
 	&Raft{}, &Rejoin{}, &RejoinAnswer{}, &ChunkWanted{}, &Chunk{},
 	&Link{}, &LinkQuery{}, &LinkReport{},
 	&Ask{}, &Presence{}, &Reply{}, &Invite{}, &Notice{}, &Resync{},
+	&Enquiry{}, &Assurance{},
 )
 
 // Between the replicas of a shard.
@@ -77,6 +78,16 @@ type (
 	LinkQuery struct{ Nonce uint64 }
 	// LinkReport is the answer.
 	LinkReport struct{ Nonce, Applied uint64 }
+	// Enquiry asks whether an account exists in a currency. A no is not answered.
+	Enquiry struct {
+		Account  domain.AccountID
+		Currency domain.Currency
+	}
+	// Assurance is the yes.
+	Assurance struct {
+		Enquiry
+		Block bool // so do all the sender's accounts in the same block
+	}
 )
 
 // From a door to a leader. Each names the leader's term and is ignored in any
@@ -203,3 +214,13 @@ func (m *Notice) Code(c *codec.Coder) {
 }
 
 func (*Resync) Code(*codec.Coder) {}
+
+func (m *Enquiry) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Account)
+	c.Fixed(m.Currency[:])
+}
+
+func (m *Assurance) Code(c *codec.Coder) {
+	m.Enquiry.Code(c)
+	c.Bool(&m.Block)
+}

@@ -47,7 +47,7 @@ func (s *Shard) execute(c call.Call) Result {
 	}
 	switch r := c.Request.(type) {
 	case *call.Pay:
-		return payment(s.Coordinator.Propose(r.ID, r.Terms))
+		return payment(s.Coordinator.Propose(r.ID, r.Terms, r.Certain))
 	case *call.Vote:
 		return payment(s.Coordinator.Vote(c.Caller, r.ID, r.Digest, r.Yes))
 	case *call.Cancel:

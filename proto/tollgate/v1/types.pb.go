@@ -872,7 +872,8 @@ type Account struct {
 	Held string `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
 	// Balance less held.
 	Available string `protobuf:"bytes,8,opt,name=available,proto3" json:"available,omitempty"`
-	// Credits that are prepared and not yet decided.
+	// Credits that are prepared and not yet decided. Those of an authorisation
+	// (vote_later) always are. Others may not be, and then simply arrive.
 	Incoming      string `protobuf:"bytes,9,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
