@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"hash/maphash"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/codec"
@@ -33,6 +34,7 @@ type Coordinator struct {
 	invited   invitations
 	owed      [][]owed // by shard, in order of number
 	evidence  evidence
+	settled   settled
 
 	// What the last entry did, for the leader. The shard empties them.
 	Proposed, Decided []*Payment
@@ -48,7 +50,7 @@ func (c *Coordinator) Code(d *codec.Coder) {
 // LoadCoordinator returns the coordinator that is on disk.
 func LoadCoordinator(env *Env, journal *rows.Journal) *Coordinator {
 	c := &Coordinator{Env: env, journal: journal, open: map[domain.PaymentID]*Payment{},
-		owed: make([][]owed, env.Topology.Shards())}
+		owed: make([][]owed, env.Topology.Shards()), settled: settled{journal: journal, seed: maphash.MakeSeed()}}
 	journal.Get(coordinatorKey, c)
 	c.evidence.load(journal)
 	rows.Load(journal.Disk(), rows.Open, func(p *Payment) { c.track(p.derive(c.Topology)) })
@@ -75,14 +77,11 @@ func (c *Coordinator) Find(id domain.PaymentID) *Payment {
 	if p := c.open[id]; p != nil {
 		return p
 	}
-	var settled Record
-	if !c.journal.Get(settledKey(id), &settled) {
-		return nil
+	if record := c.settled.get(id, c.Now.Wall); record != nil {
+		return (&Payment{Record: *record}).derive(c.Topology)
 	}
-	return (&Payment{Record: settled}).derive(c.Topology)
+	return nil
 }
-
-func settledKey(id domain.PaymentID) []byte { return id.AppendKey(rows.Settled.Key()) }
 
 // Propose starts a payment, or finds the one that has this id and these terms.
 // certain has a bit for each leg that is a credit to an account known to exist in its currency.
@@ -203,7 +202,7 @@ func (c *Coordinator) save(p *Payment) {
 	if c.open[p.ID] != nil {
 		c.journal.Touch(p)
 	} else {
-		c.journal.Put(settledKey(p.ID), &p.Record)
+		c.settled.put(&p.Record)
 	}
 }
 

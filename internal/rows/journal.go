@@ -76,6 +76,18 @@ func (j *Journal) Get(key []byte, v codec.Value) bool {
 	return true
 }
 
+// Keys visits the keys of history that have a prefix, in no order and some perhaps twice.
+func (j *Journal) Keys(prefix []byte, visit func(key []byte)) {
+	for _, unsaved := range []map[string][]byte{j.fresh, j.saving} {
+		for key := range unsaved {
+			if len(key) >= len(prefix) && key[:len(prefix)] == string(prefix) {
+				visit([]byte(key))
+			}
+		}
+	}
+	j.disk.Scan(prefix, func(key, _ []byte) { visit(key) })
+}
+
 // Write gives w one row, during a checkpoint.
 func (j *Journal) Write(w Writer, key []byte, v codec.Value) { w.Set(key, j.encode(v)) }
 

@@ -39,6 +39,9 @@ const (
 	damagedDir  = "damaged"        // what was last set aside
 )
 
+// cacheSize includes the memtables, which Pebble charges to its cache.
+const cacheSize = 96 << 20
+
 // Origin is where the log of a newly formatted shard starts. An empty folder is
 // before it, so it can only ever be filled from another replica.
 var Origin = domain.Position{Term: 1, Index: 1}
@@ -125,7 +128,7 @@ func lockStore(o Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock %s (is another server using it?): %w", o.Dir, err)
 	}
-	return &Store{Options: o, lock: lock, cache: pebble.NewCache(32 << 20)}, nil
+	return &Store{Options: o, lock: lock, cache: pebble.NewCache(cacheSize)}, nil
 }
 
 func (s *Store) open(load func(*Store)) (err error) {

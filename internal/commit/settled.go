@@ -1,0 +1,78 @@
+package commit
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/rows"
+)
+
+// Every proposal must be looked up among the settled payments, and nearly none
+// is there. Time-ordered keys (UUIDv7) begin with the millisecond in which they
+// were made, so the new ones fall in a few narrow ranges. For each such range
+// near the present, memory has a fingerprint of every settled id, and the disk is
+// asked only on a match. This is a cache: any key gives the same answer without it.
+const (
+	rangeBytes = 5 // of a key, which makes a range 256 ms
+	ranges     = 64
+	ahead      = 8 // of them are in the future, for clocks that run fast
+	// maxInRange bounds the memory. A range with more is left to the disk.
+	maxInRange = 32_768
+)
+
+type settled struct {
+	journal *rows.Journal
+	seed    maphash.Seed
+	recent  [ranges]keyRange
+	key     []byte
+}
+
+type keyRange struct {
+	number uint64
+	// Invariant: unless nil, this has every settled id in the range.
+	fingerprints map[uint64]struct{}
+}
+
+func rangeOf(id domain.PaymentID) uint64 {
+	return binary.BigEndian.Uint64(id.Key[:]) >> (64 - 8*rangeBytes)
+}
+
+func (s *settled) keyOf(id domain.PaymentID) []byte {
+	s.key = id.AppendKey(rows.Settled.AppendKey(s.key[:0]))
+	return s.key
+}
+
+func (s *settled) note(r *keyRange, key []byte) {
+	if len(r.fingerprints) >= maxInRange {
+		r.fingerprints = nil
+	} else if r.fingerprints != nil {
+		r.fingerprints[maphash.Bytes(s.seed, key)] = struct{}{}
+	}
+}
+
+func (s *settled) put(record *Record) {
+	key := s.keyOf(record.ID)
+	if n := rangeOf(record.ID); s.recent[n%ranges].number == n {
+		s.note(&s.recent[n%ranges], key)
+	}
+	s.journal.Put(key, record)
+}
+
+func (s *settled) get(id domain.PaymentID, now domain.WallTime) *Record {
+	key, n := s.keyOf(id), rangeOf(id)
+	r := &s.recent[n%ranges]
+	if newest := uint64(now/1e6)>>8 + ahead; r.number != n && newest-n < ranges {
+		*r = keyRange{n, map[uint64]struct{}{}}
+		s.journal.Keys(key[:1+rangeBytes], func(key []byte) { s.note(r, key) })
+	}
+	if r.number == n && r.fingerprints != nil {
+		if _, maybe := r.fingerprints[maphash.Bytes(s.seed, key)]; !maybe {
+			return nil
+		}
+	}
+	if record := new(Record); s.journal.Get(key, record) {
+		return record
+	}
+	return nil
+}
