@@ -3,6 +3,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -221,6 +222,7 @@ func (l *Ledger) Pending() int { return len(l.dirty) }
 func (l *Ledger) Checkpoint(w rows.Writer) {
 	var row AccountRow
 	var key []byte
+	slices.SortFunc(l.dirty, func(a, b *account) int { return cmp.Compare(a.id, b.id) }) // Pebble takes keys in order faster
 	for _, a := range l.dirty {
 		row = AccountRow{a.id, a.AccountSettings, l.delegates.members(a.delegates), a.balance, a.lastPosting}
 		key = rows.Accounts.AppendKey(key[:0], uint64(a.id))

@@ -9,10 +9,11 @@ import (
 // Checkpoints copy the machine's changes into the store, flushes make them
 // durable, and the log is cut behind the flushes. None of it is waited for by any answer.
 const (
-	checkpointEvery = 200 * time.Millisecond
-	maxPending      = 4096
+	checkpointEvery = 500 * time.Millisecond
+	enoughPending   = 8192
+	maxPending      = 16 * enoughPending
 	// flushEvery bounds how much of the log a restart applies again.
-	flushEvery = 10 * time.Second
+	flushEvery = 30 * time.Second
 	// A follower that is catching up holds the log back, up to this many times KeepEntries.
 	maxHoldBack = 20
 )
@@ -22,19 +23,21 @@ type saving struct {
 }
 
 func (r *Replica) save(now time.Duration) {
-	state := r.Store.State
-	if now >= r.saving.checkpointAt || r.Machine.Pending() >= maxPending {
-		r.saving.checkpointAt = now + checkpointEvery
-		r.checkpoint()
+	state, pending := r.Store.State, r.Machine.Pending()
+	if state.Saving() && pending < maxPending {
+		return // beyond that, waiting for the disk is what slows the shard down
 	}
 	if durable := state.Durable(); now >= r.saving.flushAt || r.applied.Index > durable+r.KeepEntries {
 		// Replicas that started together drift apart, so they do not all flush at once.
-		r.saving.flushAt = now + flushEvery + time.Duration(r.Rand.Int64N(int64(flushEvery/2)))
+		r.saving.flushAt = now + flushEvery/2 + time.Duration(r.Rand.Int64N(int64(flushEvery/2)))
 		r.cutLog(durable)
-		if r.applied.Index > durable {
-			r.checkpoint()
+		if state.Applied().Index > durable {
 			state.Flush()
 		}
+	}
+	if now >= r.saving.checkpointAt || pending >= enoughPending {
+		r.saving.checkpointAt = now + checkpointEvery
+		r.checkpoint()
 	}
 }
 

@@ -32,6 +32,7 @@ type View struct {
 
 // View returns the rows as of the last Save.
 func (s *State) View() *View {
+	s.settle()
 	v := &View{Applied: s.applied, state: s, snapshot: s.db.NewSnapshot()}
 	s.open[v] = true
 	return v

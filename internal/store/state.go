@@ -21,6 +21,7 @@ type State struct {
 	open  map[*View]bool
 
 	applied  domain.Position
+	saving   chan error      // of the last Save, until it is known to be done
 	durable  uint64          // the applied index that a crash would leave, at least
 	flushed  <-chan struct{} // of the flush that is running, if any
 	flushing uint64
@@ -36,6 +37,9 @@ func openState(s *Store) *State {
 }
 
 func (s *State) close() error {
+	if s.saving != nil {
+		<-s.saving
+	}
 	for view := range s.open {
 		view.Close()
 	}
@@ -73,13 +77,36 @@ func prefixEnd(prefix []byte) []byte {
 	return nil
 }
 
-// Save atomically writes the changes up to a position.
+// Save atomically writes the changes up to a position. It gathers them now and
+// writes them in the background: they are readable by the time of the next Save.
 func (s *State) Save(applied domain.Position, changes func(rows.Writer)) {
+	s.settle()
 	batch := s.db.NewBatch()
 	changes(batchWriter{batch})
 	batch.Set(appliedKey, codec.Append(nil, &applied), nil)
-	s.store.check("write rows", errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
-	s.applied = applied
+	s.applied, s.saving = applied, make(chan error, 1)
+	write := func(done chan<- error) {
+		var err error
+		defer func() { done <- err }()
+		defer Recover(&err)
+		err = errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+	}
+	if s.store.Inline {
+		write(s.saving)
+	} else {
+		go write(s.saving)
+	}
+}
+
+// Saving reports whether the last Save is still being written, so that another would wait.
+func (s *State) Saving() bool { return s.saving != nil && len(s.saving) == 0 }
+
+// settle waits until the last Save is readable.
+func (s *State) settle() {
+	if saving := s.saving; saving != nil {
+		s.saving = nil
+		s.store.check("write rows", <-saving)
+	}
 }
 
 // A batchWriter cannot fail: a batch without an index only appends to memory.
@@ -105,6 +132,7 @@ func (s *State) Flush() {
 	if s.Durable(); s.flushed != nil {
 		return
 	}
+	s.settle()
 	flushed, err := s.db.AsyncFlush()
 	s.store.check("flush rows", err)
 	s.flushed, s.flushing = flushed, s.applied.Index

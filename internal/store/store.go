@@ -92,6 +92,7 @@ func Format(o Options, fill func(rows.Writer) error) (err error) {
 		}
 	}
 	s.State.Save(Origin, func(rows.Writer) {})
+	s.State.settle()
 	s.check("flush the rows", s.State.db.Flush())
 	s.Log.Reset(Origin)
 	s.writeLabel()
