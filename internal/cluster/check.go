@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strconv"
 
+	"time"
+
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 )
 
@@ -27,6 +29,9 @@ func (c *Config) Check() error {
 		if err := check(); err != nil {
 			return err
 		}
+	}
+	if c.Pace < 0 || c.Pace > 50*time.Millisecond {
+		return fmt.Errorf("pace is %s: give 0s to 50ms", c.Pace)
 	}
 	return checkLimits("limits", reflect.ValueOf(c.Limits))
 }

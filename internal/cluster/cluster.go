@@ -4,15 +4,22 @@ package cluster
 
 import (
 	"net"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 )
+
+// DefaultPace suits servers that have machines to themselves.
+const DefaultPace = 2 * time.Millisecond
 
 // A Config is the cluster file. Every server of a cluster has the same one,
 // except that addresses and folders may differ and may change.
 type Config struct {
 	// ID is random, and ties certificates and data folders to this cluster.
-	ID      string        `yaml:"id"`
+	ID string `yaml:"id"`
+	// Pace is the least time between a busy leader's log entries. A longer one
+	// saves processor time and adds to the wait. An idle leader does not wait for it.
+	Pace    time.Duration `yaml:"pace"`
 	Limits  domain.Limits `yaml:"limits"`
 	Servers []Server      `yaml:"servers"`
 }

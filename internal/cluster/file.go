@@ -51,7 +51,7 @@ func LoadAsWritten(path string) (*Config, error) {
 }
 
 func parse(text []byte) (*Config, error) {
-	c := &Config{Limits: domain.DefaultLimits()}
+	c := &Config{Pace: DefaultPace, Limits: domain.DefaultLimits()}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(c); err != nil && !errors.Is(err, io.EOF) {

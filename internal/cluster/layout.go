@@ -46,7 +46,7 @@ func New(layout Layout) (*Config, error) {
 	}
 	id := make([]byte, 8)
 	rand.Read(id)
-	c := &Config{ID: hex.EncodeToString(id), Limits: domain.DefaultLimits()}
+	c := &Config{ID: hex.EncodeToString(id), Pace: DefaultPace, Limits: domain.DefaultLimits()}
 	for shard := range domain.ShardID(layout.Shards) {
 		for range layout.Replicas {
 			c.Servers = append(c.Servers, c.place(layout, shard))

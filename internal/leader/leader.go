@@ -42,6 +42,7 @@ type Config struct {
 	Clock   domain.Clock
 	Network Network
 	Limits  domain.ShardLimits
+	Pace    time.Duration // the least between entries, when busy
 	Tally   *Tally
 	Log     *slog.Logger
 }
@@ -100,7 +101,7 @@ type round struct {
 // New returns the leader of a shard that has applied every entry of earlier terms.
 func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l := &Leader{Config: cfg, shard: s, term: term,
-		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease,
+		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
 		voting: map[ballot]bool{}, onPayment: map[domain.PaymentID]*ask{},
 		onLease: map[lease.Key]*ask{}, waiters: map[lease.Key]domain.LeaseTime{}}
 	l.next.entry.Cut = s.Cut
@@ -190,10 +191,14 @@ func (l *Leader) Propose() *shard.Entry {
 	return &r.entry
 }
 
+// Oldest returns the oldest entry in flight, which is the next to be applied.
+func (l *Leader) Oldest() *shard.Entry { return &l.inFlight[0].entry }
+
 // Applied says that the oldest entry in flight has been applied, with these results.
 func (l *Leader) Applied(results []shard.Result) {
 	r := l.inFlight[0]
 	l.inFlight[0], l.inFlight = nil, l.inFlight[1:]
+	l.pace.observe(l.now().Sub(r.entry.Lease))
 
 	// Calls about payments are held first, so that a party whose call decided
 	// its payment is not also sent a notice.

@@ -10,15 +10,29 @@ import (
 // gather between entries. An idle one may log a short burst at once, so that a
 // lone payment's rounds wait for nothing.
 const (
-	paceEvery = 2 * time.Millisecond
-	paceBurst = 3
+	paceBurst = 4
+	maxPace   = 20 * time.Millisecond
 )
 
 // A pacer is a token bucket, kept as the time at which it will be full.
-type pacer struct{ fullAt domain.LeaseTime }
-
-func (p *pacer) wait(now domain.LeaseTime) time.Duration {
-	return p.fullAt.Sub(now) - (paceBurst-1)*paceEvery
+type pacer struct {
+	least  time.Duration
+	round  time.Duration // the recent time from proposing an entry to applying it
+	fullAt domain.LeaseTime
 }
 
-func (p *pacer) spend(now domain.LeaseTime) { p.fullAt = max(p.fullAt, now).Add(paceEvery) }
+// every is the time between a busy leader's entries. It stretches when rounds
+// do: if processors or disks are short, more entries would only queue for them.
+func (p *pacer) every() time.Duration { return max(p.least, min(p.round*3/4, maxPace)) }
+
+func (p *pacer) wait(now domain.LeaseTime) time.Duration {
+	return p.fullAt.Sub(now) - (paceBurst-1)*p.least
+}
+
+func (p *pacer) spend(now domain.LeaseTime) { p.fullAt = max(p.fullAt, now).Add(p.every()) }
+
+func (p *pacer) observe(round time.Duration) { p.round += (min(round, 2*maxPace) - p.round) / 16 }
+
+// Resting returns how long it is until the pace allows another entry. What
+// arrives in that time need not be looked at sooner.
+func (l *Leader) Resting() time.Duration { return l.pace.wait(l.now()) }

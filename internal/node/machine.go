@@ -23,12 +23,17 @@ func (n machine) Load(disk rows.Disk) {
 }
 
 func (n machine) Apply(data []byte) {
-	var entry shard.Entry
-	rows.Decode([]byte("log entry"), data, &entry)
+	var entry *shard.Entry
+	if n.leader != nil {
+		entry = n.leader.Oldest()
+	} else {
+		entry = new(shard.Entry)
+		rows.Decode([]byte("log entry"), data, entry)
+	}
 	if entry.Cut > n.Shard.Cut {
 		n.keepCut(entry.Cut)
 	}
-	results := n.Shard.Apply(&entry)
+	results := n.Shard.Apply(entry)
 	for _, terminal := range n.Shard.NewlyRevoked {
 		n.revoke(terminal)
 	}
@@ -46,7 +51,7 @@ func (n machine) Checkpoint(w rows.Writer) { n.Shard.Checkpoint(w) }
 func (n machine) Pending() int             { return n.Shard.Pending() }
 
 func (n machine) Lead(term uint64) {
-	n.leader = leader.New(leader.Config{Clock: n.Clock, Network: n.Mesh, Limits: n.Limits, Tally: &n.tally, Log: n.Log}, n.Shard, term)
+	n.leader = leader.New(leader.Config{Clock: n.Clock, Network: n.Mesh, Limits: n.Limits, Pace: n.Pace, Tally: &n.tally, Log: n.Log}, n.Shard, term)
 	n.Mesh.Lead(term)
 }
 

@@ -10,6 +10,7 @@ package node
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,7 @@ type Config struct {
 	Self      domain.ServerID
 	Topology  *domain.Topology
 	Limits    domain.ShardLimits
+	Pace      time.Duration // the least between a busy leader's entries
 	Store     store.Options
 	Witness   replica.Witness
 	Wire      peer.Wire
@@ -64,6 +66,8 @@ type Node struct {
 	Router  *router.Router
 	revoked sync.Map
 	inbox   inbox
+	// While resting is set, Work is due soon anyway, and a leader's messages do not wake it.
+	resting atomic.Bool
 	cut     atomic.Pointer[cut]
 
 	// The replica's side.
@@ -72,6 +76,7 @@ type Node struct {
 	store   *store.Store
 	leader  *leader.Leader // nil unless it leads
 	tally   leader.Tally
+	encoded []byte
 }
 
 // Open loads a node from its data folder.
@@ -115,7 +120,9 @@ func (n *Node) deliver(d peer.Delivery) {
 	}
 	if d.Messages = rest; len(rest) > 0 || d.Lost || d.NewLeader {
 		n.inbox.put(d)
-		n.Wake()
+		if !n.resting.Load() || slices.ContainsFunc(rest, peer.ForReplica) {
+			n.Wake()
+		}
 	}
 }
 
@@ -147,6 +154,7 @@ func (n *Node) Guard(f func()) (err error) {
 }
 
 func (n *Node) work() time.Duration {
+	n.resting.Store(false)
 	for _, d := range n.inbox.take() {
 		for _, m := range d.Messages {
 			if !n.Replica.Receive(d.From, m) && n.leader != nil {
@@ -159,13 +167,18 @@ func (n *Node) work() time.Duration {
 	}
 	if n.leader != nil && n.Replica.CanPropose() {
 		if entry := n.leader.Propose(); entry != nil {
-			n.Replica.Propose(codec.Append(nil, entry))
+			n.encoded = codec.Append(n.encoded[:0], entry)
+			n.Replica.Propose(slices.Clone(n.encoded))
 		}
 	}
 	wait := n.Replica.Work()
 	network{n}.Flush()
 	if n.leader != nil && n.Replica.CanPropose() {
 		wait = min(wait, n.leader.Due())
+		if rest := n.leader.Resting(); rest > 0 {
+			wait = min(wait, rest)
+			n.resting.Store(true)
+		}
 	}
 	n.expireCut()
 	return wait

@@ -75,6 +75,7 @@ type Mesh struct {
 	clock    domain.Clock
 	wire     Wire
 
+	order   []domain.ServerID // this shard's first, since every answer waits for them
 	leads   atomic.Uint64
 	paths   []path                   // by server - 1
 	leaders []atomic.Pointer[Leader] // by shard; Server is 0 once it has stepped down
@@ -109,6 +110,10 @@ func NewMesh(self domain.ServerID, boot uint32, topology *domain.Topology, clock
 	for i := range m.leaders {
 		m.leaders[i].Store(&Leader{})
 	}
+	for i := range topology.Shards() {
+		shard := (int(topology.ShardOfServer(self)) + i) % topology.Shards()
+		m.order = append(m.order, topology.Replicas(domain.ShardID(shard))...)
+	}
 	m.greetAll()
 	return m
 }
@@ -129,17 +134,24 @@ func (m *Mesh) Send(to domain.ServerID, message Message) {
 }
 
 // Flush sends a packet to each server that has messages queued.
-func (m *Mesh) Flush() {
+func (m *Mesh) Flush() { m.FlushPaced(0) }
+
+// FlushPaced is Flush, except on paths that carried a packet less than gap ago.
+// It reports whether any messages were left to gather there.
+func (m *Mesh) FlushPaced(gap time.Duration) (left bool) {
 	now := m.clock.Now()
-	for i := range m.paths {
-		if p := &m.paths[i]; p.queued.Load() {
+	for _, to := range m.order {
+		if p := m.path(to); p.queued.Load() {
 			p.sending.Lock()
-			if p.queued.Load() {
-				m.transmit(domain.ServerID(i+1), now)
+			if gap > 0 && now-p.sentAt < gap {
+				left = true
+			} else if p.queued.Load() {
+				m.transmit(to, now)
 			}
 			p.sending.Unlock()
 		}
 	}
+	return left
 }
 
 // Tick pings quiet paths and probes broken ones. Call it many times a second.

@@ -57,6 +57,15 @@ type (
 	}
 )
 
+// ForReplica reports whether a message is one of those between the replicas of a shard.
+func ForReplica(m Message) bool {
+	switch m.(type) {
+	case *Raft, *Rejoin, *RejoinAnswer, *ChunkWanted, *Chunk:
+		return true
+	}
+	return false
+}
+
 // An Incarnation is one unbroken memory of a replica.
 type Incarnation struct {
 	Number uint64

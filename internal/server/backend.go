@@ -19,10 +19,20 @@ import (
 // This is the server as its door sees it.
 
 func (s *server) Submit(c call.Call, done func(call.Answer)) { s.node.Router.Submit(c, done) }
-func (s *server) Flush()                                     { s.node.Mesh.Flush() }
 func (s *server) Arrive(t domain.TerminalID)                 { s.node.Router.SetPresent(t, true) }
 func (s *server) Depart(t domain.TerminalID)                 { s.node.Router.SetPresent(t, false) }
 func (s *server) Revoked(t domain.TerminalID) bool           { return s.node.Revoked(t) }
+
+// Flush sends at once on a quiet path, and lets calls gather on a busy one.
+func (s *server) Flush() {
+	gap := s.pace / 2
+	if s.node.Mesh.FlushPaced(gap) && s.flushDue.CompareAndSwap(false, true) {
+		time.AfterFunc(gap, func() {
+			s.flushDue.Store(false)
+			s.node.Mesh.Flush()
+		})
+	}
+}
 
 // errandWithin keeps an operator's call from hanging on a stalled disk.
 const errandWithin = 1500 * time.Millisecond

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
@@ -30,6 +31,9 @@ type server struct {
 	node      *node.Node
 	door      *door.Door
 	transport *peer.Transport
+
+	pace     time.Duration
+	flushDue atomic.Bool
 
 	wake   chan struct{}
 	errand chan func() // to run on the replica's side
@@ -85,12 +89,13 @@ func (s *server) assemble(witness *witnessFile) (err error) {
 		},
 	})
 	limits := s.current().Limits
+	s.pace = s.current().Pace
 	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, TLS: s.keeper.DoorTLS(),
 		Addresses: func() []string { return s.current().Doors() }, Backend: s, Log: s.Log})
 
 	disk := s.storeOptions()
 	disk.Failed = s.fail
-	s.node, err = node.Open(node.Config{Self: s.self.ID, Topology: s.topology, Limits: limits.Shard,
+	s.node, err = node.Open(node.Config{Self: s.self.ID, Topology: s.topology, Limits: limits.Shard, Pace: s.pace,
 		Store: disk, Witness: witness, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries,
 		Wake: func() {

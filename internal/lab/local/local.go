@@ -10,7 +10,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +25,8 @@ import (
 // Options say what cluster to start. The zero value is one shard of three replicas.
 type Options struct {
 	Shards, Replicas int
+	Pace             time.Duration  // 0 for one that suits the machine
+	Threads          int            // for each server; likewise
 	Limits           *domain.Limits // nil for the defaults
 
 	// Dir is a lasting folder. If it holds a cluster already, that one restarts,
@@ -115,6 +119,9 @@ func (c *Cluster) create() error {
 	if err != nil {
 		return err
 	}
+	// Servers that share processors gain more from fewer wake-ups than they lose by waiting.
+	crowded := 3 * time.Millisecond * time.Duration(len(config.Servers)) / time.Duration(runtime.GOMAXPROCS(0))
+	config.Pace = cmp.Or(c.options.Pace, min(max(config.Pace, crowded), 8*time.Millisecond))
 	if c.options.Limits != nil {
 		config.Limits = *c.options.Limits
 	}
