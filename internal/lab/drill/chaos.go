@@ -12,8 +12,7 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// chaos runs several lanes of faults at once, each over its own shards. A lane
-// lets a shard recover before striking again, so that no two disks are lost together.
+// chaos deals every fault at random, under the reference mix with more liars and leases.
 func chaos(r *run) {
 	w := r.workload()
 	w.Size.Shards = sized(r, 4, w.Size.Shards)
@@ -24,24 +23,23 @@ func chaos(r *run) {
 	w.Pools.Rate = workload.Steady(sized(r, 20.0, 400))
 	r.start(w, local.Options{Cuttable: true}, 0)
 
-	lanes, end := sized(r, 2, 4), sized(r, 20*time.Second, 75*time.Second)
-	var waits []func()
-	for lane := range lanes {
-		random := rand.New(rand.NewPCG(r.Seed, uint64(lane)))
-		waits = append(waits, r.spawn(func() {
-			for r.now() < end {
-				r.strike(domain.ShardID(lane+lanes*random.IntN(w.Size.Shards/lanes)), random)
-				r.sleep(time.Duration(random.Int64N(int64(2 * time.Second))))
-			}
-		}))
-	}
-	for _, wait := range waits {
-		wait()
-	}
+	r.strikeUntil(sized(r, 20*time.Second, 75*time.Second), sized(r, 2, 4))
 	report := r.finish().Report
 	r.figure("leases", float64(report.Leases))
 	r.figure("stale_writes_sent", float64(report.StaleWritesSent))
 	r.figure("decide_overrun_max_ms", ms(report.DecideOverrunMax))
+}
+
+// strikeUntil runs several lanes of faults at once, each over its own shards. A lane
+// lets a shard recover before striking again, so that no two disks are lost together.
+func (r *run) strikeUntil(end time.Duration, lanes int) {
+	r.crowd(lanes, func(lane int) {
+		random := rand.New(rand.NewPCG(r.Seed, uint64(lane)))
+		for r.now() < end {
+			r.strike(domain.ShardID(lane+lanes*random.IntN(len(r.shards())/lanes)), random)
+			r.sleep(time.Duration(random.Int64N(int64(2 * time.Second))))
+		}
+	})()
 }
 
 // strike deals one fault to a shard's leader or a follower, and half the time a

@@ -39,6 +39,7 @@ var All = []Drill{
 	{"paused-holder", "a gateway is frozen past its leases, wakes, and writes", pausedHolder},
 	{"pools", "a busy pool has an election, is resized, and loses every holder", pools},
 	{"lock-churn", "millions of locks come and go while hostile terminals fill queues", lockChurn},
+	{"melee", "every fault, while a few terminals fight over a few accounts and locks", melee},
 }
 
 // Options say how to run a drill.
