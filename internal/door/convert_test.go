@@ -83,6 +83,7 @@ var badRequests = []struct {
 	{`pay {` + goodID + ` terms {` + strings.Repeat(`legs {} `, 17) + `}}`, pb.Code_CODE_TOO_LARGE, "17 legs"},
 	{`pay {` + goodID + ` terms {legs {account: 1 amount: -1 currency: "EURO"} legs {}}}`, pb.Code_CODE_MALFORMED, "currency"},
 	{`vote {` + goodID + ` digest: "abc"}`, pb.Code_CODE_MALFORMED, "a digest of 3 bytes"},
+	{`vote {` + goodID + ` digest: "` + strings.Repeat(`\0`, 32) + `"}`, pb.Code_CODE_WRONG_DIGEST, "zeros"},
 	{`status {id {key: "0123456789abcdef"}}`, pb.Code_CODE_MALFORMED, "no anchor"},
 	{`statement {account: 1 cursor: "-1"}`, pb.Code_CODE_MALFORMED, "cursor"},
 	{`feed {cursor: "AQQAAAAA"}`, pb.Code_CODE_MALFORMED, "cursor"}, // it begins at shard 4

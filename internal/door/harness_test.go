@@ -252,7 +252,7 @@ func payRequest(n int) *pb.Request {
 }
 
 func voteRequest(id domain.PaymentID) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: idOut(&id), Digest: make([]byte, 32), Yes: true}}}
+	return &pb.Request{Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: idOut(&id), Digest: []byte("0123456789abcdef0123456789abcdef"), Yes: true}}}
 }
 
 func invitation(id domain.PaymentID) *domain.Invitation {

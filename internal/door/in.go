@@ -71,7 +71,10 @@ func (d *Door) requestIn(caller domain.TerminalID, m proto.Message) (call.Reques
 		if n := len(m.Digest); p == nil && n != 0 && n != len(vote.Digest) {
 			p = domain.Refuse(domain.Malformed, "a digest of %d bytes: send the invitation's %d unchanged", n, len(vote.Digest))
 		}
-		copy(vote.Digest[:], m.Digest)
+		// Behind the door, zeros stand for a digest that was left out.
+		if copy(vote.Digest[:], m.Digest) > 0 && p == nil && vote.Digest == (domain.Digest{}) {
+			p = domain.Refuse(domain.WrongDigest, "a digest of zeros: send the invitation's unchanged")
+		}
 		return vote, p
 	case *pb.CancelRequest:
 		id, p := idIn(caller, m.Id)
