@@ -57,7 +57,7 @@ func (w *worker) post(p *payment, q *proposal, by instant) {
 		if l.Amount < 0 && w.setup.leased[l.Account] && q.fence(l.Account) == nil {
 			w.postWrite(paymentWrite{
 				resource: resourceID{account: l.Account}, id: p.id, writer: q.signer(l), unfenced: true,
-				from: p.yesFrom(q, q.signer(l)), by: by,
+				from: p.preparedFrom(q, q.signer(l)), by: by,
 			})
 		}
 	}
@@ -70,7 +70,7 @@ func (w *worker) post(p *payment, q *proposal, by instant) {
 	for _, f := range q.Fences {
 		w.postWrite(paymentWrite{
 			resource: q.resource(f), id: p.id, writer: q.holder(f), token: f.Token,
-			from: min(p.yesFrom(q, q.holder(f)), by), by: by, committed: committed,
+			from: p.preparedFrom(q, q.holder(f)), by: by, committed: committed,
 		})
 	}
 }

@@ -153,6 +153,15 @@ func (p *payment) yesFrom(q *proposal, voter terminal) instant {
 	}))
 }
 
+// preparedFrom returns the earliest that a signer's debit or fence can have been
+// prepared. A proposer that votes later has authorised its own by proposing.
+func (p *payment) preparedFrom(q *proposal, signer terminal) instant {
+	if signer == q.proposer {
+		return q.from
+	}
+	return min(p.yesFrom(q, signer), p.committedBy)
+}
+
 // commitFrom returns the earliest that a proposal can have committed.
 func (p *payment) commitFrom(q *proposal) instant {
 	from := q.from

@@ -73,6 +73,15 @@ func TestExclusion(t *testing.T) {
 			s.do(colleague, s.release(1), released)
 			s.do(alice, s.status(), committed)
 		}},
+		{"only a debit that was authorised before a lease is captured during it", LeasedAccount, func(s *story) {
+			s.resource = &pb.Resource{Account: 1}
+			terms := transfer(1, 2, 10)
+			terms.VoteLater = true
+			s.do(alice, s.pay(terms), either(s, pending, shed))
+			s.do(&pb.Terminal{Member: 1, Number: 2}, s.acquire(1), granted(1))
+			s.do(alice, s.pay(terms), pending)
+			s.do(alice, s.vote(true, ""), committed)
+		}},
 	})
 }
 
