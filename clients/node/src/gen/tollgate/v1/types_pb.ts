@@ -405,7 +405,8 @@ export type Account = Message<"tollgate.v1.Account"> & {
   available: string;
 
   /**
-   * Credits that are prepared and not yet decided.
+   * Credits that are prepared and not yet decided. Those of an authorisation
+   * (vote_later) always are. Others may not be, and then simply arrive.
    *
    * @generated from field: string incoming = 9;
    */
