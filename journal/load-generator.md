@@ -1,0 +1,62 @@
+# The load generator
+
+It must drive 40,000 payments/s over 250,000 connections while sharing 32 cores with 48 servers, and far more through gateways.
+And it must not flatter the servers. All figures here are single short runs on a shared 32-core machine.
+
+## The plan is a pure function
+
+Load comes from many processes, on machines that should not have to talk. A proposer in one must know how long a voter in
+another was told to think. So every payment, vote and think time is drawn from a hash of the seed and the payment's number,
+which travels in its key. Every process walks the whole schedule and keeps what its own terminals propose.
+
+- Skipping another's payment costs 53 ns, and drawing a whole one 99 ns (`go test ./internal/lab/workload -bench .`).
+- The traffic is the same however many processes share it.
+- A record of a payment is only its number and its times.
+- The collector draws the schedule again. A payment with no record was still offered, and waits for ever.
+
+The price: a rate cannot be changed while running. It has to be written in the file.
+
+## Clean, without asking the server
+
+The hard part is "meets nobody else's lease". With 2% of payments under a lease, the busiest business account is leased about
+eight times a second, so meeting one is common. Each leased payment records when it asked and when its release was answered, and
+the collector looks for overlaps.
+
+The obvious window is a payment's whole life. But then the slower the server, the more payments are excused. So the window ends
+100 ms after the last vote is due. Slow servers still hold leases for longer, which no rule can undo: at 10,000 payments/s, 1.2% met a
+lease when the median wait was 100 ms, and 3.0% when it was 2 s. So the count is printed with every run.
+
+## A client of its own
+
+The first version used the Go client, with a goroutine for each payment and vote. It was measured against a throwaway server that
+said yes to everything, with one process carrying a sixteenth of `peak.yaml` (15,000 terminals, 50 gateways, 2,500 payments/s), or
+50 gateways at 20,000 to 25,000 payments/s.
+
+| Generator's CPU a commit | Peak mix | Gateways |
+|---|---|---|
+| Go client, 2 threads, gateways paced at 2 ms | 383 µs | 103 µs, and it fell behind at 25,000/s |
+| `internal/lab/line`, 2 threads | 277 µs | 48 µs, paced at 5 ms |
+| `internal/lab/line`, 1 thread | 191 µs | 34 µs, paced at 5 ms |
+
+At 383 µs the generator would take 15 of the 32 cores. No one thing was to blame: gRPC's reader and writer goroutines took 35%,
+the scheduler 15%, and growing the stacks of new goroutines 9%. Each message was also decoded, and encoded again for the history.
+
+`line` writes HTTP/2 frames to the socket from whichever goroutine has something to send, runs votes and retries from one heap of
+timers, and puts the wire's own bytes in the history. The server sees an ordinary gRPC stream, and the rules for pings, retries and
+changing server are the Go client's.
+
+- **What it costs:** a second client to keep in step, and `bench` no longer exercises the Go client. Drills' own terminals do.
+- **A wrong guess:** I expected the peak mix to fall to about 80 µs. It did not, because a terminal sends once in several seconds, so
+  everything about its connection is out of the cache, and a write on loopback also pays for delivering the packet. System calls
+  are now 35% of the profile, and the rest is spread thin.
+- **One thread beats two** at the same p99 send lag (1.6 against 1.5 ms), since a second mostly looks for work. But a process with one
+  thread does nothing else while it reconnects, at about 1 ms a terminal. So parts on machines of their own use two.
+- **Go's timers** wake up to a millisecond late when a process is idle, and that is part of every wait. At up to 100 payments/s the
+  generator spins through the last millisecond, which gave `lone.yaml` a p99 lag of 0.3 ms.
+
+## At full size
+
+`peak.yaml` with all 250,000 terminals, at 10,000 payments/s, while other work kept the machine's load average above 100: opening 20
+million accounts took 12 s, connecting 50 s, and reading and checking 3 s. The 16 load processes took 440 MB each, and 278 µs a commit.
+No second loopback address was needed, since ports are counted for each server. The generator has not been seen to reach 400,000/s. By the
+table that needs about 14 cores.
