@@ -187,11 +187,12 @@ func Slice[T any, P pointerTo[T]](c *Coder, v *[]T) {
 func Optional[T any, P pointerTo[T]](c *Coder, v **T) {
 	present := *v != nil
 	c.Bool(&present)
-	if !present {
-		return
-	}
 	if c.reading {
-		*v = new(T)
+		if *v = nil; present {
+			*v = new(T)
+		}
 	}
-	P(*v).Code(c)
+	if present {
+		P(*v).Code(c)
+	}
 }

@@ -55,6 +55,6 @@ func (c *Coordinator) Urgent(limit int) []*Payment {
 			break
 		}
 	}
-	slices.SortFunc(urgent, func(a, b *Payment) int { return cmp.Compare(a.Due, b.Due) })
+	slices.SortFunc(urgent, func(a, b *Payment) int { return cmp.Or(cmp.Compare(a.Due, b.Due), cmp.Compare(a.Arrival, b.Arrival)) })
 	return urgent[:min(limit, len(urgent))]
 }

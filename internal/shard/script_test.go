@@ -1,0 +1,264 @@
+package shard_test
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lease"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
+)
+
+// TestStories runs the scripts in testdata. With -rewrite it writes their
+// output afresh; read it before you accept it.
+//
+// There are three shards, a, b and c. Account b2 is the second on shard b, 7/door
+// is a name of member 7's, 7.1 is its first terminal, and 0.1 is an operator. A
+// leg is account:amount[:signer], a fence resource:token[:holder]. After each
+// command, every link that is not delayed delivers all it has. The output is the
+// answer, and then what followed.
+func TestStories(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		s := &story{Cluster: shardtest.New(t, 3), t: t, limits: domain.DefaultLimits().Shard, payments: map[string]domain.PaymentID{}}
+		s.Applied = s.observe
+		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
+			s.line, s.events = d, nil
+			answer := s.run()
+			s.Flow()
+			return strings.TrimSpace(answer + "\n" + strings.Join(s.events, "\n"))
+		})
+	})
+}
+
+type story struct {
+	*shardtest.Cluster
+	t        *testing.T
+	limits   domain.ShardLimits
+	payments map[string]domain.PaymentID
+
+	line   *datadriven.TestData
+	events []string
+}
+
+func (s *story) run() string {
+	switch s.line.Cmd {
+	case "open": // ACCOUNT... owner= [balance= floor= currency= delegates=]
+		settings := domain.AccountSettings{Owner: number[domain.MemberID](s, "owner"), Currency: s.currency(),
+			Opening: number[int64](s, "balance"), Floor: number[int64](s, "floor")}
+		for _, name := range s.words() {
+			if answer := s.show(s.Open(s.account(name), settings, s.members("delegates")...)); answer != "" {
+				return answer
+			}
+		}
+	case "limits": // as in the cluster file
+		s.must(yaml.Unmarshal([]byte(s.line.Input), &s.limits))
+		s.SetLimits(s.limits)
+	case "advance": // DURATION
+		s.Advance(s.duration(s.word(0)))
+	case "election": // DURATION, for which only the wall clock moves
+		s.Now.Wall += domain.WallTime(s.duration(s.word(0)))
+		s.Advance(0)
+	case "delay", "resume": // FROM TO
+		s.Delayed[s.link()] = s.line.Cmd == "delay"
+	case "deliver": // FROM TO, once
+		s.Deliver(s.link())
+	case "silent": // TERMINAL RESOURCE [ticket=], as its leader would find
+		waiter := lease.Key{Terminal: s.terminal(s.word(0)), Resource: s.resource(s.word(1)), Ticket: s.ticket()}
+		s.Apply(s.Topology.ShardOfResource(waiter.Resource), shard.Entry{Silent: []lease.Key{waiter}})
+	case "revoke": // TERMINAL
+		for id := range domain.ShardID(s.Topology.Shards()) {
+			s.Call(call.Call{Caller: shardtest.Operator, Request: &call.Revoke{OnShard: call.OnShard{To: id}, Terminal: s.terminal(s.word(0))}})
+		}
+	case "memory":
+		return s.showMemory()
+	default: // CALLER SUBJECT ...
+		caller := s.terminal(s.word(0))
+		return s.show(s.Call(call.Call{Caller: caller, Gateway: s.line.HasArg("gateway"), Request: s.request(caller, s.word(1))}))
+	}
+	return ""
+}
+
+func (s *story) request(caller domain.TerminalID, subject string) call.Request {
+	account := func() call.OnAccount { return call.OnAccount{Account: s.account(subject)} }
+	resource := func() call.OnResource { return call.OnResource{Resource: s.resource(subject)} }
+	token, ttl := number[domain.Token](s, "token"), s.duration(s.value("ttl"))
+	cursor, limit := number[uint64](s, "cursor"), number[int](s, "limit")
+
+	switch s.line.Cmd {
+	case "pay":
+		terms := s.terms()
+		return &call.Pay{ID: s.payment(caller, subject, terms.Legs[0].Account), Terms: terms}
+	case "vote":
+		return s.vote(s.payment(caller, subject, 0))
+	case "cancel":
+		return &call.Cancel{ID: s.payment(caller, subject, 0)}
+	case "status":
+		return &call.Status{ID: s.payment(caller, subject, 0)}
+
+	case "account":
+		return &call.GetAccount{OnAccount: account()}
+	case "delegate":
+		return &call.SetDelegates{OnAccount: account(), Delegates: s.members("to")}
+	case "statement":
+		return &call.Statement{OnAccount: account(), Cursor: cursor, Limit: limit}
+	case "feed":
+		return &call.Feed{OnShard: call.OnShard{To: shardNamed(subject)}, Cursor: cursor, Limit: limit}
+	case "survey":
+		return &call.Survey{OnShard: call.OnShard{To: shardNamed(subject)}}
+
+	case "acquire":
+		return &call.Acquire{OnResource: resource(), Ticket: s.ticket(), TTL: ttl, WaitLimit: s.duration(s.value("wait"))}
+	case "await":
+		return &call.Await{OnResource: resource(), Ticket: s.ticket()}
+	case "renew":
+		return &call.Renew{OnResource: resource(), Token: token, TTL: ttl}
+	case "release":
+		return &call.Release{OnResource: resource(), Token: token, Ticket: number[domain.Ticket](s, "ticket")}
+	case "end-lease":
+		return &call.EndLease{OnResource: resource(), Token: token}
+	case "inspect":
+		return &call.Inspect{OnResource: resource()}
+	case "declare":
+		return &call.DeclarePool{OnResource: resource(), Slots: number[uint32](s, "slots"), SharedWith: s.members("share")}
+	case "put":
+		return &call.Put{OnResource: resource(), Value: domain.Value{Version: number[uint64](s, "version"), Token: token, Data: []byte(s.value("data"))}}
+	case "get":
+		return &call.Get{OnResource: resource()}
+	case "check":
+		return &call.CheckToken{OnResource: resource(), Token: token, Holder: s.terminal(s.value("holder"))}
+	}
+	s.line.Fatalf(s.t, "no command is called %q", s.line.Cmd)
+	return nil
+}
+
+func (s *story) terms() domain.Terms {
+	terms := domain.Terms{VoteTimeout: s.duration(s.value("timeout")), VoteLater: s.line.HasArg("later")}
+	for _, leg := range s.values("legs") {
+		f := strings.Split(leg+":", ":")
+		terms.Legs = append(terms.Legs, domain.Leg{Account: s.account(f[0]), Amount: s.integer(f[1]), Signer: s.terminal(f[2]), Currency: s.currency()})
+	}
+	for _, fence := range s.values("fences") {
+		f := strings.Split(fence+":", ":")
+		terms.Fences = append(terms.Fences, domain.Fence{Resource: s.resource(f[0]), Token: domain.Token(s.integer(f[1])), Holder: s.terminal(f[2])})
+	}
+	for _, voter := range s.values("voters") {
+		terms.Voters = append(terms.Voters, s.terminal(voter))
+	}
+	return terms
+}
+
+// payment returns the id that a name was first used for. With anchor=, it is a new one.
+func (s *story) payment(proposer domain.TerminalID, name string, anchor domain.AccountID) domain.PaymentID {
+	if s.line.HasArg("anchor") {
+		anchor = s.account(s.value("anchor"))
+	} else if id, known := s.payments[name]; known {
+		return id
+	}
+	id := domain.PaymentID{Proposer: proposer, Anchor: anchor}
+	copy(id.Key[:], name)
+	s.payments[name] = id
+	return id
+}
+
+// vote uses the digest that an invitation would have brought, unless it is forged.
+func (s *story) vote(id domain.PaymentID) *call.Vote {
+	vote := &call.Vote{ID: id, Yes: s.word(2) == "yes", Digest: domain.Digest{1}}
+	p, found := s.Call(call.Call{Caller: shardtest.Operator, Request: &call.Status{ID: id}}).(*domain.Payment)
+	if found && !s.line.HasArg("forged") {
+		vote.Digest = p.Detail.Digest
+	}
+	return vote
+}
+
+func (s *story) must(err error) {
+	if err != nil {
+		s.line.Fatalf(s.t, "%v", err)
+	}
+}
+
+func (s *story) words() (words []string) {
+	for _, arg := range s.line.CmdArgs {
+		if len(arg.Vals) == 0 {
+			words = append(words, arg.Key)
+		}
+	}
+	return words
+}
+
+func (s *story) word(i int) string { return s.words()[i] }
+
+func (s *story) values(key string) []string {
+	arg, _ := s.line.Arg(key)
+	return arg.Vals
+}
+
+func (s *story) value(key string) string { return strings.Join(s.values(key), ",") }
+
+func (s *story) integer(text string) int64 {
+	if text == "" {
+		return 0
+	}
+	n, err := strconv.ParseInt(text, 10, 64)
+	s.must(err)
+	return n
+}
+
+func number[N ~int | ~int64 | ~uint32 | ~uint64](s *story, key string) N {
+	return N(s.integer(s.value(key)))
+}
+
+func (s *story) duration(text string) time.Duration {
+	if text == "" {
+		return 0
+	}
+	d, err := time.ParseDuration(text)
+	s.must(err)
+	return d
+}
+
+func (s *story) ticket() domain.Ticket { return max(1, number[domain.Ticket](s, "ticket")) }
+
+func (s *story) currency() domain.Currency {
+	if s.line.HasArg("currency") {
+		return domain.CurrencyOf(s.value("currency"))
+	}
+	return domain.CurrencyOf("EUR")
+}
+
+func (s *story) members(key string) (members []domain.MemberID) {
+	for _, text := range s.values(key) {
+		members = append(members, domain.MemberID(s.integer(text)))
+	}
+	return members
+}
+
+func (s *story) terminal(text string) domain.TerminalID {
+	member, n, _ := strings.Cut(text, ".")
+	return domain.Terminal(domain.MemberID(s.integer(member)), uint32(s.integer(n)))
+}
+
+func shardNamed(name string) domain.ShardID { return domain.ShardID(name[0] - 'a') }
+func shardName(id domain.ShardID) string    { return fmt.Sprintf("%c", 'a'+id) }
+
+func (s *story) link() shardtest.Link {
+	return shardtest.Link{From: shardNamed(s.word(0)), To: shardNamed(s.word(1))}
+}
+
+func (s *story) account(name string) domain.AccountID {
+	return s.Account(shardNamed(name), int(s.integer(name[1:])))
+}
+
+func (s *story) resource(name string) domain.Resource {
+	if owner, lock, named := strings.Cut(name, "/"); named {
+		return domain.Resource{Owner: domain.MemberID(s.integer(owner)), Name: lock}
+	}
+	return domain.Resource{Account: s.account(name)}
+}

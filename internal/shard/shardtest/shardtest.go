@@ -1,0 +1,231 @@
+// Package shardtest runs several shards in memory, with no Raft, leader or
+// clock. The test says when time passes and when a link delivers.
+package shardtest
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/codec"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/link"
+	"github.com/tollgate-clearing/tollgate/internal/rows"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+// Operator may make any operator's call.
+var Operator = domain.Terminal(0, 1)
+
+// T is the part of a test that a Cluster uses.
+type T interface {
+	Helper()
+	Fatalf(format string, args ...any)
+}
+
+// A Link is one direction between two shards. It carries messages, and the
+// acknowledgements of those that came the other way.
+type Link struct{ From, To domain.ShardID }
+
+// A Cluster keeps two replicas of each shard. One never restarts. The other is
+// loaded again from its checkpoint after every entry, and the test fails if
+// they ever differ in an answer or a row.
+type Cluster struct {
+	Topology *domain.Topology
+	Now      domain.Stamp
+	// Delayed links deliver only when Deliver is called.
+	Delayed map[Link]bool
+	// Applied, if set, is called after each entry.
+	Applied func(*shard.Shard)
+
+	t      T
+	shards []*replicas
+}
+
+type replicas struct {
+	steady, restless         *shard.Shard
+	steadyDisk, restlessDisk rows.Memory
+	entries                  int
+}
+
+// New returns a cluster of empty shards with the default limits.
+func New(t T, shards int) *Cluster {
+	disks := make([]rows.Memory, shards)
+	for i := range disks {
+		disks[i] = rows.Memory{}
+	}
+	c := Load(t, disks)
+	c.SetLimits(domain.DefaultLimits().Shard)
+	return c
+}
+
+// Load returns the cluster whose shards have these rows.
+func Load(t T, disks []rows.Memory) *Cluster {
+	ids := make([]domain.ShardID, len(disks))
+	for i := range ids {
+		ids[i] = domain.ShardID(i)
+	}
+	c := &Cluster{Topology: domain.NewTopology(ids), Delayed: map[Link]bool{}, t: t}
+	for _, id := range ids {
+		r := &replicas{steadyDisk: maps.Clone(disks[id]), restlessDisk: maps.Clone(disks[id])}
+		r.steady, r.restless = shard.Load(id, c.Topology, r.steadyDisk), shard.Load(id, c.Topology, r.restlessDisk)
+		c.shards, c.Now = append(c.shards, r), domain.Stamp{Lease: max(c.Now.Lease, r.steady.Now.Lease), Wall: max(c.Now.Wall, r.steady.Now.Wall)}
+	}
+	return c
+}
+
+// Shard returns a shard, for reading.
+func (c *Cluster) Shard(id domain.ShardID) *shard.Shard { return c.shards[id].steady }
+
+// Rows returns a copy of every shard's rows. Together they are a consistent cut.
+func (c *Cluster) Rows() (disks []rows.Memory) {
+	for _, r := range c.shards {
+		disks = append(disks, maps.Clone(r.restlessDisk))
+	}
+	return disks
+}
+
+// Account returns the nth account, from 1, of those that a shard would own.
+func (c *Cluster) Account(on domain.ShardID, nth int) (id domain.AccountID) {
+	for nth > 0 {
+		if id++; c.Topology.ShardOfAccount(id) == on {
+			nth--
+		}
+	}
+	return id
+}
+
+// Open opens one account.
+func (c *Cluster) Open(id domain.AccountID, settings domain.AccountSettings, delegates ...domain.MemberID) call.Answer {
+	return c.Call(call.Call{Caller: Operator, Request: &call.OpenAccounts{OnShard: call.OnShard{To: c.Topology.ShardOfAccount(id)},
+		Runs: []domain.AccountRun{{First: id, Count: 1, AccountSettings: settings, Delegates: delegates}}}})
+}
+
+// SetLimits changes every shard's limits.
+func (c *Cluster) SetLimits(limits domain.ShardLimits) {
+	for id := range c.shards {
+		c.Apply(domain.ShardID(id), shard.Entry{Limits: &limits})
+	}
+}
+
+// Call checks a call and has its shard answer. No link delivers. A payment is
+// shown with its detail, whether or not a leader could tell its outcome yet.
+func (c *Cluster) Call(k call.Call) call.Answer {
+	c.t.Helper()
+	if problem := k.Request.Check(k.Caller); problem != nil {
+		return problem
+	}
+	id := k.Request.Shard(c.Topology)
+	if !call.Reads(k.Request) {
+		return c.Apply(id, shard.Entry{Calls: []call.Call{k}})[0]
+	}
+	r := c.shards[id]
+	if problem := r.steady.Barred(k.Caller); problem != nil {
+		return problem
+	}
+	return c.agreed(r, r.steady.Read(k), r.restless.Read(k))
+}
+
+// Apply stamps an entry and applies it to both replicas of a shard.
+func (c *Cluster) Apply(id domain.ShardID, e shard.Entry) (answers []call.Answer) {
+	c.t.Helper()
+	r := c.shards[id]
+	e.Stamp = c.Now
+	steady, restless := r.steady.Apply(c.logged(&e)), r.restless.Apply(c.logged(&e))
+	for i := range steady {
+		answers = append(answers, c.agreed(r, steady[i], restless[i]))
+	}
+	r.restless.Checkpoint(r.restlessDisk)
+	r.restless = shard.Load(id, c.Topology, r.restlessDisk)
+
+	// Not every time, so that some rows come and go between two checkpoints.
+	if r.entries++; r.entries%3 == 0 {
+		r.steady.Checkpoint(r.steadyDisk)
+		if !maps.EqualFunc(r.steadyDisk, r.restlessDisk, bytes.Equal) {
+			c.t.Fatalf("shard %d has other rows for having restarted:\n%s", id, differences(r.steadyDisk, r.restlessDisk))
+		}
+	}
+	if c.Applied != nil {
+		c.Applied(r.steady)
+	}
+	return answers
+}
+
+// logged returns an entry as a replica would read it from the log.
+func (c *Cluster) logged(e *shard.Entry) *shard.Entry {
+	read := new(shard.Entry)
+	if err := codec.Decode(codec.Append(nil, e), read); err != nil {
+		c.t.Fatalf("entry %+v: %v", e, err)
+	}
+	return read
+}
+
+func (c *Cluster) agreed(r *replicas, steady, restless shard.Result) call.Answer {
+	c.t.Helper()
+	a, b := answerOf(r.steady, steady), answerOf(r.restless, restless)
+	if !bytes.Equal(codec.Append(nil, a), codec.Append(nil, b)) {
+		c.t.Fatalf("shard %d answers %+v, but after a restart %+v", r.steady.Self, a, b)
+	}
+	return a
+}
+
+func answerOf(s *shard.Shard, result shard.Result) call.Answer {
+	if p := result.Payment; p != nil {
+		return &domain.Payment{ID: p.ID, Outcome: p.Outcome, Detail: p.Detail(s.Ends.Trimmed)}
+	}
+	return result.Answer
+}
+
+func differences(a, b rows.Memory) (text string) {
+	all := maps.Clone(a)
+	maps.Copy(all, b)
+	for _, key := range slices.Sorted(maps.Keys(all)) {
+		if !bytes.Equal(a[key], b[key]) {
+			text += fmt.Sprintf("%q: %x, or %x\n", key, a[key], b[key])
+		}
+	}
+	return text
+}
+
+// Deliver logs what a link has to carry, and reports whether anything was new.
+// It sends every unacknowledged message each time, as a new leader would.
+func (c *Cluster) Deliver(l Link) bool {
+	c.t.Helper()
+	from, to := c.Shard(l.From).Ends, c.Shard(l.To).Ends
+	first, last := from.Trimmed(l.To)+1, from.Last(l.To)
+	if last == to.Applied(l.From) && from.Applied(l.To) == to.Trimmed(l.From) {
+		return false
+	}
+	c.Apply(l.To, shard.Entry{
+		Acks:    []link.Ack{{From: l.From, Through: from.Applied(l.To)}},
+		Batches: []link.Batch{{From: l.From, First: first, Messages: from.Unacknowledged(l.To, first, last)}},
+	})
+	return true
+}
+
+// Flow delivers on the links that are not delayed, until they are quiet.
+func (c *Cluster) Flow() {
+	c.t.Helper()
+	for moved := true; moved; {
+		moved = false
+		for from := range domain.ShardID(len(c.shards)) {
+			for to := range domain.ShardID(len(c.shards)) {
+				if l := (Link{from, to}); from != to && !c.Delayed[l] && c.Deliver(l) {
+					moved = true
+				}
+			}
+		}
+	}
+}
+
+// Advance moves both clocks, and gives every shard an entry.
+func (c *Cluster) Advance(d time.Duration) {
+	c.t.Helper()
+	c.Now.Lease, c.Now.Wall = c.Now.Lease.Add(d), c.Now.Wall+domain.WallTime(d)
+	for id := range c.shards {
+		c.Apply(domain.ShardID(id), shard.Entry{})
+	}
+}

@@ -1,0 +1,127 @@
+package shard_test
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+// This file is what the stories print.
+
+// observe notes the decisions that an entry made, and the waiters that it moved.
+func (s *story) observe(after *shard.Shard) {
+	for _, p := range after.Coordinator.Decided {
+		s.events = append(s.events, fmt.Sprintf("%s decides: %s", shardName(after.Self), s.showOutcome(p.ID, p.Outcome)))
+	}
+	for _, waiter := range after.Leases.Moved {
+		event := fmt.Sprintf("%s leaves the queue", waiter.Terminal)
+		if standing, _ := after.Leases.Standing(waiter, after.Now.Lease); standing != nil {
+			event = s.show(standing)
+		}
+		s.events = append(s.events, event)
+	}
+}
+
+func (s *story) show(answer call.Answer) string {
+	switch a := answer.(type) {
+	case *domain.Done:
+		return ""
+	case *domain.Problem:
+		return "refused " + a.Reason.String()
+	case *domain.Payment:
+		return s.showPayment(*a)
+	case *domain.Account:
+		return fmt.Sprintf("balance=%s", a.Balance) + field("held", a.Held) + field("incoming", a.Incoming) + list("delegates", a.Delegates, text)
+	case *domain.Postings:
+		var lines string
+		for _, p := range a.Postings {
+			lines += fmt.Sprintf("%d: %s %s %+d balance=%s\n", p.Number, paymentName(p.Payment), s.accountName(p.Account), p.Amount, p.Balance)
+		}
+		return fmt.Sprintf("%scursor=%d", lines, a.Cursor) + field("more", a.More)
+	case *domain.Standing:
+		if a.Lease == nil {
+			return fmt.Sprintf("queued position=%d", a.Position)
+		}
+		return "granted " + s.show(a.Lease)
+	case *domain.Lease:
+		return fmt.Sprintf("%s token=%d for=%v", a.Holder, a.Token, a.ValidFor) + field("slot", a.Slot)
+	case *domain.Released:
+		return fmt.Sprintf("ended=%v", a.Ended)
+	case *domain.ResourceState:
+		return fmt.Sprintf("slots=%d", a.Slots) + list("holders", a.Holders, func(l domain.Lease) string { return l.Holder.String() }) +
+			list("waiters", a.Waiters, text) + field("draining", a.Draining) + field("blocked-debits", a.BlockedDebits)
+	case *domain.Value:
+		return fmt.Sprintf("version=%d", a.Version) + field("token", a.Token) + field("data", string(a.Data))
+	case *domain.Survey:
+		var lines []string
+		for _, p := range a.Open {
+			lines = append(lines, s.showPayment(p))
+		}
+		for _, r := range a.Contended {
+			lines = append(lines, s.show(&r))
+		}
+		for _, e := range a.Evidence {
+			lines = append(lines, "evidence against "+e.Terminal.String()+field("double-votes", e.DoubleVotes)+field("double-terms", e.DoubleTerms))
+		}
+		return strings.Join(lines, "\n")
+	}
+	return fmt.Sprintf("%+v", answer)
+}
+
+func (s *story) showPayment(p domain.Payment) string {
+	shown := s.showOutcome(p.ID, p.Outcome)
+	if p.State == domain.Pending {
+		shown += list("awaits-voters", p.Detail.AwaitedVoters, text)
+	}
+	return shown + list("awaits-shards", p.Detail.AwaitedShards, shardName)
+}
+
+func (s *story) showOutcome(id domain.PaymentID, o domain.Outcome) string {
+	return paymentName(id) + " " + o.State.String() + field("reason", o.Reason) + field("culprit", o.Culprit) + field("account", s.accountName(o.Account))
+}
+
+// showMemory sums what all the shards keep of open work.
+func (s *story) showMemory() string {
+	var payments, parts, leases, waiters, messages int
+	for id := range domain.ShardID(s.Topology.Shards()) {
+		one := s.Shard(id)
+		l, w := one.Leases.Count()
+		leases, waiters = leases+l, waiters+w
+		payments, parts, messages = payments+one.Coordinator.Open(), parts+one.Participant.Open(), messages+one.Ends.Backlog()
+	}
+	return fmt.Sprintf("payments=%d parts=%d leases=%d waiters=%d messages=%d", payments, parts, leases, waiters, messages)
+}
+
+func paymentName(id domain.PaymentID) string { return strings.TrimRight(string(id.Key[:]), "\x00") }
+
+func (s *story) accountName(id domain.AccountID) string {
+	if id == 0 {
+		return ""
+	}
+	on, nth := s.Topology.ShardOfAccount(id), 1
+	for s.Account(on, nth) != id {
+		nth++
+	}
+	return fmt.Sprint(shardName(on), nth)
+}
+
+func text[T any](v T) string { return fmt.Sprint(v) }
+
+// field and list print nothing for a zero value.
+func field[T comparable](name string, v T) string {
+	if v == *new(T) {
+		return ""
+	}
+	return fmt.Sprintf(" %s=%v", name, v)
+}
+
+func list[T any](name string, items []T, show func(T) string) string {
+	var shown []string
+	for _, item := range items {
+		shown = append(shown, show(item))
+	}
+	return field(name, strings.Join(shown, ","))
+}
