@@ -55,6 +55,8 @@ type Config struct {
 	Wake func()
 	// KeepEntries is how far behind a replica may fall and still catch up from the log.
 	KeepEntries uint64
+	// Observe, if set, is shown each log entry just before it is applied.
+	Observe func(at domain.Position, entry []byte)
 }
 
 // A Node is one server's logic.
@@ -88,7 +90,7 @@ func Open(cfg Config) (*Node, error) {
 		machine{n}.Load(s.State)
 		n.Replica = replica.Start(replica.Config{Self: n.Self, Replicas: n.Topology.Replicas(n.Topology.ShardOfServer(n.Self)),
 			Store: s, Witness: n.Witness, Machine: machine{n}, Network: network{n},
-			Clock: n.Clock, Rand: n.Rand, Log: n.Log, KeepEntries: n.KeepEntries})
+			Clock: n.Clock, Rand: n.Rand, Log: n.Log, KeepEntries: n.KeepEntries, Observe: n.Observe})
 	})
 	if err != nil {
 		return nil, err

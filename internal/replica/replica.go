@@ -55,6 +55,8 @@ type Config struct {
 	Log      *slog.Logger
 	// KeepEntries is how far behind a replica may fall and still catch up from the log.
 	KeepEntries uint64
+	// Observe, if set, is shown each entry just before it is applied.
+	Observe func(at domain.Position, entry []byte)
 }
 
 // A Replica belongs to one goroutine.
@@ -313,10 +315,14 @@ func (r *Replica) progress(of domain.ServerID) (found tracker.Progress) {
 
 func (r *Replica) apply(entries []*raftpb.Entry, status raft.BasicStatus) {
 	for _, e := range entries {
+		at := domain.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		if r.Observe != nil {
+			r.Observe(at, e.Data)
+		}
 		if len(e.Data) > 0 {
 			r.Machine.Apply(e.Data)
 		}
-		r.applied = domain.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		r.applied = at
 		if r.leading == 0 && status.RaftState == raft.StateLeader && e.GetTerm() == status.GetTerm() {
 			r.leading = status.GetTerm()
 			r.Log.Info("leading", "term", r.leading)

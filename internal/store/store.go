@@ -15,6 +15,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -204,6 +205,12 @@ func (s *Store) openDB(dir string, o *pebble.Options) *pebble.DB {
 	o.FS, o.Cache, o.Logger = s.FS, s.cache, pebbleLogger{s}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6
 	o.MaxOpenFiles = 500 // most of the process's files are terminals' sockets
+	if s.Inline { // and small, since a simulation opens thousands
+		o.DisableAutomaticCompactions, o.DisableTableStats, o.L0StopWritesThreshold = true, true, math.MaxInt32
+		if o.DisableWAL {
+			o.MemTableSize = 2 << 20
+		}
+	}
 	o.EventListener = &pebble.EventListener{
 		BackgroundError: s.failInBackground,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {

@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node"
+)
+
+// A fault does harm around one server, and returns how to end it, or nil if it found nothing to do.
+type fault struct {
+	name string
+	do   func(*nemesis, *server) (undo func())
+}
+
+var faults = []fault{
+	{"bad weather", (*nemesis).badWeather},
+	{"slow paths", (*nemesis).slowPaths},
+	{"isolation", func(n *nemesis, s *server) func() { return n.network.isolate(s) }},
+	{"cut from its shard", func(n *nemesis, s *server) func() { return n.network.cut(only(s), n.replicasOf(s.shard)) }},
+	{"deafness", func(n *nemesis, s *server) func() { return n.network.cutOneWay(n.servers, only(s)) }},
+	{"dumbness", func(n *nemesis, s *server) func() { return n.network.cutOneWay(only(s), n.servers) }},
+	{"cut between two", func(n *nemesis, s *server) func() { return n.network.cut(only(s), only(n.victim())) }},
+	{"partition", (*nemesis).partition},
+	{"pause", func(n *nemesis, s *server) func() { return n.pause(s, false) }},
+	{"suspension", func(n *nemesis, s *server) func() { return n.pause(s, true) }},
+	{"kill", func(_ *nemesis, s *server) func() { s.kill(); return s.start }},
+	{"power loss", func(n *nemesis, s *server) func() { return n.blackout(only(s)) }},
+	{"power loss of a shard", func(n *nemesis, s *server) func() { return n.blackout(n.replicasOf(s.shard)) }},
+	{"power loss everywhere", func(n *nemesis, _ *server) func() { return n.blackout(n.servers) }},
+	{"crash in a sync", func(n *nemesis, s *server) func() { return n.crashAt(s, "", 3) }},
+	{"crash in a start", func(n *nemesis, s *server) func() { s.kill(); s.start(); return n.crashAt(s, "", 40) }},
+	{"crash in a snapshot", (*nemesis).crashInSnapshot},
+	{"old disk", (*nemesis).oldDisk},
+	{"empty disk", func(n *nemesis, s *server) func() { return n.loseDisk(s, func() image { return nil }) }},
+	{"corrupt disk", (*nemesis).corruptDisk},
+	{"failing disk", (*nemesis).failingDisk},
+	{"slow disk", (*nemesis).slowDisk},
+	{"stalled disk", (*nemesis).stalledDisk},
+	{"clock jump", (*nemesis).clockJump},
+	{"handover", (*nemesis).handOver},
+}
+
+// A nemesis injects faults, several at a time.
+type nemesis struct {
+	*world
+	faults  []fault
+	undo    []func()
+	backups map[*server][]image
+	stopped bool
+}
+
+// start begins a fault about once in each gap.
+func (n *nemesis) start(gap time.Duration) {
+	n.after(n.between(0, 2*gap), func() {
+		if n.stopped {
+			return
+		}
+		f, s := pick(n.world, n.faults...), n.victim()
+		n.note("FAULT: %s at %v", f.name, s)
+		if undo := f.do(n, s); undo != nil {
+			n.counts["fault: "+f.name]++
+			undo = sync.OnceFunc(undo)
+			n.undo = append(n.undo, undo)
+			n.after(n.between(0, pick(n.world, 100*time.Millisecond, time.Second, 4*time.Second)), func() {
+				n.note("OVER: %s at %v", f.name, s)
+				undo()
+			})
+		}
+		n.errandsAndBackups()
+		n.start(gap)
+	})
+}
+
+func (n *nemesis) errandsAndBackups() {
+	s := n.victim()
+	s.errand(n.oracle.checkRows)
+	n.backups[s] = append(n.backups[s], s.disk.synced().image())
+}
+
+// stop ends every fault.
+func (n *nemesis) stop() {
+	n.note("all faults are over")
+	n.stopped = true
+	for _, undo := range n.undo {
+		undo()
+	}
+	for _, s := range n.servers {
+		s.start()
+	}
+}
+
+// victim returns a server, as likely a leader as not.
+func (n *nemesis) victim() *server {
+	s := pick(n.world, n.servers...)
+	if leader := n.leaderOf(s.shard); leader != nil && n.chance(0.4) {
+		return leader
+	}
+	return s
+}
+
+func (n *nemesis) badWeather(*server) func() {
+	level := func() float64 { return pick(n.world, 0, 0.01, 0.1, 0.3) }
+	n.network.weather = weather{level(), level(), level()}
+	return func() { n.network.weather = weather{} }
+}
+
+func (n *nemesis) slowPaths(s *server) func() {
+	var slowed []*path
+	for _, other := range n.servers {
+		if p := pick(n.world, n.network.path(s, other), n.network.path(other, s), nil); p != nil {
+			p.delay, slowed = n.between(0, pick(n.world, 100*time.Millisecond, 2*time.Second)), append(slowed, p)
+		}
+	}
+	return func() {
+		for _, p := range slowed {
+			p.delay = 0
+		}
+	}
+}
+
+func (n *nemesis) partition(*server) func() {
+	return n.network.isolate(slices.DeleteFunc(slices.Clone(n.servers), func(*server) bool { return n.chance(0.5) })...)
+}
+
+func (n *nemesis) pause(s *server, stopClock bool) func() {
+	if s.process == nil || s.process.paused {
+		return nil
+	}
+	return s.process.pause(stopClock)
+}
+
+func (n *nemesis) blackout(servers []*server) func() {
+	for _, s := range servers {
+		s.powerOff()
+	}
+	return func() {
+		for _, s := range servers {
+			n.after(n.between(0, 300*time.Millisecond), s.start)
+		}
+	}
+}
+
+// crashAt ends a process inside one of its next syncs or renames, counted from the first whose path has a part.
+func (n *nemesis) crashAt(s *server, part string, within int) func() {
+	left, counting := n.rand.IntN(within), false
+	s.trip = func(path string) {
+		if counting = counting || strings.Contains(path, part); !counting {
+			return
+		}
+		if left--; left < 0 {
+			s.trip = nil
+			n.counts["crashes inside the disk"]++
+			n.after(0, pick(n.world, s.kill, s.powerOff))
+			n.after(n.between(time.Millisecond, time.Second), s.start)
+		}
+	}
+	return func() {
+		if n.stopped {
+			s.trip = nil
+		} else {
+			n.undo = append(n.undo, func() { s.trip = nil })
+		}
+	}
+}
+
+func (n *nemesis) crashInSnapshot(s *server) func() {
+	heal, disarm := n.network.isolate(s), n.crashAt(s, "arriving", 40)
+	return func() { heal(); disarm() }
+}
+
+// loseDisk swaps a disk, unless that would leave a majority of its shard unable to vouch for the past.
+func (n *nemesis) loseDisk(s *server, replacement func() image) func() {
+	sound := 0
+	for _, other := range except(n.replicasOf(s.shard), s) {
+		if !other.forgot && !other.corrupted {
+			sound++
+		}
+	}
+	if sound <= n.replicas/2 {
+		return nil
+	}
+	pick(n.world, s.kill, s.powerOff)()
+	s.swapDisk(replacement())
+	return s.start
+}
+
+func (n *nemesis) oldDisk(s *server) func() {
+	if len(n.backups[s]) == 0 {
+		return nil
+	}
+	return n.loseDisk(s, func() image { return pick(n.world, n.backups[s]...) })
+}
+
+func (n *nemesis) corruptDisk(s *server) func() {
+	return n.loseDisk(s, func() image {
+		s.corrupted = true
+		pattern := pick(n.world, "log/*.log", "log/*.sst", "log/MANIFEST-*", "state/*.sst", "state/MANIFEST-*")
+		return s.disk.image().corrupt(pattern, n.rand.Float64())
+	})
+}
+
+func (n *nemesis) failingDisk(s *server) func() {
+	s.diskError = pick(n.world, syscall.ENOSPC, syscall.EIO)
+	return func() { s.diskError = nil }
+}
+
+func (n *nemesis) slowDisk(s *server) func() {
+	s.slowness = n.between(10*time.Millisecond, 150*time.Millisecond)
+	return func() { s.slowness = 0 }
+}
+
+func (n *nemesis) stalledDisk(s *server) func() {
+	s.stalledTo = n.now + n.between(0, 3*time.Second)
+	return func() {}
+}
+
+func (n *nemesis) clockJump(s *server) func() {
+	s.skew += pick(n.world, -time.Hour, -time.Second, time.Second, time.Hour)
+	return func() {}
+}
+
+func (n *nemesis) handOver(s *server) func() {
+	heir := pick(n.world, domain.ServerID(0), pick(n.world, n.replicasOf(s.shard)...).id)
+	s.errand(func(n *node.Node) { n.Replica.HandOver(heir) })
+	return func() {}
+}

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+// acquire has a terminal queue for a resource, and use its lease if it gets one.
+func (l *load) acquire(t *terminal) {
+	resource, ticket := on(pick(l.world, l.resources...)), domain.Ticket(l.number())
+	var follow func(call.Answer)
+	follow = func(answer call.Answer) {
+		switch standing, ok := answer.(*domain.Standing); {
+		case !ok || l.chance(0.03): // it goes silent
+		case l.chance(0.03):
+			l.ask(t, &call.Release{OnResource: resource, Ticket: ticket}, ignore)
+		case standing.Lease == nil:
+			l.soon(50*time.Millisecond, func() { l.ask(t, &call.Await{OnResource: resource, Ticket: ticket, Wait: l.chance(0.9)}, follow) })
+		default:
+			l.fences = append(l.fences, domain.Fence{Resource: resource.Resource, Token: standing.Lease.Token, Holder: t.id})
+			l.hold(t, l.fences[len(l.fences)-1])
+		}
+	}
+	l.ask(t, &call.Acquire{OnResource: resource, Ticket: ticket, TTL: l.leaseLength(), WaitLimit: pick(l.world, 0, time.Second, 10*time.Second)}, follow)
+}
+
+func (l *load) leaseLength() time.Duration {
+	return l.between(20*time.Millisecond, pick(l.world, 300*time.Millisecond, maxLease))
+}
+
+// hold uses a lease until it is bored, without a glance at the clock.
+func (l *load) hold(t *terminal, fence domain.Fence) {
+	resource := on(fence.Resource)
+	switch l.rand.IntN(10) {
+	case 0:
+		return
+	case 1, 2:
+		l.ask(t, &call.Release{OnResource: resource, Token: fence.Token}, ignore)
+		return
+	case 3:
+		l.ask(t, &call.Renew{OnResource: resource, Token: fence.Token, TTL: l.leaseLength()}, ignore)
+	case 4:
+		l.ask(t, &call.CheckToken{OnResource: resource, Token: fence.Token}, ignore)
+	default:
+		l.write(t, fence)
+	}
+	l.soon(100*time.Millisecond, func() { l.hold(t, fence) })
+}
+
+// write makes a fenced payment or a Put.
+func (l *load) write(t *terminal, fence domain.Fence) {
+	if l.chance(0.6) {
+		l.pay(t, &fence)
+		return
+	}
+	l.ask(t, &call.Get{OnResource: on(fence.Resource)}, func(answer call.Answer) {
+		if old, ok := answer.(*domain.Value); ok {
+			value := domain.Value{Version: old.Version + 1, Token: fence.Token, Data: []byte{byte(l.number())}}
+			l.ask(t, &call.Put{OnResource: on(fence.Resource), Value: value}, ignore)
+		}
+	})
+}

@@ -1,0 +1,247 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lease"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+// leaseRules check exclusion and fairness.
+type leaseRules struct {
+	*oracle
+	byName map[domain.Resource]*resource
+	all    []*resource
+}
+
+type resource struct {
+	name      domain.Resource
+	grants    map[domain.Token]*grant
+	current   []*grant
+	newest    domain.Token
+	queue     []waiter // in the order of the log
+	version   uint64
+	available domain.Sum // if it is an account
+}
+
+type waiter struct {
+	lease.Key
+	until domain.LeaseTime
+}
+
+// A grant is the life of one token.
+type grant struct {
+	domain.Lease
+	expiry    domain.LeaseTime
+	ended     bool
+	endedAt   time.Duration // in true time
+	trustedTo time.Duration // by its holder, in true time
+	givenUp   bool          // by its holder, or by an operator
+	fenced    bool          // a payment has been sent with it
+	succeeded bool          // its slot has been granted again
+}
+
+func newLeaseRules(o *oracle) leaseRules {
+	return leaseRules{oracle: o, byName: map[domain.Resource]*resource{}}
+}
+
+func (r *leaseRules) resource(name domain.Resource) *resource {
+	if r.byName[name] == nil {
+		r.byName[name] = &resource{name: name, grants: map[domain.Token]*grant{}}
+		r.all = append(r.all, r.byName[name])
+	}
+	return r.byName[name]
+}
+
+func (r *leaseRules) sent(a *attempt) (judge func(call.Answer)) {
+	switch request := a.Request.(type) {
+	case *call.Pay:
+		for _, f := range request.Terms.Fences {
+			if g := r.resource(f.Resource).grants[f.Token]; g != nil {
+				g.fenced = true
+			}
+		}
+	case *call.Get:
+		oldest := r.resource(request.Resource).version
+		return func(answer call.Answer) {
+			if v, ok := answer.(*domain.Value); ok && v.Version < oldest {
+				r.world.fail("fresh reads", "%v was read at version %d after version %d was written", request.Resource, v.Version, oldest)
+			}
+		}
+	}
+	return func(answer call.Answer) {
+		switch told := answer.(type) {
+		case *domain.Standing:
+			r.promised(a, told.Lease)
+		case *domain.Lease:
+			r.promised(a, told)
+		case *domain.ResourceState:
+			for _, l := range told.Holders {
+				r.promised(a, &l)
+			}
+		}
+	}
+}
+
+// promised notes until when a caller may rely on a lease.
+func (r *leaseRules) promised(a *attempt, l *domain.Lease) {
+	if l == nil {
+		return
+	}
+	g := r.resource(l.Resource).grants[l.Token]
+	if g == nil {
+		return // it was granted and released within one entry
+	}
+	g.trustedTo = max(g.trustedTo, a.sentAt+l.ValidFor)
+	if g.ended && g.endedAt < a.sentAt {
+		r.world.fail("exclusion", "%+v was said to be valid, to a call sent %v after it ended", *l, a.sentAt-g.endedAt)
+	}
+	r.checkTrust(g)
+}
+
+func (r *leaseRules) checkTrust(g *grant) {
+	if g.ended && !g.givenUp && g.trustedTo > g.endedAt {
+		r.world.fail("exclusion", "token %d on %v ended at %v, and was promised until %v", g.Token, g.Resource, g.endedAt, g.trustedTo)
+	}
+}
+
+// landed checks the fences of a payment that has just moved money.
+func (r *leaseRules) landed(p *payment) {
+	for _, f := range p.terms.Fences {
+		r.world.counts["fenced postings"]++
+		switch g := r.resource(f.Resource).grants[f.Token]; {
+		case g == nil || g.Holder != f.Holder || g.ended && g.endedAt < p.firstSentAt:
+			r.world.fail("exclusion", "%v committed with %+v, which was never valid while it was open: %+v", p.id, f, g)
+		case g.succeeded:
+			r.world.fail("exclusion", "%v landed with token %d after a newer grant on %v", p.id, f.Token, f.Resource)
+		}
+	}
+}
+
+// applied looks at what an entry has done.
+func (r *leaseRules) applied(t *truth, entry *shard.Entry, results []shard.Result) {
+	for _, k := range entry.Silent {
+		r.resource(k.Resource).leave(k)
+	}
+	for _, res := range r.all {
+		if r.ofResource(res.name) == t {
+			res.queue = slices.DeleteFunc(res.queue, func(w waiter) bool { return w.until <= t.Now.Lease })
+		}
+	}
+	for i, c := range entry.Calls {
+		if _, refused := results[i].Answer.(*domain.Problem); !refused {
+			r.accepted(c, results[i].Answer, t.Now.Lease)
+		}
+	}
+	for _, res := range r.all {
+		if r.ofResource(res.name) == t {
+			state := t.Leases.Inspect(res.name)
+			r.checkQueue(t, res, state)
+			r.checkHolders(t, res, state)
+		}
+	}
+}
+
+func (res *resource) leave(k lease.Key) {
+	res.queue = slices.DeleteFunc(res.queue, func(w waiter) bool { return w.Key == k })
+}
+
+func (r *leaseRules) accepted(c call.Call, answer call.Answer, now domain.LeaseTime) {
+	switch request := c.Request.(type) {
+	case *call.Acquire:
+		res, k := r.resource(request.Resource), lease.Key{Resource: request.Resource, Terminal: c.Caller, Ticket: request.Ticket}
+		if answer.(*domain.Standing).Lease == nil && !slices.ContainsFunc(res.queue, func(w waiter) bool { return w.Key == k }) {
+			res.queue = append(res.queue, waiter{k, now.Add(request.WaitLimit)})
+		}
+	case *call.Release:
+		res := r.resource(request.Resource)
+		res.leave(lease.Key{Resource: res.name, Terminal: c.Caller, Ticket: request.Ticket})
+		for _, g := range res.current {
+			g.givenUp = g.givenUp || g.Holder == c.Caller && (g.Token == request.Token || request.Ticket != 0 && answer.(*domain.Released).Ended)
+		}
+	case *call.EndLease:
+		if g := r.resource(request.Resource).grants[request.Token]; g != nil {
+			g.givenUp = true
+		}
+	case *call.Renew:
+		r.checkToken(c.Caller, request.Resource, request.Token, now)
+	case *call.Put:
+		res := r.resource(request.Resource)
+		r.checkToken(c.Caller, res.name, request.Token, now)
+		if request.Version != res.version && request.Version != res.version+1 {
+			r.world.fail("exclusion", "version %d of %v was written over version %d", request.Version, res.name, res.version)
+		}
+		res.version = request.Version
+		r.world.counts["puts"]++
+	}
+}
+
+func (r *leaseRules) checkToken(caller domain.TerminalID, name domain.Resource, token domain.Token, now domain.LeaseTime) {
+	if g := r.resource(name).grants[token]; g == nil || g.ended || g.expiry <= now || g.Holder != caller {
+		r.world.fail("exclusion", "token %d on %v was accepted from %v at lease time %d: %+v", token, name, caller, now, g)
+	}
+}
+
+func (r *leaseRules) checkQueue(t *truth, res *resource, state *domain.ResourceState) {
+	var waiting []waiter
+	var lastToken domain.Token
+	for _, w := range res.queue {
+		switch standing, _ := t.Leases.Standing(w.Key, t.Now.Lease); {
+		case standing == nil:
+			r.world.fail("fairness", "%+v has lost its place for no reason", w.Key)
+		case standing.Lease == nil:
+			waiting = append(waiting, w)
+		case len(waiting) > 0 || standing.Lease.Token < lastToken:
+			r.world.fail("fairness", "%+v was granted out of turn: the queue was %+v", w.Key, res.queue)
+		default:
+			lastToken = standing.Lease.Token
+			r.world.counts["waiters granted"]++
+		}
+	}
+	if res.queue = waiting; len(waiting) > 0 && state.HolderCount+state.Draining < state.Slots {
+		r.world.fail("fairness", "%+v waits while a slot is free: %+v", waiting[0].Key, state)
+	}
+}
+
+func (r *leaseRules) checkHolders(t *truth, res *resource, state *domain.ResourceState) {
+	before := res.current
+	res.current = nil
+	for _, l := range state.Holders {
+		g := res.grants[l.Token]
+		if g == nil {
+			g = r.granted(res, l)
+		}
+		if g.ended || l.Slot >= state.Slots || slices.ContainsFunc(res.current, func(o *grant) bool { return o.Slot == l.Slot }) {
+			r.world.fail("exclusion", "%+v has come back, or has no slot of its own: %+v", l, state)
+		}
+		g.expiry, res.current = t.Now.Lease.Add(l.ValidFor), append(res.current, g)
+	}
+	for _, g := range before {
+		if !slices.Contains(res.current, g) {
+			g.ended, g.endedAt = true, r.world.now
+			r.checkTrust(g)
+		}
+	}
+	if account := t.Ledger.Account(res.name.Account); account != nil {
+		if len(before) > 0 && !before[0].ended && !before[0].fenced && account.Available().Less(res.available) {
+			r.world.fail("exclusion", "account %d fell from %v to %v under token %d, whose holder wrote nothing",
+				account.ID, res.available, account.Available(), before[0].Token)
+		}
+		res.available = account.Available()
+	}
+}
+
+func (r *leaseRules) granted(res *resource, l domain.Lease) *grant {
+	if l.Token <= res.newest {
+		r.world.fail("exclusion", "token %d on %v follows token %d", l.Token, res.name, res.newest)
+	}
+	for _, old := range res.grants {
+		old.succeeded = old.succeeded || old.Slot == l.Slot
+	}
+	res.newest, res.grants[l.Token] = l.Token, &grant{Lease: l}
+	r.world.counts["leases"]++
+	return res.grants[l.Token]
+}

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+// A network carries packets between servers. In fair weather it keeps them in order, as TCP does.
+type network struct {
+	world *world
+	weather
+	paths map[[2]domain.ServerID]*path
+}
+
+// weather is the chance that a packet is lost, repeated, or held up while others pass it.
+type weather struct{ loss, duplication, reordering float64 }
+
+// A path runs one way between two servers.
+type path struct {
+	cuts    int
+	delay   time.Duration
+	clearAt time.Duration // when its last packet arrives
+}
+
+func newNetwork(w *world) network { return network{world: w, paths: map[[2]domain.ServerID]*path{}} }
+
+func (n *network) path(from, to *server) *path {
+	key := [2]domain.ServerID{from.id, to.id}
+	if n.paths[key] == nil {
+		n.paths[key] = new(path)
+	}
+	return n.paths[key]
+}
+
+func (n *network) send(from, to *server, packet []byte) {
+	w, p := n.world, n.path(from, to)
+	w.digest.Write(binary.AppendVarint(nil, int64(w.now)))
+	w.digest.Write(packet)
+	arrive := func() { to.receive(from.id, packet) }
+	if from == to {
+		w.after(10*time.Microsecond, arrive)
+		return
+	}
+	if p.cuts > 0 || w.chance(n.loss) {
+		return
+	}
+	if w.chance(n.duplication) {
+		w.after(w.between(0, 3*time.Second), arrive)
+	}
+	if w.chance(n.reordering) {
+		w.after(w.between(0, pick(w, 10*time.Millisecond, time.Second)), arrive)
+		return
+	}
+	p.clearAt = max(p.clearAt, w.now+p.delay+w.between(w.latency, 2*w.latency))
+	w.after(p.clearAt-w.now, arrive)
+}
+
+// cutOneWay loses whatever the senders send to the receivers, until heal is called.
+func (n *network) cutOneWay(senders, receivers []*server) (heal func()) {
+	add := func(cuts int) {
+		for _, from := range senders {
+			for _, to := range receivers {
+				n.path(from, to).cuts += cuts
+			}
+		}
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
+func (n *network) cut(these, those []*server) (heal func()) {
+	out, in := n.cutOneWay(these, those), n.cutOneWay(those, these)
+	return func() { out(); in() }
+}
+
+func (n *network) isolate(servers ...*server) (heal func()) {
+	return n.cut(servers, except(n.world.servers, servers...))
+}
+
+func only(servers ...*server) []*server { return servers }
+
+func except(all []*server, these ...*server) []*server {
+	return slices.DeleteFunc(slices.Clone(all), func(s *server) bool { return slices.Contains(these, s) })
+}

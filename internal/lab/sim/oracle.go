@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"bytes"
+	"hash/fnv"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/codec"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node"
+	"github.com/tollgate-clearing/tollgate/internal/rows"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/store"
+)
+
+// An oracle knows what has really happened. It keeps a copy of each shard that
+// never crashes, and gives it each entry the moment that any replica first
+// applies it. Replicas must agree with that copy, answers must be true of it,
+// and what it does must keep the promises.
+type oracle struct {
+	world    *world
+	truths   []*truth // by shard
+	payments paymentRules
+	leases   leaseRules
+}
+
+// A truth is one shard's log and state.
+type truth struct {
+	*shard.Shard
+	rows summedRows
+	log  []logged // from the origin
+	cuts map[uint64]cutPart
+}
+
+type logged struct {
+	term  uint64
+	entry []byte
+	sum   uint64 // of the rows after it
+}
+
+// A cutPart is one shard's link cursors in a cut, by other shard.
+type cutPart struct{ applied, trimmed, last []uint64 }
+
+func newOracle(w *world) *oracle {
+	o := &oracle{world: w}
+	o.payments, o.leases = newPaymentRules(o), newLeaseRules(o)
+	for id := range domain.ShardID(w.shards) {
+		t := &truth{rows: summedRows{Memory: rows.Memory{}}, log: []logged{{term: store.Origin.Term}}, cuts: map[uint64]cutPart{}}
+		t.Shard = shard.Load(id, w.topology, &t.rows)
+		t.Checkpoint(&t.rows)
+		t.log[0].sum = t.rows.sum
+		o.truths = append(o.truths, t)
+	}
+	return o
+}
+
+func (t *truth) last() uint64           { return store.Origin.Index + uint64(len(t.log)) - 1 }
+func (t *truth) at(index uint64) logged { return t.log[index-store.Origin.Index] }
+
+func (o *oracle) ofAccount(id domain.AccountID) *truth {
+	return o.truths[o.world.topology.ShardOfAccount(id)]
+}
+
+func (o *oracle) ofResource(r domain.Resource) *truth {
+	return o.truths[o.world.topology.ShardOfResource(r)]
+}
+
+// applying is told of every entry that any replica applies.
+func (o *oracle) applying(s *server, at domain.Position, data []byte) {
+	t := o.truths[s.shard]
+	switch {
+	case at.Index > t.last()+1:
+		o.world.fail("durability", "%v applies entry %d, and nobody has applied %d", s, at.Index, t.last()+1)
+	case at.Index == t.last()+1:
+		if len(data) > 0 {
+			o.apply(t, data)
+		}
+		t.log = append(t.log, logged{at.Term, data, t.rows.sum})
+	case t.at(at.Index).term != at.Term || !bytes.Equal(t.at(at.Index).entry, data):
+		o.world.fail("durability", "%v applies an entry %d of term %d, where one of term %d was applied before",
+			s, at.Index, at.Term, t.at(at.Index).term)
+	}
+}
+
+func (o *oracle) apply(t *truth, data []byte) {
+	var entry shard.Entry
+	must(codec.Decode(data, &entry))
+	if entry.Cut > t.Cut {
+		o.takeCut(t, entry.Cut)
+	}
+	results := t.Apply(&entry)
+	t.Checkpoint(&t.rows)
+	o.world.counts["entries"]++
+	o.payments.applied(t)
+	o.leases.applied(t, &entry, results)
+}
+
+// takeCut checks that no part of a cut has received, or seen acknowledged, what another has yet to send or apply.
+func (o *oracle) takeCut(t *truth, number uint64) {
+	var mine cutPart
+	for id := range domain.ShardID(len(o.truths)) {
+		mine.applied = append(mine.applied, t.Ends.Applied(id))
+		mine.trimmed = append(mine.trimmed, t.Ends.Trimmed(id))
+		mine.last = append(mine.last, t.Ends.Last(id))
+	}
+	for _, other := range o.truths {
+		theirs, taken := other.cuts[number]
+		if !taken {
+			continue
+		}
+		o.world.counts["links checked in cuts"]++
+		if !mine.agrees(t.Self, theirs, other.Self) || !theirs.agrees(other.Self, mine, t.Self) {
+			o.world.fail("cuts", "in cut %d, shard %d has %+v and shard %d has %+v", number, t.Self, mine, other.Self, theirs)
+		}
+	}
+	t.cuts[number] = mine
+}
+
+func (sender cutPart) agrees(from domain.ShardID, receiver cutPart, to domain.ShardID) bool {
+	return sender.trimmed[to] <= receiver.applied[from] && receiver.applied[from] <= sender.last[to]
+}
+
+// checkRows compares a replica's rows, and those of the cut that it keeps, with the truth at the same index.
+func (o *oracle) checkRows(n *node.Node) {
+	t := o.truths[o.world.topology.ShardOfServer(n.Self)]
+	check := func(view *store.View) {
+		if view.Applied.Index <= store.Origin.Index {
+			return
+		}
+		found := summedRows{Memory: rows.Memory{}}
+		view.Scan(nil, func(key, value []byte) {
+			if key[0] >= 'a' { // the rest is the store's own
+				found.Set(key, value)
+			}
+		})
+		o.world.counts["replicas' rows compared"]++
+		if found.sum != t.at(view.Applied.Index).sum {
+			o.world.fail("replicas agree", "server %d's rows at entry %d are not those that the log gives", n.Self, view.Applied.Index)
+		}
+	}
+	view := n.Replica.View()
+	defer view.Close()
+	check(view)
+	if cut, err := n.Cut(n.Shard.Cut); err == nil {
+		check(cut)
+	}
+}
+
+// sent is told of every attempt, and says how to judge its answer.
+func (o *oracle) sent(a *attempt) {
+	payments, leases := o.payments.sent(a), o.leases.sent(a)
+	a.judge = func(answer call.Answer) {
+		payments(answer)
+		leases(answer)
+	}
+}
+
+// summedRows are rows with a checksum that does not depend on the order of writing.
+type summedRows struct {
+	rows.Memory
+	sum uint64
+}
+
+func (r *summedRows) Set(key, value []byte) {
+	r.Delete(key)
+	r.Memory.Set(key, value)
+	r.sum += sumOf(key, value)
+}
+
+func (r *summedRows) Delete(key []byte) {
+	if old := r.Get(key); old != nil {
+		r.sum -= sumOf(key, old)
+		r.Memory.Delete(key)
+	}
+}
+
+func sumOf(key, value []byte) uint64 {
+	h := fnv.New64a()
+	h.Write(key)
+	h.Write(value)
+	return h.Sum64()
+}

@@ -1,0 +1,238 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+// paymentRules check atomicity, durability, honest answers, and that money is conserved.
+type paymentRules struct {
+	*oracle
+	byID     map[domain.PaymentID]*payment
+	all      []*payment
+	postings []uint64                          // how many of each shard's have been seen
+	balances map[domain.AccountID][]domain.Sum // every one that an account has had
+}
+
+// A payment is what terminals have said about an id, and what has become of it.
+type payment struct {
+	id          domain.PaymentID
+	firstSentAt time.Duration
+	unrefused   map[domain.Digest]int // attempts to propose these terms that may have had effect
+	yes         map[yes]bool
+
+	proposed bool
+	terms    domain.Terms
+	digest   domain.Digest
+	deadline domain.LeaseTime
+	outcome  domain.Outcome // zero until it is decided
+	posted   []domain.AccountID
+}
+
+type yes struct {
+	voter  domain.TerminalID
+	digest domain.Digest
+}
+
+func newPaymentRules(o *oracle) paymentRules {
+	return paymentRules{oracle: o, byID: map[domain.PaymentID]*payment{},
+		postings: make([]uint64, o.world.shards), balances: map[domain.AccountID][]domain.Sum{}}
+}
+
+func (r *paymentRules) payment(id domain.PaymentID) *payment {
+	if r.byID[id] == nil {
+		r.byID[id] = &payment{id: id, firstSentAt: r.world.now, unrefused: map[domain.Digest]int{}, yes: map[yes]bool{}}
+		r.all = append(r.all, r.byID[id])
+	}
+	return r.byID[id]
+}
+
+func (r *paymentRules) sent(a *attempt) (judge func(call.Answer)) {
+	switch request := a.Request.(type) {
+	case *call.Pay:
+		return r.proposing(request)
+	case *call.Vote:
+		if request.Yes {
+			r.payment(request.ID).yes[yes{a.Caller, request.Digest}] = true
+		}
+		return r.asking(request.ID)
+	case *call.Cancel:
+		return r.asking(request.ID)
+	case *call.Status:
+		return r.asking(request.ID)
+	case *call.GetAccount:
+		return r.reading(request.Account)
+	}
+	return ignore
+}
+
+func (r *paymentRules) proposing(request *call.Pay) func(call.Answer) {
+	p, digest, judge := r.payment(request.ID), request.Terms.Digest(request.ID), r.asking(request.ID)
+	p.unrefused[digest]++
+	if !request.Terms.VoteLater {
+		p.yes[yes{p.id.Proposer, digest}] = true
+	}
+	return func(answer call.Answer) {
+		judge(answer)
+		switch a := answer.(type) {
+		case *domain.Problem:
+			if !a.Unknown {
+				p.unrefused[digest]--
+				r.checkRefusals(p)
+			}
+		case *domain.Payment:
+			if p.proposed && digest != p.digest && a.State != domain.Aborted {
+				r.world.fail("atomicity", "other terms for %v were told %v", p.id, a.State)
+			}
+		}
+	}
+}
+
+func (r *paymentRules) checkRefusals(p *payment) {
+	if p.proposed && p.unrefused[p.digest] == 0 {
+		r.world.fail("refusals", "%v was logged, though every attempt to propose it was refused", p.id)
+	}
+}
+
+// asking judges any answer about a payment. None may be older than the question.
+func (r *paymentRules) asking(id domain.PaymentID) func(call.Answer) {
+	p := r.payment(id)
+	wasKnown, wasDecided := p.proposed, p.outcome.State != 0
+	return func(answer call.Answer) {
+		switch a := answer.(type) {
+		case *domain.Problem:
+			if a.Reason == domain.NotFound && wasKnown {
+				r.world.fail("durability", "%v was not found after it had been logged", id)
+			}
+		case *domain.Payment:
+			if a.State == domain.Pending && wasDecided {
+				r.world.fail("fresh reads", "%v was said to be pending after it had been decided", id)
+			}
+			r.told(a)
+		}
+	}
+}
+
+// told judges an outcome that a terminal is given.
+func (r *paymentRules) told(said *domain.Payment) {
+	if said.State == domain.Pending {
+		return
+	}
+	p := r.payment(said.ID)
+	if !p.proposed && p.outcome.State == 0 { // it was cancelled before it was proposed
+		if found := r.ofAccount(p.id.Anchor).Coordinator.Find(p.id); found != nil {
+			p.outcome = found.Outcome
+		}
+	}
+	switch {
+	case said.Outcome != p.outcome:
+		r.world.fail("atomicity", "%v was told as %+v, but its outcome is %+v", p.id, said.Outcome, p.outcome)
+	case said.State == domain.Committed && len(p.posted) < len(p.terms.Legs):
+		r.world.fail("durability", "%v was told as committed when only accounts %v of %v had it", p.id, p.posted, p.terms.Legs)
+	}
+}
+
+func (r *paymentRules) reading(id domain.AccountID) func(call.Answer) {
+	oldest := max(0, len(r.balances[id])-1)
+	return func(answer call.Answer) {
+		if a, ok := answer.(*domain.Account); ok && len(r.balances[id]) > 0 && !slices.Contains(r.balances[id][oldest:], a.Balance) {
+			r.world.fail("fresh reads", "account %d was read as %v, and has had %v since the read was sent", id, a.Balance, r.balances[id][oldest:])
+		}
+	}
+}
+
+// applied looks at what an entry has done.
+func (r *paymentRules) applied(t *truth) {
+	for _, logged := range t.Coordinator.Proposed {
+		p := r.payment(logged.ID)
+		if p.proposed || p.outcome.State != 0 {
+			r.world.fail("atomicity", "%v was started twice", p.id)
+		}
+		p.proposed, p.terms, p.digest = true, logged.Terms, logged.Terms.Digest(p.id)
+		p.deadline = t.Now.Lease.Add(p.terms.VoteTimeout)
+		r.checkRefusals(p)
+	}
+	for _, logged := range t.Coordinator.Decided {
+		r.decided(r.payment(logged.ID), logged.Outcome, t.Now.Lease)
+	}
+	for more := true; more; {
+		page := t.Ledger.Feed(0, r.postings[t.Self], domain.MaxPage)
+		for _, posting := range page.Postings {
+			r.posted(posting, t.Ledger.Account(posting.Account))
+		}
+		r.postings[t.Self], more = page.Cursor, page.More
+	}
+}
+
+func (r *paymentRules) decided(p *payment, outcome domain.Outcome, now domain.LeaseTime) {
+	if p.outcome.State != 0 {
+		r.world.fail("atomicity", "%v was %+v and has become %+v", p.id, p.outcome, outcome)
+	}
+	p.outcome = outcome
+	if outcome.State == domain.Aborted {
+		r.world.counts["aborted: "+outcome.Reason.String()]++
+		return
+	}
+	r.world.counts["committed"]++
+	for _, party := range p.terms.Parties(p.id.Proposer) {
+		if !p.yes[yes{party, p.digest}] && (party != p.id.Proposer || !p.yes[yes{voter: party}]) {
+			r.world.fail("atomicity", "%v committed, and %v never said yes to its terms", p.id, party)
+		}
+	}
+	if now > p.deadline {
+		r.world.fail("atomicity", "%v committed %v after its deadline", p.id, now.Sub(p.deadline))
+	}
+}
+
+func (r *paymentRules) posted(posting domain.Posting, account *domain.Account) {
+	p, id := r.payment(posting.Payment), posting.Account
+	if r.balances[id] == nil {
+		r.balances[id] = []domain.Sum{domain.SumOf(account.Opening)}
+	}
+	balance := r.balances[id][len(r.balances[id])-1].Plus(domain.SumOf(posting.Amount))
+	switch {
+	case p.outcome.State != domain.Committed:
+		r.world.fail("atomicity", "account %d has a posting of %v, whose outcome is %+v", id, p.id, p.outcome)
+	case slices.Contains(p.posted, id):
+		r.world.fail("money", "%v was posted to account %d twice", p.id, id)
+	case !slices.ContainsFunc(p.terms.Legs, func(l domain.Leg) bool { return l.Account == id && l.Amount == posting.Amount }):
+		r.world.fail("money", "%+v is none of the legs %v", posting, p.terms.Legs)
+	case balance != posting.Balance || balance.Less(domain.SumOf(account.Floor)):
+		r.world.fail("money", "%+v should leave %v, above a floor of %d", posting, balance, account.Floor)
+	}
+	p.posted, r.balances[id] = append(p.posted, id), append(r.balances[id], balance)
+	r.leases.landed(p)
+}
+
+// unfinished returns a payment that is undecided, or committed and not yet on every shard.
+func (r *paymentRules) unfinished() *payment {
+	for _, p := range r.all {
+		if p.proposed && p.outcome.State == 0 || p.outcome.State == domain.Committed && len(p.posted) < len(p.terms.Legs) {
+			return p
+		}
+	}
+	return nil
+}
+
+// checkBooks is for when nothing is open.
+func (r *paymentRules) checkBooks(accounts []domain.AccountID) {
+	for _, p := range r.all {
+		if found := r.ofAccount(p.id.Anchor).Coordinator.Find(p.id); p.proposed && (found == nil || found.Outcome != p.outcome) {
+			r.world.fail("atomicity", "%v was %+v, and is kept as %+v", p.id, p.outcome, found)
+		}
+	}
+	var gained domain.Sum
+	for _, id := range accounts {
+		a, had := r.ofAccount(id).Ledger.Account(id), r.balances[id]
+		if a.Held != (domain.Sum{}) || a.Incoming != (domain.Sum{}) || len(had) > 0 && a.Balance != had[len(had)-1] {
+			r.world.fail("money", "account %+v should have only what its postings give it", a)
+		}
+		gained = gained.Plus(a.Balance).Minus(domain.SumOf(a.Opening))
+	}
+	if gained != (domain.Sum{}) {
+		r.world.fail("money", "the accounts have gained %v between them", gained)
+	}
+}

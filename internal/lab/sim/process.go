@@ -1,0 +1,276 @@
+package sim
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node"
+	"github.com/tollgate-clearing/tollgate/internal/replica"
+)
+
+const (
+	// workTime is the least time between two calls of Work.
+	workTime = 20 * time.Microsecond
+	// epoch is the wall time at which every run starts.
+	epoch = 1_800_000_000 * time.Second
+)
+
+// A process is one life of a node. The door's side runs in the world's events.
+// The replica's side has a goroutine, which takes turns with the world's: it
+// stops between two calls of Work, and inside each sync. So time passes while a
+// disk syncs, the door goes on answering, and the power can fail.
+type process struct {
+	*server
+	node    *node.Node // nil until it has opened
+	status  replica.Status
+	errands []func(*node.Node)
+
+	resume, yield chan struct{}
+	asleep        atomic.Bool
+	alarm         uint64 // only the latest one counts
+	inDisk, woken bool
+
+	startedAt time.Duration // by which its monotonic clock lags the world's
+	paused    bool
+	pauses    int
+	missed    []func()
+
+	// A dead process runs on to its end, unseen, on a disk that nobody else has.
+	dead bool
+}
+
+func newProcess(s *server) *process {
+	p := &process{server: s, status: replica.Status{Role: "opening"}, startedAt: s.world.now, inDisk: true,
+		resume: make(chan struct{}), yield: make(chan struct{})}
+	cfg := p.config()
+	go func() {
+		defer close(p.yield)
+		defer s.world.survive()
+		defer p.exit(nil)
+		<-p.resume
+		p.exit(p.live(cfg))
+	}()
+	p.setAlarm(0)
+	return p
+}
+
+func (p *process) config() node.Config {
+	w, log := p.world, slog.New(slog.DiscardHandler)
+	if w.trace != nil {
+		log = slog.New(slog.NewTextHandler(logWriter{p}, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
+	}
+	disk := p.storeOptions(errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.useDisk)), log)
+	disk.Failed = p.exit
+	return node.Config{Self: p.id, Topology: w.topology, Limits: w.limits, Store: disk, KeepEntries: w.keepEntries,
+		Witness: testifier{p}, Wire: p, Terminals: p, Clock: p, Wake: p.wake, Log: log,
+		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+		Observe: func(at domain.Position, entry []byte) {
+			if !p.dead {
+				w.oracle.applying(p.server, at, entry)
+			}
+		}}
+}
+
+// live is what a real server's replica goroutine does.
+func (p *process) live(cfg node.Config) error {
+	n, err := node.Open(cfg)
+	if err != nil {
+		return err
+	}
+	defer n.Close()
+	p.node = n
+	p.tickDoor()
+	p.errands = append(p.errands, p.world.oracle.checkRows)
+	for !p.dead {
+		for len(p.errands) > 0 && err == nil {
+			errand := p.errands[0]
+			p.errands = p.errands[1:]
+			err = n.Guard(func() { errand(n) })
+		}
+		var wait time.Duration
+		if p.woken = len(p.errands) > 0; err == nil {
+			wait, err = n.Work()
+		}
+		if err != nil || p.dead {
+			p.exit(err) // before Close, which a real server does not wait for
+			break
+		}
+		p.status = n.Replica.Status()
+		p.forgot = p.forgot && !p.takesPart()
+		if p.woken {
+			wait = 0
+		}
+		p.inDisk = false
+		p.sleep(max(wait, workTime))
+	}
+	return nil
+}
+
+// exit ends the process because its disk has failed. A supervisor starts the next.
+func (p *process) exit(err error) {
+	if p.dead {
+		return
+	}
+	w := p.world
+	p.die(p.disk.image().disk())
+	if err == nil {
+		return // it is panicking
+	}
+	w.note("%v stops: %v", p.server, err)
+	w.counts["replicas stopped by their disks"]++
+	if p.diskError == nil && !p.corrupted {
+		w.fail("a sound disk stopped its replica", "%v: %v", p.server, err)
+	}
+	w.after(300*time.Millisecond, p.server.start)
+}
+
+func (p *process) die(leaving disk) { p.dead, p.server.disk, p.server.process = true, leaving, nil }
+
+// run gives the replica's side its turn.
+func (p *process) run() {
+	p.resume <- struct{}{}
+	<-p.yield
+}
+
+// sleep gives the turn back. Pebble's goroutines call it too, while the replica's waits for them.
+func (p *process) sleep(d time.Duration) {
+	if p.asleep.Swap(true) {
+		panic("sim: Pebble uses the disk in the background, so the run cannot repeat")
+	}
+	p.setAlarm(d)
+	p.yield <- struct{}{}
+	<-p.resume
+	p.asleep.Store(false)
+}
+
+func (p *process) setAlarm(d time.Duration) {
+	p.alarm++
+	alarm := p.alarm
+	p.after(d, func() {
+		if alarm == p.alarm {
+			p.run()
+		}
+	})
+}
+
+func (p *process) wake() {
+	if !p.inDisk && !p.woken {
+		p.setAlarm(workTime)
+	}
+	p.woken = true
+}
+
+// useDisk comes before every operation on a file.
+func (p *process) useDisk(op errorfs.Op) error {
+	switch op.Kind {
+	case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpRename, errorfs.OpRemoveAll:
+	default:
+		return nil
+	}
+	if p.dead {
+		return nil
+	}
+	if p.trip != nil {
+		p.trip(op.Path)
+	}
+	w := p.world
+	p.inDisk = true
+	p.sleep(w.between(w.syncTime, 2*w.syncTime) + p.slowness + max(0, p.stalledTo-w.now))
+	// If its manifest fails, Pebble panics on a goroutine of its own, which would end the simulator too.
+	if !p.dead && (strings.HasSuffix(op.Path, ".log") || strings.HasSuffix(op.Path, ".sst")) {
+		return p.diskError
+	}
+	return nil
+}
+
+func (p *process) tickDoor() {
+	p.after(node.DoorTick, func() {
+		p.node.TickDoor()
+		p.tickDoor()
+	})
+}
+
+func (p *process) after(d time.Duration, do func()) { p.world.after(d, func() { p.whenAwake(do) }) }
+
+func (p *process) whenAwake(do func()) {
+	if p.paused {
+		p.missed = append(p.missed, do)
+	} else if !p.dead {
+		do()
+	}
+}
+
+// pause freezes the process until resume is called. A machine that is suspended stops its monotonic clock too.
+func (p *process) pause(stopClock bool) (resume func()) {
+	since := p.world.now
+	p.paused = true
+	p.pauses++
+	return func() {
+		if stopClock {
+			p.startedAt += p.world.now - since
+		}
+		missed := p.missed
+		p.paused, p.missed = false, nil
+		for _, do := range missed {
+			p.whenAwake(do)
+		}
+	}
+}
+
+// The rest is the world as the node sees it.
+
+func (p *process) Now() time.Duration    { return p.world.now - p.startedAt }
+func (p *process) Wall() domain.WallTime { return domain.WallTime(epoch + p.world.now + p.skew) }
+
+func (p *process) Write(to domain.ServerID, head, body []byte) {
+	if !p.dead {
+		p.world.network.send(p.server, p.world.server(to), slices.Concat(head, body))
+	}
+}
+
+func (p *process) Invite(to domain.TerminalID, invitation *domain.Invitation) {
+	if t := p.world.terminal(to); t != nil && t.listensAt == p && t.invited != nil {
+		p.world.after(p.world.latency, func() { t.invited(invitation) })
+	}
+}
+
+func (p *process) Notify(to domain.TerminalID, outcome *domain.Payment) {
+	p.world.note("%v is notified of %v: %+v", to, outcome.ID, outcome.Outcome)
+	p.world.oracle.payments.told(outcome)
+}
+
+func (p *process) Evict(domain.TerminalID) {}
+
+type testifier struct{ *process }
+
+func (t testifier) Read() (replica.Testimony, bool) { return t.witness.testimony, t.witness.written }
+
+func (t testifier) Write(testimony replica.Testimony) error {
+	if !t.dead {
+		t.witness = witness{testimony, true}
+	}
+	return nil
+}
+
+type logWriter struct{ *process }
+
+func (l logWriter) Write(line []byte) (int, error) {
+	if !l.dead {
+		l.world.note("%v: %s", l.server, line[:len(line)-1])
+	}
+	return len(line), nil
+}
+
+func withoutTime(_ []string, a slog.Attr) slog.Attr {
+	if a.Key == slog.TimeKey || a.Key == slog.LevelKey {
+		return slog.Attr{}
+	}
+	return a
+}

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"flag"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+var (
+	oneSeed   = flag.Uint64("seed", 0, "replay this seed and tell its story")
+	firstSeed = flag.Uint64("first", 1, "the first seed to run; 0 picks a fresh one")
+	seedCount = flag.Uint64("seeds", 60, "how many seeds to run")
+	seedsFor  = flag.Duration("for", time.Hour*24, "start no seed after this long")
+	failures  = flag.Int("failures", 5, "stop after this many seeds have failed")
+)
+
+func TestSeeds(t *testing.T) {
+	if *oneSeed != 0 {
+		if err := Run(*oneSeed, os.Stdout).Err; err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	first, end := *firstSeed, time.Now().Add(*seedsFor)
+	if first == 0 {
+		first = rand.Uint64N(1 << 40)
+	}
+	var mu sync.Mutex
+	var workers sync.WaitGroup
+	next, failed, counts := first, 0, map[string]int{}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			mu.Lock()
+			defer mu.Unlock()
+			for next < first+*seedCount && time.Now().Before(end) && failed < *failures {
+				seed := next
+				next++
+				mu.Unlock()
+				result := Run(seed, nil)
+				mu.Lock()
+				for what, n := range result.Counts {
+					counts[what] += n
+				}
+				if result.Err != nil {
+					failed++
+					t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim -run TestSeeds -seed %d", seed, result.Err, seed)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d seeds from %d, of which %d failed", next-first, first, failed)
+	for _, what := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%12d  %s", counts[what], what)
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/6; seed++ {
+		if once, again := Run(seed, nil), Run(seed, nil); once.Digest != again.Digest {
+			t.Errorf("seed %d gave packets %x and then %x", seed, once.Digest, again.Digest)
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node"
+	"github.com/tollgate-clearing/tollgate/internal/replica"
+	"github.com/tollgate-clearing/tollgate/internal/store"
+)
+
+// A server is a machine: it outlasts its processes.
+type server struct {
+	world *world
+	id    domain.ServerID
+	shard domain.ShardID
+
+	process *process // nil while it is down
+	disk    disk
+	witness witness
+	skew    time.Duration // of its wall clock
+
+	// What is wrong with the disk.
+	slowness  time.Duration // added to each sync
+	stalledTo time.Duration
+	diskError error // that writes return
+	corrupted bool  // so it may stop at any time, when it reads the bad place
+	// trip, if set, is told of each sync and rename before it happens.
+	trip func(path string)
+
+	// forgot is set from when it loses its disk until it has caught up.
+	forgot bool
+}
+
+func (s *server) String() string { return fmt.Sprint("server ", s.id) }
+
+func (s *server) storeOptions(fs vfs.FS, log *slog.Logger) store.Options {
+	return store.Options{FS: fs, Dir: dataDir, Label: store.LabelOf("sim", s.world.topology, s.id), Log: log, Inline: true}
+}
+
+func (s *server) format() {
+	must(store.Format(s.storeOptions(s.disk, slog.New(slog.DiscardHandler)), nil))
+}
+
+// start starts a process, unless one runs.
+func (s *server) start() {
+	if s.process == nil {
+		s.world.note("%v starts", s)
+		s.process = newProcess(s)
+	}
+}
+
+// kill ends the process where it stands. What it wrote survives, and so does the witness.
+func (s *server) kill() {
+	if p := s.process; p != nil {
+		s.world.note("%v is killed", s)
+		p.die(s.disk.image().disk())
+		p.run()
+	}
+}
+
+// powerOff also loses the witness, and all or part of what was not synced.
+func (s *server) powerOff() {
+	w := s.world
+	w.note("%v loses power", s)
+	if p := s.process; p != nil {
+		if p.inDisk {
+			w.counts["power losses during a sync"]++
+		}
+		p.die(s.disk.torn(pick(w, 0, 0, w.rand.Float64(), 1)))
+		p.run()
+	}
+	s.witness = witness{}
+}
+
+// swapDisk gives a server that is down another disk.
+func (s *server) swapDisk(files image) { s.disk, s.forgot = files.disk(), true }
+
+// node returns the running node, or nil.
+func (s *server) node() *node.Node {
+	if s.process == nil {
+		return nil
+	}
+	return s.process.node
+}
+
+// status returns the replica's status as of its last Work.
+func (s *server) status() replica.Status {
+	if s.process == nil {
+		return replica.Status{Role: "down"}
+	}
+	return s.process.status
+}
+
+func (s *server) takesPart() bool {
+	return s.status().Role == "leader" || s.status().Role == "follower"
+}
+
+// errand has f run on the replica's side, if the process lives that long.
+func (s *server) errand(f func(*node.Node)) {
+	if p := s.process; p != nil {
+		p.errands = append(p.errands, f)
+		p.wake()
+	}
+}
+
+func (s *server) receive(via domain.ServerID, packet []byte) {
+	if n := s.node(); n != nil {
+		s.process.whenAwake(func() {
+			if err := n.Receive(via, packet); err != nil {
+				s.world.fail("packets", "%v: %v", s, err)
+			}
+		})
+	}
+}
+
+type witness struct {
+	testimony replica.Testimony
+	written   bool
+}

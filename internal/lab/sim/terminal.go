@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+const (
+	// answerWithin is what every door promises.
+	answerWithin = 2 * time.Second
+	// patience is how long a terminal waits for a door that may be dead.
+	patience = 2500 * time.Millisecond
+)
+
+// A terminal calls doors and listens at one.
+type terminal struct {
+	world     *world
+	id        domain.TerminalID
+	listensAt *process
+	invited   func(*domain.Invitation)
+}
+
+func (w *world) addTerminal(id domain.TerminalID) *terminal {
+	w.terminals = append(w.terminals, &terminal{world: w, id: id})
+	return w.terminals[len(w.terminals)-1]
+}
+
+func (w *world) terminal(id domain.TerminalID) *terminal {
+	for _, t := range w.terminals {
+		if t.id == id {
+			return t
+		}
+	}
+	return nil
+}
+
+// listen moves the terminal's stream to a door.
+func (t *terminal) listen(door *server) {
+	if old := t.listensAt; old != nil {
+		old.whenAwake(func() { old.node.Router.SetPresent(t.id, false) })
+	}
+	if t.listensAt = nil; door.node() != nil {
+		p := door.process
+		p.whenAwake(func() { p.node.Router.SetPresent(t.id, true) })
+		t.listensAt = p
+	}
+}
+
+// An attempt is one request sent to one door.
+type attempt struct {
+	call.Call
+	sentAt time.Duration
+	// judge checks the answer against what was true when the attempt was sent.
+	judge func(call.Answer)
+}
+
+// send makes one attempt. then is called once: with the door's answer, or with "unknown" if none comes.
+func (t *terminal) send(door *server, request call.Request, then func(call.Answer)) {
+	w := t.world
+	a := &attempt{Call: call.Call{Caller: t.id, Request: request}, sentAt: w.now}
+	if problem := request.Check(t.id); problem != nil { // which fills in the defaults, for the oracle to see
+		panic(fmt.Sprintf("sim: %s: %v", describe(request), problem))
+	}
+	w.oracle.sent(a)
+	if w.trace != nil {
+		w.note("%v asks %v: %s", t.id, door, describe(request))
+	}
+	heard := false
+	hear := func(answer call.Answer) {
+		if !heard {
+			heard = true
+			then(answer)
+		}
+	}
+	silence := domain.Refuse(domain.Unavailable, "no answer").InDoubt()
+	if door.node() == nil {
+		w.after(w.latency, func() { hear(silence) })
+		return
+	}
+	w.after(patience, func() { hear(silence) })
+	p := door.process
+	p.after(w.between(w.latency, 2*w.latency), func() {
+		p.submit(a, func(answer call.Answer) { w.after(w.latency, func() { hear(answer) }) })
+	})
+}
+
+func (p *process) submit(a *attempt, done func(call.Answer)) {
+	w, pauses, answered := p.world, p.pauses, false
+	p.after(answerWithin, func() {
+		if !answered && p.pauses == pauses {
+			w.fail("termination", "%v left %s unanswered for %v", p.server, describe(a.Request), answerWithin)
+		}
+	})
+	p.node.Router.Submit(a.Call, func(answer call.Answer) {
+		if answered {
+			w.fail("answers", "%v answered %s twice", p.server, describe(a.Request))
+		}
+		answered = true
+		if w.trace != nil {
+			w.note("%v answers %v's %T of %.6f: %s", p.server, a.Caller, a.Request, a.sentAt.Seconds(), describe(answer))
+		}
+		a.judge(answer)
+		done(answer)
+	})
+	p.node.Mesh.Flush()
+}
+
+// insist repeats a request, at any door, until the answer is not one that will pass or it has tried enough.
+func (t *terminal) insist(request call.Request, tries int, then func(call.Answer)) {
+	w := t.world
+	t.send(pick(w, w.servers...), request, func(answer call.Answer) {
+		if tries > 1 && unsettled(answer) {
+			w.after(w.between(10*time.Millisecond, 300*time.Millisecond), func() { t.insist(request, tries-1, then) })
+		} else {
+			then(answer)
+		}
+	})
+}
+
+func ignore(call.Answer) {}
+
+func unsettled(answer call.Answer) bool {
+	switch a := answer.(type) {
+	case *domain.Problem:
+		return a.Unknown || a.Reason == domain.Unavailable || a.Reason == domain.Overloaded || a.Reason == domain.Quota
+	case *domain.Payment:
+		return a.State == domain.Pending
+	}
+	return false
+}
+
+func describe(v any) string {
+	switch v := v.(type) {
+	case *domain.Standing:
+		if v.Lease != nil {
+			return describe(v.Lease)
+		}
+	case *domain.Problem:
+		return fmt.Sprintf("%v (unknown: %v)", v, v.Unknown)
+	case *call.Vote:
+		return fmt.Sprintf("Vote %v yes:%v digest:%x", v.ID, v.Yes, v.Digest[:2])
+	}
+	_, name, _ := strings.Cut(fmt.Sprintf("%T", v), ".")
+	return name + " " + strings.TrimPrefix(fmt.Sprintf("%+v", v), "&")
+}

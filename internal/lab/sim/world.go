@@ -1,0 +1,163 @@
+// Package sim runs whole clusters of production nodes under a seeded network,
+// clock and disk, and checks every promise as it goes.
+//
+// Only one goroutine runs at a time and all chance comes from one seed, so a run
+// repeats exactly. docs/testing.md says what is simulated and what is not.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"hash"
+	"hash/fnv"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+// A shape is what stays the same through a run.
+type shape struct {
+	shards, replicas int
+	keepEntries      uint64
+	latency          time.Duration // of a packet, at least
+	syncTime         time.Duration // of an fsync, at least
+	limits           domain.ShardLimits
+}
+
+// A world is a cluster, its terminals, and the oracle that watches them.
+type world struct {
+	shape
+	topology *domain.Topology
+	rand     *rand.Rand
+	now      time.Duration
+	events   events
+	planned  uint64
+
+	servers   []*server // by id - 1
+	network   network
+	terminals []*terminal
+	oracle    *oracle
+
+	trace   io.Writer // or nil
+	digest  hash.Hash64
+	counts  map[string]int
+	failure error // the first
+}
+
+// newWorld returns a world whose servers have empty disks and do not run.
+func newWorld(rng *rand.Rand, s shape, trace io.Writer) *world {
+	var shardOf []domain.ShardID
+	for i := range s.shards * s.replicas {
+		shardOf = append(shardOf, domain.ShardID(i/s.replicas))
+	}
+	w := &world{shape: s, topology: domain.NewTopology(shardOf), rand: rng, trace: trace, digest: fnv.New64a(), counts: map[string]int{}}
+	w.network = newNetwork(w)
+	w.oracle = newOracle(w)
+	for i, shard := range shardOf {
+		w.servers = append(w.servers, &server{world: w, id: domain.ServerID(i + 1), shard: shard, disk: newDisk()})
+	}
+	return w
+}
+
+// close ends every process.
+func (w *world) close() {
+	w.trace = nil
+	for _, s := range w.servers {
+		s.kill()
+	}
+}
+
+func (w *world) server(id domain.ServerID) *server { return w.servers[id-1] }
+
+func (w *world) replicasOf(shard domain.ShardID) []*server {
+	return w.servers[int(shard)*w.replicas:][:w.replicas]
+}
+
+// leaderOf returns the server that leads a shard in the highest term, or nil.
+func (w *world) leaderOf(shard domain.ShardID) (leader *server) {
+	for _, s := range w.replicasOf(shard) {
+		if s.status().Role == "leader" && (leader == nil || s.status().Term > leader.status().Term) {
+			leader = s
+		}
+	}
+	return leader
+}
+
+func (w *world) after(delay time.Duration, do func()) {
+	w.planned++
+	heap.Push(&w.events, event{w.now + delay, w.planned, do})
+}
+
+// runUntil runs until done says so, something fails, or limit has passed. It reports whether done said so.
+func (w *world) runUntil(limit time.Duration, done func() bool) bool {
+	defer w.survive()
+	for end := w.now + limit; w.failure == nil; {
+		if done() {
+			return true
+		}
+		if len(w.events) == 0 || w.events[0].at > end {
+			w.now = end
+			break
+		}
+		next := heap.Pop(&w.events).(event)
+		w.now = next.at
+		next.do()
+	}
+	return false
+}
+
+func (w *world) runFor(d time.Duration) { w.runUntil(d, func() bool { return false }) }
+
+// survive, when deferred, turns a panic into the run's failure.
+func (w *world) survive() {
+	if r := recover(); r != nil {
+		w.fail("panic", "%v\n%s", r, debug.Stack())
+	}
+}
+
+// fail records a breach of the named promise or rule, which ends the run.
+func (w *world) fail(rule, format string, args ...any) {
+	if w.failure == nil {
+		w.failure = fmt.Errorf("%s, at %v: %s", rule, w.now, fmt.Sprintf(format, args...))
+		w.note("FAILED: %v", w.failure)
+	}
+}
+
+func (w *world) note(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%10.6f  %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) chance(p float64) bool { return w.rand.Float64() < p }
+
+func (w *world) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.rand.Int64N(int64(most-least)+1))
+}
+
+func pick[T any](w *world, from ...T) T { return from[w.rand.IntN(len(from))] }
+
+type event struct {
+	at    time.Duration
+	order uint64
+	do    func()
+}
+
+type events []event
+
+func (e events) Len() int      { return len(e) }
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(x any)   { *e = append(*e, x.(event)) }
+
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].order < e[j].order
+}
+
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
