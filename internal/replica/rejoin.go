@@ -139,7 +139,6 @@ func (r *Replica) resume() {
 	r.remember()
 	r.Log.Info("rejoined", "incarnation", r.incarnation().Number, "term", r.Store.Log.Head.Term, "floor", r.memory.Floor)
 	r.startRaft()
-	r.checkFloor()
 }
 
 func (r *Replica) receiveAnswer(from domain.ServerID, m *peer.RejoinAnswer) {

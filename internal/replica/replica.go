@@ -117,6 +117,7 @@ func (r *Replica) startRaft() {
 		panic(fmt.Sprintf("replica: %v", err))
 	}
 	r.startElections()
+	r.checkFloor() // it may have reached it already, and with no leader nothing else would look
 }
 
 // storage completes raft.Storage.
