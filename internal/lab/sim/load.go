@@ -123,6 +123,9 @@ func (l *load) transfer(t *terminal, from domain.AccountID, to ...domain.Account
 	pay := &call.Pay{ID: domain.PaymentID{Proposer: t.id, Anchor: from}, Wait: true,
 		Terms: domain.Terms{VoteTimeout: maxVoteTimeout, Legs: []domain.Leg{{Account: from, Amount: -int64(len(to)), Currency: euro}}}}
 	binary.BigEndian.PutUint64(pay.ID.Key[8:], l.number())
+	if l.chance(0.7) { // ordered by time, as the client's are
+		binary.BigEndian.PutUint64(pay.ID.Key[:], uint64((epoch+l.now).Milliseconds())<<16)
+	}
 	for _, account := range to {
 		pay.Terms.Legs = append(pay.Terms.Legs, domain.Leg{Account: account, Amount: 1, Currency: euro})
 	}

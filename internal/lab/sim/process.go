@@ -68,7 +68,7 @@ func (p *process) config() node.Config {
 	}
 	disk := p.storeOptions(errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.useDisk)), log)
 	disk.Failed = p.exit
-	return node.Config{Self: p.id, Topology: w.topology, Limits: w.limits, Store: disk, KeepEntries: w.keepEntries,
+	return node.Config{Self: p.id, Topology: w.topology, Limits: w.limits, Pace: w.pace, Store: disk, KeepEntries: w.keepEntries,
 		Witness: testifier{p}, Wire: p, Terminals: p, Clock: p, Wake: p.wake, Log: log,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Observe: func(at domain.Position, entry []byte) {

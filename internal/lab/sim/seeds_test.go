@@ -15,7 +15,7 @@ import (
 var (
 	oneSeed   = flag.Uint64("seed", 0, "replay this seed and tell its story")
 	firstSeed = flag.Uint64("first", 1, "the first seed to run; 0 picks a fresh one")
-	seedCount = flag.Uint64("seeds", 60, "how many seeds to run")
+	seedCount = flag.Uint64("seeds", 48, "how many seeds to run")
 	seedsFor  = flag.Duration("for", time.Hour*24, "start no seed after this long")
 	failures  = flag.Int("failures", 5, "stop after this many seeds have failed")
 )

@@ -24,6 +24,7 @@ type shape struct {
 	keepEntries      uint64
 	latency          time.Duration // of a packet, at least
 	syncTime         time.Duration // of an fsync, at least
+	pace             time.Duration
 	limits           domain.ShardLimits
 }
 
