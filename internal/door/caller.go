@@ -18,6 +18,9 @@ const (
 	readCost = 256
 	// A caller may be refused at its rate over refusalCost, and in any case a full batch a second.
 	refusalCost = 8
+	// A vote or release for an invented id has cost a shard, and counts as this many refusals.
+	inventionCost    = 100
+	maxInventionDebt = 2 * time.Second
 	// For gatherUntil after a refusal, a caller's connections are read every gatherFor.
 	gatherFor   = 25 * time.Millisecond
 	gatherUntil = 250 * time.Millisecond
@@ -82,6 +85,14 @@ func (c *caller) chargeRefusals(n int, now time.Duration) time.Duration {
 	defer c.mu.Unlock()
 	c.refusedAt = now
 	return c.refusals.take(n, c.refusalRate(), now)
+}
+
+// chargeInvention adds to the debt that a caller meets when it is next refused,
+// so it costs nothing while there is room for all. The caller's lock is held.
+func (c *caller) chargeInvention(now time.Duration) {
+	if time.Duration(c.refusals) < now+maxInventionDebt {
+		c.refusals.take(inventionCost, c.refusalRate(), now)
+	}
 }
 
 // chargePing is chargeRefusals for an empty batch, which does no work either.

@@ -59,6 +59,7 @@ func (d *Door) Figures() map[string]int64 {
 		"notices_dropped_total":   c.dropped.Load(),
 		"connections_cut_total":   c.cut.Load(),
 		"handshakes_failed_total": c.failedHandshakes.Load(),
+		"narrowest_window":        int64(d.shedder.narrowest()),
 		"draining":                0,
 		WaitSum:                   c.waits.sum.Load(),
 	}

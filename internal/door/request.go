@@ -161,6 +161,21 @@ func (c *caller) giveBack(r *request, answer call.Answer, now time.Duration) {
 		c.passes.drop(r.pass)
 	}
 	c.learn(r.call, answer, now)
+	if r.pass == 0 && invented(r.call, answer) {
+		c.chargeInvention(now)
+	}
+}
+
+// invented reports whether a vote or a release turned out to be about nothing.
+func invented(r call.Request, answer call.Answer) bool {
+	switch a := answer.(type) {
+	case *domain.Problem:
+		_, vote := r.(*call.Vote)
+		return vote && !passing(a)
+	case *domain.Released:
+		return !a.Ended
+	}
+	return false
 }
 
 // passing reports whether the same request should be made again.

@@ -2,6 +2,7 @@ package door
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 	maxBase = 250 * time.Millisecond
 
 	minWindow = 8
+	// A window is no wider than restingWindow, or headroom times what is in
+	// flight. Otherwise a sudden flood would all be in before any answer showed it.
+	restingWindow = 1024
+	headroom      = 8
 	// reserve is further room for members that hold none. Without it, chance
 	// alone often fills a small window.
 	reserve = 4
@@ -88,7 +93,7 @@ func (s sample) delay() time.Duration { return s.answered - s.sent }
 func newShedder(shards int) *shedder {
 	s := &shedder{maxWindow: min(max(doorCapacity/shards, 1<<12), 1<<16), windows: make([]window, shards), held: make(map[holding]int)}
 	for i := range s.windows {
-		s.windows[i] = window{size: s.maxWindow, base: maxBase, retryAfter: retrySoon}
+		s.windows[i] = window{size: restingWindow, base: maxBase, retryAfter: retrySoon}
 	}
 	return s
 }
@@ -168,6 +173,12 @@ func (s *shedder) observe(shard domain.ShardID, latest sample) {
 	}
 }
 
+func (s *shedder) narrowest() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.MinFunc(s.windows, func(a, b window) int { return a.size - b.size }).size
+}
+
 func (w *window) target() time.Duration { return queueTarget + 2*w.base }
 
 func (w *window) endRound(last sample, most int) {
@@ -191,7 +202,7 @@ func (w *window) endRound(last sample, most int) {
 }
 
 func (w *window) resize(size, most int, now time.Duration) {
-	w.size = min(max(size, minWindow), most)
+	w.size = max(min(size, most, max(restingWindow, headroom*w.inFlight)), minWindow)
 	// The more is shed, the longer callers are asked to stay away.
 	w.retryAfter = min(retrySoon*time.Duration(1+2*w.shed/(w.admitted+1)), retryLate)
 	w.round = round{began: now}

@@ -156,8 +156,8 @@ func TestDeadShardFillsOnlyItsOwnWindow(t *testing.T) {
 	for admits(shedFirst, domain.ShardID(admitted%3), 3) {
 		admitted++
 	}
-	if admitted > s.maxWindow/2+1 {
-		t.Errorf("one member holds %d of %d", admitted, s.maxWindow)
+	if admitted > restingWindow/2+1 {
+		t.Errorf("one member holds %d of %d", admitted, restingWindow)
 	}
 	if !admits(shedFirst, 0, 1, 2) {
 		t.Error("a request that avoids the dead shard was shed")
