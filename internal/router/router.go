@@ -115,12 +115,14 @@ func (r *Router) led(shard domain.ShardID) bool {
 }
 
 // Stranded reports whether every shard's leader has gone out of reach, for
-// longer than an election explains.
+// longer than an election explains. Then the fault is most likely here. With
+// only one shard there is no telling.
 func (r *Router) Stranded() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.clock.Now()
-	return r.everLed && !slices.ContainsFunc(r.shards, func(s shardState) bool { return now-s.ledAt < strandedAfter })
+	return r.everLed && len(r.shards) > 1 &&
+		!slices.ContainsFunc(r.shards, func(s shardState) bool { return now-s.ledAt < strandedAfter })
 }
 
 func (r *Router) send(i int, now time.Duration) {
