@@ -205,7 +205,7 @@ func (s *Store) openDB(dir string, o *pebble.Options) *pebble.DB {
 	o.FS, o.Cache, o.Logger = s.FS, s.cache, pebbleLogger{s}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6
 	o.MaxOpenFiles = 500 // most of the process's files are terminals' sockets
-	if s.Inline { // and small, since a simulation opens thousands
+	if s.Inline {        // and small, since a simulation opens thousands
 		o.DisableAutomaticCompactions, o.DisableTableStats, o.L0StopWritesThreshold = true, true, math.MaxInt32
 		if o.DisableWAL {
 			o.MemTableSize = 2 << 20

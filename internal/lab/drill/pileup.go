@@ -23,7 +23,8 @@ const (
 )
 
 // A pile is payments that one shard coordinates. Each debits that shard, credits
-// two others in turn, and waits for a dead voter.
+// two others in turn, and waits for a dead voter. Each is an authorisation, since
+// only then are its credits sure to be prepared.
 type pile struct {
 	shard    domain.ShardID
 	size     int
@@ -33,8 +34,8 @@ type pile struct {
 
 // A pass is one pile, and the restart under it.
 type pass struct {
-	open, bytesEach, trafficRatio float64
-	restart, expiry               span
+	open, shardsWithParts, bytesEach, trafficRatio float64
+	restart, expiry                                span
 }
 
 func pileUp(r *run) {
@@ -56,6 +57,7 @@ func pileUp(r *run) {
 	recovery := func(p pass) float64 { return r.load.clean.recovery(p.restart, 100*time.Millisecond).Seconds() }
 	duringExpiry := append(r.load.clean.dueIn(first.expiry), r.load.clean.dueIn(second.expiry)...)
 	r.atLeast("peak_open_payments", min(first.open, second.open), float64(p.size))
+	r.atLeast("shards_with_parts", min(first.shardsWithParts, second.shardsWithParts), float64(len(r.shards())))
 	r.atMost("decide_overrun_max_ms", ms(report.DecideOverrunMax), 5000)
 	r.atMost("server_traffic_ratio", max(first.trafficRatio, second.trafficRatio), 2)
 	r.atMost("recovery_s", max(recovery(first), recovery(second)), 5)
@@ -73,6 +75,11 @@ func (r *run) pass(p *pile, told string, victims func() []domain.ServerID) (resu
 	r.pileOn(p, due)
 	for _, state := range c.States(r.ctx, replicas...) {
 		result.open = max(result.open, float64(state.GetFigures()["open_payments"]))
+	}
+	for _, shard := range r.shards() {
+		if state, _ := c.Describe(r.ctx, r.leader(shard)); state.GetFigures()["open_parts"] >= int64(p.size/len(r.shards())) {
+			result.shardsWithParts++
+		}
 	}
 	result.bytesEach = (r.heap(replicas) - heapBefore) / float64(p.size)
 	r.say("shard %d holds %.0f open payments, due in %.0f s", p.shard, result.open, time.Until(due).Seconds())
@@ -127,8 +134,9 @@ func (p *pile) terms(accounts [][]uint64, n int) client.Terms {
 	}
 	own, others := int(p.shard), len(accounts)-1
 	return client.Terms{
-		Legs:   []client.Leg{leg(own, -2), leg(own+1+n%others, 1), leg(own+1+(n+1)%others, 1)},
-		Voters: []client.Terminal{{Member: deadMember, Number: uint32(1 + n%deadVoters)}},
+		Legs:      []client.Leg{leg(own, -2), leg(own+1+n%others, 1), leg(own+1+(n+1)%others, 1)},
+		Voters:    []client.Terminal{{Member: deadMember, Number: uint32(1 + n%deadVoters)}},
+		VoteLater: true,
 	}
 }
 

@@ -52,9 +52,11 @@ func (c *Cluster) WipeDisk(id domain.ServerID) error {
 
 // CorruptDisk kills a server and inverts a byte in every 4 KiB of its larger
 // files. Small files stay whole, so that the folder still looks like its own.
+// If the server later stops itself, that is no crash, and it is started once more.
 func (c *Cluster) CorruptDisk(id domain.ServerID) error {
 	const page = 4096
 	c.Kill(id)
+	c.with(id, func(s *server) { s.corrupt = true })
 	damaged := false
 	err := filepath.WalkDir(c.DataDir(id), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {

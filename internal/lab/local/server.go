@@ -26,7 +26,17 @@ type server struct {
 	mu      sync.Mutex
 	process *Process // nil if it was ended on purpose, so one that has exited crashed
 	frozen  bool
+	// corrupt excuses one exit. A server that meets a bad checksum stops itself,
+	// and is started again as a service manager would.
+	corrupt bool
 }
+
+// crashed reports whether the process has exited with no excuse.
+func (s *server) crashed() bool {
+	return s.process != nil && !s.process.Running() && !s.excused()
+}
+
+func (s *server) excused() bool { return s.corrupt && s.process.cmd.ProcessState.ExitCode() == 1 }
 
 func (c *Cluster) addServers() error {
 	servers := make([]*server, len(c.Config.Servers))
@@ -87,7 +97,24 @@ func (c *Cluster) spawn(id domain.ServerID) (*Process, error) {
 	cmd := exec.Command(c.Binary, "server", "--bundle", c.Bundle(id), "--witness", c.witness(id))
 	cmd.Env = slices.Concat(os.Environ(), []string{fmt.Sprint("GOMAXPROCS=", threads)}, c.options.Env)
 	cmd.Stdout, cmd.Stderr = log, log
-	return Spawn(cmd)
+	process, err := Spawn(cmd)
+	if err == nil {
+		go c.supervise(id, process)
+	}
+	return process, err
+}
+
+func (c *Cluster) supervise(id domain.ServerID, process *Process) {
+	_ = process.Wait()
+	c.with(id, func(s *server) {
+		if s.process != process || !s.excused() {
+			return
+		}
+		s.corrupt = false
+		if next, err := c.spawn(id); err == nil { // otherwise the exit counts as a crash
+			s.process, s.frozen = next, false
+		}
+	})
 }
 
 // Kill crashes the servers together, and waits until they are gone.
@@ -103,12 +130,13 @@ func (c *Cluster) Stop(ids ...domain.ServerID) error {
 func (c *Cluster) end(ids []domain.ServerID, how func(*Process) error) error {
 	return each(ids, func(id domain.ServerID) error {
 		var process *Process
-		c.with(id, func(s *server) { process, s.process, s.frozen = s.process, nil, false })
-		if process == nil {
-			return nil
-		}
-		if !process.Running() {
-			c.crashes.Store(id, c.crash(id, process))
+		c.with(id, func(s *server) {
+			if s.crashed() {
+				c.crashes.Store(id, c.crash(id, s.process))
+			}
+			process, s.process, s.frozen = s.process, nil, false
+		})
+		if process == nil || !process.Running() {
 			return nil
 		}
 		if err := how(process); err != nil {
@@ -165,18 +193,10 @@ func (c *Cluster) Crashes() error {
 	return errors.Join(all...)
 }
 
-// Excuse forgets the crashes of a server that was expected to stop itself.
-func (c *Cluster) Excuse(id domain.ServerID) {
-	if c.down(id) != nil {
-		c.Kill(id)
-	}
-	c.crashes.Delete(id)
-}
-
 // down describes the server's crash, if that is why it is not running.
 func (c *Cluster) down(id domain.ServerID) (err error) {
 	c.with(id, func(s *server) {
-		if s.process != nil && !s.process.Running() {
+		if s.crashed() {
 			err = c.crash(id, s.process)
 		}
 	})
