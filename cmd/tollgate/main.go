@@ -30,7 +30,7 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(initCommand(), enrolCommand(), renewCommand(), moveCommand(), upCommand(), formatCommand(), serverCommand())
+	root.AddCommand(initCommand(), enrolCommand(), renewCommand(), moveCommand(), upCommand(), formatCommand(), restoreCommand(), serverCommand())
 	root.AddCommand(benchCommand(), terminalCommand(), checkCommand(), puppetCommand(), drillCommand(), demoCommand())
 	cli.AddCommands(root)
 	return root

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tollgate-clearing/tollgate/internal/backup"
 	"github.com/tollgate-clearing/tollgate/internal/cluster"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
@@ -55,6 +56,7 @@ no server needs the authority's key.`,
 	cmd.Flags().IntVar(&layout.Port, "port", cluster.DefaultPort, "the first port on each host")
 	cmd.Flags().StringVar(&layout.Data, "data", "", "a folder under which each server keeps its data (default: in its bundle)")
 	cmd.Flags().StringVar(&layout.Witness, "witness", "", "a memory-backed folder on each host (default /dev/shm)")
+	restore := cmd.Flags().String("restore", "", "a backup's `folder` to start from; stop the cluster that it replaces first")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		for _, host := range *hosts {
 			layout.Hosts = append(layout.Hosts, parseHost(host))
@@ -62,6 +64,13 @@ no server needs the authority's key.`,
 		config, err := cluster.New(layout)
 		if err != nil {
 			return err
+		}
+		first := "format --bundle BUNDLE"
+		if *restore != "" {
+			first = "restore --bundle BUNDLE --from BACKUP"
+			if err := backup.Adopt(*restore, config); err != nil {
+				return err
+			}
 		}
 		folder, err := provision.Init(*dir, config)
 		if err != nil {
@@ -74,10 +83,10 @@ no server needs the authority's key.`,
 		}
 		fmt.Fprintf(out, `
 Copy each bundle to its host, and there run:
-  tollgate format --bundle BUNDLE    once only
+  tollgate %s    once only
   tollgate server --bundle BUNDLE
 An operator's credentials are in %s. Keep the authority folder secret, and backed up.
-`, folder.OperatorDir())
+`, first, folder.OperatorDir())
 		return nil
 	}
 	return cmd

@@ -21,7 +21,7 @@ it on an empty folder, and it copies from the others.`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			o.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-			if err := server.Format(o, nil); err != nil {
+			if err := server.Format(o); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Formatted. Start it with: tollgate server --bundle %s\n", o.Bundle)

@@ -26,9 +26,10 @@ The first run makes the cluster's folder. Later runs restart from it, with all i
 	cmd.Flags().IntVar(&options.Shards, "shards", 4, "how many shards")
 	cmd.Flags().IntVar(&options.Replicas, "replicas", 3, "servers for each shard: 1, 3 or 5")
 	cmd.Flags().IntVar(&options.Port, "port", cluster.DefaultPort, "the first port, or 0 for any that are free")
+	cmd.Flags().StringVar(&options.Backup, "restore", "", "a backup's `folder` to start from")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options.Dir = *dir
-		for _, flag := range []string{"shards", "replicas", "port"} {
+		for _, flag := range []string{"shards", "replicas", "port", "restore"} {
 			if cmd.Flags().Changed(flag) && provision.Exists(*dir) {
 				return fmt.Errorf("%s holds a cluster already: leave out --%s to restart it, or name another --dir", *dir, flag)
 			}

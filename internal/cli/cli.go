@@ -1,5 +1,5 @@
 // Package cli is the command line for terminals and operators. It reaches a
-// cluster only through the public client.
+// cluster only through the public API.
 package cli
 
 import (
@@ -25,7 +25,7 @@ func AddCommands(root *cobra.Command) {
 		lockCommand(), holdersCommand(), poolCommand(), putCommand(), getCommand(), checkTokenCommand())
 	group("operating", "Operating:",
 		statusCommand(), consoleCommand(), handOverCommand(), drainCommand(), vouchCommand(),
-		evidenceCommand(), revokeCommand(), endLeaseCommand(), contextCommand())
+		evidenceCommand(), revokeCommand(), endLeaseCommand(), auditCommand(), backupCommand(), contextCommand())
 }
 
 // Exit codes. A script must tell a payment that did not happen from one that may have.

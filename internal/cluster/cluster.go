@@ -21,7 +21,16 @@ type Config struct {
 	// saves processor time and adds to the wait. An idle leader does not wait for it.
 	Pace    time.Duration `yaml:"pace"`
 	Limits  domain.Limits `yaml:"limits"`
+	Restore *Restore      `yaml:"restore,omitempty"`
 	Servers []Server      `yaml:"servers"`
+}
+
+// A Restore says that a cluster starts from a backup. It is in the cluster file
+// because replicas that started from different rows would differ in silence.
+type Restore struct {
+	Backup string `yaml:"backup"`
+	// TokenFloor is above every token that the lost cluster issued.
+	TokenFloor domain.Token `yaml:"token_floor"`
 }
 
 // A Server is one process: a replica of one shard, and a door.

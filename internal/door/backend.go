@@ -32,4 +32,5 @@ type Backend interface {
 	HandOver(ctx context.Context, to domain.ServerID) error
 	// ShunLeadership gives leadership up and keeps from taking it, or ends that.
 	ShunLeadership(ctx context.Context, shun bool) error
+	Cuts
 }

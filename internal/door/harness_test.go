@@ -28,6 +28,7 @@ var (
 
 // A fakeBackend checks calls as the real one does, and lets a test answer them.
 type fakeBackend struct {
+	Cuts
 	mu       sync.Mutex
 	answer   func(call.Call) call.Answer // a nil answer holds the call until release
 	held     []func(call.Answer)

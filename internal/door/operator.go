@@ -45,6 +45,16 @@ func (d *Door) operate(ctx context.Context, c *caller, in proto.Message) (proto.
 	case *pb.DrainRequest:
 		d.Log.Info("draining", "operator", c.id, "undo", in.Undo)
 		return done, d.drain(ctx, !in.Undo)
+	case *pb.TakeCutRequest:
+		return d.takeCut(ctx, c)
+	case *pb.ReadCutRequest:
+		return served(d.Backend.ReadCut(ctx, in))
+	case *pb.OutlineCutRequest:
+		return served(d.Backend.OutlineCut(ctx, in))
+	case *pb.SumCutRequest:
+		return served(d.Backend.SumCut(ctx, in))
+	case *pb.SiftCutRequest:
+		return served(d.Backend.SiftCut(ctx, in))
 	}
 	return d.forward(ctx, c, in)
 }

@@ -162,9 +162,20 @@ func Load(journal *rows.Journal, now *domain.Stamp, limits *domain.ShardLimits, 
 // Checkpoint gives w the counters. The journal has the rest.
 func (t *Table) Checkpoint(w rows.Writer) { t.journal.Write(w, countersKey, t) }
 
-// SkipTokens makes every later token exceed floor. A restored backup needs it,
-// since the lost cluster went on granting after the backup was taken.
-func (t *Table) SkipTokens(floor domain.Token) { t.lastToken = max(t.lastToken, floor) }
+// Restore gives w the changes that a backup's rows need, since the lost cluster
+// went on granting after the backup was taken. Every lease and wait is over, and
+// every later token exceeds floor. It reads only the claims and the globals.
+func Restore(backup rows.Disk, w rows.Writer, floor domain.Token) {
+	journal := rows.NewJournal(backup)
+	t := Load(journal, nil, nil, nil, nil)
+	t.lastToken = max(t.lastToken, floor)
+	for c := range t.timers.All() {
+		c.Due = 0
+		journal.Touch(c)
+	}
+	t.Checkpoint(w)
+	journal.Checkpoint(w)
+}
 
 // pool returns a resource's pool, which is a new one if the resource is idle.
 func (t *Table) pool(r domain.Resource) *pool {

@@ -70,7 +70,7 @@ type Node struct {
 	inbox   inbox
 	// While resting is set, Work is due soon anyway, and a leader's messages do not wake it.
 	resting atomic.Bool
-	cut     atomic.Pointer[cut]
+	cuts    cuts
 
 	// The replica's side.
 	Replica *replica.Replica
@@ -182,7 +182,7 @@ func (n *Node) work() time.Duration {
 			n.resting.Store(true)
 		}
 	}
-	n.expireCut()
+	n.expireCuts()
 	return wait
 }
 

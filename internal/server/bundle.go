@@ -11,10 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tollgate-clearing/tollgate/internal/backup"
 	"github.com/tollgate-clearing/tollgate/internal/cluster"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
-	"github.com/tollgate-clearing/tollgate/internal/rows"
 	"github.com/tollgate-clearing/tollgate/internal/store"
 )
 
@@ -89,10 +89,26 @@ func listen(address string) (net.Listener, error) {
 	return net.Listen("tcp", net.JoinHostPort(host, port))
 }
 
-// Format creates a server's replica of a new shard, with the rows that fill
-// writes if it is not nil. It is the only thing that ever creates a shard.
-func Format(o Options, fill func(rows.Writer) error) error {
+// Format creates a server's replica of a new, empty shard. Nothing but Format
+// and Restore ever creates a shard.
+func Format(o Options) error {
 	b, err := openBundle(o)
+	if err != nil {
+		return err
+	}
+	if restore := b.config.Restore; restore != nil {
+		return fmt.Errorf("cluster %s is to start from backup %s: use tollgate restore", b.config.ID, restore.Backup)
+	}
+	return store.Format(b.storeOptions(), nil)
+}
+
+// Restore creates a server's replica of a new shard from the backup in a folder.
+func Restore(o Options, from string) error {
+	b, err := openBundle(o)
+	if err != nil {
+		return err
+	}
+	fill, err := backup.Filler(from, b.config, b.self.Shard)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,8 @@ type server struct {
 	wake   chan struct{}
 	errand chan func() // to run on the replica's side
 	failed chan error
+
+	readingCut sync.Mutex
 }
 
 // Run runs a server until ctx ends, and then hands leadership and terminals

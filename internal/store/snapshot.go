@@ -71,7 +71,7 @@ func (v *View) Scan(prefix []byte, visit func(key, value []byte)) {
 	for last := false; !last; {
 		var chunk []byte
 		chunk, last = v.read(lower, upper)
-		lower = successor(eachRow(chunk, visit))
+		lower = successor(EachRow(chunk, visit))
 	}
 }
 
@@ -95,7 +95,8 @@ func (v *View) read(lower, upper []byte) (chunk []byte, last bool) {
 	return c.Buffer(), len(c.Buffer()) < chunkSize
 }
 
-func eachRow(chunk []byte, visit func(key, value []byte)) (lastKey []byte) {
+// EachRow visits the rows of a chunk.
+func EachRow(chunk []byte, visit func(key, value []byte)) (lastKey []byte) {
 	var value []byte
 	for c := codec.Reader(chunk); len(c.Buffer()) > 0; visit(lastKey, value) {
 		c.Bytes(&lastKey)
@@ -122,7 +123,7 @@ func (a *Arrival) Add(chunk []byte, checksum uint32) bool {
 		return false
 	}
 	batch := a.db.NewBatch()
-	a.After = eachRow(chunk, batchWriter{batch}.Set)
+	a.After = EachRow(chunk, batchWriter{batch}.Set)
 	a.store.check("write a snapshot", errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
 	return true
 }

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tollgate-clearing/tollgate/internal/backup"
 	"github.com/tollgate-clearing/tollgate/internal/cluster"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
@@ -32,6 +33,8 @@ type Options struct {
 	// Dir is a lasting folder. If it holds a cluster already, that one restarts,
 	// whatever the size asked for. If empty, the folder is temporary.
 	Dir string
+	// Backup is a backup's folder, from which a new cluster starts.
+	Backup string
 	// Port is the first of the servers' ports; zero for any that are free.
 	Port int
 	// Binary is the tollgate program; empty for the one that is running.
@@ -124,6 +127,11 @@ func (c *Cluster) create() error {
 	config.Pace = cmp.Or(c.options.Pace, min(max(config.Pace, crowded), 8*time.Millisecond))
 	if c.options.Limits != nil {
 		config.Limits = *c.options.Limits
+	}
+	if c.options.Backup != "" {
+		if err := backup.Adopt(c.options.Backup, config); err != nil {
+			return err
+		}
 	}
 	if c.options.Port != 0 {
 		err = checkPorts(config)

@@ -4,6 +4,7 @@ package shardtest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -228,4 +229,18 @@ func (c *Cluster) Advance(d time.Duration) {
 	for id := range c.shards {
 		c.Apply(domain.ShardID(id), shard.Entry{})
 	}
+}
+
+// Euros are the settings of an account with money in it.
+func Euros(owner domain.MemberID, opening int64) domain.AccountSettings {
+	return domain.AccountSettings{Owner: owner, Currency: domain.CurrencyOf("EUR"), Opening: opening}
+}
+
+// Transfer returns a proposal to move euros, whose id has the number n for its key.
+func Transfer(proposer domain.TerminalID, n uint64, from, to domain.AccountID, amount int64, voters ...domain.TerminalID) call.Call {
+	eur := domain.CurrencyOf("EUR")
+	pay := &call.Pay{ID: domain.PaymentID{Proposer: proposer, Anchor: from}, Terms: domain.Terms{Voters: voters, VoteTimeout: domain.DefaultVoteTimeout,
+		Legs: []domain.Leg{{Account: from, Amount: -amount, Currency: eur, Signer: proposer}, {Account: to, Amount: amount, Currency: eur}}}}
+	binary.BigEndian.PutUint64(pay.ID.Key[8:], n)
+	return call.Call{Caller: proposer, Request: pay}
 }

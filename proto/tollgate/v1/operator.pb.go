@@ -782,7 +782,7 @@ var File_tollgate_v1_operator_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x1atollgate/v1/operator.proto\x12\vtollgate.v1\x1a\x1atollgate/v1/clearing.proto\x1a\x17tollgate/v1/types.proto\"\x06\n" +
+	"\x1atollgate/v1/operator.proto\x12\vtollgate.v1\x1a\x1atollgate/v1/clearing.proto\x1a\x15tollgate/v1/cut.proto\x1a\x17tollgate/v1/types.proto\"\x06\n" +
 	"\x04Done\"\xc7\x01\n" +
 	"\n" +
 	"AccountRun\x12\x14\n" +
@@ -834,16 +834,22 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x0fHandOverRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\rR\x02to\"\"\n" +
 	"\fDrainRequest\x12\x12\n" +
-	"\x04undo\x18\x01 \x01(\bR\x04undo2\xf8\x03\n" +
+	"\x04undo\x18\x01 \x01(\bR\x04undo2\xb3\x06\n" +
 	"\bOperator\x12C\n" +
 	"\fOpenAccounts\x12 .tollgate.v1.OpenAccountsRequest\x1a\x11.tollgate.v1.Done\x127\n" +
 	"\x06Revoke\x12\x1a.tollgate.v1.RevokeRequest\x1a\x11.tollgate.v1.Done\x12?\n" +
 	"\bEndLease\x12\x1c.tollgate.v1.EndLeaseRequest\x1a\x15.tollgate.v1.Released\x12>\n" +
-	"\x06Survey\x12\x1a.tollgate.v1.SurveyRequest\x1a\x18.tollgate.v1.ShardSurvey\x12B\n" +
+	"\x06Survey\x12\x1a.tollgate.v1.SurveyRequest\x1a\x18.tollgate.v1.ShardSurvey\x128\n" +
+	"\aTakeCut\x12\x1b.tollgate.v1.TakeCutRequest\x1a\x10.tollgate.v1.Cut\x12B\n" +
 	"\bDescribe\x12\x1c.tollgate.v1.DescribeRequest\x1a\x18.tollgate.v1.ServerState\x125\n" +
 	"\x05Vouch\x12\x19.tollgate.v1.VouchRequest\x1a\x11.tollgate.v1.Done\x12;\n" +
 	"\bHandOver\x12\x1c.tollgate.v1.HandOverRequest\x1a\x11.tollgate.v1.Done\x125\n" +
-	"\x05Drain\x12\x19.tollgate.v1.DrainRequest\x1a\x11.tollgate.v1.DoneBDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
+	"\x05Drain\x12\x19.tollgate.v1.DrainRequest\x1a\x11.tollgate.v1.Done\x12=\n" +
+	"\aReadCut\x12\x1b.tollgate.v1.ReadCutRequest\x1a\x15.tollgate.v1.CutChunk\x12E\n" +
+	"\n" +
+	"OutlineCut\x12\x1e.tollgate.v1.OutlineCutRequest\x1a\x17.tollgate.v1.CutOutline\x12:\n" +
+	"\x06SumCut\x12\x1a.tollgate.v1.SumCutRequest\x1a\x14.tollgate.v1.CutSums\x12=\n" +
+	"\aSiftCut\x12\x1b.tollgate.v1.SiftCutRequest\x1a\x15.tollgate.v1.CutSieveBDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
 
 var (
 	file_tollgate_v1_operator_proto_rawDescOnce sync.Once
@@ -878,7 +884,17 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*Payment)(nil),             // 16: tollgate.v1.Payment
 	(*ResourceState)(nil),       // 17: tollgate.v1.ResourceState
 	(*PaymentId)(nil),           // 18: tollgate.v1.PaymentId
-	(*Released)(nil),            // 19: tollgate.v1.Released
+	(*TakeCutRequest)(nil),      // 19: tollgate.v1.TakeCutRequest
+	(*ReadCutRequest)(nil),      // 20: tollgate.v1.ReadCutRequest
+	(*OutlineCutRequest)(nil),   // 21: tollgate.v1.OutlineCutRequest
+	(*SumCutRequest)(nil),       // 22: tollgate.v1.SumCutRequest
+	(*SiftCutRequest)(nil),      // 23: tollgate.v1.SiftCutRequest
+	(*Released)(nil),            // 24: tollgate.v1.Released
+	(*Cut)(nil),                 // 25: tollgate.v1.Cut
+	(*CutChunk)(nil),            // 26: tollgate.v1.CutChunk
+	(*CutOutline)(nil),          // 27: tollgate.v1.CutOutline
+	(*CutSums)(nil),             // 28: tollgate.v1.CutSums
+	(*CutSieve)(nil),            // 29: tollgate.v1.CutSieve
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
@@ -894,20 +910,30 @@ var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	3,  // 10: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
 	4,  // 11: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
 	5,  // 12: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
-	8,  // 13: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	10, // 14: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	11, // 15: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	12, // 16: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	0,  // 17: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
-	0,  // 18: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	19, // 19: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	6,  // 20: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	9,  // 21: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	0,  // 22: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 23: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 24: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	17, // [17:25] is the sub-list for method output_type
-	9,  // [9:17] is the sub-list for method input_type
+	19, // 13: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	8,  // 14: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	10, // 15: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	11, // 16: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	12, // 17: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	20, // 18: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	21, // 19: tollgate.v1.Operator.OutlineCut:input_type -> tollgate.v1.OutlineCutRequest
+	22, // 20: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	23, // 21: tollgate.v1.Operator.SiftCut:input_type -> tollgate.v1.SiftCutRequest
+	0,  // 22: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
+	0,  // 23: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	24, // 24: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	6,  // 25: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	25, // 26: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	9,  // 27: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	0,  // 28: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 29: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 30: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	26, // 31: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	27, // 32: tollgate.v1.Operator.OutlineCut:output_type -> tollgate.v1.CutOutline
+	28, // 33: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	29, // 34: tollgate.v1.Operator.SiftCut:output_type -> tollgate.v1.CutSieve
+	22, // [22:35] is the sub-list for method output_type
+	9,  // [9:22] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -919,6 +945,7 @@ func file_tollgate_v1_operator_proto_init() {
 		return
 	}
 	file_tollgate_v1_clearing_proto_init()
+	file_tollgate_v1_cut_proto_init()
 	file_tollgate_v1_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

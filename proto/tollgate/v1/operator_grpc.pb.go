@@ -23,10 +23,15 @@ const (
 	Operator_Revoke_FullMethodName       = "/tollgate.v1.Operator/Revoke"
 	Operator_EndLease_FullMethodName     = "/tollgate.v1.Operator/EndLease"
 	Operator_Survey_FullMethodName       = "/tollgate.v1.Operator/Survey"
+	Operator_TakeCut_FullMethodName      = "/tollgate.v1.Operator/TakeCut"
 	Operator_Describe_FullMethodName     = "/tollgate.v1.Operator/Describe"
 	Operator_Vouch_FullMethodName        = "/tollgate.v1.Operator/Vouch"
 	Operator_HandOver_FullMethodName     = "/tollgate.v1.Operator/HandOver"
 	Operator_Drain_FullMethodName        = "/tollgate.v1.Operator/Drain"
+	Operator_ReadCut_FullMethodName      = "/tollgate.v1.Operator/ReadCut"
+	Operator_OutlineCut_FullMethodName   = "/tollgate.v1.Operator/OutlineCut"
+	Operator_SumCut_FullMethodName       = "/tollgate.v1.Operator/SumCut"
+	Operator_SiftCut_FullMethodName      = "/tollgate.v1.Operator/SiftCut"
 )
 
 // OperatorClient is the client API for Operator service.
@@ -45,6 +50,8 @@ type OperatorClient interface {
 	EndLease(ctx context.Context, in *EndLeaseRequest, opts ...grpc.CallOption) (*Released, error)
 	// Survey reads what a shard is working on.
 	Survey(ctx context.Context, in *SurveyRequest, opts ...grpc.CallOption) (*ShardSurvey, error)
+	// TakeCut has every replica keep a picture that is consistent across shards.
+	TakeCut(ctx context.Context, in *TakeCutRequest, opts ...grpc.CallOption) (*Cut, error)
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*ServerState, error)
 	// Vouch tells a waiting replica that its disk is the true one.
 	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*Done, error)
@@ -52,6 +59,13 @@ type OperatorClient interface {
 	HandOver(ctx context.Context, in *HandOverRequest, opts ...grpc.CallOption) (*Done, error)
 	// Drain gives up leadership and sends terminals elsewhere, or ends that.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*Done, error)
+	// ReadCut returns the next rows.
+	ReadCut(ctx context.Context, in *ReadCutRequest, opts ...grpc.CallOption) (*CutChunk, error)
+	OutlineCut(ctx context.Context, in *OutlineCutRequest, opts ...grpc.CallOption) (*CutOutline, error)
+	// SumCut checks what a shard can check alone, and sums the rest.
+	SumCut(ctx context.Context, in *SumCutRequest, opts ...grpc.CallOption) (*CutSums, error)
+	// SiftCut splits a list's fingerprint, to find where two lists differ.
+	SiftCut(ctx context.Context, in *SiftCutRequest, opts ...grpc.CallOption) (*CutSieve, error)
 }
 
 type operatorClient struct {
@@ -102,6 +116,16 @@ func (c *operatorClient) Survey(ctx context.Context, in *SurveyRequest, opts ...
 	return out, nil
 }
 
+func (c *operatorClient) TakeCut(ctx context.Context, in *TakeCutRequest, opts ...grpc.CallOption) (*Cut, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Cut)
+	err := c.cc.Invoke(ctx, Operator_TakeCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *operatorClient) Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*ServerState, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ServerState)
@@ -142,6 +166,46 @@ func (c *operatorClient) Drain(ctx context.Context, in *DrainRequest, opts ...gr
 	return out, nil
 }
 
+func (c *operatorClient) ReadCut(ctx context.Context, in *ReadCutRequest, opts ...grpc.CallOption) (*CutChunk, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CutChunk)
+	err := c.cc.Invoke(ctx, Operator_ReadCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) OutlineCut(ctx context.Context, in *OutlineCutRequest, opts ...grpc.CallOption) (*CutOutline, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CutOutline)
+	err := c.cc.Invoke(ctx, Operator_OutlineCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) SumCut(ctx context.Context, in *SumCutRequest, opts ...grpc.CallOption) (*CutSums, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CutSums)
+	err := c.cc.Invoke(ctx, Operator_SumCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) SiftCut(ctx context.Context, in *SiftCutRequest, opts ...grpc.CallOption) (*CutSieve, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CutSieve)
+	err := c.cc.Invoke(ctx, Operator_SiftCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OperatorServer is the server API for Operator service.
 // All implementations must embed UnimplementedOperatorServer
 // for forward compatibility.
@@ -158,6 +222,8 @@ type OperatorServer interface {
 	EndLease(context.Context, *EndLeaseRequest) (*Released, error)
 	// Survey reads what a shard is working on.
 	Survey(context.Context, *SurveyRequest) (*ShardSurvey, error)
+	// TakeCut has every replica keep a picture that is consistent across shards.
+	TakeCut(context.Context, *TakeCutRequest) (*Cut, error)
 	Describe(context.Context, *DescribeRequest) (*ServerState, error)
 	// Vouch tells a waiting replica that its disk is the true one.
 	Vouch(context.Context, *VouchRequest) (*Done, error)
@@ -165,6 +231,13 @@ type OperatorServer interface {
 	HandOver(context.Context, *HandOverRequest) (*Done, error)
 	// Drain gives up leadership and sends terminals elsewhere, or ends that.
 	Drain(context.Context, *DrainRequest) (*Done, error)
+	// ReadCut returns the next rows.
+	ReadCut(context.Context, *ReadCutRequest) (*CutChunk, error)
+	OutlineCut(context.Context, *OutlineCutRequest) (*CutOutline, error)
+	// SumCut checks what a shard can check alone, and sums the rest.
+	SumCut(context.Context, *SumCutRequest) (*CutSums, error)
+	// SiftCut splits a list's fingerprint, to find where two lists differ.
+	SiftCut(context.Context, *SiftCutRequest) (*CutSieve, error)
 	mustEmbedUnimplementedOperatorServer()
 }
 
@@ -187,6 +260,9 @@ func (UnimplementedOperatorServer) EndLease(context.Context, *EndLeaseRequest) (
 func (UnimplementedOperatorServer) Survey(context.Context, *SurveyRequest) (*ShardSurvey, error) {
 	return nil, status.Error(codes.Unimplemented, "method Survey not implemented")
 }
+func (UnimplementedOperatorServer) TakeCut(context.Context, *TakeCutRequest) (*Cut, error) {
+	return nil, status.Error(codes.Unimplemented, "method TakeCut not implemented")
+}
 func (UnimplementedOperatorServer) Describe(context.Context, *DescribeRequest) (*ServerState, error) {
 	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
 }
@@ -198,6 +274,18 @@ func (UnimplementedOperatorServer) HandOver(context.Context, *HandOverRequest) (
 }
 func (UnimplementedOperatorServer) Drain(context.Context, *DrainRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drain not implemented")
+}
+func (UnimplementedOperatorServer) ReadCut(context.Context, *ReadCutRequest) (*CutChunk, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadCut not implemented")
+}
+func (UnimplementedOperatorServer) OutlineCut(context.Context, *OutlineCutRequest) (*CutOutline, error) {
+	return nil, status.Error(codes.Unimplemented, "method OutlineCut not implemented")
+}
+func (UnimplementedOperatorServer) SumCut(context.Context, *SumCutRequest) (*CutSums, error) {
+	return nil, status.Error(codes.Unimplemented, "method SumCut not implemented")
+}
+func (UnimplementedOperatorServer) SiftCut(context.Context, *SiftCutRequest) (*CutSieve, error) {
+	return nil, status.Error(codes.Unimplemented, "method SiftCut not implemented")
 }
 func (UnimplementedOperatorServer) mustEmbedUnimplementedOperatorServer() {}
 func (UnimplementedOperatorServer) testEmbeddedByValue()                  {}
@@ -292,6 +380,24 @@ func _Operator_Survey_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Operator_TakeCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TakeCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).TakeCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_TakeCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).TakeCut(ctx, req.(*TakeCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Operator_Describe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DescribeRequest)
 	if err := dec(in); err != nil {
@@ -364,6 +470,78 @@ func _Operator_Drain_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Operator_ReadCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).ReadCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_ReadCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).ReadCut(ctx, req.(*ReadCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_OutlineCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OutlineCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).OutlineCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_OutlineCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).OutlineCut(ctx, req.(*OutlineCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_SumCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SumCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).SumCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_SumCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).SumCut(ctx, req.(*SumCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_SiftCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SiftCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).SiftCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_SiftCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).SiftCut(ctx, req.(*SiftCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Operator_ServiceDesc is the grpc.ServiceDesc for Operator service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -388,6 +566,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Operator_Survey_Handler,
 		},
 		{
+			MethodName: "TakeCut",
+			Handler:    _Operator_TakeCut_Handler,
+		},
+		{
 			MethodName: "Describe",
 			Handler:    _Operator_Describe_Handler,
 		},
@@ -402,6 +584,22 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Drain",
 			Handler:    _Operator_Drain_Handler,
+		},
+		{
+			MethodName: "ReadCut",
+			Handler:    _Operator_ReadCut_Handler,
+		},
+		{
+			MethodName: "OutlineCut",
+			Handler:    _Operator_OutlineCut_Handler,
+		},
+		{
+			MethodName: "SumCut",
+			Handler:    _Operator_SumCut_Handler,
+		},
+		{
+			MethodName: "SiftCut",
+			Handler:    _Operator_SiftCut_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/store"
+)
+
+const (
+	// keepCutFor is how long an unread cut stops the disk from dropping old rows.
+	keepCutFor = 10 * time.Minute
+	// maxCuts lets an audit run beside a backup. Beyond it, the oldest goes.
+	maxCuts = 3
+)
+
+// A cut is this replica's part of a picture of the whole cluster. Every packet
+// on a link carries its sender's cut number, and a shard takes its own part
+// before it logs anything from a packet with a higher one. So no part has
+// received, or seen acknowledged, what another has yet to send or apply.
+type cut struct {
+	number uint64
+	view   *store.View
+	usedAt time.Duration
+	reads  int64
+}
+
+// cuts are changed only by the replica's side.
+type cuts struct {
+	mu   sync.Mutex
+	kept []*cut // oldest first
+}
+
+func (cs *cuts) drop(unwanted func(*cut) bool) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.kept = slices.DeleteFunc(cs.kept, func(c *cut) bool {
+		if !unwanted(c) {
+			return false
+		}
+		c.view.Close()
+		return true
+	})
+}
+
+func (n *Node) keepCut(number uint64) {
+	if len(n.cuts.kept) == maxCuts {
+		oldest := n.cuts.kept[0]
+		n.cuts.drop(func(c *cut) bool { return c == oldest })
+	}
+	c := &cut{number: number, view: n.Replica.View(), usedAt: n.Clock.Now()}
+	n.cuts.mu.Lock()
+	defer n.cuts.mu.Unlock()
+	n.cuts.kept = append(n.cuts.kept, c)
+}
+
+func (n *Node) expireCuts() {
+	n.cuts.drop(func(c *cut) bool {
+		if reads := c.view.Reads.Load(); reads != c.reads {
+			c.reads, c.usedAt = reads, n.Clock.Now()
+		}
+		return n.Clock.Now()-c.usedAt > keepCutFor
+	})
+}
+
+// ErrNoCut means that this replica has not applied a cut yet, or no longer keeps it.
+var ErrNoCut = errors.New("this replica does not hold that cut")
+
+// Cut returns the rows of a cut, for any goroutine to read. Reading panics with
+// a rows.Failure if the replica lets them go; store.Recover makes that an error.
+func (n *Node) Cut(number uint64) (*store.View, error) {
+	n.cuts.mu.Lock()
+	defer n.cuts.mu.Unlock()
+	for _, c := range n.cuts.kept {
+		if c.number == number {
+			return c.view, nil
+		}
+	}
+	return nil, ErrNoCut
+}

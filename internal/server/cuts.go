@@ -1,0 +1,106 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/audit"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/rows"
+	"github.com/tollgate-clearing/tollgate/internal/store"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const (
+	// cutWithin is how far behind its leader a replica may be and still be read.
+	cutWithin = 5 * time.Second
+	// Readers of cuts take turns to work for readSlice, and after each turn all
+	// rest for restRatio times as long. So together they use a fifth of one core.
+	readSlice = time.Millisecond
+	restRatio = 4
+)
+
+// NextCut numbers a cut by the wall clock, so that doors need not agree on a
+// counter. If another door's clock was ahead, it goes on from that door's number.
+func (s *server) NextCut(ctx context.Context) (*pb.Cut, error) {
+	last, err := onReplica(ctx, s, func() uint64 { return s.node.Shard.Cut })
+	cut := &pb.Cut{Number: max(last+1, uint64(time.Now().UnixMicro())), Cluster: s.keeper.Cluster(), DataFormat: store.Version}
+	for _, server := range s.current().Servers {
+		cut.Servers = append(cut.Servers, &pb.CutHolder{Shard: uint32(server.Shard), Address: server.Door})
+	}
+	return cut, err
+}
+
+func (s *server) ReadCut(ctx context.Context, in *pb.ReadCutRequest) (*pb.CutChunk, error) {
+	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutChunk, error) {
+		chunk, _, last := view.Chunk(in.After)
+		return &pb.CutChunk{Rows: chunk, Last: last}, nil
+	})
+}
+
+func (s *server) OutlineCut(ctx context.Context, in *pb.OutlineCutRequest) (*pb.CutOutline, error) {
+	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutOutline, error) { return s.part(view).Outline(), nil })
+}
+
+func (s *server) SumCut(ctx context.Context, in *pb.SumCutRequest) (*pb.CutSums, error) {
+	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutSums, error) { return s.part(view).Sum(in) })
+}
+
+func (s *server) SiftCut(ctx context.Context, in *pb.SiftCutRequest) (*pb.CutSieve, error) {
+	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutSieve, error) { return s.part(view).Sift(in) })
+}
+
+func (s *server) part(disk rows.Disk) audit.Part {
+	return audit.Part{Shard: s.self.Shard, Topology: s.topology, Disk: disk}
+}
+
+// readCut runs read on the caller's goroutine, once this replica has the cut.
+func readCut[T any](ctx context.Context, s *server, number uint64, read func(*pacedView) (*T, error)) (_ *T, err error) {
+	view, err := s.node.Cut(number)
+	for deadline := time.Now().Add(cutWithin); err != nil; view, err = s.node.Cut(number) {
+		if time.Now().After(deadline) || ctx.Err() != nil {
+			return nil, domain.Refuse(domain.NotFound, "server %d does not hold cut %d: it lags, has restarted or has let it go, so take a new one", s.self.ID, number)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	defer store.Recover(&err)
+	paced := &pacedView{View: view, ctx: ctx, turn: &s.readingCut}
+	paced.begin()
+	defer paced.rest()
+	return read(paced)
+}
+
+// A pacedView is read slowly, and only while its caller waits.
+type pacedView struct {
+	*store.View
+	ctx   context.Context
+	turn  *sync.Mutex
+	began time.Time
+	rows  int
+}
+
+func (v *pacedView) begin() {
+	v.turn.Lock()
+	v.began = time.Now()
+}
+
+func (v *pacedView) rest() {
+	// A turn that seems very long was spent paused, not working.
+	time.Sleep(min(restRatio*time.Since(v.began), time.Second))
+	v.turn.Unlock()
+}
+
+func (v *pacedView) Scan(prefix []byte, visit func(key, value []byte)) {
+	v.View.Scan(prefix, func(key, value []byte) {
+		visit(key, value)
+		if v.rows++; v.rows%32 != 0 || time.Since(v.began) < readSlice {
+			return
+		}
+		v.rest()
+		v.begin()
+		if err := v.ctx.Err(); err != nil {
+			panic(rows.Failure{Err: err})
+		}
+	})
+}
