@@ -33,6 +33,7 @@ var All = []Drill{
 	{"empty-disk", "replicas come back on empty or corrupt disks", emptyDisk},
 	{"pile-up", "a coordinator restarts while it holds a mass of payments whose voters are dead", pileUp},
 	{"storm", "three times the load that the cluster can take, and a hostile gateway", storm},
+	{"backup-restore", "a cluster is backed up under load, lost, and restored as a new one", backupRestore},
 	{"chaos", "every fault, at random", chaos},
 	{"hot-account", "thousands wait for one account, which is being paid, while its leader is killed", hotAccount},
 	{"dead-waiters", "a holder and 5,000 waiters die or freeze ahead of a live one", deadWaiters},

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+)
+
+func TestAuditBackupAndRestore(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Shards: 2, Replicas: 3})
+	localtest.Enrol(t, c, "1.1")
+	backup := filepath.Join(t.TempDir(), "backup")
+	sh := newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "BACKUP="+backup, "NEW="+filepath.Join(t.TempDir(), "new"))
+	sh.play(`
+$ tollgate account open 7 --owner 1 --currency EUR --balance 1000
+account 7 is open
+$ tollgate account open 8 --owner 2 --currency EUR
+account 8 is open
+$ tollgate pay --as 1.1 --from 7 --to 8 --amount 250 --currency EUR >/dev/null
+$ tollgate audit
+Cut ...: 2 shards, 6 replicas, 2 accounts, 1 payments (1 committed), 2 postings.
+EUR: opened with 1000; 1000 in accounts and 0 on its way.
+Money is conserved, ...
+$ tollgate audit --json
+{"cut":...,"money":{"EUR":{"opening":1000,"balances":1000,"on_its_way":0}},"differences":[],"unchecked":[]}
+$ tollgate audit --as 1.1
+tollgate: take a cut: not-permitted: ...
+[exit 1]
+`)
+	c.Kill(1)
+	sh.play(`
+$ tollgate audit
+...
+not checked: server 1 of shard 0: ...
+tollgate: the audit is not complete: ...
+[exit 4]
+$ tollgate backup "$BACKUP"
+Backup ... is in ...: 2 shards, 0.0 MB.
+$ tollgate backup verify "$BACKUP"
+Backup ... is whole: 2 shards of cluster ...
+$ tollgate restore --bundle "$TOLLGATE_CLUSTER/servers/1" --from "$BACKUP"
+tollgate: cluster ... was not made for a restore: ...
+[exit 1]
+$ tollgate init --dir "$NEW" --shards 3 --restore "$BACKUP"
+tollgate: the backup has 2 shards and the new cluster 3: make it with --shards 2
+[exit 1]
+$ tollgate init --dir "$NEW" --shards 2 --restore "$BACKUP" >/dev/null
+$ tollgate format --bundle "$NEW/servers/1"
+tollgate: cluster ... is to start from backup ...: use tollgate restore
+[exit 1]
+$ tollgate restore --bundle "$NEW/servers/1" --from "$BACKUP"
+Restored. ...
+$ tollgate restore --bundle "$NEW/servers/1" --from "$BACKUP"
+tollgate: ... already holds a replica: ...
+[exit 1]
+`)
+	restored := localtest.Start(t, local.Options{Shards: 2, Replicas: 1, Backup: backup})
+	newShell(t, "TOLLGATE_CLUSTER="+restored.Dir).play(`
+$ tollgate audit
+Cut ...: 2 shards, 2 replicas, 2 accounts, 1 payments (1 committed), 2 postings.
+...
+`)
+}

@@ -1,0 +1,154 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/audit"
+	"github.com/tollgate-clearing/tollgate/internal/backup"
+	"github.com/tollgate-clearing/tollgate/internal/cut"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/identity"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+)
+
+// A past is what the lost cluster told the prober about one shard.
+type past struct {
+	committed client.PaymentID // before the backup
+	held      client.Fence     // during the backup
+	lastToken uint64           // granted after it
+}
+
+func backupRestore(r *run) {
+	r.start(r.workload(), local.Options{}, 5*time.Second)
+	dir, err := os.MkdirTemp(r.Dir, "backup-")
+	r.must(err)
+	if r.Dir == "" {
+		r.cleanups = append(r.cleanups, func() error { return os.RemoveAll(dir) })
+	}
+	r.sleep(sized(r, 2*time.Second, 30*time.Second))
+	p, pasts := r.prober(), make([]past, len(r.shards()))
+	leases := make([]*client.Lease, len(pasts))
+	for _, shard := range r.shards() {
+		leases[shard] = r.leaseOn(p, shard)
+		pasts[shard] = past{committed: r.commitOn(shard), held: leases[shard].Fence()}
+	}
+
+	before := r.backUp(dir)
+	for _, shard := range r.shards() {
+		leases[shard].Release(r.ctx) // if this fails, the lease runs out
+		pasts[shard].lastToken = r.leaseOn(p, shard).Token
+	}
+	r.finish()
+	r.cluster.Kill(r.cluster.Servers()...)
+	r.inject("lost the whole cluster")
+
+	began, options := time.Now(), local.Options{Shards: len(pasts), Backup: dir}
+	r.refuseDamaged(options)
+	if r.Dir != "" {
+		r.Dir = filepath.Join(r.Dir, "restored")
+	}
+	r.startCluster(options)
+	r.figure("restore_s", time.Since(began).Seconds())
+
+	// No new payment has been proposed, and those that were open can only go on to commit or abort.
+	after := r.audit(r.takeCut(), "restored")
+	if after.Accounts != before.Accounts || after.Payments != before.Payments || after.Committed < before.Committed {
+		r.violate("the backup had\n%sand the restored cluster has\n%s", before, after)
+	}
+	credentials, err := r.cluster.Authority.Issue(identity.Gateway(domain.Terminal(ownMember, 1)))
+	r.must(err)
+	r.probe = &prober{Client: r.dial(client.Config{Servers: r.cluster.Config.Doors(), TLS: credentials.ClientTLS()}), accounts: p.accounts}
+	for _, shard := range r.shards() {
+		r.compareWithPast(shard, pasts[shard])
+		r.commitOn(shard)
+	}
+	r.audit(r.takeCut(), "restored and used")
+	r.must(r.cluster.Crashes())
+}
+
+// backUp takes a backup under load, and returns the audit of the same cut.
+func (r *run) backUp(dir string) *audit.Report {
+	c := r.takeCut()
+	began := time.Now()
+	report := r.audit(c, "loaded")
+	r.figure("audit_s", time.Since(began).Seconds())
+	r.figure("payments_backed_up", float64(report.Payments))
+
+	victim := r.cluster.Topology.Replicas(0)[0]
+	r.cluster.Kill(victim)
+	r.inject("killed server %d, which the backup would have read", victim)
+	began = time.Now()
+	m, err := backup.Take(r.ctx, c, dir)
+	r.must(err)
+	r.figure("backup_s", time.Since(began).Seconds())
+	r.figure("backup_mb", float64(m.Bytes())/1e6)
+	r.say("took backup %s", m.ID)
+	r.must(r.cluster.Restart(victim))
+	return report
+}
+
+func (r *run) takeCut() *cut.Cut {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	c, err := cut.Take(ctx, r.cluster.Config.Doors(), r.cluster.Operator.ClientTLS())
+	r.must(err)
+	r.cleanups = append(r.cleanups, func() error { c.Close(); return nil })
+	return c
+}
+
+func (r *run) audit(c *cut.Cut, which string) *audit.Report {
+	report := audit.Run(r.ctx, c)
+	if r.must(nil); !report.Passed() {
+		r.violate("the %s cluster fails its audit:\n%s", which, report)
+	}
+	r.say("audited the %s cluster: %d payments, %d committed", which, report.Payments, report.Committed)
+	return report
+}
+
+// leaseOn leases the prober's second account on a shard, which it never debits.
+func (r *run) leaseOn(p *prober, shard domain.ShardID) *client.Lease {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	lease, err := p.Acquire(ctx, client.Resource{Account: p.accounts[shard][1]}, client.LeaseOptions{TTL: time.Minute, NoRenewal: true})
+	r.must(err)
+	return lease
+}
+
+// refuseDamaged flips a bit of the backup for one attempt to restore it.
+func (r *run) refuseDamaged(options local.Options) {
+	files, err := filepath.Glob(filepath.Join(options.Backup, "shard-*"))
+	r.must(err)
+	content, err := os.ReadFile(files[0])
+	r.must(err)
+	flip := func() {
+		content[len(content)/2] ^= 1
+		r.must(os.WriteFile(files[0], content, 0o600))
+	}
+	flip()
+	r.inject("flipped a bit of the backup")
+	options.Binary = r.Binary
+	if c, err := local.Start(r.ctx, options); err == nil {
+		r.violate("a cluster started from a damaged backup")
+		r.must(c.Close())
+	}
+	flip()
+}
+
+func (r *run) compareWithPast(shard domain.ShardID, past past) {
+	p := r.prober()
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	if payment, err := p.Status(ctx, past.committed); !payment.Committed() {
+		r.violate("payment %v committed before the backup, and is now %v (%v)", past.committed, payment.State, err)
+	}
+	if _, err := p.CheckToken(ctx, past.held); !errors.Is(err, client.StaleToken) {
+		r.violate("token %d had a successor on shard %d, and checking it now gives error %v", past.held.Token, shard, err)
+	} else if token := r.leaseOn(p, shard).Token; token <= past.lastToken {
+		r.violate("shard %d issued token %d, and had issued %d before it was lost", shard, token, past.lastToken)
+	}
+}
