@@ -27,7 +27,7 @@ One shard of three, on a 32-core machine that was busy with other work; the wors
 | killed | 19 ms | 495 ms |
 | frozen | 1,024 ms | 1,023 ms |
 
-The price: **an idle Go listener does not notice a frozen server**, or one that is cut off from the others. Payments that
+The price: **an idle Go listener does not notice a frozen server.** (One that is only cut off says `leave`.) Payments that
 invite it time out until it next makes a request, or that server is restarted. That can abort a payment, never split one.
 The Node client has no TCP keepalives to lean on, so it pings every 10 s.
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
@@ -142,22 +141,43 @@ func TestWithoutAMajorityEveryRequestIsAnswered(t *testing.T) {
 	noError(t, err)
 	leader, err := c.Leader(t.Context(), 0)
 	noError(t, err)
-	conn, err := client.Connect(t.Context(), c.Config.Server(leader).Door, client.Config{TLS: credentials, Silence: time.Minute})
-	noError(t, err)
-	defer conn.Close()
-	c.Kill(leader%3+1, (leader+1)%3+1)
 
 	id := client.PaymentID{Anchor: 1, Key: client.NewKey()}.Proto()
-	for _, request := range []*api.Request{
+	requests := []*api.Request{
 		{Body: &api.Request_Pay{Pay: &api.PayRequest{Id: id, Terms: client.Transfer(1, 2, 1, "EUR").Proto(), Wait: true}}},
 		{Body: &api.Request_Status{Status: &api.StatusRequest{Id: id, Wait: true}}},
 		{Body: &api.Request_GetAccount{GetAccount: &api.GetAccountRequest{Account: 1}}},
 		{Body: &api.Request_Acquire{Acquire: &api.AcquireRequest{Resource: &api.Resource{Account: 1}, Ticket: 1, WaitLimitMs: 60_000}}},
-	} {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-		if _, err := conn.Do(ctx, request); !errors.Is(err, client.Unavailable) || ctx.Err() != nil || conn.Err() != nil {
-			t.Errorf("%v got %v", request, err)
-		}
-		cancel()
 	}
+	answered := make(chan *client.Attempt, len(requests))
+	connect := func() *client.Conn {
+		conn, err := client.Connect(t.Context(), c.Config.Server(leader).Door, client.Config{
+			TLS: credentials, Observer: client.Observer{Answered: func(a *client.Attempt) { answered <- a }}, Silence: time.Minute})
+		noError(t, err)
+		t.Cleanup(conn.Close)
+		return conn
+	}
+	ask := func(conn *client.Conn) {
+		for _, request := range requests {
+			noError(t, conn.Send(request))
+		}
+		for range requests {
+			a := <-answered
+			if took := a.Received.Sub(a.Sent); a.Response.GetProblem().GetCode() != api.Code_CODE_UNAVAILABLE || took > 2*time.Second {
+				t.Errorf("%v got %v after %v", a.Request, a.Response, took)
+			}
+		}
+	}
+
+	// First while the server believes that it leads, and then once it knows better
+	// and has told its terminals to leave.
+	first := connect()
+	c.Kill(leader%3+1, (leader+1)%3+1)
+	ask(first)
+	select {
+	case <-first.Done():
+	case <-time.After(time.Minute):
+		t.Fatal("the server never said leave")
+	}
+	ask(connect())
 }
