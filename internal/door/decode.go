@@ -84,6 +84,7 @@ func usualAsk(caller domain.TerminalID, data []byte) (a ask, usual bool) {
 		m := r.enter(3)
 		vote := &call.Vote{ID: m.id(1, caller)}
 		m.exactly(2, vote.Digest[:])
+		m.unusual = m.unusual || vote.Digest == domain.Digest{}
 		vote.Yes, vote.Wait, a.call = m.uint(3) != 0, m.uint(4) != 0, vote
 		r.leave(&m)
 	case r.has(5):
