@@ -100,7 +100,10 @@ func (r *request) classify() {
 	case *call.Vote:
 		r.held, r.mayHaveWaited = k.Wait, k.Wait
 	case *call.Status:
-		r.rank, r.held, r.mayHaveWaited = shedFirst, k.Wait, k.Wait
+		r.rank, r.held, r.mayHaveWaited = shedPoll, k.Wait, k.Wait
+		if k.Wait {
+			r.rank = shedFirst
+		}
 	case *call.Await:
 		r.mayHaveWaited = k.Wait
 	case *call.Acquire:

@@ -41,9 +41,14 @@ type rank int
 
 const (
 	neverShed rank = iota
-	shedFirst      // new work, and polls
+	shedPoll       // a status read that does not wait for an outcome
+	shedFirst      // new work
 	shedLast
 )
+
+// room returns how much of a window a rank may use. Ranks differ only a little,
+// or a flood of invented votes would leave others no room for proposals.
+func (r rank) room(window int) int { return window + int(r-shedFirst)*window/8 }
 
 // A shedder keeps queues short, by bounding the requests that this door has in
 // flight at each shard. Shards have separate windows, so that a slow or dead
@@ -76,8 +81,8 @@ type round struct {
 	began          time.Duration
 	first          sample
 	quick, slow    int
-	least          time.Duration
-	served         float64 // the sum of the rates, in requests a second, that slow samples show
+	least, total   time.Duration // of the delays
+	served         float64       // the sum of the rates, in requests a second, that slow samples show
 	admitted, shed int
 }
 
@@ -109,11 +114,7 @@ func (s *shedder) admit(member domain.MemberID, shards []domain.ShardID, r rank,
 		if now-w.began > roundTimeout {
 			w.resize(2*w.size, s.maxWindow, now)
 		}
-		held, free := s.held[holding{member, shard}], w.size-w.inFlight
-		if r == shedLast {
-			// Only a little more, or a flood of invented votes would fill the whole window.
-			free += w.size / 8
-		}
+		held, free := s.held[holding{member, shard}], r.room(w.size)-w.inFlight
 		if held == 0 {
 			free += reserve
 		}
@@ -161,7 +162,7 @@ func (s *shedder) observe(shard domain.ShardID, latest sample) {
 	if w.quick+w.slow == 0 {
 		w.first, w.least = latest, delay
 	}
-	w.least = min(w.least, delay)
+	w.least, w.total = min(w.least, delay), w.total+delay
 	if slow {
 		w.slow++
 		w.served += float64(latest.ahead+1) / delay.Seconds() // Little's law
@@ -193,7 +194,8 @@ func (w *window) endRound(last sample, most int) {
 		// One member fills half a window, and many fill it all.
 		enough := 1.5 * w.served / float64(w.slow) * w.target().Seconds()
 		size, w.cutAt = min(int(enough), size-size/8), last.answered
-	case w.shed == 0 || w.least < w.target()/4:
+	case w.slow > w.quick:
+	case w.total/time.Duration(w.quick+w.slow) < w.target()/2 || w.slow == 0 && w.shed == 0:
 		size += size / 2
 	default:
 		size += size / 16
@@ -204,6 +206,6 @@ func (w *window) endRound(last sample, most int) {
 func (w *window) resize(size, most int, now time.Duration) {
 	w.size = max(min(size, most, max(restingWindow, headroom*w.inFlight)), minWindow)
 	// The more is shed, the longer callers are asked to stay away.
-	w.retryAfter = min(retrySoon*time.Duration(1+2*w.shed/(w.admitted+1)), retryLate)
+	w.retryAfter = min(retrySoon*time.Duration(1+4*w.shed/(w.admitted+1)), retryLate)
 	w.round = round{began: now}
 }
