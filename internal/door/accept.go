@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/identity"
+	"github.com/tollgate-clearing/tollgate/internal/socket"
 )
 
 const (
@@ -36,7 +37,11 @@ func (d *Door) accept(l net.Listener) error {
 			sleep(d.stopping, time.Second)
 			continue
 		}
-		s := &socket{Conn: raw, door: d}
+		if tcp, ok := raw.(*net.TCPConn); ok {
+			noticeDeath(tcp)
+			raw = socket.Wrap(tcp)
+		}
+		s := &metered{Conn: raw, door: d}
 		for !d.handshakes.begin(s, d.now()) {
 			if !sleep(d.stopping, 5*time.Millisecond) {
 				raw.Close()
@@ -48,8 +53,7 @@ func (d *Door) accept(l net.Listener) error {
 }
 
 // greet learns who is calling, and hands the connection to gRPC or to HTTP.
-func (d *Door) greet(s *socket) {
-	noticeDeath(s.Conn)
+func (d *Door) greet(s *metered) {
 	s.SetDeadline(time.Now().Add(handshakeTimeout))
 	secure := tls.Server(s, d.TLS)
 	err := secure.Handshake()
@@ -67,7 +71,7 @@ func (d *Door) greet(s *socket) {
 		return
 	}
 	s.SetDeadline(time.Time{})
-	c := &conn{Conn: secure, socket: s, expires: state.PeerCertificates[0].NotAfter}
+	c := &conn{Conn: secure, under: s, expires: state.PeerCertificates[0].NotAfter}
 	d.connect(who, c)
 	if state.NegotiatedProtocol == "h2" {
 		d.grpcConns.give(c)
@@ -83,7 +87,7 @@ type handshakes struct {
 	turns chan struct{}
 
 	mu      sync.Mutex
-	pending list.List // of *socket, oldest first
+	pending list.List // of *metered, oldest first
 }
 
 func newHandshakes() *handshakes {
@@ -91,14 +95,14 @@ func newHandshakes() *handshakes {
 }
 
 // begin reports whether there is room for s.
-func (h *handshakes) begin(s *socket, now time.Duration) bool {
+func (h *handshakes) begin(s *metered, now time.Duration) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for e := h.pending.Front(); h.pending.Len() >= maxHandshakes; e = e.Next() {
-		if e == nil || now-e.Value.(*socket).accepted < stalledAfter {
+		if e == nil || now-e.Value.(*metered).accepted < stalledAfter {
 			return false
 		}
-		if old := e.Value.(*socket); old.awaited.Load() {
+		if old := e.Value.(*metered); old.awaited.Load() {
 			old.Close()
 			h.pending.Remove(e)
 			break
@@ -108,7 +112,7 @@ func (h *handshakes) begin(s *socket, now time.Duration) bool {
 	return true
 }
 
-func (h *handshakes) end(s *socket) {
+func (h *handshakes) end(s *metered) {
 	s.giveTurn()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -120,12 +124,12 @@ func (h *handshakes) closeAll() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for e := h.pending.Front(); e != nil; e = e.Next() {
-		e.Value.(*socket).Close()
+		e.Value.(*metered).Close()
 	}
 }
 
-// A socket lies under TLS, and meters what is read.
-type socket struct {
+// A metered connection lies under TLS, and paces what is read.
+type metered struct {
 	net.Conn
 	door    *Door
 	caller  *caller // nil during the handshake
@@ -137,7 +141,7 @@ type socket struct {
 	hasTurn   bool
 }
 
-func (s *socket) Read(b []byte) (int, error) {
+func (s *metered) Read(b []byte) (int, error) {
 	if s.caller == nil {
 		return s.readHandshake(b)
 	}
@@ -151,7 +155,7 @@ func (s *socket) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func (s *socket) readHandshake(b []byte) (int, error) {
+func (s *metered) readHandshake(b []byte) (int, error) {
 	s.giveTurn()
 	s.awaited.Store(true)
 	n, err := s.Conn.Read(b)
@@ -163,14 +167,14 @@ func (s *socket) readHandshake(b []byte) (int, error) {
 	return n, err
 }
 
-func (s *socket) Write(b []byte) (int, error) {
+func (s *metered) Write(b []byte) (int, error) {
 	if s.caller == nil {
 		s.giveTurn() // the write may block, and a read comes next
 	}
 	return s.Conn.Write(b)
 }
 
-func (s *socket) giveTurn() {
+func (s *metered) giveTurn() {
 	if s.hasTurn {
 		s.hasTurn = false
 		<-s.door.handshakes.turns
@@ -180,17 +184,17 @@ func (s *socket) giveTurn() {
 // A conn is an authenticated connection.
 type conn struct {
 	net.Conn
-	socket  *socket
+	under   *metered
 	expires time.Time // with its certificate
 }
 
-func (c *conn) caller() *caller { return c.socket.caller }
+func (c *conn) caller() *caller { return c.under.caller }
 
 // cut closes the connection without a word, so it cannot block.
 func (c *conn) cut() {
-	c.socket.Close()
+	c.under.Close()
 	if c.caller().disconnect(c) {
-		c.socket.door.counts.connections.Add(-1)
+		c.under.door.counts.connections.Add(-1)
 	}
 }
 

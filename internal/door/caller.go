@@ -128,7 +128,7 @@ func (d *Door) connect(who identity.Identity, newest *conn) {
 		c.receiving = make(chan struct{}, maxReceiving)
 		d.callers[c.id] = c
 	}
-	newest.socket.caller = c
+	newest.under.caller = c
 	c.mu.Lock()
 	c.conns = append(c.conns, newest)
 	// The oldest goes, not the newest: it may be dead, and would lock its terminal out for minutes.

@@ -213,17 +213,17 @@ func TestStalledHandshakesHoldNoTurn(t *testing.T) {
 
 func TestStallersMakeRoomAndTheBusyDoNot(t *testing.T) {
 	h := newHandshakes()
-	var last *socket
+	var last *metered
 	for range maxHandshakes {
 		c, _ := net.Pipe()
-		last = &socket{Conn: c}
+		last = &metered{Conn: c}
 		h.begin(last, 0)
 	}
-	if h.begin(&socket{}, time.Hour) {
+	if h.begin(&metered{}, time.Hour) {
 		t.Error("a handshake that waits for its turn was evicted")
 	}
 	last.awaited.Store(true)
-	if h.begin(&socket{}, stalledAfter/2) || !h.begin(&socket{}, stalledAfter) || h.pending.Len() != maxHandshakes {
+	if h.begin(&metered{}, stalledAfter/2) || !h.begin(&metered{}, stalledAfter) || h.pending.Len() != maxHandshakes {
 		t.Error("a staller must make room after stalledAfter, and no sooner")
 	}
 }

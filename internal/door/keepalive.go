@@ -15,9 +15,7 @@ const (
 )
 
 // noticeDeath is best effort: without it a dead connection only lasts longer.
-func noticeDeath(c net.Conn) {
-	if tcp, ok := c.(*net.TCPConn); ok {
-		tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeAfter, Interval: probeEvery, Count: probes})
-		setUserTimeout(tcp, probeAfter+probes*probeEvery)
-	}
+func noticeDeath(c *net.TCPConn) {
+	c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeAfter, Interval: probeEvery, Count: probes})
+	setUserTimeout(c, probeAfter+probes*probeEvery)
 }
