@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -90,6 +89,7 @@ func (n *nemesis) stop() {
 		undo()
 	}
 	for _, s := range n.servers {
+		s.trip = nil
 		s.start()
 	}
 }
@@ -145,32 +145,19 @@ func (n *nemesis) blackout(servers []*server) func() {
 	}
 }
 
-// crashAt ends a process inside one of its next syncs or renames, counted from the first whose path has a part.
+// crashAt ends a process inside one of its next few syncs or renames.
 func (n *nemesis) crashAt(s *server, part string, within int) func() {
-	left, counting := n.rand.IntN(within), false
-	s.trip = func(path string) {
-		if counting = counting || strings.Contains(path, part); !counting {
-			return
-		}
-		if left--; left < 0 {
-			s.trip = nil
-			n.counts["crashes inside the disk"]++
-			n.after(0, pick(n.world, s.kill, s.powerOff))
-			n.after(n.between(time.Millisecond, time.Second), s.start)
-		}
-	}
-	return func() {
-		if n.stopped {
-			s.trip = nil
-		} else {
-			n.undo = append(n.undo, func() { s.trip = nil })
-		}
-	}
+	s.tripAt(part, n.rand.IntN(within), func() {
+		n.counts["crashes inside the disk"]++
+		pick(n.world, s.kill, s.powerOff)()
+		n.after(n.between(time.Millisecond, time.Second), s.start)
+	})
+	return func() {} // it stays armed until all faults are over
 }
 
 func (n *nemesis) crashInSnapshot(s *server) func() {
-	heal, disarm := n.network.isolate(s), n.crashAt(s, "arriving", 40)
-	return func() { heal(); disarm() }
+	n.crashAt(s, "arriving", 40)
+	return n.network.isolate(s)
 }
 
 // loseDisk swaps a disk, unless that would leave a majority of its shard unable to vouch for the past.

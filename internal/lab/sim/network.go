@@ -12,6 +12,7 @@ import (
 type network struct {
 	world *world
 	weather
+	tap   func(to *server, packet []byte) // if set, sees every packet that is sent
 	paths map[[2]domain.ServerID]*path
 }
 
@@ -39,6 +40,9 @@ func (n *network) send(from, to *server, packet []byte) {
 	w, p := n.world, n.path(from, to)
 	w.digest.Write(binary.AppendVarint(nil, int64(w.now)))
 	w.digest.Write(packet)
+	if n.tap != nil {
+		n.tap(to, packet)
+	}
 	arrive := func() { to.receive(from.id, packet) }
 	if from == to {
 		w.after(10*time.Microsecond, arrive)

@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node"
+	"github.com/tollgate-clearing/tollgate/internal/replica"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/store"
@@ -27,9 +28,10 @@ type oracle struct {
 // A truth is one shard's log and state.
 type truth struct {
 	*shard.Shard
-	rows summedRows
-	log  []logged // from the origin
-	cuts map[uint64]cutPart
+	rows    summedRows
+	log     []logged // from the origin
+	cuts    map[uint64]cutPart
+	leaders map[uint64]domain.ServerID // by term
 }
 
 type logged struct {
@@ -45,7 +47,8 @@ func newOracle(w *world) *oracle {
 	o := &oracle{world: w}
 	o.payments, o.leases = newPaymentRules(o), newLeaseRules(o)
 	for id := range domain.ShardID(w.shards) {
-		t := &truth{rows: summedRows{Memory: rows.Memory{}}, log: []logged{{term: store.Origin.Term}}, cuts: map[uint64]cutPart{}}
+		t := &truth{rows: summedRows{Memory: rows.Memory{}}, log: []logged{{term: store.Origin.Term}},
+			cuts: map[uint64]cutPart{}, leaders: map[uint64]domain.ServerID{}}
 		t.Shard = shard.Load(id, w.topology, &t.rows)
 		t.Checkpoint(&t.rows)
 		t.log[0].sum = t.rows.sum
@@ -63,6 +66,18 @@ func (o *oracle) ofAccount(id domain.AccountID) *truth {
 
 func (o *oracle) ofResource(r domain.Resource) *truth {
 	return o.truths[o.world.topology.ShardOfResource(r)]
+}
+
+// reported is told each replica's status after each Work.
+func (o *oracle) reported(s *server, status replica.Status) {
+	if status.Leader == 0 {
+		return
+	}
+	leaders := o.truths[s.shard].leaders
+	if other := leaders[status.Term]; other != 0 && other != status.Leader {
+		o.world.fail("one leader a term", "servers %d and %d both lead in term %d", other, status.Leader, status.Term)
+	}
+	leaders[status.Term] = status.Leader
 }
 
 // applying is told of every entry that any replica applies.

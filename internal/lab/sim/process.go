@@ -103,6 +103,7 @@ func (p *process) live(cfg node.Config) error {
 			break
 		}
 		p.status = n.Replica.Status()
+		p.world.oracle.reported(p.server, p.status)
 		p.forgot = p.forgot && !p.takesPart()
 		if p.woken {
 			wait = 0
@@ -244,6 +245,9 @@ func (p *process) Invite(to domain.TerminalID, invitation *domain.Invitation) {
 func (p *process) Notify(to domain.TerminalID, outcome *domain.Payment) {
 	p.world.note("%v is notified of %v: %+v", to, outcome.ID, outcome.Outcome)
 	p.world.oracle.payments.told(outcome)
+	if t := p.world.terminal(to); t != nil {
+		t.notices = append(t.notices, *outcome)
+	}
 }
 
 func (p *process) Evict(domain.TerminalID) {}

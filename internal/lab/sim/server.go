@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -75,6 +76,20 @@ func (s *server) powerOff() {
 		p.run()
 	}
 	s.witness = witness{}
+}
+
+// tripAt calls f inside a sync or rename: the nth from the first whose path contains part.
+func (s *server) tripAt(part string, n int, f func()) {
+	counting := false
+	s.trip = func(path string) {
+		if counting = counting || strings.Contains(path, part); !counting {
+			return
+		}
+		if n--; n < 0 {
+			s.trip = nil
+			s.world.after(0, f)
+		}
+	}
 }
 
 // swapDisk gives a server that is down another disk.

@@ -22,6 +22,7 @@ type terminal struct {
 	id        domain.TerminalID
 	listensAt *process
 	invited   func(*domain.Invitation)
+	notices   []domain.Payment
 }
 
 func (w *world) addTerminal(id domain.TerminalID) *terminal {

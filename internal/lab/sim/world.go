@@ -46,6 +46,8 @@ type world struct {
 	digest  hash.Hash64
 	counts  map[string]int
 	failure error // the first
+	// unchecked is for a story that destroys more than the promises allow for.
+	unchecked bool
 }
 
 // newWorld returns a world whose servers have empty disks and do not run.
@@ -121,7 +123,7 @@ func (w *world) survive() {
 
 // fail records a breach of the named promise or rule, which ends the run.
 func (w *world) fail(rule, format string, args ...any) {
-	if w.failure == nil {
+	if w.failure == nil && (!w.unchecked || rule == "panic") {
 		w.failure = fmt.Errorf("%s, at %v: %s", rule, w.now, fmt.Sprintf(format, args...))
 		w.note("FAILED: %v", w.failure)
 	}

@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestAnUnfitLeaderGivesWay(t *testing.T) {
+	for name, test := range map[string]struct {
+		harm   func(*story, *server)
+		within time.Duration
+	}{
+		"deaf":         {func(s *story, l *server) { s.network.cutOneWay(s.servers, only(l)) }, 1500 * time.Millisecond},
+		"dumb":         {func(s *story, l *server) { s.network.cutOneWay(only(l), s.servers) }, 1500 * time.Millisecond},
+		"frozen":       {func(s *story, l *server) { l.process.pause(false) }, 1500 * time.Millisecond},
+		"stalled disk": {func(s *story, l *server) { l.stalledTo = time.Hour }, 1500 * time.Millisecond},
+		"full disk":    {func(s *story, l *server) { l.diskError = syscall.ENOSPC }, 1500 * time.Millisecond},
+		"slow disk":    {func(s *story, l *server) { l.slowness = 100 * time.Millisecond }, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, calm(1, 3))
+			unfit, followers := s.cast(0)
+			s.repeat(10*time.Millisecond, func() { s.alice.send(followers[0], s.transfer(s.alice, s.account(0, 0), s.account(0, 1)), ignore) })
+			test.harm(s, unfit)
+			successor := s.awaitSuccessor(test.within, unfit)
+			s.throughout(3*time.Second, "the successor leads", func() bool { return s.leaderOf(0) == successor })
+			s.expect("committed", s.clear(successor))
+		})
+	}
+}

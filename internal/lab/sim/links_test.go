@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/peer"
+)
+
+const stopped = "is stopped"
+
+// A deposed leader's acknowledgement arrives after its successor's later ones.
+func TestAnOldCursorAfterAnElectionIsNotALoss(t *testing.T) {
+	s := newStory(t, calm(2, 3))
+	sender, deposed := s.leaderOf(0), s.leaderOf(1)
+	s.network.path(deposed, sender).delay = 5 * time.Second
+	s.alice.send(sender, s.transfer(s.alice, s.account(0, 0), s.account(1, 0)), ignore)
+	s.runFor(50 * time.Millisecond)
+	heal := s.network.isolate(deposed)
+	s.awaitSuccessor(2*time.Second, deposed)
+	s.runFor(time.Second)
+	s.expect("committed", s.clear(sender))
+
+	s.expectDoubtToPass(sender)
+	s.network.path(deposed, sender).delay = 0
+	heal()
+	s.end()
+}
+
+// A leader that has been deposed and does not know it hears of messages that its successor sent.
+func TestANewCursorAfterAnElectionIsNotALoss(t *testing.T) {
+	s := newStory(t, calm(2, 3))
+	sender := s.leaderOf(0)
+	s.expect("committed", s.clear(sender))
+	s.after(0, func() { s.leaderOf(1).node().Mesh.Send(sender.id, &peer.Link{Applied: 100, First: 1}) })
+	s.expectDoubtToPass(sender)
+	s.end()
+}
+
+func (s *story) expectDoubtToPass(sender *server) {
+	s.t.Helper()
+	reports := overhear[*peer.LinkReport](s)
+	s.within(5*time.Second, "the cursor has been doubted and checked", func() bool { return *reports > 0 })
+	s.runFor(time.Second)
+	if s.says(sender, stopped) {
+		s.t.Fatal("the link was stopped")
+	}
+	s.expect("committed", s.clear(sender))
+}
+
+func TestALinkThatHasLostDataStopsAndSaysSo(t *testing.T) {
+	for rolledBack := range domain.ShardID(2) {
+		s := newStory(t, calm(2, 3))
+		old := map[*server]image{}
+		for _, server := range s.replicasOf(rolledBack) {
+			old[server] = server.disk.image()
+		}
+		for range 3 {
+			s.expect("committed", s.clear(s.servers[0]))
+		}
+		s.runFor(time.Second)
+
+		s.unchecked = true // every disk of the shard goes back, and nothing is left to tell them
+		for _, server := range s.replicasOf(rolledBack) {
+			server.powerOff()
+			server.swapDisk(old[server])
+			server.start()
+		}
+		s.runFor(5 * time.Second)
+		if !s.says(s.leaderOf(0), "the link to shard 1 "+stopped) {
+			t.Fatalf("shard %d has lost data, and shard 0 does not say so", rolledBack)
+		}
+		before := s.leaderOf(1).node().Shard.Ends.Applied(0)
+		if p, ok := s.clear(s.servers[0]).(*domain.Payment); ok && p.State == domain.Committed {
+			t.Errorf("a payment committed over the stopped link")
+		}
+		if after := s.leaderOf(1).node().Shard.Ends.Applied(0); after != before {
+			t.Errorf("the stopped link went on from message %d to %d", before, after)
+		}
+	}
+}
+
+// Two leaders cannot reach each other. Each reaches its followers, so no election will help.
+func TestACutBetweenTwoLeadersStrandsNothing(t *testing.T) {
+	for _, cut := range []func(*network, []*server, []*server) func(){(*network).cut, (*network).cutOneWay} {
+		s := newStory(t, calm(2, 3))
+		one, other := s.leaderOf(0), s.leaderOf(1)
+		cut(&s.network, only(one), only(other))
+		s.expect("committed", s.alice.await(s.transfer(s.alice, s.account(0, 0), s.account(1, 0))))
+		s.runFor(time.Second)
+		s.expect("committed", s.clear(other))
+		s.end()
+		if s.leaderOf(0) != one || s.leaderOf(1) != other {
+			t.Error("it took an election")
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/node"
+)
+
+func rejoins(s *server) func() bool { return func() bool { return s.status().Role == "rejoining" } }
+
+func (s *story) restartOn(server *server, files image) {
+	s.t.Helper()
+	server.powerOff()
+	server.swapDisk(files)
+	server.start()
+	s.within(time.Second, "it has opened its disk", func() bool { return server.status().Role != "opening" })
+}
+
+// strand leaves a leader cut off, with entries that nobody else has.
+func (s *story) strand(leader *server) (heal func()) {
+	heal = s.network.isolate(leader)
+	for range 12 {
+		s.alice.send(leader, s.transfer(s.alice, s.account(0, 0), s.account(0, 1)), ignore)
+		s.runFor(10 * time.Millisecond)
+	}
+	return heal
+}
+
+// A votes for X, comes back on an old disk, and reaches only the three that know nothing of that election.
+func TestAForgottenVoteIsNotGivenAgain(t *testing.T) {
+	s := newStory(t, calm(1, 5))
+	leader, followers := s.cast(0)
+	a, x, term := followers[0], followers[1], leader.status().Term
+	old := a.disk.image()
+
+	var heal func()
+	x.trip = func(string) { x.trip, heal = nil, s.network.isolate(a, x) } // as it writes down its new term
+	leader.errand(func(n *node.Node) { n.Replica.HandOver(x.id) })
+	s.within(time.Second, "A has voted for X", func() bool { return a.status().Term == term+1 })
+	heal()
+	heal = s.network.isolate(x)
+	s.restartOn(a, old)
+
+	s.throughout(5*time.Second, "A stays out", rejoins(a))
+	if leader.status().Term != term || !s.says(a, fmt.Sprintf("servers [%d]", x.id)) {
+		t.Fatalf("the leader is %+v, and A is %+v", leader.status(), a.status())
+	}
+	heal()
+	s.within(time.Second, "A has rejoined", func() bool { return !rejoins(a)() })
+	if a.status().Term <= term {
+		t.Fatalf("A is back in term %d, though it voted in term %d", a.status().Term, term+1)
+	}
+	s.end()
+}
+
+// A's old disk has a long tail that was never committed, and the leader believes that A matches it there.
+func TestAnOldTailIsNotCommittedByAHeartbeat(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	a, _ := s.cast(0)
+	heal := s.strand(a)
+	old, tail := a.disk.image(), a.status().LastIndex
+
+	leader := s.awaitSuccessor(2*time.Second, a)
+	s.runFor(3 * time.Second) // so that A's door has given its calls up
+	s.expect("committed", s.clear(leader))
+	heal()
+	s.within(2*time.Second, "A matches the leader", func() bool { return a.status().AppliedIndex == leader.status().LastIndex })
+	if leader.status().LastIndex >= tail {
+		t.Fatalf("the old tail ends at %d, and should reach beyond %d", tail, leader.status().LastIndex)
+	}
+	s.restartOn(a, old)
+	s.runFor(2 * time.Second)
+	s.end()
+}
+
+func TestANewShardsReplicasMayStartOneByOne(t *testing.T) {
+	w := emptyWorld(t, calm(1, 3))
+	for _, server := range w.servers {
+		server.format()
+		server.start()
+		w.runFor(3 * time.Second)
+		server.powerOff()
+		server.start()
+	}
+	storyOf(t, newLoad(w)).end()
+}
+
+func TestAWipedShardDoesNotStartAfresh(t *testing.T) {
+	for wiped := 2; wiped <= 3; wiped++ {
+		s := newStory(t, calm(1, 3))
+		acquire := &call.Acquire{OnResource: on(s.resources[1]), Ticket: 1}
+		s.expect("lease", s.alice.await(acquire))
+		for _, server := range s.servers[:wiped] {
+			server.powerOff()
+		}
+		for _, server := range s.servers[:wiped] {
+			s.restartOn(server, nil)
+		}
+		s.throughout(10*time.Second, "the empty replicas stay out", func() bool { return rejoins(s.servers[0])() && rejoins(s.servers[1])() })
+		s.expect("refused", s.once(s.bob, s.servers[2], acquire))
+		if !s.says(s.servers[0], "most of this shard's disks are empty") {
+			t.Errorf("with %d disks wiped, server 1 is %+v", wiped, s.servers[0].status())
+		}
+	}
+}
+
+// A and B commit while C is cut off. B forgets, and A is cut off. B and C are a majority that has never heard of it.
+func TestAMajorityThatForgotRefuses(t *testing.T) {
+	for _, wipe := range []bool{false, true} {
+		s := newStory(t, calm(1, 3))
+		a, followers := s.cast(0)
+		b, c := followers[0], followers[1]
+		old := b.disk.image()
+		if wipe {
+			old = nil
+		}
+		heal := s.network.isolate(c)
+		pay := s.transfer(s.alice, s.account(0, 0), s.account(0, 1))
+		s.expect("committed", s.once(s.alice, a, pay))
+		heal()
+		heal = s.network.isolate(a)
+		s.restartOn(b, old)
+
+		s.runFor(5 * time.Second)
+		s.expect("refused", s.once(s.alice, c, &call.Status{ID: pay.ID}))
+		heal()
+		s.expect("committed", s.alice.await(&call.Status{ID: pay.ID}))
+		s.end()
+	}
+}
+
+func TestARestartWaitsForNobodyButARebootDoes(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	a, followers := s.cast(0)
+	b, c := followers[0], followers[1]
+	a.kill()
+	b.kill()
+	b.start()
+	s.awaitSuccessor(2*time.Second, a)
+	s.expect("committed", s.clear(s.leaderOf(0)))
+
+	b.powerOff()
+	b.start()
+	s.runFor(5 * time.Second)
+	s.expect("refused", s.clear(c))
+	b.errand(func(n *node.Node) { n.Replica.Vouch() })
+	s.awaitSuccessor(2*time.Second, a)
+	s.expect("committed", s.clear(s.leaderOf(0)))
+	a.start()
+	s.end()
+}
+
+// atEveryStep tells a story again and again. Each time the process dies in a later
+// sync or rename, until it gets through.
+func atEveryStep(t *testing.T, shape shape, tell func(s *story, arm func(*server, string))) {
+	for _, crash := range []func(*server){(*server).kill, (*server).powerOff} {
+		for step, died := 0, true; died && !t.Failed(); step++ {
+			died = false
+			t.Run(fmt.Sprint(step), func(t *testing.T) {
+				s := newStory(t, shape)
+				tell(s, func(victim *server, from string) {
+					victim.tripAt(from, step, func() {
+						died = true
+						crash(victim)
+						victim.start()
+					})
+				})
+				s.end()
+			})
+			if step == 0 && !died {
+				t.Fatal("the process never died")
+			}
+		}
+	}
+}
+
+// After a power loss only the replica with the longest log may lead. It once
+// forgot that it could, if it was killed just as it finished rejoining.
+func TestACrashAtEveryStepOfRejoining(t *testing.T) {
+	atEveryStep(t, calm(1, 3), func(s *story, arm func(*server, string)) {
+		longest, _ := s.cast(0)
+		heal := s.strand(longest)
+		for _, server := range s.servers {
+			server.powerOff()
+			server.start()
+		}
+		heal()
+		arm(longest, "")
+		s.within(5*time.Second, "the replica with the longest log leads", func() bool { return s.leaderOf(0) == longest })
+		longest.trip = nil
+	})
+}
+
+func TestACrashAtEveryStepOfASnapshot(t *testing.T) {
+	short := calm(1, 3)
+	short.keepEntries = 4
+	atEveryStep(t, short, func(s *story, arm func(*server, string)) {
+		leader, followers := s.cast(0)
+		behind := followers[0]
+		heal := s.network.isolate(behind)
+		for range 20 {
+			s.expect("committed", s.clear(leader))
+			s.runFor(100 * time.Millisecond)
+		}
+		heal()
+		arm(behind, "arriving")
+		s.within(10*time.Second, "it has caught up", func() bool { return behind.status().AppliedIndex == leader.status().LastIndex })
+		behind.trip = nil
+	})
+}
