@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ var (
 	seedCount = flag.Uint64("seeds", 48, "how many seeds to run")
 	seedsFor  = flag.Duration("for", time.Hour*24, "start no seed after this long")
 	failures  = flag.Int("failures", 5, "stop after this many seeds have failed")
+	onlyRule  = flag.String("rule", "", "report only breaches of this rule")
 )
 
 func TestSeeds(t *testing.T) {
@@ -47,7 +49,7 @@ func TestSeeds(t *testing.T) {
 				for what, n := range result.Counts {
 					counts[what] += n
 				}
-				if result.Err != nil {
+				if result.Err != nil && strings.HasPrefix(result.Err.Error(), *onlyRule) {
 					failed++
 					t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim -run TestSeeds -seed %d", seed, result.Err, seed)
 				}
