@@ -35,6 +35,7 @@ type driver struct {
 	ledger   ledger
 	yard     *yard
 	workload workload.Workload
+	warm     bool
 	moved    []atomic.Int64 // by account: the sum of its confirmed transfers
 }
 
@@ -42,7 +43,18 @@ func newDriver(l ledger, y *yard, w *workload.Workload) *driver {
 	return &driver{ledger: l, yard: y, workload: *w, moved: make([]atomic.Int64, w.Size.Accounts+1)}
 }
 
+// try begins with a trial that does not count, since a stall left over from loading would cap the whole search.
 func (d *driver) try(ctx context.Context, rate float64) (trial, error) {
+	if !d.warm {
+		d.warm = true
+		if _, err := d.offer(ctx, rate/2); err != nil {
+			return trial{}, err
+		}
+	}
+	return d.offer(ctx, rate)
+}
+
+func (d *driver) offer(ctx context.Context, rate float64) (trial, error) {
 	d.workload.Seed++ // new payments, with new ids
 	d.workload.SetRate(rate)
 	plan := workload.NewPlan(&d.workload)
