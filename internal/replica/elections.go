@@ -90,7 +90,11 @@ func (r *Replica) tickElections(now time.Duration) {
 		//lint:ignore SA1019 It is the one way to let a leader's lease run out without campaigning.
 		r.raft.TickQuiesced()
 	}
-	if now >= e.campaignAt && r.caughtUp() {
+	switch {
+	case now < e.campaignAt:
+	case !r.caughtUp():
+		r.raft.ForgetLeader() // as campaigning would, so that it says what it waits for and can be vouched for
+	default:
 		if status.RaftState == raft.StateCandidate {
 			e.attempts++
 		}
