@@ -109,6 +109,7 @@ func (r *Replica) receiveChunk(from domain.ServerID, m *peer.Chunk) {
 func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) {
 	arrival := r.snapshots.fetching.arrival
 	r.snapshots.fetching = nil
+	r.dropSnapshots() // any that it offered while it led are of the rows that are about to go
 	arrival.Install()
 	r.testify()
 	r.applied = r.Store.State.Applied()

@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/node"
+	"github.com/tollgate-clearing/tollgate/internal/peer"
 )
 
 func rejoins(s *server) func() bool { return func() bool { return s.status().Role == "rejoining" } }
@@ -210,4 +213,59 @@ func TestACrashAtEveryStepOfASnapshot(t *testing.T) {
 		s.within(10*time.Second, "it has caught up", func() bool { return behind.status().AppliedIndex == leader.status().LastIndex })
 		behind.trip = nil
 	})
+}
+
+// All reboot, and wait for entries that only A has. A is elected, and loses its
+// disk before it has passed them on. The others once went on believing in A, so
+// they reported no trouble and ignored the operator.
+func TestReplicasThatWaitForALostLeaderCanBeVouchedFor(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	a, others := s.cast(0)
+	heal := s.strand(a)
+	for _, server := range s.servers {
+		server.powerOff()
+		server.start()
+	}
+	heal()
+	s.within(5*time.Second, "both have heard from A", func() bool { return others[0].status().Leader == a.id && others[1].status().Leader == a.id })
+	s.restartOn(a, nil)
+	s.runFor(3 * time.Second)
+
+	for _, server := range others {
+		if !s.says(server, "tollgate vouch") {
+			t.Fatalf("%v is %+v", server, server.status())
+		}
+		server.errand(func(n *node.Node) { n.Replica.Vouch() })
+	}
+	s.within(5*time.Second, "every replica takes part", s.allTakePart)
+	s.end()
+}
+
+// A leader offers a snapshot, is deposed, and installs one itself. The request
+// for a chunk comes only then. It once read the rows that it had closed, and stopped.
+func TestALateRequestForAChunkIsIgnored(t *testing.T) {
+	short := calm(1, 5)
+	short.keepEntries = 4
+	s := newStory(t, short)
+	deposed, followers := s.cast(0)
+	behind, door := followers[0], followers[1]
+	s.repeat(20*time.Millisecond, func() { s.alice.send(door, s.transfer(s.alice, s.account(0, 0), s.account(0, 1)), ignore) })
+	heal := s.network.isolate(behind)
+	s.runFor(3 * time.Second)
+	heal()
+
+	offers := overhear[*peer.Raft](s, func(m *peer.Raft) bool { return m.Message.GetType() == raftpb.MsgSnap })
+	s.within(2*time.Second, "a snapshot is offered", func() bool { return *offers > 0 })
+	const lateBy = 2800 * time.Millisecond
+	offeredAt, requests := s.now, overhear[*peer.ChunkWanted](s)
+	s.network.path(behind, deposed).delay = lateBy
+	s.within(time.Second, "a chunk is asked for", func() bool { return *requests > 0 })
+	s.network.isolate(behind)
+
+	heal = s.network.isolate(deposed)
+	s.runFor(2 * time.Second)
+	heal()
+	s.within(offeredAt+lateBy-s.now, "the deposed leader fetches a snapshot", func() bool { return deposed.status().Role == "catching up" })
+	process := deposed.process
+	s.throughout(3*time.Second, "it runs", func() bool { return deposed.process == process })
 }

@@ -139,13 +139,13 @@ func (s *story) says(server *server, trouble string) bool {
 }
 
 // overhear counts the messages of one type that are sent from now on.
-func overhear[M peer.Message](s *story) *int {
+func overhear[M peer.Message](s *story, such ...func(M) bool) *int {
 	count := new(int)
 	s.network.tap = func(to *server, packet []byte) {
 		deaf := &process{server: to, dead: true}
 		peer.NewMesh(to.id, 0, s.topology, deaf, deaf).Receive(0, packet, func(d peer.Delivery) {
 			for _, m := range d.Messages {
-				if _, ok := m.(M); ok {
+				if m, ok := m.(M); ok && (len(such) == 0 || such[0](m)) {
 					*count++
 				}
 			}
