@@ -51,6 +51,8 @@ changing server are the Go client's.
   are now 35% of the profile, and the rest is spread thin.
 - **One thread beats two** at the same p99 send lag (1.6 against 1.5 ms), since a second mostly looks for work. But a process with one
   thread does nothing else while it reconnects, at about 1 ms a terminal. So parts on machines of their own use two.
+- **Keeping the scheduler out of system calls** (`internal/socket`) made no difference that a busy machine could show: 187 against 191 µs,
+  and 40 against 37. It stays because it is less code.
 - **Go's timers** wake up to a millisecond late when a process is idle, and that is part of every wait. At up to 100 payments/s the
   generator spins through the last millisecond, which gave `lone.yaml` a p99 lag of 0.3 ms.
 
@@ -60,3 +62,6 @@ changing server are the Go client's.
 million accounts took 12 s, connecting 50 s, and reading and checking 3 s. The 16 load processes took 440 MB each, and 278 µs a commit.
 No second loopback address was needed, since ports are counted for each server. The generator has not been seen to reach 400,000/s. By the
 table that needs about 14 cores.
+
+`gateways.yaml` at 60,000 payments/s overloaded the servers on that busy machine, both times that it was tried (16 shards, then 4). The generator's
+own p99 lag was then 4.2 s and 0.6 s, and retries took it to 171 and 74 µs a commit. Neither history broke a promise.

@@ -177,10 +177,10 @@ func TestAnInvitationIsReadAndAnsweredInPlace(t *testing.T) {
 	}
 }
 
-func TestASocketKeepsWhatTheKernelWillNotTake(t *testing.T) {
+func TestAPipeKeepsWhatTheKernelWillNotTake(t *testing.T) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	s := must(dialSocket(context.Background(), listener.Addr().String()))
+	s := must(dialPipe(context.Background(), listener.Addr().String()))
 	defer s.Close()
 	peer := must(listener.Accept())
 	defer peer.Close()

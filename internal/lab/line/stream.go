@@ -25,7 +25,7 @@ const (
 // A stream is one call of Clearing.Connect, alone on an HTTP/2 connection. It has
 // no goroutine: senders write to the socket themselves, and the receiver reads it.
 type stream struct {
-	socket *socket
+	pipe   *pipe
 	tls    *tls.Conn
 	framer *http2.Framer
 
@@ -42,13 +42,13 @@ type stream struct {
 
 // dialStream connects and makes the call. Close it to end a receive.
 func dialStream(ctx context.Context, address string, config *tls.Config) (*stream, error) {
-	socket, err := dialSocket(ctx, address)
+	pipe, err := dialPipe(ctx, address)
 	if err != nil {
 		return nil, err
 	}
 	config = config.Clone()
 	config.NextProtos = []string{"h2"}
-	s := &stream{socket: socket, tls: tls.Client(socket, config), connWindow: initialWindow, setting: initialWindow}
+	s := &stream{pipe: pipe, tls: tls.Client(pipe, config), connWindow: initialWindow, setting: initialWindow}
 	if err := s.tls.HandshakeContext(ctx); err != nil {
 		s.close()
 		return nil, err
@@ -73,7 +73,7 @@ func dialStream(ctx context.Context, address string, config *tls.Config) (*strea
 }
 
 // close drops the connection without a goodbye, as a crash would.
-func (s *stream) close() { s.socket.Close() }
+func (s *stream) close() { s.pipe.Close() }
 
 // send never blocks, and keeps no reference to the message.
 func (s *stream) send(message []byte) {
