@@ -63,7 +63,7 @@ func (p *Plan) BalanceTimes() Schedule { return p.schedule(p.Reads.Balance, bala
 // Key returns the key of payment n. It starts with the scheduled time, so keys
 // are time-ordered and no two runs share one.
 func Key(n uint64, scheduled time.Time) (key [16]byte) {
-	binary.BigEndian.PutUint64(key[:8], uint64(scheduled.UnixMicro()))
+	binary.BigEndian.PutUint64(key[:8], uint64(scheduled.UnixMilli())<<16|uint64(scheduled.UnixMicro()%1000)) // the millisecond first, as in a UUIDv7
 	binary.BigEndian.PutUint64(key[8:], n)
 	return key
 }
