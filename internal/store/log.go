@@ -1,18 +1,15 @@
 package store
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/rows"
 )
 
 // The newest entries are kept in memory too, within both bounds.
@@ -30,24 +27,32 @@ type Head struct {
 	Rejoin []byte
 }
 
-// A Log is a replica's Raft log. Every change but Cut is synced before it returns.
+// A Log is a replica's Raft log. Every change is one record, synced before it
+// returns: the head, the log's new start and end, and any entries, which are its last.
 type Log struct {
-	store *Store
-	db    *pebble.DB
-	// Head may be changed freely, and is saved by the next Append or Reset.
+	// Head may be changed freely, and is saved by the next change.
 	Head
+	files   segments
+	records uint64 // ever written, so that a missing file is noticed
 
 	// The entries are those after start, through end.
 	start, end domain.Position
+	places     []place         // of each
 	recent     []*raftpb.Entry // they run through end
 	recentSize int
+	coder      codec.Coder
 }
 
-var headKey = []byte{'h'}
-
-func entryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'e'}, index) }
+// A place is where an entry's data is.
+type place struct {
+	term             uint64
+	segment          *segment
+	offset           int64
+	length, checksum uint32
+}
 
 func (l *Log) Code(c *codec.Coder) {
+	codec.Uint(c, &l.records)
 	codec.Uint(c, &l.Serial)
 	codec.Uint(c, &l.Head.Term)
 	codec.Uint(c, &l.Vote)
@@ -57,23 +62,46 @@ func (l *Log) Code(c *codec.Coder) {
 }
 
 func openLog(s *Store) *Log {
-	o := &pebble.Options{MemTableSize: 8 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
-	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	s.Log = &Log{store: s, db: s.openDB(logDir, o)}
-	if value := s.get(s.Log.db, headKey); value != nil {
-		rows.Decode(headKey, value, s.Log)
+	l := &Log{files: segments{store: s}}
+	s.Log = l // so that its files are closed if this fails
+	l.files.replay(l.replay)
+	if uint64(len(l.places)) != l.end.Index-l.start.Index {
+		s.check("open the log", fmt.Errorf("%w: it should have the entries after %d through %d, and has only the last %d",
+			errDamaged, l.start.Index, l.end.Index, len(l.places)))
 	}
-	return s.Log
+	return l
 }
 
-func (s *Store) get(from pebble.Reader, key []byte) []byte {
-	value, closer, err := from.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
+func (l *Log) replay(in *segment, offset int64, body []byte) {
+	previous, oldEnd, c := l.records, l.end.Index, codec.Reader(body)
+	l.Code(c)
+	l.Rejoin = slices.Clone(l.Rejoin)
+	if l.records != previous+1 {
+		l.places = nil // what came before may have been cut; if it was needed, openLog will see
 	}
-	s.check("read", err)
-	defer closer.Close()
-	return append([]byte{}, value...)
+	var added []place
+	for len(c.Buffer()) > 0 {
+		var term uint64
+		var data []byte
+		codec.Uint(c, &term)
+		c.Bytes(&data)
+		added = append(added, placeOf(term, data, in, offset+int64(len(body)-len(c.Buffer()))))
+	}
+	l.files.store.check("read the log", c.Err())
+	l.index(oldEnd, added)
+}
+
+func placeOf(term uint64, data []byte, in *segment, end int64) place {
+	return place{term, in, end - int64(len(data)), uint32(len(data)), crc32.Checksum(data, castagnoli)}
+}
+
+// index brings places, which ran through oldEnd, up to date with a record.
+func (l *Log) index(oldEnd uint64, added []place) {
+	replaced := oldEnd + uint64(len(added)) - l.end.Index // huge if the log has jumped ahead
+	l.places = append(l.places[:uint64(len(l.places))-min(replaced, uint64(len(l.places)))], added...)
+	if keep := l.end.Index - l.start.Index; keep < uint64(len(l.places)) {
+		l.places = l.places[uint64(len(l.places))-keep:]
+	}
 }
 
 // End returns the position of the last entry.
@@ -81,45 +109,24 @@ func (l *Log) End() domain.Position { return l.end }
 
 // Append writes the head, and entries that replace any with the same or higher indexes.
 func (l *Log) Append(entries []*raftpb.Entry) {
-	batch := l.db.NewBatch()
+	end := l.end
 	if len(entries) > 0 {
-		first, last := entries[0].GetIndex(), entries[len(entries)-1]
-		if first <= l.end.Index {
-			batch.DeleteRange(entryKey(first), entryKey(l.end.Index+1), nil)
+		if entries[0].GetIndex() <= l.end.Index {
 			l.recent, l.recentSize = nil, 0
 		}
-		for _, e := range entries {
-			op := batch.SetDeferred(9, 8+len(e.Data))
-			copy(op.Key, entryKey(e.GetIndex()))
-			binary.BigEndian.PutUint64(op.Value, e.GetTerm())
-			copy(op.Value[8:], e.Data)
-			op.Finish()
-			l.remember(e)
-		}
-		l.end = domain.Position{Term: last.GetTerm(), Index: last.GetIndex()}
+		last := entries[len(entries)-1]
+		end = domain.Position{Term: last.GetTerm(), Index: last.GetIndex()}
 	}
-	l.Serial++
-	l.commit(batch, pebble.Sync)
-}
-
-func (l *Log) remember(e *raftpb.Entry) {
-	l.recent, l.recentSize = append(l.recent, e), l.recentSize+len(e.Data)
-	for len(l.recent) > recentEntries || l.recentSize > recentBytes && len(l.recent) > 1 {
-		l.recentSize -= len(l.recent[0].Data)
-		l.recent[0], l.recent = nil, l.recent[1:]
-	}
+	l.write(l.start, end, entries)
 }
 
 // Reset empties the log, which goes on from a snapshot's position.
 func (l *Log) Reset(at domain.Position) {
-	batch := l.db.NewBatch()
-	batch.DeleteRange(entryKey(0), entryKey(l.end.Index+1), nil)
-	l.start, l.end, l.recent, l.recentSize = at, at, nil, 0
 	if l.Head.Term < at.Term {
 		l.Head.Term, l.Vote = at.Term, 0
 	}
-	l.Serial++
-	l.commit(batch, pebble.Sync)
+	l.recent, l.recentSize = nil, 0
+	l.write(at, at, nil)
 }
 
 // Cut forgets the entries through index, whose effects must be durable.
@@ -128,15 +135,39 @@ func (l *Log) Cut(index uint64) {
 		return
 	}
 	term, _ := l.Term(index)
-	batch := l.db.NewBatch()
-	batch.DeleteRange(entryKey(l.start.Index), entryKey(index+1), nil)
-	l.start = domain.Position{Term: term, Index: index}
-	l.commit(batch, pebble.NoSync)
+	needed := l.write(domain.Position{Term: term, Index: index}, l.end, nil)
+	if len(l.places) > 0 {
+		needed = l.places[0].segment
+	}
+	l.files.removeBefore(needed)
 }
 
-func (l *Log) commit(batch *pebble.Batch, sync *pebble.WriteOptions) {
-	batch.Set(headKey, codec.Append(nil, l), nil)
-	l.store.check("write the log", errors.Join(batch.Commit(sync), batch.Close()))
+func (l *Log) write(start, end domain.Position, entries []*raftpb.Entry) *segment {
+	oldEnd, c := l.end.Index, &l.coder
+	l.start, l.end, l.records, l.Serial = start, end, l.records+1, l.Serial+1
+	c.Reset(append(c.Buffer()[:0], make([]byte, frameSize)...))
+	l.Code(c)
+	added := make([]place, len(entries))
+	for i, e := range entries {
+		codec.Uint(c, e.Term)
+		c.Bytes(&e.Data)
+		added[i] = placeOf(e.GetTerm(), e.Data, nil, int64(len(c.Buffer())))
+		l.remember(e)
+	}
+	in, at := l.files.write(c.Buffer())
+	for i := range added {
+		added[i].segment, added[i].offset = in, added[i].offset+at
+	}
+	l.index(oldEnd, added)
+	return in
+}
+
+func (l *Log) remember(e *raftpb.Entry) {
+	l.recent, l.recentSize = append(l.recent, e), l.recentSize+len(e.Data)
+	for len(l.recent) > recentEntries || l.recentSize > recentBytes && len(l.recent) > 1 {
+		l.recentSize -= len(l.recent[0].Data)
+		l.recent[0], l.recent = nil, l.recent[1:]
+	}
 }
 
 // The rest is most of raft.Storage.
@@ -152,10 +183,8 @@ func (l *Log) Term(index uint64) (uint64, error) {
 		return 0, raft.ErrUnavailable
 	case index == l.start.Index:
 		return l.start.Term, nil
-	case index == l.end.Index:
-		return l.end.Term, nil
 	}
-	return l.entry(index).GetTerm(), nil
+	return l.places[index-l.start.Index-1].term, nil
 }
 
 func (l *Log) Entries(from, to, maxSize uint64) (entries []*raftpb.Entry, _ error) {
@@ -165,11 +194,10 @@ func (l *Log) Entries(from, to, maxSize uint64) (entries []*raftpb.Entry, _ erro
 		return nil, raft.ErrUnavailable
 	}
 	for index, size := from, uint64(0); index < to; index++ {
-		e := l.entry(index)
-		if size += uint64(len(e.Data)) + 32; size > maxSize && len(entries) > 0 {
+		if size += uint64(l.places[index-l.start.Index-1].length) + 32; size > maxSize && len(entries) > 0 {
 			break
 		}
-		entries = append(entries, e)
+		entries = append(entries, l.entry(index))
 	}
 	return slices.Clip(entries), nil
 }
@@ -178,9 +206,10 @@ func (l *Log) entry(index uint64) *raftpb.Entry {
 	if back := l.end.Index - index; back < uint64(len(l.recent)) {
 		return l.recent[len(l.recent)-1-int(back)]
 	}
-	value := l.store.get(l.db, entryKey(index))
-	if len(value) < 8 {
-		l.store.check("read the log", fmt.Errorf("%w: entry %d is missing", errDamaged, index))
+	p := l.places[index-l.start.Index-1]
+	data := make([]byte, p.length)
+	if l.files.read(p.segment, data, p.offset); crc32.Checksum(data, castagnoli) != p.checksum {
+		l.files.store.check("read the log", fmt.Errorf("%w: entry %d has a bad checksum", errDamaged, index))
 	}
-	return &raftpb.Entry{Term: new(binary.BigEndian.Uint64(value)), Index: new(index), Data: value[8:]}
+	return &raftpb.Entry{Term: new(p.term), Index: new(index), Data: data}
 }

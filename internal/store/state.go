@@ -58,6 +58,16 @@ func (s *State) Scan(prefix []byte, visit func(key, value []byte)) {
 	})
 }
 
+func (s *Store) get(from pebble.Reader, key []byte) []byte {
+	value, closer, err := from.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	s.check("read", err)
+	defer closer.Close()
+	return append([]byte{}, value...)
+}
+
 func (s *Store) scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) {
 	it, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	s.check("read", err)

@@ -1,5 +1,5 @@
-// Package store is a replica's data folder: its Raft log and its shard's rows,
-// each in a Pebble database.
+// Package store is a replica's data folder: its Raft log, in segment files, and
+// its shard's rows, in Pebble.
 //
 // The Raft log is the only write-ahead log. Rows are written in atomic batches
 // that carry the applied position, are never synced, and become durable when
@@ -59,6 +59,8 @@ type Options struct {
 	// Inline makes the caller wait for what would go on in the background, so
 	// that a simulation repeats exactly.
 	Inline bool
+	// SegmentSize is that of the log's files, if not the usual.
+	SegmentSize int64
 }
 
 // A Store belongs to one goroutine, except for its Views.
@@ -168,7 +170,7 @@ func (s *Store) closeDatabases() (err error) {
 		err = s.State.close()
 	}
 	if s.Log != nil {
-		err = errors.Join(err, closeDB(s.Log.db))
+		err = errors.Join(err, s.Log.files.close())
 	}
 	s.Log, s.State = nil, nil
 	return err
@@ -201,7 +203,9 @@ func (s *Store) setAside() {
 	s.syncDir(s.Dir)
 }
 
-func (s *Store) openDB(dir string, o *pebble.Options) *pebble.DB {
+func (s *Store) openRows(dir string) *pebble.DB {
+	o := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // nearly every payment id that is looked up is new
 	o.FS, o.Cache, o.Logger = s.FS, s.cache, pebbleLogger{s}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6
 	o.MaxOpenFiles = 500 // most of the process's files are terminals' sockets
@@ -223,12 +227,6 @@ func (s *Store) openDB(dir string, o *pebble.Options) *pebble.DB {
 	}
 	s.check("open "+dir, err)
 	return db
-}
-
-func (s *Store) openRows(dir string) *pebble.DB {
-	o := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
-	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // nearly every payment id that is looked up is new
-	return s.openDB(dir, o)
 }
 
 // FreeBytes returns the room left on the disk, or -1.

@@ -1,0 +1,165 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The log is a series of segment files, each a series of records:
+//
+//	marker (4 bytes)  length (4)  checksum of the body (4)  body
+//
+// A record is written and synced before the next is begun, and a segment is
+// never written again once its process has ended. Files are grown ahead with
+// zeros, so that nearly every sync has only data to write and no size.
+const (
+	frameSize      = 12
+	defaultSegment = 16 << 20
+	growthSteps    = 64
+	segmentName    = "%016x-%08x.log"
+)
+
+type segment struct {
+	number uint64
+	// marker is random, so that no memo or value can pass for a record.
+	marker uint32
+	file   vfs.File
+}
+
+// segments are a log's files, oldest first. The last is the one being written.
+type segments struct {
+	store        *Store
+	list         []*segment
+	offset, size int64 // of the last; size is 0 until this process has begun one
+}
+
+func (g *segments) path(s *segment) string {
+	return g.store.FS.PathJoin(g.store.Dir, logDir, fmt.Sprintf(segmentName, s.number, s.marker))
+}
+
+// replay opens every segment and visits each record's body.
+func (g *segments) replay(visit func(s *segment, offset int64, body []byte)) {
+	st := g.store
+	st.check("open the log", st.FS.MkdirAll(st.path(logDir), 0o700))
+	names, err := st.FS.List(st.path(logDir))
+	st.check("open the log", err)
+	slices.Sort(names)
+	var data []byte
+	for i, name := range names {
+		s := new(segment)
+		if _, err := fmt.Sscanf(name, segmentName, &s.number, &s.marker); err != nil {
+			continue
+		}
+		s.file, err = st.FS.OpenReadWrite(g.path(s), vfs.WriteCategoryUnspecified)
+		st.check("open the log", err)
+		g.list = append(g.list, s)
+		if i == len(names)-1 { // its last record may have been written and not synced, and is about to be believed
+			st.check("sync the log", s.file.SyncData())
+		}
+		info, err := s.file.Stat()
+		st.check("open the log", err)
+		data = slices.Grow(data[:0], int(info.Size()))[:info.Size()]
+		g.read(s, data, 0)
+		st.check("read "+name, s.records(data, visit))
+	}
+}
+
+func (s *segment) records(data []byte, visit func(*segment, int64, []byte)) error {
+	offset := 0
+	for body := s.unframe(data); body != nil; body = s.unframe(data[offset:]) {
+		visit(s, int64(offset+frameSize), body)
+		offset += frameSize + len(body)
+	}
+	// A bad record at the end was torn by a crash. One with a good record after it had been synced.
+	marker := binary.BigEndian.AppendUint32(nil, s.marker)
+	for rest := data[offset:]; ; rest = rest[1:] {
+		next := bytes.Index(rest, marker)
+		if next < 0 {
+			return nil
+		}
+		if rest = rest[next:]; s.unframe(rest) != nil {
+			return fmt.Errorf("%w: a bad checksum at byte %d", errDamaged, offset)
+		}
+	}
+}
+
+// unframe returns the body of the record that data begins with, or nil if it is not a good one.
+func (s *segment) unframe(data []byte) []byte {
+	if len(data) < frameSize || binary.BigEndian.Uint32(data) != s.marker {
+		return nil
+	}
+	length, checksum, body := binary.BigEndian.Uint32(data[4:]), binary.BigEndian.Uint32(data[8:]), data[frameSize:]
+	if length == 0 || int64(length) > int64(len(body)) || crc32.Checksum(body[:length], castagnoli) != checksum {
+		return nil
+	}
+	return body[:length]
+}
+
+func (g *segments) read(s *segment, into []byte, offset int64) {
+	if len(into) == 0 {
+		return
+	}
+	_, err := s.file.ReadAt(into, offset)
+	if errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: it has been cut short", errDamaged)
+	}
+	g.store.check("read the log", err)
+}
+
+// write appends and syncs a record, whose first frameSize bytes it fills in. It
+// returns where the record begins.
+func (g *segments) write(record []byte) (*segment, int64) {
+	full := cmp.Or(g.store.SegmentSize, defaultSegment)
+	if g.size == 0 || g.offset >= full {
+		g.begin()
+	}
+	s, at, body := g.list[len(g.list)-1], g.offset, record[frameSize:]
+	binary.BigEndian.PutUint32(record, s.marker)
+	binary.BigEndian.PutUint32(record[4:], uint32(len(body)))
+	binary.BigEndian.PutUint32(record[8:], crc32.Checksum(body, castagnoli))
+	if g.offset += int64(len(record)); g.offset > g.size {
+		g.size = g.offset + full/growthSteps
+		record = append(record, make([]byte, full/growthSteps)...)
+	}
+	_, err := s.file.WriteAt(record, at)
+	g.store.check("write the log", err)
+	g.store.check("sync the log", s.file.SyncData())
+	return s, at
+}
+
+func (g *segments) begin() {
+	s := &segment{number: 1, marker: rand.Uint32() | 1<<31}
+	if len(g.list) > 0 {
+		s.number = g.list[len(g.list)-1].number + 1
+	}
+	var err error
+	s.file, err = g.store.FS.OpenReadWrite(g.path(s), vfs.WriteCategoryUnspecified)
+	g.store.check("begin a log file", err)
+	g.list, g.offset, g.size = append(g.list, s), 0, 0
+	g.store.syncDir(g.store.path(logDir))
+}
+
+// removeBefore deletes the segments that are older than keep.
+func (g *segments) removeBefore(keep *segment) {
+	for g.list[0] != keep {
+		old := g.list[0]
+		g.list = g.list[1:]
+		g.store.check("cut the log", errors.Join(old.file.Close(), g.store.FS.Remove(g.path(old))))
+	}
+}
+
+func (g *segments) close() (err error) {
+	for _, s := range g.list {
+		err = errors.Join(err, s.file.Close())
+	}
+	return err
+}
