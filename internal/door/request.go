@@ -212,9 +212,11 @@ func (r *request) measure(answer call.Answer) {
 		if a.Reason == domain.Unavailable {
 			d.counts.unavailable.Add(1)
 		}
-		// A refusal may never have queued. A timeout is all that a drowned shard shows.
-		telling = telling && a.Unknown && r.delay() > time.Second
-		r.mayHaveWaited = false
+		// Only a proposal that waits for no other shard shows whose fault a timeout is.
+		if _, pay := r.call.(*call.Pay); pay && a.Unknown && r.delay() > time.Second && (!r.held || len(r.shards) == 1) {
+			d.shedder.timedOut(r.shards[0], r.sample)
+		}
+		return // a refusal may never have queued
 	case *domain.Payment:
 		if r.held && !r.mayHaveWaited && a.State != domain.Aborted {
 			d.counts.waits.add(r.delay())

@@ -21,7 +21,8 @@ const (
 	// maxBase is the longest delay that is put down to distance.
 	maxBase = 250 * time.Millisecond
 
-	minWindow = 8
+	minWindow     = 8
+	timeoutWindow = 64
 	// A window is no wider than restingWindow, or headroom times what is in
 	// flight. Otherwise a sudden flood would all be in before any answer showed it.
 	restingWindow = 1024
@@ -174,6 +175,17 @@ func (s *shedder) observe(shard domain.ShardID, latest sample) {
 	}
 }
 
+// timedOut is all that a drowned shard shows. A dead one shows the same, and must
+// find its window open when it is back, so timeouts narrow a window only so far.
+func (s *shedder) timedOut(shard domain.ShardID, late sample) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w := &s.windows[shard]; late.sent >= w.cutAt {
+		w.cutAt = late.answered
+		w.resize(min(w.size, max(w.inFlight/2, timeoutWindow)), s.maxWindow, late.answered)
+	}
+}
+
 func (s *shedder) narrowest() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -190,6 +202,8 @@ func (w *window) endRound(last sample, most int) {
 	case queued && size == minWindow:
 		// Shedding has not helped, so the shard may simply be farther away than it was.
 		w.base = min(w.base+(w.least-w.base)/64, maxBase)
+	case queued && w.inFlight <= minWindow:
+		// This door has nothing to take out of the queue, if there is one.
 	case queued:
 		// One member fills half a window, and many fill it all.
 		enough := 1.5 * w.served / float64(w.slow) * w.target().Seconds()

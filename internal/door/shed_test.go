@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 )
 
@@ -82,7 +83,11 @@ func (s scene) run(seconds int) []tally {
 			t.useful++
 		}
 		heap.Push(&due, event{sent + delay, func() {
-			door.observe(0, sample{sent: sent, answered: sent + delay, ahead: ahead})
+			if answer := (sample{sent: sent, answered: sent + delay, ahead: ahead}); delay < 2*time.Second {
+				door.observe(0, answer)
+			} else {
+				door.timedOut(0, answer)
+			}
 			door.release(member, shard)
 		}})
 	}
@@ -178,5 +183,35 @@ func TestInventedVotesLeaveRoomForOthersProposals(t *testing.T) {
 	}
 	if votes, proposals := fill(1, shedLast), fill(2, shedFirst); proposals < votes/3 {
 		t.Errorf("after %d invented votes there was room for %d proposals", votes, proposals)
+	}
+}
+
+func TestDeadShardNarrowsNoOtherWindow(t *testing.T) {
+	d := &Door{Config: Config{Topology: topology}, shedder: newShedder(topology.Shards())}
+	id, terms := paymentID(alice, 1), termsIn(alice.Terminal, pay(1).Terms)
+	if topology.ShardOfAccount(terms.Legs[1].Account) == topology.ShardOfAccount(id.Anchor) {
+		t.Fatal("the payment must involve a second shard")
+	}
+	d.shedder.windows[topology.ShardOfAccount(id.Anchor)].inFlight = 100
+	for now := time.Duration(0); now < 10*time.Second; now += 10 * time.Millisecond {
+		for _, k := range []call.Request{&call.Pay{ID: id, Terms: terms, Wait: true}, &call.Vote{ID: id}, &call.Status{ID: id}} {
+			r := &request{door: d, caller: &caller{id: alice.Terminal}, call: k, sample: sample{sent: now, answered: now + 1700*time.Millisecond}}
+			r.classify()
+			r.measure(domain.Refuse(domain.Unavailable, "the other shard does not answer").InDoubt())
+			if r.held {
+				r.measure(payment(id, domain.Pending))
+			}
+		}
+	}
+	if size := d.shedder.narrowest(); size < restingWindow {
+		t.Errorf("a healthy shard's window fell to %d", size)
+	}
+}
+
+// Here the flood is in before the first answer, and every answer after that is a timeout.
+func TestDrownedShardComesUpAgain(t *testing.T) {
+	tallies := scene{doors: 12, capacity: 1000, stallAt: 1, load: func(time.Duration) (float64, float64) { return 10, 0 }}.run(60)
+	if late := total(tallies[50:]); late.useful < 8000 {
+		t.Errorf("%d useful answers in the last 10 s, of a possible 10,000", late.useful)
 	}
 }
