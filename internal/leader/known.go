@@ -90,10 +90,13 @@ func (l *Leader) answerEnquiry(from domain.ServerID, m *peer.Enquiry) {
 		whole = account == 0 || l.shard.Topology.ShardOfAccount(account) != l.shard.Self || exists(account)
 	}
 	l.Tally.Messages++
-	l.Network.Send(from, &peer.Assurance{Enquiry: *m, Block: whole})
+	l.Network.Send(from, &peer.Assurance{Enquiry: *m, Block: whole, Cut: l.shard.Cut})
 }
 
 func (l *Leader) receiveAssurance(from domain.ShardID, m *peer.Assurance) {
+	// The account may have been opened after the sender's cut. If a commit that
+	// relied on it came before ours, a backup would owe a credit to no account.
+	l.next.entry.Cut = max(l.next.entry.Cut, m.Cut)
 	if m.Block {
 		l.known.learn(fact{blockOf(m.Account), from, m.Currency, true})
 	} else {

@@ -95,7 +95,8 @@ type (
 	// Assurance is the yes.
 	Assurance struct {
 		Enquiry
-		Block bool // so do all the sender's accounts in the same block
+		Block bool   // so do all the sender's accounts in the same block
+		Cut   uint64 // the sender's latest
 	}
 )
 
@@ -232,4 +233,5 @@ func (m *Enquiry) Code(c *codec.Coder) {
 func (m *Assurance) Code(c *codec.Coder) {
 	m.Enquiry.Code(c)
 	c.Bool(&m.Block)
+	codec.Uint(c, &m.Cut)
 }
