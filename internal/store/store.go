@@ -137,11 +137,15 @@ func lockStore(o Options) (*Store, error) {
 
 func (s *Store) open(load func(*Store)) (err error) {
 	defer Recover(&err)
-	if s.exists(damagedFile) || !s.exists(labelFile) {
+	labelled, damaged := s.exists(labelFile), s.exists(damagedFile)
+	if labelled {
+		if err := s.checkLabel(); err != nil && !(damaged && isDamage(err)) {
+			return err
+		}
+	}
+	if damaged || !labelled {
 		s.setAside()
 		s.writeLabel()
-	} else if err := s.checkLabel(); err != nil {
-		return err
 	}
 	s.check("remove half a snapshot", s.FS.RemoveAll(s.path(arrivingDir)))
 	s.finishInstall()
@@ -206,7 +210,7 @@ func (s *Store) setAside() {
 func (s *Store) openRows(dir string) *pebble.DB {
 	o := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // nearly every payment id that is looked up is new
-	o.FS, o.Cache, o.Logger = s.FS, s.cache, pebbleLogger{s}
+	o.FS, o.Cache, o.Logger = orderedFS{s.FS}, s.cache, pebbleLogger{s}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6
 	o.MaxOpenFiles = 500 // most of the process's files are terminals' sockets
 	if s.Inline {        // and small, since a simulation opens thousands

@@ -1,0 +1,28 @@
+package store
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// orderedFS is the disk as Pebble sees it. Pebble creates a manifest and then a
+// marker that names it, and syncs their folder only afterwards. A power failure
+// in between could keep the marker alone, and the rows would be taken for damaged.
+type orderedFS struct{ vfs.FS }
+
+func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(fs.PathBase(name), "marker.manifest.") {
+		dir, err := fs.OpenDir(fs.PathDir(name))
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+			return nil, err
+		}
+	}
+	return fs.FS.Create(name, category)
+}
+
+func (fs orderedFS) Unwrap() vfs.FS { return fs.FS }
