@@ -51,7 +51,7 @@ func (t *Terms) Digest(id PaymentID) Digest {
 
 // Parties returns everyone who must say yes, once each, the proposer first.
 func (t *Terms) Parties(proposer TerminalID) []TerminalID {
-	parties := append(make([]TerminalID, 0, 4), proposer)
+	parties := append(make([]TerminalID, 0, 2), proposer)
 	add := func(party TerminalID) {
 		if party != 0 && !slices.Contains(parties, party) {
 			parties = append(parties, party)

@@ -39,6 +39,8 @@ type Cluster struct {
 	Now      domain.Stamp
 	// Delayed links deliver only when Deliver is called.
 	Delayed map[Link]bool
+	// Assured makes credits to other shards' accounts skip their prepare, as when a leader knows the accounts.
+	Assured bool
 	// Applied, if set, is called after each entry.
 	Applied func(*shard.Shard)
 
@@ -120,6 +122,13 @@ func (c *Cluster) Call(k call.Call) call.Answer {
 		return problem
 	}
 	id := k.Request.Shard(c.Topology)
+	if pay, ok := k.Request.(*call.Pay); ok && c.Assured {
+		for i, leg := range pay.Terms.Legs {
+			if on := c.Topology.ShardOfAccount(leg.Account); on != id && !leg.Debit() && c.Shard(on).Ledger.Check(leg) == domain.OK {
+				pay.Certain |= 1 << i
+			}
+		}
+	}
 	if !call.Reads(k.Request) {
 		return c.Apply(id, shard.Entry{Calls: []call.Call{k}})[0]
 	}

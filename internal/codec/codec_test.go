@@ -1,0 +1,98 @@
+package codec
+
+import (
+	"errors"
+	"math"
+	"reflect"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// A sample has a field of every kind.
+type sample struct {
+	Unsigned uint64
+	Signed   int64
+	Flag     bool
+	Key      [4]byte
+	Text     string
+	Numbers  []uint16
+	Inner    *point
+	Points   []point
+}
+
+type point struct{ X int }
+
+func (p *point) Code(c *Coder) { Int(c, &p.X) }
+
+func (s *sample) Code(c *Coder) {
+	Uint(c, &s.Unsigned)
+	Int(c, &s.Signed)
+	c.Bool(&s.Flag)
+	c.Fixed(s.Key[:])
+	c.String(&s.Text)
+	Uints(c, &s.Numbers)
+	Optional(c, &s.Inner)
+	Slice(c, &s.Points)
+}
+
+// samples have no empty slices, which are read back as nil.
+var samples = rapid.Map(rapid.Make[sample](), func(s sample) sample {
+	s.Numbers, s.Points = append([]uint16(nil), s.Numbers...), append([]point(nil), s.Points...)
+	return s
+})
+
+func TestReadingUndoesWriting(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		written, read := samples.Draw(t, "written"), samples.Draw(t, "overwritten")
+		if err := Decode(Append(nil, &written), &read); err != nil || !reflect.DeepEqual(read, written) {
+			t.Fatalf("read %+v, error %v", read, err)
+		}
+	})
+}
+
+func TestTooFewOrTooManyBytesAreMalformed(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		b := Append(nil, new(samples.Draw(t, "written")))
+		for _, wrong := range [][]byte{b[:rapid.IntRange(0, len(b)-1).Draw(t, "cut")], append(b, 0)} {
+			if err := Decode(wrong, new(sample)); !errors.Is(err, ErrMalformed) {
+				t.Fatalf("%x of %x: error %v", wrong, b, err)
+			}
+		}
+	})
+}
+
+func TestAnyBytesAreMalformedOrAValue(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		b := Append(nil, new(samples.Draw(t, "written")))
+		copy(b[rapid.IntRange(0, len(b)).Draw(t, "at"):], rapid.SliceOf(rapid.Byte()).Draw(t, "noise"))
+		var read, again sample
+		if Decode(b, &read) == nil && (Decode(Append(nil, &read), &again) != nil || !reflect.DeepEqual(read, again)) {
+			t.Fatalf("%x was read as %+v, and that as %+v", b, read, again)
+		}
+	})
+}
+
+func TestAFalseLengthAllocatesNothing(t *testing.T) {
+	c := Writer(nil)
+	Uint(c, new(uint64(math.MaxInt64)))
+	var points []point
+	c = Reader(c.Buffer())
+	if Slice(c, &points); c.Err() == nil || points != nil {
+		t.Fatalf("read %d points, error %v", len(points), c.Err())
+	}
+}
+
+func TestUnionKeepsTheType(t *testing.T) {
+	both, one := NewUnion[Value](&sample{}, &point{}), NewUnion[Value](&sample{})
+	var written, read Value = &point{-3}, nil
+	c := Writer(nil)
+	both.Code(c, &written)
+	if both.Code(Reader(c.Buffer()), &read); !reflect.DeepEqual(read, written) {
+		t.Errorf("read %#v", read)
+	}
+	c = Reader(c.Buffer())
+	if one.Code(c, &read); c.Err() == nil {
+		t.Error("a tag beyond the union was read")
+	}
+}
