@@ -37,6 +37,8 @@ type Options struct {
 	Binary string
 	// ServerEnv is added to the environment of a fresh cluster's servers, and not of the parts.
 	ServerEnv []string
+	// Pace is a fresh cluster's; zero for one that suits the machine.
+	Pace time.Duration
 	// Parts is how many processes share the terminals; zero for as few as will do.
 	Parts int
 	// Listen is an address at which to wait for parts on other machines. If set, none is started here.
@@ -70,7 +72,7 @@ type Load struct {
 func Run(ctx context.Context, options Options) (result *Result, err error) {
 	if options.Cluster == "" {
 		size := options.Workload.Size
-		fresh := local.Options{Shards: size.Shards, Replicas: size.Replicas, Binary: options.Binary, Env: options.ServerEnv}
+		fresh := local.Options{Shards: size.Shards, Replicas: size.Replicas, Binary: options.Binary, Env: options.ServerEnv, Pace: options.Pace}
 		if options.Dir != "" {
 			fresh.Dir = filepath.Join(options.Dir, "cluster")
 		}

@@ -27,7 +27,6 @@ import (
 type Options struct {
 	Shards, Replicas int
 	Pace             time.Duration  // 0 for one that suits the machine
-	Threads          int            // for each server; likewise
 	Limits           *domain.Limits // nil for the defaults
 
 	// Dir is a lasting folder. If it holds a cluster already, that one restarts,

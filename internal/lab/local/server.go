@@ -2,7 +2,6 @@ package local
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -96,7 +95,7 @@ func (c *Cluster) spawn(id domain.ServerID) (*Process, error) {
 	}
 	// Go would give each server threads for the whole machine, and they would spin against each other.
 	cores := runtime.GOMAXPROCS(0)
-	threads := cmp.Or(c.options.Threads, max(2, min(cores, 2*cores/len(c.servers))))
+	threads := max(2, min(cores, 2*cores/len(c.servers)))
 
 	cmd := exec.Command(c.Binary, "server", "--bundle", c.Bundle(id), "--witness", c.witness(id))
 	cmd.Env = slices.Concat(os.Environ(), []string{fmt.Sprint("GOMAXPROCS=", threads)}, c.options.Env)
