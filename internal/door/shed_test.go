@@ -19,8 +19,8 @@ type scene struct {
 	distance time.Duration // added to every answer
 	// load gives the rates at a time, as multiples of the capacity: of many small members, and of one heavy one.
 	load func(time.Duration) (light, heavy float64)
-	// The shard does nothing for a second from stallAt, as in an election.
-	stallAt time.Duration
+	// The shard does nothing for stallFor from stallAt, as in an election.
+	stallAt, stallFor time.Duration
 }
 
 // A tally covers the requests that were sent in one second.
@@ -74,8 +74,8 @@ func (s scene) run(seconds int) []tally {
 			continue
 		}
 		free = max(free, now) + time.Duration(1e9/s.capacity)
-		if s.stallAt > 0 && free > s.stallAt && free < s.stallAt+time.Second {
-			free = s.stallAt + time.Second
+		if free > s.stallAt && free < s.stallAt+s.stallFor {
+			free = s.stallAt + s.stallFor
 		}
 		sent, delay := now, min(free+s.distance-now, 2*time.Second)
 		t.delays = append(t.delays, delay)
@@ -143,7 +143,7 @@ func TestDistanceAndElectionsAreNotOverload(t *testing.T) {
 	steady := func(time.Duration) (float64, float64) { return 0.2, 0.3 }
 	for name, s := range map[string]scene{
 		"far away":    {doors: 3, capacity: 2500, distance: 300 * time.Millisecond, load: steady},
-		"an election": {doors: 12, capacity: 2500, distance: 5 * time.Millisecond, load: steady, stallAt: 3 * time.Second},
+		"an election": {doors: 12, capacity: 2500, distance: 5 * time.Millisecond, load: steady, stallAt: 3 * time.Second, stallFor: time.Second},
 	} {
 		if sum := total(s.run(10)); sum.shed > 0 {
 			t.Errorf("%s: %d were shed", name, sum.shed)
@@ -210,7 +210,7 @@ func TestDeadShardNarrowsNoOtherWindow(t *testing.T) {
 
 // Here the flood is in before the first answer, and every answer after that is a timeout.
 func TestDrownedShardComesUpAgain(t *testing.T) {
-	tallies := scene{doors: 12, capacity: 1000, stallAt: 1, load: func(time.Duration) (float64, float64) { return 10, 0 }}.run(60)
+	tallies := scene{doors: 12, capacity: 1000, stallFor: 2 * time.Second, load: func(time.Duration) (float64, float64) { return 10, 0 }}.run(60)
 	if late := total(tallies[50:]); late.useful < 8000 {
 		t.Errorf("%d useful answers in the last 10 s, of a possible 10,000", late.useful)
 	}
