@@ -1,0 +1,114 @@
+package shard_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
+)
+
+// These need more than a story can list.
+
+// crowd is more than two entries expire, or one request reads, or the evidence keeps.
+const crowd = 2500
+
+var payer = domain.Terminal(1, 1)
+
+// crowded returns one shard, on which a crowd of calls has been made.
+func crowded(t *testing.T, nth func(n uint64) call.Call) *shardtest.Cluster {
+	c := shardtest.New(t, 1)
+	for id := range domain.AccountID(3) {
+		c.Open(id+1, shardtest.Euros(domain.MemberID(id+1), crowd))
+	}
+	makeAll(c, nth)
+	return c
+}
+
+func makeAll(c *shardtest.Cluster, nth func(n uint64) call.Call) {
+	calls := make([]call.Call, crowd)
+	for n := range calls {
+		calls[n] = nth(uint64(n))
+	}
+	c.Apply(0, shard.Entry{Calls: calls})
+}
+
+func TestAYesAfterTheDeadlineIsLateThoughItsSliceHasNotCome(t *testing.T) {
+	voter := domain.Terminal(2, 1)
+	nth := func(n uint64) call.Call { return shardtest.Transfer(payer, n, 1, 2, 1, voter) }
+	c := crowded(t, nth)
+	c.Advance(domain.DefaultVoteTimeout)
+
+	last := nth(crowd - 1).Request.(*call.Pay)
+	p := c.Call(call.Call{Caller: voter, Request: &call.Vote{ID: last.ID, Digest: last.Terms.Digest(last.ID), Yes: true}}).(*domain.Payment)
+	if due, _ := c.Shard(0).NextDue(); p.Reason != domain.TimedOut || c.Shard(0).Coordinator.Open() == 0 || due > c.Now.Lease {
+		t.Fatalf("the vote gave %+v, with %d payments left to expire at %d", p.Outcome, c.Shard(0).Coordinator.Open(), due)
+	}
+	if c.Advance(0); c.Shard(0).Coordinator.Open() != 0 {
+		t.Fatal("a third entry did not expire the rest")
+	}
+}
+
+func TestAnExpiredTokenIsStaleThoughItsSliceHasNotCome(t *testing.T) {
+	lock := func(n uint64) call.OnResource {
+		return call.OnResource{Resource: domain.Resource{Owner: 1, Name: fmt.Sprint(n)}}
+	}
+	c := crowded(t, func(n uint64) call.Call {
+		return call.Call{Caller: payer, Gateway: true, Request: &call.Acquire{OnResource: lock(n), Ticket: 1, TTL: time.Second}}
+	})
+	c.Advance(time.Second)
+	p, refused := c.Call(call.Call{Caller: payer, Request: &call.Renew{OnResource: lock(crowd - 1), Token: crowd}}).(*domain.Problem)
+	if leases, _ := c.Shard(0).Leases.Count(); !refused || p.Reason != domain.StaleToken || leases == 0 {
+		t.Fatalf("renewing gave %v, with %d leases left to expire", p, leases)
+	}
+}
+
+func TestEvidenceForgetsWhoeverLiedLongestAgo(t *testing.T) {
+	liar := func(n uint64) domain.TerminalID { return domain.Terminal(1, uint32(n+1)) }
+	c := crowded(t, func(n uint64) call.Call { return shardtest.Transfer(liar(n), n, 1, 2, 1) })
+	lie := func(n uint64) call.Call { return shardtest.Transfer(liar(n), n, 1, 2, 2) }
+	makeAll(c, lie)
+	c.Advance(time.Second)
+	c.Call(lie(crowd - 2))
+	c.Advance(time.Second)
+	c.Call(lie(crowd - 3))
+	if kept := c.Shard(0).Coordinator.Evidence(crowd); len(kept) != 1024 || kept[0].Terminal != liar(crowd-3) || kept[1].Terminal != liar(crowd-2) {
+		t.Fatalf("%d are kept, from %+v", len(kept), kept[:2])
+	}
+}
+
+func TestPagesMissNoPostingAndRepeatNone(t *testing.T) {
+	// Account 3 is paid so seldom that a request runs out of reading before its page is full.
+	c := crowded(t, func(n uint64) call.Call {
+		if n%20 == 0 {
+			return shardtest.Transfer(payer, n, 1, 3, 1)
+		}
+		return shardtest.Transfer(payer, n, 1, 2, 1)
+	})
+	readAll := func(member domain.MemberID, request func(cursor uint64) call.Request) (balances []string) {
+		for page := (&domain.Postings{More: true}); page.More; {
+			page = c.Call(call.Call{Caller: domain.Terminal(member, 1), Request: request(page.Cursor)}).(*domain.Postings)
+			for _, p := range page.Postings {
+				balances = append(balances, p.Balance.String())
+			}
+		}
+		return balances
+	}
+	for member, count := range map[domain.MemberID]int{2: crowd - crowd/20, 3: crowd / 20} {
+		var want []string
+		for n := range count {
+			want = append(want, fmt.Sprint(crowd+n+1))
+		}
+		feed := readAll(member, func(cursor uint64) call.Request { return &call.Feed{Cursor: cursor} })
+		statement := readAll(member, func(cursor uint64) call.Request {
+			return &call.Statement{OnAccount: call.OnAccount{Account: domain.AccountID(member)}, Cursor: cursor}
+		})
+		if slices.Reverse(statement); !slices.Equal(feed, want) || !slices.Equal(statement, want) {
+			t.Errorf("member %d has %d postings, its feed %d and its statement %d, or others", member, count, len(feed), len(statement))
+		}
+	}
+}
