@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"errors"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -60,6 +62,24 @@ func (files image) disk() disk {
 		must(f.Close())
 	}
 	return disk{d.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})}
+}
+
+// cached returns what the next process finds. What was appended to a file and not synced is there, and still not synced.
+func (d disk) cached() disk {
+	files, tails := d.image(), image{}
+	for path, synced := range d.synced().image() {
+		if written := files[path]; len(written) > len(synced) && bytes.HasPrefix(written, synced) {
+			files[path], tails[path] = synced, written
+		}
+	}
+	next := files.disk()
+	for path, written := range tails {
+		f, err := next.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		must(err)
+		_, err = f.Write(written)
+		must(errors.Join(err, f.Close()))
+	}
+	return next
 }
 
 // torn returns what a power loss leaves if that fraction of each file's unsynced tail had reached the platter.

@@ -36,6 +36,9 @@ var faults = []fault{
 	{"crash in a snapshot", (*nemesis).crashInSnapshot},
 	{"old disk", (*nemesis).oldDisk},
 	{"empty disk", func(n *nemesis, s *server) func() { return n.loseDisk(s, func() image { return nil }) }},
+	{"forgetful majority", (*nemesis).forgetfulMajority},
+	{"forgotten vote", (*nemesis).forgottenVote},
+	{"vouching", (*nemesis).vouching},
 	{"corrupt disk", (*nemesis).corruptDisk},
 	{"failing disk", (*nemesis).failingDisk},
 	{"slow disk", (*nemesis).slowDisk},
@@ -63,22 +66,23 @@ func (n *nemesis) start(gap time.Duration) {
 		n.note("FAULT: %s at %v", f.name, s)
 		if undo := f.do(n, s); undo != nil {
 			n.counts["fault: "+f.name]++
-			undo = sync.OnceFunc(undo)
-			n.undo = append(n.undo, undo)
-			n.after(n.between(0, pick(n.world, 100*time.Millisecond, time.Second, 4*time.Second)), func() {
+			n.briefly(func() {
 				n.note("OVER: %s at %v", f.name, s)
 				undo()
 			})
 		}
-		n.errandsAndBackups()
+		s = n.victim()
+		s.errand(n.oracle.checkRows)
+		n.backups[s] = append(n.backups[s], s.disk.synced().image())
 		n.start(gap)
 	})
 }
 
-func (n *nemesis) errandsAndBackups() {
-	s := n.victim()
-	s.errand(n.oracle.checkRows)
-	n.backups[s] = append(n.backups[s], s.disk.synced().image())
+// briefly calls undo within a few seconds, or when all faults end.
+func (n *nemesis) briefly(undo func()) {
+	undo = sync.OnceFunc(undo)
+	n.undo = append(n.undo, undo)
+	n.after(n.between(0, pick(n.world, 100*time.Millisecond, time.Second, 4*time.Second)), undo)
 }
 
 // stop ends every fault.
@@ -181,6 +185,52 @@ func (n *nemesis) oldDisk(s *server) func() {
 		return nil
 	}
 	return n.loseDisk(s, func() image { return pick(n.world, n.backups[s]...) })
+}
+
+// forgetfulMajority lets a bare majority commit, and then leaves the rest with one of it that has forgotten.
+func (n *nemesis) forgetfulMajority(s *server) func() {
+	others := except(n.replicasOf(s.shard), s)
+	n.rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	old, heal := s.disk.synced().image(), n.network.isolate(others[:n.replicas/2]...)
+	return func() {
+		if heal(); !n.stopped && n.loseDisk(s, func() image { return old }) != nil {
+			s.start()
+			n.briefly(n.network.isolate(others[n.replicas/2:]...))
+		}
+	}
+}
+
+// forgottenVote starts an election, and rolls a replica back to before it as soon as it has heard of it.
+func (n *nemesis) forgottenVote(s *server) func() {
+	leader := n.leaderOf(s.shard)
+	if leader == nil || leader == s {
+		return nil
+	}
+	old, term := s.disk.synced().image(), s.status().Term
+	var watch func()
+	watch = func() {
+		if n.stopped {
+			return
+		} else if s.status().Term <= term {
+			n.after(2*n.latency, watch)
+		} else if n.loseDisk(s, func() image { return old }) != nil {
+			s.start()
+			n.briefly(n.network.isolate(pick(n.world, except(n.replicasOf(s.shard), s)...)))
+		}
+	}
+	watch()
+	return n.network.isolate(leader)
+}
+
+// vouching reboots a server, and has an operator who is right about its disk vouch for it.
+func (n *nemesis) vouching(s *server) func() {
+	s.powerOff()
+	s.start()
+	return func() {
+		if !s.forgot && !s.corrupted {
+			s.errand(func(n *node.Node) { n.Replica.Vouch() })
+		}
+	}
 }
 
 func (n *nemesis) corruptDisk(s *server) func() {

@@ -153,6 +153,14 @@ func (l *load) pay(t *terminal, fence *domain.Fence) {
 	if fence != nil {
 		terms.Fences = []domain.Fence{{Resource: fence.Resource, Token: fence.Token, Holder: t.id}}
 	}
+	if fence != nil && l.chance(0.3) { // and another's, who must then vote
+		if other := l.fences[len(l.fences)-1]; other.Resource != fence.Resource && other.Resource.Account == 0 {
+			terms.Fences = append(terms.Fences, other)
+		}
+	}
+	if l.chance(0.02) {
+		terms.Legs[len(terms.Legs)-1].Account += 1000 // which does not exist
+	}
 	if l.chance(0.3) {
 		terms.Voters = []domain.TerminalID{l.anyone().id}
 	}

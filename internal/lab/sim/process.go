@@ -120,7 +120,7 @@ func (p *process) exit(err error) {
 		return
 	}
 	w := p.world
-	p.die(p.disk.image().disk())
+	p.die(p.disk.cached())
 	if err == nil {
 		return // it is panicking
 	}

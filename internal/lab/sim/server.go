@@ -59,7 +59,7 @@ func (s *server) start() {
 func (s *server) kill() {
 	if p := s.process; p != nil {
 		s.world.note("%v is killed", s)
-		p.die(s.disk.image().disk())
+		p.die(s.disk.cached())
 		p.run()
 	}
 }
@@ -68,14 +68,14 @@ func (s *server) kill() {
 func (s *server) powerOff() {
 	w := s.world
 	w.note("%v loses power", s)
+	s.disk, s.witness = s.disk.torn(pick(w, 0, 0, w.rand.Float64(), 1)), witness{}
 	if p := s.process; p != nil {
 		if p.inDisk {
 			w.counts["power losses during a sync"]++
 		}
-		p.die(s.disk.torn(pick(w, 0, 0, w.rand.Float64(), 1)))
+		p.die(s.disk)
 		p.run()
 	}
-	s.witness = witness{}
 }
 
 // tripAt calls f inside a sync or rename: the nth from the first whose path contains part.
