@@ -84,15 +84,18 @@ func (v *View) Chunk(after []byte) (chunk []byte, checksum uint32, last bool) {
 func successor(key []byte) []byte { return append(slices.Clip(key), 0) }
 
 func (v *View) read(lower, upper []byte) (chunk []byte, last bool) {
-	c := codec.Writer(nil)
+	c, full := codec.Writer(nil), chunkSize
+	if v.state.store.Inline {
+		full /= 64 // so that a simulation's few rows take many chunks too
+	}
 	v.reading(func(s *Store) {
 		s.scan(v.snapshot, lower, upper, func(key, value []byte) bool {
 			c.Bytes(&key)
 			c.Bytes(&value)
-			return len(c.Buffer()) < chunkSize
+			return len(c.Buffer()) < full
 		})
 	})
-	return c.Buffer(), len(c.Buffer()) < chunkSize
+	return c.Buffer(), len(c.Buffer()) < full
 }
 
 // EachRow visits the rows of a chunk.

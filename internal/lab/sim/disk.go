@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -64,44 +63,51 @@ func (files image) disk() disk {
 	return disk{d.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})}
 }
 
-// cached returns what the next process finds. What was appended to a file and not synced is there, and still not synced.
-func (d disk) cached() disk {
-	files, tails := d.image(), image{}
-	for path, synced := range d.synced().image() {
-		if written := files[path]; len(written) > len(synced) && bytes.HasPrefix(written, synced) {
-			files[path], tails[path] = synced, written
+// unsynced visits the files that have been added to since their last sync, in
+// order. Their first stable bytes are durable; after those a file held only zeros, or nothing.
+func unsynced(synced, written image, visit func(path string, stable int)) {
+	for _, path := range slices.Sorted(maps.Keys(synced)) {
+		if stable := used(synced[path]); bytes.HasPrefix(written[path], stable) && len(used(written[path])) > len(stable) {
+			visit(path, len(stable))
 		}
 	}
+}
+
+func used(contents []byte) []byte { return bytes.TrimRight(contents, "\x00") }
+
+// cached returns what the next process finds. What was added to a file and not synced is there, and still not synced.
+func (d disk) cached() disk {
+	synced, written := d.synced().image(), d.image()
+	files := maps.Clone(written)
+	unsynced(synced, written, func(path string, _ int) { files[path] = synced[path] })
 	next := files.disk()
-	for path, written := range tails {
+	unsynced(synced, written, func(path string, _ int) {
 		f, err := next.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		must(err)
-		_, err = f.Write(written)
+		_, err = f.Write(written[path])
 		must(errors.Join(err, f.Close()))
-	}
+	})
 	return next
 }
 
-// torn returns what a power loss leaves if that fraction of each file's unsynced tail had reached the platter.
-func (d disk) torn(fraction float64) disk {
+// torn returns what a power loss leaves if, of what was not synced, only the part between two fractions was written.
+func (d disk) torn(from, to float64) disk {
 	files, written := d.synced().image(), d.image()
-	for path, synced := range files {
-		if tail := len(written[path]) - len(synced); tail > 0 {
-			files[path] = written[path][:len(synced)+int(fraction*float64(tail))]
-		}
-	}
+	unsynced(files, written, func(path string, stable int) {
+		tail := float64(len(used(written[path])) - stable)
+		first, end := stable+int(from*tail), stable+int(to*tail)
+		files[path] = append(files[path], make([]byte, max(0, end-len(files[path])))...)
+		copy(files[path][first:], written[path][first:end])
+	})
 	return files.disk()
 }
 
-// corrupt flips a bit, that far through the newest file that matches a pattern.
-func (files image) corrupt(pattern string, fraction float64) image {
-	for _, path := range slices.Backward(slices.Sorted(maps.Keys(files))) {
-		if matches, _ := filepath.Match(pattern, strings.TrimPrefix(path, dataDir+"/")); matches && len(files[path]) > 0 {
-			files[path][int(fraction*float64(len(files[path])))] ^= 0x10
-			break
-		}
-	}
-	return files
+// matching returns the paths of the files that match a pattern and are not empty, in order.
+func (files image) matching(pattern string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(path string) bool {
+		matches, _ := filepath.Match(dataDir+"/"+pattern, path)
+		return !matches || len(used(files[path])) == 0
+	})
 }
 
 func must(err error) {

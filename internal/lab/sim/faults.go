@@ -44,6 +44,7 @@ var faults = []fault{
 	{"slow disk", (*nemesis).slowDisk},
 	{"stalled disk", (*nemesis).stalledDisk},
 	{"clock jump", (*nemesis).clockJump},
+	{"shunning", (*nemesis).shun},
 	{"handover", (*nemesis).handOver},
 }
 
@@ -236,8 +237,24 @@ func (n *nemesis) vouching(s *server) func() {
 func (n *nemesis) corruptDisk(s *server) func() {
 	return n.loseDisk(s, func() image {
 		s.corrupted = true
-		pattern := pick(n.world, "log/*.log", "log/*.sst", "log/MANIFEST-*", "state/*.sst", "state/MANIFEST-*")
-		return s.disk.image().corrupt(pattern, n.rand.Float64())
+		files, pattern := s.disk.image(), pick(n.world, "log/*", "log/*", "state/*.sst", "state/MANIFEST-*", "label.json")
+		paths, which, where, how := files.matching(pattern), n.rand.Float64(), n.rand.Float64(), n.rand.IntN(4)
+		if len(paths) == 0 {
+			return files
+		}
+		path := paths[len(paths)-1] // Pebble deletes its older files in the background, so they may or may not be there
+		if pattern == "log/*" {
+			path = paths[int(which*float64(len(paths)))]
+		}
+		switch at := int(where * float64(len(used(files[path])))); how {
+		case 0:
+			delete(files, path)
+		case 1:
+			files[path] = files[path][:at]
+		default:
+			files[path][at] ^= 0x10
+		}
+		return files
 	})
 }
 
@@ -259,6 +276,11 @@ func (n *nemesis) stalledDisk(s *server) func() {
 func (n *nemesis) clockJump(s *server) func() {
 	s.skew += pick(n.world, -time.Hour, -time.Second, time.Second, time.Hour)
 	return func() {}
+}
+
+func (n *nemesis) shun(s *server) func() {
+	s.errand(func(n *node.Node) { n.Replica.Shun(true) })
+	return func() { s.errand(func(n *node.Node) { n.Replica.Shun(false) }) }
 }
 
 func (n *nemesis) handOver(s *server) func() {

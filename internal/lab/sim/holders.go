@@ -23,7 +23,7 @@ func (l *load) acquire(t *terminal) {
 			l.hold(t, l.fences[len(l.fences)-1])
 		}
 	}
-	l.ask(t, &call.Acquire{OnResource: resource, Ticket: ticket, TTL: l.leaseLength(), WaitLimit: pick(l.world, 0, time.Second, 10*time.Second)}, follow)
+	l.ask(t, &call.Acquire{OnResource: resource, Ticket: ticket, TTL: l.leaseLength(), WaitLimit: pick(l.world, 0, time.Second, 20*time.Second)}, follow)
 }
 
 func (l *load) leaseLength() time.Duration {

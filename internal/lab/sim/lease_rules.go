@@ -125,6 +125,7 @@ func (r *leaseRules) landed(p *payment) {
 func (r *leaseRules) applied(t *truth, entry *shard.Entry, results []shard.Result) {
 	for _, k := range entry.Silent {
 		r.resource(k.Resource).leave(k)
+		r.world.counts["silent waiters dropped"]++
 	}
 	for _, res := range r.all {
 		if r.ofResource(res.name) == t {

@@ -92,7 +92,7 @@ func (l *load) start(gap time.Duration) {
 	}
 	l.repeat(gap, func() { l.pay(l.anyone(), nil) })
 	l.repeat(gap, func() { l.read(l.anyone()) })
-	l.repeat(150*time.Millisecond+4*gap, func() { l.acquire(l.anyone()) })
+	l.repeat(pick(l.world, 60*time.Millisecond, 300*time.Millisecond), func() { l.acquire(l.anyone()) })
 	l.repeat(gap, l.lie)
 	l.repeat(time.Second, l.operate)
 }

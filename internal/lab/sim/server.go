@@ -40,7 +40,8 @@ type server struct {
 func (s *server) String() string { return fmt.Sprint("server ", s.id) }
 
 func (s *server) storeOptions(fs vfs.FS, log *slog.Logger) store.Options {
-	return store.Options{FS: fs, Dir: dataDir, Label: store.LabelOf("sim", s.world.topology, s.id), Log: log, Inline: true}
+	return store.Options{FS: fs, Dir: dataDir, Label: store.LabelOf("sim", s.world.topology, s.id), Log: log,
+		Inline: true, SegmentSize: 8 << 10}
 }
 
 func (s *server) format() {
@@ -68,7 +69,9 @@ func (s *server) kill() {
 func (s *server) powerOff() {
 	w := s.world
 	w.note("%v loses power", s)
-	s.disk, s.witness = s.disk.torn(pick(w, 0, 0, w.rand.Float64(), 1)), witness{}
+	part := w.rand.Float64()
+	written := pick(w, [2]float64{0, 0}, [2]float64{0, 0}, [2]float64{0, part}, [2]float64{part, 1}, [2]float64{0, 1})
+	s.disk, s.witness = s.disk.torn(written[0], written[1]), witness{}
 	if p := s.process; p != nil {
 		if p.inDisk {
 			w.counts["power losses during a sync"]++

@@ -107,7 +107,9 @@ func (p *process) submit(a *attempt, done func(call.Answer)) {
 		a.judge(answer)
 		done(answer)
 	})
-	p.node.Mesh.Flush()
+	if p.node.Mesh.FlushPaced(w.pace / 2) {
+		p.after(w.pace/2, p.node.Mesh.Flush)
+	}
 }
 
 // insist repeats a request, at any door, until the answer is not one that will pass or it has tried enough.
