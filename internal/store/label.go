@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,10 +38,17 @@ func (l Label) String() string {
 type labelOnDisk struct {
 	Version int `json:"version"`
 	Label
+	// Checksum keeps a flipped bit from making the folder look like another server's, which nothing would ever mend.
+	Checksum uint32 `json:"checksum"`
+}
+
+func (l Label) checksum() uint32 {
+	text, _ := json.Marshal(l)
+	return crc32.Checksum(text, castagnoli)
 }
 
 func (s *Store) writeLabel() {
-	text, _ := json.Marshal(labelOnDisk{Version, s.Label})
+	text, _ := json.Marshal(labelOnDisk{Version, s.Label, s.Label.checksum()})
 	draft := s.path(labelFile + ".new")
 	f, err := s.FS.Create(draft, vfs.WriteCategoryUnspecified)
 	s.check("write the label", err)
@@ -64,6 +72,8 @@ func (s *Store) checkLabel() error {
 	switch err := json.Unmarshal(text, &found); {
 	case err != nil:
 		return fmt.Errorf("%w: %s: %w", errDamaged, labelFile, err)
+	case found.Version == 0, found.Version == Version && found.Checksum != found.checksum():
+		return fmt.Errorf("%w: %s has a bad checksum", errDamaged, labelFile)
 	case found.Version != Version:
 		return fmt.Errorf("%s is in data format %d and this release reads format %d: run the release that wrote it", s.Dir, found.Version, Version)
 	case found.Label.String() != s.Label.String():

@@ -153,8 +153,11 @@ func TestAnotherFormatIsRefused(t *testing.T) {
 func TestDamageIsSetAside(t *testing.T) {
 	for name, damage := range map[string]func(*vfs.MemFS){
 		"the label": func(fs *vfs.MemFS) { rewrite(t, fs, "/data/label.json", func(b []byte) []byte { return b[:5] }) },
-		"no label":  func(fs *vfs.MemFS) { check(t, fs.Remove("/data/label.json")) },
-		"no rows":   func(fs *vfs.MemFS) { check(t, fs.RemoveAll("/data/state")) },
+		"a bit of the label": func(fs *vfs.MemFS) {
+			rewrite(t, fs, "/data/label.json", func(b []byte) []byte { return bytes.Replace(b, []byte(`"shards"`), []byte(`"sharts"`), 1) })
+		},
+		"no label": func(fs *vfs.MemFS) { check(t, fs.Remove("/data/label.json")) },
+		"no rows":  func(fs *vfs.MemFS) { check(t, fs.RemoveAll("/data/state")) },
 		"found late": func(fs *vfs.MemFS) {
 			s, _ := store.Open(on(fs), func(*store.Store) {})
 			s.Condemn(rows.ErrCorrupt)
