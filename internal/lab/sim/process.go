@@ -36,6 +36,7 @@ type process struct {
 	asleep        atomic.Bool
 	alarm         uint64 // only the latest one counts
 	inDisk, woken bool
+	metError      bool // from its disk
 
 	startedAt time.Duration // by which its monotonic clock lags the world's
 	paused    bool
@@ -126,7 +127,7 @@ func (p *process) exit(err error) {
 	}
 	w.note("%v stops: %v", p.server, err)
 	w.counts["replicas stopped by their disks"]++
-	if p.diskError == nil && !p.corrupted {
+	if !p.metError && !p.corrupted {
 		w.fail("a sound disk stopped its replica", "%v: %v", p.server, err)
 	}
 	w.after(300*time.Millisecond, p.server.start)
@@ -185,7 +186,8 @@ func (p *process) useDisk(op errorfs.Op) error {
 	p.inDisk = true
 	p.sleep(w.between(w.syncTime, 2*w.syncTime) + p.slowness + max(0, p.stalledTo-w.now))
 	// If its manifest fails, Pebble panics on a goroutine of its own, which would end the simulator too.
-	if !p.dead && (strings.HasSuffix(op.Path, ".log") || strings.HasSuffix(op.Path, ".sst")) {
+	if !p.dead && p.diskError != nil && (strings.HasSuffix(op.Path, ".log") || strings.HasSuffix(op.Path, ".sst")) {
+		p.metError = true
 		return p.diskError
 	}
 	return nil
