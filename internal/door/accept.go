@@ -71,7 +71,7 @@ func (d *Door) greet(s *metered) {
 		return
 	}
 	s.SetDeadline(time.Time{})
-	c := &conn{Conn: secure, under: s, expires: state.PeerCertificates[0].NotAfter}
+	c := &conn{Conn: secure, under: s, expires: state.PeerCertificates[0].NotAfter.Sub(d.started)}
 	d.connect(who, c)
 	if state.NegotiatedProtocol == "h2" {
 		d.grpcConns.give(c)
@@ -185,7 +185,7 @@ func (s *metered) giveTurn() {
 type conn struct {
 	net.Conn
 	under   *metered
-	expires time.Time // with its certificate
+	expires time.Duration // with its certificate
 }
 
 func (c *conn) caller() *caller { return c.under.caller }

@@ -202,7 +202,7 @@ func (c *caller) sweep(now time.Duration) (doomed []*conn) {
 		}
 	}
 	for _, conn := range c.conns {
-		if time.Now().After(conn.expires) {
+		if now > conn.expires {
 			doomed = append(doomed, conn)
 		}
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	sweepEvery = 2 * time.Second
+	sweepEvery = 5 * time.Second
 	// linger is how long a stopping door gives terminals to hang up by
 	// themselves, once all that it took is answered.
 	linger = 250 * time.Millisecond

@@ -227,3 +227,28 @@ func TestStallersMakeRoomAndTheBusyDoNot(t *testing.T) {
 		t.Error("a staller must make room after stalledAfter, and no sooner")
 	}
 }
+
+func TestExpiredCertificateLosesItsConnection(t *testing.T) {
+	r := newRig(t)
+	r.connect(alice, false)
+	c := r.door.caller(alice.Terminal)
+	if early, late := c.sweep(identity.DefaultValidity-time.Hour), c.sweep(identity.DefaultValidity+time.Hour); len(early) != 0 || len(late) != 1 {
+		t.Errorf("%d connections are cut before the expiry, and %d after", len(early), len(late))
+	}
+}
+
+func TestInventedVotesSlowOnlyACallerThatIsBeingRefused(t *testing.T) {
+	r := newRig(t)
+	r.backend.answerWith(func(call.Call) call.Answer { return domain.Refuse(domain.NotFound, "no such payment") })
+	s, began := r.connect(alice, false), r.door.now()
+	for n := range 30 {
+		s.do(voteRequest(paymentID(bob, n)))
+	}
+	c := r.door.caller(alice.Terminal)
+	if pause := c.readPause(r.door.now()); pause != 0 {
+		t.Errorf("it is read only every %v, though nothing was refused", pause)
+	}
+	if debt := c.chargeRefusals(1, began); debt < time.Second/2 {
+		t.Errorf("its first refusal costs it only %v", debt)
+	}
+}

@@ -116,12 +116,19 @@ func (d *Door) awaitGrant(ctx context.Context, c *caller, await *call.Await, sta
 }
 
 func (d *Door) awaitOutcome(ctx context.Context, c *caller, payment *domain.Payment, detail bool) call.Answer {
+	// Only a voter may keep a call past 2 s, and none is known to be awaited yet.
+	noVoter := time.After(lastWait)
 	for payment.State == domain.Pending && d.stopping.Err() == nil && ctx.Err() == nil {
 		asked := d.now()
 		// The detail is asked for beside the wait, so that a shard which has
 		// just failed costs the call one timeout and not two.
 		held := d.ask(c, &call.Status{ID: payment.ID, Wait: true, Detail: detail})
-		answer := <-d.ask(c, &call.Status{ID: payment.ID, Detail: true})
+		var answer call.Answer
+		select {
+		case answer = <-d.ask(c, &call.Status{ID: payment.ID, Detail: true}):
+		case <-noVoter:
+			return payment
+		}
 		now, ok := answer.(*domain.Payment)
 		if !ok {
 			return answer
@@ -130,11 +137,11 @@ func (d *Door) awaitOutcome(ctx context.Context, c *caller, payment *domain.Paym
 			select {
 			case answer = <-held:
 				return answer
-			case <-time.After(lastWait):
+			case <-time.After(lastWait - (d.now() - asked)):
 				return payment
 			}
 		}
-		answer = <-held
+		answer, noVoter = <-held, nil
 		if payment, ok = answer.(*domain.Payment); !ok {
 			return answer
 		}
