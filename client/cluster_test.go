@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/identity"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
 )
@@ -86,7 +88,7 @@ func TestOppositeOrdersNeitherDeadlockNorOverlap(t *testing.T) {
 	a, b := client.Resource{Account: 7}, client.Resource{Name: "counter"}
 	var group sync.WaitGroup
 	for name, resources := range map[string][]client.Resource{"1.1": {a, b}, "1.2": {b, a}} {
-		holder := localtest.Dial(t, c, name, client.Config{})
+		holder := localtest.Dial(t, c, name, client.Config{GRPC: name == "1.2"})
 		group.Go(func() {
 			for range 20 {
 				all := must(holder.AcquireAll(t.Context(), resources, client.LeaseOptions{}))
@@ -106,6 +108,27 @@ func TestOppositeOrdersNeitherDeadlockNorOverlap(t *testing.T) {
 	group.Wait()
 	if got := must(localtest.Dial(t, c, "1.3", client.Config{}).Get(t.Context(), b)).Version; got != 40 {
 		t.Fatalf("40 turns counted to %d", got)
+	}
+}
+
+func TestARevokedTerminalIsToldWhyOverFramesAndGRPC(t *testing.T) {
+	c := realCluster(t)
+	terminal := domain.Terminal(1, 9)
+	if err := localtest.Operator(t, c).Revoke(t.Context(), client.Terminal{Member: 1, Number: 9}); err != nil {
+		t.Fatal(err)
+	}
+	for _, config := range []client.Config{{}, {GRPC: true}} {
+		config.TLS = must(c.Authority.Issue(identity.Terminal(terminal))).ClientTLS()
+		localtest.Eventually(t, func(ctx context.Context) error {
+			conn, err := client.Connect(ctx, c.Config.Server(1).Door, config)
+			if err == nil {
+				conn.Close()
+			}
+			if !errors.Is(err, client.Revoked) {
+				return fmt.Errorf("with GRPC %v, connecting said: %v", config.GRPC, err)
+			}
+			return nil
+		})
 	}
 }
 

@@ -43,6 +43,9 @@ type Config struct {
 	// KeepAlive is the time between an idle connection's TCP keepalives. The
 	// default is 5 s, and a negative value sends none.
 	KeepAlive time.Duration
+	// GRPC makes the stream use gRPC. By default it uses plain frames if the server
+	// offers them, which costs both ends less.
+	GRPC bool
 	// Dial replaces the TCP dialer, and KeepAlive with it.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 
@@ -90,14 +93,10 @@ func (cfg *Config) channel(address string) (*grpc.ClientConn, error) {
 	}
 	// A window of fixed size needs no pings to estimate it, and takes no memory until used.
 	const window = 4 << 20
-	dial := cfg.Dial
-	if dial == nil {
-		dial = cfg.dialTCP
-	}
 	channel, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(credentials.NewTLS(cfg.TLS)),
 		grpc.WithAuthority(cmp.Or(cfg.TLS.ServerName, ServerName)),
-		grpc.WithContextDialer(dial),
+		grpc.WithContextDialer(cfg.dial),
 		grpc.WithReadBufferSize(0), // TLS has a buffer of its own
 		grpc.WithStaticStreamWindowSize(window),
 		grpc.WithStaticConnWindowSize(window),
@@ -111,7 +110,10 @@ func (cfg *Config) channel(address string) (*grpc.ClientConn, error) {
 	return channel, nil
 }
 
-func (cfg *Config) dialTCP(ctx context.Context, address string) (net.Conn, error) {
+func (cfg *Config) dial(ctx context.Context, address string) (net.Conn, error) {
+	if cfg.Dial != nil {
+		return cfg.Dial(ctx, address)
+	}
 	dialer := net.Dialer{KeepAlive: -1}
 	if idle := cmp.Or(cfg.KeepAlive, 5*time.Second); idle > 0 {
 		dialer.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: idle, Interval: time.Second, Count: 3}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -19,11 +20,11 @@ type Conn struct {
 	address string
 	welcome *api.Welcome
 	owner   owner
-	channel *grpc.ClientConn
-	stream  api.Clearing_ConnectClient
+	stream  stream
 	done    chan struct{}
 
 	mu      sync.Mutex
+	channel *grpc.ClientConn // for an operator's plain calls; nil until the first
 	lastTag uint64
 	open    map[uint64]*Attempt // by tag; each has one caller, which bounds them
 	outbox  outbox
@@ -59,37 +60,49 @@ func Connect(ctx context.Context, address string, cfg Config) (*Conn, error) {
 
 // connect returns a Conn that is not reading yet, and the server's first batch.
 func connect(ctx context.Context, address string, cfg *Config, owner owner) (*Conn, *api.ServerBatch, error) {
-	channel, err := cfg.channel(address)
-	if err != nil {
-		return nil, nil, err
-	}
-	c := &Conn{cfg: cfg, address: address, owner: owner, channel: channel, done: make(chan struct{})}
-	stop := context.AfterFunc(ctx, func() { channel.Close() })
-	first, err := c.greet()
+	c := &Conn{cfg: cfg, address: address, owner: owner, done: make(chan struct{})}
+	first, err := c.greet(ctx)
 	switch {
-	case !stop():
-		return nil, nil, refusal(Unavailable, "%s did not answer in time", address)
-	case err != nil:
-		channel.Close()
-		e := statusError(address, err)
-		e.Unknown = false // no request was sent
-		return nil, nil, e
-	case first.Welcome == nil || first.Leave:
-		channel.Close()
-		return nil, nil, refusal(Unavailable, "%s is stopping or draining", address)
+	case err == nil && first.Welcome != nil && !first.Leave:
+		c.welcome = first.Welcome
+		return c, first, nil
+	case err == nil:
+		err = refusal(Unavailable, "%s is stopping or draining", address)
+	case ctx.Err() != nil:
+		err = refusal(Unavailable, "%s did not answer in time", address)
 	}
-	c.welcome = first.Welcome
-	return c, first, nil
+	if c.stream != nil {
+		c.stream.close()
+	}
+	e := statusError(address, err)
+	e.Unknown = false // no request was sent
+	return nil, nil, e
 }
 
-func (c *Conn) greet() (_ *api.ServerBatch, err error) {
-	c.stream, err = api.NewClearingClient(c.channel).Connect(context.Background())
-	if err != nil {
+func (c *Conn) greet(ctx context.Context) (first *api.ServerBatch, err error) {
+	if c.stream, err = c.cfg.openStream(ctx, c.address); err != nil {
 		return nil, err
 	}
-	// If sending fails, receiving says why.
-	_ = c.stream.Send(&api.ClientBatch{Hello: &api.Hello{Listen: c.cfg.listens()}})
-	return c.stream.Recv()
+	stop := context.AfterFunc(ctx, c.stream.close)
+	hello, _ := proto.Marshal(&api.ClientBatch{Hello: &api.Hello{Listen: c.cfg.listens()}})
+	_ = c.stream.send(hello) // if it fails, receiving says why
+	if first, err = c.stream.receive(); !stop() {
+		return nil, ctx.Err()
+	}
+	return first, err
+}
+
+// plain returns a channel to the same server, which closes with the stream.
+func (c *Conn) plain() (_ *grpc.ClientConn, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err != nil {
+		return nil, refusal(Unavailable, "the stream to %s has ended", c.address)
+	}
+	if c.channel == nil {
+		c.channel, err = c.cfg.channel(c.address)
+	}
+	return c.channel, err
 }
 
 // Welcome returns what the server first said.
@@ -195,7 +208,7 @@ func (c *Conn) read(batch *api.ServerBatch) {
 	for {
 		c.receive(batch, time.Now())
 		var err error
-		if batch, err = c.stream.Recv(); err != nil {
+		if batch, err = c.stream.receive(); err != nil {
 			c.fail(errors.New(statusError(c.address, err).Message))
 			return
 		}
@@ -256,7 +269,7 @@ func (c *Conn) fail(err error) {
 		c.mu.Unlock()
 		return
 	}
-	open := c.open
+	open, channel := c.open, c.channel
 	c.err, c.open = err, nil
 	c.watch.stop()
 	c.mu.Unlock()
@@ -269,5 +282,8 @@ func (c *Conn) fail(err error) {
 	}
 	close(c.done)
 	// Closing can wait seconds for a frozen server to take its last bytes.
-	go c.channel.Close()
+	go c.stream.close()
+	if channel != nil {
+		go channel.Close()
+	}
 }

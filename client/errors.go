@@ -151,6 +151,9 @@ func problemError(p *api.Problem) *Error {
 
 // statusError explains the failure of a plain call, or of a whole stream.
 func statusError(server string, err error) *Error {
+	if e, ok := err.(*Error); ok {
+		return e
+	}
 	s := status.Convert(err)
 	for _, detail := range s.Details() {
 		if p, ok := detail.(*api.Problem); ok {

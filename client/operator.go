@@ -62,7 +62,11 @@ func operate[In, Out any](ctx context.Context, c *Client, call operatorCall[In, 
 	err = c.retry(ctx, func(conn *Conn) (err error) {
 		// No pings watch a plain call, so a server that lets one wait so long is left.
 		defer time.AfterFunc(answerLimit, conn.Close).Stop()
-		out, err = call(api.NewOperatorClient(conn.channel), ctx, in)
+		channel, err := conn.plain()
+		if err != nil {
+			return err
+		}
+		out, err = call(api.NewOperatorClient(channel), ctx, in)
 		if err != nil {
 			return statusError(conn.address, err)
 		}

@@ -70,9 +70,7 @@ func (c *Conn) write() {
 			return
 		}
 		for _, b := range batches {
-			message := new(api.ClientBatch)
-			message.ProtoReflect().SetUnknown(b.bytes) // written out as they are
-			if c.stream.Send(message) != nil {
+			if c.stream.send(b.bytes) != nil {
 				return // the reader learns why, and fails the Conn
 			}
 		}

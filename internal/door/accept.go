@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/frame"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
 	"github.com/tollgate-clearing/tollgate/internal/socket"
 )
@@ -21,11 +22,13 @@ const (
 	// there is none, newcomers wait in the kernel's backlog.
 	maxHandshakes = 2048
 	stalledAfter  = time.Second
+	// A connection is not read while more than maxBacklog bytes wait for the kernel to take them.
+	maxBacklog = 64 << 10
 )
 
-func (d *Door) accept(l net.Listener) error {
+func (d *Door) accept(l *net.TCPListener) error {
 	for {
-		raw, err := l.Accept()
+		raw, err := l.AcceptTCP()
 		switch {
 		case err == nil:
 		case d.stopping.Err() != nil:
@@ -37,11 +40,8 @@ func (d *Door) accept(l net.Listener) error {
 			sleep(d.stopping, time.Second)
 			continue
 		}
-		if tcp, ok := raw.(*net.TCPConn); ok {
-			noticeDeath(tcp)
-			raw = socket.Wrap(tcp)
-		}
-		s := &metered{Conn: raw, door: d}
+		noticeDeath(raw)
+		s := &metered{Conn: socket.Wrap(raw), door: d}
 		for !d.handshakes.begin(s, d.now()) {
 			if !sleep(d.stopping, 5*time.Millisecond) {
 				raw.Close()
@@ -52,7 +52,7 @@ func (d *Door) accept(l net.Listener) error {
 	}
 }
 
-// greet learns who is calling, and hands the connection to gRPC or to HTTP.
+// greet learns who is calling, and hands the connection to whatever speaks its protocol.
 func (d *Door) greet(s *metered) {
 	s.SetDeadline(time.Now().Add(handshakeTimeout))
 	secure := tls.Server(s, d.TLS)
@@ -73,9 +73,13 @@ func (d *Door) greet(s *metered) {
 	s.SetDeadline(time.Time{})
 	c := &conn{Conn: secure, under: s, expires: state.PeerCertificates[0].NotAfter.Sub(d.started)}
 	d.connect(who, c)
-	if state.NegotiatedProtocol == "h2" {
+	switch state.NegotiatedProtocol {
+	case frame.Protocol:
+		s.queue = socket.NewQueue(s.Conn.(*socket.Conn))
+		go d.serveFrames(c) // a new goroutine, without the stack that the handshake needed
+	case "h2":
 		d.grpcConns.give(c)
-	} else {
+	default:
 		d.httpConns.give(c)
 	}
 }
@@ -132,8 +136,9 @@ func (h *handshakes) closeAll() {
 type metered struct {
 	net.Conn
 	door    *Door
-	caller  *caller // nil during the handshake
-	drained bool    // the last read took all that there was
+	caller  *caller       // nil during the handshake
+	queue   *socket.Queue // takes the writes, if the connection carries frames
+	drained bool          // the last read took all that there was
 
 	handshake *list.Element
 	accepted  time.Duration
@@ -144,6 +149,9 @@ type metered struct {
 func (s *metered) Read(b []byte) (int, error) {
 	if s.caller == nil {
 		return s.readHandshake(b)
+	}
+	if s.queue != nil && s.queue.Backlog() > maxBacklog {
+		s.queue.Wait() // TLS answers some records by itself, which no outbox bounds
 	}
 	if s.drained {
 		time.Sleep(s.caller.readPause(s.door.now()))
@@ -168,6 +176,9 @@ func (s *metered) readHandshake(b []byte) (int, error) {
 }
 
 func (s *metered) Write(b []byte) (int, error) {
+	if s.queue != nil {
+		return s.queue.Write(b)
+	}
 	if s.caller == nil {
 		s.giveTurn() // the write may block, and a read comes next
 	}

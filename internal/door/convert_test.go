@@ -102,19 +102,20 @@ func TestBadRequestsAreRefusedAndTheStreamGoesOn(t *testing.T) {
 }
 
 func TestBadBatchesEndTheStream(t *testing.T) {
-	r := newRig(t)
-	for _, bad := range []struct {
-		batch proto.Message
-		code  pb.Code
-	}{
-		{&pb.ClientBatch{}, pb.Code_CODE_MALFORMED},
-		{wrapperspb.Bytes([]byte{0xff, 0xff}), pb.Code_CODE_MALFORMED},
-		{&pb.ClientBatch{Hello: &pb.Hello{}, Requests: payRequests(maxBatch + 1)}, pb.Code_CODE_TOO_LARGE},
-	} {
-		s := stream{Clearing_ConnectClient: must(r.clearing(alice).Connect(t.Context()))}
-		s.SendMsg(bad.batch)
-		wantRefusal(t, problemIn(s.end()), bad.code)
-	}
+	overBoth(t, func(t *testing.T, r *rig) {
+		for _, bad := range []struct {
+			batch proto.Message
+			code  pb.Code
+		}{
+			{&pb.ClientBatch{}, pb.Code_CODE_MALFORMED},
+			{wrapperspb.Bytes([]byte{0xff, 0xff}), pb.Code_CODE_MALFORMED},
+			{&pb.ClientBatch{Hello: &pb.Hello{}, Requests: payRequests(maxBatch + 1)}, pb.Code_CODE_TOO_LARGE},
+		} {
+			s := r.open(alice)
+			s.SendMsg(bad.batch)
+			wantRefusal(t, problemIn(s.end()), bad.code)
+		}
+	})
 }
 
 // FuzzRequest checks that whatever decodes is refused with a code, or can be

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/health"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/frame"
 )
 
 const (
@@ -43,7 +44,7 @@ type Door struct {
 	handshakes *handshakes
 	shedder    *shedder
 	counts     counts
-	writers    writers
+	sender     sender
 
 	grpc      *grpc.Server
 	http      *http.Server
@@ -68,7 +69,7 @@ func New(config Config) *Door {
 	config.TLS = config.TLS.Clone()
 	// The server's order decides. gRPC clients offer only h2, and curl offers
 	// both, so the handshake alone tells gRPC from JSON.
-	config.TLS.NextProtos = []string{"http/1.1", "h2"}
+	config.TLS.NextProtos = []string{frame.Protocol, "http/1.1", "h2"}
 	config.TLS.DynamicRecordSizingDisabled = true // one record, and so one write, for a batch
 
 	d := &Door{
@@ -82,7 +83,7 @@ func New(config Config) *Door {
 		callers:    make(map[domain.TerminalID]*caller),
 	}
 	d.stopping, d.beginStop = context.WithCancel(context.Background())
-	d.writers = writers{work: make(chan *session), stop: d.stopping.Done()}
+	d.sender = sender{work: make(chan *outbox), stop: d.stopping.Done()}
 	d.grpc, d.http = d.newGRPC(), d.newHTTP()
 	return d
 }
@@ -90,13 +91,14 @@ func New(config Config) *Door {
 // now is the door's monotonic clock.
 func (d *Door) now() time.Duration { return time.Since(d.started) }
 
-// Serve admits connections until Stop, and then returns nil. Call it once.
+// Serve admits connections until Stop, and then returns nil. Call it once,
+// with a TCP listener.
 func (d *Door) Serve(l net.Listener) error {
 	defer context.AfterFunc(d.stopping, func() { l.Close() })()
 	go d.grpc.Serve(d.grpcConns)
 	go d.http.Serve(d.httpConns)
 	go d.sweep()
-	return d.accept(l)
+	return d.accept(l.(*net.TCPListener))
 }
 
 // Stop sends terminals elsewhere, answers what the door has taken, and closes

@@ -16,7 +16,10 @@ import (
 // TestEncodingMatchesTheGeneratedCode checks that the two ways agree.
 
 // An encoder appends protobuf fields that are numbered under 16.
-type encoder struct{ data []byte }
+type encoder struct {
+	data   []byte
+	framed []byte // data, behind its frame's header
+}
 
 func (e *encoder) batch(m *mail) {
 	e.data = e.data[:0]

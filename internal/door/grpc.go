@@ -2,6 +2,7 @@ package door
 
 import (
 	"context"
+	"errors"
 	"net"
 	"time"
 
@@ -51,7 +52,7 @@ func (d *Door) newGRPC() *grpc.Server {
 			// On the wire a plain call is a stream. Taken as one, it is counted before it is read.
 			handler := d.servePlain(m)
 			if m.IsStreamingClient() {
-				handler = d.serveSession
+				handler = d.serveStream
 			}
 			desc.Streams = append(desc.Streams, grpc.StreamDesc{StreamName: string(m.Name()), Handler: handler,
 				ClientStreams: m.IsStreamingClient(), ServerStreams: m.IsStreamingServer()})
@@ -118,7 +119,7 @@ func (d *Door) servePlain(m method) grpc.StreamHandler {
 			return nil
 		}}
 		if err := request.receive(stream); err != nil {
-			return err
+			return asStatus(err)
 		}
 		out, p := d.plain(stream.Context(), connOf(stream.Context()).caller(), m, in)
 		if p != nil {
@@ -127,6 +128,25 @@ func (d *Door) servePlain(m method) grpc.StreamHandler {
 		return stream.SendMsg(out)
 	}
 }
+
+func (d *Door) serveStream(_ any, stream grpc.ServerStream) error {
+	return asStatus(d.serveSession(connOf(stream.Context()), &grpcCarrier{ServerStream: stream}))
+}
+
+// A grpcCarrier's send waits for room in the stream's window, so any may block.
+type grpcCarrier struct {
+	grpc.ServerStream
+	in parcel
+}
+
+func (g *grpcCarrier) receive(decode func([]byte) *domain.Problem) error {
+	g.in.decode = decode
+	return g.in.receive(g.ServerStream)
+}
+
+func (g *grpcCarrier) send(e *encoder) error { return g.SendMsg(e) }
+func (g *grpcCarrier) mayBlock() bool        { return true }
+func (g *grpcCarrier) catchUp()              {}
 
 // greeted tells gRPC of the handshake that the door has already made.
 type greeted struct {
@@ -177,9 +197,16 @@ func (p *parcel) receive(stream grpc.ServerStream) error {
 		return err
 	}
 	if p.problem != nil {
-		return statusOf(p.problem)
+		return p.problem
 	}
 	return nil
+}
+
+func asStatus(err error) error {
+	if p, ok := errors.AsType[*domain.Problem](err); ok {
+		return statusOf(p)
+	}
+	return err
 }
 
 func statusOf(p *domain.Problem) error {

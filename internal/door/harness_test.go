@@ -1,7 +1,9 @@
 package door
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"slices"
@@ -10,11 +12,14 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/frame"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -126,6 +131,7 @@ type rig struct {
 	backend   *fakeBackend
 	authority *identity.Authority
 	address   string
+	frames    bool // streams use frames, and not gRPC
 }
 
 func must[T any](v T, err error) T {
@@ -169,14 +175,71 @@ func (r *rig) clearing(who identity.Identity) pb.ClearingClient {
 	return pb.NewClearingClient(r.dial(who))
 }
 
+// overBoth runs a test of streams with each carrier.
+func overBoth(t *testing.T, test func(*testing.T, *rig), change ...func(*domain.Limits)) {
+	for name, frames := range map[string]bool{"grpc": false, "frames": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, change...)
+			r.frames = frames
+			test(t, r)
+		})
+	}
+}
+
+type batches interface {
+	Send(*pb.ClientBatch) error
+	SendMsg(any) error
+	Recv() (*pb.ServerBatch, error)
+	CloseSend() error
+}
+
+// A framesClient reports a problem as gRPC would.
+type framesClient struct {
+	*tls.Conn
+	in frame.Reader
+}
+
+func (r *rig) dialFrames(who identity.Identity) *framesClient {
+	config := must(r.authority.Issue(who)).ClientTLS()
+	config.NextProtos = []string{frame.Protocol}
+	c := must(tls.Dial("tcp", r.address, config))
+	r.Cleanup(func() { c.NetConn().Close() })
+	return &framesClient{c, frame.Reader{From: c, Limit: frame.MaxSize}}
+}
+
+func (c *framesClient) Send(b *pb.ClientBatch) error { return c.SendMsg(b) }
+
+func (c *framesClient) SendMsg(m any) error {
+	_, err := c.Write(frame.Append(nil, frame.Batch, must(proto.Marshal(m.(proto.Message)))))
+	return err
+}
+
+func (c *framesClient) CloseSend() error { return c.CloseWrite() }
+
+func (c *framesClient) Recv() (*pb.ServerBatch, error) {
+	kind, message, err := c.in.Next()
+	if batch := new(pb.ServerBatch); err != nil || kind == frame.Batch {
+		return batch, cmp.Or(err, proto.Unmarshal(message, batch))
+	}
+	p := new(pb.Problem)
+	return nil, cmp.Or(proto.Unmarshal(message, p), must(status.New(codes.Unknown, "").WithDetails(p)).Err())
+}
+
 type stream struct {
-	pb.Clearing_ConnectClient
+	batches
 	welcome *pb.ServerBatch
+}
+
+func (r *rig) open(who identity.Identity) stream {
+	if r.frames {
+		return stream{batches: r.dialFrames(who)}
+	}
+	return stream{batches: must(r.clearing(who).Connect(r.Context()))}
 }
 
 // connect returns once the door has filed the session.
 func (r *rig) connect(who identity.Identity, listen bool) stream {
-	s := stream{Clearing_ConnectClient: must(r.clearing(who).Connect(r.Context()))}
+	s := r.open(who)
 	s.Send(&pb.ClientBatch{Hello: &pb.Hello{Listen: listen}})
 	s.welcome = must(s.Recv())
 	s.Send(&pb.ClientBatch{})

@@ -51,18 +51,19 @@ func TestBucket(t *testing.T) {
 }
 
 func TestInFlightQuotaSparesInvitedVotes(t *testing.T) {
-	r := newRig(t, func(l *domain.Limits) { l.Terminal.InFlight = 4 })
-	r.backend.answerWith(hold)
-	s := r.connect(alice, true)
-	s.send(payRequests(5)...)
-	wantRefusal(t, s.responses(1)[0].GetProblem(), pb.Code_CODE_QUOTA)
+	overBoth(t, func(t *testing.T, r *rig) {
+		r.backend.answerWith(hold)
+		s := r.connect(alice, true)
+		s.send(payRequests(5)...)
+		wantRefusal(t, s.responses(1)[0].GetProblem(), pb.Code_CODE_QUOTA)
 
-	r.backend.answerWith(commitAll)
-	r.door.Invite(alice.Terminal, invitation(paymentID(bob, 1)))
-	if got := s.do(voteRequest(paymentID(bob, 1))); got.GetPayment() == nil {
-		t.Errorf("the invited vote got {%v}", got)
-	}
-	r.wantServed(bob)
+		r.backend.answerWith(commitAll)
+		r.door.Invite(alice.Terminal, invitation(paymentID(bob, 1)))
+		if got := s.do(voteRequest(paymentID(bob, 1))); got.GetPayment() == nil {
+			t.Errorf("the invited vote got {%v}", got)
+		}
+		r.wantServed(bob)
+	}, func(l *domain.Limits) { l.Terminal.InFlight = 4 })
 }
 
 // overload fills every window so far that no rank finds room.
@@ -75,127 +76,131 @@ func (r *rig) overload() {
 }
 
 func TestOverloadSparesOnlyWhatTheDoorHasSeen(t *testing.T) {
-	r := newRig(t)
-	r.backend.answerWith(func(c call.Call) call.Answer {
-		switch k := c.Request.(type) {
-		case *call.Acquire:
-			if k.Ticket == 2 {
+	overBoth(t, func(t *testing.T, r *rig) {
+		r.backend.answerWith(func(c call.Call) call.Answer {
+			switch k := c.Request.(type) {
+			case *call.Acquire:
+				if k.Ticket == 2 {
+					return &domain.Standing{Position: 1}
+				}
+				return &domain.Standing{Lease: &domain.Lease{Resource: k.Resource, Token: 7, ValidFor: time.Hour}}
+			case *call.Await:
 				return &domain.Standing{Position: 1}
+			case *call.Renew:
+				return &domain.Lease{Resource: k.Resource, Token: 7, ValidFor: time.Hour}
+			case *call.Release:
+				return &domain.Released{Ended: true}
 			}
-			return &domain.Standing{Lease: &domain.Lease{Resource: k.Resource, Token: 7, ValidFor: time.Hour}}
-		case *call.Await:
-			return &domain.Standing{Position: 1}
-		case *call.Renew:
-			return &domain.Lease{Resource: k.Resource, Token: 7, ValidFor: time.Hour}
-		case *call.Release:
-			return &domain.Released{Ended: true}
+			return commitAll(c)
+		})
+		s := r.connect(alice, true)
+		onLock := func(call, fields string) *pb.Request {
+			return parse(new(pb.Request), call+` {resource {name: "a"} `+fields+`}`)
 		}
-		return commitAll(c)
-	})
-	s := r.connect(alice, true)
-	onLock := func(call, fields string) *pb.Request {
-		return parse(new(pb.Request), call+` {resource {name: "a"} `+fields+`}`)
-	}
-	s.do(onLock("acquire", "ticket: 1"))
-	s.do(onLock("acquire", "ticket: 2"))
-	r.door.Invite(alice.Terminal, invitation(paymentID(bob, 1)))
-	r.overload()
+		s.do(onLock("acquire", "ticket: 1"))
+		s.do(onLock("acquire", "ticket: 2"))
+		r.door.Invite(alice.Terminal, invitation(paymentID(bob, 1)))
+		r.overload()
 
-	for _, step := range []struct {
-		request *pb.Request
-		shed    bool
-	}{
-		{payRequest(1), true},
-		{voteRequest(paymentID(bob, 2)), true}, // invented
-		{voteRequest(paymentID(bob, 1)), false},
-		{voteRequest(paymentID(bob, 1)), true}, // replayed
-		{onLock("await", "ticket: 2"), false},
-		{onLock("await", "ticket: 3"), true},
-		{onLock("renew", "token: 7"), false},
-		{onLock("renew", "token: 7"), false},
-		{onLock("release", "token: 8"), true},
-		{onLock("release", "token: 7"), false},
-		{onLock("release", "token: 7"), true},
-		{onLock("renew", "token: 7"), true},
-	} {
-		p := s.do(step.request).GetProblem()
-		if shed := p.GetCode() == pb.Code_CODE_OVERLOADED && p.RetryAfterMs > 0; shed != step.shed || !shed && p != nil {
-			t.Errorf("{%v} got {%v}, want shed %v", step.request, p, step.shed)
+		for _, step := range []struct {
+			request *pb.Request
+			shed    bool
+		}{
+			{payRequest(1), true},
+			{voteRequest(paymentID(bob, 2)), true}, // invented
+			{voteRequest(paymentID(bob, 1)), false},
+			{voteRequest(paymentID(bob, 1)), true}, // replayed
+			{onLock("await", "ticket: 2"), false},
+			{onLock("await", "ticket: 3"), true},
+			{onLock("renew", "token: 7"), false},
+			{onLock("renew", "token: 7"), false},
+			{onLock("release", "token: 8"), true},
+			{onLock("release", "token: 7"), false},
+			{onLock("release", "token: 7"), true},
+			{onLock("renew", "token: 7"), true},
+		} {
+			p := s.do(step.request).GetProblem()
+			if shed := p.GetCode() == pb.Code_CODE_OVERLOADED && p.RetryAfterMs > 0; shed != step.shed || !shed && p != nil {
+				t.Errorf("{%v} got {%v}, want shed %v", step.request, p, step.shed)
+			}
 		}
-	}
+	})
 }
 
 func TestTerminalThatNeverReadsIsBoundedAndCut(t *testing.T) {
-	r := newRig(t, func(l *domain.Limits) { l.Terminal.RequestsPerSecond = 1e7 })
-	s := r.connect(alice, false)
-	go func() {
-		for s.Send(&pb.ClientBatch{Requests: payRequests(100)}) == nil {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(alice, false)
+		go func() {
+			for s.Send(&pb.ClientBatch{Requests: payRequests(100)}) == nil {
+			}
+		}()
+		c := r.door.caller(alice.Terminal)
+		out := &c.allSessions()[0].out
+		unsent := func() int {
+			out.mu.Lock()
+			defer out.mu.Unlock()
+			return out.unsent
 		}
-	}()
-	c := r.door.caller(alice.Terminal)
-	out := &c.allSessions()[0].out
-	unsent := func() int {
-		out.mu.Lock()
-		defer out.mu.Unlock()
-		return out.unsent
-	}
-	r.eventually("its outbox fills", func() bool { return unsent() > maxUnsent })
-	r.wantServed(bob)
-	if n := unsent(); n > maxUnsent+100 {
-		t.Errorf("%d responses are kept for it", n)
-	}
-	doomed := c.sweep(r.door.now() + 2*stuckAfter)
-	if len(doomed) != 1 {
-		t.Fatalf("%d connections are to be cut", len(doomed))
-	}
-	doomed[0].cut()
-	r.eventually("its session ends", func() bool { return len(c.allSessions()) == 0 })
+		r.eventually("its outbox fills", func() bool { return unsent() > maxUnsent })
+		r.wantServed(bob)
+		if n := unsent(); n > maxUnsent+100 {
+			t.Errorf("%d responses are kept for it", n)
+		}
+		doomed := c.sweep(r.door.now() + 2*stuckAfter)
+		if len(doomed) != 1 {
+			t.Fatalf("%d connections are to be cut", len(doomed))
+		}
+		doomed[0].cut()
+		r.eventually("its session ends", func() bool { return len(c.allSessions()) == 0 })
+	}, func(l *domain.Limits) { l.Terminal.RequestsPerSecond = 1e7 })
 }
 
 func TestStrangersCannotCrowdOutAnInvitation(t *testing.T) {
-	r := newRig(t)
-	s := r.connect(bob, true)
-	for stranger := range domain.MemberID(3) {
-		for n := range 20_000 {
-			r.door.Invite(bob.Terminal, invitation(paymentID(identity.Terminal(domain.Terminal(10+stranger, 1)), n)))
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(bob, true)
+		for stranger := range domain.MemberID(3) {
+			for n := range 20_000 {
+				r.door.Invite(bob.Terminal, invitation(paymentID(identity.Terminal(domain.Terminal(10+stranger, 1)), n)))
+			}
 		}
-	}
-	if r.door.Figures()["notices_dropped_total"] == 0 {
-		t.Fatal("the flood filled nothing")
-	}
-	r.door.Invite(bob.Terminal, invitation(paymentID(alice, 1)))
-	for arrived := false; !arrived; {
-		for _, i := range must(s.Recv()).Invitations {
-			arrived = arrived || i.Id.Proposer.Member == 1
+		if r.door.Figures()["notices_dropped_total"] == 0 {
+			t.Fatal("the flood filled nothing")
 		}
-	}
-	r.overload()
-	if got := s.do(voteRequest(paymentID(alice, 1))); got.GetPayment() == nil {
-		t.Errorf("the vote got {%v}", got)
-	}
+		r.door.Invite(bob.Terminal, invitation(paymentID(alice, 1)))
+		for arrived := false; !arrived; {
+			for _, i := range must(s.Recv()).Invitations {
+				arrived = arrived || i.Id.Proposer.Member == 1
+			}
+		}
+		r.overload()
+		if got := s.do(voteRequest(paymentID(alice, 1))); got.GetPayment() == nil {
+			t.Errorf("the vote got {%v}", got)
+		}
+	})
 }
 
 func TestConnectionsAndStreamsAreBounded(t *testing.T) {
-	r := newRig(t, func(l *domain.Limits) { l.Terminal.Connections = 1 })
-	oldest := r.connect(alice, false)
-	client := r.clearing(alice)
-	must(client.Pay(t.Context(), pay(1)))
-	oldest.end()
-	r.eventually("the old session ends", func() bool {
-		c := r.door.caller(alice.Terminal)
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		return c.streams == 0
-	})
-	for i := range 3 {
-		s := must(client.Connect(t.Context()))
-		s.Send(&pb.ClientBatch{Hello: &pb.Hello{}})
-		if _, err := s.Recv(); i == 2 {
-			wantRefusal(t, problemIn(err), pb.Code_CODE_QUOTA)
-		} else if err != nil {
-			t.Fatal(err)
+	overBoth(t, func(t *testing.T, r *rig) {
+		oldest := r.connect(alice, false)
+		client := r.clearing(alice)
+		must(client.Pay(t.Context(), pay(1)))
+		oldest.end()
+		r.eventually("the old session ends", func() bool {
+			c := r.door.caller(alice.Terminal)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return c.streams == 0
+		})
+		for i := range 3 {
+			s := must(client.Connect(t.Context()))
+			s.Send(&pb.ClientBatch{Hello: &pb.Hello{}})
+			if _, err := s.Recv(); i == 2 {
+				wantRefusal(t, problemIn(err), pb.Code_CODE_QUOTA)
+			} else if err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
+	}, func(l *domain.Limits) { l.Terminal.Connections = 1 })
 }
 
 func TestStalledHandshakesHoldNoTurn(t *testing.T) {

@@ -2,7 +2,6 @@ package door
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/call"
@@ -17,8 +16,6 @@ const (
 	maxSent = 512
 	// A terminal that takes no batch for stuckAfter loses its connection.
 	stuckAfter = 10 * time.Second
-	// maxIdleWriters is how many writers wait for more work, keeping their grown stacks.
-	maxIdleWriters = 32
 )
 
 type response struct {
@@ -39,17 +36,18 @@ type mail struct {
 	invited, noticed shares
 }
 
-// An outbox collects what a session has to send. Whatever arrives while a writer
-// wakes or writes goes into the next batch, so batches grow with the load and never wait.
+// An outbox collects what a session has to send. Whatever arrives before the
+// sender comes goes into one batch, so batches grow with the load.
 type outbox struct {
 	session *session
 
 	mu      sync.Mutex
 	changed sync.Cond // for the reader
 	mail
-	due      bool // a batch is to be sent, even an empty one
-	writing  bool
-	since    time.Duration // when the present batch was taken
+	due      bool          // a batch is to be sent, even an empty one
+	writing  bool          // the sender has it, or will come
+	since    time.Duration // when the present batch was taken, or zero
+	last     time.Duration // when the last one was
 	unsent   int           // the weight of responses
 	expected int           // responses that have yet to come
 	closed   bool
@@ -57,14 +55,20 @@ type outbox struct {
 
 func (o *outbox) init(s *session) { o.session, o.changed.L = s, &o.mu }
 
-// unlockAndSend sees to it that a writer comes.
+// unlockAndSend sees to it that the sender comes.
 func (o *outbox) unlockAndSend() {
 	start := !o.writing && !o.closed
+	busy := start && o.busy()
 	o.due, o.writing = true, o.writing || start
 	o.mu.Unlock()
 	if start {
-		o.session.door.writers.start(o.session)
+		o.session.door.sender.send(o, busy)
 	}
+}
+
+// busy reports whether the next batch should wait for company.
+func (o *outbox) busy() bool {
+	return o.expected >= busyFrom && o.session.door.now()-o.last < pace
 }
 
 func (o *outbox) post(change func(*mail)) {
@@ -118,7 +122,7 @@ func (o *outbox) awaitRoom() {
 
 // close waits until every request is answered, or the stream has failed. Nothing is sent afterwards.
 func (o *outbox) close() {
-	broken := o.session.stream.Context().Err() != nil
+	broken := o.session.carrier.Context().Err() != nil
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for o.writing || o.expected > 0 && !o.closed && !broken {
@@ -133,33 +137,48 @@ func (o *outbox) stuck(now time.Duration) bool {
 	return o.since != 0 && now-o.since > stuckAfter
 }
 
-// write sends batches until nothing is due. It reuses the writer's spare mail and encoder.
-func (o *outbox) write(spare *mail, e *encoder) {
-	for o.take(spare) {
-		e.batch(spare)
-		err := o.session.stream.SendMsg(e)
-		clear(spare.responses)
-		clear(spare.invitations)
-		clear(spare.outcomes)
-		if err != nil {
-			o.mu.Lock()
-			o.closed = true
-			o.mu.Unlock()
-		}
+// write sends one batch, if one is due.
+func (o *outbox) write(w *scratch) {
+	m := &w.mail
+	if !o.take(m) {
+		return
+	}
+	w.encoder.batch(m)
+	err := o.session.carrier.send(&w.encoder)
+	clear(m.responses)
+	clear(m.invitations)
+	clear(m.outcomes)
+	if err != nil {
+		o.mu.Lock()
+		o.closed = true
+		o.mu.Unlock()
 	}
 }
 
-// take moves one batch's worth into m, or reports that the writer is done.
+// again reports whether another batch must follow at once. If not, the sender is done for now.
+func (o *outbox) again() bool {
+	o.mu.Lock()
+	o.changed.Signal()
+	o.since = 0
+	o.writing = o.due && !o.closed
+	more := o.writing
+	wait := more && o.busy() && max(o.unsent, len(o.invitations), len(o.outcomes)) < maxSent
+	o.mu.Unlock()
+	if wait {
+		o.session.door.sender.send(o, true)
+	}
+	return more && !wait
+}
+
+// take moves one batch's worth into m, if one is due.
 func (o *outbox) take(m *mail) bool {
 	now := o.session.door.now()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.changed.Signal()
-	if !o.due || o.closed {
-		o.writing, o.since = false, 0
+	if o.since = now; !o.due || o.closed {
 		return false
 	}
-	o.since = now
+	o.last = now
 	m.welcome, m.leave, o.welcome, o.leave = o.welcome, o.leave, nil, false
 
 	n, weight := 0, 0
@@ -189,43 +208,5 @@ func move[T any](to, from *[]T, n int) {
 		*from = (*from)[:0]
 	} else if *from = (*from)[n:]; len(*from) == 0 {
 		*from = nil
-	}
-}
-
-// writers are shared by all sessions, so that an idle one has none. A writer
-// that a terminal blocks holds up nobody else: another is started.
-type writers struct {
-	work chan *session
-	stop <-chan struct{}
-	idle atomic.Int32
-}
-
-func (w *writers) start(s *session) {
-	select {
-	case w.work <- s:
-	default:
-		go w.run(s)
-	}
-}
-
-func (w *writers) run(s *session) {
-	var spare mail
-	var e encoder
-	for s != nil {
-		s.out.write(&spare, &e)
-		s = w.next()
-	}
-}
-
-func (w *writers) next() *session {
-	defer w.idle.Add(-1)
-	if w.idle.Add(1) > maxIdleWriters {
-		return nil
-	}
-	select {
-	case s := <-w.work:
-		return s
-	case <-w.stop:
-		return nil
 	}
 }

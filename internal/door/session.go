@@ -1,9 +1,8 @@
 package door
 
 import (
+	"context"
 	"io"
-
-	"google.golang.org/grpc"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -11,20 +10,34 @@ import (
 
 const maxBatch = 1024
 
-// A session is one Connect stream. Its only goroutine of its own is gRPC's handler, which reads.
-type session struct {
-	door   *Door
-	conn   *conn
-	stream grpc.ServerStream
-	in     parcel
-	batch  batch // the one being taken
-	out    outbox
+// A carrier moves a session's batches: as gRPC messages, or as frames.
+type carrier interface {
+	// receive waits for a batch, and returns the problem, if decode finds one.
+	receive(decode func([]byte) *domain.Problem) error
+	send(*encoder) error
+	// mayBlock reports whether send or catchUp may now wait for the terminal.
+	mayBlock() bool
+	// catchUp waits until what was sent takes none of the door's memory.
+	catchUp()
+	// Context may end when the stream breaks.
+	Context() context.Context
 }
 
-func (d *Door) serveSession(_ any, stream grpc.ServerStream) error {
-	s := &session{door: d, conn: connOf(stream.Context()), stream: stream}
+// A session is one Connect stream. Its only goroutine of its own is the one that reads.
+type session struct {
+	door    *Door
+	conn    *conn
+	carrier carrier
+	decode  func([]byte) *domain.Problem // into batch
+	batch   batch                        // the one being taken
+	out     outbox
+}
+
+// serveSession returns a *domain.Problem if the terminal should be told why its stream ends.
+func (d *Door) serveSession(conn *conn, carrier carrier) error {
+	s := &session{door: d, conn: conn, carrier: carrier}
 	s.out.init(s)
-	s.in.decode = func(data []byte) (p *domain.Problem) {
+	s.decode = func(data []byte) (p *domain.Problem) {
 		s.batch, p = d.batchIn(s.conn.caller().id, data)
 		return p
 	}
@@ -32,7 +45,7 @@ func (d *Door) serveSession(_ any, stream grpc.ServerStream) error {
 		return ignoreEOF(err)
 	}
 	if s.batch.hello == nil {
-		return statusOf(domain.Refuse(domain.Malformed, "the first batch has no hello: begin every stream with one"))
+		return domain.Refuse(domain.Malformed, "the first batch has no hello: begin every stream with one")
 	}
 
 	s.out.post(func(m *mail) {
@@ -64,11 +77,11 @@ func ignoreEOF(err error) error {
 
 func (s *session) receive() error {
 	s.batch = batch{} // an idle stream keeps nothing of the last one
-	if err := s.in.receive(s.stream); err != nil {
+	if err := s.carrier.receive(s.decode); err != nil {
 		return err
 	}
 	if p := s.door.checkRevoked(s.conn.caller()); p != nil {
-		return statusOf(p)
+		return p
 	}
 	return nil
 }
@@ -87,12 +100,13 @@ func (s *session) take() {
 		if s.batch.hello == nil {
 			s.out.post(func(*mail) {})
 		}
-		sleep(s.stream.Context(), c.chargePing(now))
+		sleep(s.carrier.Context(), c.chargePing(now))
 		return
 	}
 
 	s.out.expect(len(s.batch.asks))
 	refused := 0
+	d.Hold()
 	for _, a := range s.batch.asks {
 		if a.problem == nil {
 			a.problem = (&request{door: d, caller: c, call: a.call, session: s, tag: a.tag}).submit(now)
@@ -105,7 +119,8 @@ func (s *session) take() {
 	if refused < len(s.batch.asks) {
 		d.Backend.Flush()
 	}
+	d.Release()
 	if refused > 0 {
-		sleep(s.stream.Context(), c.chargeRefusals(refused, now))
+		sleep(s.carrier.Context(), c.chargeRefusals(refused, now))
 	}
 }

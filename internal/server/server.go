@@ -127,10 +127,17 @@ func (s *server) serve(ctx context.Context) error {
 		listeners[i] = l
 		context.AfterFunc(ctx, func() { l.Close() })
 	}
-	go s.transport.Run(ctx, listeners[0], s.node.Receive)
+	go s.transport.Run(ctx, listeners[0], s.receive)
 	go s.door.Serve(listeners[1])
 	go monitor.Serve(ctx, listeners[2], s, s.keeper)
 	return nil
+}
+
+// receive lets a terminal's answers from one packet leave in one write.
+func (s *server) receive(via domain.ServerID, packet []byte) error {
+	s.door.Hold()
+	defer s.door.Release()
+	return s.node.Receive(via, packet)
 }
 
 func (s *server) runReplica(ctx context.Context) error {
@@ -157,7 +164,9 @@ func (s *server) runReplica(ctx context.Context) error {
 func (s *server) tickDoor(ctx context.Context) {
 	wasStranded := false
 	for ticks := time.Tick(node.DoorTick); ctx.Err() == nil; <-ticks {
+		s.door.Hold()
 		s.node.TickDoor()
+		s.door.Release()
 		// A voter that only listens would never learn that this server is cut off.
 		// It is told once, so that it may come back if the others are no better.
 		stranded := s.node.Router.Stranded()

@@ -1,4 +1,4 @@
-// Package line is a client made for generating load. It speaks the same gRPC
+// Package line is a client made for generating load. It speaks the same
 // stream as the Go client, and retries, pings and changes server by the same
 // rules, but it has one goroutine a connection and none for a request. It records
 // all that it sends and gets in a history. journal/load-generator.md has the
@@ -34,6 +34,8 @@ type Config struct {
 	First int
 	// Pace is the least time between two batches.
 	Pace time.Duration
+	// GRPC keeps to gRPC, even if the server offers frames.
+	GRPC bool
 	// Invited, if set, makes the line listen. It must neither block nor keep the invitation.
 	Invited func(Invitation)
 

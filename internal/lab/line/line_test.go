@@ -3,9 +3,7 @@ package line
 import (
 	"bytes"
 	"context"
-	"io"
 	"net"
-	"strings"
 	"testing"
 	"time"
 
@@ -174,26 +172,5 @@ func TestAnInvitationIsReadAndAnsweredInPlace(t *testing.T) {
 		if got, state := <-votes, <-states; !proto.Equal(got, want) || state != pb.State_STATE_ABORTED {
 			t.Errorf("sent %v and heard %v, want %v and aborted", got, state, want)
 		}
-	}
-}
-
-func TestAPipeKeepsWhatTheKernelWillNotTake(t *testing.T) {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	s := must(dialPipe(context.Background(), listener.Addr().String()))
-	defer s.Close()
-	peer := must(listener.Accept())
-	defer peer.Close()
-
-	var want, got bytes.Buffer
-	for i := range 500 { // 32 MiB, with nobody reading
-		chunk := []byte(strings.Repeat(string(rune('a'+i%26)), 1<<16))
-		want.Write(chunk)
-		must(s.Write(chunk))
-		clear(chunk)
-	}
-	must(io.CopyN(&got, peer, int64(want.Len())))
-	if !bytes.Equal(got.Bytes(), want.Bytes()) {
-		t.Error("the bytes arrived changed or out of order")
 	}
 }

@@ -28,7 +28,7 @@ const (
 // A session is a line's time with one server. The line's lock guards it.
 type session struct {
 	line   *Line
-	stream *stream
+	stream stream
 	ended  bool
 
 	lastTag uint64
@@ -47,7 +47,7 @@ type session struct {
 
 // openSession also returns the server's first batch.
 func openSession(ctx context.Context, l *Line, address string) (*session, []byte, error) {
-	stream, err := dialStream(ctx, address, l.config.TLS)
+	stream, err := dialStream(ctx, address, &l.config)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,166 +1,76 @@
 package line
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"fmt"
-	"math"
-	"sync"
+	"net"
+	"time"
 
-	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/internal/frame"
+	"github.com/tollgate-clearing/tollgate/internal/socket"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-const (
-	streamID      = 1
-	initialWindow = 65_535 // HTTP/2's defaults
-	maxFrame      = 16_384
-	prefixSize    = 5 // before each gRPC message: a flag for compression, and the length
-)
-
-// A stream is one call of Clearing.Connect, alone on an HTTP/2 connection. It has
-// no goroutine: senders write to the socket themselves, and the receiver reads it.
-type stream struct {
-	pipe   *pipe
-	tls    *tls.Conn
-	framer *http2.Framer
-
-	mu     sync.Mutex
-	frames bytes.Buffer // what the framer has made and the socket has yet to get
-	unsent bytes.Buffer // messages that wait for room in a window
-	// The server's windows. The stream's is granted plus what the server set for every stream.
-	connWindow, granted, setting int
-
-	// These are the receiver's.
-	received bytes.Buffer
-	used     int // of our windows, since they were last topped up
+// A stream carries batches. It has no goroutine: senders write to the socket
+// themselves, and the receiver reads it.
+type stream interface {
+	// send never blocks, so a frozen server cannot hold up the goroutine that serves
+	// every other. It keeps no reference to the message. One may send at a time.
+	send(message []byte)
+	// receive returns the next message, which is good until the next call.
+	receive() ([]byte, error)
+	// close drops the connection without a goodbye, as a crash would. It ends a receive.
+	close()
 }
 
-// dialStream connects and makes the call. Close it to end a receive.
-func dialStream(ctx context.Context, address string, config *tls.Config) (*stream, error) {
-	pipe, err := dialPipe(ctx, address)
+// dialStream uses frames if the server offers them, unless told to use gRPC.
+func dialStream(ctx context.Context, address string, config *Config) (stream, error) {
+	// As in the Go client: an idle terminal notices a server that has lost power within 8 s.
+	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 3}}
+	tcp, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	config = config.Clone()
-	config.NextProtos = []string{"h2"}
-	s := &stream{pipe: pipe, tls: tls.Client(pipe, config), connWindow: initialWindow, setting: initialWindow}
-	if err := s.tls.HandshakeContext(ctx); err != nil {
-		s.close()
+	settings := config.TLS.Clone()
+	settings.DynamicRecordSizingDisabled = true // one record, and so one write, for a batch
+	if settings.NextProtos = []string{frame.Protocol, "h2"}; config.GRPC {
+		settings.NextProtos = []string{"h2"}
+	}
+	secure := tls.Client(socket.NewQueue(socket.Wrap(tcp.(*net.TCPConn))), settings)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		tcp.Close()
 		return nil, err
 	}
-	s.framer = http2.NewFramer(&s.frames, s.tls)
-	s.framer.SetReuseFrames()
-
-	// Writing to a buffer cannot fail. All this leaves with the first message.
-	var headers bytes.Buffer
-	encoder := hpack.NewEncoder(&headers)
-	for _, h := range [][2]string{
-		{":method", "POST"}, {":scheme", "https"}, {":path", pb.Clearing_Connect_FullMethodName}, {":authority", config.ServerName},
-		{"content-type", "application/grpc"}, {"te", "trailers"},
-	} {
-		encoder.WriteField(hpack.HeaderField{Name: h[0], Value: h[1]})
+	if secure.ConnectionState().NegotiatedProtocol != frame.Protocol {
+		return newGRPCStream(secure, settings.ServerName), nil
 	}
-	s.frames.WriteString(http2.ClientPreface)
-	s.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: math.MaxInt32})
-	s.framer.WriteWindowUpdate(0, math.MaxInt32-initialWindow)
-	s.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: headers.Bytes(), EndHeaders: true})
-	return s, nil
+	return &frameStream{tls: secure, in: frame.Reader{From: secure, Limit: frame.MaxSize}}, nil
 }
 
-// close drops the connection without a goodbye, as a crash would.
-func (s *stream) close() { s.pipe.Close() }
-
-// send never blocks, and keeps no reference to the message.
-func (s *stream) send(message []byte) {
-	s.write(func() {
-		s.unsent.Write(binary.BigEndian.AppendUint32(append(s.unsent.AvailableBuffer(), 0), uint32(len(message))))
-		s.unsent.Write(message)
-	})
+// A frameStream has no window. What it queues is bounded by the time for which a line bears silence.
+type frameStream struct {
+	tls *tls.Conn
+	in  frame.Reader
+	out []byte
 }
 
-// write makes a change under the lock, and then sends all that the windows allow.
-// If the socket fails, the receiver finds out.
-func (s *stream) write(change func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	change()
-	for {
-		n := min(s.unsent.Len(), maxFrame, s.connWindow, s.granted+s.setting)
-		if n <= 0 {
-			break
-		}
-		s.framer.WriteData(streamID, false, s.unsent.Next(n))
-		s.connWindow, s.granted = s.connWindow-n, s.granted-n
-	}
-	if s.frames.Len() > 0 {
-		s.tls.Write(s.frames.Bytes())
-		s.frames.Reset()
-	}
+func (s *frameStream) close() { s.tls.NetConn().Close() }
+
+// send leaves it to the receiver to find that the socket has failed.
+func (s *frameStream) send(message []byte) {
+	s.out = frame.Append(s.out[:0], frame.Batch, message)
+	s.tls.Write(s.out)
 }
 
-// receive returns the next message, which is good until the next call.
-func (s *stream) receive() ([]byte, error) {
-	for {
-		if b := s.received.Bytes(); len(b) >= prefixSize {
-			if size := prefixSize + int(binary.BigEndian.Uint32(b[1:])); len(b) >= size {
-				return s.received.Next(size)[prefixSize:], nil
-			}
-		}
-		frame, err := s.framer.ReadFrame()
-		if err == nil {
-			err = s.handle(frame)
-		}
-		if err != nil {
-			return nil, err
-		}
+func (s *frameStream) receive() ([]byte, error) {
+	kind, message, err := s.in.Next()
+	if kind != frame.Batch {
+		problem := new(pb.Problem)
+		proto.Unmarshal(message, problem) // if it makes no sense, the stream has still ended
+		return nil, fmt.Errorf("the server ended the stream: %v", problem)
 	}
-}
-
-func (s *stream) handle(frame http2.Frame) error {
-	switch f := frame.(type) {
-	case *http2.DataFrame:
-		s.received.Write(f.Data())
-		if s.used += int(f.Length); s.used > math.MaxInt32/2 {
-			s.write(func() {
-				s.framer.WriteWindowUpdate(0, uint32(s.used))
-				s.framer.WriteWindowUpdate(streamID, uint32(s.used))
-			})
-			s.used = 0
-		}
-	case *http2.WindowUpdateFrame:
-		s.write(func() {
-			if f.StreamID == 0 {
-				s.connWindow += int(f.Increment)
-			} else {
-				s.granted += int(f.Increment)
-			}
-		})
-	case *http2.SettingsFrame:
-		if !f.IsAck() {
-			s.write(func() {
-				if size, set := f.Value(http2.SettingInitialWindowSize); set {
-					s.setting = int(size)
-				}
-				s.framer.WriteSettingsAck()
-			})
-		}
-	case *http2.PingFrame:
-		if !f.IsAck() {
-			s.write(func() { s.framer.WritePing(true, f.Data) })
-		}
-	case *http2.RSTStreamFrame:
-		return fmt.Errorf("the server reset the stream: %v", f.ErrCode)
-	case *http2.HeadersFrame:
-		if f.StreamEnded() {
-			// The reason can be read if these are the first headers, which is when it matters.
-			trailers, _ := hpack.NewDecoder(4096, nil).DecodeFull(f.HeaderBlockFragment())
-			return fmt.Errorf("the server ended the stream: %v", trailers)
-		}
-	}
-	return nil
+	return message, err
 }

@@ -24,6 +24,8 @@ type Workload struct {
 	Patience time.Duration `yaml:"patience"`
 	// GatewayPace is the least time between a gateway's batches. It is part of the wait.
 	GatewayPace time.Duration `yaml:"gateway_pace"`
+	// GRPC makes terminals and gateways use gRPC for their streams, and not frames.
+	GRPC bool `yaml:"grpc"`
 
 	Size     Size     `yaml:"size"`
 	Payments Payments `yaml:"payments"`

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/frame"
+	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A stream carries a Conn's batches. One goroutine may send while another receives.
+type stream interface {
+	// send takes an encoded ClientBatch. If it fails, receive says why.
+	send(batch []byte) error
+	receive() (*api.ServerBatch, error)
+	close()
+}
+
+var errNoFrames = errors.New("the server does not offer frames")
+
+// openStream uses frames if it may and the server offers them, and otherwise gRPC.
+func (cfg *Config) openStream(ctx context.Context, address string) (stream, error) {
+	if !cfg.GRPC && cfg.TLS != nil {
+		if s, err := cfg.openFrames(ctx, address); err != errNoFrames {
+			return s, err
+		}
+	}
+	channel, err := cfg.channel(address)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { channel.Close() })()
+	call, err := api.NewClearingClient(channel).Connect(context.Background())
+	if err != nil {
+		channel.Close()
+		return nil, err
+	}
+	return grpcStream{channel, call}, nil
+}
+
+type grpcStream struct {
+	channel *grpc.ClientConn
+	call    api.Clearing_ConnectClient
+}
+
+func (s grpcStream) send(batch []byte) error {
+	message := new(api.ClientBatch)
+	message.ProtoReflect().SetUnknown(batch) // written out as it is
+	return s.call.Send(message)
+}
+
+func (s grpcStream) receive() (*api.ServerBatch, error) { return s.call.Recv() }
+func (s grpcStream) close()                             { s.channel.Close() }
+
+type frameStream struct {
+	tls *tls.Conn
+	in  frame.Reader
+}
+
+func (cfg *Config) openFrames(ctx context.Context, address string) (stream, error) {
+	conn, err := cfg.dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	settings := cfg.TLS.Clone()
+	settings.ServerName = cmp.Or(settings.ServerName, ServerName)
+	settings.NextProtos = []string{frame.Protocol, "h2"} // with h2, a server that lacks frames still completes the handshake
+	settings.DynamicRecordSizingDisabled = true          // one record, and so one write, for a batch
+	secure := tls.Client(conn, settings)
+	if err = secure.HandshakeContext(ctx); err == nil && secure.ConnectionState().NegotiatedProtocol != frame.Protocol {
+		err = errNoFrames
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return &frameStream{tls: secure, in: frame.Reader{From: secure, Limit: frame.MaxSize}}, nil
+}
+
+func (s *frameStream) send(batch []byte) error {
+	_, err := s.tls.Write(frame.Append(make([]byte, 0, frame.HeaderSize+len(batch)), frame.Batch, batch))
+	return err
+}
+
+func (s *frameStream) receive() (*api.ServerBatch, error) {
+	kind, message, err := s.in.Next()
+	switch {
+	case err != nil:
+		return nil, err
+	case kind == frame.Batch:
+		batch := new(api.ServerBatch)
+		return batch, proto.Unmarshal(message, batch)
+	}
+	problem := new(api.Problem)
+	if kind != frame.Problem || proto.Unmarshal(message, problem) != nil {
+		return nil, fmt.Errorf("a frame of kind %d makes no sense", kind)
+	}
+	return nil, problemError(problem)
+}
+
+func (s *frameStream) close() { s.tls.NetConn().Close() }

@@ -1,0 +1,140 @@
+package door
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A session that is owed busyFrom answers or more is written to about once
+	// every pace. Any other has little to gather, and never waits.
+	busyFrom = 4
+	pace     = 2 * time.Millisecond
+	// maxIdleWriters is how many writers wait for more work, keeping their grown stacks.
+	maxIdleWriters = 32
+)
+
+// A sender decides when, and on which goroutine, each outbox is written. An
+// outbox is in at most one of its lists, once, so the sessions bound them.
+type sender struct {
+	mu       sync.Mutex
+	holders  int
+	gathered []*outbox // until the next Release
+	paced    []*outbox // until the pacer comes
+	pacing   bool
+
+	// Writers are for outboxes that may block. One that a terminal blocks holds
+	// up nobody else: another is started.
+	work chan *outbox
+	stop <-chan struct{}
+	idle atomic.Int32
+}
+
+// Hold lets what is answered or pushed gather until Release, so that a terminal
+// gets it in one write. Nothing that blocks may come between the two.
+func (d *Door) Hold() {
+	d.sender.mu.Lock()
+	defer d.sender.mu.Unlock()
+	d.sender.holders++
+}
+
+// Release sends what has gathered, even if others still hold. It does not block.
+func (d *Door) Release() {
+	s := &d.sender
+	s.mu.Lock()
+	s.holders--
+	s.writeAndUnlock(&s.gathered)
+}
+
+// writeAndUnlock empties one of the sender's lists.
+func (s *sender) writeAndUnlock(list *[]*outbox) {
+	if len(*list) == 0 {
+		s.mu.Unlock()
+		return
+	}
+	w := scratches.Get().(*scratch)
+	defer scratches.Put(w)
+	w.outboxes, *list = *list, w.outboxes[:0]
+	s.mu.Unlock()
+	for _, o := range w.outboxes {
+		s.write(o, w)
+	}
+	clear(w.outboxes)
+}
+
+// send sees to it that an outbox is written.
+func (s *sender) send(o *outbox, busy bool) {
+	s.mu.Lock()
+	switch {
+	case busy:
+		if s.paced = append(s.paced, o); !s.pacing {
+			s.pacing = true
+			go s.keepPace()
+		}
+	case s.holders > 0:
+		s.gathered = append(s.gathered, o)
+	default:
+		s.gathered = append(s.gathered, o)
+		s.writeAndUnlock(&s.gathered)
+		return
+	}
+	s.mu.Unlock()
+}
+
+// keepPace serves all busy sessions with one wake-up, for as long as there are any.
+func (s *sender) keepPace() {
+	for more := true; more; {
+		time.Sleep(pace)
+		s.mu.Lock()
+		more = len(s.paced) > 0
+		s.pacing = more
+		s.writeAndUnlock(&s.paced)
+	}
+}
+
+// write sends one batch here and now if it can, since waking a writer costs more
+// than the write. What remains is a writer's, so that no terminal keeps this goroutine.
+func (s *sender) write(o *outbox, w *scratch) {
+	if carrier := o.session.carrier; !carrier.mayBlock() {
+		if o.write(w); !carrier.mayBlock() && !o.again() {
+			return
+		}
+	}
+	select {
+	case s.work <- o:
+	default:
+		go s.runWriter(o)
+	}
+}
+
+func (s *sender) runWriter(o *outbox) {
+	for w := new(scratch); o != nil; o = s.next() {
+		for more := true; more; more = o.again() {
+			o.write(w)
+			o.session.carrier.catchUp()
+		}
+	}
+}
+
+func (s *sender) next() *outbox {
+	defer s.idle.Add(-1)
+	if s.idle.Add(1) > maxIdleWriters {
+		return nil
+	}
+	select {
+	case o := <-s.work:
+		return o
+	case <-s.stop:
+		return nil
+	}
+}
+
+// A scratch is the memory that writing needs, so that sessions keep none.
+type scratch struct {
+	outboxes []*outbox
+	mail     mail
+	encoder  encoder
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}

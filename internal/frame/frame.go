@@ -1,0 +1,90 @@
+// Package frame carries the Connect stream's messages straight over TLS, with
+// no HTTP/2 beneath them. docs/api.md defines the format.
+package frame
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+)
+
+const (
+	// Protocol is the name by which TLS chooses frames.
+	Protocol = "tollgate/1"
+	// HeaderSize is one byte for the kind and three for the length.
+	HeaderSize = 4
+	// MaxSize is the longest message that a header can describe.
+	MaxSize = 1<<24 - 1
+
+	// A buffer grows by at least minGrowth, and is reused unless it is over maxPooled.
+	minGrowth, maxPooled = 512, 256 << 10
+)
+
+// A Kind says what message a frame holds.
+type Kind byte
+
+const (
+	Batch   Kind = 0 // a ClientBatch or a ServerBatch
+	Problem Kind = 1 // from the server: why it ends the stream
+)
+
+// Append appends a message's frame to b.
+func Append(b []byte, kind Kind, message []byte) []byte {
+	if len(message) > MaxSize {
+		panic(fmt.Sprintf("a frame of %d bytes", len(message)))
+	}
+	return append(binary.BigEndian.AppendUint32(b, uint32(kind)<<24|uint32(len(message))), message...)
+}
+
+// TooLarge is the error for a frame that is longer than its reader allows.
+type TooLarge struct{ Size, Limit int }
+
+func (e TooLarge) Error() string {
+	return fmt.Sprintf("a frame of %d bytes: send at most %d", e.Size, e.Limit)
+}
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// A Reader reads frames. It holds no buffer while it waits for one, so the
+// source should have its own, as TLS does.
+type Reader struct {
+	From  io.Reader
+	Limit int
+
+	header [HeaderSize]byte
+	buffer *[]byte
+}
+
+// Next returns the next frame. The message is good until the next call. The
+// error is io.EOF only if the source ended between frames.
+func (r *Reader) Next() (Kind, []byte, error) {
+	if r.buffer != nil && cap(*r.buffer) <= maxPooled {
+		buffers.Put(r.buffer)
+	}
+	r.buffer = nil
+	if _, err := io.ReadFull(r.From, r.header[:]); err != nil {
+		return 0, nil, err
+	}
+	size := int(binary.BigEndian.Uint32(r.header[:]) & MaxSize)
+	if size > r.Limit {
+		return 0, nil, TooLarge{size, r.Limit}
+	}
+	r.buffer = buffers.Get().(*[]byte)
+	b := (*r.buffer)[:0]
+	// The buffer grows as bytes come, so a header alone reserves nothing.
+	for len(b) < size {
+		b = slices.Grow(b, min(size-len(b), max(len(b), minGrowth)))
+		n, err := io.ReadFull(r.From, b[len(b):min(cap(b), size)])
+		if err == io.EOF {
+			err = io.ErrUnexpectedEOF
+		}
+		if err != nil {
+			return 0, nil, err
+		}
+		b = b[:len(b)+n]
+	}
+	*r.buffer = b
+	return Kind(r.header[0]), b, nil
+}
