@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"slices"
-
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
@@ -17,10 +15,10 @@ type book struct {
 
 // sumAccounts keeps the books again from the postings, and compares the accounts with them.
 func (s *sums) sumAccounts() {
-	var ids []domain.AccountID // in order
-	var books []book
-	s.scanAccounts(func(a *ledger.AccountRow) {
-		ids, books = append(ids, a.ID), append(books, book{balance: domain.SumOf(a.Opening), currency: a.Currency})
+	accounts := ledger.Load(rows.NewJournal(s.Disk))
+	books := make([]book, accounts.Len())
+	accounts.Rows(func(place int, a ledger.AccountRow) {
+		books[place] = book{balance: domain.SumOf(a.Opening), currency: a.Currency}
 	})
 
 	var number uint64
@@ -31,26 +29,18 @@ func (s *sums) sumAccounts() {
 		number = p.Number
 		s.Postings++
 		s.PostingsFrom[s.Topology.ShardOfAccount(p.Payment.Anchor)] += legOf(p).hash()
-		if i, found := slices.BinarySearch(ids, p.Account); found {
-			s.post(&books[i], p)
+		if place := accounts.Place(p.Account); place >= 0 {
+			s.post(&books[place], p)
 		} else {
 			s.find("posting %d is on account %d, which does not exist", p.Number, p.Account)
 		}
 	})
 
-	s.scanAccounts(func(a *ledger.AccountRow) {
-		s.compare(a, books[s.Accounts])
+	accounts.Rows(func(place int, a ledger.AccountRow) {
+		s.compare(&a, books[place])
 		s.Accounts++
 		m := s.in(a.Currency)
 		m.opening, m.balances = m.opening.Plus(domain.SumOf(a.Opening)), m.balances.Plus(a.Balance)
-	})
-}
-
-func (s *sums) scanAccounts(visit func(*ledger.AccountRow)) {
-	var row ledger.AccountRow
-	s.Disk.Scan(rows.Accounts.Key(), func(key, value []byte) {
-		rows.Decode(key, value, &row)
-		visit(&row)
 	})
 }
 

@@ -63,8 +63,9 @@ func edit[T any, P interface {
 	disk.Set(key, codec.Append(nil, row))
 }
 
-func enrich(disk rows.Memory, account domain.AccountID) {
-	edit(disk, rows.Accounts.Key(uint64(account)), func(a *ledger.AccountRow) { a.Balance = a.Balance.Plus(domain.SumOf(1)) })
+// enrich adds 1 to a shard's first account.
+func enrich(disk rows.Memory) {
+	edit(disk, rows.Accounts.Key(0), func(s *ledger.Sheet) { (*s)[0].Balance = (*s)[0].Balance.Plus(domain.SumOf(1)) })
 }
 
 // expect wants one difference for each phrase, and no other.
@@ -106,7 +107,7 @@ func TestPlantedDifferences(t *testing.T) {
 
 	t.Run("a balance", func(t *testing.T) {
 		disks := s.Rows()
-		enrich(disks[1], s.to)
+		enrich(disks[1])
 		expect(t, cuttest.Audit(disks),
 			fmt.Sprintf("shard 1: account %d has a balance of 4201, but its opening balance and postings make 4200", s.to),
 			"EUR is not conserved: accounts were opened with 1000000, and there is now 1000001")
@@ -129,10 +130,10 @@ func TestPlantedDifferences(t *testing.T) {
 	t.Run("one replica", func(t *testing.T) {
 		c, servers := cuttest.New(s.Rows(), 3)
 		edit(servers[0].Rows, settled, func(r *commit.Record) { r.State = domain.Aborted })
-		enrich(servers[3].Rows, s.to)
+		enrich(servers[3].Rows)
 		expect(t, audit.Run(t.Context(), c), // and the odd ones out do not speak for their shards
 			fmt.Sprintf("has row %x of table 's'", settled[1:]),
-			fmt.Sprintf("shard 1: replicas differ: only server 4 has account %d (member 2's, balance 4201", s.to))
+			fmt.Sprintf("shard 1: replicas differ: only server 4 has account %d (member 2's, balance 4033 at posting 576", s.to))
 	})
 }
 

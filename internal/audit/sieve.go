@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -93,9 +94,13 @@ func (s sieve) add(hash uint64, text func() string) {
 }
 
 func describeRow(key, value []byte) string {
-	var a ledger.AccountRow
-	if rows.Table(key[0]) == rows.Accounts && codec.Decode(value, &a) == nil {
-		return fmt.Sprintf("account %d (member %d's, balance %s, last posting %d)", a.ID, a.Owner, a.Balance, a.LastPosting)
+	var sheet ledger.Sheet
+	if rows.Table(key[0]) == rows.Accounts && codec.Decode(value, &sheet) == nil {
+		var accounts []string
+		for _, a := range sheet {
+			accounts = append(accounts, fmt.Sprintf("account %d (member %d's, balance %s at posting %d)", a.ID, a.Owner, a.Balance, a.LastPosting))
+		}
+		return strings.Join(accounts, ", ")
 	}
 	return fmt.Sprintf("row %x of table %q (%d bytes, from %.32x)", key[1:], key[0], len(value), value)
 }

@@ -3,84 +3,25 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
-	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
 )
 
-// An account has no pointers, so the collector never reads the millions of them.
-type account struct {
-	id domain.AccountID
-	domain.AccountSettings
-
-	// Invariant: balance - held >= Floor. A debit that was prepared can
-	// therefore always commit.
-	balance domain.Sum
-	// Held and incoming are not stored. They are rebuilt from the prepared parts.
-	held, incoming domain.Sum
-
-	lastPosting uint64
-	delegates   setID
-	dirty       bool
-}
-
-const blockSize = 1024
-
 // A Ledger is a shard's accounts and postings. Accounts are never closed and
 // never change currency.
 type Ledger struct {
-	journal   *rows.Journal
-	index     map[domain.AccountID]uint32
-	blocks    []*[blockSize]account
-	dirty     []*account
+	journal *rows.Journal
+	accounts
 	delegates memberSets
+	sheets    sheets
 	postings  postings
 }
 
-// Load returns the ledger that is on disk, with nothing held.
-func Load(journal *rows.Journal) *Ledger {
-	l := &Ledger{journal: journal, index: map[domain.AccountID]uint32{}}
-	var row AccountRow
-	journal.Disk().Scan(rows.Accounts.Key(), func(key, value []byte) {
-		rows.Decode(key, value, &row)
-		l.add(account{id: row.ID, AccountSettings: row.AccountSettings, balance: row.Balance,
-			lastPosting: row.LastPosting, delegates: l.delegates.retain(row.Delegates)})
-	})
-	l.postings.load(journal)
-	return l
-}
-
-func (l *Ledger) add(a account) *account {
-	n := uint32(len(l.index))
-	if n%blockSize == 0 {
-		l.blocks = append(l.blocks, new([blockSize]account))
-	}
-	l.index[a.id] = n
-	added := &l.blocks[n/blockSize][n%blockSize]
-	*added = a
-	return added
-}
-
-func (l *Ledger) find(id domain.AccountID) *account {
-	if n, ok := l.index[id]; ok {
-		return &l.blocks[n/blockSize][n%blockSize]
-	}
-	return nil
-}
-
-func (l *Ledger) touch(a *account) {
-	if !a.dirty {
-		a.dirty = true
-		l.dirty = append(l.dirty, a)
-	}
-}
-
 // Len returns the number of accounts.
-func (l *Ledger) Len() int { return len(l.index) }
+func (l *Ledger) Len() int { return l.count }
 
 // Conflicts reports whether the account exists with other settings.
 func (l *Ledger) Conflicts(id domain.AccountID, settings domain.AccountSettings) bool {
@@ -91,7 +32,7 @@ func (l *Ledger) Conflicts(id domain.AccountID, settings domain.AccountSettings)
 // Open opens an account unless it exists.
 func (l *Ledger) Open(id domain.AccountID, settings domain.AccountSettings, delegates []domain.MemberID) {
 	if l.find(id) == nil {
-		l.touch(l.add(account{id: id, AccountSettings: settings,
+		l.noteChanged(l.add(account{id: id, AccountSettings: settings,
 			balance: domain.SumOf(settings.Opening), delegates: l.delegates.retain(delegates)}))
 	}
 }
@@ -126,7 +67,7 @@ func (l *Ledger) SetDelegates(id domain.AccountID, delegates []domain.MemberID) 
 	a := l.find(id)
 	l.delegates.release(a.delegates)
 	a.delegates = l.delegates.retain(delegates)
-	l.touch(a)
+	l.noteChanged(l.placeOf(id))
 }
 
 // Check says whether a leg is allowed, funds apart.
@@ -187,7 +128,9 @@ func (l *Ledger) post(a *account, leg domain.Leg, payment domain.PaymentID, at d
 	}
 	a.lastPosting = l.postings.append(domain.Posting{Previous: a.lastPosting, Payment: payment,
 		Account: a.id, Amount: leg.Amount, Currency: leg.Currency, Balance: a.balance, At: at})
-	l.touch(a)
+	if a.lastPosting%sheetSize == 0 {
+		l.writeNextSheet()
+	}
 }
 
 func (a *account) reserve(leg domain.Leg, sign int64) {
@@ -196,39 +139,4 @@ func (a *account) reserve(leg domain.Leg, sign int64) {
 	} else {
 		a.incoming = a.incoming.Plus(domain.SumOf(sign * leg.Amount))
 	}
-}
-
-// An AccountRow is an account on disk.
-type AccountRow struct {
-	ID domain.AccountID
-	domain.AccountSettings
-	Delegates   []domain.MemberID
-	Balance     domain.Sum
-	LastPosting uint64
-}
-
-func (r *AccountRow) Code(c *codec.Coder) {
-	codec.Uint(c, &r.ID)
-	r.AccountSettings.Code(c)
-	codec.Uints(c, &r.Delegates)
-	r.Balance.Code(c)
-	codec.Uint(c, &r.LastPosting)
-}
-
-// Pending returns how many accounts the next checkpoint will write.
-func (l *Ledger) Pending() int { return len(l.dirty) }
-
-// Checkpoint gives w what has changed.
-func (l *Ledger) Checkpoint(w rows.Writer) {
-	var row AccountRow
-	var key []byte
-	slices.SortFunc(l.dirty, func(a, b *account) int { return cmp.Compare(a.id, b.id) }) // Pebble takes keys in order faster
-	for _, a := range l.dirty {
-		row = AccountRow{a.id, a.AccountSettings, l.delegates.members(a.delegates), a.balance, a.lastPosting}
-		key = rows.Accounts.AppendKey(key[:0], uint64(a.id))
-		l.journal.Write(w, key, &row)
-		a.dirty = false
-	}
-	l.dirty = l.dirty[:0]
-	l.postings.checkpoint(w)
 }

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"fmt"
+
 	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
@@ -68,7 +70,7 @@ func (r *reader) at(number uint64) *domain.Posting {
 		if pageOf(number) == r.count/pageSize {
 			r.page = r.tail
 		} else {
-			r.journal.Get(rows.Postings.Key(pageOf(number)), &r.page)
+			r.read(pageOf(number), &r.page)
 		}
 	}
 	return &r.page[(number-1)%pageSize]
@@ -114,6 +116,27 @@ func (l *Ledger) Feed(owner domain.MemberID, cursor uint64, limit int) *domain.P
 	}
 	out.More = out.Cursor < l.postings.count
 	return out
+}
+
+// scanAfter visits the postings that follow a number, and perhaps a few before, in order.
+func (p *postings) scanAfter(number uint64, visit func(*domain.Posting)) {
+	visitPage := func(page Page) {
+		for i := range page {
+			visit(&page[i])
+		}
+	}
+	var page Page
+	for n := number / pageSize; n < p.count/pageSize; n++ {
+		p.read(n, &page)
+		visitPage(page)
+	}
+	visitPage(p.tail)
+}
+
+func (p *postings) read(number uint64, page *Page) {
+	if !p.journal.Get(rows.Postings.Key(number), page) || len(*page) != pageSize {
+		panic(rows.Failure{Err: fmt.Errorf("page %d of the postings is missing: %w", number, rows.ErrCorrupt)})
+	}
 }
 
 // ScanPostings visits every posting on a disk, in order.

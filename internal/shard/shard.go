@@ -102,7 +102,7 @@ func (s *Shard) Checkpoint(w rows.Writer) {
 }
 
 // Pending returns roughly how many rows the next checkpoint will look at.
-func (s *Shard) Pending() int { return s.journal.Pending() + s.Ledger.Pending() }
+func (s *Shard) Pending() int { return s.journal.Pending() }
 
 // Apply applies an entry and returns a result for each of its calls. The
 // results, and the lists of what the entry did, are good until the next Apply.
@@ -140,6 +140,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 		s.results = append(s.results, s.execute(c))
 		s.drainLocal()
 	}
+	s.Ledger.EndEntry()
 	return s.results
 }
 

@@ -210,6 +210,11 @@ func (s *Store) setAside() {
 func (s *Store) openRows(dir string) *pebble.DB {
 	o := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // nearly every payment id that is looked up is new
+	// Each table gets files of its own. History only appends, so its files then
+	// overlap no others, and move down the levels without being rewritten.
+	o.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, prefixEnd(key[:min(1, len(key))]), nil
+	}
 	o.FS, o.Cache, o.Logger = orderedFS{s.FS}, s.cache, pebbleLogger{s}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6
 	o.MaxOpenFiles = 500 // most of the process's files are terminals' sockets
