@@ -38,9 +38,8 @@ func (d *Door) newGRPC() *grpc.Server {
 		grpc.MaxRecvMsgSize(maxMessage),
 		grpc.MaxConcurrentStreams(maxOpenCalls),
 		grpc.MaxHeaderListSize(8<<10),
-		// TLS has a read buffer already, and an idle connection needs no write buffer.
+		// TLS has a read buffer already.
 		grpc.ReadBufferSize(0),
-		grpc.SharedWriteBuffer(true),
 		// Fixed windows spare each request a ping to measure the path.
 		grpc.StaticStreamWindowSize(128<<10),
 		grpc.StaticConnWindowSize(1<<20),

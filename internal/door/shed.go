@@ -21,7 +21,8 @@ const (
 	// maxBase is the longest delay that is put down to distance.
 	maxBase = 250 * time.Millisecond
 
-	minWindow     = 8
+	minWindow = 8
+	// timeoutWindow is the narrowest that timeouts alone make a window.
 	timeoutWindow = 64
 	// A window is no wider than restingWindow, or headroom times what is in
 	// flight. Otherwise a sudden flood would all be in before any answer showed it.
@@ -209,6 +210,7 @@ func (w *window) endRound(last sample, most int) {
 		enough := 1.5 * w.served / float64(w.slow) * w.target().Seconds()
 		size, w.cutAt = min(int(enough), size-size/8), last.answered
 	case w.slow > w.quick:
+		// The evidence is mixed.
 	case w.total/time.Duration(w.quick+w.slow) < w.target()/2 || w.slow == 0 && w.shed == 0:
 		size += size / 2
 	default:
