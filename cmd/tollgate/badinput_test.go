@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -135,11 +136,11 @@ func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choic
 
 func TestWithoutAMajorityEveryRequestIsAnswered(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, local.Options{Shards: 1, Replicas: 3})
+	c := localtest.Start(t, local.Options{Shards: 2, Replicas: 3})
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 100})
 	credentials, err := client.LoadCredentials(localtest.Enrol(t, c, "1.1"))
 	noError(t, err)
-	leader, err := c.Leader(t.Context(), 0)
+	leader, err := c.Leader(t.Context(), c.Topology.ShardOfAccount(1))
 	noError(t, err)
 
 	id := client.PaymentID{Anchor: 1, Key: client.NewKey()}.Proto()
@@ -172,7 +173,7 @@ func TestWithoutAMajorityEveryRequestIsAnswered(t *testing.T) {
 	// First while the server believes that it leads, and then once it knows better
 	// and has told its terminals to leave.
 	first := connect()
-	c.Kill(leader%3+1, (leader+1)%3+1)
+	c.Kill(slices.Delete(c.Servers(), int(leader)-1, int(leader))...)
 	ask(first)
 	select {
 	case <-first.Done():
