@@ -10,7 +10,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/audit"
 	"github.com/tollgate-clearing/tollgate/internal/backup"
-	"github.com/tollgate-clearing/tollgate/internal/cut"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
@@ -89,24 +88,6 @@ func (r *run) backUp(dir string) *audit.Report {
 	r.figure("backup_mb", float64(m.Bytes())/1e6)
 	r.say("took backup %s", m.ID)
 	r.must(r.cluster.Restart(victim))
-	return report
-}
-
-func (r *run) takeCut() *cut.Cut {
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
-	defer cancel()
-	c, err := cut.Take(ctx, r.cluster.Config.Doors(), r.cluster.Operator.ClientTLS())
-	r.must(err)
-	r.cleanups = append(r.cleanups, func() error { c.Close(); return nil })
-	return c
-}
-
-func (r *run) audit(c *cut.Cut, which string) *audit.Report {
-	report := audit.Run(r.ctx, c)
-	if r.must(nil); !report.Passed() {
-		r.violate("the %s cluster fails its audit:\n%s", which, report)
-	}
-	r.say("audited the %s cluster: %d payments, %d committed", which, report.Payments, report.Committed)
 	return report
 }
 

@@ -79,6 +79,8 @@ func (r *run) finish() *bench.Result {
 	result, err := r.load.Finish(r.ctx)
 	r.must(err)
 
+	// Only leaders answer, so no history shows a follower that has gone wrong.
+	r.audit(r.takeCut(), "healed")
 	if err := r.cluster.Crashes(); err != nil {
 		r.violate("%v", err)
 	}

@@ -62,6 +62,7 @@ func pileUp(r *run) {
 	r.atMost("server_traffic_ratio", max(first.trafficRatio, second.trafficRatio), 2)
 	r.atMost("recovery_s", max(recovery(first), recovery(second)), 5)
 	r.atMost("bytes_per_open_payment", first.bytesEach, 1000)
+	r.figure("p99_before_ms", ms(r.load.clean.dueIn(span{first.restart.from - trafficWindow, first.restart.from - time.Second}).wait(0.99)))
 	r.figure("recovery_of_leader_s", recovery(first))
 	r.figure("p99_during_expiry_ms", ms(duringExpiry.wait(0.99)))
 }

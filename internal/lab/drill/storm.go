@@ -48,6 +48,8 @@ func storm(r *run) {
 	r.figure("offered_per_s", 3*best)
 	r.figure("goodput_per_s", goodput)
 	r.atLeast("goodput_ratio", goodput/best, 0.8)
+	r.figure("p99_before_ms", ms(r.load.clean.dueIn(span{0, calm / 2}).wait(0.99)))
+	r.figure("p99_at_end_ms", ms(r.load.clean.dueIn(span{after.to - 3*time.Second, after.to}).wait(0.99)))
 	r.atMost("recovery_s", r.load.clean.recovery(after, 100*time.Millisecond).Seconds(), 10)
 	r.atMost("server_rss_max_mb", result.ServerRSSMaxMB, 1024)
 	r.atMost("elections", float64(elections), 0)
