@@ -114,9 +114,8 @@ func (r *run) shardOf(resource client.Resource) domain.ShardID {
 
 // awaitQueue waits until a resource has n waiters or more.
 func (r *run) awaitQueue(c caller, resource client.Resource, n int) {
-	inspect := &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{Resource: resource.Proto()}}}
 	r.must(local.Poll(r.ctx, func() error {
-		if int(r.do(c, inspect).GetResource().GetWaiterCount()) < n {
+		if int(r.do(c, inspectRequest(resource)).GetResource().GetWaiterCount()) < n {
 			return errors.New("the queue does not fill")
 		}
 		return nil
@@ -181,6 +180,10 @@ func releaseRequest(resource client.Resource, token uint64) *pb.Request {
 func putRequest(resource client.Resource, token, version uint64) *pb.Request {
 	key := client.NewKey()
 	return &pb.Request{Body: &pb.Request_Put{Put: &pb.PutRequest{Resource: resource.Proto(), Token: token, Version: version, Data: key[:]}}}
+}
+
+func inspectRequest(resource client.Resource) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{Resource: resource.Proto()}}}
 }
 
 func getRequest(resource client.Resource) *pb.Request {

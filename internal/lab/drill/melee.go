@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,23 +32,27 @@ func melee(r *run) {
 		m.resources = append(m.resources, client.Resource{Account: account})
 	}
 	pool := client.Resource{Name: "pool"}
-	m.resources = append(m.resources, pool, client.Resource{Name: "lock"})
+	m.resources = append(m.resources, pool)
+	for i := range len(m.accounts) {
+		m.resources = append(m.resources, client.Resource{Name: "lock-" + strconv.Itoa(i)})
+	}
 	stopResizing := r.repeat(time.Second, func() { owner.DeclarePool(r.ctx, pool, 1+rand.Uint32N(3)) })
 	for i := range sized(r, 10, 32) {
 		m.fighters = append(m.fighters, m.newFighter(uint32(2+i)))
 	}
 
 	var stop atomic.Bool
-	stopped := r.crowd(len(m.fighters), func(i int) {
-		for f := m.fighters[i]; !stop.Load(); f.pause(20 * time.Millisecond) {
-			if i%3 == 0 {
+	stopped := r.crowd(3*len(m.fighters), func(i int) {
+		for f := m.fighters[i/3]; !stop.Load(); f.pause(20 * time.Millisecond) {
+			if i%9 == 0 {
 				f.pay()
 			} else {
 				f.hold()
 			}
 		}
 	})
-	r.strikeUntil(sized(r, 20*time.Second, 75*time.Second), 2)
+	r.sleep(5 * time.Second) // faults leave little time for the races that need none
+	r.strikeUntil(sized(r, 25*time.Second, 75*time.Second), 2)
 	stop.Store(true)
 	stopped()
 	stopResizing()
@@ -68,7 +73,6 @@ type arena struct {
 	resources []client.Resource
 	fighters  []*fighter
 	loose     sync.WaitGroup // what fighters have left running
-	lastToken atomic.Uint64  // for anyone to borrow
 }
 
 // hold takes a short lease, and uses it with no regard for when it ends.
@@ -78,6 +82,9 @@ func (f *fighter) hold() {
 	acquire := acquireRequest(resource, ticket, ttl, pick([]time.Duration{0, time.Second, 5 * time.Second}))
 	standing := f.insist(acquire).GetStanding()
 	for standing != nil && standing.Lease == nil {
+		if oneIn(10) {
+			f.borrow(resource)
+		}
 		if oneIn(20) {
 			f.send(&pb.Request{Body: &pb.Request_Release{Release: &pb.ReleaseRequest{Resource: resource.Proto(), Ticket: ticket}}})
 			return
@@ -89,12 +96,11 @@ func (f *fighter) hold() {
 	}
 
 	token := standing.Lease.Token
-	borrowed := f.lastToken.Swap(token)
 	f.read(f.accounts...) // every write under the last lease must have landed
 	for range 1 + rand.N(6) {
 		fence := client.Fence{Resource: resource, Token: token}
 		if oneIn(15) {
-			fence.Token = pick([]uint64{borrowed, token + 1})
+			fence.Token = token + 1
 		}
 		switch rand.N(8) {
 		case 0, 1:
@@ -107,12 +113,22 @@ func (f *fighter) hold() {
 		case 6:
 			f.pause(ttl)
 		case 7:
-			f.send(&pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{Resource: resource.Proto()}}})
+			f.send(inspectRequest(resource))
 			f.send(&pb.Request{Body: &pb.Request_CheckToken{CheckToken: &pb.CheckTokenRequest{Resource: resource.Proto(), Token: fence.Token}}})
 		}
 	}
 	if !oneIn(4) {
 		f.send(releaseRequest(resource, token))
+	}
+}
+
+// borrow tries the tokens of a resource's present holders.
+func (f *fighter) borrow(resource client.Resource) {
+	version := f.send(getRequest(resource)).GetValue().GetVersion()
+	for _, lease := range f.send(inspectRequest(resource)).GetResource().GetHolders() {
+		f.send(pick([]*pb.Request{
+			putRequest(resource, lease.Token, version+1), renewRequest(resource, lease.Token, time.Millisecond), releaseRequest(resource, lease.Token),
+		}))
 	}
 }
 
