@@ -28,7 +28,7 @@ func (w *worker) checkWaiter(r *resource, t *ticket, later arrivals) {
 		if last != nil && e.Start < last.End && e.Response.GetStanding().GetLease() == nil {
 			continue // the two overlap, so this one may show the earlier state
 		}
-		mayHaveLeft := last == nil || r.forced || t.mayHaveLeft(last, e)
+		mayHaveLeft := last == nil || r.forced || t.mayHaveLeft(last, e) || r.mayHaveReleased(t, last, e)
 		if e.refused() {
 			if !mayHaveLeft {
 				w.report.StarvedWaiters++
@@ -80,6 +80,14 @@ func (t *ticket) mayHaveLeft(earlier, later *event) bool {
 			limit := time.Duration(request.WaitLimitMs) * time.Millisecond
 			return gap >= lessDrift(orDefault(request.TtlMs)) || later.End.Sub(e.Start) >= lessDrift(limit)
 		})
+}
+
+// mayHaveReleased reports whether a waiter can have ended a lease that its ticket
+// was granted unseen, by a token that it guessed or learnt from Inspect.
+func (r *resource) mayHaveReleased(t *ticket, earlier, later *event) bool {
+	return slices.ContainsFunc(r.blindReleases[t.waiter], func(e *event) bool {
+		return e.Start <= later.End && e.doneBy() >= earlier.Start
+	})
 }
 
 // idle reports whether every lease that was held at from must have ended, and

@@ -21,7 +21,9 @@ type resource struct {
 	leases       []*lease // in order of token
 	declarations []*event // that may have had effect
 	longestTTL   time.Duration
-	forced       bool // an operator tried to end some lease
+	// Releases that may have ended a lease of the caller's whose ticket is not known.
+	blindReleases map[terminal][]*event
+	forced        bool // an operator tried to end some lease
 }
 
 type ticketID struct {
@@ -196,6 +198,7 @@ func (w *worker) noteLease(r *resource, shown *pb.Lease, e *event) {
 // findEnds notes the requests that may have ended or extended each lease, and
 // the answers that show that it had ended.
 func (r *resource) findEnds() {
+	r.blindReleases = map[terminal][]*event{}
 	for _, e := range r.events {
 		release := e.Request.GetRelease()
 		if t := r.tickets[ticketID{e.Terminal, release.GetTicket()}]; release != nil && t != nil && e.succeeded() {
@@ -206,6 +209,10 @@ func (r *resource) findEnds() {
 			}
 		}
 		l := r.byToken[tokenOf(e)]
+		mayEnd := release.GetToken() != 0 && !e.refused() && (!e.succeeded() || e.Response.GetReleased().GetEnded())
+		if mayEnd && (l == nil || l.ticket == nil && l.holder == e.Terminal) {
+			r.blindReleases[e.Terminal] = append(r.blindReleases[e.Terminal], e)
+		}
 		if l == nil {
 			continue
 		}

@@ -219,6 +219,11 @@ func TestFairness(t *testing.T) {
 			s.wait(either(s, 6*time.Second, 5*time.Second))
 			s.do(alice, s.await(1), refusal(pb.Code_CODE_NOT_WAITING))
 		}},
+		{"a waiter is dropped, unless it released its own unseen lease", Served, func(s *story) {
+			s.do(alice, s.acquire(1), queued(1))
+			s.do(alice, s.release(5), either(s, released, refusal(pb.Code_CODE_NOT_HOLDER)))
+			s.do(alice, s.await(1), refusal(pb.Code_CODE_NOT_WAITING))
+		}},
 		{"the queue stands still", Served, func(s *story) {
 			s.options.Stall = time.Second
 			s.do(bob, s.acquire(1), granted(1))
