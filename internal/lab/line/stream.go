@@ -1,6 +1,7 @@
 package line
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -28,8 +29,8 @@ type stream interface {
 
 // dialStream uses frames if the server offers them, unless told to use gRPC.
 func dialStream(ctx context.Context, address string, config *Config) (stream, error) {
-	// As in the Go client: an idle terminal notices a server that has lost power within 8 s.
-	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 3}}
+	idle := cmp.Or(config.KeepAlive, keepAlive)
+	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: idle, Interval: time.Second, Count: 3}}
 	tcp, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err

@@ -75,7 +75,7 @@ func (t *terminal) config() line.Config {
 	h := t.host
 	config := line.Config{
 		Self: history.Terminal(t.id), TLS: t.tls, Doors: h.doors, First: int(t.party) % len(h.doors),
-		Invited: t.invited, History: h.history, Agenda: h.agenda, GRPC: h.plan.GRPC,
+		Invited: t.invited, History: h.history, Agenda: h.agenda, GRPC: h.plan.GRPC, KeepAlive: h.plan.KeepAlive,
 	}
 	if h.plan.Size.IsGateway(t.party) {
 		config.Pace = h.plan.GatewayPace

@@ -24,6 +24,8 @@ type Workload struct {
 	Patience time.Duration `yaml:"patience"`
 	// GatewayPace is the least time between a gateway's batches. It is part of the wait.
 	GatewayPace time.Duration `yaml:"gateway_pace"`
+	// KeepAlive is the time between an idle connection's TCP keepalives. Zero is the Go client's 5 s.
+	KeepAlive time.Duration `yaml:"keepalive"`
 	// GRPC makes terminals and gateways use gRPC for their streams, and not frames.
 	GRPC bool `yaml:"grpc"`
 
