@@ -17,7 +17,8 @@ const DefaultPace = 2 * time.Millisecond
 type Config struct {
 	// ID is random, and ties certificates and data folders to this cluster.
 	ID string `yaml:"id"`
-	// Pace is the least time between a busy leader's log entries. A longer one
+	// Pace is the least time between a busy leader's log entries, and about
+	// the time between a door's batches to a busy gateway. A longer one
 	// saves processor time and adds to the wait. An idle leader does not wait for it.
 	Pace    time.Duration `yaml:"pace"`
 	Limits  domain.Limits `yaml:"limits"`

@@ -56,6 +56,9 @@ func (d *Door) batchIn(caller domain.TerminalID, data []byte) (b batch, _ *domai
 			a.tag = in.Tag
 			a.call, a.problem = d.requestIn(caller, bodyOf(in))
 		}
+		if b.asks == nil { // a guess, that the rest are like the first
+			b.asks = make([]ask, 0, min(1+len(data)/len(field), maxBatch))
+		}
 		b.asks = append(b.asks, a)
 	}
 	if len(rest) > 0 {

@@ -31,6 +31,7 @@ type Config struct {
 	Topology  *domain.Topology
 	Addresses func() []string // of every door
 	Limits    domain.Limits
+	Pace      time.Duration // between two batches to a busy session
 	TLS       *tls.Config
 	Backend   Backend
 	Log       *slog.Logger
@@ -83,7 +84,7 @@ func New(config Config) *Door {
 		callers:    make(map[domain.TerminalID]*caller),
 	}
 	d.stopping, d.beginStop = context.WithCancel(context.Background())
-	d.sender = sender{work: make(chan *outbox), stop: d.stopping.Done()}
+	d.sender = sender{pace: config.Pace, work: make(chan *outbox), stop: d.stopping.Done()}
 	d.grpc, d.http = d.newGRPC(), d.newHTTP()
 	return d
 }

@@ -107,7 +107,7 @@ func TestABusySessionGetsFewBatches(t *testing.T) {
 		s := r.connect(alice, true)
 		s.send(payRequests(busyFrom)...)
 		r.eventually("the requests are taken", func() bool { return r.backend.holding() == busyFrom })
-		const notices = 500
+		const notices = maxSent - 1
 		began, batches := time.Now(), 0
 		for n := range notices {
 			r.door.Notify(alice.Terminal, payment(paymentID(bob, n), domain.Committed))
@@ -115,8 +115,17 @@ func TestABusySessionGetsFewBatches(t *testing.T) {
 		for got := 0; got < notices; batches++ {
 			got += len(must(s.Recv()).Outcomes)
 		}
-		if most := 2 + 2*int(time.Since(began)/pace); batches > most {
+		if most := 2 + 2*int(time.Since(began)/r.door.sender.pace); batches > most {
 			t.Errorf("%d batches came, want at most %d", batches, most)
 		}
+	})
+}
+
+func TestTheLastAnswersDoNotWaitForThePace(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		r.door.sender.pace = time.Hour
+		s := r.connect(alice, false)
+		s.send(payRequests(100)...)
+		s.responses(100)
 	})
 }

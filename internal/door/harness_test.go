@@ -149,7 +149,7 @@ func newRig(t testing.TB, change ...func(*domain.Limits)) *rig {
 		f(&limits)
 	}
 	r.door = New(Config{
-		Server: 1, Topology: topology, Addresses: func() []string { return []string{r.address} }, Limits: limits,
+		Server: 1, Topology: topology, Addresses: func() []string { return []string{r.address} }, Limits: limits, Pace: 2 * time.Millisecond,
 		TLS: must(r.authority.Issue(identity.Server(1))).Keeper().DoorTLS(), Backend: r.backend, Log: slog.New(slog.DiscardHandler),
 	})
 	served := make(chan error)

@@ -45,7 +45,8 @@ type outbox struct {
 	changed sync.Cond // for the reader
 	mail
 	due      bool          // a batch is to be sent, even an empty one
-	writing  bool          // the sender has it, or will come
+	writing  bool          // the sender has it
+	booked   bool          // the pacer will come
 	since    time.Duration // when the present batch was taken, or zero
 	last     time.Duration // when the last one was
 	unsent   int           // the weight of responses
@@ -55,20 +56,37 @@ type outbox struct {
 
 func (o *outbox) init(s *session) { o.session, o.changed.L = s, &o.mu }
 
-// unlockAndSend sees to it that the sender comes.
+// unlockAndSend sees to it that the sender comes: at once, or at its pace.
 func (o *outbox) unlockAndSend() {
-	start := !o.writing && !o.closed
-	busy := start && o.busy()
-	o.due, o.writing = true, o.writing || start
+	o.due = true
+	start := !o.writing && !o.closed && !o.gather()
+	o.writing = o.writing || start
 	o.mu.Unlock()
 	if start {
-		o.session.door.sender.send(o, busy)
+		o.session.door.sender.send(o)
 	}
 }
 
-// busy reports whether the next batch should wait for company.
-func (o *outbox) busy() bool {
-	return o.expected >= busyFrom && o.session.door.now()-o.last < pace
+// gather reports whether the next batch should wait for company, and if so books the pacer.
+func (o *outbox) gather() bool {
+	d := o.session.door
+	if o.expected < busyFrom || max(o.unsent, len(o.invitations), len(o.outcomes)) >= maxSent {
+		return false
+	}
+	if !o.booked && d.now()-o.last < d.sender.pace {
+		o.booked = true
+		d.sender.book(o)
+	}
+	return o.booked
+}
+
+// keepBooking reports whether the pacer, having come, is to write.
+func (o *outbox) keepBooking() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	start := o.due && !o.writing && !o.closed
+	o.booked, o.writing = false, o.writing || start
+	return start
 }
 
 func (o *outbox) post(change func(*mail)) {
@@ -158,16 +176,10 @@ func (o *outbox) write(w *scratch) {
 // again reports whether another batch must follow at once. If not, the sender is done for now.
 func (o *outbox) again() bool {
 	o.mu.Lock()
+	defer o.mu.Unlock()
 	o.changed.Signal()
-	o.since = 0
-	o.writing = o.due && !o.closed
-	more := o.writing
-	wait := more && o.busy() && max(o.unsent, len(o.invitations), len(o.outcomes)) < maxSent
-	o.mu.Unlock()
-	if wait {
-		o.session.door.sender.send(o, true)
-	}
-	return more && !wait
+	o.since, o.writing = 0, o.due && !o.closed && !o.gather()
+	return o.writing
 }
 
 // take moves one batch's worth into m, if one is due.

@@ -2,6 +2,7 @@ package door
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/call"
@@ -31,9 +32,26 @@ type request struct {
 	sample
 	shards   []domain.ShardID // the one that answers comes first
 	shardBuf [6]domain.ShardID
+
+	done func(call.Answer) // finish, bound once
 }
 
-// submit admits a request and passes it on, or returns why not. The backend must be flushed afterwards.
+// requests are reused once they are answered, since a gateway makes thousands a second.
+var requests = sync.Pool{New: func() any { return new(request) }}
+
+func (s *session) newRequest(a ask) *request {
+	r := requests.Get().(*request)
+	r.door, r.caller, r.call, r.session, r.tag = s.door, s.conn.caller(), a.call, s, a.tag
+	return r
+}
+
+func (r *request) recycle() {
+	*r = request{done: r.done}
+	requests.Put(r)
+}
+
+// submit admits a request and passes it on, or returns why not. Either way the
+// request is no longer the caller's. The backend must be flushed afterwards.
 func (r *request) submit(now time.Duration) *domain.Problem {
 	d := r.door
 	d.counts.requests.Add(1)
@@ -42,12 +60,16 @@ func (r *request) submit(now time.Duration) *domain.Problem {
 	r.sent = now
 	if p := r.admit(); p != nil {
 		d.counts.inFlight.Add(-1)
+		r.recycle()
 		return p
+	}
+	if r.done == nil {
+		r.done = r.finish
 	}
 	if f, ok := r.call.(*feed); ok {
 		go func() { r.finish(d.readFeed(r.caller, f)) }()
 	} else {
-		d.Backend.Submit(r.caller.makes(r.call), r.finish)
+		d.Backend.Submit(r.caller.makes(r.call), r.done)
 	}
 	return nil
 }
@@ -201,6 +223,7 @@ func (r *request) finish(answer call.Answer) {
 		r.reply <- answer
 	}
 	d.counts.inFlight.Add(-1)
+	r.recycle()
 }
 
 // measure passes on what an answer's delay says of its shard.

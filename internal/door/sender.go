@@ -7,21 +7,22 @@ import (
 )
 
 const (
-	// A session that is owed busyFrom answers or more is written to about once
-	// every pace. Any other has little to gather, and never waits.
+	// A session that is owed busyFrom answers or more is written to at the door's
+	// pace. Any other has little to gather, and never waits.
 	busyFrom = 4
-	pace     = 2 * time.Millisecond
 	// maxIdleWriters is how many writers wait for more work, keeping their grown stacks.
 	maxIdleWriters = 32
 )
 
 // A sender decides when, and on which goroutine, each outbox is written. An
-// outbox is in at most one of its lists, once, so the sessions bound them.
+// outbox is in each list at most once, so the sessions bound them.
 type sender struct {
-	mu       sync.Mutex
+	pace time.Duration
+
+	mu       sync.Mutex // taken after any outbox's
 	holders  int
 	gathered []*outbox // until the next Release
-	paced    []*outbox // until the pacer comes
+	booked   []*outbox // until the pacer comes
 	pacing   bool
 
 	// Writers are for outboxes that may block. One that a terminal blocks holds
@@ -44,18 +45,27 @@ func (d *Door) Release() {
 	s := &d.sender
 	s.mu.Lock()
 	s.holders--
-	s.writeAndUnlock(&s.gathered)
+	s.writeAndUnlock()
 }
 
-// writeAndUnlock empties one of the sender's lists.
-func (s *sender) writeAndUnlock(list *[]*outbox) {
-	if len(*list) == 0 {
+// send writes an outbox now, or at the next Release.
+func (s *sender) send(o *outbox) {
+	s.mu.Lock()
+	if s.gathered = append(s.gathered, o); s.holders > 0 {
+		s.mu.Unlock()
+		return
+	}
+	s.writeAndUnlock()
+}
+
+func (s *sender) writeAndUnlock() {
+	if len(s.gathered) == 0 {
 		s.mu.Unlock()
 		return
 	}
 	w := scratches.Get().(*scratch)
 	defer scratches.Put(w)
-	w.outboxes, *list = *list, w.outboxes[:0]
+	w.outboxes, s.gathered = s.gathered, w.outboxes[:0]
 	s.mu.Unlock()
 	for _, o := range w.outboxes {
 		s.write(o, w)
@@ -63,33 +73,31 @@ func (s *sender) writeAndUnlock(list *[]*outbox) {
 	clear(w.outboxes)
 }
 
-// send sees to it that an outbox is written.
-func (s *sender) send(o *outbox, busy bool) {
+func (s *sender) book(o *outbox) {
 	s.mu.Lock()
-	switch {
-	case busy:
-		if s.paced = append(s.paced, o); !s.pacing {
-			s.pacing = true
-			go s.keepPace()
-		}
-	case s.holders > 0:
-		s.gathered = append(s.gathered, o)
-	default:
-		s.gathered = append(s.gathered, o)
-		s.writeAndUnlock(&s.gathered)
-		return
+	defer s.mu.Unlock()
+	if s.booked = append(s.booked, o); !s.pacing {
+		s.pacing = true
+		go s.keepPace()
 	}
-	s.mu.Unlock()
 }
 
 // keepPace serves all busy sessions with one wake-up, for as long as there are any.
 func (s *sender) keepPace() {
-	for more := true; more; {
-		time.Sleep(pace)
+	w := scratches.Get().(*scratch)
+	defer scratches.Put(w)
+	for more := true; more; clear(w.outboxes) {
+		time.Sleep(s.pace)
 		s.mu.Lock()
-		more = len(s.paced) > 0
+		w.outboxes, s.booked = s.booked, w.outboxes[:0]
+		more = len(w.outboxes) > 0
 		s.pacing = more
-		s.writeAndUnlock(&s.paced)
+		s.mu.Unlock()
+		for _, o := range w.outboxes {
+			if o.keepBooking() {
+				s.write(o, w)
+			}
+		}
 	}
 }
 

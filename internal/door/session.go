@@ -109,7 +109,7 @@ func (s *session) take() {
 	d.Hold()
 	for _, a := range s.batch.asks {
 		if a.problem == nil {
-			a.problem = (&request{door: d, caller: c, call: a.call, session: s, tag: a.tag}).submit(now)
+			a.problem = s.newRequest(a).submit(now)
 		}
 		if a.problem != nil {
 			s.out.respond(response{a.tag, 1, a.problem})

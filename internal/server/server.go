@@ -93,7 +93,7 @@ func (s *server) assemble(witness *witnessFile) (err error) {
 	})
 	limits := s.current().Limits
 	s.pace = s.current().Pace
-	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, TLS: s.keeper.DoorTLS(),
+	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.pace, TLS: s.keeper.DoorTLS(),
 		Addresses: func() []string { return s.current().Doors() }, Backend: s, Log: s.Log})
 
 	disk := s.storeOptions()
