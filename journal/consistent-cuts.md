@@ -43,7 +43,10 @@ Legs that are on their way belong to neither sum. So the audit first reads each 
 
 Reading is limited by time and not by bytes: 1 ms of work, then four times as long at rest. A busy machine stretches both. With
 22 million accounts on 16 x 3, an audit took 16 s with no payments running and 63 s while the machine was overloaded by them.
-FULLSIZE
+That cluster had under 2 million payments. For more, one shard was filled offline with a sixteenth of 20 million accounts and 48
+million payments. Its audit took 141 s and 32 s of CPU, and its garbage took the server from 0.5 to 1.0 GB resident. Its backup took 46 s and
+13 s of CPU. Collecting garbage and sending are outside the limit, which is why both are above a fifth of a core.
+
 What an audit costs the wait of payments has not been measured on a quiet machine. An audit reads all history, so it grows
 with it. Keeping the sums of the last audit would mend that, and is not built.
 

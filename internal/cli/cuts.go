@@ -30,7 +30,7 @@ func auditCommand() *cobra.Command {
 		Long: `Check that money is conserved, that each balance is its opening balance plus its postings,
 that shards agree on every outcome, and that replicas agree.
 
-Payments go on meanwhile: each server reads its part of one consistent picture, on a fifth of a core.
+Payments go on meanwhile: each server reads its part of one consistent picture, slowly.
 The exit code is 1 if anything differs, and 4 if nothing does but a server could not be read.`,
 		Example: "  tollgate audit",
 		Args:    cobra.NoArgs,

@@ -16,7 +16,7 @@ const (
 	// cutWithin is how far behind its leader a replica may be and still be read.
 	cutWithin = 5 * time.Second
 	// Readers of cuts take turns to work for readSlice, and after each turn all
-	// rest for restRatio times as long. So together they use a fifth of one core.
+	// rest for restRatio times as long. So together they read for a fifth of the time.
 	readSlice = time.Millisecond
 	restRatio = 4
 )
