@@ -131,3 +131,28 @@ func TestAClockJumpNeitherEndsNorLengthensALease(t *testing.T) {
 		s.end()
 	}
 }
+
+// A leader stamps a grant and is suspended, clock and all. Long after that lease
+// is over it wakes, takes the waiter's call, and only then hears that the grant was replicated.
+func TestASuspendedLeaderPromisesNoLeaseThatIsOver(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	leader, followers := s.cast(0)
+	lock := on(s.resources[1])
+	s.expect("lease", s.once(s.alice, leader, &call.Acquire{OnResource: lock, Ticket: 1}))
+	s.expect("queued", s.once(s.bob, leader, &call.Acquire{OnResource: lock, Ticket: 1, TTL: time.Second, WaitLimit: time.Minute}))
+
+	const asleep = 4 * time.Second
+	for _, follower := range followers {
+		s.network.path(follower, leader).delay = asleep + 50*time.Millisecond
+	}
+	s.alice.send(leader, &call.Release{OnResource: lock, Ticket: 1}, ignore)
+	s.runFor(20 * time.Millisecond)
+	s.network.isolate(leader)
+	resume := leader.process.pause(true)
+	s.runFor(asleep)
+	if leases, waiters := s.oracle.truths[0].Leases.Count(); leases+waiters > 0 {
+		t.Fatal("Bob's lease should have come and gone")
+	}
+	resume()
+	s.expect("unknown", s.once(s.bob, leader, &call.Await{OnResource: lock, Ticket: 1, Wait: true}))
+}

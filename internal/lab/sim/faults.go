@@ -16,19 +16,29 @@ type fault struct {
 	do   func(*nemesis, *server) (undo func())
 }
 
-var faults = []fault{
-	{"bad weather", (*nemesis).badWeather},
-	{"slow paths", (*nemesis).slowPaths},
+// lasting are the faults that a shard of three must work through, however long one lasts.
+var lasting = []fault{
 	{"isolation", func(n *nemesis, s *server) func() { return n.network.isolate(s) }},
 	{"cut from its shard", func(n *nemesis, s *server) func() { return n.network.cut(only(s), n.replicasOf(s.shard)) }},
+	{"cut from other shards", func(n *nemesis, s *server) func() {
+		return n.network.cut(only(s), except(n.servers, n.replicasOf(s.shard)...))
+	}},
 	{"deafness", func(n *nemesis, s *server) func() { return n.network.cutOneWay(n.servers, only(s)) }},
 	{"dumbness", func(n *nemesis, s *server) func() { return n.network.cutOneWay(only(s), n.servers) }},
 	{"cut between two", func(n *nemesis, s *server) func() { return n.network.cut(only(s), only(n.victim())) }},
-	{"partition", (*nemesis).partition},
+	{"one-way cut between two", func(n *nemesis, s *server) func() { return n.network.cutOneWay(only(s), only(n.victim())) }},
 	{"pause", func(n *nemesis, s *server) func() { return n.pause(s, false) }},
-	{"suspension", func(n *nemesis, s *server) func() { return n.pause(s, true) }},
 	{"kill", func(_ *nemesis, s *server) func() { s.kill(); return s.start }},
 	{"power loss", func(n *nemesis, s *server) func() { return n.blackout(only(s)) }},
+	{"failing disk", (*nemesis).failingDisk},
+	{"slow disk", (*nemesis).slowDisk},
+}
+
+var faults = append([]fault{
+	{"bad weather", (*nemesis).badWeather},
+	{"slow paths", (*nemesis).slowPaths},
+	{"partition", (*nemesis).partition},
+	{"suspension", func(n *nemesis, s *server) func() { return n.pause(s, true) }},
 	{"power loss of a shard", func(n *nemesis, s *server) func() { return n.blackout(n.replicasOf(s.shard)) }},
 	{"power loss everywhere", func(n *nemesis, _ *server) func() { return n.blackout(n.servers) }},
 	{"crash in a sync", func(n *nemesis, s *server) func() { return n.crashAt(s, "", 3) }},
@@ -40,13 +50,11 @@ var faults = []fault{
 	{"forgotten vote", (*nemesis).forgottenVote},
 	{"vouching", (*nemesis).vouching},
 	{"corrupt disk", (*nemesis).corruptDisk},
-	{"failing disk", (*nemesis).failingDisk},
-	{"slow disk", (*nemesis).slowDisk},
 	{"stalled disk", (*nemesis).stalledDisk},
 	{"clock jump", (*nemesis).clockJump},
 	{"shunning", (*nemesis).shun},
 	{"handover", (*nemesis).handOver},
-}
+}, lasting...)
 
 // A nemesis injects faults, several at a time.
 type nemesis struct {

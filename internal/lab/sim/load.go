@@ -11,7 +11,7 @@ import (
 
 const (
 	members          = 4
-	accountsPerShard = 3
+	accountsPerShard = 3 // for the load; the prober has two more
 	opening          = 1000
 	maxVoteTimeout   = 3 * time.Second
 	maxLease         = 2 * time.Second
@@ -24,6 +24,7 @@ type load struct {
 	*world
 	operator  *terminal
 	payers    []*terminal
+	prober    *terminal          // of a member that does nothing else
 	accounts  []domain.AccountID // the first of each shard, then the second, and so on
 	resources []domain.Resource
 	numbers   uint64 // for keys, tickets and cuts
@@ -36,18 +37,18 @@ type load struct {
 
 // newLoad opens the accounts and declares the resources.
 func newLoad(w *world) *load {
-	l := &load{world: w, operator: w.addTerminal(domain.Terminal(0, 1))}
+	l := &load{world: w, operator: w.addTerminal(domain.Terminal(0, 1)), prober: w.addTerminal(domain.Terminal(members+1, 1))}
 	var everyone []domain.MemberID
 	for member := range domain.MemberID(members) {
 		everyone = append(everyone, member+1)
 		l.payers = append(l.payers, w.addTerminal(domain.Terminal(member+1, 1)))
 	}
 	var runs []domain.AccountRun
-	for id := domain.AccountID(1); len(l.accounts) < accountsPerShard*w.shards; id++ {
+	for id := domain.AccountID(1); len(l.accounts) < (accountsPerShard+2)*w.shards; id++ {
 		if int(w.topology.ShardOfAccount(id)) == len(l.accounts)%w.shards {
 			l.accounts = append(l.accounts, id)
-			runs = append(runs, domain.AccountRun{First: id, Count: 1, Delegates: everyone[1:],
-				AccountSettings: domain.AccountSettings{Owner: 1, Currency: euro, Opening: opening}})
+			runs = append(runs, domain.AccountRun{First: id, Count: 1, Delegates: everyone,
+				AccountSettings: domain.AccountSettings{Owner: l.prober.id.Member(), Currency: euro, Opening: opening}})
 		}
 	}
 	for shard := range domain.ShardID(w.shards) {
@@ -73,6 +74,9 @@ func (t *terminal) await(request call.Request) (answer call.Answer) {
 	t.world.runUntil(time.Hour, func() bool { return answer != nil })
 	return answer
 }
+
+// account returns a shard's nth account.
+func (l *load) account(shard, n int) domain.AccountID { return l.accounts[shard+n*l.shards] }
 
 func (l *load) number() uint64 {
 	l.numbers++
@@ -133,7 +137,7 @@ func (l *load) transfer(t *terminal, from domain.AccountID, to ...domain.Account
 }
 
 func (l *load) pay(t *terminal, fence *domain.Fence) {
-	accounts := slices.Clone(l.accounts)
+	accounts := slices.Clone(l.accounts[:accountsPerShard*l.shards])
 	l.rand.Shuffle(len(accounts), func(i, j int) { accounts[i], accounts[j] = accounts[j], accounts[i] })
 	if fence != nil && fence.Resource.Account != 0 && l.chance(0.8) {
 		i := slices.Index(accounts, fence.Resource.Account)

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"hash/fnv"
+	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/codec"
@@ -87,6 +88,9 @@ func (o *oracle) applying(s *server, at domain.Position, data []byte) {
 	case at.Index > t.last()+1:
 		o.world.fail("durability", "%v applies entry %d, and nobody has applied %d", s, at.Index, t.last()+1)
 	case at.Index == t.last()+1:
+		if lacking := slices.DeleteFunc(slices.Clone(o.world.replicasOf(s.shard)), func(r *server) bool { return r.hasSynced(at) }); len(lacking) > o.world.replicas/2 {
+			o.world.fail("durability", "%v applies entry %d, which %v have not synced", s, at.Index, lacking)
+		}
 		if len(data) > 0 {
 			o.apply(t, data)
 		}

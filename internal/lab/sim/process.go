@@ -87,6 +87,7 @@ func (p *process) live(cfg node.Config) error {
 	}
 	defer n.Close()
 	p.node = n
+	p.noteSynced()
 	p.tickDoor()
 	p.errands = append(p.errands, p.world.oracle.checkRows)
 	for !p.dead {
@@ -193,6 +194,13 @@ func (p *process) useDisk(op errorfs.Op) error {
 	return nil
 }
 
+func (p *process) noteSynced() {
+	if p.node != nil && !p.dead {
+		end := p.node.Replica.Store.Log.End()
+		p.synced[end.Term] = max(p.synced[end.Term], end.Index)
+	}
+}
+
 func (p *process) tickDoor() {
 	p.after(node.DoorTick, func() {
 		p.node.TickDoor()
@@ -261,6 +269,7 @@ func (t testifier) Read() (replica.Testimony, bool) { return t.witness.testimony
 func (t testifier) Write(testimony replica.Testimony) error {
 	if !t.dead {
 		t.witness = witness{testimony, true}
+		t.noteSynced()
 	}
 	return nil
 }

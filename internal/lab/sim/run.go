@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 )
@@ -16,6 +17,8 @@ const (
 	faultsFor = 10 * time.Second
 	// recoverWithin is how long after the faults every replica must take part again. A disk may stay stalled for 3 s of it.
 	recoverWithin = 10 * time.Second
+	// clearWithin is how long a cluster that has at most one fault may take to commit a payment.
+	clearWithin = 5 * time.Second
 	// decideWithin is what termination allows after a vote deadline.
 	decideWithin = 5 * time.Second
 )
@@ -78,6 +81,17 @@ func (w *world) play() {
 	w.runFor(faultsFor)
 	n.stop()
 	w.awaitRecovery()
+
+	// Faults that come and go can hide a cluster that works only once all are gone.
+	if w.replicas > 1 {
+		f, s := pick(w, lasting...), n.victim()
+		w.note("LASTING FAULT: %s at %v", f.name, s)
+		undo := f.do(n, s)
+		w.runFor(w.between(0, 2*time.Second))
+		l.probe(fmt.Sprintf("the one fault is %s at %v", f.name, s))
+		undo()
+		w.awaitRecovery()
+	}
 	l.finish()
 }
 
@@ -138,16 +152,7 @@ func (l *load) finish() {
 		l.fail("termination", "%+v is not finished", *payments.unfinished())
 	}
 	l.awaitQuiet()
-	for i := range l.shards {
-		from, to := l.richest(), l.accounts[i]
-		if to == from {
-			to = l.accounts[i+l.shards]
-		}
-		pay := l.transfer(l.payers[0], from, to)
-		if p, ok := l.payers[0].await(pay).(*domain.Payment); !ok || p.State != domain.Committed {
-			l.fail("progress", "the faults are over, and %v did not commit: %+v", pay.ID, p)
-		}
-	}
+	l.probe("the faults are over")
 	l.awaitQuiet()
 	payments.checkBooks(l.accounts)
 	for _, s := range l.servers {
@@ -156,15 +161,29 @@ func (l *load) finish() {
 	l.runFor(100 * time.Millisecond)
 }
 
-func (l *load) richest() domain.AccountID {
-	balance := func(id domain.AccountID) domain.Sum { return l.oracle.ofAccount(id).Ledger.Account(id).Balance }
-	richest := l.accounts[0]
-	for _, id := range l.accounts {
-		if balance(richest).Less(balance(id)) {
-			richest = id
-		}
+// probe checks that every shard soon commits a payment with the next.
+func (l *load) probe(though string) {
+	committed, end := 0, l.now+clearWithin
+	var try func(shard int)
+	try = func(shard int) {
+		pay := l.transfer(l.prober, l.account(shard, accountsPerShard), l.account((shard+1)%l.shards, accountsPerShard+1))
+		l.prober.send(pick(l.world, l.servers...), pay, func(answer call.Answer) {
+			if p, ok := answer.(*domain.Payment); ok && p.State == domain.Committed {
+				committed |= 1 << shard
+			}
+		})
+		l.after(200*time.Millisecond, func() {
+			if committed&(1<<shard) == 0 && l.now < end {
+				try(shard)
+			}
+		})
 	}
-	return richest
+	for shard := range l.shards {
+		try(shard)
+	}
+	if !l.runUntil(clearWithin, func() bool { return committed == 1<<l.shards-1 }) {
+		l.fail("progress", "%s, and in %v only shards %b (a bit each) have committed a payment", though, clearWithin, committed)
+	}
 }
 
 func (l *load) awaitQuiet() {

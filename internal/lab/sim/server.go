@@ -33,6 +33,8 @@ type server struct {
 	// trip, if set, is told of each sync and rename before it happens.
 	trip func(path string)
 
+	// synced is the furthest index at which its log has ever ended on disk, by the term of that entry.
+	synced map[uint64]uint64
 	// forgot is set from when it loses its disk until it has caught up.
 	forgot bool
 }
@@ -116,6 +118,16 @@ func (s *server) status() replica.Status {
 
 func (s *server) takesPart() bool {
 	return s.status().Role == "leader" || s.status().Role == "follower"
+}
+
+// hasSynced reports whether its disk has ever held a log that reached an entry.
+func (s *server) hasSynced(at domain.Position) bool {
+	for term, index := range s.synced {
+		if term >= at.Term && index >= at.Index {
+			return true
+		}
+	}
+	return false
 }
 
 // errand has f run on the replica's side, if the process lives that long.

@@ -74,9 +74,6 @@ func (s *story) end() {
 	s.finish()
 }
 
-// account returns a shard's nth account.
-func (s *story) account(shard, n int) domain.AccountID { return s.accounts[shard+n*s.shards] }
-
 // cast returns a shard's leader and its followers.
 func (s *story) cast(shard domain.ShardID) (*server, []*server) {
 	leader := s.leaderOf(shard)

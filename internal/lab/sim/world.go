@@ -60,7 +60,7 @@ func newWorld(rng *rand.Rand, s shape, trace io.Writer) *world {
 	w.network = newNetwork(w)
 	w.oracle = newOracle(w)
 	for i, shard := range shardOf {
-		w.servers = append(w.servers, &server{world: w, id: domain.ServerID(i + 1), shard: shard, disk: newDisk()})
+		w.servers = append(w.servers, &server{world: w, id: domain.ServerID(i + 1), shard: shard, disk: newDisk(), synced: map[uint64]uint64{}})
 	}
 	return w
 }
