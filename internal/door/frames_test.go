@@ -65,19 +65,22 @@ func TestPushingToATerminalThatNeverReadsDoesNotBlock(t *testing.T) {
 	r.frames = true
 	r.connect(alice, true)
 	c := r.door.caller(alice.Terminal)
-	for n := 0; r.door.Figures()["notices_dropped_total"] == 0 || c.allSessions()[0].conn.under.queue.Backlog() == 0; {
+	queue, invitation := c.allSessions()[0].conn.under.queue, invitation(paymentID(bob, 1))
+	var full encoder
+	full.batch(&mail{invitations: slices.Repeat([]*domain.Invitation{invitation}, maxSent)})
+	stuck := func() bool { return queue.Backlog() > 0 && len(c.sweep(r.door.now()+2*stuckAfter)) == 1 }
+	for r.door.Figures()["notices_dropped_total"] < 10_000 || !stuck() {
 		r.door.Hold()
 		for range 100 {
-			n++
-			r.door.Invite(alice.Terminal, invitation(paymentID(bob, n)))
+			r.door.Invite(alice.Terminal, invitation)
 		}
 		r.door.Release()
-	}
-	if kept := c.allSessions()[0].conn.under.queue.Backlog(); kept > 100*maxSent {
-		t.Errorf("%d bytes are kept for it, which is more than a batch", kept)
+		// TLS adds 22 bytes to each 16 KiB.
+		if kept, most := queue.Backlog(), len(full.data)+128; kept > most {
+			t.Fatalf("%d bytes are kept for it, and a batch has at most %d", kept, most)
+		}
 	}
 	r.wantServed(bob)
-	r.eventually("it is found stuck", func() bool { return len(c.sweep(r.door.now()+2*stuckAfter)) == 1 })
 	c.hangUp()
 	r.eventually("its session ends", func() bool { return len(c.allSessions()) == 0 })
 }

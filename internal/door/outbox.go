@@ -173,6 +173,16 @@ func (o *outbox) write(w *scratch) {
 	}
 }
 
+// catchUp waits for the terminal to take what was sent. The wait counts towards being stuck.
+func (o *outbox) catchUp() {
+	o.mu.Lock()
+	if o.since == 0 {
+		o.since = o.session.door.now()
+	}
+	o.mu.Unlock()
+	o.session.carrier.catchUp()
+}
+
 // again reports whether another batch must follow at once. If not, the sender is done for now.
 func (o *outbox) again() bool {
 	o.mu.Lock()

@@ -118,9 +118,10 @@ func (s *sender) write(o *outbox, w *scratch) {
 
 func (s *sender) runWriter(o *outbox) {
 	for w := new(scratch); o != nil; o = s.next() {
+		o.catchUp() // with the batch that made it a writer's
 		for more := true; more; more = o.again() {
 			o.write(w)
-			o.session.carrier.catchUp()
+			o.catchUp()
 		}
 	}
 }
