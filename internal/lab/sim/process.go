@@ -87,6 +87,9 @@ func (p *process) live(cfg node.Config) error {
 	}
 	defer n.Close()
 	p.node = n
+	if end := n.Replica.Store.Log.End(); !p.dead && !p.forgot && !p.corrupted && end.Behind(p.logEnd) {
+		p.world.fail("durability", "%v had synced its log through %+v, and starts on the same disk at %+v", p.server, p.logEnd, end)
+	}
 	p.noteSynced()
 	p.tickDoor()
 	p.errands = append(p.errands, p.world.oracle.checkRows)
@@ -196,8 +199,8 @@ func (p *process) useDisk(op errorfs.Op) error {
 
 func (p *process) noteSynced() {
 	if p.node != nil && !p.dead {
-		end := p.node.Replica.Store.Log.End()
-		p.synced[end.Term] = max(p.synced[end.Term], end.Index)
+		p.logEnd = p.node.Replica.Store.Log.End()
+		p.synced[p.logEnd.Term] = max(p.synced[p.logEnd.Term], p.logEnd.Index)
 	}
 }
 

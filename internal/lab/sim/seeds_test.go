@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -16,11 +17,19 @@ import (
 var (
 	oneSeed   = flag.Uint64("seed", 0, "replay this seed and tell its story")
 	firstSeed = flag.Uint64("first", 1, "the first seed to run; 0 picks a fresh one")
-	seedCount = flag.Uint64("seeds", 48, "how many seeds to run")
+	seedCount = flag.Uint64("seeds", usualSeeds(), "how many seeds to run")
 	seedsFor  = flag.Duration("for", time.Hour*24, "start no seed after this long")
 	failures  = flag.Int("failures", 5, "stop after this many seeds have failed")
 	onlyRule  = flag.String("rule", "", "report only breaches of this rule")
 )
+
+// usualSeeds is fewer under the race detector, which is ten times slower and has little to find where goroutines take turns.
+func usualSeeds() uint64 {
+	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return 6
+	}
+	return 48
+}
 
 func TestSeeds(t *testing.T) {
 	if *oneSeed != 0 {

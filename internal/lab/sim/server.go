@@ -33,6 +33,7 @@ type server struct {
 	// trip, if set, is told of each sync and rename before it happens.
 	trip func(path string)
 
+	logEnd domain.Position // as of its last sync
 	// synced is the furthest index at which its log has ever ended on disk, by the term of that entry.
 	synced map[uint64]uint64
 	// forgot is set from when it loses its disk until it has caught up.
