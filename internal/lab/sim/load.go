@@ -44,11 +44,14 @@ func newLoad(w *world) *load {
 		l.payers = append(l.payers, w.addTerminal(domain.Terminal(member+1, 1)))
 	}
 	var runs []domain.AccountRun
+	settings := domain.AccountSettings{Owner: l.prober.id.Member(), Currency: euro, Opening: opening}
 	for id := domain.AccountID(1); len(l.accounts) < (accountsPerShard+2)*w.shards; id++ {
 		if int(w.topology.ShardOfAccount(id)) == len(l.accounts)%w.shards {
 			l.accounts = append(l.accounts, id)
-			runs = append(runs, domain.AccountRun{First: id, Count: 1, Delegates: everyone,
-				AccountSettings: domain.AccountSettings{Owner: l.prober.id.Member(), Currency: euro, Opening: opening}})
+			runs = append(runs, domain.AccountRun{First: id, Count: 1, Delegates: everyone, AccountSettings: settings})
+			if len(l.accounts) <= accountsPerShard*w.shards { // idle ones between, so that these are not all in one row
+				runs = append(runs, domain.AccountRun{First: id * 10_000, Count: 40, AccountSettings: settings})
+			}
 		}
 	}
 	for shard := range domain.ShardID(w.shards) {

@@ -41,9 +41,6 @@ type logged struct {
 	sum   uint64 // of the rows after it
 }
 
-// A cutPart is one shard's link cursors in a cut, by other shard.
-type cutPart struct{ applied, trimmed, last []uint64 }
-
 func newOracle(w *world) *oracle {
 	o := &oracle{world: w}
 	o.payments, o.leases = newPaymentRules(o), newLeaseRules(o)
@@ -112,31 +109,6 @@ func (o *oracle) apply(t *truth, data []byte) {
 	o.world.counts["entries"]++
 	o.payments.applied(t)
 	o.leases.applied(t, &entry, results)
-}
-
-// takeCut checks that no part of a cut has received, or seen acknowledged, what another has yet to send or apply.
-func (o *oracle) takeCut(t *truth, number uint64) {
-	var mine cutPart
-	for id := range domain.ShardID(len(o.truths)) {
-		mine.applied = append(mine.applied, t.Ends.Applied(id))
-		mine.trimmed = append(mine.trimmed, t.Ends.Trimmed(id))
-		mine.last = append(mine.last, t.Ends.Last(id))
-	}
-	for _, other := range o.truths {
-		theirs, taken := other.cuts[number]
-		if !taken {
-			continue
-		}
-		o.world.counts["links checked in cuts"]++
-		if !mine.agrees(t.Self, theirs, other.Self) || !theirs.agrees(other.Self, mine, t.Self) {
-			o.world.fail("cuts", "in cut %d, shard %d has %+v and shard %d has %+v", number, t.Self, mine, other.Self, theirs)
-		}
-	}
-	t.cuts[number] = mine
-}
-
-func (sender cutPart) agrees(from domain.ShardID, receiver cutPart, to domain.ShardID) bool {
-	return sender.trimmed[to] <= receiver.applied[from] && receiver.applied[from] <= sender.last[to]
 }
 
 // checkRows compares a replica's rows, and those of the cut that it keeps, with the truth at the same index.

@@ -269,3 +269,24 @@ func TestALateRequestForAChunkIsIgnored(t *testing.T) {
 	process := deposed.process
 	s.throughout(3*time.Second, "it runs", func() bool { return deposed.process == process })
 }
+
+// A asks to rejoin under ever higher numbers, unheard. It is rolled back, and
+// rejoins under a lower one. Then the old requests arrive.
+func TestALateRequestToRejoinShutsNobodyOut(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	leader, followers := s.cast(0)
+	a, slow := followers[0], s.network.path(followers[0], leader)
+	old, heal := a.disk.image(), s.network.cut(only(a), followers)
+	slow.delay = 5 * time.Second
+	for range 3 {
+		a.powerOff()
+		a.start()
+		s.runFor(300 * time.Millisecond)
+	}
+	heal()
+	*slow = path{}
+	s.restartOn(a, old)
+	s.within(2*time.Second, "A takes part", a.takesPart)
+	s.within(5*time.Second, "A rejoins above the old requests", rejoins(a))
+	s.end()
+}

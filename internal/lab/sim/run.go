@@ -134,8 +134,11 @@ func (w *world) awaitRecovery() {
 // disk that had it is lost. The replica cannot know that it was not committed.
 func (w *world) vouchIfStuck() (vouched bool) {
 	for _, s := range w.servers {
-		lostOne := slices.ContainsFunc(w.replicasOf(s.shard), func(s *server) bool { return s.forgot })
-		if lostOne && !s.forgot && strings.Contains(strings.Join(s.status().Troubles, ""), "waits for a leader that has entry") {
+		var floor domain.Position
+		fmt.Sscanf(strings.Join(s.status().Troubles, ""), "it waits for a leader that has entry %d of term %d", &floor.Index, &floor.Term)
+		lostOne := slices.ContainsFunc(w.replicasOf(s.shard), func(r *server) bool { return r.forgot })
+		oneHasIt := slices.ContainsFunc(w.replicasOf(s.shard), func(r *server) bool { return !r.logEnd.Behind(floor) })
+		if lostOne && !oneHasIt && !s.forgot {
 			s.errand(func(n *node.Node) { n.Replica.Vouch() })
 			w.counts["vouched for"]++
 			vouched = true

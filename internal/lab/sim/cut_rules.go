@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"maps"
+
+	"github.com/tollgate-clearing/tollgate/internal/cut/cuttest"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/rows"
+)
+
+// A cutPart is one shard's part of a cut.
+type cutPart struct {
+	rows rows.Memory
+	cursors
+}
+
+// cursors are a shard's ends of its links, by other shard.
+type cursors struct{ applied, trimmed, last []uint64 }
+
+// takeCut checks that no part of a cut has received, or seen acknowledged, what another has yet to send or apply.
+func (o *oracle) takeCut(t *truth, number uint64) {
+	mine := cutPart{rows: maps.Clone(t.rows.Memory)}
+	for id := range domain.ShardID(len(o.truths)) {
+		mine.applied = append(mine.applied, t.Ends.Applied(id))
+		mine.trimmed = append(mine.trimmed, t.Ends.Trimmed(id))
+		mine.last = append(mine.last, t.Ends.Last(id))
+	}
+	for _, other := range o.truths {
+		theirs, taken := other.cuts[number]
+		if !taken {
+			continue
+		}
+		o.world.counts["links checked in cuts"]++
+		if !mine.agrees(t.Self, theirs, other.Self) || !theirs.agrees(other.Self, mine, t.Self) {
+			o.world.fail("cuts", "in cut %d, shard %d has %+v and shard %d has %+v", number, t.Self, mine.cursors, other.Self, theirs.cursors)
+		}
+	}
+	t.cuts[number] = mine
+	o.audit(number)
+}
+
+func (sender cutPart) agrees(from domain.ShardID, receiver cutPart, to domain.ShardID) bool {
+	return sender.trimmed[to] <= receiver.applied[from] && receiver.applied[from] <= sender.last[to]
+}
+
+// audit runs the operators' audit on a cut, once every shard has its part.
+func (o *oracle) audit(number uint64) {
+	var parts []rows.Memory
+	for _, t := range o.truths {
+		part, taken := t.cuts[number]
+		if !taken {
+			return
+		}
+		parts = append(parts, part.rows)
+	}
+	o.world.counts["cuts audited"]++
+	if report := cuttest.Audit(parts); !report.Passed() {
+		o.world.fail("cuts", "cut %d fails its audit: %v", number, report)
+	}
+}
