@@ -90,7 +90,9 @@ func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 	case *call.Await:
 		l.receiveAwait(a, r)
 	case *call.Release:
-		l.enqueue(a, l.holds(a.call.Caller, r.Resource, r.Token, r.Ticket))
+		holds := l.holds(a.call.Caller, r.Resource, r.Token, r.Ticket)
+		l.enqueue(a, holds)
+		l.handover = l.handover || holds && l.queueMoving()
 	case *call.Renew:
 		l.enqueue(a, l.holds(a.call.Caller, r.Resource, r.Token, 0))
 	default:

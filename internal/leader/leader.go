@@ -73,6 +73,7 @@ type Leader struct {
 	pace      pacer
 	next      round
 	urgent    bool     // next has something that should not wait for a tick
+	handover  bool     // a release is queued that a waiter may be waiting for
 	inFlight  []*round // oldest first
 	queues    queues
 	voting    map[ballot]bool // votes that are queued or in flight
@@ -85,6 +86,7 @@ type Leader struct {
 	onLease   map[lease.Key]*ask
 	waiters   map[lease.Key]domain.LeaseTime // when each was last heard from
 	sweptAt   domain.LeaseTime
+	briskTill domain.LeaseTime // see queueMoving
 }
 
 // A round is an entry and what waits for it to be applied.
@@ -152,6 +154,8 @@ func (l *Leader) Due() time.Duration {
 	switch due, timing := l.shard.NextDue(); {
 	case len(l.inFlight) >= maxInFlight:
 		return tickEvery
+	case l.handover && len(l.inFlight) <= 1:
+		return 0
 	case l.urgent || l.queues.len() > 0:
 		wanted = 0
 	case len(l.inFlight) > 0: // which will move the time on
@@ -173,6 +177,7 @@ func (l *Leader) Propose() *shard.Entry {
 	*r, l.next, l.urgent = l.next, round{entry: shard.Entry{Cut: l.next.entry.Cut}}, false
 	l.stamped = l.now()
 	l.pace.spend(l.stamped)
+	l.handover = false
 	r.entry.Stamp = domain.Stamp{Lease: l.stamped, Wall: l.Clock.Wall()}
 	r.entry.Acks = l.takeAcks()
 	for _, a := range l.queues.take(maxCalls) {

@@ -12,6 +12,7 @@ import (
 const (
 	paceBurst = 4
 	maxPace   = 20 * time.Millisecond
+	briskFor  = 10 * time.Millisecond
 )
 
 // A pacer is a token bucket, kept as the time at which it will be full.
@@ -29,10 +30,22 @@ func (p *pacer) wait(now domain.LeaseTime) time.Duration {
 	return p.fullAt.Sub(now) - (paceBurst-1)*p.least
 }
 
-func (p *pacer) spend(now domain.LeaseTime) { p.fullAt = max(p.fullAt, now).Add(p.every()) }
+func (p *pacer) spend(now domain.LeaseTime) {
+	// An entry that skipped the pace runs up no debt.
+	p.fullAt = min(max(p.fullAt, now), now.Add((paceBurst-1)*p.least)).Add(p.every())
+}
 
 func (p *pacer) observe(round time.Duration) { p.round += (min(round, 2*maxPace) - p.round) / 16 }
 
 // Resting returns how long it is until the pace allows another entry. What
 // arrives in that time need not be looked at sooner.
-func (l *Leader) Resting() time.Duration { return l.pace.wait(l.now()) }
+func (l *Leader) Resting() time.Duration {
+	if l.queueMoving() {
+		return 0
+	}
+	return l.pace.wait(l.now())
+}
+
+// queueMoving reports whether a lease was handed over just now. A queue moves one
+// place for each entry, however much is batched, so its releases skip the pace.
+func (l *Leader) queueMoving() bool { return l.now() < l.briskTill }
