@@ -20,10 +20,13 @@ type Config struct {
 	// Pace is the least time between a busy leader's log entries, and about
 	// the time between a door's batches to a busy gateway. A longer one
 	// saves processor time and adds to the wait. An idle leader does not wait for it.
-	Pace    time.Duration `yaml:"pace"`
-	Limits  domain.Limits `yaml:"limits"`
-	Restore *Restore      `yaml:"restore,omitempty"`
-	Servers []Server      `yaml:"servers"`
+	Pace time.Duration `yaml:"pace"`
+	// SharePackets makes doors reach other shards through their own leader. It adds
+	// two hops to a call and saves most packets, so it suits crowded machines.
+	SharePackets bool          `yaml:"share_packets"`
+	Limits       domain.Limits `yaml:"limits"`
+	Restore      *Restore      `yaml:"restore,omitempty"`
+	Servers      []Server      `yaml:"servers"`
 }
 
 // A Restore says that a cluster starts from a backup. It is in the cluster file

@@ -35,6 +35,7 @@ func (n machine) Apply(data []byte) {
 	}
 	if n.leader != nil {
 		n.leader.Applied(results)
+		n.applied = true
 	}
 }
 

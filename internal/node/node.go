@@ -40,17 +40,19 @@ type Terminals interface {
 
 // Config is what a node needs.
 type Config struct {
-	Self      domain.ServerID
-	Topology  *domain.Topology
-	Limits    domain.ShardLimits
-	Pace      time.Duration // the least between a busy leader's entries
-	Store     store.Options
-	Witness   replica.Witness
-	Wire      peer.Wire
-	Terminals Terminals
-	Clock     domain.Clock
-	Rand      *rand.Rand
-	Log       *slog.Logger
+	Self     domain.ServerID
+	Topology *domain.Topology
+	Limits   domain.ShardLimits
+	Pace     time.Duration // the least between a busy leader's entries
+	// SharePackets trades some wait for far fewer packets.
+	SharePackets bool
+	Store        store.Options
+	Witness      replica.Witness
+	Wire         peer.Wire
+	Terminals    Terminals
+	Clock        domain.Clock
+	Rand         *rand.Rand
+	Log          *slog.Logger
 	// Wake asks for Work to be called soon. It must not block.
 	Wake func()
 	// KeepEntries is how far behind a replica may fall and still catch up from the log.
@@ -79,12 +81,17 @@ type Node struct {
 	leader  *leader.Leader // nil unless it leads
 	tally   leader.Tally
 	encoded []byte
+	applied bool // an entry, since the mesh was flushed
 }
 
 // Open loads a node from its data folder.
 func Open(cfg Config) (*Node, error) {
 	n := &Node{Config: cfg}
 	n.Mesh = peer.NewMesh(n.Self, n.Rand.Uint32(), n.Topology, n.Clock, n.Wire)
+	n.Mesh.Shared, n.Mesh.Gap = n.SharePackets, n.Pace/2
+	if n.SharePackets {
+		n.Mesh.Gap = n.Pace * 5 / 4 // long enough for calls to leave with Raft's acknowledgements
+	}
 	var err error
 	n.store, err = store.Open(cfg.Store, func(s *store.Store) {
 		machine{n}.Load(s.State)
@@ -111,6 +118,12 @@ func (n *Node) Receive(via domain.ServerID, packet []byte) error {
 }
 
 func (n *Node) deliver(d peer.Delivery) {
+	if d.Relayed {
+		if !n.resting.Load() && n.Mesh.FlushPaced() {
+			n.Wake()
+		}
+		return
+	}
 	rest := d.Messages[:0]
 	for _, m := range d.Messages {
 		if !n.Router.Receive(d.From, m) {
@@ -196,7 +209,13 @@ func (n network) Flush() {
 	if n.leader != nil {
 		n.leader.Tend()
 	}
-	n.Mesh.Flush()
+	// A busy leader that shares packets sends to other shards once a round, when it has applied an entry.
+	if n.SharePackets && n.leader != nil && !n.applied && n.leader.InFlight() && n.leader.Resting() > 0 {
+		n.Mesh.FlushShard()
+	} else {
+		n.Mesh.Flush()
+	}
+	n.applied = false
 }
 
 // An inbox passes deliveries from the door's side to the replica's.

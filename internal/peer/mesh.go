@@ -26,8 +26,10 @@ const (
 
 // A Wire carries packets. It may lose, delay, reorder or repeat them.
 type Wire interface {
-	// Write sends a packet, which is head followed by body, without blocking or keeping them.
+	// Write queues a packet, which is head followed by body, without keeping them.
 	Write(to domain.ServerID, head, body []byte)
+	// Flush sends the queued packets together, without blocking.
+	Flush(to domain.ServerID)
 }
 
 // A header starts each packet.
@@ -59,6 +61,8 @@ type Delivery struct {
 	Lost bool
 	// NewLeader means that the sender has just become known as its shard's leader.
 	NewLeader bool
+	// Relayed means that the packet was for another server, and leaves with the next flush.
+	Relayed bool
 }
 
 // A Leader is a server and the term in which it leads.
@@ -69,6 +73,12 @@ type Leader struct {
 
 // A Mesh is one server's paths to all servers. It is safe for concurrent use.
 type Mesh struct {
+	// Shared makes followers reach other shards through their leader, in the
+	// packets that Raft and the links send anyway.
+	Shared bool
+	// Gap is how often FlushPaced lets a busy path send. Set both before use.
+	Gap time.Duration
+
 	self     domain.ServerID
 	boot     uint32
 	topology *domain.Topology
@@ -85,7 +95,9 @@ type path struct {
 	// When packets last arrived: by any way, directly, and directly from a
 	// server that hears us too. Each holds the time until which that counts.
 	alive, heard, good atomic.Int64
-	queued             atomic.Bool
+	queued             atomic.Bool  // messages are in body
+	written            atomic.Bool  // packets are with the wire
+	fullAt             atomic.Int64 // a token bucket, for FlushPaced
 
 	sending  sync.Mutex
 	body     codec.Coder
@@ -120,69 +132,6 @@ func NewMesh(self domain.ServerID, boot uint32, topology *domain.Topology, clock
 
 func (m *Mesh) path(id domain.ServerID) *path { return &m.paths[id-1] }
 
-// Send queues a message until the next Flush.
-func (m *Mesh) Send(to domain.ServerID, message Message) {
-	p := m.path(to)
-	p.sending.Lock()
-	defer p.sending.Unlock()
-	messages.Code(&p.body, &message)
-	if len(p.body.Buffer()) >= fullPacket {
-		m.transmit(to, m.clock.Now())
-	} else {
-		p.queued.Store(true)
-	}
-}
-
-// Flush sends a packet to each server that has messages queued.
-func (m *Mesh) Flush() { m.FlushPaced(0) }
-
-// FlushPaced is Flush, except on paths that carried a packet less than gap ago.
-// It reports whether any messages were left to gather there.
-func (m *Mesh) FlushPaced(gap time.Duration) (left bool) {
-	now := m.clock.Now()
-	for _, to := range m.order {
-		if p := m.path(to); p.queued.Load() {
-			p.sending.Lock()
-			if gap > 0 && now-p.sentAt < gap {
-				left = true
-			} else if p.queued.Load() {
-				m.transmit(to, now)
-			}
-			p.sending.Unlock()
-		}
-	}
-	return left
-}
-
-// Tick pings quiet paths and probes broken ones. Call it many times a second.
-func (m *Mesh) Tick() {
-	now := m.clock.Now()
-	for i := range m.paths {
-		p, to := &m.paths[i], domain.ServerID(i+1)
-		p.sending.Lock()
-		if p.queued.Load() || now-p.sentAt >= pingEvery {
-			m.transmit(to, now)
-		}
-		if now-p.probedAt >= pingEvery {
-			p.probedAt = now
-			m.wire.Write(to, m.header(to, 0, now), nil)
-		}
-		p.sending.Unlock()
-	}
-}
-
-func (m *Mesh) transmit(to domain.ServerID, now time.Duration) {
-	p, via := m.path(to), m.route(to, now)
-	p.sent++
-	p.sentAt = now
-	if via == to {
-		p.probedAt = now
-	}
-	m.wire.Write(via, m.header(to, p.sent, now), p.body.Buffer())
-	p.body.Reset(p.body.Buffer()[:0])
-	p.queued.Store(false)
-}
-
 func (m *Mesh) header(to domain.ServerID, number uint64, now time.Duration) []byte {
 	p := m.path(to)
 	h := header{m.self, to, m.boot, number, m.leads.Load(), counts(&p.heard, now)}
@@ -192,22 +141,6 @@ func (m *Mesh) header(to domain.ServerID, number uint64, now time.Duration) []by
 }
 
 func counts(until *atomic.Int64, now time.Duration) bool { return int64(now) < until.Load() }
-
-// route returns the server to hand a packet to. If two leaders cannot reach
-// each other but each reaches its followers, no election will help, and their
-// holds would freeze. So another replica of either shard relays.
-func (m *Mesh) route(to domain.ServerID, now time.Duration) domain.ServerID {
-	if to == m.self || counts(&m.path(to).good, now) {
-		return to
-	}
-	relays := slices.Concat(m.topology.Replicas(m.topology.ShardOfServer(to)), m.topology.Replicas(m.topology.ShardOfServer(m.self)))
-	relays = slices.DeleteFunc(relays, func(id domain.ServerID) bool { return id == m.self || !counts(&m.path(id).good, now) })
-	if len(relays) == 0 {
-		return to
-	}
-	// Whether a relay reaches the other side is not known, so each has its turn.
-	return relays[int(now/silence)%len(relays)]
-}
 
 // Receive takes a packet that came from the server via, and passes what is for
 // this server to deliver. Messages keep pointing into the packet.
@@ -219,9 +152,12 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		return fmt.Errorf("a packet from server %d has header %+v: %w", via, h, codec.ErrMalformed)
 	}
 	if h.To != m.self {
+		next := h.To // a packet is relayed at most twice
 		if via == h.From {
-			m.wire.Write(h.To, nil, packet)
+			next = m.detour(h.To, now)
 		}
+		m.write(next, nil, packet)
+		deliver(Delivery{From: h.From, Relayed: true})
 		return nil
 	}
 

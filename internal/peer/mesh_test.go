@@ -30,6 +30,8 @@ type port struct {
 	self domain.ServerID
 }
 
+func (port) Flush(domain.ServerID) {}
+
 func (s port) Write(to domain.ServerID, head, body []byte) {
 	if !s.cut[[2]domain.ServerID{s.self, to}] {
 		s.inFlight = append(s.inFlight, flight{s.self, to, slices.Concat(head, body)})

@@ -19,6 +19,11 @@ import (
 )
 
 const (
+	// maxBacklog bounds what waits to be written to one server. Beyond it,
+	// packets are dropped, which the mesh notices and every protocol survives.
+	maxBacklog = 32 << 20
+	// maxKept is the largest buffer that a connection keeps between flushes.
+	maxKept   = 512 << 10
 	maxPacket = 64 << 20
 	redialIn  = 100 * time.Millisecond
 	// deadAfter closes a connection that has gone quiet. Live ones carry pings.
@@ -34,7 +39,9 @@ type TransportConfig struct {
 	AcceptTLS *tls.Config
 	DialTLS   func(domain.ServerID) *tls.Config
 	Identify  func(tls.ConnectionState) (domain.ServerID, error)
-	Log       *slog.Logger
+	// Hold and Release, if set, are called around each run of packets that arrived together.
+	Hold, Release func()
+	Log           *slog.Logger
 }
 
 // A Transport is a Wire of framed TLS connections. Two servers share one
@@ -61,8 +68,15 @@ func (t *Transport) Write(to domain.ServerID, head, body []byte) {
 		default:
 		}
 	} else if c := t.conns[to-1].Load(); c != nil {
-		c.send(head, body)
+		c.add(head, body)
 		t.BytesSent.Add(int64(len(head) + len(body)))
+	}
+}
+
+// Flush implements Wire.
+func (t *Transport) Flush(to domain.ServerID) {
+	if c := t.conns[to-1].Load(); c != nil {
+		c.flush()
 		t.PacketsSent.Add(1)
 	}
 }
@@ -88,7 +102,7 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func
 	for {
 		select {
 		case packet := <-t.own:
-			t.report(ctx, "itself", receive(t.Self, packet))
+			t.report(ctx, "itself", t.receiveRun(t.Self, packet, nil))
 		case <-ctx.Done():
 			return
 		}
@@ -131,7 +145,7 @@ func sleep(ctx context.Context, d time.Duration) {
 func (t *Transport) serve(ctx context.Context, raw net.Conn, dialled domain.ServerID) error {
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
-	c := &conn{Conn: socket.Wrap(raw.(*net.TCPConn))}
+	c := &conn{Queue: socket.NewQueue(socket.Wrap(raw.(*net.TCPConn)))}
 	c.secure = tls.Server(c, t.AcceptTLS)
 	if dialled != 0 {
 		c.secure = tls.Client(c, t.DialTLS(dialled))
@@ -143,7 +157,6 @@ func (t *Transport) serve(ctx context.Context, raw net.Conn, dialled domain.Serv
 	}
 	raw.SetDeadline(time.Time{})
 
-	c.greeted = true
 	if old := t.conns[id-1].Swap(c); old != nil {
 		old.Close()
 	}
@@ -174,25 +187,79 @@ func (t *Transport) greet(secure *tls.Conn) (domain.ServerID, error) {
 func (t *Transport) keepReading(from domain.ServerID, secure *tls.Conn) error {
 	in := bufio.NewReaderSize(secure, 16<<10)
 	var extended time.Time
-	var length [4]byte
 	for {
 		if now := time.Now(); now.Sub(extended) > deadAfter/4 {
 			extended = now
 			secure.SetReadDeadline(now.Add(deadAfter))
 		}
-		if _, err := io.ReadFull(in, length[:]); err != nil {
+		packet, err := readPacket(in)
+		if err == nil {
+			err = t.receiveRun(from, packet, in)
+		}
+		if err != nil {
 			return err
 		}
-		n := binary.BigEndian.Uint32(length[:])
-		if n > maxPacket {
-			return fmt.Errorf("a packet of %d bytes", n)
-		}
-		packet := make([]byte, n)
-		if _, err := io.ReadFull(in, packet); err != nil {
+	}
+}
+
+// receiveRun passes on a packet, and those that have arrived whole behind it.
+func (t *Transport) receiveRun(from domain.ServerID, packet []byte, in *bufio.Reader) error {
+	if t.Hold != nil {
+		t.Hold()
+		defer t.Release()
+	}
+	for {
+		if err := t.receive(from, packet); err != nil || in == nil || in.Buffered() < 4 {
 			return err
 		}
-		if err := t.receive(from, packet); err != nil {
-			return err
+		if length, _ := in.Peek(4); int(binary.BigEndian.Uint32(length)) > in.Buffered()-4 {
+			return nil
 		}
+		packet, _ = readPacket(in)
+	}
+}
+
+func readPacket(in *bufio.Reader) ([]byte, error) {
+	length, err := in.Peek(4)
+	if err != nil {
+		return nil, err
+	}
+	n := binary.BigEndian.Uint32(length)
+	if n > maxPacket {
+		return nil, fmt.Errorf("a packet of %d bytes", n)
+	}
+	in.Discard(4)
+	packet := make([]byte, n)
+	_, err = io.ReadFull(in, packet)
+	return packet, err
+}
+
+// A conn writes packets from the goroutine that flushes them, and never makes it
+// wait: waking a writer would cost more than the write.
+type conn struct {
+	*socket.Queue
+	secure *tls.Conn // over the queue
+
+	mu     sync.Mutex
+	frames []byte
+}
+
+func (c *conn) add(head, body []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.frames)+c.Backlog() < maxBacklog {
+		c.frames = binary.BigEndian.AppendUint32(c.frames, uint32(len(head)+len(body)))
+		c.frames = append(append(c.frames, head...), body...)
+	}
+}
+
+func (c *conn) flush() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, err := c.secure.Write(c.frames); err != nil {
+		c.Close()
+	}
+	if c.frames = c.frames[:0]; cap(c.frames) > maxKept {
+		c.frames = nil
 	}
 }

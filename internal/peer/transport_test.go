@@ -95,8 +95,8 @@ func TestTransportCarriesPacketsBothWays(t *testing.T) {
 	p := newPair(t)
 	one, two := p.run(1), p.run(2)
 	long := strings.Repeat("long", 1<<18)
-	p.await(p.packets, "1 says hello", func() { one.Write(2, []byte("hel"), []byte("lo")) })
-	p.await(p.packets, "2 says "+long, func() { two.Write(1, nil, []byte(long)) })
+	p.await(p.packets, "1 says hello", func() { one.Write(2, []byte("hel"), []byte("lo")); one.Flush(2) })
+	p.await(p.packets, "2 says "+long, func() { two.Write(1, nil, []byte(long)); two.Flush(1) })
 	p.await(p.packets, "2 says self", func() { two.Write(2, nil, []byte("self")) })
 }
 

@@ -35,6 +35,8 @@ type port struct {
 	self domain.ServerID
 }
 
+func (port) Flush(domain.ServerID) {}
+
 func (s port) Write(to domain.ServerID, head, body []byte) {
 	if packet := slices.Concat(head, body); s.self != s.dead {
 		s.inFlight = append(s.inFlight, func() { s.meshes[to].Receive(s.self, packet, func(d peer.Delivery) { s.deliver(to, d) }) })

@@ -25,11 +25,10 @@ func (s *server) Revoked(t domain.TerminalID) bool           { return s.node.Rev
 
 // Flush sends at once on a quiet path, and lets calls gather on a busy one.
 func (s *server) Flush() {
-	gap := s.pace / 2
-	if s.node.Mesh.FlushPaced(gap) && s.flushDue.CompareAndSwap(false, true) {
-		time.AfterFunc(gap, func() {
+	if s.node.Mesh.FlushPaced() && s.flushDue.CompareAndSwap(false, true) {
+		time.AfterFunc(s.node.Mesh.Gap, func() {
 			s.flushDue.Store(false)
-			s.node.Mesh.Flush()
+			s.Flush()
 		})
 	}
 }

@@ -33,7 +33,6 @@ type server struct {
 	door      *door.Door
 	transport *peer.Transport
 
-	pace     time.Duration
 	flushDue atomic.Bool
 
 	wake   chan struct{}
@@ -92,13 +91,16 @@ func (s *server) assemble(witness *witnessFile) (err error) {
 		},
 	})
 	limits := s.current().Limits
-	s.pace = s.current().Pace
-	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.pace, TLS: s.keeper.DoorTLS(),
+	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, TLS: s.keeper.DoorTLS(),
 		Addresses: func() []string { return s.current().Doors() }, Backend: s, Log: s.Log})
+
+	// All the answers that arrive together for one terminal leave in one write.
+	s.transport.Hold, s.transport.Release = s.door.Hold, s.door.Release
 
 	disk := s.storeOptions()
 	disk.Failed = s.fail
-	s.node, err = node.Open(node.Config{Self: s.self.ID, Topology: s.topology, Limits: limits.Shard, Pace: s.pace,
+	s.node, err = node.Open(node.Config{Self: s.self.ID, Topology: s.topology, Limits: limits.Shard,
+		Pace: s.current().Pace, SharePackets: s.current().SharePackets,
 		Store: disk, Witness: witness, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries,
 		Wake: func() {
@@ -127,17 +129,10 @@ func (s *server) serve(ctx context.Context) error {
 		listeners[i] = l
 		context.AfterFunc(ctx, func() { l.Close() })
 	}
-	go s.transport.Run(ctx, listeners[0], s.receive)
+	go s.transport.Run(ctx, listeners[0], s.node.Receive)
 	go s.door.Serve(listeners[1])
 	go monitor.Serve(ctx, listeners[2], s, s.keeper)
 	return nil
-}
-
-// receive lets a terminal's answers from one packet leave in one write.
-func (s *server) receive(via domain.ServerID, packet []byte) error {
-	s.door.Hold()
-	defer s.door.Release()
-	return s.node.Receive(via, packet)
 }
 
 func (s *server) runReplica(ctx context.Context) error {

@@ -124,6 +124,7 @@ func (c *Cluster) create() error {
 	// Servers that share processors gain more from fewer wake-ups than they lose by waiting.
 	crowded := 3 * time.Millisecond * time.Duration(len(config.Servers)) / time.Duration(runtime.GOMAXPROCS(0))
 	config.Pace = cmp.Or(c.options.Pace, min(max(config.Pace, crowded), 8*time.Millisecond))
+	config.SharePackets = os.Getenv("SHARE") != ""
 	if c.options.Limits != nil {
 		config.Limits = *c.options.Limits
 	}

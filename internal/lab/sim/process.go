@@ -27,6 +27,7 @@ const (
 // stops between two calls of Work, and inside each sync. So time passes while a
 // disk syncs, the door goes on answering, and the power can fail.
 type process struct {
+	unflushed map[domain.ServerID][][]byte
 	*server
 	node    *node.Node // nil until it has opened
 	status  replica.Status
@@ -69,7 +70,7 @@ func (p *process) config() node.Config {
 	}
 	disk := p.storeOptions(errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.useDisk)), log)
 	disk.Failed = p.exit
-	return node.Config{Self: p.id, Topology: w.topology, Limits: w.limits, Pace: w.pace, Store: disk, KeepEntries: w.keepEntries,
+	return node.Config{Self: p.id, Topology: w.topology, Limits: w.limits, Pace: w.pace, SharePackets: w.sharePackets, Store: disk, KeepEntries: w.keepEntries,
 		Witness: testifier{p}, Wire: p, Terminals: p, Clock: p, Wake: p.wake, Log: log,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Observe: func(at domain.Position, entry []byte) {
@@ -244,9 +245,19 @@ func (p *process) Now() time.Duration    { return p.world.now - p.startedAt }
 func (p *process) Wall() domain.WallTime { return domain.WallTime(epoch + p.world.now + p.skew) }
 
 func (p *process) Write(to domain.ServerID, head, body []byte) {
-	if !p.dead {
-		p.world.network.send(p.server, p.world.server(to), slices.Concat(head, body))
+	if p.unflushed == nil {
+		p.unflushed = map[domain.ServerID][][]byte{}
 	}
+	p.unflushed[to] = append(p.unflushed[to], slices.Concat(head, body))
+}
+
+func (p *process) Flush(to domain.ServerID) {
+	for _, packet := range p.unflushed[to] {
+		if !p.dead {
+			p.world.network.send(p.server, p.world.server(to), packet)
+		}
+	}
+	delete(p.unflushed, to)
 }
 
 func (p *process) Invite(to domain.TerminalID, invitation *domain.Invitation) {

@@ -107,7 +107,7 @@ func (p *process) submit(a *attempt, done func(call.Answer)) {
 		a.judge(answer)
 		done(answer)
 	})
-	if p.node.Mesh.FlushPaced(w.pace / 2) {
+	if p.node.Mesh.FlushPaced() {
 		p.after(w.pace/2, p.node.Mesh.Flush)
 	}
 }

@@ -25,6 +25,7 @@ type shape struct {
 	latency          time.Duration // of a packet, at least
 	syncTime         time.Duration // of an fsync, at least
 	pace             time.Duration
+	sharePackets     bool
 	limits           domain.ShardLimits
 }
 
