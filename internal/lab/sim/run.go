@@ -36,7 +36,9 @@ type Result struct {
 // Run simulates the cluster, the load and the faults that a seed stands for. It tells the story to trace, unless that is nil.
 func Run(seed uint64, trace io.Writer) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
-	w := newWorld(rng, randomShape(rng), trace)
+	shape := randomShape(rng)
+	shape.sharePackets = seed%3 == 0
+	w := newWorld(rng, shape, trace)
 	w.note("%+v", w.shape)
 	w.play()
 	result := Result{w.failure, w.digest.Sum64(), w.counts}
@@ -47,10 +49,9 @@ func Run(seed uint64, trace io.Writer) Result {
 func randomShape(rng *rand.Rand) shape {
 	choose := func(from ...int) int { return from[rng.IntN(len(from))] }
 	s := shape{shards: choose(1, 2, 2, 3, 3), replicas: choose(1, 3, 3, 3, 3, 5), keepEntries: uint64(choose(8, 30, 200)),
-		pace:         time.Duration(choose(0, 1, 2, 5)) * time.Millisecond,
-		sharePackets: seed%3 == 0,
-		latency:      time.Duration(choose(100, 1000, 8000)) * time.Microsecond,
-		syncTime:     time.Duration(choose(100, 1000, 4000)) * time.Microsecond, limits: domain.DefaultLimits().Shard}
+		pace:     time.Duration(choose(0, 1, 2, 5)) * time.Millisecond,
+		latency:  time.Duration(choose(100, 1000, 8000)) * time.Microsecond,
+		syncTime: time.Duration(choose(100, 1000, 4000)) * time.Microsecond, limits: domain.DefaultLimits().Shard}
 	s.limits.MaxVoteTimeout, s.limits.MaxLease, s.limits.MaxHold = maxVoteTimeout, maxLease, maxLease
 	if choose(0, 0, 0, 1) == 1 {
 		s.limits.OpenPayments, s.limits.InvitationsPerVoter, s.limits.WaitersPerResource = 16, 4, 4
