@@ -2,6 +2,7 @@ package commit
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/codec"
@@ -139,6 +140,11 @@ func (p *Payment) byShard(set items) iter.Seq2[domain.ShardID, items] {
 }
 
 func (p *Payment) legs(set items) (legs []domain.Leg) {
+	set &= 1<<len(p.Terms.Legs) - 1
+	if bits.OnesCount32(uint32(set)) == 1 { // the usual case needs no copy
+		i := bits.TrailingZeros32(uint32(set))
+		return p.Terms.Legs[i : i+1 : i+1]
+	}
 	for i, leg := range p.Terms.Legs {
 		if set.has(i) {
 			legs = append(legs, leg)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/codec"
@@ -40,10 +41,13 @@ type Fence struct {
 // A Digest stands for one id with one set of terms.
 type Digest [sha256.Size]byte
 
+var digestCoders = sync.Pool{New: func() any { return new(codec.Coder) }}
+
 // Digest returns the digest of the terms under an id.
 func (t *Terms) Digest(id PaymentID) Digest {
-	var space [256]byte
-	c := codec.Writer(space[:0])
+	c := digestCoders.Get().(*codec.Coder)
+	defer digestCoders.Put(c)
+	c.Reset(c.Buffer()[:0])
 	id.Code(c)
 	t.Code(c)
 	return sha256.Sum256(c.Buffer())

@@ -29,7 +29,8 @@ type accounts struct {
 	count  int
 	// An open-addressed index, at most three quarters full. Nearly every look-up
 	// misses the processor's caches, and this takes one miss where a map takes three.
-	index []indexSlot
+	index  []indexSlot
+	warmed uint64 // keeps the compiler from dropping Warm's reads
 }
 
 type indexSlot struct {
@@ -90,4 +91,29 @@ func (s *accounts) insert(slot indexSlot) {
 		i = (i + 1) & (len(s.index) - 1)
 	}
 	s.index[i] = slot
+}
+
+// Warm brings accounts into the processor's cache. Their misses then overlap,
+// instead of each stalling the payment that needs it.
+func (s *accounts) Warm(ids []domain.AccountID) {
+	if s.count == 0 {
+		return
+	}
+	for _, id := range ids {
+		s.warmed += uint64(s.index[s.home(hashOf(id))].place)
+	}
+	for _, id := range ids {
+		if place := s.likelyPlace(hashOf(id)); place >= 0 {
+			a := s.at(place)
+			s.warmed += uint64(a.id) + a.lastPosting
+		}
+	}
+}
+
+func (s *accounts) likelyPlace(hash uint32) int {
+	i := s.home(hash)
+	for s.index[i].place != 0 && s.index[i].hash != hash {
+		i = (i + 1) & (len(s.index) - 1)
+	}
+	return int(s.index[i].place) - 1
 }

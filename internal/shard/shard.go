@@ -63,7 +63,12 @@ type Shard struct {
 	revoked map[domain.TerminalID]bool
 	local   []commit.Message // to this shard itself
 	results []Result
-	coder   codec.Coder
+
+	// Scratch space.
+	arrived  []commit.Message
+	accounts []domain.AccountID
+	reader   *codec.Coder
+	coder    codec.Coder
 }
 
 var shardKey = rows.Globals.Key('s')
@@ -76,7 +81,7 @@ func (s *Shard) Code(c *codec.Coder) {
 
 // Load returns the shard that is on disk. An empty disk holds a new shard.
 func Load(self domain.ShardID, topology *domain.Topology, disk rows.Disk) *Shard {
-	s := &Shard{journal: rows.NewJournal(disk), revoked: map[domain.TerminalID]bool{}}
+	s := &Shard{journal: rows.NewJournal(disk), revoked: map[domain.TerminalID]bool{}, reader: codec.Reader(nil)}
 	s.Env = commit.Env{Self: self, Topology: topology, Links: links{s}}
 	s.journal.Get(shardKey, s)
 	s.Ledger = ledger.Load(s.journal)
@@ -132,10 +137,15 @@ func (s *Shard) Apply(e *Entry) []Result {
 
 	for _, batch := range e.Batches {
 		for _, body := range s.Ends.Receive(batch) {
-			s.deliver(decodeMessage(body))
-			s.drainLocal()
+			s.arrived = append(s.arrived, s.decode(body))
 		}
 	}
+	s.warm(e.Calls)
+	for _, m := range s.arrived {
+		s.deliver(m)
+		s.drainLocal()
+	}
+	s.arrived = reset(s.arrived)
 	for _, c := range e.Calls {
 		s.results = append(s.results, s.execute(c))
 		s.drainLocal()
@@ -184,9 +194,31 @@ func (s *Shard) drainLocal() {
 	s.local = reset(s.local)
 }
 
-func decodeMessage(body []byte) (m commit.Message) {
-	c := codec.Reader(body)
-	if commit.Messages.Code(c, &m); c.Err() != nil {
+// warm tells the ledger which accounts this entry is likely to touch.
+func (s *Shard) warm(calls []call.Call) {
+	accounts := s.accounts[:0]
+	for _, m := range s.arrived {
+		if decision, ok := m.(*commit.Decision); ok {
+			for _, credit := range decision.Credits {
+				accounts = append(accounts, credit.Account)
+			}
+		}
+	}
+	for _, c := range calls {
+		switch r := c.Request.(type) {
+		case *call.Pay:
+			accounts = append(accounts, r.ID.Anchor)
+		case *call.Vote:
+			accounts = append(accounts, r.ID.Anchor)
+		}
+	}
+	s.Ledger.Warm(accounts)
+	s.accounts = accounts
+}
+
+func (s *Shard) decode(body []byte) (m commit.Message) {
+	s.reader.Reset(body)
+	if commit.Messages.Code(s.reader, &m); s.reader.Err() != nil {
 		panic(fmt.Sprintf("shard: another shard sent %x", body))
 	}
 	return m

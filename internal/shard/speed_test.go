@@ -1,0 +1,74 @@
+package shard_test
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/codec"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/link"
+	"github.com/tollgate-clearing/tollgate/internal/rows"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+// BenchmarkPayment is what a follower of each shard does, between its log and its
+// disk, for a payment with one voter, a merchant and a fee among 5 million accounts.
+func BenchmarkPayment(b *testing.B) {
+	const accounts, merchants, batch = 5_000_000, 200_000, 128
+	topology, euro := domain.NewTopology([]domain.ShardID{0, 1, 2, 3}), domain.CurrencyOf("EUR")
+	shards, entries := make([]*shard.Shard, 4), make([]shard.Entry, 4)
+	for i := range shards {
+		shards[i] = shard.Load(domain.ShardID(i), topology, rows.Memory{})
+		run := domain.AccountRun{First: 1, Count: accounts, AccountSettings: domain.AccountSettings{Owner: 1, Currency: euro, Opening: 1e12}}
+		shards[i].Apply(&shard.Entry{Limits: new(domain.DefaultLimits().Shard), Calls: []call.Call{{Request: &call.OpenAccounts{Runs: []domain.AccountRun{run}}}}})
+	}
+	var votes []call.Call
+	add := func(c call.Call) { e := &entries[c.Request.Shard(topology)]; e.Calls = append(e.Calls, c) }
+	b.ReportAllocs()
+	b.ResetTimer()
+	for round := range (b.N + batch - 1) / batch {
+		b.StopTimer()
+		now := domain.Stamp{Lease: domain.LeaseTime(round) * 4e6, Wall: 1.8e18 + domain.WallTime(round)*4e6}
+		for _, vote := range votes {
+			add(vote)
+		}
+		votes = votes[:0]
+		for range batch {
+			proposer, voter := domain.Terminal(1, 1+rand.Uint32N(1e5)), domain.Terminal(2, 1+rand.Uint32N(1e5))
+			payer, merchant := domain.AccountID(merchants+2+rand.IntN(accounts-merchants-2)), domain.AccountID(2+rand.IntN(merchants))
+			pay := &call.Pay{ID: domain.PaymentID{Anchor: payer}, Terms: domain.Terms{Voters: []domain.TerminalID{voter},
+				Legs: []domain.Leg{{Account: payer, Amount: -100, Currency: euro}, {Account: merchant, Amount: 99, Currency: euro}, {Account: 1, Amount: 1, Currency: euro}}}}
+			binary.BigEndian.PutUint64(pay.ID.Key[:], uint64(now.Wall/1e6)<<16)
+			binary.BigEndian.PutUint64(pay.ID.Key[8:], rand.Uint64())
+			pay.Check(proposer)
+			for i, leg := range pay.Terms.Legs {
+				if topology.ShardOfAccount(leg.Account) != topology.ShardOfAccount(payer) {
+					pay.Certain |= 1 << i
+				}
+			}
+			add(call.Call{Caller: proposer, Request: pay})
+			votes = append(votes, call.Call{Caller: voter, Request: &call.Vote{ID: pay.ID, Digest: pay.Terms.Digest(pay.ID), Yes: true}})
+		}
+		var encoded [4][]byte
+		for i, s := range shards {
+			e := &entries[i]
+			for _, other := range shards {
+				first, last := s.Ends.Applied(other.Self)+1, other.Ends.Last(s.Self)
+				e.Batches = append(e.Batches, link.Batch{From: other.Self, First: first, Messages: other.Ends.Unacknowledged(s.Self, first, last)})
+				e.Acks = append(e.Acks, link.Ack{From: other.Self, Through: other.Ends.Applied(s.Self)})
+			}
+			e.Stamp = now
+			encoded[i], *e = codec.Append(nil, e), shard.Entry{}
+		}
+		b.StartTimer()
+		for i, s := range shards {
+			var e shard.Entry
+			rows.Decode(nil, encoded[i], &e)
+			if s.Apply(&e); round%128 == 0 {
+				s.Checkpoint(nowhere{})
+			}
+		}
+	}
+}
