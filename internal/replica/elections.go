@@ -87,7 +87,7 @@ func (r *Replica) tickElections(now time.Duration) {
 		return
 	}
 	for range min(missed+1, leaderLease/tick) {
-		//lint:ignore SA1019 It is the one way to let a leader's lease run out without campaigning.
+		// This is the one way to let a leader's lease run out without campaigning.
 		r.raft.TickQuiesced()
 	}
 	switch {

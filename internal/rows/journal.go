@@ -6,13 +6,14 @@ import "github.com/tollgate-clearing/tollgate/internal/codec"
 type Live interface {
 	codec.Value
 	AppendKey([]byte) []byte
-	mark() *Mark
+	JournalMark() *Mark
 }
 
 // A Mark is the journal's note on a live row.
 type Mark struct{ dirty, saved, gone bool }
 
-func (m *Mark) mark() *Mark { return m }
+// JournalMark is for the journal alone.
+func (m *Mark) JournalMark() *Mark { return m }
 
 // A Journal gathers the changes since the last checkpoint. Most open work comes
 // and goes between two checkpoints, and so never reaches the disk.
@@ -39,7 +40,7 @@ func (j *Journal) Disk() Disk { return j.disk }
 
 // Touch notes that a live row is new or has changed.
 func (j *Journal) Touch(row Live) {
-	if m := row.mark(); !m.dirty {
+	if m := row.JournalMark(); !m.dirty {
 		m.dirty = true
 		j.dirty = append(j.dirty, row)
 	}
@@ -48,7 +49,7 @@ func (j *Journal) Touch(row Live) {
 // Drop notes that a live row is gone for good.
 func (j *Journal) Drop(row Live) {
 	j.Touch(row)
-	row.mark().gone = true
+	row.JournalMark().gone = true
 }
 
 // Put writes a row of history.
@@ -95,7 +96,7 @@ func (j *Journal) Write(w Writer, key []byte, v codec.Value) { w.Set(key, j.enco
 // be readable from the disk.
 func (j *Journal) Checkpoint(w Writer) {
 	for _, row := range j.dirty {
-		m := row.mark()
+		m := row.JournalMark()
 		switch {
 		case !m.gone:
 			j.key = row.AppendKey(j.key[:0])

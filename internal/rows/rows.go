@@ -76,7 +76,7 @@ func Load[T any, P interface {
 		row := new(T)
 		Decode(key, value, P(row))
 		if live, ok := any(row).(Live); ok {
-			live.mark().saved = true
+			live.JournalMark().saved = true
 		}
 		visit(row)
 	})
