@@ -21,9 +21,11 @@ const (
 	// A vote or release for an invented id has cost a shard, and counts as this many refusals.
 	inventionCost    = 100
 	maxInventionDebt = 2 * time.Second
-	// For gatherUntil after a refusal, a caller's connections are read every gatherFor.
-	gatherFor   = 25 * time.Millisecond
-	gatherUntil = 250 * time.Millisecond
+	// A caller that is told to stay away is read after pauses of that time over
+	// gatherShare, but at most maxGather, until it has not been refused for gatherUntil.
+	gatherShare = 10
+	maxGather   = 200 * time.Millisecond
+	gatherUntil = time.Second
 	// maxReceiving is how many plain calls of one caller are read at once. The
 	// others hold no more than their flow-control windows.
 	maxReceiving = 8
@@ -48,6 +50,7 @@ type caller struct {
 	bytes     bucket
 	refusals  bucket
 	refusedAt time.Duration
+	gather    time.Duration // the pause between reads since then
 	passes    passes
 }
 
@@ -80,10 +83,10 @@ func (c *caller) chargeRead(bytes int, now time.Duration) time.Duration {
 
 // chargeRefusals returns how long a stream must go unread. Refusing costs the
 // door too, so a caller that ignores refusals is made to wait for them.
-func (c *caller) chargeRefusals(n int, now time.Duration) time.Duration {
+func (c *caller) chargeRefusals(n int, retryAfter, now time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.refusedAt = now
+	c.refusedAt, c.gather = now, min(retryAfter/gatherShare, maxGather)
 	return c.refusals.take(n, c.refusalRate(), now)
 }
 
@@ -109,10 +112,10 @@ func (c *caller) refusalRate() int { return max(c.limits.RequestsPerSecond/refus
 func (c *caller) readPause(now time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.refusedAt == 0 || now-c.refusedAt > gatherUntil {
+	if now-c.refusedAt > gatherUntil {
 		return 0
 	}
-	return gatherFor
+	return c.gather
 }
 
 // connect files a connection under its caller.

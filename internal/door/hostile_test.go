@@ -253,7 +253,7 @@ func TestInventedVotesSlowOnlyACallerThatIsBeingRefused(t *testing.T) {
 	if pause := c.readPause(r.door.now()); pause != 0 {
 		t.Errorf("it is read only every %v, though nothing was refused", pause)
 	}
-	if debt := c.chargeRefusals(1, began); debt < time.Second/2 {
+	if debt := c.chargeRefusals(1, 0, began); debt < time.Second/2 {
 		t.Errorf("its first refusal costs it only %v", debt)
 	}
 }

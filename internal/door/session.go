@@ -3,6 +3,7 @@ package door
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -105,7 +106,7 @@ func (s *session) take() {
 	}
 
 	s.out.expect(len(s.batch.asks))
-	refused := 0
+	refused, retryAfter := 0, time.Duration(0)
 	d.Hold()
 	for _, a := range s.batch.asks {
 		if a.problem == nil {
@@ -113,7 +114,7 @@ func (s *session) take() {
 		}
 		if a.problem != nil {
 			s.out.respond(response{a.tag, 1, a.problem})
-			refused++
+			refused, retryAfter = refused+1, max(retryAfter, a.problem.RetryAfter)
 		}
 	}
 	if refused < len(s.batch.asks) {
@@ -121,6 +122,6 @@ func (s *session) take() {
 	}
 	d.Release()
 	if refused > 0 {
-		sleep(s.carrier.Context(), c.chargeRefusals(refused, now))
+		sleep(s.carrier.Context(), c.chargeRefusals(refused, retryAfter, now))
 	}
 }

@@ -1,6 +1,7 @@
 package door
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -18,6 +19,7 @@ const (
 	roundSamples = 4
 	// A round that finds too few samples for this long says nothing of a queue.
 	roundTimeout = 3 * time.Second
+	bestHalfLife = 10 * time.Second
 	// maxBase is the longest delay that is put down to distance.
 	maxBase = 250 * time.Millisecond
 
@@ -35,7 +37,7 @@ const (
 	doorCapacity = 1 << 19
 
 	retrySoon = 100 * time.Millisecond
-	retryLate = 2 * time.Second
+	retryLate = 3 * time.Second
 )
 
 // A rank says how soon a request is shed.
@@ -73,6 +75,7 @@ type window struct {
 	size, inFlight int
 	base           time.Duration // the delay with no queue
 	retryAfter     time.Duration
+	best           float64 // the highest recent rate of answers, a second
 	// Requests sent before the last cut are not looked at, so that one queue is not answered for twice.
 	cutAt time.Duration
 	round
@@ -83,6 +86,7 @@ type round struct {
 	began          time.Duration
 	first          sample
 	quick, slow    int
+	answers        int           // also those that are no evidence of a queue
 	least, total   time.Duration // of the delays
 	served         float64       // the sum of the rates, in requests a second, that slow samples show
 	admitted, shed int
@@ -156,7 +160,7 @@ func (s *shedder) observe(shard domain.ShardID, latest sample) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	w, delay := &s.windows[shard], latest.delay()
-	w.base = min(w.base, delay)
+	w.base, w.answers = min(w.base, delay), w.answers+1
 	slow := delay > w.target()
 	if latest.sent < w.cutAt || slow && latest.mayHaveWaited {
 		return
@@ -197,6 +201,8 @@ func (w *window) target() time.Duration { return queueTarget + 2*w.base }
 
 func (w *window) endRound(last sample, most int) {
 	size, queued := w.size, w.slow > 3*w.quick
+	length := (last.answered - w.began).Seconds()
+	w.best = max(float64(w.answers)/length, w.best*math.Exp2(-length/bestHalfLife.Seconds()))
 	switch {
 	case queued && w.first.delay()-last.delay() > (last.answered-w.first.answered)/4:
 		// The queue is going by itself, as it does after an election.
@@ -207,8 +213,10 @@ func (w *window) endRound(last sample, most int) {
 		// This door has nothing to take out of the queue, if there is one.
 	case queued:
 		// One member fills half a window, and many fill it all.
-		enough := 1.5 * w.served / float64(w.slow) * w.target().Seconds()
-		size, w.cutAt = min(int(enough), size-size/8), last.answered
+		enough := min(int(1.5*w.served/float64(w.slow)*w.target().Seconds()), size-size/8)
+		// A server that is short of CPU is slow however little is sent, so a window
+		// that followed the delay alone would close. It keeps room for its recent best.
+		size, w.cutAt = min(max(enough, int(w.best*queueTarget.Seconds())), size), last.answered
 	case w.slow > w.quick:
 		// The evidence is mixed.
 	case w.total/time.Duration(w.quick+w.slow) < w.target()/2 || w.slow == 0 && w.shed == 0:

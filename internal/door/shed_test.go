@@ -21,6 +21,8 @@ type scene struct {
 	load func(time.Duration) (light, heavy float64)
 	// The shard does nothing for stallFor from stallAt, as in an election.
 	stallAt, stallFor time.Duration
+	// From starvedAt, if set, every answer takes 300 ms more, however short the queue.
+	starvedAt time.Duration
 }
 
 // A tally covers the requests that were sent in one second.
@@ -77,7 +79,11 @@ func (s scene) run(seconds int) []tally {
 		if free > s.stallAt && free < s.stallAt+s.stallFor {
 			free = s.stallAt + s.stallFor
 		}
-		sent, delay := now, min(free+s.distance-now, 2*time.Second)
+		sent, delay := now, free+s.distance-now
+		if s.starvedAt > 0 && now > s.starvedAt {
+			delay += 300 * time.Millisecond
+		}
+		delay = min(delay, 2*time.Second)
 		t.delays = append(t.delays, delay)
 		if delay < 2*time.Second {
 			t.useful++
@@ -213,5 +219,13 @@ func TestDrownedShardComesUpAgain(t *testing.T) {
 	tallies := scene{doors: 12, capacity: 1000, stallFor: 2 * time.Second, load: func(time.Duration) (float64, float64) { return 10, 0 }}.run(60)
 	if late := total(tallies[50:]); late.useful < 8000 {
 		t.Errorf("%d useful answers in the last 10 s, of a possible 10,000", late.useful)
+	}
+}
+
+func TestDelayThatSheddingCannotCureDoesNotCloseTheWindow(t *testing.T) {
+	tallies := scene{doors: 3, capacity: 5000, starvedAt: 3 * time.Second, load: func(time.Duration) (float64, float64) { return 3, 0 }}.run(13)
+	useful := total(tallies[8:]).useful / 5
+	if t.Logf("%d a second", useful); useful < 600 {
+		t.Errorf("only %d useful answers a second", useful)
 	}
 }
