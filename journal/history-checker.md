@@ -52,3 +52,18 @@ anything called late.
   the tokens. Tokens are now checked first, and nothing else is said of a resource on which they fall.
 - A script for the final reader showed a credit and then answered "pending". I had meant it as a correct cluster. The checker
   was right to object.
+
+## What real servers corrected
+
+The five lease drills passed at once, which proved little: the reference mix seldom reads an account that was just paid.
+So I wrote the melee drill. It found one bug in the server and two false alarms in the checker.
+
+- **Server.** A proposer's yes with a digest of 32 zeros passed for a digest left out, and captured the payment. The
+  door's hand-written decoder had the same hole, and the drill found that too.
+- **Checker.** I took "prepared only once its signer has said yes" to cover a proposer that votes later. Authorising is
+  meant to hold the money, so that hold can be older than a lease and be captured during it.
+- **Checker.** A waiter can be granted unseen, find its own token by Inspect, and release it. It is then rightly told that it
+  does not wait. I had thought of this and dismissed it as too rare. It came up twice in the first run that tried it.
+
+The first melee missed three of six planted bugs in one run, because faults left it only 300 to 400 leases. With more locks, three
+loops for each terminal and five calm seconds it has about 1,800. docs/checker.md says what it catches now.
