@@ -49,6 +49,7 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	useHugePages()
 	witness, err := openWitness(b.Witness, b.keeper.Cluster(), b.self.ID)
 	if err != nil {
 		return err
