@@ -9,9 +9,9 @@ import (
 // Checkpoints copy the machine's changes into the store, flushes make them
 // durable, and the log is cut behind the flushes. None of it is waited for by any answer.
 const (
-	checkpointEvery = 500 * time.Millisecond
-	enoughPending   = 8192
-	maxPending      = 16 * enoughPending
+	checkpointEvery = time.Second
+	enoughPending   = 16_384
+	maxPending      = 8 * enoughPending
 	// flushEvery bounds how much of the log a restart applies again.
 	flushEvery = 30 * time.Second
 	// A follower that is catching up holds the log back, up to this many times KeepEntries.

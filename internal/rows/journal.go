@@ -10,7 +10,10 @@ type Live interface {
 }
 
 // A Mark is the journal's note on a live row.
-type Mark struct{ dirty, saved, gone bool }
+type Mark struct {
+	dirty       int32 // its place in the journal's list, from 1
+	saved, gone bool
+}
 
 // JournalMark is for the journal alone.
 func (m *Mark) JournalMark() *Mark { return m }
@@ -18,16 +21,22 @@ func (m *Mark) JournalMark() *Mark { return m }
 // A Journal gathers the changes since the last checkpoint. Most open work comes
 // and goes between two checkpoints, and so never reaches the disk.
 type Journal struct {
-	disk  Disk
-	dirty []Live
+	disk   Disk
+	dirty  []Live // nil where a row has come and gone
+	passed int    // how many of those
 
 	// History written since the last checkpoint, and before that: the last
 	// checkpoint may still be on its way to the disk.
 	fresh, saving map[string][]byte
-	order         []string // fresh's keys
+	written       []keyValue // to fresh, in order
 
 	coder codec.Coder
 	key   []byte
+}
+
+type keyValue struct {
+	key   string
+	value []byte
 }
 
 // NewJournal returns a journal of changes to disk.
@@ -40,25 +49,26 @@ func (j *Journal) Disk() Disk { return j.disk }
 
 // Touch notes that a live row is new or has changed.
 func (j *Journal) Touch(row Live) {
-	if m := row.JournalMark(); !m.dirty {
-		m.dirty = true
+	if m := row.JournalMark(); m.dirty == 0 {
 		j.dirty = append(j.dirty, row)
+		m.dirty = int32(len(j.dirty))
 	}
 }
 
 // Drop notes that a live row is gone for good.
 func (j *Journal) Drop(row Live) {
 	j.Touch(row)
-	row.JournalMark().gone = true
+	m := row.JournalMark()
+	if m.gone = true; !m.saved {
+		j.dirty[m.dirty-1] = nil
+		j.passed++
+	}
 }
 
 // Put writes a row of history.
 func (j *Journal) Put(key []byte, v codec.Value) {
-	k := string(key)
-	if _, again := j.fresh[k]; !again {
-		j.order = append(j.order, k)
-	}
-	j.fresh[k] = append([]byte(nil), j.encode(v)...)
+	row := keyValue{string(key), append([]byte(nil), j.encode(v)...)}
+	j.fresh[row.key], j.written = row.value, append(j.written, row)
 }
 
 // Get reads a row of history into v, and reports whether there is one.
@@ -96,30 +106,30 @@ func (j *Journal) Write(w Writer, key []byte, v codec.Value) { w.Set(key, j.enco
 // be readable from the disk.
 func (j *Journal) Checkpoint(w Writer) {
 	for _, row := range j.dirty {
-		m := row.JournalMark()
-		switch {
-		case !m.gone:
-			j.key = row.AppendKey(j.key[:0])
-			j.Write(w, j.key, row)
-		case m.saved:
-			j.key = row.AppendKey(j.key[:0])
-			w.Delete(j.key)
+		if row == nil {
+			continue
 		}
-		m.dirty, m.saved = false, true
+		m := row.JournalMark()
+		if j.key = row.AppendKey(j.key[:0]); m.gone {
+			w.Delete(j.key)
+		} else {
+			j.Write(w, j.key, row)
+		}
+		m.dirty, m.saved = 0, true
 	}
-	for _, k := range j.order {
-		j.key = append(j.key[:0], k...)
-		w.Set(j.key, j.fresh[k])
+	for _, row := range j.written {
+		j.key = append(j.key[:0], row.key...)
+		w.Set(j.key, row.value)
 	}
 	clear(j.dirty)
-	clear(j.order)
+	clear(j.written)
 	clear(j.saving)
-	j.dirty, j.order = j.dirty[:0], j.order[:0]
+	j.dirty, j.passed, j.written = j.dirty[:0], 0, j.written[:0]
 	j.fresh, j.saving = j.saving, j.fresh
 }
 
 // Pending returns how many rows the next checkpoint will look at.
-func (j *Journal) Pending() int { return len(j.dirty) + len(j.order) }
+func (j *Journal) Pending() int { return len(j.dirty) - j.passed + len(j.written) }
 
 func (j *Journal) encode(v codec.Value) []byte {
 	j.coder.Reset(j.coder.Buffer()[:0])

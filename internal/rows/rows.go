@@ -82,7 +82,7 @@ func Load[T any, P interface {
 	})
 }
 
-// A Writer takes one checkpoint's changes. It copies what it is given.
+// A Writer takes one checkpoint's changes. It copies what it is given, and the last change to a key counts.
 type Writer interface {
 	Set(key, value []byte)
 	Delete(key []byte)

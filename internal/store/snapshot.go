@@ -125,9 +125,9 @@ func (a *Arrival) Add(chunk []byte, checksum uint32) bool {
 	if crc32.Checksum(chunk, castagnoli) != checksum {
 		return false
 	}
-	batch := a.db.NewBatch()
-	a.After = EachRow(chunk, batchWriter{batch}.Set)
-	a.store.check("write a snapshot", errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
+	var arrived changes
+	a.After = EachRow(chunk, arrived.Set)
+	a.store.check("write a snapshot", arrived.commit(a.db))
 	return true
 }
 

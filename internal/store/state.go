@@ -20,6 +20,7 @@ type State struct {
 	db    *pebble.DB
 	open  map[*View]bool
 
+	changes  changes // of the last Save
 	applied  domain.Position
 	saving   chan error      // of the last Save, until it is known to be done
 	durable  uint64          // the applied index that a crash would leave, at least
@@ -91,15 +92,15 @@ func prefixEnd(prefix []byte) []byte {
 // writes them in the background: they are readable by the time of the next Save.
 func (s *State) Save(applied domain.Position, changes func(rows.Writer)) {
 	s.settle()
-	batch := s.db.NewBatch()
-	changes(batchWriter{batch})
-	batch.Set(appliedKey, codec.Append(nil, &applied), nil)
+	s.changes.reset()
+	changes(&s.changes)
+	s.changes.Set(appliedKey, codec.Append(nil, &applied))
 	s.applied, s.saving = applied, make(chan error, 1)
 	write := func(done chan<- error) {
 		var err error
 		defer func() { done <- err }()
 		defer Recover(&err)
-		err = errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+		err = s.changes.commit(s.db)
 	}
 	if s.store.Inline {
 		write(s.saving)
@@ -118,12 +119,6 @@ func (s *State) settle() {
 		s.store.check("write rows", <-saving)
 	}
 }
-
-// A batchWriter cannot fail: a batch without an index only appends to memory.
-type batchWriter struct{ batch *pebble.Batch }
-
-func (w batchWriter) Set(key, value []byte) { w.batch.Set(key, value, nil) }
-func (w batchWriter) Delete(key []byte)     { w.batch.Delete(key, nil) }
 
 // fill writes any number of rows, not atomically.
 func (s *State) fill(with func(rows.Writer) error) error { return with(directWriter{s}) }
