@@ -56,7 +56,7 @@ func TestARefusalAfterACopyThatMayHaveCountedIsUnknown(t *testing.T) {
 	s.end()
 }
 
-// queue waits for a lease as a client does, and keeps its last attempt's time and answer.
+// A queuer waits for a lease as a client does, and keeps its last attempt's time and answer.
 type queuer struct {
 	sentAt time.Duration
 	lease  *domain.Lease

@@ -16,7 +16,7 @@ type fault struct {
 	do   func(*nemesis, *server) (undo func())
 }
 
-// lasting are the faults that a shard of three must work through, however long one lasts.
+// lasting are the faults that a replicated shard must work through, however long one lasts.
 var lasting = []fault{
 	{"isolation", func(n *nemesis, s *server) func() { return n.network.isolate(s) }},
 	{"cut from its shard", func(n *nemesis, s *server) func() { return n.network.cut(only(s), n.replicasOf(s.shard)) }},

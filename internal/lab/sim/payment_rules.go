@@ -116,6 +116,13 @@ func (r *paymentRules) asking(id domain.PaymentID) func(call.Answer) {
 	}
 }
 
+// invited judges an invitation. Terms that may yet be refused must not be shown to a voter.
+func (r *paymentRules) invited(i *domain.Invitation) {
+	if p := r.payment(i.ID); !p.proposed || p.digest != i.Digest || p.digest != i.Terms.Digest(i.ID) {
+		r.world.fail("refusals", "a voter was invited to %v on terms that are not logged", i.ID)
+	}
+}
+
 // told judges an outcome that a terminal is given.
 func (r *paymentRules) told(said *domain.Payment) {
 	if said.State == domain.Pending {

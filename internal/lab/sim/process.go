@@ -261,6 +261,7 @@ func (p *process) Flush(to domain.ServerID) {
 }
 
 func (p *process) Invite(to domain.TerminalID, invitation *domain.Invitation) {
+	p.world.oracle.payments.invited(invitation)
 	if t := p.world.terminal(to); t != nil && t.listensAt == p && t.invited != nil {
 		p.world.after(p.world.latency, func() { t.invited(invitation) })
 	}
