@@ -30,6 +30,11 @@ func (m *Mesh) Flush() { m.flush(m.order, false) }
 // FlushShard sends what is queued for this shard's replicas.
 func (m *Mesh) FlushShard() { m.flush(m.topology.Replicas(m.topology.ShardOfServer(m.self)), false) }
 
+// Hurry sends what is queued for one server, however busy the path.
+func (m *Mesh) Hurry(to domain.ServerID) {
+	m.flush([]domain.ServerID{to, m.route(to, m.clock.Now())}, false)
+}
+
 // FlushPaced is Flush, except on paths that have lately been flushed more often
 // than once a Gap. It reports whether anything was left to gather there.
 func (m *Mesh) FlushPaced() (left bool) { return m.flush(m.order, true) }

@@ -80,6 +80,11 @@ func New(topology *domain.Topology, clock domain.Clock, mesh *peer.Mesh, termina
 func (r *Router) Submit(c call.Call, done func(call.Answer)) {
 	if problem := r.submit(c, done); problem != nil {
 		done(problem)
+	} else if _, release := c.Request.(*call.Release); release {
+		// A queue moves one place for each release, so a moment's gathering would slow all of it.
+		if leader := r.mesh.Leader(c.Request.Shard(r.topology)).Server; leader != 0 {
+			r.mesh.Hurry(leader)
+		}
 	}
 }
 
