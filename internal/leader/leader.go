@@ -68,26 +68,25 @@ type Leader struct {
 
 	// Lease time is the monotonic clock plus offset. It goes on from the last
 	// entry, so the time between leaders is lost: no election shortens a lease.
-	offset       time.Duration
-	stamped      domain.LeaseTime // of the last entry proposed
-	pace         pacer
-	next         round
-	urgent       bool     // next has something that should not wait for a tick
-	handover     bool     // a release is queued that a waiter may be waiting for
-	inFlight     []*round // oldest first
-	queues       queues
-	voting       map[ballot]bool // votes that are queued or in flight
-	links        []linkState     // by shard
-	presence     presence
-	known        knowledge
-	invitedEarly map[ballot]bool
-	held         timers.Queue[*ask]
-	arrivals     uint64
-	onPayment    map[domain.PaymentID]*ask // held asks, chained
-	onLease      map[lease.Key]*ask
-	waiters      map[lease.Key]domain.LeaseTime // when each was last heard from
-	sweptAt      domain.LeaseTime
-	briskTill    domain.LeaseTime // see queueMoving
+	offset    time.Duration
+	stamped   domain.LeaseTime // of the last entry proposed
+	pace      pacer
+	next      round
+	urgent    bool     // next has something that should not wait for a tick
+	handover  bool     // a release is queued that a waiter may be waiting for
+	inFlight  []*round // oldest first
+	queues    queues
+	voting    map[ballot]bool // votes that are queued or in flight
+	links     []linkState     // by shard
+	presence  presence
+	known     knowledge
+	held      timers.Queue[*ask]
+	arrivals  uint64
+	onPayment map[domain.PaymentID]*ask // held asks, chained
+	onLease   map[lease.Key]*ask
+	waiters   map[lease.Key]domain.LeaseTime // when each was last heard from
+	sweptAt   domain.LeaseTime
+	briskTill domain.LeaseTime // see queueMoving
 }
 
 // A round is an entry and what waits for it to be applied.
@@ -105,7 +104,7 @@ type round struct {
 func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l := &Leader{Config: cfg, shard: s, term: term,
 		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
-		voting: map[ballot]bool{}, invitedEarly: map[ballot]bool{}, onPayment: map[domain.PaymentID]*ask{},
+		voting: map[ballot]bool{}, onPayment: map[domain.PaymentID]*ask{},
 		onLease: map[lease.Key]*ask{}, waiters: map[lease.Key]domain.LeaseTime{}}
 	l.next.entry.Cut = s.Cut
 	if s.Limits != cfg.Limits {
@@ -190,9 +189,6 @@ func (l *Leader) Propose() *shard.Entry {
 			r.entry.Cut = max(r.entry.Cut, cut.Number)
 			l.next.entry.Cut = r.entry.Cut
 		}
-		if pay, ok := a.call.Request.(*call.Pay); ok && inviteEarly {
-			l.inviteEarly(pay)
-		}
 		r.asks, r.entry.Calls = append(r.asks, a), append(r.entry.Calls, a.call)
 	}
 	l.inFlight = append(l.inFlight, r)
@@ -219,13 +215,6 @@ func (l *Leader) Applied(results []shard.Result) {
 	}
 	for _, p := range l.shard.Coordinator.Proposed {
 		l.inviteAll(p)
-	}
-	for _, a := range r.asks {
-		if pay, ok := a.call.Request.(*call.Pay); ok && inviteEarly {
-			for _, voter := range pay.Terms.Parties(pay.ID.Proposer) {
-				delete(l.invitedEarly, ballot{payment: pay.ID, voter: voter})
-			}
-		}
 	}
 	for _, p := range l.shard.Coordinator.Decided {
 		l.decided(p)

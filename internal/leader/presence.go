@@ -1,9 +1,6 @@
 package leader
 
 import (
-	"os"
-
-	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/commit"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/peer"
@@ -99,7 +96,7 @@ func (l *Leader) inviteAll(p *commit.Payment) {
 		return
 	}
 	for _, voter := range p.Parties()[1:] {
-		if door := l.doorOf(voter); door != 0 && !l.invitedEarly[ballot{payment: p.ID, voter: voter}] {
+		if door := l.doorOf(voter); door != 0 {
 			l.invite(p, voter, door)
 		}
 	}
@@ -108,22 +105,4 @@ func (l *Leader) inviteAll(p *commit.Payment) {
 func (l *Leader) invite(p *commit.Payment, voter domain.TerminalID, door domain.ServerID) {
 	l.Tally.Messages++
 	l.Network.Send(door, &peer.Invite{To: voter, Invitation: l.shard.Coordinator.Invitation(p)})
-}
-
-// inviteEarly is an experiment: it sends invitations while the terms are still being replicated.
-var inviteEarly = os.Getenv("TOLLGATE_INVITE_EARLY") != ""
-
-func (l *Leader) inviteEarly(r *call.Pay) {
-	voters := r.Terms.Parties(r.ID.Proposer)[1:]
-	if len(voters) == 0 || l.shard.Coordinator.Find(r.ID) != nil {
-		return
-	}
-	invitation := domain.Invitation{ID: r.ID, Terms: r.Terms, Digest: r.Terms.Digest(r.ID), Remaining: r.Terms.VoteTimeout}
-	for _, voter := range voters {
-		if door := l.doorOf(voter); door != 0 {
-			l.Tally.Messages++
-			l.invitedEarly[ballot{payment: r.ID, voter: voter}] = true
-			l.Network.Send(door, &peer.Invite{To: voter, Invitation: invitation})
-		}
-	}
 }
