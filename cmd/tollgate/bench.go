@@ -36,6 +36,7 @@ file and the figures.`,
 	flags.StringVar(&options.Profiles, "profiles", "", "save a CPU profile of each server and local part in this folder")
 	flags.StringVar(&options.Listen, "listen", "", "collect from parts on other machines at this address, instead of starting any")
 	flags.DurationVar(&options.Pace, "pace", 0, "least time between a busy leader's log entries, in a fresh cluster")
+	flags.BoolVar(&options.SharePackets, "share-packets", false, "make a fresh cluster's doors reach other shards through their own leader")
 	flags.StringArrayVar(&options.ServerEnv, "server-env", nil, "set NAME=VALUE for a fresh cluster's servers, such as GOMAXPROCS=2")
 	flags.IntVar(&options.Parts, "parts", 0, "processes to share the terminals (default: as few as will do)")
 	flags.DurationVar(&options.Check.ClockError, "clock-error", 0, "the most that two load machines' clocks differ (default 50ms)")

@@ -39,6 +39,8 @@ type Options struct {
 	ServerEnv []string
 	// Pace is a fresh cluster's; zero for one that suits the machine.
 	Pace time.Duration
+	// SharePackets sets share_packets in a fresh cluster.
+	SharePackets bool
 	// Parts is how many processes share the terminals; zero for as few as will do.
 	Parts int
 	// Listen is an address at which to wait for parts on other machines. If set, none is started here.
@@ -72,7 +74,8 @@ type Load struct {
 func Run(ctx context.Context, options Options) (result *Result, err error) {
 	if options.Cluster == "" {
 		size := options.Workload.Size
-		fresh := local.Options{Shards: size.Shards, Replicas: size.Replicas, Binary: options.Binary, Env: options.ServerEnv, Pace: options.Pace}
+		fresh := local.Options{Shards: size.Shards, Replicas: size.Replicas, Binary: options.Binary, Env: options.ServerEnv, Pace: options.Pace,
+			SharePackets: options.SharePackets}
 		if options.Dir != "" {
 			fresh.Dir = filepath.Join(options.Dir, "cluster")
 		}

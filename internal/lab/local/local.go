@@ -26,6 +26,7 @@ import (
 // Options say what cluster to start. The zero value is one shard of three replicas.
 type Options struct {
 	Shards, Replicas int
+	SharePackets     bool
 	Pace             time.Duration  // 0 for one that suits the machine
 	Limits           *domain.Limits // nil for the defaults
 
@@ -124,7 +125,7 @@ func (c *Cluster) create() error {
 	// Servers that share processors gain more from fewer wake-ups than they lose by waiting.
 	crowded := 3 * time.Millisecond * time.Duration(len(config.Servers)) / time.Duration(runtime.GOMAXPROCS(0))
 	config.Pace = cmp.Or(c.options.Pace, min(max(config.Pace, crowded), 8*time.Millisecond))
-	config.SharePackets = os.Getenv("SHARE") != ""
+	config.SharePackets = c.options.SharePackets
 	if c.options.Limits != nil {
 		config.Limits = *c.options.Limits
 	}

@@ -96,11 +96,15 @@ func (c *Cluster) spawn(id domain.ServerID) (*Process, error) {
 	// Go would give each server threads for the whole machine, and they would spin against each other.
 	cores := runtime.GOMAXPROCS(0)
 	threads := max(2, min(cores, 2*cores/len(c.servers)))
+	var slack time.Duration
+	if len(c.servers) > cores { // journal/wake-ups.md has the figures
+		threads, slack = 1, time.Millisecond
+	}
 
 	cmd := exec.Command(c.Binary, "server", "--bundle", c.Bundle(id), "--witness", c.witness(id))
 	cmd.Env = slices.Concat(os.Environ(), []string{fmt.Sprint("GOMAXPROCS=", threads)}, c.options.Env)
 	cmd.Stdout, cmd.Stderr = log, log
-	process, err := Spawn(cmd)
+	process, err := spawn(cmd, slack)
 	if err == nil {
 		go c.supervise(id, process)
 	}
