@@ -27,7 +27,7 @@ type Drill struct {
 // All lists the drills.
 var All = []Drill{
 	{"liars", "a third of the terminals lie in four ways while leaders are killed", liars},
-	{"failover", "the busiest leader is killed, frozen and cut off; then every server restarts in turn", failover},
+	{"failover", "the busiest leader is killed, frozen and cut off; then comes a rolling restart", failover},
 	{"no-majority", "a shard loses its majority in three ways", noMajority},
 	{"old-disk", "replicas come back on old copies of their disks, or after a reboot", oldDisk},
 	{"empty-disk", "replicas come back on empty or corrupt disks", emptyDisk},

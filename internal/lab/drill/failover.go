@@ -58,14 +58,18 @@ func failover(r *run) {
 	}
 
 	rolling := span{from: r.now()}
-	for _, id := range r.cluster.Servers() {
-		r.must(r.cluster.Stop(id))
-		r.must(r.cluster.Restart(id))
-		r.count(1)
+	for replica := range w.Size.Replicas { // a site at a time
+		var site []domain.ServerID
+		for _, shard := range r.shards() {
+			site = append(site, r.cluster.Topology.Replicas(shard)[replica])
+		}
+		r.must(r.cluster.Stop(site...))
+		r.must(r.cluster.Restart(site...))
+		r.inject("stopped and restarted servers %v", site)
 		r.ready()
 	}
+	r.sleep(time.Second)
 	rolling.to = r.now()
-	r.say("restarted every server in turn")
 
 	r.finish()
 	var worst time.Duration

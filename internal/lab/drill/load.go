@@ -39,15 +39,17 @@ func (r *run) workload() *workload.Workload {
 func (r *run) start(w *workload.Workload, options local.Options, stall time.Duration) {
 	options.Shards, options.Replicas = w.Size.Shards, w.Size.Replicas
 	r.startCluster(options)
-	r.startLoad(w, bench.Options{}, stall)
+	r.startLoad(w, stall)
 }
 
 // startLoad returns once the warm-up is over. Stall is the longest that the
 // drill's faults may keep a shard from working, beyond which the checker calls
 // things late; zero means that there is no bound.
-func (r *run) startLoad(w *workload.Workload, options bench.Options, stall time.Duration) {
+func (r *run) startLoad(w *workload.Workload, stall time.Duration) {
 	l, plan := new(load), workload.NewPlan(w)
-	options.Workload, options.Cluster, options.Binary = w, r.cluster.Dir, r.Binary
+	options := bench.Options{Workload: w, Cluster: r.cluster.Dir, Binary: r.Binary}
+	// A part has one thread. Faults bring handshakes and retries, so it carries less than in a benchmark.
+	options.Parts = sized(r, 1, 8)
 	options.Observe = func(t bench.Timed) { l.clean.add(t, plan, r.cluster.Topology) }
 	if !r.Untimed {
 		options.Check.Stall = stall
@@ -91,7 +93,7 @@ func (r *run) finish() *bench.Result {
 	}
 	r.figure("offered_per_s", result.OfferedPerS)
 	r.figure("clean_commit_share", result.CleanCommitShare)
-	r.figure("send_lag_p99_ms", result.SendLagP99MS)
+	r.atMost("send_lag_p99_ms", result.SendLagP99MS, 100) // beyond that, the load was not the one intended
 	return result
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
@@ -13,8 +12,7 @@ import (
 // machine, could not offer three times what they can take.
 func storm(r *run) {
 	r.startCluster(local.Options{Shards: sized(r, 1, 2), Env: []string{"GOMAXPROCS=1"}})
-	options := bench.Options{Parts: sized(r, 1, 8)}
-	best := r.capacity(options)
+	best := r.capacity()
 
 	calm, length := 2*time.Second, sized(r, 4*time.Second, 20*time.Second)
 	storm := span{calm, calm + length}
@@ -23,7 +21,7 @@ func storm(r *run) {
 	w.Size.FirstAccount += w.Size.Accounts
 	w.Payments.Rate = surge(storm, best/4, 3*best)
 	w.Reads.Status = surge(storm, best/80, best/2)
-	r.startLoad(w, options, 0)
+	r.startLoad(w, 0)
 	hostile := r.newHostile()
 	terms := r.terms()
 
@@ -68,14 +66,14 @@ func (r *run) stormWorkload() *workload.Workload {
 
 // capacity raises the load each second until the cluster falls behind. It
 // returns the most that committed in a second, averaged over the best two in a row.
-func (r *run) capacity(options bench.Options) (best float64) {
+func (r *run) capacity() (best float64) {
 	const first, growth, ceiling = 1000, 1.4, 300_000
 	w := r.stormWorkload()
 	w.Payments.Rate = nil
 	for at, rate := time.Duration(0), float64(first); rate < ceiling; at, rate = at+time.Second, rate*growth {
 		w.Payments.Rate = append(w.Payments.Rate, workload.Point{At: at, PerSecond: rate})
 	}
-	r.startLoad(w, options, 0)
+	r.startLoad(w, 0)
 	for behind := 0; behind < 2; {
 		began, before := r.now(), r.cluster.Sum(r.ctx, "committed_total")
 		r.sleep(time.Second / 2)
