@@ -27,11 +27,11 @@ const (
 // stops between two calls of Work, and inside each sync. So time passes while a
 // disk syncs, the door goes on answering, and the power can fail.
 type process struct {
-	unflushed map[domain.ServerID][][]byte
 	*server
-	node    *node.Node // nil until it has opened
-	status  replica.Status
-	errands []func(*node.Node)
+	node      *node.Node // nil until it has opened
+	status    replica.Status
+	errands   []func(*node.Node)
+	unflushed map[domain.ServerID][][]byte // packets
 
 	resume, yield chan struct{}
 	asleep        atomic.Bool
@@ -50,7 +50,7 @@ type process struct {
 
 func newProcess(s *server) *process {
 	p := &process{server: s, status: replica.Status{Role: "opening"}, startedAt: s.world.now, inDisk: true,
-		resume: make(chan struct{}), yield: make(chan struct{})}
+		unflushed: map[domain.ServerID][][]byte{}, resume: make(chan struct{}), yield: make(chan struct{})}
 	cfg := p.config()
 	go func() {
 		defer close(p.yield)
@@ -245,9 +245,6 @@ func (p *process) Now() time.Duration    { return p.world.now - p.startedAt }
 func (p *process) Wall() domain.WallTime { return domain.WallTime(epoch + p.world.now + p.skew) }
 
 func (p *process) Write(to domain.ServerID, head, body []byte) {
-	if p.unflushed == nil {
-		p.unflushed = map[domain.ServerID][][]byte{}
-	}
 	p.unflushed[to] = append(p.unflushed[to], slices.Concat(head, body))
 }
 

@@ -87,6 +87,11 @@ func (w *world) play() {
 	// Faults that come and go can hide a cluster that works only once all are gone.
 	if w.replicas > 1 {
 		f, s := pick(w, lasting...), n.victim()
+		for _, r := range w.replicasOf(s.shard) {
+			if r.corrupted { // it may yet read the bad place, and a fault elsewhere would then be the second
+				s = r
+			}
+		}
 		w.note("LASTING FAULT: %s at %v", f.name, s)
 		undo := f.do(n, s)
 		w.runFor(w.between(0, 2*time.Second))
