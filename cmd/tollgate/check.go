@@ -31,7 +31,7 @@ records of several machines, copy them into one folder.
 With --servers it first adds the cluster's final state to the history. Stop
 every client and heal every fault before that.`,
 		Example: `  tollgate check run/history
-  tollgate check run/history --servers node0:7400,node1:7400 --operator cluster/operator`,
+  tollgate check run/history --servers db1:7100,db2:7100 --operator prod-test/operator`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(servers) > 0 {

@@ -24,14 +24,25 @@ func main() {
 }
 
 func rootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false // help lists them in the order in which one meets them
 	root := &cobra.Command{
 		Use:           "tollgate",
 		Short:         "Commit and locking for payments among untrusted terminals",
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(initCommand(), enrolCommand(), renewCommand(), moveCommand(), upCommand(), formatCommand(), restoreCommand(), serverCommand())
-	root.AddCommand(benchCommand(), terminalCommand(), checkCommand(), puppetCommand(), drillCommand(), demoCommand())
-	cli.AddCommands(root)
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, c := range commands {
+			c.GroupID = title
+		}
+		root.AddCommand(commands...)
+	}
+	group("Start here", demoCommand(), upCommand())
+	group("Payments", cli.PaymentCommands()...)
+	group("Leases", cli.LeaseCommands()...)
+	group("Deploying", initCommand(), formatCommand(), serverCommand(), enrolCommand(), renewCommand(), moveCommand(), restoreCommand())
+	group("Operating", cli.OperatorCommands()...)
+	group("Testing", benchCommand(), drillCommand(), terminalCommand(), checkCommand(), puppetCommand())
 	return root
 }

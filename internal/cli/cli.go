@@ -10,22 +10,22 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 )
 
-// AddCommands adds the commands to root, in groups for its help.
-func AddCommands(root *cobra.Command) {
-	group := func(id, title string, commands ...*cobra.Command) {
-		root.AddGroup(&cobra.Group{ID: id, Title: title})
-		for _, c := range commands {
-			c.GroupID = id
-			root.AddCommand(c)
-		}
+// PaymentCommands returns the commands that make and read payments and accounts.
+func PaymentCommands() []*cobra.Command {
+	return []*cobra.Command{accountCommand(), payCommand(), listenCommand(), voteCommand(), cancelCommand(), paymentCommand()}
+}
+
+// LeaseCommands returns the commands that take leases and write under them.
+func LeaseCommands() []*cobra.Command {
+	return []*cobra.Command{lockCommand(), holdersCommand(), poolCommand(), putCommand(), getCommand(), checkTokenCommand()}
+}
+
+// OperatorCommands returns the commands that watch and mend a running cluster.
+func OperatorCommands() []*cobra.Command {
+	return []*cobra.Command{
+		contextCommand(), statusCommand(), consoleCommand(), auditCommand(), backupCommand(), handOverCommand(),
+		drainCommand(), vouchCommand(), evidenceCommand(), revokeCommand(), endLeaseCommand(),
 	}
-	group("payments", "Payments:",
-		payCommand(), listenCommand(), voteCommand(), cancelCommand(), paymentCommand(), accountCommand())
-	group("leases", "Leases:",
-		lockCommand(), holdersCommand(), poolCommand(), putCommand(), getCommand(), checkTokenCommand())
-	group("operating", "Operating:",
-		statusCommand(), consoleCommand(), handOverCommand(), drainCommand(), vouchCommand(),
-		evidenceCommand(), revokeCommand(), endLeaseCommand(), auditCommand(), backupCommand(), contextCommand())
 }
 
 // Exit codes. A script must tell a payment that did not happen from one that may have.
