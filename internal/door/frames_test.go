@@ -126,9 +126,8 @@ func TestABusySessionGetsFewBatches(t *testing.T) {
 
 func TestTheLastAnswersDoNotWaitForThePace(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
-		r.door.sender.pace = time.Hour
 		s := r.connect(alice, false)
 		s.send(payRequests(100)...)
 		s.responses(100)
-	})
+	}, func(c *Config) { c.Pace = time.Hour })
 }

@@ -141,17 +141,17 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func newRig(t testing.TB, change ...func(*domain.Limits)) *rig {
+func newRig(t testing.TB, change ...func(*Config)) *rig {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	r := &rig{TB: t, backend: &fakeBackend{answer: commitAll}, authority: must(identity.NewAuthority("test")), address: l.Addr().String()}
-	limits := domain.DefaultLimits()
-	for _, f := range change {
-		f(&limits)
-	}
-	r.door = New(Config{
-		Server: 1, Topology: topology, Addresses: func() []string { return []string{r.address} }, Limits: limits, Pace: 2 * time.Millisecond,
+	config := Config{
+		Server: 1, Topology: topology, Addresses: func() []string { return []string{r.address} }, Limits: domain.DefaultLimits(), Pace: 2 * time.Millisecond,
 		TLS: must(r.authority.Issue(identity.Server(1))).Keeper().DoorTLS(), Backend: r.backend, Log: slog.New(slog.DiscardHandler),
-	})
+	}
+	for _, f := range change {
+		f(&config)
+	}
+	r.door = New(config)
 	served := make(chan error)
 	go func() { served <- r.door.Serve(l) }()
 	t.Cleanup(func() {
@@ -176,7 +176,7 @@ func (r *rig) clearing(who identity.Identity) pb.ClearingClient {
 }
 
 // overBoth runs a test of streams with each carrier.
-func overBoth(t *testing.T, test func(*testing.T, *rig), change ...func(*domain.Limits)) {
+func overBoth(t *testing.T, test func(*testing.T, *rig), change ...func(*Config)) {
 	for name, frames := range map[string]bool{"grpc": false, "frames": true} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, change...)

@@ -19,7 +19,7 @@ func (r *rig) wantServed(who identity.Identity) {
 }
 
 func TestRateQuotaOutlivesTheConnection(t *testing.T) {
-	r := newRig(t, func(l *domain.Limits) { l.Terminal.RequestsPerSecond = 1 })
+	r := newRig(t, func(c *Config) { c.Limits.Terminal.RequestsPerSecond = 1 })
 	c := r.dial(alice)
 	must(pb.NewClearingClient(c).Pay(t.Context(), pay(1)))
 	c.Close()
@@ -63,7 +63,7 @@ func TestInFlightQuotaSparesInvitedVotes(t *testing.T) {
 			t.Errorf("the invited vote got {%v}", got)
 		}
 		r.wantServed(bob)
-	}, func(l *domain.Limits) { l.Terminal.InFlight = 4 })
+	}, func(c *Config) { c.Limits.Terminal.InFlight = 4 })
 }
 
 // overload fills every window so far that no rank finds room.
@@ -152,7 +152,7 @@ func TestTerminalThatNeverReadsIsBoundedAndCut(t *testing.T) {
 		}
 		doomed[0].cut()
 		r.eventually("its session ends", func() bool { return len(c.allSessions()) == 0 })
-	}, func(l *domain.Limits) { l.Terminal.RequestsPerSecond = 1e7 })
+	}, func(c *Config) { c.Limits.Terminal.RequestsPerSecond = 1e7 })
 }
 
 func TestStrangersCannotCrowdOutAnInvitation(t *testing.T) {
@@ -200,7 +200,7 @@ func TestConnectionsAndStreamsAreBounded(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-	}, func(l *domain.Limits) { l.Terminal.Connections = 1 })
+	}, func(c *Config) { c.Limits.Terminal.Connections = 1 })
 }
 
 func TestStalledHandshakesHoldNoTurn(t *testing.T) {

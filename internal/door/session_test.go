@@ -122,7 +122,7 @@ func TestDrain(t *testing.T) {
 func BenchmarkStream(b *testing.B) {
 	for name, size := range map[string]int{"grpc/terminal": 1, "grpc/gateway": 128, "frames/terminal": 1, "frames/gateway": 128} {
 		b.Run(name, func(b *testing.B) {
-			r := newRig(b, func(l *domain.Limits) { l.Gateway.RequestsPerSecond = 1e8 })
+			r := newRig(b, func(c *Config) { c.Limits.Gateway.RequestsPerSecond = 1e8 })
 			r.frames = strings.HasPrefix(name, "frames")
 			s, requests := r.connect(identity.Gateway(alice.Terminal), false), payRequests(size)
 			b.ReportAllocs()
