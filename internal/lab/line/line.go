@@ -34,7 +34,7 @@ type Config struct {
 	First int
 	// Pace is the least time between two batches.
 	Pace time.Duration
-	// KeepAlive is the time between an idle connection's TCP keepalives. Zero is the Go client's.
+	// KeepAlive is the time between an idle connection's TCP keepalives.
 	KeepAlive time.Duration
 	// GRPC keeps to gRPC, even if the server offers frames.
 	GRPC bool

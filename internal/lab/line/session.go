@@ -19,8 +19,6 @@ const (
 	maxBatch = 1024
 	// A server that owes an answer is pinged after pingAfter, and taken for dead after silence.
 	pingAfter, silence = 300 * time.Millisecond, time.Second
-	// With keepAlive, an idle terminal notices a server that has lost power within 8 s.
-	keepAlive = 5 * time.Second
 	// answerLimit is how long one attempt may wait. Servers promise an answer in 2 s.
 	answerLimit = 4 * time.Second
 	// doubtLimit is how long a server may answer only "unavailable" before the line first moves.

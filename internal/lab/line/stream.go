@@ -1,7 +1,6 @@
 package line
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -29,8 +28,7 @@ type stream interface {
 
 // dialStream uses frames if the server offers them, unless told to use gRPC.
 func dialStream(ctx context.Context, address string, config *Config) (stream, error) {
-	idle := cmp.Or(config.KeepAlive, keepAlive)
-	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: idle, Interval: time.Second, Count: 3}}
+	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: config.KeepAlive, Interval: time.Second, Count: 3}}
 	tcp, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err

@@ -15,7 +15,7 @@ func (w *Workload) Validate() error {
 	v.need(w.Duration > 0, "duration is %v: give a time such as 30s", w.Duration)
 	v.need(w.Warmup >= 0, "warmup is %v: it cannot be negative", w.Warmup)
 	v.need(w.GatewayPace >= 0, "gateway_pace is %v: it cannot be negative", w.GatewayPace)
-	v.need(w.KeepAlive >= 0, "keepalive is %v: it cannot be negative", w.KeepAlive)
+	v.need(w.KeepAlive > 0, "keepalive is %v: it must be positive", w.KeepAlive)
 	v.need(w.Patience >= 0, "patience is %v: it cannot be negative", w.Patience)
 	v.size(&w.Size, &w.Payments)
 	v.payments(&w.Payments)

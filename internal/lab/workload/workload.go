@@ -24,7 +24,7 @@ type Workload struct {
 	Patience time.Duration `yaml:"patience"`
 	// GatewayPace is the least time between a gateway's batches. It is part of the wait.
 	GatewayPace time.Duration `yaml:"gateway_pace"`
-	// KeepAlive is the time between an idle connection's TCP keepalives. Zero is the Go client's 5 s.
+	// KeepAlive is the time between an idle connection's TCP keepalives. The default is the Go client's.
 	KeepAlive time.Duration `yaml:"keepalive"`
 	// GRPC makes terminals and gateways use gRPC for their streams, and not frames.
 	GRPC bool `yaml:"grpc"`
@@ -135,15 +135,16 @@ type Liars struct {
 // Default returns what a file that sets nothing but rates means.
 func Default() *Workload {
 	return &Workload{
-		Seed:     1,
-		Warmup:   2 * time.Second,
-		Duration: 10 * time.Second,
-		Size:     Size{Shards: 2, Replicas: 3, Members: 4, Accounts: 10_000, Merchants: 100, Businesses: 100, Terminals: 100, FirstAccount: 1},
-		Payments: Payments{Arrivals: Poisson},
-		Voters:   Voters{Shares: []float64{1}, Timeout: 10 * time.Second},
-		Leases:   Leases{TTL: 5 * time.Second, WaitLimit: 2 * time.Second},
-		Pools:    Pools{Count: 1, Slots: 1},
-		Liars:    Liars{Lies: []Lie{Vanish, Stall, Replay, Contradict}},
+		Seed:      1,
+		Warmup:    2 * time.Second,
+		Duration:  10 * time.Second,
+		KeepAlive: 5 * time.Second,
+		Size:      Size{Shards: 2, Replicas: 3, Members: 4, Accounts: 10_000, Merchants: 100, Businesses: 100, Terminals: 100, FirstAccount: 1},
+		Payments:  Payments{Arrivals: Poisson},
+		Voters:    Voters{Shares: []float64{1}, Timeout: 10 * time.Second},
+		Leases:    Leases{TTL: 5 * time.Second, WaitLimit: 2 * time.Second},
+		Pools:     Pools{Count: 1, Slots: 1},
+		Liars:     Liars{Lies: []Lie{Vanish, Stall, Replay, Contradict}},
 	}
 }
 
