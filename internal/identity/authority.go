@@ -12,11 +12,8 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -118,22 +115,6 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Credentials, error) {
 		trust:    a.trust,
 		pair:     tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key},
 	}, nil
-}
-
-// IssueAll issues credentials for each identity, on every core.
-func (a *Authority) IssueAll(ids []Identity) ([]*Credentials, error) {
-	all := make([]*Credentials, len(ids))
-	workers := runtime.GOMAXPROCS(0)
-	var group errgroup.Group
-	for worker := range workers {
-		group.Go(func() (err error) {
-			for i := worker; i < len(ids) && err == nil; i += workers {
-				all[i], err = a.Issue(ids[i])
-			}
-			return err
-		})
-	}
-	return all, group.Wait()
 }
 
 func newTemplate(name string, uri *url.URL, validity time.Duration) *x509.Certificate {

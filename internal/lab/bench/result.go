@@ -78,17 +78,6 @@ type Second struct {
 	Committed      int     `json:"committed"`
 	ServerCores    float64 `json:"server_cores"`
 	ServerRSSMaxMB float64 `json:"server_rss_max_mb"`
-
-	waits sample
-}
-
-// WaitsOver returns the quantiles over several seconds together.
-func WaitsOver(seconds []Second) Waits {
-	samples := make([]sample, len(seconds))
-	for i, s := range seconds {
-		samples[i] = s.waits
-	}
-	return waitsOf(samples...)
 }
 
 func newResult(t *tally, m *meter, report *check.Report) *Result {
@@ -96,7 +85,7 @@ func newResult(t *tally, m *meter, report *check.Report) *Result {
 	var offered, committed, serverCPU, messages float64
 	for i := range r.Seconds {
 		s, cpu := &r.Seconds[i], 0.0
-		s.Second, s.waits, s.Waits = i, t.waits[i], waitsOf(t.waits[i])
+		s.Second, s.Waits = i, waitsOf(t.waits[i])
 		for _, g := range m.gauges {
 			cpu += g.cpu[i]
 			s.ServerRSSMaxMB = max(s.ServerRSSMaxMB, float64(g.rss[i]>>20))

@@ -34,11 +34,17 @@ func readAll(t *testing.T, dir string) (events []Event) {
 		t.Fatal(err)
 	}
 	defer h.Close()
-	for e, err := range h.Events() {
-		if err != nil {
-			t.Fatal(err)
+	for index := range h.files {
+		for ref, err := range h.Scan(index) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			e, err := h.Read(ref)
+			if err != nil {
+				t.Fatal(err)
+			}
+			events = append(events, e)
 		}
-		events = append(events, e)
 	}
 	return events
 }

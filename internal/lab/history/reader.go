@@ -175,23 +175,6 @@ func (h *History) Read(ref Ref) (Event, error) {
 	return e, nil
 }
 
-// Events yields every event, file by file. It suits histories of modest size.
-func (h *History) Events() iter.Seq2[Event, error] {
-	return func(yield func(Event, error) bool) {
-		for index := range h.files {
-			for ref, err := range h.Scan(index) {
-				var e Event
-				if err == nil {
-					e, err = h.Read(ref)
-				}
-				if !yield(e, err) || err != nil {
-					return
-				}
-			}
-		}
-	}
-}
-
 func (f *file) readAnswer(offset uint64, e *Event) error {
 	if offset == 0 {
 		e.End = Never
