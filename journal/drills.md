@@ -1,0 +1,30 @@
+# Drills: what they found, and where they were wrong
+
+All figures are single runs on a 32-core machine that other work kept at a load of 30 to 250.
+
+**A missed target fails nothing.** The same drill must run on two busy cores and on 32 idle ones. So only a broken promise, a
+crash or a shard that never recovers fails it, and a late generator is reported beside the figures that it spoils.
+
+**Cuts are TCP proxies,** because packet filters need root. Dropping bytes would break TLS, so a cut holds them back, hang-ups too.
+
+## Found in the server
+
+- The demo printed "€0.00 is held": a proposer that voted later reserved nothing. Its own debit is now prepared at once.
+- In `failover` the outage was 0.5 s but the p99 was 5.0 s. Voters that only listen stayed on the cut-off server. A server that
+  loses every shard's leader now tells its terminals to leave, once, and the p99 was 1.7 s.
+- In `storm`, goodput was 0.02 to 0.05 of the best. See [overload.md](overload.md).
+
+## Wrong in the drills
+
+- `empty-disk` expected two wiped replicas to rejoin once the third was back. Refusing until someone vouches is right.
+- `chaos` took a server that stopped at a bad checksum for a crash. It is now restarted, once for each corruption.
+- `storm` retried for ever, so its backlog alone would take 53 s to drain. Terminals now give up after 5 s.
+- One load process could not carry `liars --full`, and fell 81 s behind. Full drills now have eight.
+
+## Not solved: 300,000 deadlines in one second
+
+`pile-up --full` decided them 18 s late against a target of 5, and live payments on that shard had a p99 of 15 s meanwhile.
+
+- I guessed that slices of 1,024 expiries were too small. With 4,096 it took 15 s, and the leader lost an election. Reverted.
+- On three shards it took 13 s. The replica's goroutine had work in 22 of 25 samples but got 29% of a core, while compaction
+  took 34% of the profile. So the busy machine is part of it. Whether an idle one meets the target was not measured here.
