@@ -23,16 +23,17 @@ func chaos(r *run) {
 	w.Pools.Rate = workload.Steady(sized(r, 20.0, 400))
 	r.start(w, local.Options{Cuttable: true}, 0)
 
-	r.strikeUntil(sized(r, 20*time.Second, 75*time.Second), sized(r, 2, 4))
+	r.strikeFor(sized(r, 20*time.Second, 75*time.Second), sized(r, 2, 4))
 	report := r.finish().Report
 	r.figure("leases", float64(report.Leases))
 	r.figure("stale_writes_sent", float64(report.StaleWritesSent))
 	r.figure("decide_overrun_max_ms", ms(report.DecideOverrunMax))
 }
 
-// strikeUntil runs several lanes of faults at once, each over its own shards. A lane
+// strikeFor runs several lanes of faults at once, each over its own shards. A lane
 // lets a shard recover before striking again, so that no two disks are lost together.
-func (r *run) strikeUntil(end time.Duration, lanes int) {
+func (r *run) strikeFor(length time.Duration, lanes int) {
+	end := r.now() + length
 	r.crowd(lanes, func(lane int) {
 		random := rand.New(rand.NewPCG(r.Seed, uint64(lane)))
 		for r.now() < end {

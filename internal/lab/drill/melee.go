@@ -52,7 +52,7 @@ func melee(r *run) {
 		}
 	})
 	r.sleep(5 * time.Second) // faults leave little time for the races that need none
-	r.strikeUntil(sized(r, 25*time.Second, 75*time.Second), 2)
+	r.strikeFor(sized(r, 20*time.Second, 70*time.Second), 2)
 	stop.Store(true)
 	stopped()
 	stopResizing()
