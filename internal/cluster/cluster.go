@@ -45,7 +45,7 @@ type Server struct {
 
 	Door    string `yaml:"door"`    // host:port for terminals and operators
 	Peer    string `yaml:"peer"`    // host:port for other servers
-	Monitor string `yaml:"monitor"` // host:port for metrics, health, profiles and the console
+	Monitor string `yaml:"monitor"` // host:port for metrics, health and profiles
 
 	Data    string `yaml:"data"`              // the data folder
 	Witness string `yaml:"witness,omitempty"` // a memory-backed folder; /dev/shm by default
