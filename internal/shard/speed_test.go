@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/codec"
@@ -69,6 +70,36 @@ func BenchmarkPayment(b *testing.B) {
 			if s.Apply(&e); round%128 == 0 {
 				s.Checkpoint(nowhere{})
 			}
+		}
+	}
+}
+
+// BenchmarkExpiry is what a coordinator's replica does for each of a great many payments that fall due together.
+func BenchmarkExpiry(b *testing.B) {
+	topology, euro := domain.NewTopology([]domain.ShardID{0, 1, 2}), domain.CurrencyOf("EUR")
+	var on [3]domain.AccountID
+	for id := domain.AccountID(1); min(on[0], on[1], on[2]) == 0; id++ {
+		on[topology.ShardOfAccount(id)] = id
+	}
+	s, limits := shard.Load(0, topology, rows.Memory{}), domain.DefaultLimits().Shard
+	limits.OpenPayments, limits.InvitationsPerVoter = 4*b.N, 4*b.N
+	run := domain.AccountRun{First: on[0], Count: 1, AccountSettings: domain.AccountSettings{Owner: 1, Currency: euro, Opening: 1e12}}
+	e := shard.Entry{Limits: &limits, Calls: []call.Call{{Request: &call.OpenAccounts{Runs: []domain.AccountRun{run}}}}}
+	for n := range b.N {
+		pay := &call.Pay{ID: domain.PaymentID{Anchor: on[0]}, Terms: domain.Terms{VoteTimeout: time.Second + rand.N(time.Second),
+			Voters: []domain.TerminalID{domain.Terminal(2, 1+uint32(n%1000))},
+			Legs:   []domain.Leg{{Account: on[0], Amount: -2, Currency: euro}, {Account: on[1], Amount: 1, Currency: euro}, {Account: on[2], Amount: 1, Currency: euro}}}}
+		binary.BigEndian.PutUint64(pay.ID.Key[8:], uint64(n))
+		pay.Check(domain.Terminal(1, 1))
+		e.Calls = append(e.Calls, call.Call{Caller: pay.ID.Proposer, Request: pay})
+	}
+	s.Apply(&e)
+	s.Checkpoint(nowhere{})
+	b.ResetTimer()
+	for s.Coordinator.Open() > 0 {
+		s.Apply(&shard.Entry{Stamp: domain.Stamp{Lease: 3e9}, Acks: []link.Ack{{From: 1, Through: s.Ends.Last(1)}, {From: 2, Through: s.Ends.Last(2)}}})
+		if s.Pending() > 16_384 {
+			s.Checkpoint(nowhere{})
 		}
 	}
 }

@@ -2,7 +2,6 @@
 package timers
 
 import (
-	"container/heap"
 	"iter"
 
 	"github.com/tollgate-clearing/tollgate/internal/codec"
@@ -27,70 +26,86 @@ func (t *Timer) Code(c *codec.Coder) {
 
 type timed interface{ timer() *Timer }
 
-// A Queue holds things in order of their deadlines.
-type Queue[T timed] struct{ items byDue[T] }
+// A Queue holds things in order of their deadlines. It is a heap with four
+// children to a node and the deadlines inline, since 300,000 timers miss the
+// processor's caches at every step.
+type Queue[T timed] struct{ heap []slot[T] }
+
+const children = 4
+
+type slot[T any] struct {
+	due     domain.LeaseTime
+	arrival uint64
+	item    T
+}
+
+func (s *slot[T]) before(t *slot[T]) bool {
+	return s.due < t.due || s.due == t.due && s.arrival < t.arrival
+}
 
 // Set starts item's timer, or moves it.
 func (q *Queue[T]) Set(item T, due domain.LeaseTime) {
 	t := item.timer()
-	t.Due = due
-	if t.place == 0 {
-		heap.Push(&q.items, item)
-	} else {
-		heap.Fix(&q.items, t.place-1)
+	if t.Due = due; t.place == 0 {
+		q.heap = append(q.heap, slot[T]{})
+		t.place = len(q.heap)
 	}
+	q.settle(t.place-1, slot[T]{due, t.Arrival, item})
 }
 
 // Stop stops item's timer if it runs.
 func (q *Queue[T]) Stop(item T) {
-	if t := item.timer(); t.place != 0 {
-		heap.Remove(&q.items, t.place-1)
+	t := item.timer()
+	if t.place == 0 {
+		return
+	}
+	hole, end := t.place-1, len(q.heap)-1
+	last := q.heap[end]
+	t.place, q.heap[end], q.heap = 0, slot[T]{}, q.heap[:end]
+	if hole < end {
+		q.settle(hole, last)
 	}
 }
 
+// settle moves a hole up or down to where s belongs, and puts it there.
+func (q *Queue[T]) settle(hole int, s slot[T]) {
+	for parent := (hole - 1) / children; hole > 0 && s.before(&q.heap[parent]); parent = (hole - 1) / children {
+		q.put(hole, q.heap[parent])
+		hole = parent
+	}
+	for first := hole*children + 1; first < len(q.heap); first = hole*children + 1 {
+		least := first
+		for i := first + 1; i < min(first+children, len(q.heap)); i++ {
+			if q.heap[i].before(&q.heap[least]) {
+				least = i
+			}
+		}
+		if !q.heap[least].before(&s) {
+			break
+		}
+		q.put(hole, q.heap[least])
+		hole = least
+	}
+	q.put(hole, s)
+}
+
+func (q *Queue[T]) put(at int, s slot[T]) { q.heap[at], s.item.timer().place = s, at+1 }
+
 // First returns the item with the earliest deadline.
 func (q *Queue[T]) First() (item T, ok bool) {
-	if len(q.items) == 0 {
+	if len(q.heap) == 0 {
 		return item, false
 	}
-	return q.items[0], true
+	return q.heap[0].item, true
 }
 
 // All visits every item: the earliest first, the rest only roughly in order.
 func (q *Queue[T]) All() iter.Seq[T] {
 	return func(yield func(T) bool) {
-		for _, item := range q.items {
-			if !yield(item) {
+		for i := range q.heap {
+			if !yield(q.heap[i].item) {
 				return
 			}
 		}
 	}
-}
-
-type byDue[T timed] []T
-
-func (h byDue[T]) Len() int { return len(h) }
-
-func (h byDue[T]) Less(i, j int) bool {
-	a, b := h[i].timer(), h[j].timer()
-	return a.Due < b.Due || a.Due == b.Due && a.Arrival < b.Arrival
-}
-
-func (h byDue[T]) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].timer().place, h[j].timer().place = i+1, j+1
-}
-
-func (h *byDue[T]) Push(x any) {
-	*h = append(*h, x.(T))
-	x.(T).timer().place = len(*h)
-}
-
-func (h *byDue[T]) Pop() any {
-	last := len(*h) - 1
-	item := (*h)[last]
-	clear((*h)[last:])
-	*h = (*h)[:last]
-	item.timer().place = 0
-	return item
 }
