@@ -206,6 +206,7 @@ func (c *Client) findServer() (*Conn, *api.ServerBatch, *Error) {
 			c.mu.Unlock()
 			switch {
 			case err == nil:
+				conn, first = c.preferFollower(conn, first, limit)
 				return conn, first, nil
 			case errors.Is(err, Revoked), !welcomed && !asError(err).passing():
 				return nil, nil, asError(err)
@@ -219,6 +220,38 @@ func (c *Client) findServer() (*Conn, *api.ServerBatch, *Error) {
 			}
 		}
 	}
+}
+
+// preferFollower tries once to move a listening client off a server that leads.
+// Leaders carry the log and the links, and followers have time to spare.
+func (c *Client) preferFollower(conn *Conn, first *api.ServerBatch, limit time.Duration) (*Conn, *api.ServerBatch) {
+	w := first.Welcome
+	if !c.cfg.listens() || c.cfg.OnlyThese || conn.address == c.cfg.First || !slices.Contains(w.Leaders, w.Server) {
+		return conn, first
+	}
+	var followers []string
+	for i, address := range w.Servers {
+		if !slices.Contains(w.Leaders, uint32(i+1)) {
+			followers = append(followers, address)
+		}
+	}
+	c.mu.Lock()
+	settled := c.welcome != nil
+	c.mu.Unlock()
+	if settled || len(followers) == 0 {
+		return conn, first // after a failure, a server that answers is good enough
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, limit)
+	defer cancel()
+	other, otherFirst, err := connect(ctx, followers[rand.N(len(followers))], &c.cfg, c)
+	if err != nil {
+		return conn, first
+	}
+	conn.Close()
+	c.mu.Lock()
+	c.tried = other.address
+	c.mu.Unlock()
+	return other, otherFirst
 }
 
 // candidates returns the known servers in random order, with the one tried last at the end.

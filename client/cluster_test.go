@@ -132,6 +132,23 @@ func TestARevokedTerminalIsToldWhyOverFramesAndGRPC(t *testing.T) {
 	}
 }
 
+func TestAListenerMovesOffTheLeader(t *testing.T) {
+	c := realCluster(t)
+	tls := must(c.Authority.Issue(identity.Terminal(domain.Terminal(1, 1)))).ClientTLS()
+	localtest.Eventually(t, func(ctx context.Context) error { // since there may be an election
+		leader := must(c.Leader(ctx, 0))
+		listener, err := client.Dial(ctx, client.Config{Servers: []string{c.Config.Server(leader).Door}, TLS: tls, Listen: true})
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		if listener.Server() == uint32(leader) {
+			return fmt.Errorf("it stayed on server %d, which leads", leader)
+		}
+		return nil
+	})
+}
+
 // BenchmarkFailover times a payment made just after the client's server has
 // failed. Run it with -benchtime 10x.
 func BenchmarkFailover(b *testing.B) {

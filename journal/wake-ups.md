@@ -48,7 +48,8 @@ A leader may log four entries at once, so a lone payment waits for nothing. Beyo
 We expected it to save a third of the processor time and it saves 5 to 16%: the terminals' own packets, which it cannot touch, are more of the cost than we had counted. Direct is the default. Shared stays as a setting because
 it wins on both counts when processors are short and the traffic comes through gateways, and because paths grow with the square of the cluster.
 
-Keeping terminals off leaders gained about 2 ms of p50 on 48 machines (23.9 and 26.1 against 25.8 and 27.7). The load generator can do it with `--followers`. The clients do not yet.
+Keeping terminals off leaders gained about 2 ms of p50 on 48 machines (23.9 and 26.1 against 25.8 and 27.7). A door's welcome names the leaders, and a listening Go client moves off one when it first connects.
+The load generator does the same with `--followers`.
 
 ## What remains
 

@@ -30,6 +30,7 @@ type Config struct {
 	Server    domain.ServerID
 	Topology  *domain.Topology
 	Addresses func() []string // of every door
+	Leaders   func() []uint32 // may be nil
 	Limits    domain.Limits
 	Pace      time.Duration // between two batches to a busy session
 	TLS       *tls.Config

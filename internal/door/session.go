@@ -49,8 +49,12 @@ func (d *Door) serveSession(conn *conn, carrier carrier) error {
 		return domain.Refuse(domain.Malformed, "the first batch has no hello: begin every stream with one")
 	}
 
+	welcome := &pb.Welcome{You: terminalOut(s.conn.caller().id), Server: uint32(d.Server), Servers: d.Addresses()}
+	if d.Leaders != nil {
+		welcome.Leaders = d.Leaders()
+	}
 	s.out.post(func(m *mail) {
-		m.welcome = &pb.Welcome{You: terminalOut(s.conn.caller().id), Server: uint32(d.Server), Servers: d.Addresses()}
+		m.welcome = welcome
 		m.leave = d.Leaving()
 	})
 	d.join(s, s.batch.hello.Listen)

@@ -33,6 +33,15 @@ func (s *server) Flush() {
 	}
 }
 
+func (s *server) leaders() (ids []uint32) {
+	for shard := range s.topology.Shards() {
+		if id := s.node.Mesh.Leader(domain.ShardID(shard)).Server; id != 0 {
+			ids = append(ids, uint32(id))
+		}
+	}
+	return ids
+}
+
 // errandWithin keeps an operator's call from hanging on a stalled disk.
 const errandWithin = 1500 * time.Millisecond
 

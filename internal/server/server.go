@@ -93,7 +93,7 @@ func (s *server) assemble(witness *witnessFile) (err error) {
 	})
 	limits := s.current().Limits
 	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, TLS: s.keeper.DoorTLS(),
-		Addresses: func() []string { return s.current().Doors() }, Backend: s, Log: s.Log})
+		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders, Backend: s, Log: s.Log})
 
 	// All the answers that arrive together for one terminal leave in one write.
 	s.transport.Hold, s.transport.Release = s.door.Hold, s.door.Release

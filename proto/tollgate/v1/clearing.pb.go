@@ -7,11 +7,12 @@
 package tollgatev1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1857,7 +1858,10 @@ type Welcome struct {
 	You    *Terminal              `protobuf:"bytes,1,opt,name=you,proto3" json:"you,omitempty"`
 	Server uint32                 `protobuf:"varint,2,opt,name=server,proto3" json:"server,omitempty"`
 	// Every server's address for terminals.
-	Servers       []string `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
+	Servers []string `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
+	// The servers that lead now. They are the busiest, so a terminal that stays
+	// connected does better at another. Any server takes any request.
+	Leaders       []uint32 `protobuf:"varint,4,rep,packed,name=leaders,proto3" json:"leaders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1909,6 +1913,13 @@ func (x *Welcome) GetServer() uint32 {
 func (x *Welcome) GetServers() []string {
 	if x != nil {
 		return x.Servers
+	}
+	return nil
+}
+
+func (x *Welcome) GetLeaders() []uint32 {
+	if x != nil {
+		return x.Leaders
 	}
 	return nil
 }
@@ -2312,11 +2323,12 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\tresponses\x18\x02 \x03(\v2\x15.tollgate.v1.ResponseR\tresponses\x129\n" +
 	"\vinvitations\x18\x03 \x03(\v2\x17.tollgate.v1.InvitationR\vinvitations\x120\n" +
 	"\boutcomes\x18\x04 \x03(\v2\x14.tollgate.v1.PaymentR\boutcomes\x12\x14\n" +
-	"\x05leave\x18\x05 \x01(\bR\x05leave\"d\n" +
+	"\x05leave\x18\x05 \x01(\bR\x05leave\"~\n" +
 	"\aWelcome\x12'\n" +
 	"\x03you\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\x03you\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
-	"\aservers\x18\x03 \x03(\tR\aservers\"\xee\x03\n" +
+	"\aservers\x18\x03 \x03(\tR\aservers\x12\x18\n" +
+	"\aleaders\x18\x04 \x03(\rR\aleaders\"\xee\x03\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\aproblem\x18\x02 \x01(\v2\x14.tollgate.v1.ProblemH\x00R\aproblem\x120\n" +
