@@ -22,8 +22,8 @@ type ask struct {
 	read         bool // it waits for an entry, but is not in it
 	answered     bool
 
-	payment *commit.Payment // that it is held for
-	next    *ask            // held for the same payment
+	payment    *commit.Payment // that it is held for
+	prev, next *ask            // held for the same payment, which thousands may be
 }
 
 // Each queue is shared out by member. A member that has its share is refused.
@@ -140,6 +140,8 @@ func (l *Leader) read(a *ask) {
 		l.rereadVote(a, r)
 	case *call.Await:
 		l.rereadAwait(a, r)
+	case *call.Statement, *call.Feed, *call.Inspect, *call.Get:
+		l.readDear(a)
 	default:
 		l.takeResult(a, l.shard.Read(a.call))
 		l.answerIfReady(a)

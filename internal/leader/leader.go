@@ -87,6 +87,8 @@ type Leader struct {
 	waiters   map[lease.Key]domain.LeaseTime // when each was last heard from
 	sweptAt   domain.LeaseTime
 	briskTill domain.LeaseTime // see queueMoving
+
+	readingPaidAt map[domain.MemberID]domain.LeaseTime // see readDear
 }
 
 // A round is an entry and what waits for it to be applied.
@@ -105,7 +107,8 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l := &Leader{Config: cfg, shard: s, term: term,
 		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
 		voting: map[ballot]bool{}, onPayment: map[domain.PaymentID]*ask{},
-		onLease: map[lease.Key]*ask{}, waiters: map[lease.Key]domain.LeaseTime{}}
+		onLease: map[lease.Key]*ask{}, waiters: map[lease.Key]domain.LeaseTime{},
+		readingPaidAt: map[domain.MemberID]domain.LeaseTime{}}
 	l.next.entry.Cut = s.Cut
 	if s.Limits != cfg.Limits {
 		l.next.entry.Limits, l.urgent = &l.Limits, true
@@ -242,4 +245,5 @@ func (l *Leader) Tend() {
 		l.holdEnded(a)
 	}
 	l.dropSilentWaiters(now)
+	l.endRests(now)
 }

@@ -75,8 +75,24 @@ func (l *Leader) view(p *commit.Payment, detail bool) *domain.Payment {
 }
 
 func (l *Leader) holdForPayment(a *ask, p *commit.Payment) {
-	a.payment, a.next = p, l.onPayment[p.ID]
+	if a.payment, a.next = p, l.onPayment[p.ID]; a.next != nil {
+		a.next.prev = a
+	}
 	l.onPayment[p.ID] = a
+}
+
+func (l *Leader) stopHolding(a *ask) {
+	if a.next != nil {
+		a.next.prev = a.prev
+	}
+	switch {
+	case a.prev != nil:
+		a.prev.next = a.next
+	case a.next != nil:
+		l.onPayment[a.payment.ID] = a.next
+	default:
+		delete(l.onPayment, a.payment.ID)
+	}
 }
 
 // answerIfReady answers an ask that has just been held, or starts its timer.
@@ -110,17 +126,7 @@ func wantsDetail(a *ask) bool {
 // answerAboutPayment says what can be said now to one held ask.
 func (l *Leader) answerAboutPayment(a *ask) {
 	p := a.payment
-	switch first := l.onPayment[p.ID]; {
-	case first != a:
-		for first.next != a {
-			first = first.next
-		}
-		first.next = a.next
-	case a.next != nil:
-		l.onPayment[p.ID] = a.next
-	default:
-		delete(l.onPayment, p.ID)
-	}
+	l.stopHolding(a)
 	if p.Final() && !l.tellable(p) { // it is not pending, and "committed" would be too early
 		l.reply(a, domain.Refuse(domain.Unavailable, "payment %s waits for shards %v to answer: ask again with the same id",
 			p.ID, p.Detail(l.acknowledged).AwaitedShards).InDoubt())

@@ -1,13 +1,21 @@
 package leader
 
 import (
+	"time"
+
 	"github.com/tollgate-clearing/tollgate/internal/commit"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/peer"
+	"github.com/tollgate-clearing/tollgate/internal/timers"
 )
 
-// maxReinvited bounds the invitations that one arrival brings, newest first.
-const maxReinvited = 8192
+const (
+	// maxReinvited bounds the invitations that one arrival brings, newest first.
+	maxReinvited = 8192
+	// restEach is how long each of them puts off the next that an arrival brings.
+	// Otherwise a voter could keep a leader busy by connecting again and again.
+	restEach = 100 * time.Microsecond
+)
 
 // presence is where terminals listen. A terminal that is nowhere is sent
 // nothing, so dead ones cost no traffic. Being wrong can only delay a payment or abort it.
@@ -17,6 +25,16 @@ type presence struct {
 	places map[domain.TerminalID][3]place
 	// A door's era ends when it reports afresh. That voids its places without a search.
 	eras []uint16 // by server
+
+	resting map[domain.TerminalID]*rest
+	rests   timers.Queue[*rest]
+}
+
+// A rest follows a voter's being invited again.
+type rest struct {
+	timers.Timer
+	voter domain.TerminalID
+	moved bool // meanwhile, so it is invited again at the end
 }
 
 type place struct {
@@ -26,6 +44,7 @@ type place struct {
 
 func (p *presence) init(servers int) {
 	p.places, p.eras = map[domain.TerminalID][3]place{}, make([]uint16, servers+1)
+	p.resting = map[domain.TerminalID]*rest{}
 }
 
 // move records that a terminal is now at a door, or is not.
@@ -82,12 +101,31 @@ func (l *Leader) inviteAgain(voter domain.TerminalID, door domain.ServerID) {
 	if door == 0 {
 		return
 	}
+	if r := l.presence.resting[voter]; r != nil {
+		r.moved = true
+		return
+	}
 	sent := 0
 	for p := range l.shard.Coordinator.Awaiting(voter) {
-		if sent++; sent > maxReinvited {
+		l.invite(p, voter, door)
+		if sent++; sent == maxReinvited {
 			break
 		}
-		l.invite(p, voter, door)
+	}
+	if sent > 0 {
+		r := &rest{Timer: timers.Timer{Arrival: uint64(voter)}, voter: voter}
+		l.presence.resting[voter] = r
+		l.presence.rests.Set(r, l.now().Add(time.Duration(sent)*restEach))
+	}
+}
+
+func (l *Leader) endRests(now domain.LeaseTime) {
+	for r, ok := l.presence.rests.First(); ok && r.Due <= now; r, ok = l.presence.rests.First() {
+		l.presence.rests.Stop(r)
+		delete(l.presence.resting, r.voter)
+		if r.moved {
+			l.inviteAgain(r.voter, l.doorOf(r.voter))
+		}
 	}
 }
 

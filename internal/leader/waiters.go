@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -119,5 +118,6 @@ func compareKeys(a, b lease.Key) int {
 	if order := cmp.Or(cmp.Compare(a.Terminal, b.Terminal), cmp.Compare(a.Ticket, b.Ticket)); order != 0 {
 		return order
 	}
-	return bytes.Compare(a.Resource.AppendKey(nil), b.Resource.AppendKey(nil))
+	p, q := a.Resource, b.Resource
+	return cmp.Or(cmp.Compare(p.Account, q.Account), cmp.Compare(p.Owner, q.Owner), cmp.Compare(p.Name, q.Name))
 }
