@@ -2,6 +2,7 @@ package commit
 
 import (
 	"hash/maphash"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/codec"
@@ -239,7 +240,13 @@ func (c *Coordinator) advance(p *Payment) {
 		p.asked |= part
 		c.Links.Send(shard, p.prepare(part))
 	}
-	if p.allSaidYes() && p.prepared|p.certain == p.allItems() {
+	if !p.allSaidYes() || p.prepared|p.certain != p.allItems() {
+		return
+	}
+	// Otherwise a thief could leave payments open, for an accomplice to finish after the revocation.
+	if i := slices.IndexFunc(p.parties, c.IsRevoked); i >= 0 {
+		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.parties[i]})
+	} else {
 		c.decide(p, domain.Outcome{State: domain.Committed})
 	}
 }

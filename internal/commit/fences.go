@@ -9,6 +9,10 @@ import (
 
 // This is the participant as the leases see it.
 
+// maxTies bounds the pins and blocked debits, and is shared out by proposing
+// member. The entry that ends a lease sees to all of its own, on every replica at once.
+const maxTies = 32_768
+
 // Pinned reports whether a payment fenced by the token may yet land somewhere.
 func (s *Participant) Pinned(token domain.Token) bool { return len(s.pins[token]) > 0 }
 
@@ -27,6 +31,7 @@ func (s *Participant) Unblock(account domain.AccountID) {
 	for _, p := range s.blocked[account] {
 		i := p.leg(account)
 		p.waiting &^= 1 << i
+		s.ties.Add(p.ID.Proposer.Member(), -1)
 		s.journal.Touch(p)
 		if s.hold(p, i) {
 			s.answerIfPrepared(p)
@@ -35,8 +40,24 @@ func (s *Participant) Unblock(account domain.AccountID) {
 	delete(s.blocked, account)
 }
 
-// remove takes a part off a list, and reports whether that emptied it.
-func remove[K comparable](lists map[K][]*part, key K, p *part) (emptied bool) {
+// mayTie objects to a part whose member has its share of ties.
+func (s *Participant) mayTie(p *part) bool {
+	admitted := s.ties.Admits(p.ID.Proposer.Member(), maxTies)
+	if !admitted {
+		s.object(p.ID, domain.Overloaded, 0)
+	}
+	return admitted
+}
+
+// tie puts a part on a list of pins or of blocked debits.
+func tie[K comparable](s *Participant, lists map[K][]*part, key K, p *part) {
+	s.ties.Add(p.ID.Proposer.Member(), 1)
+	lists[key] = append(lists[key], p)
+}
+
+// untie takes a part off its list, and reports whether that emptied it.
+func untie[K comparable](s *Participant, lists map[K][]*part, key K, p *part) (emptied bool) {
+	s.ties.Add(p.ID.Proposer.Member(), -1)
 	list := lists[key]
 	if len(list) == 1 {
 		delete(lists, key)

@@ -27,6 +27,8 @@ type Env struct {
 	Links    Links
 	Now      domain.Stamp
 	Limits   domain.ShardLimits
+	// IsRevoked reports whether an operator has barred a terminal.
+	IsRevoked func(domain.TerminalID) bool
 }
 
 // A Message is one of the pointer types below.

@@ -35,6 +35,7 @@ type Participant struct {
 	// Both are in order of arrival.
 	pins    map[domain.Token][]*part
 	blocked map[domain.AccountID][]*part
+	ties    quota.Tally[domain.MemberID] // the entries of both, by proposing member; see maxTies
 }
 
 // A part is one Prepare and how far it has come.
@@ -73,12 +74,12 @@ func LoadParticipant(env *Env, journal *rows.Journal, accounts *ledger.Ledger) *
 			if p.held.has(i) {
 				accounts.Restore(leg)
 			} else if p.waiting.has(i) {
-				s.blocked[leg.Account] = append(s.blocked[leg.Account], p)
+				tie(s, s.blocked, leg.Account, p)
 			}
 		}
 		for i, fence := range p.Fences {
 			if p.pinned.has(i) {
-				s.pins[fence.Token] = append(s.pins[fence.Token], p)
+				tie(s, s.pins, fence.Token, p)
 			}
 		}
 	})
@@ -108,6 +109,11 @@ func (s *Participant) Prepare(m *Prepare) {
 		s.object(m.ID, domain.Overloaded, 0)
 		return
 	}
+	// The coordinator, which the proposer chose, may have missed a revocation.
+	if i := slices.IndexFunc(m.Legs, func(l domain.Leg) bool { return s.IsRevoked(l.Signer) }); i >= 0 {
+		s.object(m.ID, domain.Revoked, m.Legs[i].Account)
+		return
+	}
 	s.arrivals++
 	p := &part{Prepare: *m, arrival: s.arrivals}
 	s.track(p)
@@ -118,8 +124,11 @@ func (s *Participant) Prepare(m *Prepare) {
 			s.object(p.ID, problem.Reason, fence.Resource.Account)
 			return
 		}
+		if !s.mayTie(p) {
+			return
+		}
 		p.pinned |= 1 << i
-		s.pins[fence.Token] = append(s.pins[fence.Token], p)
+		tie(s, s.pins, fence.Token, p)
 	}
 	for i, leg := range p.Legs {
 		// A lease is the exclusive right to take money out. Credits are never
@@ -129,8 +138,11 @@ func (s *Participant) Prepare(m *Prepare) {
 				s.object(p.ID, code, leg.Account)
 				return
 			}
+			if !s.mayTie(p) {
+				return
+			}
 			p.waiting |= 1 << i
-			s.blocked[leg.Account] = append(s.blocked[leg.Account], p)
+			tie(s, s.blocked, leg.Account, p)
 		} else if !s.hold(p, i) {
 			return
 		}
@@ -184,7 +196,7 @@ func (s *Participant) Decision(m *Decision) {
 			case p.held.has(i):
 				s.ledger.Abort(leg)
 			case p.waiting.has(i):
-				remove(s.blocked, leg.Account, p)
+				untie(s, s.blocked, leg.Account, p)
 			}
 		}
 		p.held, p.waiting = 0, 0
@@ -199,7 +211,7 @@ func (s *Participant) Decision(m *Decision) {
 func (s *Participant) Settled(id domain.PaymentID) {
 	for p := s.parts[id]; p != nil; p = p.next {
 		for i, fence := range p.Fences {
-			if p.pinned.has(i) && remove(s.pins, fence.Token, p) {
+			if p.pinned.has(i) && untie(s, s.pins, fence.Token, p) {
 				s.Leases.Unpinned(fence.Token)
 			}
 		}

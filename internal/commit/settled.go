@@ -64,7 +64,11 @@ func (s *settled) get(id domain.PaymentID, now domain.WallTime) *Record {
 	r := &s.recent[n%ranges]
 	if newest := uint64(now/1e6)>>8 + ahead; r.number != n && newest-n < ranges {
 		*r = keyRange{n, map[uint64]struct{}{}}
-		s.journal.Keys(key[:1+rangeBytes], func(key []byte) { s.note(r, key) })
+		// A liar may have filled this range in advance, so the scan must be able to stop.
+		s.journal.Keys(key[:1+rangeBytes], func(key []byte) bool {
+			s.note(r, key)
+			return r.fingerprints != nil
+		})
 	}
 	if r.number == n && r.fingerprints != nil {
 		if _, maybe := r.fingerprints[maphash.Bytes(s.seed, key)]; !maybe {

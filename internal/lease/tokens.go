@@ -9,8 +9,11 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 )
 
-// maxListed bounds the holders, and the waiters, in one answer.
-const maxListed = 1000
+// These bound the holders, and the waiters, in one answer.
+const (
+	maxListed   = 1000
+	maxOutlined = 10
+)
 
 // current returns the lease that a fence names, if it is current, unexpired and
 // the fence's holder's. "No higher token seen" would not do: it admits a stale
@@ -92,6 +95,11 @@ func (t *Table) Inspect(r domain.Resource) *domain.ResourceState {
 	return t.describe(t.pool(r), maxListed)
 }
 
+// Outline is Inspect with short lists, for an answer that every replica works out.
+func (t *Table) Outline(r domain.Resource) *domain.ResourceState {
+	return t.describe(t.pool(r), maxOutlined)
+}
+
 func (t *Table) describe(p *pool, listed int) *domain.ResourceState {
 	s := &domain.ResourceState{Resource: p.resource, Slots: p.slots, SharedWith: p.sharedWith,
 		WaiterCount: uint32(len(p.waiters)), BlockedDebits: uint32(t.payments.Blocked(p.resource.Account))}
@@ -115,7 +123,7 @@ func (t *Table) Contended(limit int) (states []domain.ResourceState) {
 		return cmp.Or(cmp.Compare(len(b.waiters), len(a.waiters)), cmp.Compare(a.waiters[0].Arrival, b.waiters[0].Arrival))
 	})
 	for _, p := range pools[:min(len(pools), limit)] {
-		states = append(states, *t.describe(p, 10))
+		states = append(states, *t.describe(p, maxOutlined))
 	}
 	return states
 }

@@ -10,7 +10,7 @@ import (
 // machine is the node as its replica sees it.
 type machine struct{ *Node }
 
-func (n machine) Load(disk rows.Disk) {
+func (n machine) Load(disk rows.HaltingDisk) {
 	n.cuts.drop(func(*cut) bool { return true })
 	n.Shard = shard.Load(n.Topology.ShardOfServer(n.Self), n.Topology, disk)
 	for _, terminal := range n.Shard.Revoked() {

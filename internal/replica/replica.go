@@ -25,7 +25,7 @@ import (
 // A Machine is what is replicated.
 type Machine interface {
 	// Load rebuilds the machine from rows, at the start and after a snapshot.
-	Load(rows.Disk)
+	Load(rows.HaltingDisk)
 	Apply(entry []byte)
 	// Checkpoint gives w the changes since the last one. Pending says roughly how many there are.
 	Checkpoint(w rows.Writer)

@@ -87,16 +87,17 @@ func (j *Journal) Get(key []byte, v codec.Value) bool {
 	return true
 }
 
-// Keys visits the keys of history that have a prefix, in no order and some perhaps twice.
-func (j *Journal) Keys(prefix []byte, visit func(key []byte)) {
+// Keys visits the keys of history that have a prefix, in no order and some
+// perhaps twice, until visit returns false. It needs a HaltingDisk.
+func (j *Journal) Keys(prefix []byte, visit func(key []byte) bool) {
 	for _, unsaved := range []map[string][]byte{j.fresh, j.saving} {
 		for key := range unsaved {
-			if len(key) >= len(prefix) && key[:len(prefix)] == string(prefix) {
-				visit([]byte(key))
+			if len(key) >= len(prefix) && key[:len(prefix)] == string(prefix) && !visit([]byte(key)) {
+				return
 			}
 		}
 	}
-	j.disk.Scan(prefix, func(key, _ []byte) { visit(key) })
+	j.disk.(HaltingDisk).ScanWhile(prefix, func(key, _ []byte) bool { return visit(key) })
 }
 
 // Write gives w one row, during a checkpoint.

@@ -14,9 +14,16 @@ func (m Memory) Set(key, value []byte) { m[string(key)] = append([]byte{}, value
 func (m Memory) Delete(key []byte)     { delete(m, string(key)) }
 
 func (m Memory) Scan(prefix []byte, visit func(key, value []byte)) {
+	m.ScanWhile(prefix, func(key, value []byte) bool {
+		visit(key, value)
+		return true
+	})
+}
+
+func (m Memory) ScanWhile(prefix []byte, visit func(key, value []byte) bool) {
 	for _, key := range slices.Sorted(maps.Keys(m)) {
-		if strings.HasPrefix(key, string(prefix)) {
-			visit([]byte(key), m[key])
+		if strings.HasPrefix(key, string(prefix)) && !visit([]byte(key), m[key]) {
+			return
 		}
 	}
 }

@@ -54,6 +54,13 @@ type Disk interface {
 	Scan(prefix []byte, visit func(key, value []byte))
 }
 
+// A HaltingDisk can stop a scan, as the disk under a running shard must.
+type HaltingDisk interface {
+	Disk
+	// ScanWhile is Scan, until visit returns false.
+	ScanWhile(prefix []byte, visit func(key, value []byte) bool)
+}
+
 // A Failure is what a read panics with. The replica recovers it and stops.
 type Failure struct{ Err error }
 

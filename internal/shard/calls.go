@@ -66,7 +66,7 @@ func (s *Shard) execute(c call.Call) Result {
 		return s.release(domain.Fence{Resource: r.Resource, Token: r.Token})
 	case *call.DeclarePool:
 		problem := s.Leases.Declare(r.Resource, r.Slots, r.SharedWith)
-		return answer(s.Leases.Inspect(r.Resource), problem)
+		return answer(s.Leases.Outline(r.Resource), problem)
 	case *call.Put:
 		return answer(&r.Value, s.Leases.Put(r.Resource, c.Caller, r.Value))
 

@@ -29,7 +29,10 @@ func (s *Shard) Read(c call.Call) Result {
 	case *call.Await:
 		return answer(s.Leases.Standing(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, s.Now.Lease))
 	case *call.Inspect:
-		return answer(s.Leases.Inspect(r.Resource), s.Leases.Permit(r.Resource, c.Caller))
+		if problem := s.Leases.Permit(r.Resource, c.Caller); problem != nil {
+			return Result{Answer: problem}
+		}
+		return Result{Answer: s.Leases.Inspect(r.Resource)}
 	case *call.Get:
 		return answer(s.Leases.Get(r.Resource), s.Leases.Permit(r.Resource, c.Caller))
 	case *call.CheckToken:

@@ -80,9 +80,9 @@ func (s *Shard) Code(c *codec.Coder) {
 }
 
 // Load returns the shard that is on disk. An empty disk holds a new shard.
-func Load(self domain.ShardID, topology *domain.Topology, disk rows.Disk) *Shard {
+func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk) *Shard {
 	s := &Shard{journal: rows.NewJournal(disk), revoked: map[domain.TerminalID]bool{}, reader: codec.Reader(nil)}
-	s.Env = commit.Env{Self: self, Topology: topology, Links: links{s}}
+	s.Env = commit.Env{Self: self, Topology: topology, Links: links{s}, IsRevoked: func(t domain.TerminalID) bool { return s.revoked[t] }}
 	s.journal.Get(shardKey, s)
 	s.Ledger = ledger.Load(s.journal)
 	s.Ends = link.Load(s.journal, topology.Shards())

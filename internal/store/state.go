@@ -53,10 +53,15 @@ func (s *State) Applied() domain.Position { return s.applied }
 func (s *State) Get(key []byte) []byte { return s.store.get(s.db, key) }
 
 func (s *State) Scan(prefix []byte, visit func(key, value []byte)) {
-	s.store.scan(s.db, prefix, prefixEnd(prefix), func(key, value []byte) bool {
+	s.ScanWhile(prefix, func(key, value []byte) bool {
 		visit(key, value)
 		return true
 	})
+}
+
+// ScanWhile is Scan, until visit returns false.
+func (s *State) ScanWhile(prefix []byte, visit func(key, value []byte) bool) {
+	s.store.scan(s.db, prefix, prefixEnd(prefix), visit)
 }
 
 func (s *Store) get(from pebble.Reader, key []byte) []byte {
