@@ -17,8 +17,9 @@ import (
 const (
 	// lastWait is how long a plain call waits for shards, once no voter is awaited.
 	lastWait = 500 * time.Millisecond
-	// askGap keeps a plain call from spinning if its requests are not held.
-	askGap = 20 * time.Millisecond
+	// askGap keeps a plain call from spinning if its requests are not held. A
+	// caller can see to that: two calls that await one ticket displace each other.
+	askGap = 250 * time.Millisecond
 )
 
 // The proto files are the only list of calls, for gRPC and for JSON.

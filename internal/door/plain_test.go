@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
@@ -54,7 +55,7 @@ func TestPlainPayWaitsOnlyForVoters(t *testing.T) {
 }
 
 func TestPlainAwaitWaitsForTheGrant(t *testing.T) {
-	r, position := newRig(t), uint32(4)
+	r, position, began := newRig(t), uint32(4), time.Now()
 	r.backend.answerWith(func(call.Call) call.Answer {
 		if position--; position > 0 {
 			return &domain.Standing{Position: position}
@@ -64,6 +65,10 @@ func TestPlainAwaitWaitsForTheGrant(t *testing.T) {
 	got := must(r.clearing(alice).Await(t.Context(), &pb.AwaitRequest{Resource: &pb.Resource{Account: 1}, Ticket: 1, Wait: true}))
 	if got.Lease.GetToken() != 7 {
 		t.Errorf("got {%v}", got)
+	}
+	// Its further requests are outside the quotas, so they must be few even if none is held.
+	if took := time.Since(began); took < time.Second/2 {
+		t.Errorf("it asked four times in %v", took)
 	}
 }
 
