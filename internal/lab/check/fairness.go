@@ -86,8 +86,15 @@ func (t *ticket) mayHaveLeft(earlier, later *event) bool {
 // was granted unseen, by a token that it guessed or learnt from Inspect.
 func (r *resource) mayHaveReleased(t *ticket, earlier, later *event) bool {
 	return slices.ContainsFunc(r.blindReleases[t.waiter], func(e *event) bool {
-		return e.Start <= later.End && e.doneBy() >= earlier.Start
+		return e.Start <= later.End && e.doneBy() >= earlier.Start && !r.passed(tokenOf(e), earlier.Start)
 	})
+}
+
+// passed reports whether a token, or a higher one, had been granted by an instant.
+// Then it is not the token of anyone who was still waiting.
+func (r *resource) passed(token uint64, by instant) bool {
+	from := sort.Search(len(r.leases), func(i int) bool { return r.leases[i].token >= token })
+	return slices.ContainsFunc(r.leases[from:], func(l *lease) bool { return l.seenAt < by })
 }
 
 // idle reports whether every lease that was held at from must have ended, and

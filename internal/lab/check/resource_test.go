@@ -224,6 +224,13 @@ func TestFairness(t *testing.T) {
 			s.do(alice, s.release(5), either(s, released, refusal(pb.Code_CODE_NOT_HOLDER)))
 			s.do(alice, s.await(1), refusal(pb.Code_CODE_NOT_WAITING))
 		}},
+		{"a waiter is dropped, and what it released is too old to have been its own", Served, func(s *story) {
+			s.do(bob, s.acquire(1), granted(5))
+			s.do(alice, s.acquire(1), queued(1))
+			s.do(bob, s.release(5), released)
+			s.do(alice, s.release(either[uint64](s, 6, 4)), released)
+			s.do(alice, s.await(1), refusal(pb.Code_CODE_NOT_WAITING))
+		}},
 		{"the queue stands still", Served, func(s *story) {
 			s.options.Stall = time.Second
 			s.do(bob, s.acquire(1), granted(1))

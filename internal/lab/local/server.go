@@ -28,6 +28,7 @@ type server struct {
 	// corrupt excuses one exit. A server that meets a bad checksum stops itself,
 	// and is started again as a service manager would.
 	corrupt bool
+	data    string // its folder, once that has been corrupted
 }
 
 // crashed reports whether the process has exited with no excuse.
@@ -35,7 +36,14 @@ func (s *server) crashed() bool {
 	return s.process != nil && !s.process.Running() && !s.excused()
 }
 
-func (s *server) excused() bool { return s.corrupt && s.process.cmd.ProcessState.ExitCode() == 1 }
+// excused needs the server to have marked its folder as damaged. Any other failure has the same exit code.
+func (s *server) excused() bool {
+	if !s.corrupt || s.process.cmd.ProcessState.ExitCode() != 1 {
+		return false
+	}
+	_, err := os.Stat(filepath.Join(s.data, "DAMAGED"))
+	return err == nil
+}
 
 func (c *Cluster) addServers() error {
 	servers := make([]*server, len(c.Config.Servers))
