@@ -34,7 +34,8 @@ func TestNobodyHearsCommittedBeforeThePayersShardHasIt(t *testing.T) {
 	s.end()
 }
 
-// One leader logs a proposal. The door sends it again to the next, which refuses it. The payment commits.
+// One leader logs a proposal. The door sends it again to the next, which refuses it.
+// The payment exists all the same, though with its proposer revoked it can only abort.
 func TestARefusalAfterACopyThatMayHaveCountedIsUnknown(t *testing.T) {
 	s := newStory(t, calm(1, 3))
 	first, followers := s.cast(0)
@@ -52,7 +53,8 @@ func TestARefusalAfterACopyThatMayHaveCountedIsUnknown(t *testing.T) {
 	if reason := answer.(*domain.Problem).Reason; reason != domain.Revoked {
 		t.Fatalf("the second copy was not refused: %v", reason)
 	}
-	s.expect("committed", s.bob.await(vote))
+	s.expect("pending", s.bob.await(&call.Status{ID: pay.ID}))
+	s.expect("aborted", s.bob.await(vote))
 	s.end()
 }
 
