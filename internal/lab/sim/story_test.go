@@ -139,7 +139,7 @@ func (s *story) says(server *server, trouble string) bool {
 func overhear[M peer.Message](s *story, such ...func(M) bool) *int {
 	count := new(int)
 	s.network.tap = func(to *server, packet []byte) {
-		deaf := &process{server: to, dead: true}
+		deaf := &process{server: to, dead: true, unflushed: map[domain.ServerID][][]byte{}}
 		peer.NewMesh(to.id, 0, s.topology, deaf, deaf).Receive(0, packet, func(d peer.Delivery) {
 			for _, m := range d.Messages {
 				if m, ok := m.(M); ok && (len(such) == 0 || such[0](m)) {
