@@ -41,8 +41,8 @@ func (c *Config) checkShards() error {
 		if int(s.ID) != i+1 {
 			return fmt.Errorf("entry %d of servers has id %d: number the servers 1, 2, 3... in order", i+1, s.ID)
 		}
-		if s.Shard >= domain.Slots {
-			return fmt.Errorf("server %d is in shard %d: number the shards from 0, below %d", s.ID, s.Shard, domain.Slots)
+		if s.Shard >= domain.Buckets {
+			return fmt.Errorf("server %d is in shard %d: number the shards from 0, below %d", s.ID, s.Shard, domain.Buckets)
 		}
 	}
 	topology := c.Topology()

@@ -37,8 +37,8 @@ type Layout struct {
 // as many sites, and then as many hosts, as it can.
 func New(layout Layout) (*Config, error) {
 	switch {
-	case layout.Shards < 1 || layout.Shards > domain.Slots:
-		return nil, fmt.Errorf("%d shards: choose from 1 to %d", layout.Shards, domain.Slots)
+	case layout.Shards < 1 || layout.Shards > domain.Buckets:
+		return nil, fmt.Errorf("%d shards: choose from 1 to %d", layout.Shards, domain.Buckets)
 	case !validReplicas(layout.Replicas):
 		return nil, fmt.Errorf("%d replicas: choose 1, 3 or 5", layout.Replicas)
 	case len(layout.Hosts) == 0:

@@ -2,18 +2,18 @@ package domain
 
 import "hash/fnv"
 
-// Slots is how many slots keys hash to. It never changes.
-const Slots = 4096
+// Buckets is how many buckets keys hash to. It never changes.
+const Buckets = 4096
 
 // A Topology says which shard owns a key and which servers replicate a shard.
 type Topology struct {
-	// Keys hash to slots, and only this table knows of shards, so that slots can be moved one day.
-	slots    [Slots]ShardID
+	// Keys hash to buckets, and only this table knows of shards, so that buckets can be moved one day.
+	buckets  [Buckets]ShardID
 	shardOf  []ShardID
 	replicas [][]ServerID
 }
 
-// NewTopology deals the slots out evenly. shardOf[i] is the shard of server i+1.
+// NewTopology deals the buckets out evenly. shardOf[i] is the shard of server i+1.
 func NewTopology(shardOf []ShardID) *Topology {
 	t := &Topology{shardOf: shardOf}
 	for i, shard := range shardOf {
@@ -22,8 +22,8 @@ func NewTopology(shardOf []ShardID) *Topology {
 		}
 		t.replicas[shard] = append(t.replicas[shard], ServerID(i+1))
 	}
-	for slot := range t.slots {
-		t.slots[slot] = ShardID(slot % len(t.replicas))
+	for i := range t.buckets {
+		t.buckets[i] = ShardID(i % len(t.replicas))
 	}
 	return t
 }
@@ -41,7 +41,7 @@ func (t *Topology) Replicas(shard ShardID) []ServerID { return t.replicas[shard]
 func (t *Topology) ShardOfServer(id ServerID) ShardID { return t.shardOf[id-1] }
 
 // ShardOfAccount returns the shard that owns an account.
-func (t *Topology) ShardOfAccount(id AccountID) ShardID { return t.slots[slot(uint64(id))] }
+func (t *Topology) ShardOfAccount(id AccountID) ShardID { return t.buckets[bucket(uint64(id))] }
 
 // ShardOfResource returns the shard that leases a resource. An account's lease
 // lives with its money.
@@ -51,12 +51,12 @@ func (t *Topology) ShardOfResource(r Resource) ShardID {
 	}
 	h := fnv.New64a()
 	h.Write(r.AppendKey(nil))
-	return t.slots[slot(h.Sum64())]
+	return t.buckets[bucket(h.Sum64())]
 }
 
-// slot scatters keys with SplitMix64's finaliser. It is part of the data format.
-func slot(key uint64) uint64 {
+// bucket scatters keys with SplitMix64's finaliser. It is part of the data format.
+func bucket(key uint64) uint64 {
 	key = (key ^ key>>30) * 0xbf58476d1ce4e5b9
 	key = (key ^ key>>27) * 0x94d049bb133111eb
-	return (key ^ key>>31) % Slots
+	return (key ^ key>>31) % Buckets
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 )
 
-// waiterGrace is how long a waiter's pass outlasts its last answer.
-const waiterGrace = 10 * time.Second
+// waiterPassFor is how long a waiter's pass outlasts its last answer.
+const waiterPassFor = 10 * time.Second
 
 // A pass exempts one request at a time from shedding. The door grants it when
 // it has seen the reason itself: it delivered the invitation, the lease or the
@@ -162,8 +162,8 @@ func (c *caller) learn(r call.Request, answer call.Answer, now time.Duration) {
 func (c *caller) learnStanding(resource domain.Resource, ticket domain.Ticket, s *domain.Standing, now time.Duration) {
 	await, release := leaseKey(toAwait, resource, 0, ticket), leaseKey(toRelease, resource, 0, ticket)
 	if s.Lease == nil {
-		c.grantOwn(await, now+waiterGrace)
-		c.grantOwn(release, now+waiterGrace)
+		c.grantOwn(await, now+waiterPassFor)
+		c.grantOwn(release, now+waiterPassFor)
 		return
 	}
 	c.passes.drop(await)

@@ -28,10 +28,6 @@ import (
 // DoorTick is how often TickDoor must be called.
 const DoorTick = 25 * time.Millisecond
 
-// maxInbox bounds the messages that wait for the replica's side. Beyond it they
-// are dropped, and that is handled like any other loss.
-const maxInbox = 1 << 17
-
 // Terminals is the door, as the node pushes to it. No method may block.
 type Terminals interface {
 	router.Terminals
@@ -216,36 +212,4 @@ func (n network) Flush() {
 		n.Mesh.Flush()
 	}
 	n.applied = false
-}
-
-// An inbox passes deliveries from the door's side to the replica's.
-type inbox struct {
-	mu       sync.Mutex
-	waiting  []peer.Delivery
-	taken    []peer.Delivery
-	messages int
-	dropped  map[domain.ServerID]bool
-}
-
-func (in *inbox) put(d peer.Delivery) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if in.messages >= maxInbox {
-		if in.dropped[d.From] {
-			return
-		} else if in.dropped == nil {
-			in.dropped = map[domain.ServerID]bool{}
-		}
-		in.dropped[d.From], d.Messages, d.Lost = true, nil, true
-	}
-	in.waiting, in.messages = append(in.waiting, d), in.messages+1+len(d.Messages)
-}
-
-// take returns what has arrived. It is good until the next call.
-func (in *inbox) take() []peer.Delivery {
-	clear(in.taken)
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.taken, in.waiting, in.messages, in.dropped = in.waiting, in.taken[:0], 0, nil
-	return in.taken
 }

@@ -219,11 +219,9 @@ func (s *Store) openRows(dir string) *pebble.DB {
 	o.FS, o.Cache, o.Logger = orderedFS{s.FS}, s.cache, pebbleLogger{s}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6
 	o.MaxOpenFiles = 500 // most of the process's files are terminals' sockets
-	if s.Inline {        // and small, since a simulation opens thousands
+	if s.Inline {
 		o.DisableAutomaticCompactions, o.DisableTableStats, o.L0StopWritesThreshold = true, true, math.MaxInt32
-		if o.DisableWAL {
-			o.MemTableSize = 2 << 20
-		}
+		o.MemTableSize = 2 << 20 // a simulation opens thousands
 	}
 	o.EventListener = &pebble.EventListener{
 		BackgroundError: s.failInBackground,
