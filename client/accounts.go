@@ -5,7 +5,7 @@ import (
 	"math/big"
 	"time"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // An Account is a balance in one currency. Balances have 128 bits.
@@ -48,29 +48,29 @@ type Page struct {
 
 // Account reads an account.
 func (c *Client) Account(ctx context.Context, account uint64) (Account, error) {
-	return c.account(ctx, &api.Request{Body: &api.Request_GetAccount{GetAccount: &api.GetAccountRequest{Account: account}}})
+	return c.account(ctx, &pb.Request{Body: &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: account}}})
 }
 
 // SetDelegates replaces the members that may use an account besides its owner.
 func (c *Client) SetDelegates(ctx context.Context, account uint64, delegates ...uint32) (Account, error) {
-	return c.account(ctx, &api.Request{Body: &api.Request_SetDelegates{
-		SetDelegates: &api.SetDelegatesRequest{Account: account, Delegates: delegates}}})
+	return c.account(ctx, &pb.Request{Body: &pb.Request_SetDelegates{
+		SetDelegates: &pb.SetDelegatesRequest{Account: account, Delegates: delegates}}})
 }
 
 // Statement reads a page of an account's postings, newest first. The first
 // page's cursor is empty. A limit of zero means the most, which is 200.
 func (c *Client) Statement(ctx context.Context, account uint64, cursor string, limit uint32) (Page, error) {
-	return c.page(ctx, &api.Request{Body: &api.Request_Statement{
-		Statement: &api.StatementRequest{Account: account, Cursor: cursor, Limit: limit}}})
+	return c.page(ctx, &pb.Request{Body: &pb.Request_Statement{
+		Statement: &pb.StatementRequest{Account: account, Cursor: cursor, Limit: limit}}})
 }
 
 // Feed reads a page of the postings of all the member's accounts, oldest first
 // on each shard. A cursor is good for ever: store it with what was read.
 func (c *Client) Feed(ctx context.Context, cursor string, limit uint32) (Page, error) {
-	return c.page(ctx, &api.Request{Body: &api.Request_Feed{Feed: &api.FeedRequest{Cursor: cursor, Limit: limit}}})
+	return c.page(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: &pb.FeedRequest{Cursor: cursor, Limit: limit}}})
 }
 
-func (c *Client) account(ctx context.Context, request *api.Request) (Account, error) {
+func (c *Client) account(ctx context.Context, request *pb.Request) (Account, error) {
 	response, err := c.Do(ctx, request)
 	if err != nil {
 		return Account{}, err
@@ -89,13 +89,13 @@ func (c *Client) account(ctx context.Context, request *api.Request) (Account, er
 	}, nil
 }
 
-func (c *Client) page(ctx context.Context, request *api.Request) (Page, error) {
+func (c *Client) page(ctx context.Context, request *pb.Request) (Page, error) {
 	response, err := c.Do(ctx, request)
 	page := response.GetPostings()
 	return Page{Postings: each(page.GetPostings(), postingFrom), Cursor: page.GetCursor(), More: page.GetMore()}, err
 }
 
-func postingFrom(p *api.Posting) Posting {
+func postingFrom(p *pb.Posting) Posting {
 	return Posting{
 		Shard:    p.Shard,
 		Number:   p.Number,

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // LeaseOptions say how to take a lease. The zero value suits most uses.
@@ -48,18 +48,18 @@ func (c *Client) Acquire(ctx context.Context, resource Resource, options LeaseOp
 
 // queue returns the attempt whose answer was the grant.
 func (c *Client) queue(ctx context.Context, resource Resource, ticket uint64, options LeaseOptions) (*Attempt, error) {
-	acquire := &api.AcquireRequest{Resource: resource.Proto(), Ticket: ticket, TtlMs: millis(options.TTL), WaitLimitMs: math.MaxUint32}
+	acquire := &pb.AcquireRequest{Resource: resource.Proto(), Ticket: ticket, TtlMs: millis(options.TTL), WaitLimitMs: math.MaxUint32}
 	if options.Try {
 		acquire.WaitLimitMs = 0
 	} else if deadline, ok := ctx.Deadline(); ok {
 		acquire.WaitLimitMs = max(1, millis(time.Until(deadline)))
 	}
-	a, err := c.call(ctx, &api.Request{Body: &api.Request_Acquire{Acquire: acquire}})
+	a, err := c.call(ctx, &pb.Request{Body: &pb.Request_Acquire{Acquire: acquire}})
 	if err != nil {
 		return nil, err
 	}
 
-	await := &api.Request{Body: &api.Request_Await{Await: &api.AwaitRequest{Resource: acquire.Resource, Ticket: ticket, Wait: true}}}
+	await := &pb.Request{Body: &pb.Request_Await{Await: &pb.AwaitRequest{Resource: acquire.Resource, Ticket: ticket, Wait: true}}}
 	for a.Response.GetStanding().GetLease() == nil {
 		position := int(a.Response.GetStanding().GetPosition())
 		if options.Queued != nil {
@@ -84,13 +84,13 @@ func (c *Client) withdraw(resource Resource, ticket uint64) {
 	ctx, done := context.WithTimeout(c.ctx, 5*time.Second)
 	go func() {
 		defer done()
-		c.Do(ctx, releaseRequest(&api.ReleaseRequest{Resource: resource.Proto(), Ticket: ticket}))
+		c.Do(ctx, releaseRequest(&pb.ReleaseRequest{Resource: resource.Proto(), Ticket: ticket}))
 	}()
 	c.sleep(ctx, 100*time.Millisecond)
 }
 
-func releaseRequest(r *api.ReleaseRequest) *api.Request {
-	return &api.Request{Body: &api.Request_Release{Release: r}}
+func releaseRequest(r *pb.ReleaseRequest) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Release{Release: r}}
 }
 
 // Leases are held together.

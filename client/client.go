@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 const (
@@ -28,7 +28,7 @@ type Client struct {
 	mu      sync.Mutex
 	conn    *Conn   // nil between servers
 	search  *search // nil unless a server is being looked for
-	welcome *api.Welcome
+	welcome *pb.Welcome
 	tried   string // the server tried or used last
 	failure *Error // why it was no good
 	doubt   doubt
@@ -81,7 +81,7 @@ func (c *Client) Server() uint32 { return c.lastWelcome().Server }
 // Servers returns every server's address. Server n is at index n-1.
 func (c *Client) Servers() []string { return slices.Clone(c.lastWelcome().Servers) }
 
-func (c *Client) lastWelcome() *api.Welcome {
+func (c *Client) lastWelcome() *pb.Welcome {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.welcome
@@ -184,7 +184,7 @@ func (c *Client) runSearch(s *search) {
 }
 
 // findServer tries the servers in rounds. It returns nothing if the client is closed.
-func (c *Client) findServer() (*Conn, *api.ServerBatch, *Error) {
+func (c *Client) findServer() (*Conn, *pb.ServerBatch, *Error) {
 	limit := c.cfg.silence()
 	var pauses backoff
 	for failures := 0; ; {
@@ -224,7 +224,7 @@ func (c *Client) findServer() (*Conn, *api.ServerBatch, *Error) {
 
 // preferFollower tries once to move a listening client off a server that leads.
 // Leaders carry the log and the links, and followers have time to spare.
-func (c *Client) preferFollower(conn *Conn, first *api.ServerBatch, limit time.Duration) (*Conn, *api.ServerBatch) {
+func (c *Client) preferFollower(conn *Conn, first *pb.ServerBatch, limit time.Duration) (*Conn, *pb.ServerBatch) {
 	w := first.Welcome
 	if !c.cfg.listens() || c.cfg.OnlyThese || conn.address == c.cfg.First || !slices.Contains(w.Leaders, w.Server) {
 		return conn, first

@@ -14,7 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 func TestLostAttemptIsSentAgainElsewhere(t *testing.T) {
@@ -40,7 +40,7 @@ func TestRefusedOnlyIfEveryAttemptWas(t *testing.T) {
 		"lost":    {func(r request) { r.crash() }, client.ErrUnknown},
 		"ignored": {func(request) {}, client.ErrUnknown},
 		"unknown": {func(r request) {
-			r.problem(&api.Problem{Fate: api.Fate_FATE_UNKNOWN, Code: api.Code_CODE_UNAVAILABLE})
+			r.problem(&pb.Problem{Fate: pb.Fate_FATE_UNKNOWN, Code: pb.Code_CODE_UNAVAILABLE})
 		}, client.ErrUnknown},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -70,7 +70,7 @@ func TestRetryAfterIsHonouredUntilTheDeadline(t *testing.T) {
 	withFake(t, func(f *fake) {
 		c, began := f.dial(), time.Now()
 		result := pay(f.within(3*time.Second), c)
-		later := &api.Problem{Fate: api.Fate_FATE_REFUSED, Code: api.Code_CODE_QUOTA, RetryAfterMs: 2000}
+		later := &pb.Problem{Fate: pb.Fate_FATE_REFUSED, Code: pb.Code_CODE_QUOTA, RetryAfterMs: 2000}
 		f.next("pay").problem(later)
 		f.quietFor(2 * time.Second)
 		f.next("pay").problem(later)
@@ -112,7 +112,7 @@ func TestLeavingServerStillAnswersWhatItTook(t *testing.T) {
 		c := f.dial()
 		before := pay(f.Context(), c)
 		taken := f.next("pay")
-		taken.send(&api.ServerBatch{Leave: true})
+		taken.send(&pb.ServerBatch{Leave: true})
 		f.quietFor(time.Millisecond)
 
 		after := pay(f.Context(), c)
@@ -185,7 +185,7 @@ func TestRevokedClientStopsTrying(t *testing.T) {
 		f.config.Listen = true
 		c := f.dial()
 		revoked := must(status.New(codes.PermissionDenied, "").WithDetails(
-			&api.Problem{Fate: api.Fate_FATE_REFUSED, Code: api.Code_CODE_REVOKED})).Err()
+			&pb.Problem{Fate: pb.Fate_FATE_REFUSED, Code: pb.Code_CODE_REVOKED})).Err()
 		f.with(func() { f.refusal = revoked })
 		f.newest().end <- revoked
 		time.Sleep(time.Hour)
@@ -223,7 +223,7 @@ func TestBatchesAreFullButWithinBounds(t *testing.T) {
 			}
 			for range calls {
 				r := f.next("put")
-				r.reply(&api.Response{Body: &api.Response_Value{Value: &api.Value{Version: r.GetPut().Version}}})
+				r.reply(&pb.Response{Body: &pb.Response_Value{Value: &pb.Value{Version: r.GetPut().Version}}})
 			}
 			group.Wait()
 			f.with(func() {

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // A Config says how to reach a cluster, and as whom. Only Servers and TLS are needed.
@@ -61,18 +61,18 @@ type Observer struct {
 	// pointer, even if the caller has stopped waiting or no answer ever came.
 	Answered func(*Attempt)
 	// Invited and Notified see every invitation and outcome that is pushed.
-	Invited  func(invitation *api.Invitation, received time.Time)
-	Notified func(outcome *api.Payment, received time.Time)
+	Invited  func(invitation *pb.Invitation, received time.Time)
+	Notified func(outcome *pb.Payment, received time.Time)
 }
 
 // An Attempt is one request, sent once to one server.
 type Attempt struct {
 	Server  uint32
-	Request *api.Request
+	Request *pb.Request
 	// Sent is no later than the request left.
 	Sent time.Time
 	// Response is nil if no answer came, and then the attempt's fate is unknown.
-	Response *api.Response
+	Response *pb.Response
 	// Received is when the answer came, or was given up.
 	Received time.Time
 	// Mark is the observer's own: Sending may set it for Answered to read.

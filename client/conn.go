@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // A Conn is one stream to one server. It batches requests, matches answers to
@@ -18,7 +18,7 @@ import (
 type Conn struct {
 	cfg     *Config
 	address string
-	welcome *api.Welcome
+	welcome *pb.Welcome
 	owner   owner
 	stream  stream
 	done    chan struct{}
@@ -35,17 +35,17 @@ type Conn struct {
 
 // An owner hears what a Conn is told without having asked.
 type owner interface {
-	invited(*api.Invitation)
-	notified(*api.Payment)
+	invited(*pb.Invitation)
+	notified(*pb.Payment)
 	// lost says that the Conn takes no more requests. It may be said twice.
 	lost(*Conn)
 }
 
 type nobody struct{}
 
-func (nobody) invited(*api.Invitation) {}
-func (nobody) notified(*api.Payment)   {}
-func (nobody) lost(*Conn)              {}
+func (nobody) invited(*pb.Invitation) {}
+func (nobody) notified(*pb.Payment)   {}
+func (nobody) lost(*Conn)             {}
 
 // Connect opens a stream to the server at address. The context bounds only that.
 // Invitations and outcomes go to cfg.Observer, if cfg.Listen is set.
@@ -59,7 +59,7 @@ func Connect(ctx context.Context, address string, cfg Config) (*Conn, error) {
 }
 
 // connect returns a Conn that is not reading yet, and the server's first batch.
-func connect(ctx context.Context, address string, cfg *Config, owner owner) (*Conn, *api.ServerBatch, error) {
+func connect(ctx context.Context, address string, cfg *Config, owner owner) (*Conn, *pb.ServerBatch, error) {
 	c := &Conn{cfg: cfg, address: address, owner: owner, done: make(chan struct{})}
 	first, err := c.greet(ctx)
 	switch {
@@ -79,12 +79,12 @@ func connect(ctx context.Context, address string, cfg *Config, owner owner) (*Co
 	return nil, nil, e
 }
 
-func (c *Conn) greet(ctx context.Context) (first *api.ServerBatch, err error) {
+func (c *Conn) greet(ctx context.Context) (first *pb.ServerBatch, err error) {
 	if c.stream, err = c.cfg.openStream(ctx, c.address); err != nil {
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, c.stream.close)
-	hello, _ := proto.Marshal(&api.ClientBatch{Hello: &api.Hello{Listen: c.cfg.listens()}})
+	hello, _ := proto.Marshal(&pb.ClientBatch{Hello: &pb.Hello{Listen: c.cfg.listens()}})
 	_ = c.stream.send(hello) // if it fails, receiving says why
 	if first, err = c.stream.receive(); !stop() {
 		return nil, ctx.Err()
@@ -106,7 +106,7 @@ func (c *Conn) plain() (_ *grpc.ClientConn, err error) {
 }
 
 // Welcome returns what the server first said.
-func (c *Conn) Welcome() *api.Welcome { return c.welcome }
+func (c *Conn) Welcome() *pb.Welcome { return c.welcome }
 
 // Done is closed when the stream has ended.
 func (c *Conn) Done() <-chan struct{} { return c.done }
@@ -123,7 +123,7 @@ func (c *Conn) Close() { c.fail(ErrClosed) }
 
 // Do sends a request once and waits for its result. A Problem is returned as an
 // *Error. The request's tag is ignored.
-func (c *Conn) Do(ctx context.Context, request *api.Request) (*api.Response, error) {
+func (c *Conn) Do(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	a, err := c.attempt(ctx, request)
 	if err != nil {
 		return nil, err
@@ -132,12 +132,12 @@ func (c *Conn) Do(ctx context.Context, request *api.Request) (*api.Response, err
 }
 
 // Send sends a request once without waiting. Only the observer sees the answer.
-func (c *Conn) Send(request *api.Request) error {
+func (c *Conn) Send(request *pb.Request) error {
 	_, err := c.start(request)
 	return err
 }
 
-func (c *Conn) attempt(ctx context.Context, request *api.Request) (*Attempt, error) {
+func (c *Conn) attempt(ctx context.Context, request *pb.Request) (*Attempt, error) {
 	a, err := c.start(request)
 	if err != nil {
 		return nil, err
@@ -156,7 +156,7 @@ func (c *Conn) attempt(ctx context.Context, request *api.Request) (*Attempt, err
 	return a, nil
 }
 
-func (c *Conn) start(request *api.Request) (*Attempt, error) {
+func (c *Conn) start(request *pb.Request) (*Attempt, error) {
 	c.mu.Lock()
 	c.lastTag++
 	tag, usable := c.lastTag, c.err == nil && !c.retired
@@ -165,7 +165,7 @@ func (c *Conn) start(request *api.Request) (*Attempt, error) {
 		return nil, refusal(Unavailable, "the stream to %s has ended", c.address)
 	}
 
-	a := &Attempt{Server: c.welcome.Server, Request: &api.Request{Tag: tag, Body: request.Body}, done: make(chan struct{})}
+	a := &Attempt{Server: c.welcome.Server, Request: &pb.Request{Tag: tag, Body: request.Body}, done: make(chan struct{})}
 	encoded, err := encode(a.Request)
 	if err != nil {
 		return nil, err
@@ -204,7 +204,7 @@ func (c *Conn) finish(a *Attempt, now time.Time) {
 }
 
 // read is a Conn's only lasting goroutine.
-func (c *Conn) read(batch *api.ServerBatch) {
+func (c *Conn) read(batch *pb.ServerBatch) {
 	for {
 		c.receive(batch, time.Now())
 		var err error
@@ -215,7 +215,7 @@ func (c *Conn) read(batch *api.ServerBatch) {
 	}
 }
 
-func (c *Conn) receive(batch *api.ServerBatch, now time.Time) {
+func (c *Conn) receive(batch *pb.ServerBatch, now time.Time) {
 	answered := make([]*Attempt, 0, 8)
 	c.mu.Lock()
 	c.watch.heard(now)

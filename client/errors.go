@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 var (
@@ -27,40 +27,40 @@ type Code int32
 
 // The codes are explained in docs/api.md.
 const (
-	Unavailable = Code(api.Code_CODE_UNAVAILABLE)
-	Overloaded  = Code(api.Code_CODE_OVERLOADED)
-	Quota       = Code(api.Code_CODE_QUOTA)
+	Unavailable = Code(pb.Code_CODE_UNAVAILABLE)
+	Overloaded  = Code(pb.Code_CODE_OVERLOADED)
+	Quota       = Code(pb.Code_CODE_QUOTA)
 
-	Malformed     = Code(api.Code_CODE_MALFORMED)
-	Unbalanced    = Code(api.Code_CODE_UNBALANCED)
-	BadAmount     = Code(api.Code_CODE_BAD_AMOUNT)
-	TooLarge      = Code(api.Code_CODE_TOO_LARGE)
-	NotPermitted  = Code(api.Code_CODE_NOT_PERMITTED)
-	Revoked       = Code(api.Code_CODE_REVOKED)
-	IDReused      = Code(api.Code_CODE_ID_REUSED)
-	NotFound      = Code(api.Code_CODE_NOT_FOUND)
-	WrongDigest   = Code(api.Code_CODE_WRONG_DIGEST)
-	AccountExists = Code(api.Code_CODE_ACCOUNT_EXISTS)
+	Malformed     = Code(pb.Code_CODE_MALFORMED)
+	Unbalanced    = Code(pb.Code_CODE_UNBALANCED)
+	BadAmount     = Code(pb.Code_CODE_BAD_AMOUNT)
+	TooLarge      = Code(pb.Code_CODE_TOO_LARGE)
+	NotPermitted  = Code(pb.Code_CODE_NOT_PERMITTED)
+	Revoked       = Code(pb.Code_CODE_REVOKED)
+	IDReused      = Code(pb.Code_CODE_ID_REUSED)
+	NotFound      = Code(pb.Code_CODE_NOT_FOUND)
+	WrongDigest   = Code(pb.Code_CODE_WRONG_DIGEST)
+	AccountExists = Code(pb.Code_CODE_ACCOUNT_EXISTS)
 
-	UnknownAccount    = Code(api.Code_CODE_UNKNOWN_ACCOUNT)
-	WrongCurrency     = Code(api.Code_CODE_WRONG_CURRENCY)
-	InsufficientFunds = Code(api.Code_CODE_INSUFFICIENT_FUNDS)
-	Declined          = Code(api.Code_CODE_DECLINED)
-	TimedOut          = Code(api.Code_CODE_TIMED_OUT)
-	Cancelled         = Code(api.Code_CODE_CANCELLED)
-	Recalled          = Code(api.Code_CODE_RECALLED)
+	UnknownAccount    = Code(pb.Code_CODE_UNKNOWN_ACCOUNT)
+	WrongCurrency     = Code(pb.Code_CODE_WRONG_CURRENCY)
+	InsufficientFunds = Code(pb.Code_CODE_INSUFFICIENT_FUNDS)
+	Declined          = Code(pb.Code_CODE_DECLINED)
+	TimedOut          = Code(pb.Code_CODE_TIMED_OUT)
+	Cancelled         = Code(pb.Code_CODE_CANCELLED)
+	Recalled          = Code(pb.Code_CODE_RECALLED)
 
-	StaleToken      = Code(api.Code_CODE_STALE_TOKEN)
-	NotHolder       = Code(api.Code_CODE_NOT_HOLDER)
-	Busy            = Code(api.Code_CODE_BUSY)
-	QueueFull       = Code(api.Code_CODE_QUEUE_FULL)
-	NotWaiting      = Code(api.Code_CODE_NOT_WAITING)
-	VersionConflict = Code(api.Code_CODE_VERSION_CONFLICT)
+	StaleToken      = Code(pb.Code_CODE_STALE_TOKEN)
+	NotHolder       = Code(pb.Code_CODE_NOT_HOLDER)
+	Busy            = Code(pb.Code_CODE_BUSY)
+	QueueFull       = Code(pb.Code_CODE_QUEUE_FULL)
+	NotWaiting      = Code(pb.Code_CODE_NOT_WAITING)
+	VersionConflict = Code(pb.Code_CODE_VERSION_CONFLICT)
 )
 
 // String returns the code's name, such as "stale_token".
 func (c Code) String() string {
-	return strings.ToLower(strings.TrimPrefix(api.Code(c).String(), "CODE_"))
+	return strings.ToLower(strings.TrimPrefix(pb.Code(c).String(), "CODE_"))
 }
 
 func (c Code) Error() string { return c.String() }
@@ -68,7 +68,7 @@ func (c Code) Error() string { return c.String() }
 func (c Code) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
 
 func (c *Code) UnmarshalText(text []byte) error {
-	n, ok := api.Code_value["CODE_"+strings.ToUpper(string(text))]
+	n, ok := pb.Code_value["CODE_"+strings.ToUpper(string(text))]
 	if !ok {
 		return fmt.Errorf("%q is not a code", text)
 	}
@@ -140,11 +140,11 @@ func afterEffect(err error) error {
 // asError is for this package's own errors, which are all of one type.
 func asError(err error) *Error { return err.(*Error) }
 
-func problemError(p *api.Problem) *Error {
+func problemError(p *pb.Problem) *Error {
 	return &Error{
 		Code:       Code(p.Code),
 		Message:    p.Message,
-		Unknown:    p.Fate != api.Fate_FATE_REFUSED,
+		Unknown:    p.Fate != pb.Fate_FATE_REFUSED,
 		retryAfter: time.Duration(p.RetryAfterMs) * time.Millisecond,
 	}
 }
@@ -156,7 +156,7 @@ func statusError(server string, err error) *Error {
 	}
 	s := status.Convert(err)
 	for _, detail := range s.Details() {
-		if p, ok := detail.(*api.Problem); ok {
+		if p, ok := detail.(*pb.Problem); ok {
 			return problemError(p)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // A fake is three servers, "s1" to "s3", that speak real gRPC and TLS in memory
@@ -28,27 +28,27 @@ type fake struct {
 	requests chan request
 
 	mu      sync.Mutex
-	down    map[string]bool    // refuses connections
-	frozen  map[uint32]bool    // accepts them, and says nothing
-	refusal error              // ends every new stream
-	streams []*stream          // oldest first
-	batches []*api.ClientBatch // all but hellos
+	down    map[string]bool   // refuses connections
+	frozen  map[uint32]bool   // accepts them, and says nothing
+	refusal error             // ends every new stream
+	streams []*stream         // oldest first
+	batches []*pb.ClientBatch // all but hellos
 }
 
 type stream struct {
 	server uint32
 	end    chan error
 	mu     sync.Mutex
-	grpc   api.Clearing_ConnectServer
+	grpc   pb.Clearing_ConnectServer
 }
 
 type request struct {
-	*api.Request
+	*pb.Request
 	*stream
 }
 
 type fakeServer struct {
-	api.UnimplementedClearingServer
+	pb.UnimplementedClearingServer
 	*fake
 	id uint32
 }
@@ -63,7 +63,7 @@ func withFake(t *testing.T, test func(*fake)) {
 		for i, address := range addresses {
 			keeper := must(authority.Issue(identity.Server(domain.ServerID(i + 1)))).Keeper()
 			server := grpc.NewServer(grpc.Creds(credentials.NewTLS(keeper.DoorTLS())), grpc.MaxRecvMsgSize(1<<20))
-			api.RegisterClearingServer(server, fakeServer{fake: f, id: uint32(i + 1)})
+			pb.RegisterClearingServer(server, fakeServer{fake: f, id: uint32(i + 1)})
 			listeners[address] = bufconn.Listen(1 << 20)
 			go server.Serve(listeners[address])
 			t.Cleanup(server.Stop)
@@ -85,7 +85,7 @@ func withFake(t *testing.T, test func(*fake)) {
 	})
 }
 
-func (s fakeServer) Connect(grpc api.Clearing_ConnectServer) error {
+func (s fakeServer) Connect(grpc pb.Clearing_ConnectServer) error {
 	st := &stream{server: s.id, grpc: grpc, end: make(chan error, 2)}
 	s.mu.Lock()
 	s.streams = append(s.streams, st)
@@ -113,9 +113,9 @@ func (s fakeServer) read(st *stream) error {
 		switch {
 		case frozen:
 		case batch.Hello != nil:
-			st.send(&api.ServerBatch{Welcome: &api.Welcome{You: &api.Terminal{Member: 12, Number: 3}, Server: s.id, Servers: addresses}})
+			st.send(&pb.ServerBatch{Welcome: &pb.Welcome{You: &pb.Terminal{Member: 12, Number: 3}, Server: s.id, Servers: addresses}})
 		case len(batch.Requests) == 0:
-			st.send(&api.ServerBatch{})
+			st.send(&pb.ServerBatch{})
 		default:
 			for _, r := range batch.Requests {
 				s.requests <- request{r, st}
@@ -124,7 +124,7 @@ func (s fakeServer) read(st *stream) error {
 	}
 }
 
-func (st *stream) send(batch *api.ServerBatch) {
+func (st *stream) send(batch *pb.ServerBatch) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	st.grpc.Send(batch)
@@ -209,21 +209,21 @@ func (f *fake) equal(got, want any) {
 	}
 }
 
-func (r request) reply(response *api.Response) {
+func (r request) reply(response *pb.Response) {
 	response.Tag = r.Tag
-	r.send(&api.ServerBatch{Responses: []*api.Response{response}})
+	r.send(&pb.ServerBatch{Responses: []*pb.Response{response}})
 }
 
-func (r request) problem(p *api.Problem) {
-	r.reply(&api.Response{Body: &api.Response_Problem{Problem: p}})
+func (r request) problem(p *pb.Problem) {
+	r.reply(&pb.Response{Body: &pb.Response_Problem{Problem: p}})
 }
 
 func (r request) refuse(code client.Code) {
-	r.problem(&api.Problem{Fate: api.Fate_FATE_REFUSED, Code: api.Code(code)})
+	r.problem(&pb.Problem{Fate: pb.Fate_FATE_REFUSED, Code: pb.Code(code)})
 }
 
 func (r request) state(state client.State) {
-	r.reply(&api.Response{Body: &api.Response_Payment{Payment: &api.Payment{Id: id.Proto(), State: api.State(state)}}})
+	r.reply(&pb.Response{Body: &pb.Response_Payment{Payment: &pb.Payment{Id: id.Proto(), State: pb.State(state)}}})
 }
 
 // start makes a call in the background, and returns a function that waits for its result.

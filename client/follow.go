@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 const (
@@ -33,7 +33,7 @@ func (c *Client) follow(ctx context.Context, id PaymentID) (Payment, error) {
 }
 
 func (c *Client) poll(ctx context.Context, id PaymentID) (Payment, error) {
-	request := statusRequest(&api.StatusRequest{Id: id.Proto(), Wait: true})
+	request := statusRequest(&pb.StatusRequest{Id: id.Proto(), Wait: true})
 	gap := time.Second
 	for polls := 1; ; polls++ {
 		asked := time.Now()
@@ -60,7 +60,7 @@ type followers struct {
 
 type follower struct {
 	stop   context.CancelFunc
-	pushed *api.Payment
+	pushed *pb.Payment
 }
 
 func (fs *followers) add(id PaymentID, f *follower) {
@@ -73,7 +73,7 @@ func (fs *followers) add(id PaymentID, f *follower) {
 }
 
 // remove returns the outcome that was pushed to f, if one was.
-func (fs *followers) remove(id PaymentID, f *follower) *api.Payment {
+func (fs *followers) remove(id PaymentID, f *follower) *pb.Payment {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	fs.of[id] = slices.DeleteFunc(fs.of[id], func(other *follower) bool { return other == f })
@@ -83,7 +83,7 @@ func (fs *followers) remove(id PaymentID, f *follower) *api.Payment {
 	return f.pushed
 }
 
-func (c *Client) notified(outcome *api.Payment) {
+func (c *Client) notified(outcome *pb.Payment) {
 	p := paymentFrom(outcome)
 	if !p.Decided() {
 		return

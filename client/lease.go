@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 var (
@@ -59,7 +59,7 @@ func (c *Client) hold(resource Resource, granted *Attempt, options LeaseOptions)
 
 // extend counts from when the answered attempt was sent: however long the answer
 // took to arrive, the cluster cannot have stamped the attempt before that.
-func (l *Lease) extend(sent time.Time, m *api.Lease) {
+func (l *Lease) extend(sent time.Time, m *pb.Lease) {
 	validFor := time.Duration(m.GetValidForUs()) * time.Microsecond
 	expiry := sent.Add(validFor - validFor/driftShare - timerSlack)
 
@@ -88,8 +88,8 @@ func (l *Lease) stopTimers() {
 }
 
 func (l *Lease) renew() {
-	a, err := l.client.call(l.Context(), &api.Request{Body: &api.Request_Renew{
-		Renew: &api.RenewRequest{Resource: l.Resource.Proto(), Token: l.Token, TtlMs: millis(l.options.TTL)}}})
+	a, err := l.client.call(l.Context(), &pb.Request{Body: &pb.Request_Renew{
+		Renew: &pb.RenewRequest{Resource: l.Resource.Proto(), Token: l.Token, TtlMs: millis(l.options.TTL)}}})
 	switch {
 	case err == nil:
 		l.check() // a lease that ran out meanwhile stays lost
@@ -147,7 +147,7 @@ func (l *Lease) Release(ctx context.Context) error {
 	l.end(ErrReleased)
 	l.stopTimers()
 	l.mu.Unlock()
-	_, err := l.client.Do(ctx, releaseRequest(&api.ReleaseRequest{Resource: l.Resource.Proto(), Token: l.Token}))
+	_, err := l.client.Do(ctx, releaseRequest(&pb.ReleaseRequest{Resource: l.Resource.Proto(), Token: l.Token}))
 	return err
 }
 

@@ -6,25 +6,25 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-func (r request) standing(s *api.Standing) {
-	r.reply(&api.Response{Body: &api.Response_Standing{Standing: s}})
+func (r request) standing(s *pb.Standing) {
+	r.reply(&pb.Response{Body: &pb.Response_Standing{Standing: s}})
 }
 
-func (r request) queued() { r.standing(&api.Standing{Position: 1}) }
+func (r request) queued() { r.standing(&pb.Standing{Position: 1}) }
 
 func (r request) grant(token uint64, validFor time.Duration) {
-	r.standing(&api.Standing{Lease: &api.Lease{Token: token, ValidForUs: validFor.Microseconds()}})
+	r.standing(&pb.Standing{Lease: &pb.Lease{Token: token, ValidForUs: validFor.Microseconds()}})
 }
 
 func (r request) renewed(validFor time.Duration) {
-	r.reply(&api.Response{Body: &api.Response_Lease{Lease: &api.Lease{ValidForUs: validFor.Microseconds()}}})
+	r.reply(&pb.Response{Body: &pb.Response_Lease{Lease: &pb.Lease{ValidForUs: validFor.Microseconds()}}})
 }
 
 func (r request) released() {
-	r.reply(&api.Response{Body: &api.Response_Released{Released: &api.Released{}}})
+	r.reply(&pb.Response{Body: &pb.Response_Released{Released: &pb.Released{}}})
 }
 
 func acquire(ctx context.Context, c *client.Client, options client.LeaseOptions) func() (*client.Lease, error) {

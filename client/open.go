@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // The server's bounds on one call, and how many calls are made at once.
@@ -48,7 +48,7 @@ func (c *Client) OpenInBulk(ctx context.Context, runs iter.Seq[AccountRun], prog
 	for request, accounts := range openRequests(runs) {
 		calls++
 		group.Go(func() error {
-			if _, err := operate(ctx, c, api.OperatorClient.OpenAccounts, request); err != nil {
+			if _, err := operate(ctx, c, pb.OperatorClient.OpenAccounts, request); err != nil {
 				return err
 			}
 			mu.Lock()
@@ -71,13 +71,13 @@ func (c *Client) OpenInBulk(ctx context.Context, runs iter.Seq[AccountRun], prog
 }
 
 // openRequests packs runs into requests, and says how many accounts each opens.
-func openRequests(runs iter.Seq[AccountRun]) iter.Seq2[*api.OpenAccountsRequest, uint64] {
-	return func(yield func(*api.OpenAccountsRequest, uint64) bool) {
-		request, accounts := new(api.OpenAccountsRequest), uint64(0)
+func openRequests(runs iter.Seq[AccountRun]) iter.Seq2[*pb.OpenAccountsRequest, uint64] {
+	return func(yield func(*pb.OpenAccountsRequest, uint64) bool) {
+		request, accounts := new(pb.OpenAccountsRequest), uint64(0)
 		for run := range runs {
 			for run.Count > 0 {
 				n := min(run.Count, maxOpenAccounts-accounts)
-				request.Runs = append(request.Runs, &api.AccountRun{
+				request.Runs = append(request.Runs, &pb.AccountRun{
 					First: run.First, Count: uint32(n), Owner: run.Owner, Delegates: run.Delegates,
 					Currency: run.Currency, Floor: run.Floor, OpeningBalance: run.OpeningBalance,
 				})
@@ -86,7 +86,7 @@ func openRequests(runs iter.Seq[AccountRun]) iter.Seq2[*api.OpenAccountsRequest,
 					if !yield(request, accounts) {
 						return
 					}
-					request, accounts = new(api.OpenAccountsRequest), 0
+					request, accounts = new(pb.OpenAccountsRequest), 0
 				}
 			}
 		}

@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // A Survey shows what a shard is working on.
@@ -32,30 +32,30 @@ type Evidence struct {
 
 // Revoke bars a terminal or an operator for ever. It is for operators.
 func (c *Client) Revoke(ctx context.Context, terminal Terminal) error {
-	_, err := operate(ctx, c, api.OperatorClient.Revoke, &api.RevokeRequest{Terminal: terminal.Proto()})
+	_, err := operate(ctx, c, pb.OperatorClient.Revoke, &pb.RevokeRequest{Terminal: terminal.Proto()})
 	return err
 }
 
 // EndLease ends a lease by force, and reports whether there was one. It is for operators.
 func (c *Client) EndLease(ctx context.Context, resource Resource, token uint64) (bool, error) {
-	released, err := operate(ctx, c, api.OperatorClient.EndLease, &api.EndLeaseRequest{Resource: resource.Proto(), Token: token})
+	released, err := operate(ctx, c, pb.OperatorClient.EndLease, &pb.EndLeaseRequest{Resource: resource.Proto(), Token: token})
 	return released.GetEnded(), err
 }
 
 // Survey reads up to limit entries, at most 200, of each of a shard's lists. It is for operators.
 func (c *Client) Survey(ctx context.Context, shard, limit uint32) (Survey, error) {
-	s, err := operate(ctx, c, api.OperatorClient.Survey, &api.SurveyRequest{Shard: shard, Limit: limit})
+	s, err := operate(ctx, c, pb.OperatorClient.Survey, &pb.SurveyRequest{Shard: shard, Limit: limit})
 	return Survey{
 		Shard:        shard,
 		OpenPayments: each(s.GetOpenPayments(), paymentFrom),
 		Contended:    each(s.GetContended(), resourceStateFrom),
-		Evidence: each(s.GetEvidence(), func(e *api.Evidence) Evidence {
+		Evidence: each(s.GetEvidence(), func(e *pb.Evidence) Evidence {
 			return Evidence{terminalFrom(e.Terminal), e.DoubleVotes, e.DoubleTerms, idFrom(e.LastPayment), timeFrom(e.LastAtUs)}
 		}),
 	}, err
 }
 
-type operatorCall[In, Out any] func(api.OperatorClient, context.Context, In, ...grpc.CallOption) (Out, error)
+type operatorCall[In, Out any] func(pb.OperatorClient, context.Context, In, ...grpc.CallOption) (Out, error)
 
 // operate makes a plain call beside the stream, and retries it as Do would.
 func operate[In, Out any](ctx context.Context, c *Client, call operatorCall[In, Out], in In) (out Out, err error) {
@@ -66,7 +66,7 @@ func operate[In, Out any](ctx context.Context, c *Client, call operatorCall[In, 
 		if err != nil {
 			return err
 		}
-		out, err = call(api.NewOperatorClient(channel), ctx, in)
+		out, err = call(pb.NewOperatorClient(channel), ctx, in)
 		if err != nil {
 			return statusError(conn.address, err)
 		}

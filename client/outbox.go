@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // The server's bounds on a batch.
@@ -29,8 +29,8 @@ type encodedBatch struct {
 // encode returns a batch of one request. Such batches can be joined by
 // appending their bytes. Encoding each alone means that a bad request fails its
 // own caller, and not the stream that others share.
-func encode(request *api.Request) ([]byte, error) {
-	b, err := proto.Marshal(&api.ClientBatch{Requests: []*api.Request{request}})
+func encode(request *pb.Request) ([]byte, error) {
+	b, err := proto.Marshal(&pb.ClientBatch{Requests: []*pb.Request{request}})
 	if err != nil {
 		return nil, refusal(Malformed, "the request cannot be sent: %v", err)
 	}

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // NewID returns a fresh id for a payment with these terms, anchored at its first payer.
@@ -55,27 +55,27 @@ func (c *Client) Cast(ctx context.Context, id PaymentID, digest []byte, yes bool
 // Cancel aborts the caller's own payment unless it is decided, and returns the
 // outcome, which may be committed. An id that was never proposed now never can be.
 func (c *Client) Cancel(ctx context.Context, id PaymentID) (Payment, error) {
-	return c.decide(ctx, id, &api.Request{Body: &api.Request_Cancel{Cancel: &api.CancelRequest{Id: id.Proto()}}})
+	return c.decide(ctx, id, &pb.Request{Body: &pb.Request_Cancel{Cancel: &pb.CancelRequest{Id: id.Proto()}}})
 }
 
 // Status returns a payment's state now. NotFound is not final: a proposal may
 // still be on its way.
 func (c *Client) Status(ctx context.Context, id PaymentID) (Payment, error) {
-	return c.payment(ctx, statusRequest(&api.StatusRequest{Id: id.Proto()}))
+	return c.payment(ctx, statusRequest(&pb.StatusRequest{Id: id.Proto()}))
 }
 
 // Explain is Status with the payment's Detail.
 func (c *Client) Explain(ctx context.Context, id PaymentID) (Payment, error) {
-	return c.payment(ctx, statusRequest(&api.StatusRequest{Id: id.Proto(), Detail: true}))
+	return c.payment(ctx, statusRequest(&pb.StatusRequest{Id: id.Proto(), Detail: true}))
 }
 
 // Wait waits for the outcome of a payment that has been proposed.
 func (c *Client) Wait(ctx context.Context, id PaymentID) (Payment, error) {
-	return c.decide(ctx, id, statusRequest(&api.StatusRequest{Id: id.Proto(), Wait: true}))
+	return c.decide(ctx, id, statusRequest(&pb.StatusRequest{Id: id.Proto(), Wait: true}))
 }
 
 // decide sends a request, and follows the payment if the answer is not yet its outcome.
-func (c *Client) decide(ctx context.Context, id PaymentID, request *api.Request) (Payment, error) {
+func (c *Client) decide(ctx context.Context, id PaymentID, request *pb.Request) (Payment, error) {
 	p, err := c.payment(ctx, request)
 	if err == nil && !p.Decided() {
 		if p, err = c.follow(ctx, p.ID); err != nil {
@@ -88,19 +88,19 @@ func (c *Client) decide(ctx context.Context, id PaymentID, request *api.Request)
 	return p, nil
 }
 
-func (c *Client) payment(ctx context.Context, request *api.Request) (Payment, error) {
+func (c *Client) payment(ctx context.Context, request *pb.Request) (Payment, error) {
 	response, err := c.Do(ctx, request)
 	return paymentFrom(response.GetPayment()), err
 }
 
-func payRequest(id PaymentID, terms Terms, wait bool) *api.Request {
-	return &api.Request{Body: &api.Request_Pay{Pay: &api.PayRequest{Id: id.Proto(), Terms: terms.Proto(), Wait: wait}}}
+func payRequest(id PaymentID, terms Terms, wait bool) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id.Proto(), Terms: terms.Proto(), Wait: wait}}}
 }
 
-func voteRequest(id PaymentID, digest []byte, yes, wait bool) *api.Request {
-	return &api.Request{Body: &api.Request_Vote{Vote: &api.VoteRequest{Id: id.Proto(), Digest: digest, Yes: yes, Wait: wait}}}
+func voteRequest(id PaymentID, digest []byte, yes, wait bool) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: id.Proto(), Digest: digest, Yes: yes, Wait: wait}}}
 }
 
-func statusRequest(r *api.StatusRequest) *api.Request {
-	return &api.Request{Body: &api.Request_Status{Status: r}}
+func statusRequest(r *pb.StatusRequest) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Status{Status: r}}
 }

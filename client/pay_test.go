@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 func TestPendingPaymentIsNeverRefused(t *testing.T) {
@@ -37,14 +37,14 @@ func TestLongWaitPollsLittleAndEndsAtAPush(t *testing.T) {
 			f.Fatalf("%d polls in a minute", polls)
 		}
 		pushed := time.Now()
-		f.newest().send(&api.ServerBatch{Outcomes: []*api.Payment{{Id: id.Proto(), State: api.State_STATE_COMMITTED}}})
+		f.newest().send(&pb.ServerBatch{Outcomes: []*pb.Payment{{Id: id.Proto(), State: pb.State_STATE_COMMITTED}}})
 		f.equal(must(result()).State, client.Committed)
 		f.equal(time.Since(pushed), "0s")
 	})
 }
 
 func (f *fake) invite() {
-	f.newest().send(&api.ServerBatch{Invitations: []*api.Invitation{
+	f.newest().send(&pb.ServerBatch{Invitations: []*pb.Invitation{
 		{Id: id.Proto(), Terms: terms.Proto(), Digest: []byte("digest"), RemainingMs: 10_000}}})
 }
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // A Holding describes somebody's lease.
@@ -43,40 +43,40 @@ type Value struct {
 
 // Inspect shows a resource's holders and queue.
 func (c *Client) Inspect(ctx context.Context, resource Resource) (ResourceState, error) {
-	response, err := c.Do(ctx, &api.Request{Body: &api.Request_Inspect{Inspect: &api.InspectRequest{Resource: resource.Proto()}}})
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{Resource: resource.Proto()}}})
 	return resourceStateFrom(response.GetResource()), err
 }
 
 // DeclarePool creates, resizes or shares a named resource of the caller's member.
 func (c *Client) DeclarePool(ctx context.Context, resource Resource, slots uint32, sharedWith ...uint32) (ResourceState, error) {
-	response, err := c.Do(ctx, &api.Request{Body: &api.Request_DeclarePool{
-		DeclarePool: &api.DeclarePoolRequest{Resource: resource.Proto(), Slots: slots, SharedWith: sharedWith}}})
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_DeclarePool{
+		DeclarePool: &pb.DeclarePoolRequest{Resource: resource.Proto(), Slots: slots, SharedWith: sharedWith}}})
 	return resourceStateFrom(response.GetResource()), err
 }
 
 // Put writes a resource's value if the fence's token is the caller's current
 // lease's. The version must be one more than the present one.
 func (c *Client) Put(ctx context.Context, fence Fence, version uint64, data []byte) (Value, error) {
-	response, err := c.Do(ctx, &api.Request{Body: &api.Request_Put{
-		Put: &api.PutRequest{Resource: fence.Resource.Proto(), Token: fence.Token, Version: version, Data: data}}})
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Put{
+		Put: &pb.PutRequest{Resource: fence.Resource.Proto(), Token: fence.Token, Version: version, Data: data}}})
 	return valueFrom(response.GetValue()), err
 }
 
 // Get reads a resource's value. It needs no lease.
 func (c *Client) Get(ctx context.Context, resource Resource) (Value, error) {
-	response, err := c.Do(ctx, &api.Request{Body: &api.Request_Get{Get: &api.GetRequest{Resource: resource.Proto()}}})
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Resource: resource.Proto()}}})
 	return valueFrom(response.GetValue()), err
 }
 
 // CheckToken is for outside storage. It fails with StaleToken unless the token is
 // a current lease's, and with NotHolder if the fence names another holder.
 func (c *Client) CheckToken(ctx context.Context, fence Fence) (Holding, error) {
-	response, err := c.Do(ctx, &api.Request{Body: &api.Request_CheckToken{
-		CheckToken: &api.CheckTokenRequest{Resource: fence.Resource.Proto(), Token: fence.Token, Holder: fence.Holder.Proto()}}})
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_CheckToken{
+		CheckToken: &pb.CheckTokenRequest{Resource: fence.Resource.Proto(), Token: fence.Token, Holder: fence.Holder.Proto()}}})
 	return holdingFrom(response.GetLease()), err
 }
 
-func holdingFrom(l *api.Lease) Holding {
+func holdingFrom(l *pb.Lease) Holding {
 	return Holding{
 		Holder:   terminalFrom(l.GetHolder()),
 		Token:    l.GetToken(),
@@ -85,7 +85,7 @@ func holdingFrom(l *api.Lease) Holding {
 	}
 }
 
-func resourceStateFrom(r *api.ResourceState) ResourceState {
+func resourceStateFrom(r *pb.ResourceState) ResourceState {
 	return ResourceState{
 		Resource:      resourceFrom(r.GetResource()),
 		Slots:         int(r.GetSlots()),
@@ -99,6 +99,6 @@ func resourceStateFrom(r *api.ResourceState) ResourceState {
 	}
 }
 
-func valueFrom(v *api.Value) Value {
+func valueFrom(v *pb.Value) Value {
 	return Value{Version: v.GetVersion(), Token: v.GetToken(), Data: v.GetData()}
 }

@@ -5,12 +5,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // Do sends a raw request until it has a result, is refused for a lasting
 // reason, or the context ends.
-func (c *Client) Do(ctx context.Context, request *api.Request) (*api.Response, error) {
+func (c *Client) Do(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	a, err := c.call(ctx, request)
 	if err != nil {
 		return nil, err
@@ -22,7 +22,7 @@ func (c *Client) Do(ctx context.Context, request *api.Request) (*api.Response, e
 func (c *Client) Conn(ctx context.Context) (*Conn, error) { return c.connection(ctx) }
 
 // call is Do, but returns the attempt that succeeded.
-func (c *Client) call(ctx context.Context, request *api.Request) (a *Attempt, err error) {
+func (c *Client) call(ctx context.Context, request *pb.Request) (a *Attempt, err error) {
 	err = c.retry(ctx, func(conn *Conn) (err error) {
 		a, err = conn.attempt(ctx, request)
 		return err

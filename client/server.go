@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // A Server is an operator's line to one server. Its calls are made once, and
@@ -45,7 +45,7 @@ func (s *Server) Close() { s.channel.Close() }
 
 // Describe asks the server how it is.
 func (s *Server) Describe(ctx context.Context) (ServerState, error) {
-	m, err := api.NewOperatorClient(s.channel).Describe(ctx, &api.DescribeRequest{})
+	m, err := pb.NewOperatorClient(s.channel).Describe(ctx, &pb.DescribeRequest{})
 	if err != nil {
 		return ServerState{}, s.explain(err)
 	}
@@ -55,21 +55,21 @@ func (s *Server) Describe(ctx context.Context) (ServerState, error) {
 // Vouch tells a replica that waits to rejoin that its disk is the true one.
 // Vouching for an old copy of a disk can lose confirmed payments.
 func (s *Server) Vouch(ctx context.Context) error {
-	_, err := api.NewOperatorClient(s.channel).Vouch(ctx, &api.VouchRequest{})
+	_, err := pb.NewOperatorClient(s.channel).Vouch(ctx, &pb.VouchRequest{})
 	return s.explain(err)
 }
 
 // HandOver asks a leader to pass leadership to another server of its shard, or
 // to the most up to date if to is 0.
 func (s *Server) HandOver(ctx context.Context, to uint32) error {
-	_, err := api.NewOperatorClient(s.channel).HandOver(ctx, &api.HandOverRequest{To: to})
+	_, err := pb.NewOperatorClient(s.channel).HandOver(ctx, &pb.HandOverRequest{To: to})
 	return s.explain(err)
 }
 
 // Drain makes the server give up leadership and send its terminals elsewhere,
 // or, if drain is false, serve again.
 func (s *Server) Drain(ctx context.Context, drain bool) error {
-	_, err := api.NewOperatorClient(s.channel).Drain(ctx, &api.DrainRequest{Undo: !drain})
+	_, err := pb.NewOperatorClient(s.channel).Drain(ctx, &pb.DrainRequest{Undo: !drain})
 	return s.explain(err)
 }
 

@@ -11,14 +11,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/internal/frame"
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // A stream carries a Conn's batches. One goroutine may send while another receives.
 type stream interface {
 	// send takes an encoded ClientBatch. If it fails, receive says why.
 	send(batch []byte) error
-	receive() (*api.ServerBatch, error)
+	receive() (*pb.ServerBatch, error)
 	close()
 }
 
@@ -36,7 +36,7 @@ func (cfg *Config) openStream(ctx context.Context, address string) (stream, erro
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { channel.Close() })()
-	call, err := api.NewClearingClient(channel).Connect(context.Background())
+	call, err := pb.NewClearingClient(channel).Connect(context.Background())
 	if err != nil {
 		channel.Close()
 		return nil, err
@@ -46,17 +46,17 @@ func (cfg *Config) openStream(ctx context.Context, address string) (stream, erro
 
 type grpcStream struct {
 	channel *grpc.ClientConn
-	call    api.Clearing_ConnectClient
+	call    pb.Clearing_ConnectClient
 }
 
 func (s grpcStream) send(batch []byte) error {
-	message := new(api.ClientBatch)
+	message := new(pb.ClientBatch)
 	message.ProtoReflect().SetUnknown(batch) // written out as it is
 	return s.call.Send(message)
 }
 
-func (s grpcStream) receive() (*api.ServerBatch, error) { return s.call.Recv() }
-func (s grpcStream) close()                             { s.channel.Close() }
+func (s grpcStream) receive() (*pb.ServerBatch, error) { return s.call.Recv() }
+func (s grpcStream) close()                            { s.channel.Close() }
 
 type frameStream struct {
 	tls *tls.Conn
@@ -88,16 +88,16 @@ func (s *frameStream) send(batch []byte) error {
 	return err
 }
 
-func (s *frameStream) receive() (*api.ServerBatch, error) {
+func (s *frameStream) receive() (*pb.ServerBatch, error) {
 	kind, message, err := s.in.Next()
 	switch {
 	case err != nil:
 		return nil, err
 	case kind == frame.Batch:
-		batch := new(api.ServerBatch)
+		batch := new(pb.ServerBatch)
 		return batch, proto.Unmarshal(message, batch)
 	}
-	problem := new(api.Problem)
+	problem := new(pb.Problem)
 	if kind != frame.Problem || proto.Unmarshal(message, problem) != nil {
 		return nil, fmt.Errorf("a frame of kind %d makes no sense", kind)
 	}

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // ballotMemory is how long a finished ballot is kept, so that an invitation
@@ -74,7 +74,7 @@ func (bs *ballots) finish(id PaymentID) {
 
 // invited never asks the handler twice, for it might answer differently, and a
 // terminal that votes both ways is recorded as a liar.
-func (c *Client) invited(m *api.Invitation) {
+func (c *Client) invited(m *pb.Invitation) {
 	if c.cfg.Vote == nil {
 		return
 	}

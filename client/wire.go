@@ -4,38 +4,38 @@ import (
 	"math"
 	"time"
 
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // This file converts between the package's types and the API's messages.
 
 // Proto returns the terminal as a message, or nil for the zero value.
-func (t Terminal) Proto() *api.Terminal {
+func (t Terminal) Proto() *pb.Terminal {
 	if t == (Terminal{}) {
 		return nil
 	}
-	return &api.Terminal{Member: t.Member, Number: t.Number}
+	return &pb.Terminal{Member: t.Member, Number: t.Number}
 }
 
 // Proto returns the id as a message.
-func (id PaymentID) Proto() *api.PaymentId {
-	return &api.PaymentId{Proposer: id.Proposer.Proto(), Anchor: id.Anchor, Key: id.Key[:]}
+func (id PaymentID) Proto() *pb.PaymentId {
+	return &pb.PaymentId{Proposer: id.Proposer.Proto(), Anchor: id.Anchor, Key: id.Key[:]}
 }
 
 // Proto returns the resource as a message.
-func (r Resource) Proto() *api.Resource {
-	return &api.Resource{Account: r.Account, Owner: r.Owner, Name: r.Name}
+func (r Resource) Proto() *pb.Resource {
+	return &pb.Resource{Account: r.Account, Owner: r.Owner, Name: r.Name}
 }
 
 // Proto returns the terms as a message.
-func (t Terms) Proto() *api.Terms {
-	return &api.Terms{
-		Legs: each(t.Legs, func(l Leg) *api.Leg {
-			return &api.Leg{Account: l.Account, Amount: l.Amount, Currency: l.Currency, Signer: l.Signer.Proto()}
+func (t Terms) Proto() *pb.Terms {
+	return &pb.Terms{
+		Legs: each(t.Legs, func(l Leg) *pb.Leg {
+			return &pb.Leg{Account: l.Account, Amount: l.Amount, Currency: l.Currency, Signer: l.Signer.Proto()}
 		}),
 		Voters: each(t.Voters, Terminal.Proto),
-		Fences: each(t.Fences, func(f Fence) *api.Fence {
-			return &api.Fence{Resource: f.Resource.Proto(), Token: f.Token, Holder: f.Holder.Proto()}
+		Fences: each(t.Fences, func(f Fence) *pb.Fence {
+			return &pb.Fence{Resource: f.Resource.Proto(), Token: f.Token, Holder: f.Holder.Proto()}
 		}),
 		VoteTimeoutMs: millis(t.VoteTimeout),
 		Memo:          t.Memo,
@@ -43,25 +43,25 @@ func (t Terms) Proto() *api.Terms {
 	}
 }
 
-func terminalFrom(t *api.Terminal) Terminal { return Terminal{t.GetMember(), t.GetNumber()} }
+func terminalFrom(t *pb.Terminal) Terminal { return Terminal{t.GetMember(), t.GetNumber()} }
 
-func idFrom(m *api.PaymentId) PaymentID {
+func idFrom(m *pb.PaymentId) PaymentID {
 	id := PaymentID{Proposer: terminalFrom(m.GetProposer()), Anchor: m.GetAnchor()}
 	copy(id.Key[:], m.GetKey())
 	return id
 }
 
-func resourceFrom(r *api.Resource) Resource {
+func resourceFrom(r *pb.Resource) Resource {
 	return Resource{Account: r.GetAccount(), Owner: r.GetOwner(), Name: r.GetName()}
 }
 
-func termsFrom(t *api.Terms) Terms {
+func termsFrom(t *pb.Terms) Terms {
 	return Terms{
-		Legs: each(t.GetLegs(), func(l *api.Leg) Leg {
+		Legs: each(t.GetLegs(), func(l *pb.Leg) Leg {
 			return Leg{Account: l.Account, Amount: l.Amount, Currency: l.Currency, Signer: terminalFrom(l.Signer)}
 		}),
 		Voters: each(t.GetVoters(), terminalFrom),
-		Fences: each(t.GetFences(), func(f *api.Fence) Fence {
+		Fences: each(t.GetFences(), func(f *pb.Fence) Fence {
 			return Fence{Resource: resourceFrom(f.Resource), Token: f.Token, Holder: terminalFrom(f.Holder)}
 		}),
 		VoteTimeout: time.Duration(t.GetVoteTimeoutMs()) * time.Millisecond,
@@ -70,7 +70,7 @@ func termsFrom(t *api.Terms) Terms {
 	}
 }
 
-func paymentFrom(m *api.Payment) Payment {
+func paymentFrom(m *pb.Payment) Payment {
 	p := Payment{
 		ID:             idFrom(m.GetId()),
 		State:          State(m.GetState()),

@@ -17,7 +17,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // The bad input that a command can express is in testdata/bad-input.txt.
@@ -50,13 +50,13 @@ func TestHostileBytesChangeNothingAndCrashNothing(t *testing.T) {
 		channel, err := grpc.NewClient(door, grpc.WithTransportCredentials(credentials.NewTLS(hostile)))
 		noError(t, err)
 		defer channel.Close()
-		garbled := new(api.PayRequest)
+		garbled := new(pb.PayRequest)
 		garbled.ProtoReflect().SetUnknown(noise(100))
-		_, err = api.NewClearingClient(channel).Pay(t.Context(), garbled)
+		_, err = pb.NewClearingClient(channel).Pay(t.Context(), garbled)
 		if status.Code(err) != codes.InvalidArgument {
 			t.Errorf("random bytes got %v", err)
 		}
-		_, err = api.NewClearingClient(channel).Put(t.Context(), &api.PutRequest{Data: noise(2 << 20)})
+		_, err = pb.NewClearingClient(channel).Put(t.Context(), &pb.PutRequest{Data: noise(2 << 20)})
 		if status.Code(err) != codes.ResourceExhausted {
 			t.Errorf("2 MiB got %v", err)
 		}
@@ -68,7 +68,7 @@ func TestHostileBytesChangeNothingAndCrashNothing(t *testing.T) {
 		defer conn.Close()
 		random, seen := rand.New(seed), map[client.Code]bool{}
 		for range 1500 {
-			request := new(api.Request)
+			request := new(pb.Request)
 			fill(random, request.ProtoReflect())
 			_, err := conn.Do(t.Context(), request)
 			if e, ok := errors.AsType[*client.Error](err); ok {
@@ -144,11 +144,11 @@ func TestWithoutAMajorityEveryRequestIsAnswered(t *testing.T) {
 	noError(t, err)
 
 	id := client.PaymentID{Anchor: 1, Key: client.NewKey()}.Proto()
-	requests := []*api.Request{
-		{Body: &api.Request_Pay{Pay: &api.PayRequest{Id: id, Terms: client.Transfer(1, 2, 1, "EUR").Proto(), Wait: true}}},
-		{Body: &api.Request_Status{Status: &api.StatusRequest{Id: id, Wait: true}}},
-		{Body: &api.Request_GetAccount{GetAccount: &api.GetAccountRequest{Account: 1}}},
-		{Body: &api.Request_Acquire{Acquire: &api.AcquireRequest{Resource: &api.Resource{Account: 1}, Ticket: 1, WaitLimitMs: 60_000}}},
+	requests := []*pb.Request{
+		{Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Terms: client.Transfer(1, 2, 1, "EUR").Proto(), Wait: true}}},
+		{Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id, Wait: true}}},
+		{Body: &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: 1}}},
+		{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{Resource: &pb.Resource{Account: 1}, Ticket: 1, WaitLimitMs: 60_000}}},
 	}
 	answered := make(chan *client.Attempt, len(requests))
 	connect := func() *client.Conn {
@@ -164,7 +164,7 @@ func TestWithoutAMajorityEveryRequestIsAnswered(t *testing.T) {
 		}
 		for range requests {
 			a := <-answered
-			if took := a.Received.Sub(a.Sent); a.Response.GetProblem().GetCode() != api.Code_CODE_UNAVAILABLE || took > 2*time.Second {
+			if took := a.Received.Sub(a.Sent); a.Response.GetProblem().GetCode() != pb.Code_CODE_UNAVAILABLE || took > 2*time.Second {
 				t.Errorf("%v got %v after %v", a.Request, a.Response, took)
 			}
 		}

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/internal/cluster"
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 func TestTutorial(t *testing.T) { playDocument(t, "../../docs/tutorial.md") }
@@ -87,12 +87,12 @@ func (sh *shell) leaveRunning(s step) (stop func()) {
 
 func TestEveryCallAndCodeIsDocumented(t *testing.T) {
 	var names []string
-	for number, name := range api.Code_name {
+	for number, name := range pb.Code_name {
 		if number != 0 {
 			names = append(names, strings.ToLower(strings.TrimPrefix(name, "CODE_")))
 		}
 	}
-	for _, method := range append(api.Clearing_ServiceDesc.Methods, api.Operator_ServiceDesc.Methods...) {
+	for _, method := range append(pb.Clearing_ServiceDesc.Methods, pb.Operator_ServiceDesc.Methods...) {
 		names = append(names, method.MethodName)
 	}
 	document := read(t, "../../docs/api.md")

@@ -19,7 +19,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/identity"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
-	api "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // Member 7 owns accounts 1 and 2, holds token 1 on its lock, and has authorised a payment.
@@ -60,8 +60,8 @@ func TestAGatewayCanNeitherActForAnotherMemberNorReadIt(t *testing.T) {
 	ctx, c := t.Context(), localtest.Start(t, local.Options{Shards: 2, Replicas: 1})
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2, Owner: 7, Currency: "EUR", OpeningBalance: 100},
 		client.AccountRun{First: 3, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 100})
-	parse := func(text string) *api.Request {
-		request := new(api.Request)
+	parse := func(text string) *pb.Request {
+		request := new(pb.Request)
 		noError(t, prototext.Unmarshal([]byte(trespassWords.Replace(text)), request))
 		return request
 	}
@@ -81,11 +81,11 @@ func TestAGatewayCanNeitherActForAnotherMemberNorReadIt(t *testing.T) {
 	credentials, err := client.LoadCredentials(c.TerminalDir(gateway))
 	noError(t, err)
 	door := c.Config.Server(1).Door
-	stream := func(grpc bool) func(*api.Request) (*api.Response, client.Code) {
+	stream := func(grpc bool) func(*pb.Request) (*pb.Response, client.Code) {
 		conn, err := client.Connect(ctx, door, client.Config{TLS: credentials, GRPC: grpc, Silence: time.Minute})
 		noError(t, err)
 		t.Cleanup(conn.Close)
-		return func(request *api.Request) (*api.Response, client.Code) {
+		return func(request *pb.Request) (*pb.Response, client.Code) {
 			response, err := conn.Do(ctx, request)
 			if e, ok := errors.AsType[*client.Error](err); ok {
 				return nil, e.Code
@@ -95,9 +95,9 @@ func TestAGatewayCanNeitherActForAnotherMemberNorReadIt(t *testing.T) {
 		}
 	}
 	frames := stream(false)
-	for way, ask := range map[string]func(*api.Request) (*api.Response, client.Code){
+	for way, ask := range map[string]func(*pb.Request) (*pb.Response, client.Code){
 		"frames": frames, "gRPC": stream(true),
-		"JSON": func(request *api.Request) (*api.Response, client.Code) {
+		"JSON": func(request *pb.Request) (*pb.Response, client.Code) {
 			return nil, askInJSON(t, door, credentials, request)
 		},
 	} {
@@ -140,7 +140,7 @@ func TestAGatewayCanNeitherActForAnotherMemberNorReadIt(t *testing.T) {
 }
 
 // askInJSON returns why a request was refused, or its payment aborted.
-func askInJSON(t *testing.T, door string, credentials *tls.Config, request *api.Request) client.Code {
+func askInJSON(t *testing.T, door string, credentials *tls.Config, request *pb.Request) client.Code {
 	m := request.ProtoReflect()
 	body := m.Get(m.WhichOneof(m.Descriptor().Oneofs().ByName("body"))).Message()
 	text, err := protojson.Marshal(body.Interface())
@@ -152,7 +152,7 @@ func askInJSON(t *testing.T, door string, credentials *tls.Config, request *api.
 	defer response.Body.Close()
 	text, err = io.ReadAll(response.Body)
 	noError(t, err)
-	problem, payment := new(api.Problem), new(api.Payment)
+	problem, payment := new(pb.Problem), new(pb.Payment)
 	var answer proto.Message = problem
 	if response.StatusCode == http.StatusOK {
 		answer = payment
