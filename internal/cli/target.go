@@ -98,7 +98,8 @@ func (c *Context) resolve() error {
 		}
 	}
 	if len(c.Servers) == 0 || c.Credentials == "" {
-		return errors.New("no cluster is chosen: give --cluster, or --servers and --credentials, or save them with `tollgate context save`; `tollgate up` starts one on this machine")
+		return errors.New("no cluster is chosen: give --cluster, or --servers and --credentials, " +
+			"or save them with `tollgate context save`; `tollgate up` starts one on this machine")
 	}
 	return nil
 }

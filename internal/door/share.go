@@ -1,13 +1,15 @@
 package door
 
-import "github.com/tollgate-clearing/tollgate/internal/domain"
+import (
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/quota"
+)
 
 // unshared is how much of a list is filled first come, first served, so that
 // short lists need no counting.
 const unshared = 64
 
-// shares deals out the room in a list that strangers can fill. A member may add
-// as many items as remain free, so it always leaves as much room as it took.
+// shares deals out the room in a list that strangers can fill, by quota.Admits.
 type shares map[domain.MemberID]int
 
 // admit reports whether a member may add to a list of the given length.
@@ -16,7 +18,7 @@ func (s *shares) admit(member domain.MemberID, length, bound int) bool {
 		*s = nil
 		return true
 	}
-	if (*s)[member] >= bound-length {
+	if !quota.Admits((*s)[member], length, bound) {
 		return false
 	}
 	if *s == nil {
