@@ -66,6 +66,9 @@ func (c *Client) queue(ctx context.Context, resource Resource, ticket uint64, op
 			options.Queued(position)
 		}
 		if a, err = c.call(ctx, await); err != nil {
+			if deadline, ok := ctx.Deadline(); ok && !time.Now().Before(deadline) {
+				<-ctx.Done() // the cluster has the same limit, and its answer can beat the context's timer
+			}
 			if ctx.Err() != nil {
 				busy := refusal(Busy, "gave up waiting for %s at place %d in its queue", resource, position)
 				busy.cause = context.Cause(ctx)

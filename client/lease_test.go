@@ -140,6 +140,28 @@ func TestWaiterKeepsItsTicketAndWithdrawsIt(t *testing.T) {
 	})
 }
 
+// A lateContext ends some time after its deadline, as one does on a busy machine.
+type lateContext struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c lateContext) Deadline() (time.Time, bool) { return c.deadline, true }
+
+func TestAWaitThatTheClusterEndsFirstIsBusyToo(t *testing.T) {
+	withFake(t, func(f *fake) {
+		c := f.dial()
+		result := acquire(lateContext{f.within(600 * time.Millisecond), time.Now().Add(500 * time.Millisecond)}, c, client.LeaseOptions{})
+		f.next("acquire").queued()
+		await := f.next("await")
+		time.Sleep(500 * time.Millisecond)
+		await.refuse(client.NotWaiting)
+		f.next("release")
+		_, err := result()
+		f.is(err, client.Busy, context.DeadlineExceeded)
+	})
+}
+
 func TestDroppedWaiterQueuesAfresh(t *testing.T) {
 	withFake(t, func(f *fake) {
 		result := acquire(f.Context(), f.dial(), client.LeaseOptions{})
