@@ -92,14 +92,18 @@ func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
 	return state, nil
 }
 
-func processUsage() (cpuMicros, residentBytes int64) {
+func processorTime() time.Duration {
 	var usage syscall.Rusage
 	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func processUsage() (cpuMicros, residentBytes int64) {
 	var size, resident int64
 	if pages, err := os.ReadFile("/proc/self/statm"); err == nil {
 		fmt.Sscan(string(pages), &size, &resident)
 	}
-	return (usage.Utime.Nano() + usage.Stime.Nano()) / 1000, resident * int64(os.Getpagesize())
+	return processorTime().Microseconds(), resident * int64(os.Getpagesize())
 }
 
 func (s *server) Vouch(ctx context.Context) error { return s.ask(ctx, s.node.Replica.Vouch) }

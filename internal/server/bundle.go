@@ -24,7 +24,9 @@ type Options struct {
 	Bundle string
 	// Data and Witness override the cluster file's folders.
 	Data, Witness string
-	Log           *slog.Logger
+	// Crowded means that the machine has more servers than cores.
+	Crowded bool
+	Log     *slog.Logger
 }
 
 // A bundle is a server's settings.

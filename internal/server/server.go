@@ -68,6 +68,9 @@ func Run(ctx context.Context, o Options) error {
 	stopped := make(chan error, 1)
 	go func() { stopped <- s.runReplica(running) }()
 	go s.tickDoor(running)
+	if s.Crowded {
+		go rationThreads(running)
+	}
 	s.Log.Info("serving", "door", s.self.Door, "data", s.Data)
 
 	select {

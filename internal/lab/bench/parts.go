@@ -24,7 +24,7 @@ import (
 
 // What one part can carry. A process may be limited to 20,000 open files.
 const (
-	partiesPerPart  = 16_000
+	partiesPerPart  = 8_000
 	paymentsPerPart = 15_000
 )
 
