@@ -22,6 +22,7 @@ type rig struct {
 	answers        map[uint64]call.Answer // by tag
 	invitations    map[domain.ServerID]int
 	tags           uint64
+	silent         domain.ServerID
 }
 
 type rigNetwork struct{ *rig }
@@ -29,7 +30,7 @@ type rigNetwork struct{ *rig }
 func (r *rig) Now() time.Duration                    { return r.time }
 func (r *rig) Wall() domain.WallTime                 { return domain.WallTime(r.time) }
 func (rigNetwork) Leader(domain.ShardID) peer.Leader { return peer.Leader{} }
-func (rigNetwork) Alive(domain.ServerID) bool        { return true }
+func (n rigNetwork) Alive(id domain.ServerID) bool   { return id != n.silent }
 
 func (n rigNetwork) Send(to domain.ServerID, message peer.Message) {
 	switch m := message.(type) {

@@ -246,4 +246,5 @@ func (l *Leader) Tend() {
 	}
 	l.dropSilentWaiters(now)
 	l.endRests(now)
+	l.watchDoors()
 }

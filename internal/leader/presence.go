@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/commit"
@@ -25,6 +26,9 @@ type presence struct {
 	places map[domain.TerminalID][3]place
 	// A door's era ends when it reports afresh. That voids its places without a search.
 	eras []uint16 // by server
+	// divided are the terminals that seem to be at two live doors, and alive the doors that were when last looked at.
+	divided map[domain.TerminalID]bool
+	alive   []bool // by server
 
 	resting map[domain.TerminalID]*rest
 	rests   timers.Queue[*rest]
@@ -44,6 +48,7 @@ type place struct {
 
 func (p *presence) init(servers int) {
 	p.places, p.eras = map[domain.TerminalID][3]place{}, make([]uint16, servers+1)
+	p.divided, p.alive = map[domain.TerminalID]bool{}, make([]bool, servers+1)
 	p.resting = map[domain.TerminalID]*rest{}
 }
 
@@ -58,6 +63,11 @@ func (p *presence) move(terminal domain.TerminalID, door domain.ServerID, here b
 		if old.door != 0 && old.door != door && old.era == p.eras[old.door] && len(kept) < len(places) {
 			kept = append(kept, old)
 		}
+	}
+	if len(kept) > 1 && slices.ContainsFunc(kept[1:], func(older place) bool { return p.alive[older.door] }) {
+		p.divided[terminal] = true
+	} else {
+		delete(p.divided, terminal)
 	}
 	if len(kept) == 0 {
 		delete(p.places, terminal)
@@ -84,7 +94,9 @@ func (l *Leader) doorOf(terminal domain.TerminalID) (door domain.ServerID) {
 }
 
 func (l *Leader) receivePresence(door domain.ServerID, m *peer.Presence) {
+	l.presence.alive[door] = true
 	if m.Afresh {
+		l.vacate(door)
 		l.presence.eras[door]++
 	}
 	for _, terminal := range m.Departed {
@@ -94,6 +106,38 @@ func (l *Leader) receivePresence(door domain.ServerID, m *peer.Presence) {
 	for _, terminal := range m.Arrived {
 		l.presence.move(terminal, door, true)
 		l.inviteAgain(terminal, door)
+	}
+}
+
+// watchDoors notices the doors that have fallen silent.
+func (l *Leader) watchDoors() {
+	if len(l.presence.divided) == 0 {
+		return
+	}
+	for door := domain.ServerID(1); int(door) < len(l.presence.alive); door++ {
+		was := l.presence.alive[door]
+		if l.presence.alive[door] = l.Network.Alive(door); was && !l.presence.alive[door] {
+			l.vacate(door)
+		}
+	}
+}
+
+// vacate turns from a door, for the terminals that have another. Otherwise: a
+// voter moves from A to B; A's report of it arrives last; A stops without a word;
+// and what was sent to A is never sent again, since the voter never arrives anywhere.
+func (l *Leader) vacate(door domain.ServerID) {
+	var there []domain.TerminalID
+	for terminal := range l.presence.divided {
+		if places := l.presence.places[terminal]; slices.ContainsFunc(places[:], func(p place) bool { return p.door == door }) {
+			there = append(there, terminal)
+		}
+	}
+	slices.Sort(there)
+	for _, terminal := range there {
+		wasFirst := l.presence.places[terminal][0].door == door
+		if l.presence.move(terminal, door, false); wasFirst {
+			l.inviteAgain(terminal, l.doorOf(terminal))
+		}
 	}
 }
 
