@@ -14,7 +14,8 @@ Figures marked *48 machines* are in `docs/results/machines.jsonl`.
 - No packet is sent just to announce a commit index, and reads ride on entries.
 
 That left `fdatasync`, which must go through the scheduler. During each one the monitor thread polls every 20 µs, and it made 38% of all context switches. Asynchronous I/O would avoid it, at the price of Linux-only
-code under the one call that durability rests on; we did not build it. Letting timers fire up to 1 ms late took the monitor from 10% of the time to 1%. A local cluster does that, and gives each server one thread, when it has more servers than cores.
+code under the one call that durability rests on; we did not build it. Letting timers fire up to 1 ms late took the monitor from 10% of the time to 1%. A local cluster does that when it has more servers than cores, and keeps each to one thread (`server --crowded`).
+A fixed single thread was a mistake: a coordinator with 300,000 deadlines due shared it with Pebble. A crowded server now takes another while it keeps the first busy.
 
 | One machine | Server µs a commit | p50 / p99 ms |
 |---|---|---|
@@ -31,9 +32,9 @@ A leader may log four entries at once, so a lone payment waits for nothing. Beyo
 
 | 48 machines | p50 / p99 ms | Server cores |
 |---|---|---|
-| 1 ms | 25.0 / 44 | 23.1 |
+| 1 ms | 25.0 / 44, 25.6 / 48 | 23.1, 23.5 |
 | **2 ms** | 23.9 / 46, 26.1 / 47 | 21.4, 22.8 |
-| 4 ms | 28.4 / 50 | 19.4 |
+| 4 ms | 28.4 / 50, 29.1 / 51 | 19.4, 20.1 |
 
 ## Doors straight to leaders, or in the links' packets
 
@@ -43,15 +44,16 @@ A leader may log four entries at once, so a lone payment waits for nothing. Beyo
 |---|---|---|
 | 48 machines | 23.9 / 46, 21.4 cores; 26.1 / 47, 22.8 | 33 / 52, 21.5; 35 / 78, 21.7 |
 | One machine | 34 / 110, 500 µs | 58 / 152, 461 µs |
+| 48 machines of 8 cores, `gateways.yaml` at 400,000/s | 49 / 93, 58 cores | 46 / 79, 45 cores |
 | One machine, `gateways.yaml` at 80,000/s, pace 8 ms | 78 / 225, 282 µs | 63 / 170, 236 µs |
 
-We expected it to save a third of the processor time and it saves 5 to 16%: the terminals' own packets, which it cannot touch, are more of the cost than we had counted. Direct is the default. Shared stays as a setting because
-it wins on both counts when processors are short and the traffic comes through gateways, and because paths grow with the square of the cluster.
+We expected it to save a third of the processor time and on `peak.yaml` it saves under a tenth: the terminals' own packets, which it cannot touch, are more of the cost than we had counted. Direct is the default. Shared stays as a setting because
+it wins on both counts when the traffic is heavy and comes through gateways.
 
 Keeping terminals off leaders gained about 2 ms of p50 on 48 machines (23.9 and 26.1 against 25.8 and 27.7). A door's welcome names the leaders, and a listening Go client moves off one when it first connects.
 The load generator does the same with `--followers`.
 
 ## What remains
 
-On one machine a third of the servers' time is the kernel's TCP and epoll, and a tenth is syncs. On separate virtual machines the tail follows the hosts: on a day's first cluster, where machines lost up to 60% of their time to other tenants,
+On one machine a third of the servers' time is the kernel's TCP and epoll, and a tenth is syncs. On separate virtual machines the tail follows the hosts: on one cluster, where machines lost up to 60% of their time to other tenants,
 the p99 was 84 ms at a twentieth of the load.

@@ -1,0 +1,32 @@
+# Decisions
+
+One file for each: the problem, what was tried with its numbers, what was chosen, and what we guessed wrong. Hashes name commits on main.
+
+**The protocol**
+
+| | Chosen | Over |
+|---|---|---|
+| [The commit protocol](commit-protocol.md) | Terminals are leaves, and one shard's log orders their votes | Client coordination; Byzantine agreement |
+| [Links](links.md) | A numbered stream between each two shards | Retries and inquiries for each payment |
+| [Lease time](lease-time.md) | A clock in the log that can only run slow | Wall clocks; timers that restart at elections |
+| [Leases and payments](leases-and-payments.md) | Credits pass, and debits wait for the next handover | Blocking, refusing or queueing them |
+| [Rejoining](rejoining.md) | A witness in memory, or else ask every other replica | Believing the disk |
+| [Consistent cuts](consistent-cuts.md) | A number on every link packet | Pausing the cluster |
+
+**Speed**
+
+| | Chosen | Over |
+|---|---|---|
+| [The baseline](baseline.md) | What later versions are measured against | |
+| [Skipping prepares](skipping-prepares.md) | Not asking about a credit that cannot be refused | Always asking |
+| [Early invitations](early-invitations.md) | Inviting once the terms are logged | 3 ms, which broke a promise |
+| [Wake-ups, pacing and packets](wake-ups.md) | A 2 ms pace; doors straight to leaders | Other paces; sharing the links' packets |
+| [Storage](storage.md) | Segment files for the log; accounts in sheets | Pebble for the log; a row for each account |
+| [The terminals' transport](terminal-transport.md) | Plain frames beside gRPC | gRPC alone |
+| [Handshakes](handshakes.md) | Keys that are cheap to connect with | |
+| [Handoffs](handoffs.md) | Releases skip the pace while a queue moves | |
+| [Overload](overload.md) | A window for each shard at each door | A fixed limit |
+
+**Evidence and tools**
+
+[The simulator](simulator.md), [the history checker](history-checker.md), [the drills](drills.md), [the load generator](load-generator.md) and [the client](client.md).
