@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,12 +95,12 @@ func TestOpenAccountsChangesNothingOnAConflict(t *testing.T) {
 	ops := pb.NewOperatorClient(r.dial(operator))
 	request := &pb.OpenAccountsRequest{Runs: []*pb.AccountRun{{First: 1, Count: 9, Owner: 1, Currency: "EUR"}}}
 	for _, conflict := range []bool{true, false} {
-		opened := 0
+		var opens atomic.Int64
 		r.backend.answerWith(func(c call.Call) call.Answer {
 			if open := c.Request.(*call.OpenAccounts); conflict && open.To == 2 {
 				return domain.Refuse(domain.AccountExists, "account 3")
 			} else if !open.CheckOnly {
-				opened++
+				opens.Add(1)
 			}
 			return &domain.Done{}
 		})
@@ -107,7 +108,7 @@ func TestOpenAccountsChangesNothingOnAConflict(t *testing.T) {
 		if conflict {
 			wantRefusal(t, problemIn(err), pb.Code_CODE_ACCOUNT_EXISTS)
 		}
-		if conflict && opened != 0 || !conflict && (opened != topology.Shards() || err != nil) {
+		if opened := int(opens.Load()); conflict && opened != 0 || !conflict && (opened != topology.Shards() || err != nil) {
 			t.Errorf("conflict %v: opened on %d shards, %v", conflict, opened, err)
 		}
 	}
