@@ -141,7 +141,11 @@ func TestTerminalThatNeverReadsIsBoundedAndCut(t *testing.T) {
 			defer out.mu.Unlock()
 			return out.unsent
 		}
-		r.eventually("its outbox fills", func() bool { return unsent() > maxUnsent })
+		// An outbox also fills while its writer merely waits for a processor. The write that
+		// blocks may have taken its batch from a full outbox, and then the reader stays asleep.
+		r.eventually("its outbox fills behind a write that does not return", func() bool {
+			return unsent() > maxUnsent-maxSent && out.stuck(r.door.now()+stuckAfter-500*time.Millisecond)
+		})
 		r.wantServed(bob)
 		if n := unsent(); n > maxUnsent+100 {
 			t.Errorf("%d responses are kept for it", n)
