@@ -1,0 +1,62 @@
+// Plot draws the pictures in docs/performance.md from the files in docs/results.
+//
+//	go -C tools run ./plot
+package main
+
+import (
+	"errors"
+	"flag"
+	"log"
+	"path/filepath"
+
+	"gonum.org/v1/plot"
+	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/plotutil"
+	"gonum.org/v1/plot/vg"
+	"gonum.org/v1/plot/vg/draw"
+)
+
+func main() {
+	docs := flag.String("docs", "../docs", "the documents' folder")
+	flag.Parse()
+	err := errors.Join(
+		drawLoad(filepath.Join(*docs, "results", "one-machine.jsonl"), filepath.Join(*docs, "wait-against-load.svg")),
+		drawFailover(filepath.Join(*docs, "results", "failover.json"), filepath.Join(*docs, "wait-through-failover.svg")),
+	)
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+// waits are quantiles of the wait, as tollgate bench writes them.
+type waits struct {
+	P50  float64 `json:"p50_ms"`
+	P99  float64 `json:"p99_ms"`
+	P999 float64 `json:"p999_ms"`
+}
+
+// newPlot returns an empty plot with the wait on a logarithmic axis that ends at topMS.
+func newPlot(title, xLabel string, topMS float64) *plot.Plot {
+	p := plot.New()
+	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = title, xLabel, "wait, ms"
+	p.Y.Scale, p.Y.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: -1}
+	p.Y.Min, p.Y.Max = 10, topMS
+	p.Legend.Top, p.Legend.Left = true, true
+	p.Add(plotter.NewGrid())
+	return p
+}
+
+// addLine draws one named series. Colours and dashes are numbered from zero.
+func addLine(p *plot.Plot, name string, points plotter.XYs, colour, dashes int) error {
+	line, dots, err := plotter.NewLinePoints(points)
+	if err != nil {
+		return err
+	}
+	line.Color, line.Dashes, line.Width = plotutil.DarkColors[colour], plotutil.Dashes(dashes), 1.5
+	dots.Color, dots.Shape, dots.Radius = line.Color, draw.CircleGlyph{}, 2
+	p.Add(line, dots)
+	p.Legend.Add(name, line)
+	return nil
+}
+
+func save(p *plot.Plot, file string) error { return p.Save(8*vg.Inch, 4*vg.Inch, file) }
