@@ -3,6 +3,7 @@
 warmup: 5s
 duration: 60s
 gateway_pace: 2ms
+standby: true
 
 size:
   shards: 16

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"cmp"
 	"net"
 	"time"
 
@@ -71,6 +72,27 @@ func (c *Config) Doors() []string {
 	}
 	return doors
 }
+
+// Standbys returns the servers that are least likely to fail together with one:
+// those in other sites or, if there is only one site, all the others.
+func (c *Config) Standbys(id domain.ServerID) []domain.ServerID {
+	var others, elsewhere []domain.ServerID
+	for _, s := range c.Servers {
+		if s.ID != id {
+			others = append(others, s.ID)
+		}
+		if s.site() != c.Server(id).site() {
+			elsewhere = append(elsewhere, s.ID)
+		}
+	}
+	if elsewhere == nil {
+		return others
+	}
+	return elsewhere
+}
+
+// site takes a host with no site for a site of its own.
+func (s Server) site() string { return cmp.Or(s.Site, host(s.Peer)) }
 
 // Hosts returns the hosts in the server's addresses.
 func (s Server) Hosts() []string { return []string{host(s.Door), host(s.Peer), host(s.Monitor)} }

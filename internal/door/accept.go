@@ -73,6 +73,7 @@ func (d *Door) greet(s *metered) {
 	s.SetDeadline(time.Time{})
 	c := &conn{Conn: secure, under: s, expires: state.PeerCertificates[0].NotAfter.Sub(d.started)}
 	d.connect(who, c)
+	d.makeRoom()
 	switch state.NegotiatedProtocol {
 	case frame.Protocol:
 		s.queue = socket.NewQueue(s.Conn.(*socket.Conn))

@@ -252,17 +252,23 @@ func (d *Door) listener(id domain.TerminalID) (*caller, *session) {
 func (d *Door) join(s *session, listen bool) {
 	c := s.conn.caller()
 	d.counts.sessions.Add(1)
+	c.mu.Lock()
+	c.sessions = append(c.sessions, s)
+	c.mu.Unlock()
+	if listen {
+		d.listen(s)
+	}
+}
+
+// listen makes s its terminal's newest listener.
+func (d *Door) listen(s *session) {
+	c := s.conn.caller()
 	d.presence.Lock()
 	defer d.presence.Unlock()
 	c.mu.Lock()
-	c.sessions = append(c.sessions, s)
-	if listen {
-		c.listeners = append(c.listeners, s)
-	}
+	c.listeners = append(c.listeners, s)
 	c.mu.Unlock()
-	if listen {
-		d.Backend.Arrive(c.id)
-	}
+	d.Backend.Arrive(c.id)
 }
 
 // stopListening lets the newest listener that remains take over. Invitations

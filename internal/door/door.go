@@ -31,11 +31,15 @@ type Config struct {
 	Topology  *domain.Topology
 	Addresses func() []string // of every door
 	Leaders   func() []uint32 // may be nil
-	Limits    domain.Limits
-	Pace      time.Duration // between two batches to a busy session
-	TLS       *tls.Config
-	Backend   Backend
-	Log       *slog.Logger
+	// Standbys are the servers at which this door's listeners may keep a standby.
+	Standbys []domain.ServerID
+	// Files is how many the process may open, or zero for any number.
+	Files   int
+	Limits  domain.Limits
+	Pace    time.Duration // between two batches to a busy session
+	TLS     *tls.Config
+	Backend Backend
+	Log     *slog.Logger
 }
 
 // A Door serves terminals and operators on one port.
@@ -47,6 +51,7 @@ type Door struct {
 	shedder    *shedder
 	counts     counts
 	sender     sender
+	standbys   standbys
 
 	grpc      *grpc.Server
 	http      *http.Server

@@ -36,6 +36,7 @@ func (e *encoder) batch(m *mail) {
 		e.payment(4, p)
 	}
 	e.flag(5, m.leave)
+	e.flag(6, m.takeOver)
 }
 
 func (e *encoder) response(field byte, r response) {

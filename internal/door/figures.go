@@ -30,6 +30,7 @@ type counts struct {
 	connections, sessions, inFlight             atomic.Int64
 	requests, shed, overQuota, unavailable      atomic.Int64
 	invitations, dropped, cut, failedHandshakes atomic.Int64
+	standbys, takeOvers                         atomic.Int64
 	waits                                       histogram
 }
 
@@ -50,6 +51,8 @@ func (d *Door) Figures() map[string]int64 {
 	figures := map[string]int64{
 		"connections":             c.connections.Load(),
 		"sessions":                c.sessions.Load(),
+		"standbys":                c.standbys.Load(),
+		"take_overs_total":        c.takeOvers.Load(),
 		"requests_in_flight":      c.inFlight.Load(),
 		"requests_total":          c.requests.Load(),
 		"shed_total":              c.shed.Load(),

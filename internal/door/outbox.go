@@ -28,6 +28,7 @@ type response struct {
 type mail struct {
 	welcome   *pb.Welcome
 	leave     bool
+	takeOver  bool
 	responses []response
 	// Strangers cause these, so each is bounded and shared out by proposing
 	// member. What finds no room is dropped, which can only delay or abort its payment.
@@ -202,6 +203,7 @@ func (o *outbox) take(m *mail) bool {
 	}
 	o.last = now
 	m.welcome, m.leave, o.welcome, o.leave = o.welcome, o.leave, nil, false
+	m.takeOver, o.takeOver = o.takeOver, false
 
 	n, weight := 0, 0
 	for ; n < len(o.responses) && weight < maxSent; n++ {

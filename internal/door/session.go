@@ -26,12 +26,13 @@ type carrier interface {
 
 // A session is one Connect stream. Its only goroutine of its own is the one that reads.
 type session struct {
-	door    *Door
-	conn    *conn
-	carrier carrier
-	decode  func([]byte) *domain.Problem // into batch
-	batch   batch                        // the one being taken
-	out     outbox
+	door       *Door
+	conn       *conn
+	carrier    carrier
+	decode     func([]byte) *domain.Problem // into batch
+	batch      batch                        // the one being taken
+	out        outbox
+	standbyFor domain.ServerID // or zero; only the reader uses it
 }
 
 // serveSession returns a *domain.Problem if the terminal should be told why its stream ends.
@@ -48,29 +49,45 @@ func (d *Door) serveSession(conn *conn, carrier carrier) error {
 	if s.batch.hello == nil {
 		return domain.Refuse(domain.Malformed, "the first batch has no hello: begin every stream with one")
 	}
-
-	welcome := &pb.Welcome{You: terminalOut(s.conn.caller().id), Server: uint32(d.Server), Servers: d.Addresses()}
-	if d.Leaders != nil {
-		welcome.Leaders = d.Leaders()
+	if p := d.checkStandby(s.batch.hello); p != nil {
+		return p
 	}
+
+	welcome := d.welcome(conn.caller().id)
 	s.out.post(func(m *mail) {
 		m.welcome = welcome
 		m.leave = d.Leaving()
 	})
 	d.join(s, s.batch.hello.Listen)
 	defer d.part(s)
+	d.standBy(s, domain.ServerID(s.batch.hello.StandbyFor))
 	if d.Leaving() { // it may have begun to, just before the session joined
 		s.out.post(func(m *mail) { m.leave = true })
 	}
 
 	var err error
 	for ; err == nil; err = s.receive() {
+		if s.batch.hello.GetListen() && d.standDown(s) {
+			d.listen(s)
+		}
 		s.take()
 		s.out.awaitRoom()
 	}
+	d.standDown(s)
 	d.stopListening(s)
 	s.out.close()
 	return ignoreEOF(err)
+}
+
+func (d *Door) welcome(id domain.TerminalID) *pb.Welcome {
+	w := &pb.Welcome{You: terminalOut(id), Server: uint32(d.Server), Servers: d.Addresses()}
+	if d.Leaders != nil {
+		w.Leaders = d.Leaders()
+	}
+	for _, server := range d.Standbys {
+		w.Standbys = append(w.Standbys, uint32(server))
+	}
+	return w
 }
 
 func ignoreEOF(err error) error {

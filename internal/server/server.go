@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/monitor"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/peer"
+	"github.com/tollgate-clearing/tollgate/internal/socket"
 )
 
 const (
@@ -96,7 +97,8 @@ func (s *server) assemble(witness *witnessFile) (err error) {
 	})
 	limits := s.current().Limits
 	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, TLS: s.keeper.DoorTLS(),
-		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders, Backend: s, Log: s.Log})
+		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders,
+		Standbys: s.current().Standbys(s.self.ID), Files: socket.MaxFiles(), Backend: s, Log: s.Log})
 
 	// All the answers that arrive together for one terminal leave in one write.
 	s.transport.Hold, s.transport.Release = s.door.Hold, s.door.Release
@@ -161,11 +163,14 @@ func (s *server) runReplica(ctx context.Context) error {
 }
 
 func (s *server) tickDoor(ctx context.Context) {
-	wasStranded := false
+	wasStranded, lookout := false, peer.NewLookout(s.node.Mesh)
 	for ticks := time.Tick(node.DoorTick); ctx.Err() == nil; <-ticks {
 		s.door.Hold()
 		s.node.TickDoor()
 		s.door.Release()
+		for _, silent := range lookout.Silent() {
+			s.door.TakeOver(silent)
+		}
 		// A voter that only listens would never learn that this server is cut off.
 		// It is told once, so that it may come back if the others are no better.
 		stranded := s.node.Router.Stranded()

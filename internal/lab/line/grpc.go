@@ -2,7 +2,6 @@ package line
 
 import (
 	"bytes"
-	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -23,7 +22,7 @@ const (
 
 // A grpcStream is one call of Clearing.Connect, alone on an HTTP/2 connection.
 type grpcStream struct {
-	tls    *tls.Conn
+	secured
 	framer *http2.Framer
 
 	mu     sync.Mutex
@@ -38,8 +37,8 @@ type grpcStream struct {
 }
 
 // newGRPCStream makes the call.
-func newGRPCStream(secure *tls.Conn, authority string) *grpcStream {
-	s := &grpcStream{tls: secure, connWindow: initialWindow, setting: initialWindow}
+func newGRPCStream(secure secured, authority string) *grpcStream {
+	s := &grpcStream{secured: secure, connWindow: initialWindow, setting: initialWindow}
 	s.framer = http2.NewFramer(&s.frames, s.tls)
 	s.framer.SetReuseFrames()
 
@@ -58,8 +57,6 @@ func newGRPCStream(secure *tls.Conn, authority string) *grpcStream {
 	s.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: headers.Bytes(), EndHeaders: true})
 	return s
 }
-
-func (s *grpcStream) close() { s.tls.NetConn().Close() }
 
 func (s *grpcStream) send(message []byte) {
 	s.write(func() {

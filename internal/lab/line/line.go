@@ -36,6 +36,8 @@ type Config struct {
 	Pace time.Duration
 	// KeepAlive is the time between an idle connection's TCP keepalives.
 	KeepAlive time.Duration
+	// Standby makes a line that listens keep a second connection in reserve.
+	Standby bool
 	// GRPC keeps to gRPC, even if the server offers frames.
 	GRPC bool
 	// Invited, if set, makes the line listen. It must neither block nor keep the invitation.
@@ -51,6 +53,7 @@ type Line struct {
 
 	mu      sync.Mutex // guards its sessions too
 	session *session   // nil between servers
+	standby standby
 	retired []*session // these still owe answers
 	waiting []*call    // for a session; the caller bounds them
 	door    int        // in use, or tried last
@@ -140,10 +143,11 @@ func nextPause(ceiling *time.Duration) time.Duration {
 	return *ceiling/2 + rand.N(*ceiling/2)
 }
 
-// Drop breaks the connection. The line finds a server again and carries on.
+// Drop breaks the connection, and the standby's. The line finds a server again and carries on.
 func (l *Line) Drop() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.dropStandby()
 	if l.session != nil {
 		l.session.end()
 	}
@@ -153,6 +157,7 @@ func (l *Line) Drop() {
 func (l *Line) Close() {
 	l.mu.Lock()
 	l.closed = true
+	l.dropStandby()
 	if l.session != nil {
 		l.session.end()
 	}
@@ -170,14 +175,16 @@ func (l *Line) Close() {
 	}
 }
 
-// lost stops using a session. A line that listens looks for another even if it
-// has nothing to send. The caller holds l.mu.
+// lost stops using a session. Without a standby, a line that listens looks for
+// another even if it has nothing to send. The caller holds l.mu.
 func (l *Line) lost(s *session) {
 	if l.session != s {
 		return
 	}
 	l.session = nil
-	if l.config.Invited != nil {
+	if l.standby.session != nil {
+		l.promote()
+	} else if l.config.Invited != nil {
 		l.config.Agenda.After(rand.N(idleJitter), func() {
 			l.mu.Lock()
 			defer l.mu.Unlock()
@@ -229,7 +236,7 @@ func (l *Line) search(ctx context.Context, stay bool) error {
 }
 
 func (l *Line) connect(ctx context.Context, door int) error {
-	s, first, err := openSession(ctx, l, l.config.Doors[door])
+	s, first, err := openSession(ctx, l, l.config.Doors[door], &pb.Hello{Listen: l.config.Invited != nil})
 	if err != nil {
 		return err
 	}
@@ -239,6 +246,7 @@ func (l *Line) connect(ctx context.Context, door int) error {
 		s.stream.close()
 		return nil
 	}
+	l.planStandby(!l.used)
 	l.session, l.door, l.cancelSearch, l.used = s, door, nil, true
 	for _, c := range l.waiting {
 		s.post(c)

@@ -15,7 +15,7 @@ import (
 const (
 	clientRequests = 2
 
-	serverWelcome, serverResponses, serverInvitations, serverOutcomes, serverLeave = 1, 2, 3, 4, 5
+	serverWelcome, serverResponses, serverInvitations, serverOutcomes, serverLeave, serverTakeOver = 1, 2, 3, 4, 5, 6
 
 	requestTag, requestVote                       = 1, 3
 	responseTag, responseProblem, responsePayment = 1, 2, 3

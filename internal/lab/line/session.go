@@ -30,6 +30,9 @@ type session struct {
 	line   *Line
 	stream stream
 	ended  bool
+	server uint32
+	// standbys are the servers at which this session may have one.
+	standbys *doors
 
 	lastTag uint64
 	open    map[uint64]*call
@@ -39,20 +42,21 @@ type session struct {
 	flushed  time.Duration // when the last batch left
 	flushDue bool          // the agenda will flush
 
-	watched bool          // the agenda will check on the server
-	heard   time.Duration // or when an answer came to be owed, if later
-	pinged  time.Duration // zero unless a ping is unanswered
-	doubted time.Duration // the first "unavailable" since the last useful answer, or zero
+	unproven bool          // it was a standby, and has said nothing since
+	watched  bool          // the agenda will check on the server
+	heard    time.Duration // or when an answer came to be owed, if later
+	pinged   time.Duration // zero unless a ping is unanswered
+	doubted  time.Duration // the first "unavailable" since the last useful answer, or zero
 }
 
 // openSession also returns the server's first batch.
-func openSession(ctx context.Context, l *Line, address string) (*session, []byte, error) {
+func openSession(ctx context.Context, l *Line, address string, greeting *pb.Hello) (*session, []byte, error) {
 	stream, err := dialStream(ctx, address, &l.config)
 	if err != nil {
 		return nil, nil, err
 	}
 	stop := context.AfterFunc(ctx, stream.close)
-	hello, _ := proto.Marshal(&pb.ClientBatch{Hello: &pb.Hello{Listen: l.config.Invited != nil}})
+	hello, _ := proto.Marshal(&pb.ClientBatch{Hello: greeting})
 	stream.send(hello)
 	first, err := stream.receive()
 	if !stop() {
@@ -64,19 +68,18 @@ func openSession(ctx context.Context, l *Line, address string) (*session, []byte
 		stream.close()
 		return nil, nil, fmt.Errorf("%s: %w", address, err)
 	}
-	return &session{line: l, stream: stream, open: map[uint64]*call{}}, first, nil
+	s := &session{line: l, stream: stream}
+	s.server, s.standbys = readWelcome(find(first, serverWelcome).bytes)
+	return s, first, nil
 }
 
 // post records an attempt and adds it to the batch. The caller holds the lock.
 func (s *session) post(c *call) {
 	config := &s.line.config
 	now := config.Agenda.now()
-	if len(s.open) == 0 {
-		s.heard, s.pinged = now, 0
-	}
-	if !s.watched {
-		s.watched = true
-		config.Agenda.After(pingAfter, s.check)
+	s.watch(now)
+	if s.open == nil {
+		s.open = map[uint64]*call{}
 	}
 	s.lastTag++
 	s.open[s.lastTag] = c
@@ -93,6 +96,20 @@ func (s *session) post(c *call) {
 	case !s.flushDue:
 		s.flushDue = true
 		config.Agenda.After(wait, s.flushPaced)
+	}
+}
+
+// owes reports whether the server must say something soon.
+func (s *session) owes() bool { return len(s.open) > 0 || s.unproven }
+
+// watch is called just before the server comes to owe something.
+func (s *session) watch(now time.Duration) {
+	if !s.owes() {
+		s.heard, s.pinged = now, 0
+	}
+	if !s.watched {
+		s.watched = true
+		s.line.config.Agenda.After(pingAfter, s.check)
 	}
 }
 
@@ -122,10 +139,12 @@ func (s *session) read(batch []byte) {
 func (s *session) receive(batch []byte) {
 	l, config := s.line, &s.line.config
 	l.mu.Lock()
-	s.heard, s.pinged = config.Agenda.now(), 0
-	if find(batch, serverLeave).number != 0 {
+	if l.standby.session == s {
+		l.hearStandby(batch)
+	} else if find(batch, serverLeave).number != 0 {
 		s.retire()
 	}
+	s.heard, s.pinged, s.unproven = config.Agenda.now(), 0, false
 	l.mu.Unlock()
 	for field, v := range fields(batch) {
 		switch field {
@@ -199,7 +218,7 @@ func (s *session) check() {
 		}
 	}
 	next := s.heard + pingAfter
-	if len(s.open) > 0 && now >= next {
+	if s.owes() && now >= next {
 		if s.pinged == 0 {
 			s.pinged = now
 			s.stream.send(nil) // an empty batch is a ping
@@ -207,9 +226,9 @@ func (s *session) check() {
 		next = s.pinged + silence - pingAfter
 	}
 	switch {
-	case len(s.open) == 0 && l.session == s:
+	case !s.owes() && l.session == s:
 		s.watched = false
-	case len(s.open) == 0 || now >= next:
+	case !s.owes() || s.ended || now >= next:
 		s.end()
 	default:
 		l.config.Agenda.After(min(next-now, pingAfter), s.check)
@@ -230,6 +249,7 @@ func (s *session) end() {
 	}
 	s.ended = true
 	s.stream.close()
+	s.line.lostStandby(s)
 	s.line.lost(s)
 	s.line.retired = slices.DeleteFunc(s.line.retired, func(other *session) bool { return other == s })
 	for tag := range s.open {

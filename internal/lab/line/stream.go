@@ -24,7 +24,18 @@ type stream interface {
 	receive() ([]byte, error)
 	// close drops the connection without a goodbye, as a crash would. It ends a receive.
 	close()
+	// keepAlive sets the time between TCP keepalives.
+	keepAlive(time.Duration)
 }
+
+// A secured connection is what both kinds of stream run over.
+type secured struct {
+	tls *tls.Conn
+	tcp *net.TCPConn
+}
+
+func (s secured) close()                       { s.tcp.Close() }
+func (s secured) keepAlive(idle time.Duration) { s.tcp.SetKeepAlivePeriod(idle) }
 
 // dialStream uses frames if the server offers them, unless told to use gRPC.
 func dialStream(ctx context.Context, address string, config *Config) (stream, error) {
@@ -44,19 +55,17 @@ func dialStream(ctx context.Context, address string, config *Config) (stream, er
 		return nil, err
 	}
 	if secure.ConnectionState().NegotiatedProtocol != frame.Protocol {
-		return newGRPCStream(secure, settings.ServerName), nil
+		return newGRPCStream(secured{secure, tcp.(*net.TCPConn)}, settings.ServerName), nil
 	}
-	return &frameStream{tls: secure, in: frame.Reader{From: secure, Limit: frame.MaxSize}}, nil
+	return &frameStream{secured: secured{secure, tcp.(*net.TCPConn)}, in: frame.Reader{From: secure, Limit: frame.MaxSize}}, nil
 }
 
 // A frameStream has no window. What it queues is bounded by the time for which a line bears silence.
 type frameStream struct {
-	tls *tls.Conn
+	secured
 	in  frame.Reader
 	out []byte
 }
-
-func (s *frameStream) close() { s.tls.NetConn().Close() }
 
 // send leaves it to the receiver to find that the socket has failed.
 func (s *frameStream) send(message []byte) {

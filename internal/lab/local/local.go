@@ -122,6 +122,9 @@ func (c *Cluster) create() error {
 	if err != nil {
 		return err
 	}
+	for i := range config.Servers { // a site is one replica of every shard
+		config.Servers[i].Site = fmt.Sprint("site", i%cmp.Or(c.options.Replicas, 3)+1)
+	}
 	// Servers that share processors gain more from fewer wake-ups than they lose by waiting.
 	crowded := 3 * time.Millisecond * time.Duration(len(config.Servers)) / time.Duration(runtime.GOMAXPROCS(0))
 	config.Pace = cmp.Or(c.options.Pace, min(max(config.Pace, crowded), 8*time.Millisecond))

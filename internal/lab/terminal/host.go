@@ -16,7 +16,11 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/history"
 	"github.com/tollgate-clearing/tollgate/internal/lab/line"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+	"github.com/tollgate-clearing/tollgate/internal/socket"
 )
+
+// spareFiles are for the records, and for liars' second connections.
+const spareFiles = 100
 
 // A Part is one of Count processes that share a workload, numbered from 1. The
 // parties are dealt to the parts in turn. It is written "2/16".
@@ -77,6 +81,9 @@ func Connect(ctx context.Context, options Options) (_ *Host, err error) {
 	h := &Host{plan: workload.NewPlan(options.Workload), part: options.Part, doors: options.Target.Config.Doors(), finished: make(chan struct{})}
 	if h.part.Count > h.plan.Size.Parties() {
 		return nil, fmt.Errorf("%d parts are too many for %d terminals and gateways", h.part.Count, h.plan.Size.Parties())
+	}
+	if need := h.plan.Connections() / h.part.Count; need > socket.MaxFiles()-spareFiles {
+		return nil, fmt.Errorf("this part needs %d connections, and may open %d files: use more parts, or raise ulimit -n", need, socket.MaxFiles())
 	}
 	if options.Followers {
 		if h.doors, err = options.Target.followers(ctx); err != nil {

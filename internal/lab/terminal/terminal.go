@@ -58,6 +58,7 @@ func (t *terminal) enrol(ctx context.Context, authority *identity.Authority) err
 		return err
 	}
 	t.line.Store(l)
+	l.AwaitStandby(ctx)
 	if t.id.Number() > 1 || h.plan.Pools.Rate.Peak() == 0 {
 		return nil
 	}
@@ -75,7 +76,7 @@ func (t *terminal) config() line.Config {
 	h := t.host
 	config := line.Config{
 		Self: history.Terminal(t.id), TLS: t.tls, Doors: h.doors, First: int(t.party) % len(h.doors),
-		Invited: t.invited, History: h.history, Agenda: h.agenda, GRPC: h.plan.GRPC, KeepAlive: h.plan.KeepAlive,
+		Invited: t.invited, History: h.history, Agenda: h.agenda, GRPC: h.plan.GRPC, KeepAlive: h.plan.KeepAlive, Standby: h.plan.Standby,
 	}
 	if h.plan.Size.IsGateway(t.party) {
 		config.Pace = h.plan.GatewayPace

@@ -26,6 +26,8 @@ type Workload struct {
 	GatewayPace time.Duration `yaml:"gateway_pace"`
 	// KeepAlive is the time between an idle connection's TCP keepalives. The default is the Go client's.
 	KeepAlive time.Duration `yaml:"keepalive"`
+	// Standby makes each terminal and gateway keep a second connection in reserve, as the Go client does.
+	Standby bool `yaml:"standby"`
 	// GRPC makes terminals and gateways use gRPC for their streams, and not frames.
 	GRPC bool `yaml:"grpc"`
 
@@ -146,6 +148,14 @@ func Default() *Workload {
 		Pools:     Pools{Count: 1, Slots: 1},
 		Liars:     Liars{Lies: []Lie{Vanish, Stall, Replay, Contradict}},
 	}
+}
+
+// Connections returns how many the terminals and gateways keep open.
+func (w *Workload) Connections() int {
+	if w.Standby {
+		return 2 * w.Size.Parties()
+	}
+	return w.Size.Parties()
 }
 
 // Load reads and validates a workload file.

@@ -7,12 +7,11 @@
 package tollgatev1
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1397,7 +1396,11 @@ type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Send this terminal's invitations and outcomes here. If it listens on
 	// several streams, the newest gets them.
-	Listen        bool `protobuf:"varint,1,opt,name=listen,proto3" json:"listen,omitempty"`
+	Listen bool `protobuf:"varint,1,opt,name=listen,proto3" json:"listen,omitempty"`
+	// Instead of listening: keep this stream in reserve for the one that listens at
+	// this server, which is one of Welcome.standbys there. A later hello with
+	// listen makes it the listener, and gets no reply.
+	StandbyFor    uint32 `protobuf:"varint,2,opt,name=standby_for,json=standbyFor,proto3" json:"standby_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1437,6 +1440,13 @@ func (x *Hello) GetListen() bool {
 		return x.Listen
 	}
 	return false
+}
+
+func (x *Hello) GetStandbyFor() uint32 {
+	if x != nil {
+		return x.StandbyFor
+	}
+	return 0
 }
 
 type Request struct {
@@ -1783,7 +1793,10 @@ type ServerBatch struct {
 	Outcomes []*Payment `protobuf:"bytes,4,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// The server is stopping or draining. It answers what it has taken; send new
 	// requests elsewhere.
-	Leave         bool `protobuf:"varint,5,opt,name=leave,proto3" json:"leave,omitempty"`
+	Leave bool `protobuf:"varint,5,opt,name=leave,proto3" json:"leave,omitempty"`
+	// To a standby, once: the server that it stands by for has fallen silent.
+	// Listen here, and send here whatever that server has not answered.
+	TakeOver      bool `protobuf:"varint,6,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1853,6 +1866,13 @@ func (x *ServerBatch) GetLeave() bool {
 	return false
 }
 
+func (x *ServerBatch) GetTakeOver() bool {
+	if x != nil {
+		return x.TakeOver
+	}
+	return false
+}
+
 type Welcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	You    *Terminal              `protobuf:"bytes,1,opt,name=you,proto3" json:"you,omitempty"`
@@ -1861,7 +1881,10 @@ type Welcome struct {
 	Servers []string `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
 	// The servers that lead now. They are the busiest, so a terminal that stays
 	// connected does better at another. Any server takes any request.
-	Leaders       []uint32 `protobuf:"varint,4,rep,packed,name=leaders,proto3" json:"leaders,omitempty"`
+	Leaders []uint32 `protobuf:"varint,4,rep,packed,name=leaders,proto3" json:"leaders,omitempty"`
+	// The servers at which a listener here may keep a standby: those in other
+	// sites or, if there is only one site, all the others.
+	Standbys      []uint32 `protobuf:"varint,5,rep,packed,name=standbys,proto3" json:"standbys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1920,6 +1943,13 @@ func (x *Welcome) GetServers() []string {
 func (x *Welcome) GetLeaders() []uint32 {
 	if x != nil {
 		return x.Leaders
+	}
+	return nil
+}
+
+func (x *Welcome) GetStandbys() []uint32 {
+	if x != nil {
+		return x.Standbys
 	}
 	return nil
 }
@@ -2292,9 +2322,11 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"i\n" +
 	"\vClientBatch\x12(\n" +
 	"\x05hello\x18\x01 \x01(\v2\x12.tollgate.v1.HelloR\x05hello\x120\n" +
-	"\brequests\x18\x02 \x03(\v2\x14.tollgate.v1.RequestR\brequests\"\x1f\n" +
+	"\brequests\x18\x02 \x03(\v2\x14.tollgate.v1.RequestR\brequests\"@\n" +
 	"\x05Hello\x12\x16\n" +
-	"\x06listen\x18\x01 \x01(\bR\x06listen\"\xdb\a\n" +
+	"\x06listen\x18\x01 \x01(\bR\x06listen\x12\x1f\n" +
+	"\vstandby_for\x18\x02 \x01(\rR\n" +
+	"standbyFor\"\xdb\a\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x03pay\x18\x02 \x01(\v2\x17.tollgate.v1.PayRequestH\x00R\x03pay\x12.\n" +
@@ -2317,18 +2349,20 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x03get\x18\x11 \x01(\v2\x17.tollgate.v1.GetRequestH\x00R\x03get\x12A\n" +
 	"\vcheck_token\x18\x12 \x01(\v2\x1e.tollgate.v1.CheckTokenRequestH\x00R\n" +
 	"checkTokenB\x06\n" +
-	"\x04body\"\xf5\x01\n" +
+	"\x04body\"\x92\x02\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
 	"\tresponses\x18\x02 \x03(\v2\x15.tollgate.v1.ResponseR\tresponses\x129\n" +
 	"\vinvitations\x18\x03 \x03(\v2\x17.tollgate.v1.InvitationR\vinvitations\x120\n" +
 	"\boutcomes\x18\x04 \x03(\v2\x14.tollgate.v1.PaymentR\boutcomes\x12\x14\n" +
-	"\x05leave\x18\x05 \x01(\bR\x05leave\"~\n" +
+	"\x05leave\x18\x05 \x01(\bR\x05leave\x12\x1b\n" +
+	"\ttake_over\x18\x06 \x01(\bR\btakeOver\"\x9a\x01\n" +
 	"\aWelcome\x12'\n" +
 	"\x03you\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\x03you\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x18\n" +
-	"\aleaders\x18\x04 \x03(\rR\aleaders\"\xee\x03\n" +
+	"\aleaders\x18\x04 \x03(\rR\aleaders\x12\x1a\n" +
+	"\bstandbys\x18\x05 \x03(\rR\bstandbys\"\xee\x03\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\aproblem\x18\x02 \x01(\v2\x14.tollgate.v1.ProblemH\x00R\aproblem\x120\n" +

@@ -1,0 +1,53 @@
+package drill
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+)
+
+// lostSite freezes a third of the servers, which then neither speak nor reset a
+// connection. It does so to terminals without standbys, and then to terminals with.
+func lostSite(r *run) {
+	w := r.workload()
+	w.Size.Terminals = sized(r, 600, 60_000) // so that most are idle
+	w.SetRate(cmp.Or(r.Rate, sized(r, 200.0, 10_000)))
+	r.startCluster(local.Options{Shards: w.Size.Shards, Replicas: w.Size.Replicas})
+	window := sized(r, 3*time.Second, 10*time.Second)
+
+	freeze := func(standby bool) timeline {
+		w := *w
+		if w.Standby = standby; standby {
+			w.Size.FirstAccount += w.Size.Accounts
+			w.Seed++
+		}
+		r.startLoad(&w, 10*time.Second)
+		r.sleep(sized(r, time.Second, 3*time.Second))
+		site, from := r.siteOf(r.leader(r.busiest(&w))), r.now()
+		r.cluster.Freeze(site...)
+		r.inject("servers %v are frozen; standbys: %t", site, standby)
+		r.sleep(window + w.Voters.Timeout) // so that no thaw rescues a payment
+		r.cluster.Thaw(site...)
+		r.finish()
+		return r.load.clean.dueIn(span{from, from + window})
+	}
+
+	without := freeze(false)
+	r.figure("clean_without_standbys", float64(len(without)))
+	r.figure("failed_without_standbys", float64(without.failed()))
+	with := freeze(true)
+	r.figure("clean", float64(len(with)))
+	r.atMost("failed", float64(with.failed()), 0)
+	r.atMost("p999_ms", ms(with.wait(0.999)), 1500)
+}
+
+func (r *run) siteOf(id domain.ServerID) (site []domain.ServerID) {
+	for _, s := range r.cluster.Config.Servers {
+		if s.Site == r.cluster.Config.Server(id).Site {
+			site = append(site, s.ID)
+		}
+	}
+	return site
+}
