@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -50,6 +51,23 @@ func TestStepsAcceptOnlyWhatTheySay(t *testing.T) {
 			t.Errorf("%+v: got %v", test, got)
 		}
 	}
+}
+
+// Status once tried the servers in turn, and a silent one took all of a short timeout.
+func TestStatusIsNotHeldUpBySilentServers(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Shards: 1, Replicas: 1})
+	servers := c.Config.Doors()
+	for range 100 {
+		silent, err := net.Listen("tcp", "127.0.0.1:0")
+		noError(t, err)
+		defer silent.Close()
+		servers = append(servers, silent.Addr().String())
+	}
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "TOLLGATE_SERVERS="+strings.Join(servers, ",")).play(`
+$ tollgate status | tail -n 1
+1 of 1 servers are up, and 1 of 1 shards have a leader.
+`)
 }
 
 func TestVouchLetsARebootedServerRejoinWithoutItsDeadPeer(t *testing.T) {

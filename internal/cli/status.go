@@ -56,19 +56,37 @@ func statusCommand() *cobra.Command {
 	})
 }
 
-// addresses returns every server's address, in order. If no server takes a
+// addresses returns every server's address, in order. It asks all the given
+// servers at once, since a silent one would use up the time. If none takes a
 // stream, as when all are down, it makes do with the addresses that were given.
 func (r *run) addresses() ([]string, error) {
-	if r.Client == nil {
-		ctx, cancel := context.WithTimeout(r.ctx, 2*describeTime)
-		defer cancel()
-		if err := r.connect(ctx); errors.Is(err, client.Unavailable) {
-			return r.config.Servers, nil
-		} else if err != nil {
-			return nil, err
+	ctx, cancel := context.WithTimeout(r.ctx, min(2*describeTime, r.timeout/2))
+	defer cancel()
+	type answer struct {
+		addresses []string
+		err       error
+	}
+	answers := make(chan answer, len(r.config.Servers))
+	for _, address := range r.config.Servers {
+		go func() {
+			conn, err := client.Connect(ctx, address, r.config)
+			if err != nil {
+				answers <- answer{err: err}
+				return
+			}
+			conn.Close()
+			answers <- answer{addresses: conn.Welcome().Servers}
+		}()
+	}
+	var rejected error
+	for range r.config.Servers {
+		if a := <-answers; a.err == nil {
+			return a.addresses, nil
+		} else if !errors.Is(a.err, client.Unavailable) {
+			rejected = a.err
 		}
 	}
-	return r.Servers(), nil
+	return r.config.Servers, rejected
 }
 
 func (r *run) clusterStatus() (*clusterStatus, error) {

@@ -19,6 +19,7 @@ var hostile, honest = domain.Terminal(1, 1), domain.Terminal(2, 1)
 type rig struct {
 	*Leader
 	time, perReply time.Duration
+	jump           time.Duration          // of the wall clock
 	answers        map[uint64]call.Answer // by tag
 	invitations    map[domain.ServerID]int
 	tags           uint64
@@ -28,7 +29,7 @@ type rig struct {
 type rigNetwork struct{ *rig }
 
 func (r *rig) Now() time.Duration                    { return r.time }
-func (r *rig) Wall() domain.WallTime                 { return domain.WallTime(r.time) }
+func (r *rig) Wall() domain.WallTime                 { return domain.WallTime(r.time + r.jump) }
 func (rigNetwork) Leader(domain.ShardID) peer.Leader { return peer.Leader{} }
 func (n rigNetwork) Alive(id domain.ServerID) bool   { return id != n.silent }
 

@@ -80,6 +80,7 @@ type Leader struct {
 	links     []linkState     // by shard
 	presence  presence
 	known     knowledge
+	wall      wallWatch
 	held      timers.Queue[*ask]
 	arrivals  uint64
 	onPayment map[domain.PaymentID]*ask // held asks, chained
@@ -115,6 +116,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	}
 	l.presence.init(s.Topology.Servers())
 	l.initLinks()
+	l.wall.ahead = l.wallAhead()
 	for waiter := range s.Leases.Waiters() {
 		l.waiters[waiter] = s.Now.Lease
 	}
@@ -246,5 +248,6 @@ func (l *Leader) Tend() {
 	}
 	l.dropSilentWaiters(now)
 	l.endRests(now)
+	l.watchWall()
 	l.watchDoors()
 }

@@ -2,7 +2,6 @@ package leader
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/commit"
@@ -153,7 +152,7 @@ func (l *Leader) delivered(p *commit.Payment) {
 		// A lease may be waiting to hear that this is settled.
 		l.urgent = l.urgent || len(p.Terms.Fences) > 0 && p.Settled == 0
 	} else if p.Reason == domain.TimedOut {
-		l.Tally.Overrun = max(l.Tally.Overrun, time.Duration(l.Clock.Wall()-p.Deadline))
+		l.Tally.Overrun = max(l.Tally.Overrun, l.overrun(p.Deadline))
 	}
 }
 

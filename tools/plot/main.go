@@ -4,8 +4,6 @@
 package main
 
 import (
-	"errors"
-	"flag"
 	"log"
 	"path/filepath"
 
@@ -16,15 +14,20 @@ import (
 	"gonum.org/v1/plot/vg/draw"
 )
 
+// pictures are in docs, and their results in docs/results.
+var pictures = []struct {
+	file, results string
+	draw          func(from, to string) error
+}{
+	{"wait-against-load.svg", "one-machine.jsonl", drawLoad},
+	{"wait-through-failover.svg", "failover.json", drawFailover},
+}
+
 func main() {
-	docs := flag.String("docs", "../docs", "the documents' folder")
-	flag.Parse()
-	err := errors.Join(
-		drawLoad(filepath.Join(*docs, "results", "one-machine.jsonl"), filepath.Join(*docs, "wait-against-load.svg")),
-		drawFailover(filepath.Join(*docs, "results", "failover.json"), filepath.Join(*docs, "wait-through-failover.svg")),
-	)
-	if err != nil {
-		log.Fatal(err)
+	for _, p := range pictures {
+		if err := p.draw(filepath.Join("../docs/results", p.results), filepath.Join("../docs", p.file)); err != nil {
+			log.Fatal(err)
+		}
 	}
 }
 

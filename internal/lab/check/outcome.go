@@ -137,7 +137,10 @@ func (w *worker) checkDecided(p *payment) {
 	for _, e := range p.events {
 		if d := e.told().GetDetail(); d.GetDeadlineUs() != 0 {
 			overrun := time.Duration(max(d.SettledAtUs, d.DecidedAtUs)-d.DeadlineUs) * time.Microsecond
-			w.report.DecideOverrunMax = max(w.report.DecideOverrunMax, overrun)
+			// No payment is overdue for longer than it has existed, unless the coordinator's clock jumped.
+			if overrun <= e.End.Sub(p.events[0].Start) {
+				w.report.DecideOverrunMax = max(w.report.DecideOverrunMax, overrun)
+			}
 		}
 	}
 	if p.loggedBy == never || p.timeout == 0 {

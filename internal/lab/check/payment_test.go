@@ -201,6 +201,20 @@ func TestAnswersAreTimed(t *testing.T) {
 	}
 }
 
+func TestAnOverrunCountsUnlessOnlyAJumpOfTheClockExplainsIt(t *testing.T) {
+	for claimed, want := range map[time.Duration]time.Duration{7 * time.Second: 7 * time.Second, time.Hour: 0} {
+		s := newStory(t, false)
+		s.do(alice, s.pay(transfer(1, 2, 10, bob)), pending)
+		s.wait(20 * time.Second)
+		late := told(pb.State_STATE_ABORTED, pb.Code_CODE_TIMED_OUT)
+		late.GetPayment().Detail = &pb.PaymentDetail{DeadlineUs: 1, SettledAtUs: 1 + claimed.Microseconds()}
+		s.do(alice, s.status(), late)
+		if got := s.verdict().DecideOverrunMax; got != want {
+			t.Errorf("the coordinator claimed %v, and the overrun is %v, want %v", claimed, got, want)
+		}
+	}
+}
+
 func TestSumsPassSixtyFourBits(t *testing.T) {
 	low := sumOf(math.MinInt64).plus(sumOf(math.MinInt64)).minus(sumOf(1))
 	const want = "-18446744073709551617"
