@@ -22,6 +22,7 @@ type rig struct {
 	jump           time.Duration          // of the wall clock
 	answers        map[uint64]call.Answer // by tag
 	invitations    map[domain.ServerID]int
+	resyncs        []domain.ServerID // the doors that were asked to report afresh
 	tags           uint64
 	silent         domain.ServerID
 }
@@ -43,6 +44,8 @@ func (n rigNetwork) Send(to domain.ServerID, message peer.Message) {
 		n.time += n.perReply
 	case *peer.Invite:
 		n.invitations[to]++
+	case *peer.Resync:
+		n.resyncs = append(n.resyncs, to)
 	}
 }
 

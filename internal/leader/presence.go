@@ -109,7 +109,9 @@ func (l *Leader) receivePresence(door domain.ServerID, m *peer.Presence) {
 	}
 }
 
-// watchDoors notices the doors that have fallen silent.
+// watchDoors turns from the doors that have fallen silent. One that was only slow
+// must report afresh. Otherwise: a voter moves from A to B; B stalls, and is
+// vacated; A stops; and the voter, which is still at B, seems to be nowhere.
 func (l *Leader) watchDoors() {
 	if len(l.presence.divided) == 0 {
 		return
@@ -118,6 +120,7 @@ func (l *Leader) watchDoors() {
 		was := l.presence.alive[door]
 		if l.presence.alive[door] = l.Network.Alive(door); was && !l.presence.alive[door] {
 			l.vacate(door)
+			l.Network.Send(door, &peer.Resync{})
 		}
 	}
 }

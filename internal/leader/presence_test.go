@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -27,5 +28,23 @@ func TestWhatWasSentToADoorThatWentIsSentToTheVotersOther(t *testing.T) {
 		if r.invitations[2] != 1 || r.invitations[3] != 1 {
 			t.Errorf("when door 2 %s, invitations by door are %v, want one at each", how, r.invitations)
 		}
+	}
+}
+
+// And on a starved machine it lost them this way.
+func TestAVoterAtADoorThatWasOnlySlowIsNotForgotten(t *testing.T) {
+	r, here := newRig(), []domain.TerminalID{honest}
+	r.Receive(2, &peer.Presence{Term: 1, Arrived: here})
+	r.Receive(3, &peer.Presence{Term: 1, Arrived: here}) // it has moved, and door 2 is stopping
+	r.silent = 3
+	r.pass(tickEvery)
+	r.silent = 2
+	r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
+	r.pass(tickEvery)
+	if slices.Contains(r.resyncs, 3) {
+		r.Receive(3, &peer.Presence{Term: 1, Afresh: true, Arrived: here})
+	}
+	if r.invitations[3] != 1 {
+		t.Errorf("invitations by door are %v, want one at door 3", r.invitations)
 	}
 }
