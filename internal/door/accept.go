@@ -72,6 +72,7 @@ func (d *Door) greet(s *metered) {
 	}
 	s.SetDeadline(time.Time{})
 	c := &conn{Conn: secure, under: s, expires: state.PeerCertificates[0].NotAfter.Sub(d.started)}
+	forgetCertificates(state)
 	d.connect(who, c)
 	d.makeRoom()
 	switch state.NegotiatedProtocol {
@@ -83,6 +84,14 @@ func (d *Door) greet(s *metered) {
 	default:
 		d.httpConns.give(c)
 	}
+}
+
+// forgetCertificates frees a third of the heap that an idle connection keeps.
+// crypto/tls shares these slices with its caller, and asks that they be left alone.
+// But after the handshake only ConnectionState reads them, and conn hides that method.
+func forgetCertificates(state tls.ConnectionState) {
+	clear(state.PeerCertificates)
+	clear(state.VerifiedChains)
 }
 
 // handshakes bounds the memory and the processors that strangers can take.

@@ -203,7 +203,8 @@ func (r *rig) dialFrames(who identity.Identity) *framesClient {
 	config := must(r.authority.Issue(who)).ClientTLS()
 	config.NextProtos = []string{frame.Protocol}
 	c := must(tls.Dial("tcp", r.address, config))
-	r.Cleanup(func() { c.NetConn().Close() })
+	socket := c.NetConn()
+	r.Cleanup(func() { socket.Close() })
 	return &framesClient{c, frame.Reader{From: c, Limit: frame.MaxSize}}
 }
 
