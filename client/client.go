@@ -32,6 +32,7 @@ type Client struct {
 	tried   string // the server tried or used last
 	failure *Error // why it was no good
 	doubt   doubt
+	standby standby
 
 	followers followers
 	ballots   ballots
@@ -65,10 +66,12 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 func (c *Client) Close() {
 	c.close(ErrClosed)
 	c.mu.Lock()
-	conn := c.conn
+	conns := []*Conn{c.standby.conn, c.conn} // in this order, or the standby would be promoted
 	c.mu.Unlock()
-	if conn != nil {
-		conn.Close()
+	for _, conn := range conns {
+		if conn != nil {
+			conn.Close()
+		}
 	}
 }
 
@@ -136,12 +139,17 @@ func (c *Client) ended(ctx context.Context) error {
 func (c *Client) lost(conn *Conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.conn != conn {
-		return
-	}
-	c.conn = nil
-	if c.cfg.listens() && c.ctx.Err() == nil {
-		c.startSearch()
+	switch {
+	case conn == c.standby.conn:
+		c.lostStandby()
+	case conn != c.conn:
+	case c.standby.conn != nil:
+		c.promote()
+	default:
+		c.conn = nil
+		if c.cfg.listens() && c.ctx.Err() == nil {
+			c.startSearch()
+		}
 	}
 }
 
@@ -168,8 +176,7 @@ func (c *Client) runSearch(s *search) {
 	c.mu.Lock()
 	c.search, s.err = nil, err
 	if conn != nil {
-		c.conn, c.welcome, c.failure = conn, conn.welcome, nil
-		c.doubt.since = time.Time{}
+		c.use(conn)
 	}
 	c.mu.Unlock()
 	close(s.done)
@@ -181,6 +188,13 @@ func (c *Client) runSearch(s *search) {
 			conn.Close()
 		}
 	}
+}
+
+// use sends requests on conn from now on. The caller holds c.mu.
+func (c *Client) use(conn *Conn) {
+	c.planStandby(c.welcome == nil)
+	c.conn, c.welcome, c.tried, c.failure = conn, conn.welcome, conn.address, nil
+	c.doubt.since = time.Time{}
 }
 
 // findServer tries the servers in rounds. It returns nothing if the client is closed.
@@ -248,9 +262,6 @@ func (c *Client) preferFollower(conn *Conn, first *pb.ServerBatch, limit time.Du
 		return conn, first
 	}
 	conn.Close()
-	c.mu.Lock()
-	c.tried = other.address
-	c.mu.Unlock()
 	return other, otherFirst
 }
 

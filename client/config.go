@@ -29,6 +29,11 @@ type Config struct {
 	// Listen has invitations and outcomes pushed here even though Vote is not set.
 	// Of a terminal's streams that listen, only the newest gets them.
 	Listen bool
+	// NoStandby keeps a client that listens to one connection. By default it has a
+	// second, idle one in another site, where it carries on within a second of its
+	// server falling silent. Without that, an idle client takes 8 s to notice a
+	// server without power, and never notices one that is frozen.
+	NoStandby bool
 
 	// First is the server to try first. By default it is a random one of Servers.
 	First string
@@ -41,7 +46,8 @@ type Config struct {
 	// taken for dead. It is pinged after three tenths of that. The default is 1 s.
 	Silence time.Duration
 	// KeepAlive is the time between an idle connection's TCP keepalives. The
-	// default is 5 s, and a negative value sends none.
+	// default is 5 s, and a negative value sends none. While there is a standby
+	// they are six times further apart, and the standby's own twelve.
 	KeepAlive time.Duration
 	// GRPC makes the stream use gRPC. By default it uses plain frames if the server
 	// offers them, which costs both ends less.
@@ -86,6 +92,8 @@ func (cfg *Config) listens() bool { return cfg.Listen || cfg.Vote != nil }
 
 func (cfg *Config) silence() time.Duration { return cmp.Or(cfg.Silence, time.Second) }
 
+func (cfg *Config) keepAlive() time.Duration { return cmp.Or(cfg.KeepAlive, 5*time.Second) }
+
 // channel returns a gRPC channel to one server, which costs little while idle.
 func (cfg *Config) channel(address string) (*grpc.ClientConn, error) {
 	if cfg.TLS == nil {
@@ -115,7 +123,7 @@ func (cfg *Config) dial(ctx context.Context, address string) (net.Conn, error) {
 		return cfg.Dial(ctx, address)
 	}
 	dialer := net.Dialer{KeepAlive: -1}
-	if idle := cmp.Or(cfg.KeepAlive, 5*time.Second); idle > 0 {
+	if idle := cfg.keepAlive(); idle > 0 {
 		dialer.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: idle, Interval: time.Second, Count: 3}
 	}
 	return dialer.DialContext(ctx, "tcp", address)

@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -21,6 +23,7 @@ type Conn struct {
 	welcome *pb.Welcome
 	owner   owner
 	stream  stream
+	tcp     atomic.Pointer[net.TCPConn] // under the stream; nil if Config.Dial made it
 	done    chan struct{}
 
 	mu      sync.Mutex
@@ -39,6 +42,8 @@ type owner interface {
 	notified(*pb.Payment)
 	// lost says that the Conn takes no more requests. It may be said twice.
 	lost(*Conn)
+	// takeOver says that the server for which the Conn stands by has fallen silent.
+	takeOver(*Conn)
 }
 
 type nobody struct{}
@@ -46,6 +51,7 @@ type nobody struct{}
 func (nobody) invited(*pb.Invitation) {}
 func (nobody) notified(*pb.Payment)   {}
 func (nobody) lost(*Conn)             {}
+func (nobody) takeOver(*Conn)         {}
 
 // Connect opens a stream to the server at address. The context bounds only that.
 // Invitations and outcomes go to cfg.Observer, if cfg.Listen is set.
@@ -60,8 +66,12 @@ func Connect(ctx context.Context, address string, cfg Config) (*Conn, error) {
 
 // connect returns a Conn that is not reading yet, and the server's first batch.
 func connect(ctx context.Context, address string, cfg *Config, owner owner) (*Conn, *pb.ServerBatch, error) {
+	return connectWith(ctx, &pb.Hello{Listen: cfg.listens()}, address, cfg, owner)
+}
+
+func connectWith(ctx context.Context, hello *pb.Hello, address string, cfg *Config, owner owner) (*Conn, *pb.ServerBatch, error) {
 	c := &Conn{cfg: cfg, address: address, owner: owner, done: make(chan struct{})}
-	first, err := c.greet(ctx)
+	first, err := c.greet(ctx, hello)
 	switch {
 	case err == nil && first.Welcome != nil && !first.Leave:
 		c.welcome = first.Welcome
@@ -79,17 +89,33 @@ func connect(ctx context.Context, address string, cfg *Config, owner owner) (*Co
 	return nil, nil, e
 }
 
-func (c *Conn) greet(ctx context.Context) (first *pb.ServerBatch, err error) {
-	if c.stream, err = c.cfg.openStream(ctx, c.address); err != nil {
+func (c *Conn) greet(ctx context.Context, hello *pb.Hello) (first *pb.ServerBatch, err error) {
+	cfg := *c.cfg
+	if cfg.Dial == nil {
+		cfg.Dial = c.dial
+	}
+	if c.stream, err = cfg.openStream(ctx, c.address); err != nil {
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, c.stream.close)
-	hello, _ := proto.Marshal(&pb.ClientBatch{Hello: &pb.Hello{Listen: c.cfg.listens()}})
-	_ = c.stream.send(hello) // if it fails, receiving says why
+	_ = c.stream.send(encodeHello(hello)) // if it fails, receiving says why
 	if first, err = c.stream.receive(); !stop() {
 		return nil, ctx.Err()
 	}
 	return first, err
+}
+
+func encodeHello(hello *pb.Hello) []byte {
+	b, _ := proto.Marshal(&pb.ClientBatch{Hello: hello}) // it has no text, so it cannot fail
+	return b
+}
+
+func (c *Conn) dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := c.cfg.dial(ctx, address)
+	if err == nil {
+		c.tcp.Store(conn.(*net.TCPConn))
+	}
+	return conn, err
 }
 
 // plain returns a channel to the same server, which closes with the stream.
@@ -177,7 +203,7 @@ func (c *Conn) start(request *pb.Request) (*Attempt, error) {
 
 	c.mu.Lock()
 	if err = c.err; err == nil {
-		if len(c.open) == 0 {
+		if !c.owes() {
 			c.startWatch(a.Sent)
 		}
 		if c.open == nil {
@@ -216,6 +242,9 @@ func (c *Conn) read(batch *pb.ServerBatch) {
 }
 
 func (c *Conn) receive(batch *pb.ServerBatch, now time.Time) {
+	if batch.TakeOver && !batch.Leave {
+		c.owner.takeOver(c)
+	}
 	answered := make([]*Attempt, 0, 8)
 	c.mu.Lock()
 	c.watch.heard(now)

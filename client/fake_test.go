@@ -27,16 +27,18 @@ type fake struct {
 	config   client.Config
 	requests chan request
 
-	mu      sync.Mutex
-	down    map[string]bool   // refuses connections
-	frozen  map[uint32]bool   // accepts them, and says nothing
-	refusal error             // ends every new stream
-	streams []*stream         // oldest first
-	batches []*pb.ClientBatch // all but hellos
+	mu       sync.Mutex
+	down     map[string]bool   // refuses connections
+	frozen   map[uint32]bool   // accepts them, and says nothing
+	refusal  error             // ends every new stream
+	standbys bool              // are offered
+	streams  []*stream         // oldest first
+	batches  []*pb.ClientBatch // all but hellos
 }
 
 type stream struct {
 	server uint32
+	hellos []*pb.Hello // guarded by the fake's lock
 	end    chan error
 	mu     sync.Mutex
 	grpc   pb.Clearing_ConnectServer
@@ -107,14 +109,20 @@ func (s fakeServer) read(st *stream) error {
 		s.mu.Lock()
 		if batch.Hello == nil {
 			s.batches = append(s.batches, batch)
+		} else {
+			st.hellos = append(st.hellos, batch.Hello)
 		}
-		frozen := s.frozen[s.id]
+		frozen, first := s.frozen[s.id], batch.Hello != nil && len(st.hellos) == 1
+		welcome := &pb.Welcome{You: &pb.Terminal{Member: 12, Number: 3}, Server: s.id, Servers: addresses}
+		if s.standbys {
+			welcome.Standbys = []uint32{s.id%3 + 1, (s.id+1)%3 + 1}
+		}
 		s.mu.Unlock()
 		switch {
 		case frozen:
-		case batch.Hello != nil:
-			st.send(&pb.ServerBatch{Welcome: &pb.Welcome{You: &pb.Terminal{Member: 12, Number: 3}, Server: s.id, Servers: addresses}})
-		case len(batch.Requests) == 0:
+		case first:
+			st.send(&pb.ServerBatch{Welcome: welcome})
+		case batch.Hello == nil && len(batch.Requests) == 0:
 			st.send(&pb.ServerBatch{})
 		default:
 			for _, r := range batch.Requests {

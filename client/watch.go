@@ -20,9 +20,14 @@ type watch struct {
 	running bool
 	quiet   time.Time // since when an answer has been owed and nothing heard
 	pinged  time.Time // zero unless a ping is unanswered
+	// unproven means that the Conn was a standby, and has said nothing since.
+	unproven bool
 }
 
-func (w *watch) heard(now time.Time) { w.quiet, w.pinged = now, time.Time{} }
+func (w *watch) heard(now time.Time) { w.quiet, w.pinged, w.unproven = now, time.Time{}, false }
+
+// owes reports whether the server must say something soon. The caller holds c.mu.
+func (c *Conn) owes() bool { return c.err == nil && (len(c.open) > 0 || c.watch.unproven) }
 
 func (w *watch) stop() {
 	if w.timer != nil {
@@ -69,7 +74,7 @@ func (c *Conn) checkWatch() {
 // blame its server.
 func (c *Conn) probe(now time.Time) bool {
 	w := &c.watch
-	if len(c.open) == 0 {
+	if !c.owes() {
 		w.running = false
 		return true
 	}
