@@ -1,7 +1,10 @@
 package internal
 
 import (
+	"go/ast"
 	"go/build"
+	"go/parser"
+	"go/token"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -24,6 +27,9 @@ const pureLayers = 2
 
 var impure = []string{"os", "net", "syscall", "math/rand", "math/rand/v2", "crypto/rand", "context", "log/slog"}
 
+// Package time is allowed for its Duration, but not for these.
+var clocks = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
+
 func layerOf(path string) int {
 	top, _, _ := strings.Cut(path, "/")
 	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, top) })
@@ -39,6 +45,11 @@ func TestImportsPointInward(t *testing.T) {
 		if layer < 0 {
 			t.Errorf("%s is in no layer", dir)
 		}
+		if layer < pureLayers {
+			for _, file := range pkg.GoFiles {
+				checkPure(t, filepath.Join(dir, file))
+			}
+		}
 		for _, path := range pkg.Imports {
 			_, inner, ours := strings.Cut(path, "tollgate/internal/")
 			if ours && layerOf(inner) > layer || layer < pureLayers && slices.Contains(impure, path) {
@@ -51,4 +62,22 @@ func TestImportsPointInward(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// checkPure finds what no import would show: a goroutine, or a look at the clock.
+func checkPure(t *testing.T, path string) {
+	file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for node := range ast.Preorder(file) {
+		switch n := node.(type) {
+		case *ast.GoStmt:
+			t.Errorf("%s starts a goroutine", path)
+		case *ast.SelectorExpr:
+			if from, ok := n.X.(*ast.Ident); ok && from.Name == "time" && slices.Contains(clocks, n.Sel.Name) {
+				t.Errorf("%s uses time.%s", path, n.Sel.Name)
+			}
+		}
+	}
 }

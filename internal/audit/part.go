@@ -42,7 +42,7 @@ func (p Part) Outline() *pb.CutOutline {
 	return out
 }
 
-// sums is the answer to a SumCutRequest, while it is worked out.
+// sums is the answer to a SumCutRequest in the making.
 type sums struct {
 	Part
 	*pb.CutSums

@@ -48,7 +48,9 @@ type sieve struct {
 	prefix []byte
 }
 
-// Sift splits the fingerprint of a list's items by the next byte of their hashes.
+// Sift takes the items of a list whose hashes start with a prefix, and sums their
+// hashes in 256 buckets, by the next byte. Two lists that differ do so in some
+// bucket, so the auditor can close in on a difference without fetching either.
 func (p Part) Sift(in *pb.SiftCutRequest) (*pb.CutSieve, error) {
 	s, other := sieve{&pb.CutSieve{Buckets: make([]uint64, 256)}, in.Prefix}, domain.ShardID(in.Shard)
 	switch {

@@ -72,7 +72,7 @@ func operatorsOnly(caller domain.TerminalID) *domain.Problem {
 	return nil
 }
 
-// refuseIf returns a problem if wrong is set. Its arguments are constants, so
+// refuseIf returns a problem if wrong is set. The message is not formatted, so
 // a good request costs no allocation.
 func refuseIf(wrong bool, code domain.Code, message string) *domain.Problem {
 	if wrong {

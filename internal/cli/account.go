@@ -65,24 +65,6 @@ func (r *run) printAccounts(accounts ...client.Account) error {
 	})
 }
 
-// printRows prints a table, or one JSON object for each row.
-func printRows[T any](r *run, rows []T, heading string, format func(T) string) error {
-	if r.json {
-		for _, row := range rows {
-			if err := r.print(row, nil); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	return r.print(nil, func(w io.Writer) {
-		fmt.Fprintln(w, heading)
-		for _, row := range rows {
-			fmt.Fprintln(w, format(row))
-		}
-	})
-}
-
 func statementCommand() *cobra.Command {
 	var (
 		cursor string
@@ -165,7 +147,7 @@ func (r *run) printPage(page client.Page) error {
 	return r.print(page, func(w io.Writer) {
 		fmt.Fprintln(w, "POSTED\tACCOUNT\tAMOUNT\tBALANCE\tPAYMENT")
 		for _, p := range page.Postings {
-			fmt.Fprintf(w, "%s\t%d\t%+d %s\t%d\t%s\n", clock(p.Posted), p.Account, p.Amount, p.Currency, p.Balance, p.Payment)
+			fmt.Fprintf(w, "%s\t%d\t%+d %s\t%d\t%s\n", timestamp(p.Posted), p.Account, p.Amount, p.Currency, p.Balance, p.Payment)
 		}
 	})
 }

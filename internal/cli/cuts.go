@@ -80,7 +80,7 @@ func verifyCommand() *cobra.Command {
 		if p.printError(err); err != nil {
 			return err
 		}
-		return p.say(m, "Backup %s is whole: %d shards of cluster %s, taken at %s.", m.ID, len(m.Shards), m.Cluster, clock(m.Taken))
+		return p.say(m, "Backup %s is whole: %d shards of cluster %s, taken at %s.", m.ID, len(m.Shards), m.Cluster, timestamp(m.Taken))
 	}
 	return cmd
 }

@@ -70,7 +70,7 @@ machine can kill nothing, so pass the token with every write that matters.`,
 	return cmd
 }
 
-// acquire allows --timeout for getting into the queue, and then wait for the grant.
+// acquire allows --timeout for getting into the queue, and --wait for being granted.
 func (r *run) acquire(resource client.Resource, options client.LeaseOptions, wait time.Duration) (*client.Lease, error) {
 	ctx, cancel := context.WithCancelCause(r.cmd.Context())
 	defer cancel(nil)

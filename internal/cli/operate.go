@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,7 +13,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 )
 
-// onServer is configured for a command whose first argument is a server's number or address.
+// onServer is like configured, for a command whose argument is a server's number or address.
 func onServer(cmd *cobra.Command, do func(*run, *client.Server) error) *cobra.Command {
 	cmd.Args = cobra.ExactArgs(1)
 	return configured(cmd, func(r *run) error {
@@ -153,32 +152,7 @@ func evidenceCommand() *cobra.Command {
 		survey, incomplete := r.surveyAll()
 		slices.SortFunc(survey.Evidence, func(a, b client.Evidence) int { return b.Last.Compare(a.Last) })
 		return errors.Join(incomplete, printRows(r, survey.Evidence, "TERMINAL\tDOUBLE VOTES\tDOUBLE TERMS\tLAST\tPAYMENT", func(e client.Evidence) string {
-			return fmt.Sprintf("%s\t%d\t%d\t%s\t%s", e.Terminal, e.DoubleVotes, e.DoubleTerms, clock(e.Last), e.LastPayment)
+			return fmt.Sprintf("%s\t%d\t%d\t%s\t%s", e.Terminal, e.DoubleVotes, e.DoubleTerms, timestamp(e.Last), e.LastPayment)
 		}))
 	})
-}
-
-// surveyAll joins the surveys of the shards that answer, and names those that do not.
-func (r *run) surveyAll() (all client.Survey, _ error) {
-	status, err := r.clusterStatus()
-	if err != nil {
-		return all, err
-	}
-	ctx, cancel := context.WithTimeout(r.ctx, 2*describeTime)
-	defer cancel()
-	surveys, errs := make([]client.Survey, status.Shards), make([]error, status.Shards)
-	var group sync.WaitGroup
-	for shard := range status.Shards {
-		group.Go(func() { surveys[shard], errs[shard] = r.Survey(ctx, uint32(shard), 200) })
-	}
-	group.Wait()
-	for shard, s := range surveys {
-		if errs[shard] != nil {
-			errs[shard] = fmt.Errorf("shard %d is left out: %w", shard, errs[shard])
-		}
-		all.OpenPayments = append(all.OpenPayments, s.OpenPayments...)
-		all.Contended = append(all.Contended, s.Contended...)
-		all.Evidence = append(all.Evidence, s.Evidence...)
-	}
-	return all, errors.Join(errs...)
 }

@@ -188,7 +188,7 @@ func writeTerms(w io.Writer, t client.Terms) {
 func writeProgress(w io.Writer, p client.Payment) {
 	when := func(event string, t time.Time) {
 		if !t.IsZero() {
-			fmt.Fprintf(w, "  %s\t%s\n", event, clock(t))
+			fmt.Fprintf(w, "  %s\t%s\n", event, timestamp(t))
 		}
 	}
 	when("proposed", p.Detail.Proposed)
@@ -216,6 +216,3 @@ func awaited(p client.Payment) string {
 	}
 	return strings.Join(parts, "; ")
 }
-
-// orEmpty makes JSON show an empty list, and not null.
-func orEmpty[T any](items []T) []T { return append([]T{}, items...) }

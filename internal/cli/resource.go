@@ -14,7 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 )
 
-// onResource is connected for a command whose first argument is a resource.
+// onResource is like connected, for a command whose first argument is a resource.
 func onResource(cmd *cobra.Command, do func(*run, client.Resource) error) *cobra.Command {
 	cmd.Long = cmp.Or(cmd.Long, cmd.Short+".") + "\n" + resourceHelp
 	return connected(cmd, func(r *run) error {

@@ -2,14 +2,7 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
-	"strconv"
-	"strings"
-	"sync"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,7 +54,7 @@ func configured(cmd *cobra.Command, do func(*run) error) *cobra.Command {
 	return cmd
 }
 
-// connected is configured for a command that needs a client from the start.
+// connected is like configured, and also dials the cluster before the command runs.
 func connected(cmd *cobra.Command, do func(*run) error) *cobra.Command {
 	return configured(cmd, func(r *run) error {
 		if err := r.connect(r.ctx); err != nil {
@@ -85,81 +78,3 @@ func (r *run) step() (context.Context, context.CancelFunc) {
 func (r *run) note(format string, args ...any) {
 	fmt.Fprintf(r.cmd.ErrOrStderr(), format+"\n", args...)
 }
-
-// A printer writes results, for people or as one JSON object a line.
-type printer struct {
-	cmd  *cobra.Command
-	json bool
-	mu   sync.Mutex
-}
-
-func addPrinter(cmd *cobra.Command) *printer {
-	p := &printer{cmd: cmd}
-	cmd.Flags().BoolVar(&p.json, "json", false, "print JSON")
-	return p
-}
-
-// print writes value as JSON, or else calls text, whose tabs become columns.
-func (p *printer) print(value any, text func(io.Writer)) error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.json {
-		return json.NewEncoder(p.cmd.OutOrStdout()).Encode(value)
-	}
-	w := tabwriter.NewWriter(p.cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-	text(w)
-	return w.Flush()
-}
-
-// say is print for a result of one line.
-func (p *printer) say(value any, format string, args ...any) error {
-	return p.print(value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) })
-}
-
-// printError gives a script that asked for JSON an error that it can parse.
-func (p *printer) printError(err error) {
-	if _, reported := errors.AsType[exit](err); err == nil || reported || !p.json {
-		return
-	}
-	problem := client.Error{Code: client.Malformed, Message: err.Error()}
-	if e, ok := errors.AsType[*client.Error](err); ok {
-		problem = *e
-	}
-	p.print(object{"error": problem}, nil)
-}
-
-type object = map[string]any
-
-func parseNumber[N uint32 | uint64](what, s string) (N, error) {
-	n, err := strconv.ParseUint(s, 10, 64)
-	if err != nil || uint64(N(n)) != n {
-		return 0, fmt.Errorf("%q is not %s", s, what)
-	}
-	return N(n), nil
-}
-
-func parseAll[T any](texts []string, parse func(string) (T, error)) ([]T, error) {
-	var all []T
-	for _, text := range texts {
-		v, err := parse(text)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, v)
-	}
-	return all, nil
-}
-
-func parseAccount(s string) (uint64, error) { return parseNumber[uint64]("an account's number", s) }
-func parseMember(s string) (uint32, error)  { return parseNumber[uint32]("a member's number", s) }
-func parseToken(s string) (uint64, error)   { return parseNumber[uint64]("a token", s) }
-
-func list[T any](items []T) string {
-	texts := make([]string, len(items))
-	for i, item := range items {
-		texts[i] = fmt.Sprint(item)
-	}
-	return strings.Join(texts, ", ")
-}
-
-func clock(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }

@@ -136,7 +136,7 @@ func (r *run) describe(address string) (client.ServerState, error) {
 	return server.Describe(ctx)
 }
 
-// summarise takes the number of shards, if that is known other than from the servers.
+// summarise works out the lags and the totals. shards is zero unless the cluster file is at hand.
 func (s *clusterStatus) summarise(shards int) {
 	s.Shards = shards
 	leaders := map[uint32]report{}
@@ -183,4 +183,29 @@ func (s *clusterStatus) write(w io.Writer) {
 			fmt.Fprintf(w, "server %d: %s\n", server.Server, trouble)
 		}
 	}
+}
+
+// surveyAll joins the surveys of the shards that answer, and names those that do not.
+func (r *run) surveyAll() (all client.Survey, _ error) {
+	status, err := r.clusterStatus()
+	if err != nil {
+		return all, err
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, 2*describeTime)
+	defer cancel()
+	surveys, errs := make([]client.Survey, status.Shards), make([]error, status.Shards)
+	var group sync.WaitGroup
+	for shard := range status.Shards {
+		group.Go(func() { surveys[shard], errs[shard] = r.Survey(ctx, uint32(shard), 200) })
+	}
+	group.Wait()
+	for shard, s := range surveys {
+		if errs[shard] != nil {
+			errs[shard] = fmt.Errorf("shard %d is left out: %w", shard, errs[shard])
+		}
+		all.OpenPayments = append(all.OpenPayments, s.OpenPayments...)
+		all.Contended = append(all.Contended, s.Contended...)
+		all.Evidence = append(all.Evidence, s.Evidence...)
+	}
+	return all, errors.Join(errs...)
 }

@@ -144,9 +144,5 @@ func (c *Context) shards() int {
 	if err != nil {
 		return 0
 	}
-	shards := 0
-	for _, s := range config.Servers {
-		shards = max(shards, int(s.Shard)+1)
-	}
-	return shards
+	return config.Topology().Shards()
 }

@@ -8,7 +8,6 @@ import (
 	"reflect"
 	"regexp"
 	"strconv"
-
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"

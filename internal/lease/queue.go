@@ -131,6 +131,7 @@ func (t *Table) NextDue() (domain.LeaseTime, bool) {
 	return 0, false
 }
 
+// end ends a wait or a lease. A lease with payments still under way drains first.
 func (t *Table) end(c *claim) {
 	switch {
 	case c.token == 0:

@@ -46,8 +46,11 @@ func (a *Ack) Code(c *codec.Coder) {
 
 // An end is this shard's end of the two links with another.
 type end struct {
-	applied uint64 // incoming messages
-	trimmed uint64 // outgoing messages known to be applied there
+	// Invariant (atomicity): every incoming message through this one has been
+	// applied, once and in order, and no later one has.
+	applied uint64
+	// Invariant (durability): the other shard has applied every outgoing message through this one.
+	trimmed uint64
 
 	// The outgoing messages after trimmed. Adding one never blocks or fails, or
 	// two full shards would wait for each other. The outbox is bounded because

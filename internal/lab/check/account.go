@@ -48,13 +48,16 @@ type account struct {
 func (w *worker) checkReads(a *account) {
 	for i, e := range a.reads {
 		shown, trace := e.Response.GetAccount(), a.reads[i:i+1]
-		balance, ok1 := parseSum(shown.Balance)
-		held, ok2 := parseSum(shown.Held)
-		available, ok3 := parseSum(shown.Available)
-		incoming, ok4 := parseSum(shown.Incoming)
+		wellFormed := true
+		parse := func(text string) sum {
+			amount, ok := parseSum(text)
+			wellFormed = wellFormed && ok
+			return amount
+		}
+		balance, held, available, incoming := parse(shown.Balance), parse(shown.Held), parse(shown.Available), parse(shown.Incoming)
 		final := e.Kind == history.KindFinal && i == len(a.reads)-1
 		switch {
-		case !ok1 || !ok2 || !ok3 || !ok4 || held.high < 0 || incoming.high < 0 || available != balance.minus(held):
+		case !wellFormed || held.high < 0 || incoming.high < 0 || available != balance.minus(held):
 			w.report.breach(Balance, a.id, trace, "its amounts do not add up")
 		case available.less(sumOf(shown.Floor)):
 			w.report.breach(Floor, a.id, trace, "%v is available, and its floor is %d", available, shown.Floor)

@@ -48,8 +48,8 @@ func (w *worker) checkFencing(r *resource, puts []*put) {
 		case e.Request.GetRenew() == nil && !e.Response.GetReleased().GetEnded():
 			continue
 		}
-		if fault, shown := r.fault(u); fault != "" {
-			w.report.breach(Fenced, r.id, append(shown, e), "token %d was honoured, though %s", u.token, fault)
+		if flaw, shown := r.flaw(u); flaw != "" {
+			w.report.breach(Fenced, r.id, append(shown, e), "token %d was honoured, though %s", u.token, flaw)
 		}
 	}
 }
@@ -59,21 +59,21 @@ func (w *worker) checkWrite(r *resource, u use, what string, attempt *event) (so
 	if u.by != never {
 		w.report.FencedWrites++
 	}
-	fault, shown := r.fault(u)
-	if fault == "" {
+	flaw, shown := r.flaw(u)
+	if flaw == "" {
 		return true
 	}
 	w.report.StaleWritesSent++
 	if u.by != never {
 		w.report.StaleWritesAccepted++
 		w.report.breach(Fenced, r.id, append(shown, attempt), "%s, sent by %v at %v under token %d, was accepted, though %s",
-			what, u.user, u.from, u.token, fault)
+			what, u.user, u.from, u.token, flaw)
 	}
 	return false
 }
 
-// fault says why a use cannot have been of a current lease by its holder.
-func (r *resource) fault(u use) (string, []*event) {
+// flaw says why a use cannot have been of a current lease by its holder.
+func (r *resource) flaw(u use) (string, []*event) {
 	l := r.byToken[u.token]
 	switch {
 	case l == nil && !r.mayHoldUnseen(u):

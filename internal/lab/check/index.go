@@ -17,7 +17,8 @@ import (
 // piece at a time.
 const parts = 512
 
-// A shelf collects items from every worker without locks, by part.
+// A shelf collects items from every worker without locks: each worker has a pile
+// of its own for each part.
 type shelf[T any] [][parts][]T
 
 func (s shelf[T]) put(w *worker, key uint64, item T) {
@@ -127,20 +128,20 @@ func (w *worker) file(ref history.Ref) {
 // timeAnswer measures answers against their deadline. A late one is no breach,
 // because the client or its door may have been frozen or cut off.
 func (w *worker) timeAnswer(e *event) {
-	f := &w.report
-	f.Attempts++
+	report := &w.report
+	report.Attempts++
 	if e.End == never {
 		return
 	}
 	took := e.End.Sub(e.Start) - w.ClockError
 	switch {
 	case took > answerWithin && e.Response == nil:
-		f.Unanswered++
+		report.Unanswered++
 	case took > answerWithin:
-		f.LateAnswers++
+		report.LateAnswers++
 	}
 	if e.Response.GetProblem() != nil {
-		f.RefusalMax = max(f.RefusalMax, took)
+		report.RefusalMax = max(report.RefusalMax, took)
 	}
 }
 

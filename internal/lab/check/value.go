@@ -104,9 +104,9 @@ func (w *worker) checkValue(r *resource, puts []*put) {
 		return
 	}
 	slices.SortStableFunc(reads, func(a, b *access) int { return cmp.Compare(a.version, b.version) })
-	writes, fault, shown := chainOfWrites(r, puts, reads)
-	if fault != "" {
-		w.report.breach(Linearizable, r.id, shown, "%s", fault)
+	writes, flaw, shown := chainOfWrites(r, puts, reads)
+	if flaw != "" {
+		w.report.breach(Linearizable, r.id, shown, "%s", flaw)
 		return
 	}
 
@@ -145,7 +145,7 @@ func (w *worker) checkValue(r *resource, puts []*put) {
 // chainOfWrites returns the one write of each version from 0 to the highest
 // that was seen. Versions leave no doubt as to which Puts of unknown fate took
 // effect, which spares Porcupine from trying both ways for each.
-func chainOfWrites(r *resource, puts []*put, reads []*access) (chain []*access, fault string, shown []*event) {
+func chainOfWrites(r *resource, puts []*put, reads []*access) (chain []*access, flaw string, shown []*event) {
 	var highest uint64
 	rivals, seenBy := map[uint64][]*put{}, map[uint64]instant{}
 	see := func(version uint64, by instant) {

@@ -22,6 +22,8 @@ type past struct {
 	lastToken uint64           // granted after it
 }
 
+// backupRestore backs a cluster up under load, loses it, and restores it as a new
+// one, which must know what had committed and issue no token twice.
 func backupRestore(r *run) {
 	r.start(r.workload(), local.Options{}, 5*time.Second)
 	dir, err := os.MkdirTemp(r.Dir, "backup-")

@@ -1,19 +1,18 @@
 package drill
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
+// oldDisk brings replicas back on old copies of their disks. A shard may refuse, and must never forget.
 func oldDisk(r *run) {
 	shard := r.startDiskDrill()
 	c := r.cluster
@@ -25,6 +24,7 @@ func oldDisk(r *run) {
 	r.finish()
 }
 
+// emptyDisk is oldDisk with disks that are empty or corrupt.
 func emptyDisk(r *run) {
 	shard := r.startDiskDrill()
 	c := r.cluster
@@ -181,12 +181,4 @@ func (r *run) expectWaiting(id domain.ServerID) {
 		r.violate("server %d is a %s, though it cannot know that it has forgotten nothing", id, state.Role)
 	}
 	r.say("server %d says: %s", id, strings.Join(state.Troubles, "; "))
-}
-
-func (r *run) expectCommitted(id client.PaymentID) {
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
-	defer cancel()
-	if payment, err := r.prober().Status(ctx, id); !payment.Committed() {
-		r.violate("%s had committed, and is now %v, with error %v", id, payment.State, err)
-	}
 }

@@ -21,19 +21,19 @@ type fighter struct {
 	doors          []atomic.Pointer[client.Conn]
 }
 
-func (m *arena) newFighter(number uint32) *fighter {
-	config := m.config(identity.Gateway(domain.Terminal(lessor, number)))
-	f := &fighter{arena: m, Client: m.dial(config), doors: make([]atomic.Pointer[client.Conn], m.cluster.Topology.Servers())}
+func (a *arena) newFighter(number uint32) *fighter {
+	config := a.config(identity.Gateway(domain.Terminal(lessor, number)))
+	f := &fighter{arena: a, Client: a.dial(config), doors: make([]atomic.Pointer[client.Conn], a.cluster.Topology.Servers())}
 	for i, address := range config.Servers {
-		stop := m.repeat(200*time.Millisecond, func() {
+		stop := a.repeat(200*time.Millisecond, func() {
 			if conn := f.doors[i].Load(); conn == nil || conn.Err() != nil {
-				ctx, cancel := context.WithTimeout(m.ctx, time.Second)
+				ctx, cancel := context.WithTimeout(a.ctx, time.Second)
 				defer cancel()
 				conn, _ = client.Connect(ctx, address, config)
 				f.doors[i].Store(conn)
 			}
 		})
-		m.clients = append(m.clients, func() {
+		a.clients = append(a.clients, func() {
 			stop()
 			if conn := f.doors[i].Load(); conn != nil {
 				conn.Close()

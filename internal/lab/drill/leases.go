@@ -6,15 +6,11 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/identity"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/puppet"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -34,82 +30,6 @@ func (r *run) startForLeases(limits *domain.Limits) {
 	w.SetRate(cmp.Or(r.Rate, sized(r, 50.0, 1000)))
 	w.Liars.Terminals, w.Pools.Rate = 0, workload.Steady(0)
 	r.start(w, local.Options{Limits: limits}, electionStall)
-}
-
-// A caller sends requests until they are answered. It is a client here, or in a puppet.
-type caller interface {
-	Do(context.Context, *pb.Request) (*pb.Response, error)
-}
-
-// startPuppet starts a process to freeze or kill. It is killed by finish at the latest.
-func (r *run) startPuppet() *puppet.Process {
-	p, err := puppet.Start(r.cluster, r.load.History())
-	r.must(err)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.clients = append(r.clients, p.Kill)
-	return p
-}
-
-func (r *run) gateway(member domain.MemberID, number uint32) *client.Client {
-	return r.dial(r.config(identity.Gateway(domain.Terminal(member, number))))
-}
-
-// terminals connects n terminals of a member, numbered from first.
-func (r *run) terminals(member domain.MemberID, first uint32, n int) []*client.Client {
-	clients := make([]*client.Client, n)
-	r.each(n, 16, func(i int) {
-		clients[i] = r.dial(r.config(identity.Terminal(domain.Terminal(member, first+uint32(i)))))
-	})
-	return clients
-}
-
-// each calls do for 0 to n-1, up to width at a time, and waits.
-func (r *run) each(n, width int, do func(i int)) {
-	var next atomic.Int64
-	r.crowd(width, func(int) {
-		for i := int(next.Add(1) - 1); i < n; i = int(next.Add(1) - 1) {
-			do(i)
-		}
-	})()
-	r.must(nil)
-}
-
-// crowd spawns n parts, and returns a function that waits for them all.
-func (r *run) crowd(n int, part func(i int)) (wait func()) {
-	waits := make([]func(), n)
-	for i := range waits {
-		waits[i] = r.spawn(func() { part(i) })
-	}
-	return func() {
-		for _, wait := range waits {
-			wait()
-		}
-	}
-}
-
-// do sends a request that must succeed.
-func (r *run) do(c caller, request *pb.Request) *pb.Response {
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
-	defer cancel()
-	response, err := c.Do(ctx, request)
-	r.must(err)
-	return response
-}
-
-// killLeader kills a shard's leader, and starts it again once it has a successor.
-func (r *run) killLeader(shard domain.ShardID) {
-	leader := r.leader(shard)
-	r.cluster.Kill(leader)
-	r.inject("server %d, which leads shard %d, is killed", leader, shard)
-	r.leader(shard)
-	r.must(r.cluster.Restart(leader))
-}
-
-func (r *run) shardOf(resource client.Resource) domain.ShardID {
-	return r.cluster.Topology.ShardOfResource(domain.Resource{
-		Account: domain.AccountID(resource.Account), Owner: domain.MemberID(resource.Owner), Name: resource.Name,
-	})
 }
 
 // awaitQueue waits until a resource has n waiters or more.
@@ -147,47 +67,6 @@ func (r *run) take(c caller, resource client.Resource, ttl time.Duration) *pb.Le
 	}
 	r.must(err)
 	return lease
-}
-
-// quantile sorts the durations and returns one of them, or zero if there are none.
-func quantile(durations []time.Duration, q float64) time.Duration {
-	if len(durations) == 0 {
-		return 0
-	}
-	slices.Sort(durations)
-	return durations[max(0, int(math.Ceil(q*float64(len(durations))))-1)]
-}
-
-func acquireRequest(resource client.Resource, ticket uint64, ttl, waitLimit time.Duration) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{
-		Resource: resource.Proto(), Ticket: ticket, TtlMs: uint32(ttl.Milliseconds()), WaitLimitMs: uint32(waitLimit.Milliseconds()),
-	}}}
-}
-
-func awaitRequest(resource client.Resource, ticket uint64) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Await{Await: &pb.AwaitRequest{Resource: resource.Proto(), Ticket: ticket, Wait: true}}}
-}
-
-func renewRequest(resource client.Resource, token uint64, ttl time.Duration) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Renew{Renew: &pb.RenewRequest{Resource: resource.Proto(), Token: token, TtlMs: uint32(ttl.Milliseconds())}}}
-}
-
-func releaseRequest(resource client.Resource, token uint64) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Release{Release: &pb.ReleaseRequest{Resource: resource.Proto(), Token: token}}}
-}
-
-// putRequest writes random data, so that no Put can pass for a repeat of another.
-func putRequest(resource client.Resource, token, version uint64) *pb.Request {
-	key := client.NewKey()
-	return &pb.Request{Body: &pb.Request_Put{Put: &pb.PutRequest{Resource: resource.Proto(), Token: token, Version: version, Data: key[:]}}}
-}
-
-func inspectRequest(resource client.Resource) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{Resource: resource.Proto()}}}
-}
-
-func getRequest(resource client.Resource) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Resource: resource.Proto()}}}
 }
 
 // writeNext reads a resource's value and tries to write the next version.

@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
 )
 
+// liars has a third of the terminals lie while one leader after another is killed.
 func liars(r *run) {
 	w := r.workload()
 	w.Liars.Terminals = 1.0 / 3
@@ -17,12 +18,7 @@ func liars(r *run) {
 	random := rand.New(rand.NewPCG(r.Seed, 0))
 	for r.now() < w.Voters.Timeout+sized(r, 5*time.Second, 30*time.Second) {
 		r.sleep(time.Second)
-		shard := r.shards()[random.IntN(w.Size.Shards)]
-		leader := r.leader(shard)
-		r.cluster.Kill(leader)
-		r.inject("killed server %d, the leader of shard %d", leader, shard)
-		r.leader(shard)
-		r.must(r.cluster.Restart(leader))
+		r.killLeader(r.shards()[random.IntN(w.Size.Shards)])
 		r.ready()
 	}
 	r.figure("leaders_killed", float64(r.result.Injected))

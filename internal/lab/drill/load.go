@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
@@ -95,48 +94,4 @@ func (r *run) finish() *bench.Result {
 	r.figure("clean_commit_share", result.CleanCommitShare)
 	r.atMost("send_lag_p99_ms", result.SendLagP99MS, 100) // beyond that, the load was not the one intended
 	return result
-}
-
-// ready waits until every shard has a leader, and every awake server has caught up.
-func (r *run) ready() { r.must(r.cluster.WaitReady(r.ctx)) }
-
-func (r *run) shards() []domain.ShardID {
-	shards := make([]domain.ShardID, r.cluster.Topology.Shards())
-	for i := range shards {
-		shards[i] = domain.ShardID(i)
-	}
-	return shards
-}
-
-func (r *run) leader(shard domain.ShardID) domain.ServerID {
-	leader, err := r.cluster.Leader(r.ctx, shard)
-	r.must(err)
-	return leader
-}
-
-// replicas returns the three servers of a shard, the leader first.
-func (r *run) replicas(shard domain.ShardID) (leader, second, third domain.ServerID) {
-	leader = r.leader(shard)
-	var followers []domain.ServerID
-	for _, id := range r.cluster.Topology.Replicas(shard) {
-		if id != leader {
-			followers = append(followers, id)
-		}
-	}
-	return leader, followers[0], followers[1]
-}
-
-// busiest returns the shard that the most of a workload's legs are on.
-func (r *run) busiest(w *workload.Workload) (busiest domain.ShardID) {
-	plan, legs := workload.NewPlan(w), map[domain.ShardID]int{}
-	for n := range uint64(10_000) {
-		payment := plan.Payment(n)
-		for _, leg := range payment.Legs() {
-			shard := r.cluster.Topology.ShardOfAccount(leg.Account)
-			if legs[shard]++; legs[shard] > legs[busiest] {
-				busiest = shard
-			}
-		}
-	}
-	return busiest
 }

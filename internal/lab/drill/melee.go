@@ -26,24 +26,24 @@ func melee(r *run) {
 	w.SetRate(50)
 	r.start(w, local.Options{Cuttable: true}, 0)
 
-	m := &arena{run: r, accounts: slices.Concat(r.open(lessor, sized(r, 3, 8))...)}
+	a := &arena{run: r, accounts: slices.Concat(r.open(lessor, sized(r, 3, 8))...)}
 	owner := r.gateway(lessor, 1)
-	for _, account := range m.accounts[:len(m.accounts)/3] {
-		m.resources = append(m.resources, client.Resource{Account: account})
+	for _, account := range a.accounts[:len(a.accounts)/3] {
+		a.resources = append(a.resources, client.Resource{Account: account})
 	}
 	pool := client.Resource{Name: "pool"}
-	m.resources = append(m.resources, pool)
-	for i := range len(m.accounts) {
-		m.resources = append(m.resources, client.Resource{Name: "lock-" + strconv.Itoa(i)})
+	a.resources = append(a.resources, pool)
+	for i := range len(a.accounts) {
+		a.resources = append(a.resources, client.Resource{Name: "lock-" + strconv.Itoa(i)})
 	}
 	stopResizing := r.repeat(time.Second, func() { owner.DeclarePool(r.ctx, pool, 1+rand.Uint32N(3)) })
 	for i := range sized(r, 10, 32) {
-		m.fighters = append(m.fighters, m.newFighter(uint32(2+i)))
+		a.fighters = append(a.fighters, a.newFighter(uint32(2+i)))
 	}
 
 	var stop atomic.Bool
-	stopped := r.crowd(3*len(m.fighters), func(i int) {
-		for f := m.fighters[i/3]; !stop.Load(); f.pause(20 * time.Millisecond) {
+	stopped := r.crowd(3*len(a.fighters), func(i int) {
+		for f := a.fighters[i/3]; !stop.Load(); f.pause(20 * time.Millisecond) {
 			if i%9 == 0 {
 				f.pay()
 			} else {
@@ -56,7 +56,7 @@ func melee(r *run) {
 	stop.Store(true)
 	stopped()
 	stopResizing()
-	m.loose.Wait()
+	a.loose.Wait()
 
 	report := r.finish().Report
 	r.figure("aborted", float64(report.Aborted))
@@ -67,6 +67,7 @@ func melee(r *run) {
 	r.figure("value_operations", float64(report.ValueOperations))
 }
 
+// An arena is what the fighters fight over.
 type arena struct {
 	*run
 	accounts  []uint64

@@ -3,12 +3,12 @@ package drill
 import (
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
+// noMajority takes a shard's majority away in three ways. It must refuse in time,
+// and payments that avoid it must keep their pace.
 func noMajority(r *run) {
 	w := r.workload()
 	w.Liars.Terminals = 0 // a liar that hangs up would count as unanswered
@@ -53,36 +53,4 @@ func noMajority(r *run) {
 	r.atLeast("bystander_pace_ratio", float64(len(committed))/float64(max(1, len(due))), 0.95)
 	r.atMost("bystander_failed", float64(due.failed()), 0)
 	r.figure("bystander_p99_ms", ms(due.wait(0.99)))
-}
-
-// expectRefusal keeps asking a shard that has no true majority, through its own
-// doors and another shard's. It must give no result, except that an earlier
-// payment has committed, which is true for ever.
-func (r *run) expectRefusal(shard domain.ShardID, earlier client.PaymentID, length time.Duration) {
-	p, other := r.prober(), (shard+1)%domain.ShardID(len(r.shards()))
-	doors := append([]domain.ServerID{r.cluster.Topology.Replicas(other)[0]}, r.cluster.Topology.Replicas(shard)...)
-	ask := func(door domain.ServerID) {
-		within, inward := p.transfer(shard, shard), p.transfer(other, shard)
-		answers := r.ask(door, statusRequest(earlier), accountRequest(p.accounts[shard][0]),
-			payRequest(p.NewID(within), within), payRequest(p.NewID(inward), inward))
-		if a := answers[0]; a != nil && a.GetPayment().GetState() != pb.State_STATE_COMMITTED {
-			r.violate("server %d forgot that %s committed: %v", door, earlier, a)
-		}
-		if answers[1] != nil {
-			r.violate("server %d read an account of shard %d without a majority: %v", door, shard, answers[1])
-		}
-		for _, a := range answers[2:] {
-			if a.GetPayment().GetState() == pb.State_STATE_COMMITTED {
-				r.violate("server %d committed on shard %d without a majority: %v", door, shard, a)
-			}
-		}
-	}
-	var stops []func()
-	for _, door := range doors {
-		stops = append(stops, r.repeat(200*time.Millisecond, func() { ask(door) }))
-	}
-	r.sleep(length)
-	for _, stop := range stops {
-		defer r.spawn(stop)()
-	}
 }

@@ -38,6 +38,8 @@ type pass struct {
 	restart, expiry                                span
 }
 
+// pileUp restarts a coordinator under a pile of payments whose voters are dead.
+// All must be decided in time, with no surge of traffic between servers.
 func pileUp(r *run) {
 	w := r.workload()
 	r.start(w, local.Options{}, 15*time.Second)
@@ -54,7 +56,7 @@ func pileUp(r *run) {
 
 	report := r.finish().Report
 	first, second := passes[0], passes[1]
-	recovery := func(p pass) float64 { return r.load.clean.recovery(p.restart, 100*time.Millisecond).Seconds() }
+	recovery := func(of pass) float64 { return r.load.clean.recovery(of.restart, 100*time.Millisecond).Seconds() }
 	duringExpiry := append(r.load.clean.dueIn(first.expiry), r.load.clean.dueIn(second.expiry)...)
 	r.atLeast("peak_open_payments", min(first.open, second.open), float64(p.size))
 	r.atLeast("shards_with_parts", min(first.shardsWithParts, second.shardsWithParts), float64(len(r.shards())))

@@ -4,11 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/history"
@@ -96,69 +95,6 @@ func (r *run) say(format string, args ...any) {
 	}
 }
 
-// inject counts a fault that has just been delivered.
-func (r *run) inject(format string, args ...any) {
-	r.say(format, args...)
-	r.count(1)
-}
-
-// count adds faults or lies that are too many to tell one by one.
-func (r *run) count(injected int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.result.Injected += injected
-}
-
-// violate records a broken promise that the history alone would not show.
-func (r *run) violate(format string, args ...any) {
-	r.say("VIOLATION: "+format, args...)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.result.Violations++
-	r.result.Breaches = append(r.result.Breaches, fmt.Sprintf(format, args...))
-}
-
-// figure reports a number, to three decimal places.
-func (r *run) figure(key string, value float64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.result.Figures[key] = math.Round(1000*value) / 1000
-}
-
-// atMost and atLeast report a figure that has a target.
-func (r *run) atMost(key string, value, target float64) {
-	r.target(key, value, value <= target, "at most", target)
-}
-
-func (r *run) atLeast(key string, value, target float64) {
-	r.target(key, value, value >= target, "at least", target)
-}
-
-func (r *run) target(key string, value float64, met bool, bound string, target float64) {
-	r.figure(key, value)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !met {
-		r.result.Missed = append(r.result.Missed, fmt.Sprintf("%s is %v, and should be %s %v", key, r.result.Figures[key], bound, target))
-	}
-}
-
-func ms(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
-
-// startCluster starts the run's cluster.
-func (r *run) startCluster(options local.Options) {
-	options.Binary = r.Binary
-	if r.Dir != "" {
-		options.Dir = filepath.Join(r.Dir, "cluster")
-	}
-	var err error
-	r.cluster, err = local.Start(r.ctx, options)
-	r.must(err)
-	r.cleanups = append(r.cleanups, r.cluster.Close)
-	r.figure("servers", float64(r.cluster.Topology.Servers()))
-	r.say("%d shards on %d servers are up", r.cluster.Topology.Shards(), r.cluster.Topology.Servers())
-}
-
 // close ends everything. After a failure it adds any crash, which is the likely cause.
 func (r *run) close(failed bool) (err error) {
 	r.abort(nil)
@@ -170,4 +106,28 @@ func (r *run) close(failed bool) (err error) {
 		err = errors.Join(err, cleanup())
 	}
 	return err
+}
+
+// crowd spawns n parts, and returns a function that waits for them all.
+func (r *run) crowd(n int, part func(i int)) (wait func()) {
+	waits := make([]func(), n)
+	for i := range waits {
+		waits[i] = r.spawn(func() { part(i) })
+	}
+	return func() {
+		for _, wait := range waits {
+			wait()
+		}
+	}
+}
+
+// each calls do for 0 to n-1, up to width at a time, and waits.
+func (r *run) each(n, width int, do func(i int)) {
+	var next atomic.Int64
+	r.crowd(width, func(int) {
+		for i := int(next.Add(1) - 1); i < n; i = int(next.Add(1) - 1) {
+			do(i)
+		}
+	})()
+	r.must(nil)
 }

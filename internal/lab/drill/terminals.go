@@ -2,7 +2,6 @@ package drill
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
@@ -10,6 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/identity"
 	"github.com/tollgate-clearing/tollgate/internal/lab/history"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/puppet"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -98,68 +98,39 @@ func (r *run) open(owner domain.MemberID, perShard int) [][]uint64 {
 	return byShard
 }
 
-// A prober is a terminal of the script's own, with two accounts on every shard.
-type prober struct {
-	*client.Client
-	config   client.Config
-	accounts [][]uint64
+// A caller sends requests until they are answered. It is a client here, or in a puppet.
+type caller interface {
+	Do(context.Context, *pb.Request) (*pb.Response, error)
 }
 
-// prober returns the run's prober. Its first use needs every shard to be working.
-func (r *run) prober() *prober {
-	if r.probe == nil {
-		config := r.config(identity.Gateway(domain.Terminal(ownMember, 1)))
-		r.probe = &prober{Client: r.dial(config), config: config, accounts: r.open(ownMember, 2)}
-	}
-	return r.probe
-}
-
-// transfer returns the terms of a payment from one shard to another, or within one.
-func (p *prober) transfer(from, to domain.ShardID) client.Terms {
-	return client.Transfer(p.accounts[from][0], p.accounts[to][1], 1, workload.Currency)
-}
-
-// commitOn commits a payment within a shard, however many tries that takes.
-func (r *run) commitOn(shard domain.ShardID) (id client.PaymentID) {
-	p := r.prober()
-	r.must(local.Poll(r.ctx, func() error {
-		ctx, cancel := context.WithTimeout(r.ctx, 5*time.Second)
-		defer cancel()
-		terms := p.transfer(shard, shard)
-		id = p.NewID(terms)
-		outcome, err := p.Pay(ctx, id, terms)
-		if !outcome.Committed() {
-			return fmt.Errorf("shard %d commits nothing: the last try was %v (%v), with error %v", shard, outcome.State, outcome.Reason, err)
-		}
-		return nil
-	}))
-	return id
-}
-
-// ask sends each request once to one server, as the prober. An answer is nil if it had no result.
-func (r *run) ask(server domain.ServerID, requests ...*pb.Request) []*pb.Response {
-	ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
+// do sends a request that must succeed.
+func (r *run) do(c caller, request *pb.Request) *pb.Response {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
-	answers := make([]*pb.Response, len(requests))
-	conn, err := client.Connect(ctx, r.cluster.Config.Server(server).Door, r.prober().config)
-	if err != nil {
-		return answers
-	}
-	defer conn.Close()
-	for i, request := range requests {
-		defer r.spawn(func() { answers[i], _ = conn.Do(ctx, request) })()
-	}
-	return answers
+	response, err := c.Do(ctx, request)
+	r.must(err)
+	return response
 }
 
-func payRequest(id client.PaymentID, terms client.Terms) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id.Proto(), Terms: terms.Proto(), Wait: true}}}
+func (r *run) gateway(member domain.MemberID, number uint32) *client.Client {
+	return r.dial(r.config(identity.Gateway(domain.Terminal(member, number))))
 }
 
-func statusRequest(id client.PaymentID) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id.Proto()}}}
+// terminals connects n terminals of a member, numbered from first.
+func (r *run) terminals(member domain.MemberID, first uint32, n int) []*client.Client {
+	clients := make([]*client.Client, n)
+	r.each(n, 16, func(i int) {
+		clients[i] = r.dial(r.config(identity.Terminal(domain.Terminal(member, first+uint32(i)))))
+	})
+	return clients
 }
 
-func accountRequest(account uint64) *pb.Request {
-	return &pb.Request{Body: &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: account}}}
+// startPuppet starts a process to freeze or kill. It is killed by finish at the latest.
+func (r *run) startPuppet() *puppet.Process {
+	p, err := puppet.Start(r.cluster, r.load.History())
+	r.must(err)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.clients = append(r.clients, p.Kill)
+	return p
 }

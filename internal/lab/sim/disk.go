@@ -19,7 +19,7 @@ type disk struct{ *vfs.MemFS }
 
 func newDisk() disk { return disk{vfs.NewCrashableMem()} }
 
-// synced returns what a power loss would leave, at least.
+// synced returns the least that a power loss would leave.
 func (d disk) synced() disk { return disk{d.CrashClone(vfs.CrashCloneCfg{})} }
 
 // An image is the contents of a disk's files, by path.
@@ -75,7 +75,8 @@ func unsynced(synced, written image, visit func(path string, stable int)) {
 
 func used(contents []byte) []byte { return bytes.TrimRight(contents, "\x00") }
 
-// cached returns what the next process finds. What was added to a file and not synced is there, and still not synced.
+// cached returns the disk as a killed process leaves it. What was added to a file
+// and not synced is there, and a power loss can still take it.
 func (d disk) cached() disk {
 	synced, written := d.synced().image(), d.image()
 	files := maps.Clone(written)

@@ -3,7 +3,6 @@ package sim
 import (
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
@@ -156,129 +155,6 @@ func (n *nemesis) blackout(servers []*server) func() {
 			n.after(n.between(0, 300*time.Millisecond), s.start)
 		}
 	}
-}
-
-// crashAt ends a process inside one of its next few syncs or renames.
-func (n *nemesis) crashAt(s *server, part string, within int) func() {
-	s.tripAt(part, n.rand.IntN(within), func() {
-		n.counts["crashes inside the disk"]++
-		pick(n.world, s.kill, s.powerOff)()
-		n.after(n.between(time.Millisecond, time.Second), s.start)
-	})
-	return func() {} // it stays armed until all faults are over
-}
-
-func (n *nemesis) crashInSnapshot(s *server) func() {
-	n.crashAt(s, "arriving", 40)
-	return n.network.isolate(s)
-}
-
-// loseDisk swaps a disk, unless that would leave a majority of its shard unable to vouch for the past.
-func (n *nemesis) loseDisk(s *server, replacement func() image) func() {
-	sound := 0
-	for _, other := range except(n.replicasOf(s.shard), s) {
-		if !other.forgot && !other.corrupted {
-			sound++
-		}
-	}
-	if sound <= n.replicas/2 {
-		return nil
-	}
-	pick(n.world, s.kill, s.powerOff)()
-	s.swapDisk(replacement())
-	return s.start
-}
-
-func (n *nemesis) oldDisk(s *server) func() {
-	if len(n.backups[s]) == 0 {
-		return nil
-	}
-	return n.loseDisk(s, func() image { return pick(n.world, n.backups[s]...) })
-}
-
-// forgetfulMajority lets a bare majority commit, and then leaves the rest with one of it that has forgotten.
-func (n *nemesis) forgetfulMajority(s *server) func() {
-	others := except(n.replicasOf(s.shard), s)
-	n.rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	old, heal := s.disk.synced().image(), n.network.isolate(others[:n.replicas/2]...)
-	return func() {
-		if heal(); !n.stopped && n.loseDisk(s, func() image { return old }) != nil {
-			s.start()
-			n.briefly(n.network.isolate(others[n.replicas/2:]...))
-		}
-	}
-}
-
-// forgottenVote starts an election, and rolls a replica back to before it as soon as it has heard of it.
-func (n *nemesis) forgottenVote(s *server) func() {
-	leader := n.leaderOf(s.shard)
-	if leader == nil || leader == s {
-		return nil
-	}
-	old, term := s.disk.synced().image(), s.status().Term
-	var watch func()
-	watch = func() {
-		if n.stopped {
-			return
-		} else if s.status().Term <= term {
-			n.after(2*n.latency, watch)
-		} else if n.loseDisk(s, func() image { return old }) != nil {
-			s.start()
-			n.briefly(n.network.isolate(pick(n.world, except(n.replicasOf(s.shard), s)...)))
-		}
-	}
-	watch()
-	return n.network.isolate(leader)
-}
-
-// vouching reboots a server, and has an operator who is right about its disk vouch for it.
-func (n *nemesis) vouching(s *server) func() {
-	s.powerOff()
-	s.start()
-	return func() {
-		if !s.forgot && !s.corrupted {
-			s.errand(func(n *node.Node) { n.Replica.Vouch() })
-		}
-	}
-}
-
-func (n *nemesis) corruptDisk(s *server) func() {
-	return n.loseDisk(s, func() image {
-		s.corrupted = true
-		files, pattern := s.disk.image(), pick(n.world, "log/*", "log/*", "state/*.sst", "state/MANIFEST-*", "label.json")
-		paths, which, where, how := files.matching(pattern), n.rand.Float64(), n.rand.Float64(), n.rand.IntN(4)
-		if len(paths) == 0 {
-			return files
-		}
-		path := paths[len(paths)-1] // Pebble deletes its older files in the background, so they may or may not be there
-		if pattern == "log/*" {
-			path = paths[int(which*float64(len(paths)))]
-		}
-		switch at := int(where * float64(len(used(files[path])))); how {
-		case 0:
-			delete(files, path)
-		case 1:
-			files[path] = files[path][:at]
-		default:
-			files[path][at] ^= 0x10
-		}
-		return files
-	})
-}
-
-func (n *nemesis) failingDisk(s *server) func() {
-	s.diskError = pick(n.world, syscall.ENOSPC, syscall.EIO)
-	return func() { s.diskError = nil }
-}
-
-func (n *nemesis) slowDisk(s *server) func() {
-	s.slowness = n.between(10*time.Millisecond, 150*time.Millisecond)
-	return func() { s.slowness = 0 }
-}
-
-func (n *nemesis) stalledDisk(s *server) func() {
-	s.stalledTo = n.now + n.between(0, 3*time.Second)
-	return func() {}
 }
 
 func (n *nemesis) clockJump(s *server) func() {

@@ -71,7 +71,7 @@ func (l *load) arrange(request call.Request) {
 	}
 }
 
-// await runs the world until a request has an answer that will not pass, or many have been tried.
+// await runs the world until a request has a lasting answer, or has been tried many times.
 func (t *terminal) await(request call.Request) (answer call.Answer) {
 	t.insist(request, 40, func(a call.Answer) { answer = a })
 	t.world.runUntil(time.Hour, func() bool { return answer != nil })

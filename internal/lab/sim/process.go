@@ -274,6 +274,7 @@ func (p *process) Notify(to domain.TerminalID, outcome *domain.Payment) {
 
 func (p *process) Evict(domain.TerminalID) {}
 
+// A testifier is the witness as one process sees it.
 type testifier struct{ *process }
 
 func (t testifier) Read() (replica.Testimony, bool) { return t.witness.testimony, t.witness.written }

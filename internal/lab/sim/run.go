@@ -5,12 +5,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/node"
 )
 
 const (
@@ -100,120 +97,4 @@ func (w *world) play() {
 		w.awaitRecovery()
 	}
 	l.finish()
-}
-
-// poll is runUntil for a condition that costs too much to test after every event.
-func (w *world) poll(limit time.Duration, done func() bool) bool {
-	for end := w.now + limit; !done(); w.runFor(50 * time.Millisecond) {
-		if w.now >= end || w.failure != nil {
-			return false
-		}
-	}
-	return true
-}
-
-func (w *world) allTakePart() bool {
-	for _, s := range w.servers {
-		if !s.takesPart() || w.leaderOf(s.shard) == nil {
-			return false
-		}
-	}
-	return true
-}
-
-func (w *world) awaitRecovery() {
-	if w.poll(recoverWithin, w.allTakePart) || w.vouchIfStuck() && w.poll(recoverWithin, w.allTakePart) {
-		return
-	}
-	for _, s := range w.servers {
-		w.note("%v: %+v", s, s.status())
-	}
-	for _, s := range w.servers {
-		if !s.takesPart() {
-			w.fail("progress", "the faults are over, and %v is still %+v", s, s.status())
-		}
-	}
-	w.fail("progress", "the faults are over, and a shard has no leader")
-}
-
-// vouchIfStuck is the operator, for the one stall that the design allows. A
-// replica that rebooted waits for an entry that was never committed, and the only
-// disk that had it is lost. The replica cannot know that it was not committed.
-func (w *world) vouchIfStuck() (vouched bool) {
-	for _, s := range w.servers {
-		var floor domain.Position
-		fmt.Sscanf(strings.Join(s.status().Troubles, ""), "it waits for a leader that has entry %d of term %d", &floor.Index, &floor.Term)
-		lostOne := slices.ContainsFunc(w.replicasOf(s.shard), func(r *server) bool { return r.forgot })
-		oneHasIt := slices.ContainsFunc(w.replicasOf(s.shard), func(r *server) bool { return !r.logEnd.Behind(floor) })
-		if lostOne && !oneHasIt && !s.forgot {
-			s.errand(func(n *node.Node) { n.Replica.Vouch() })
-			w.counts["vouched for"]++
-			vouched = true
-		}
-	}
-	return vouched
-}
-
-// finish stops the terminals for good, and checks that the cluster finishes their work, leaks nothing and still clears payments.
-func (l *load) finish() {
-	l.stopped = true
-	payments := &l.oracle.payments
-	if !l.poll(maxVoteTimeout+decideWithin, func() bool { return payments.unfinished() == nil }) && l.failure == nil {
-		l.fail("termination", "%+v is not finished", *payments.unfinished())
-	}
-	l.awaitQuiet()
-	l.probe("the faults are over")
-	l.awaitQuiet()
-	payments.checkBooks(l.accounts)
-	for _, s := range l.servers {
-		s.errand(l.oracle.checkRows)
-	}
-	l.runFor(100 * time.Millisecond)
-}
-
-// probe checks that every shard soon commits a payment with the next.
-func (l *load) probe(though string) {
-	committed, end := 0, l.now+clearWithin
-	var try func(shard int)
-	try = func(shard int) {
-		pay := l.transfer(l.prober, l.account(shard, accountsPerShard), l.account((shard+1)%l.shards, accountsPerShard+1))
-		l.prober.send(pick(l.world, l.servers...), pay, func(answer call.Answer) {
-			if p, ok := answer.(*domain.Payment); ok && p.State == domain.Committed {
-				committed |= 1 << shard
-			}
-		})
-		l.after(200*time.Millisecond, func() {
-			if committed&(1<<shard) == 0 && l.now < end {
-				try(shard)
-			}
-		})
-	}
-	for shard := range l.shards {
-		try(shard)
-	}
-	if !l.runUntil(clearWithin, func() bool { return committed == 1<<l.shards-1 }) {
-		l.fail("progress", "%s, and in %v only shards %b (a bit each) have committed a payment", though, clearWithin, committed)
-	}
-}
-
-func (l *load) awaitQuiet() {
-	if !l.poll(30*time.Second, func() bool { return l.leftOver() == "" }) {
-		l.fail("progress", "the terminals have gone, and %s", l.leftOver())
-	}
-}
-
-// leftOver says what a quiet cluster should not have.
-func (l *load) leftOver() string {
-	for _, t := range l.oracle.truths {
-		leases, waiters := t.Leases.Count()
-		if open, parts, messages := t.Coordinator.Open(), t.Participant.Open(), t.Ends.Backlog(); open+parts+messages+leases+waiters > 0 {
-			return fmt.Sprintf("shard %d keeps %d payments, %d parts, %d messages, %d leases and %d waiters", t.Self, open, parts, messages, leases, waiters)
-		}
-	}
-	for _, s := range l.servers {
-		if last := l.oracle.truths[s.shard].last(); s.status().AppliedIndex != last {
-			return fmt.Sprintf("%v has not reached entry %d: %+v", s, last, s.status())
-		}
-	}
-	return ""
 }

@@ -84,7 +84,8 @@ func (s *server) powerOff() {
 	}
 }
 
-// tripAt calls f inside a sync or rename: the nth from the first whose path contains part.
+// tripAt calls f inside a sync or a rename. It waits for one whose path contains
+// part, and lets n more begin.
 func (s *server) tripAt(part string, n int, f func()) {
 	counting := false
 	s.trip = func(path string) {

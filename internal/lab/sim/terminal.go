@@ -112,7 +112,7 @@ func (p *process) submit(a *attempt, done func(call.Answer)) {
 	}
 }
 
-// insist repeats a request, at any door, until the answer is not one that will pass or it has tried enough.
+// insist repeats a request, at any door, until it has a lasting answer or the tries are used up.
 func (t *terminal) insist(request call.Request, tries int, then func(call.Answer)) {
 	w := t.world
 	t.send(pick(w, w.servers...), request, func(answer call.Answer) {

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/client"
+)
+
+// A printer writes results, for people or as one JSON object a line.
+type printer struct {
+	cmd  *cobra.Command
+	json bool
+	mu   sync.Mutex
+}
+
+func addPrinter(cmd *cobra.Command) *printer {
+	p := &printer{cmd: cmd}
+	cmd.Flags().BoolVar(&p.json, "json", false, "print JSON")
+	return p
+}
+
+// print writes value as JSON, or else calls text, whose tabs become columns.
+func (p *printer) print(value any, text func(io.Writer)) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.json {
+		return json.NewEncoder(p.cmd.OutOrStdout()).Encode(value)
+	}
+	w := tabwriter.NewWriter(p.cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	text(w)
+	return w.Flush()
+}
+
+// say is print for a result of one line.
+func (p *printer) say(value any, format string, args ...any) error {
+	return p.print(value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) })
+}
+
+// printError gives a script that asked for JSON an error that it can parse.
+func (p *printer) printError(err error) {
+	if _, reported := errors.AsType[exit](err); err == nil || reported || !p.json {
+		return
+	}
+	problem := client.Error{Code: client.Malformed, Message: err.Error()}
+	if e, ok := errors.AsType[*client.Error](err); ok {
+		problem = *e
+	}
+	p.print(object{"error": problem}, nil)
+}
+
+type object = map[string]any
+
+// printRows prints a table, or one JSON object for each row.
+func printRows[T any](r *run, rows []T, heading string, format func(T) string) error {
+	if r.json {
+		for _, row := range rows {
+			if err := r.print(row, nil); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return r.print(nil, func(w io.Writer) {
+		fmt.Fprintln(w, heading)
+		for _, row := range rows {
+			fmt.Fprintln(w, format(row))
+		}
+	})
+}
+
+// orEmpty makes JSON show an empty list, and not null.
+func orEmpty[T any](items []T) []T { return append([]T{}, items...) }
+
+func list[T any](items []T) string {
+	texts := make([]string, len(items))
+	for i, item := range items {
+		texts[i] = fmt.Sprint(item)
+	}
+	return strings.Join(texts, ", ")
+}
+
+func timestamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }

@@ -1,0 +1,84 @@
+package drill
+
+import (
+	"path/filepath"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+)
+
+// startCluster starts the run's cluster.
+func (r *run) startCluster(options local.Options) {
+	options.Binary = r.Binary
+	if r.Dir != "" {
+		options.Dir = filepath.Join(r.Dir, "cluster")
+	}
+	var err error
+	r.cluster, err = local.Start(r.ctx, options)
+	r.must(err)
+	r.cleanups = append(r.cleanups, r.cluster.Close)
+	r.figure("servers", float64(r.cluster.Topology.Servers()))
+	r.say("%d shards on %d servers are up", r.cluster.Topology.Shards(), r.cluster.Topology.Servers())
+}
+
+// ready waits until every shard has a leader, and every awake server has caught up.
+func (r *run) ready() { r.must(r.cluster.WaitReady(r.ctx)) }
+
+func (r *run) shards() []domain.ShardID {
+	shards := make([]domain.ShardID, r.cluster.Topology.Shards())
+	for i := range shards {
+		shards[i] = domain.ShardID(i)
+	}
+	return shards
+}
+
+// leader waits until a shard has a leader.
+func (r *run) leader(shard domain.ShardID) domain.ServerID {
+	leader, err := r.cluster.Leader(r.ctx, shard)
+	r.must(err)
+	return leader
+}
+
+// replicas returns the three servers of a shard, the leader first.
+func (r *run) replicas(shard domain.ShardID) (leader, second, third domain.ServerID) {
+	leader = r.leader(shard)
+	var followers []domain.ServerID
+	for _, id := range r.cluster.Topology.Replicas(shard) {
+		if id != leader {
+			followers = append(followers, id)
+		}
+	}
+	return leader, followers[0], followers[1]
+}
+
+// busiest returns the shard that the most of a workload's legs are on.
+func (r *run) busiest(w *workload.Workload) (busiest domain.ShardID) {
+	plan, legs := workload.NewPlan(w), map[domain.ShardID]int{}
+	for n := range uint64(10_000) {
+		payment := plan.Payment(n)
+		for _, leg := range payment.Legs() {
+			shard := r.cluster.Topology.ShardOfAccount(leg.Account)
+			if legs[shard]++; legs[shard] > legs[busiest] {
+				busiest = shard
+			}
+		}
+	}
+	return busiest
+}
+
+// killLeader kills a shard's leader, and starts it again once it has a successor.
+func (r *run) killLeader(shard domain.ShardID) {
+	leader := r.leader(shard)
+	r.cluster.Kill(leader)
+	r.inject("server %d, which leads shard %d, is killed", leader, shard)
+	r.leader(shard) // waits for the successor
+	r.must(r.cluster.Restart(leader))
+}
+
+func (r *run) shardOf(resource client.Resource) domain.ShardID {
+	return r.cluster.Topology.ShardOfResource(domain.Resource{
+		Account: domain.AccountID(resource.Account), Owner: domain.MemberID(resource.Owner), Name: resource.Name,
+	})
+}
