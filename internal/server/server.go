@@ -26,6 +26,8 @@ const (
 	keepEntries = 60_000
 	// stopWithin bounds each step of a graceful stop.
 	stopWithin = 3 * time.Second
+	// longPause is worth a line in the log.
+	longPause = 100 * time.Millisecond
 )
 
 type server struct {
@@ -144,10 +146,12 @@ func (s *server) serve(ctx context.Context) error {
 func (s *server) runReplica(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	for {
+		began := time.Now()
 		wait, err := s.node.Work()
 		if err != nil {
 			return err
 		}
+		s.notePause("replica", time.Since(began))
 		timer.Reset(wait)
 		select {
 		case <-s.wake:
@@ -163,8 +167,10 @@ func (s *server) runReplica(ctx context.Context) error {
 }
 
 func (s *server) tickDoor(ctx context.Context) {
-	wasStranded, lookout := false, peer.NewLookout(s.node.Mesh)
+	wasStranded, lookout, last := false, peer.NewLookout(s.node.Mesh), time.Now()
 	for ticks := time.Tick(node.DoorTick); ctx.Err() == nil; <-ticks {
+		s.notePause("door", time.Since(last)-node.DoorTick)
+		last = time.Now()
 		s.door.Hold()
 		s.node.TickDoor()
 		s.door.Release()
@@ -179,6 +185,13 @@ func (s *server) tickDoor(ctx context.Context) {
 			s.door.SayLeave()
 		}
 		wasStranded = stranded
+	}
+}
+
+// notePause tells an operator who is chasing slow payments which side of which server stood still.
+func (s *server) notePause(side string, took time.Duration) {
+	if took >= longPause {
+		s.Log.Warn("paused", "side", side, "for", took.Round(time.Millisecond))
 	}
 }
 
