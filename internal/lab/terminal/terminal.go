@@ -75,7 +75,7 @@ func (t *terminal) enrol(ctx context.Context, authority *identity.Authority) err
 func (t *terminal) config() line.Config {
 	h := t.host
 	config := line.Config{
-		Self: history.Terminal(t.id), TLS: t.tls, Doors: h.doors, First: int(t.party) % len(h.doors),
+		Self: history.Terminal(t.id), TLS: t.tls, Doors: h.doors, First: t.firstDoor(),
 		Invited: t.invited, History: h.history, Agenda: h.agenda, GRPC: h.plan.GRPC, KeepAlive: h.plan.KeepAlive, Standby: h.plan.Standby,
 	}
 	if h.plan.Size.IsGateway(t.party) {
@@ -156,4 +156,11 @@ func (t *terminal) comeBack(order int) bool {
 		l.Close()
 	}
 	return kept
+}
+
+// firstDoor deals each part's terminals round all the doors. Dealing by party alone
+// would put a whole door's terminals on one machine, and so on one path of the network.
+func (t *terminal) firstDoor() int {
+	party, parts := int(t.party), t.host.part.Count
+	return (party/parts + party%parts) % len(t.host.doors)
 }
