@@ -14,6 +14,22 @@ crash or a shard that never recovers fails it, and a late generator is reported 
   loses every shard's leader now tells its terminals to leave, once, and the p99 was 1.7 s.
 - In `storm`, goodput was 0.02 to 0.05 of the best. See [overload.md](overload.md).
 
+### A rolling restart on a starved machine
+
+One small `failover` in eight, at 15 times its rate, failed 50 clean payments. On one core the run was merely overloaded, and on two it passed.
+Pausing servers at random showed a voter that was never invited again. It had moved from a stopping door to a new one, and seemed to be at both. The new
+door stalled for 0.7 s, so a leader forgot that place; then the old door went. Now a leader that forgets a door's places asks it to report afresh.
+
+To reproduce it: `failover --rate 1500` on two cores, with one server paused for 0.8 s just after the last site begins to stop. Twenty seeds each:
+
+| | Runs that failed a clean payment | How many they failed |
+|---|---|---|
+| Before | 6 | 6 to 610. Each run had voters that were never invited |
+| After | 1 | 1. No honest voter went uninvited, and its cause was not traced |
+
+Pausing one server after another throughout the restart still fails a few, before and after (0 to 21 a run). Most of those had been
+invited, and their votes were shed or came late: the small drill's vote timeout is 3 s.
+
 ## Wrong in the drills
 
 - `empty-disk` expected two wiped replicas to rejoin once the third was back. Refusing until someone vouches is right.
@@ -21,7 +37,9 @@ crash or a shard that never recovers fails it, and a late generator is reported 
 - `storm` retried for ever, so its backlog alone would take 53 s to drain. Terminals now give up after 5 s.
 - One load process could not carry `liars --full`, and fell 81 s behind. Full drills now have eight.
 
-## Not solved: 300,000 deadlines in one second
+## 300,000 deadlines in one second
+
+These were the first tries. [pile-up.md](pile-up.md) has what worked.
 
 `pile-up --full` decided them 18 s late against a target of 5, and live payments on that shard had a p99 of 15 s meanwhile.
 
