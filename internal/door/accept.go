@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"runtime"
 	"sync"
@@ -22,6 +23,8 @@ const (
 	// there is none, newcomers wait in the kernel's backlog.
 	maxHandshakes = 2048
 	stalledAfter  = time.Second
+	// A caller that has waited longTurn for the door may have gone to another, and is checked for.
+	longTurn = 100 * time.Millisecond
 	// A connection is not read while more than maxBacklog bytes wait for the kernel to take them.
 	maxBacklog = 64 << 10
 )
@@ -41,7 +44,7 @@ func (d *Door) accept(l *net.TCPListener) error {
 			continue
 		}
 		noticeDeath(raw)
-		s := &metered{Conn: socket.Wrap(raw), door: d}
+		s := &metered{Conn: socket.Wrap(raw), door: d, turn: socket.Turn{Of: d.handshakes.turns}}
 		for !d.handshakes.begin(s, d.now()) {
 			if !sleep(d.stopping, 5*time.Millisecond) {
 				raw.Close()
@@ -96,17 +99,17 @@ func forgetCertificates(state tls.ConnectionState) {
 
 // handshakes bounds the memory and the processors that strangers can take.
 type handshakes struct {
-	// A handshake holds a turn while it computes, and never while it waits for
-	// the other end. So a storm takes a few cores at most, and a staller none.
-	turns chan struct{}
+	turns *socket.Turns
 
 	mu      sync.Mutex
 	pending list.List // of *metered, oldest first
 }
 
 func newHandshakes() *handshakes {
-	return &handshakes{turns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8))}
+	return &handshakes{turns: socket.NewTurns(handshakeThreads())}
 }
+
+func handshakeThreads() int { return max(1, runtime.GOMAXPROCS(0)/8) }
 
 // begin reports whether there is room for s.
 func (h *handshakes) begin(s *metered, now time.Duration) bool {
@@ -127,7 +130,7 @@ func (h *handshakes) begin(s *metered, now time.Duration) bool {
 }
 
 func (h *handshakes) end(s *metered) {
-	s.giveTurn()
+	s.turn.Give()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.pending.Remove(s.handshake)
@@ -153,7 +156,7 @@ type metered struct {
 	handshake *list.Element
 	accepted  time.Duration
 	awaited   atomic.Bool // the handshake waits for the other end
-	hasTurn   bool
+	turn      socket.Turn
 }
 
 func (s *metered) Read(b []byte) (int, error) {
@@ -174,15 +177,19 @@ func (s *metered) Read(b []byte) (int, error) {
 }
 
 func (s *metered) readHandshake(b []byte) (int, error) {
-	s.giveTurn()
+	s.turn.Give()
 	s.awaited.Store(true)
 	n, err := s.Conn.Read(b)
 	s.awaited.Store(false)
-	if err == nil {
-		s.door.handshakes.turns <- struct{}{}
-		s.hasTurn = true
+	if err != nil {
+		return n, err
 	}
-	return n, err
+	asked := s.door.now()
+	s.turn.Take()
+	if s.door.now()-asked > longTurn && s.Conn.(*socket.Conn).HungUp() {
+		return 0, io.EOF
+	}
+	return n, nil
 }
 
 func (s *metered) Write(b []byte) (int, error) {
@@ -190,16 +197,9 @@ func (s *metered) Write(b []byte) (int, error) {
 		return s.queue.Write(b)
 	}
 	if s.caller == nil {
-		s.giveTurn() // the write may block, and a read comes next
+		s.turn.Give() // the write may block, and a read comes next
 	}
 	return s.Conn.Write(b)
-}
-
-func (s *metered) giveTurn() {
-	if s.hasTurn {
-		s.hasTurn = false
-		<-s.door.handshakes.turns
-	}
 }
 
 // A conn is an authenticated connection.

@@ -209,7 +209,7 @@ func TestConnectionsAndStreamsAreBounded(t *testing.T) {
 
 func TestStalledHandshakesHoldNoTurn(t *testing.T) {
 	r := newRig(t)
-	for range 2 * cap(r.door.handshakes.turns) {
+	for range 2 * handshakeThreads() {
 		c := must(net.Dial("tcp", r.address))
 		defer c.Close()
 		c.Write([]byte{0x16, 3, 1, 1})

@@ -51,6 +51,15 @@ func (c *Conn) Write(b []byte) (int, error) { return c.write.run(c.raw.Write, b,
 // Offer writes as much as the kernel takes without waiting.
 func (c *Conn) Offer(b []byte) (int, error) { return c.write.run(c.raw.Write, b, true) }
 
+// HungUp reports whether the other end has gone, leaving nothing to read. It does not wait.
+func (c *Conn) HungUp() (gone bool) {
+	err := c.raw.Control(func(fd uintptr) {
+		n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+		gone = n == 0 && err == nil || err == syscall.ECONNRESET
+	})
+	return gone || err != nil
+}
+
 func (t *transfer) run(poll func(func(uintptr) bool) error, b []byte, once bool) (int, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -1,0 +1,36 @@
+package socket
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+)
+
+func TestBegunHandshakeOvertakesAllButOneNewOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := NewTurns(1)
+		begun, holder := Turn{Of: turns}, Turn{Of: turns}
+		begun.Take()
+		begun.Give()
+		holder.Take()
+
+		var order []string
+		queue := func(name string, turn *Turn) {
+			go func() {
+				turn.Take()
+				order = append(order, name)
+				turn.Give()
+			}()
+			synctest.Wait()
+		}
+		for range 3 {
+			queue("new", &Turn{Of: turns})
+		}
+		queue("begun", &begun)
+		holder.Give()
+		synctest.Wait()
+		if want := []string{"new", "begun", "new", "new"}; !slices.Equal(order, want) {
+			t.Errorf("got %v, want %v", order, want)
+		}
+	})
+}
