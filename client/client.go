@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/throttle"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -34,6 +35,7 @@ type Client struct {
 	doubt   doubt
 	standby standby
 
+	throttle  throttle.Throttle
 	followers followers
 	ballots   ballots
 }
@@ -54,6 +56,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		return nil, refusal(Malformed, "no address to connect to: set Config.Servers")
 	}
 	c := &Client{cfg: cfg, hurry: make(chan struct{}, 1)}
+	c.throttle.After = func(d time.Duration, do func()) { time.AfterFunc(d, do) }
 	c.ctx, c.close = context.WithCancelCause(context.Background())
 	if _, err := c.connection(ctx); err != nil {
 		c.Close()
@@ -65,6 +68,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 // Close ends every call and stops renewing leases. It releases nothing.
 func (c *Client) Close() {
 	c.close(ErrClosed)
+	c.throttle.Close()
 	c.mu.Lock()
 	conns := []*Conn{c.standby.conn, c.conn} // in this order, or the standby would be promoted
 	c.mu.Unlock()

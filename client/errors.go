@@ -85,6 +85,7 @@ type Error struct {
 	Unknown bool `json:"unknown"`
 
 	retryAfter time.Duration
+	shedBy     *pb.Shard
 	cause      error
 }
 
@@ -146,6 +147,7 @@ func problemError(p *pb.Problem) *Error {
 		Message:    p.Message,
 		Unknown:    p.Fate != pb.Fate_FATE_REFUSED,
 		retryAfter: time.Duration(p.RetryAfterMs) * time.Millisecond,
+		shedBy:     p.ShedBy,
 	}
 }
 

@@ -59,7 +59,7 @@ type operatorCall[In, Out any] func(pb.OperatorClient, context.Context, In, ...g
 
 // operate makes a plain call beside the stream, and retries it as Do would.
 func operate[In, Out any](ctx context.Context, c *Client, call operatorCall[In, Out], in In) (out Out, err error) {
-	err = c.retry(ctx, func(conn *Conn) (err error) {
+	err = c.retry(ctx, nil, func(conn *Conn) (err error) {
 		// No pings watch a plain call, so a server that lets one wait so long is left.
 		defer time.AfterFunc(answerLimit, conn.Close).Stop()
 		channel, err := conn.plain()

@@ -115,3 +115,27 @@ func TestNewIDIsAnchoredAtTheFirstPayerAndOrderedByTime(t *testing.T) {
 		f.equal(must(client.ParsePaymentID(first.String())), first)
 	})
 }
+
+func TestShedClientHoldsBackProposalsButNotWhatFinishesThem(t *testing.T) {
+	withFake(t, func(f *fake) {
+		c := f.dial()
+		shed := &pb.Problem{Fate: pb.Fate_FATE_REFUSED, Code: pb.Code_CODE_OVERLOADED, RetryAfterMs: 60_000, ShedBy: &pb.Shard{Of: 1}}
+		pay(f.Context(), c)
+		f.next("pay").problem(shed)
+		f.quietFor(time.Millisecond)
+		pay(f.Context(), c)
+		tried := f.next("pay")
+
+		_, err := pay(f.within(100*time.Millisecond), c)()
+		f.is(err, client.ErrRefused, client.Overloaded, context.DeadlineExceeded)
+		pay(f.Context(), c)
+		f.quietFor(100 * time.Millisecond)
+		start(func() (client.Payment, error) { return c.Capture(f.Context(), id) })
+		f.next("vote")
+
+		tried.state(client.Committed)
+		served := time.Now()
+		f.next("pay")
+		f.equal(time.Since(served), "0s")
+	})
+}

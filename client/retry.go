@@ -23,15 +23,16 @@ func (c *Client) Conn(ctx context.Context) (*Conn, error) { return c.connection(
 
 // call is Do, but returns the attempt that succeeded.
 func (c *Client) call(ctx context.Context, request *pb.Request) (a *Attempt, err error) {
-	err = c.retry(ctx, func(conn *Conn) (err error) {
+	err = c.retry(ctx, asNewWork(ctx, request), func(conn *Conn) (err error) {
 		a, err = conn.attempt(ctx, request)
 		return err
 	})
 	return a, err
 }
 
-// retry repeats an attempt while it fails for a passing reason.
-func (c *Client) retry(ctx context.Context, attempt func(*Conn) error) error {
+// retry repeats an attempt while it fails for a passing reason. work is nil
+// unless the call may be held back.
+func (c *Client) retry(ctx context.Context, work *newWork, attempt func(*Conn) error) error {
 	var (
 		pauses backoff
 		last   *Error
@@ -41,12 +42,23 @@ func (c *Client) retry(ctx context.Context, attempt func(*Conn) error) error {
 		unknown bool
 	)
 	for {
+		if unknown {
+			work = nil // it may be under way, and finishing goes before starting
+		}
+		if work != nil {
+			if last = c.awaitTurn(work); last != nil {
+				break
+			}
+		}
 		conn, err := c.connection(ctx)
 		if err != nil {
 			last = asError(err)
 			break
 		}
-		if err = attempt(conn); err == nil {
+		if err = attempt(conn); work != nil {
+			c.settle(work, err)
+		}
+		if err == nil {
 			c.judge(conn, true)
 			return nil
 		}

@@ -17,7 +17,7 @@ var layers = [][]string{
 	{"codec", "domain", "call", "quota", "timers", "rows"},
 	{"ledger", "link", "lease", "commit", "shard"},
 	{"socket", "store", "peer", "replica", "leader", "router", "node"},
-	{"atomicfile", "frame", "identity", "cluster", "door", "monitor", "cut", "audit", "backup", "server"},
+	{"atomicfile", "frame", "throttle", "identity", "cluster", "door", "monitor", "cut", "audit", "backup", "server"},
 	{"provision", "console", "cli"},
 	{"lab"},
 }

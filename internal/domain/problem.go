@@ -58,6 +58,15 @@ type Problem struct {
 	Reason     Code
 	Message    string // the facts, and what to do
 	RetryAfter time.Duration
+	// If Shards is not zero, the attempt was shed because ShedBy, one of so many, is overloaded.
+	ShedBy ShardID
+	Shards int
+}
+
+// Shed returns the problem of an attempt for which a shard has no room.
+func Shed(t *Topology, shard ShardID, retryAfter time.Duration) *Problem {
+	return &Problem{Reason: Overloaded, RetryAfter: retryAfter, ShedBy: shard, Shards: t.Shards(),
+		Message: "a shard is overloaded, and your member has its share of it: wait, then ask again"}
 }
 
 // Refuse returns the problem of an attempt that had no effect.
@@ -84,6 +93,8 @@ func (p *Problem) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Reason)
 	c.String(&p.Message)
 	codec.Int(c, &p.RetryAfter)
+	codec.Uint(c, &p.ShedBy)
+	codec.Int(c, &p.Shards)
 }
 
 // AccountProblem puts into words a member's lack of access to an account. It is nil for OK.

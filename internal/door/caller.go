@@ -17,7 +17,7 @@ const (
 	// readCost is the least that one read is charged, since dribbled bytes cost a system call each.
 	readCost = 256
 	// A caller may be refused at its rate over refusalCost, and in any case a full batch a second.
-	refusalCost = 8
+	refusalCost = 32
 	// A vote or release for an invented id has cost a shard, and counts as this many refusals.
 	inventionCost    = 100
 	maxInventionDebt = 2 * time.Second
@@ -103,6 +103,12 @@ func (c *caller) chargePing(now time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.refusals.take(1, c.refusalRate(), now)
+}
+
+// defiant reports whether a caller has used half of its allowance of refusals,
+// as one that holds back when it is shed does not. The caller's lock is held.
+func (c *caller) defiant(now time.Duration) bool {
+	return time.Duration(c.refusals)-now > time.Second/2
 }
 
 func (c *caller) refusalRate() int { return max(c.limits.RequestsPerSecond/refusalCost, maxBatch) }

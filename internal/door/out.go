@@ -80,7 +80,11 @@ func answerOut(answer call.Answer) proto.Message {
 }
 
 func problemOut(p *domain.Problem) *pb.Problem {
-	return &pb.Problem{Fate: fateOut(p), Code: pb.Code(p.Reason), Message: strings.ToValidUTF8(p.Message, "?"), RetryAfterMs: millisOut(p.RetryAfter)}
+	out := &pb.Problem{Fate: fateOut(p), Code: pb.Code(p.Reason), Message: strings.ToValidUTF8(p.Message, "?"), RetryAfterMs: millisOut(p.RetryAfter)}
+	if p.Shards > 0 {
+		out.ShedBy = &pb.Shard{Number: uint32(p.ShedBy), Of: uint32(p.Shards)}
+	}
+	return out
 }
 
 func fateOut(p *domain.Problem) pb.Fate {

@@ -91,14 +91,14 @@ func (r *request) admit() *domain.Problem {
 	if r.pass != 0 || c.id.Operator() {
 		r.rank = neverShed
 	}
-	var after time.Duration
-	if r.ahead, after = d.shedder.admit(c.id.Member(), r.shards, r.rank, r.sent); after > 0 {
+	ahead, full, after := d.shedder.admit(c.id.Member(), r.shards, r.rank, r.sent)
+	if after > 0 {
 		d.counts.shed.Add(1)
-		p := &domain.Problem{Reason: domain.Overloaded, RetryAfter: after,
-			Message: "a shard is overloaded, and your member has its share of it: wait, then ask again"}
+		p := domain.Shed(d.Topology, full, after)
 		c.giveBack(r, p, r.sent)
 		return p
 	}
+	r.ahead = ahead
 	return nil
 }
 
@@ -168,6 +168,9 @@ func (c *caller) take(r *request) *domain.Problem {
 	}
 	if r.pass == 0 {
 		c.inFlight += r.weight
+	}
+	if c.defiant(r.sent) {
+		r.rank = shedDefiant
 	}
 	return nil
 }

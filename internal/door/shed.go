@@ -36,6 +36,8 @@ const (
 	// All windows together hold about this many requests at most.
 	doorCapacity = 1 << 19
 
+	wantedFor = 500 * time.Millisecond
+
 	retrySoon = 100 * time.Millisecond
 	retryLate = 3 * time.Second
 )
@@ -44,9 +46,10 @@ const (
 type rank int
 
 const (
-	neverShed rank = iota
-	shedPoll       // a status read that does not wait for an outcome
-	shedFirst      // new work
+	neverShed   rank = iota
+	shedDefiant      // anything from a caller that ignores refusals
+	shedPoll         // a status read that does not wait for an outcome
+	shedFirst        // new work
 	shedLast
 )
 
@@ -78,6 +81,8 @@ type window struct {
 	best           float64 // the highest recent rate of answers, a second
 	// Requests sent before the last cut are not looked at, so that one queue is not answered for twice.
 	cutAt time.Duration
+	// A good client that is shed holds back, and leaves room. Until wantedUntil, none of it goes to the defiant.
+	wantedUntil time.Duration
 	round
 }
 
@@ -109,10 +114,10 @@ func newShedder(shards int) *shedder {
 	return s
 }
 
-// admit takes room at each shard that a request involves, or says when to try
-// again. A member may hold as much as remains free, so the heaviest are shed first.
-// ahead is what was in flight at the first shard.
-func (s *shedder) admit(member domain.MemberID, shards []domain.ShardID, r rank, now time.Duration) (ahead int, retryAfter time.Duration) {
+// admit takes room at each shard that a request involves, or says which is full
+// and when to try again. A member may hold as much as remains free, so the heaviest
+// are shed first. ahead is what was in flight at the first shard.
+func (s *shedder) admit(member domain.MemberID, shards []domain.ShardID, r rank, now time.Duration) (ahead int, full domain.ShardID, retryAfter time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, shard := range shards {
@@ -124,9 +129,11 @@ func (s *shedder) admit(member domain.MemberID, shards []domain.ShardID, r rank,
 		if held == 0 {
 			free += reserve
 		}
-		if r != neverShed && held >= free {
-			w.shed++
-			return 0, w.retryAfter + rand.N(w.retryAfter/2)
+		if r != neverShed && held >= free || r == shedDefiant && now < w.wantedUntil {
+			if w.shed++; r != shedDefiant {
+				w.wantedUntil = now + wantedFor
+			}
+			return 0, shard, w.retryAfter + rand.N(w.retryAfter/2)
 		}
 	}
 	if len(shards) > 0 {
@@ -139,7 +146,7 @@ func (s *shedder) admit(member domain.MemberID, shards []domain.ShardID, r rank,
 			s.windows[shard].admitted++
 		}
 	}
-	return ahead, 0
+	return ahead, 0, 0
 }
 
 // release gives back what admit took.

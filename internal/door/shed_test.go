@@ -68,7 +68,7 @@ func (s scene) run(seconds int) []tally {
 			member += 1 + domain.MemberID(random.IntN(1000))
 			t.light++
 		}
-		ahead, retryAfter := door.admit(member, shard, shedFirst, now)
+		ahead, _, retryAfter := door.admit(member, shard, shedFirst, now)
 		if retryAfter > 0 {
 			if t.shed++; isLight {
 				t.lightShed++
@@ -160,7 +160,7 @@ func TestDistanceAndElectionsAreNotOverload(t *testing.T) {
 func TestDeadShardFillsOnlyItsOwnWindow(t *testing.T) {
 	s := newShedder(4)
 	admits := func(r rank, shards ...domain.ShardID) bool {
-		_, retryAfter := s.admit(1, shards, r, 0)
+		_, _, retryAfter := s.admit(1, shards, r, 0)
 		return retryAfter == 0
 	}
 	admitted := 0
@@ -182,7 +182,7 @@ func TestInventedVotesLeaveRoomForOthersProposals(t *testing.T) {
 	s := newShedder(1)
 	fill := func(member domain.MemberID, r rank) (admitted int) {
 		for ; ; admitted++ {
-			if _, retryAfter := s.admit(member, []domain.ShardID{0}, r, 0); retryAfter > 0 {
+			if _, _, retryAfter := s.admit(member, []domain.ShardID{0}, r, 0); retryAfter > 0 {
 				return admitted
 			}
 		}
@@ -227,5 +227,26 @@ func TestDelayThatSheddingCannotCureDoesNotCloseTheWindow(t *testing.T) {
 	useful := total(tallies[8:]).useful / 5
 	if t.Logf("%d a second", useful); useful < 600 {
 		t.Errorf("only %d useful answers a second", useful)
+	}
+}
+
+func TestDefiantCallerGetsOnlyRoomThatNobodyElseWants(t *testing.T) {
+	s := newShedder(1)
+	admits := func(member domain.MemberID, r rank, now time.Duration) bool {
+		_, _, retryAfter := s.admit(member, []domain.ShardID{0}, r, now)
+		return retryAfter == 0
+	}
+	for admits(1, shedDefiant, 0) {
+	}
+	if !admits(2, shedDefiant, 0) {
+		t.Error("one defiant caller shut another out")
+	}
+	for admits(3, shedFirst, 0) {
+	}
+	if admits(4, shedDefiant, wantedFor/2) || !admits(5, shedFirst, wantedFor/2) {
+		t.Error("while others were being shed, the room did not go to them")
+	}
+	if !admits(4, shedDefiant, wantedFor) {
+		t.Error("a defiant caller was refused room that nobody else wanted")
 	}
 }

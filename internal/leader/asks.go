@@ -108,7 +108,7 @@ func (l *Leader) enqueue(a *ask, finishes bool) {
 	}
 	l.Tally.Shed++
 	l.forgetBallot(a)
-	l.reply(a, domain.Refuse(domain.Overloaded, "shard %d is overloaded: ask again shortly", l.shard.Self).After(retryAfter))
+	l.reply(a, domain.Shed(l.shard.Topology, l.shard.Self, retryAfter))
 }
 
 func (l *Leader) reply(a *ask, answer call.Answer) {

@@ -12,7 +12,7 @@ import (
 )
 
 // Version is that of the servers' protocol. Servers that differ refuse each other.
-const Version = 1
+const Version = 2
 
 // A Message is one of the pointer types below.
 type Message interface{ codec.Value }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	"github.com/tollgate-clearing/tollgate/internal/throttle"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -49,7 +50,8 @@ type Config struct {
 
 // A Line is one terminal's way into a cluster. It is safe for concurrent use.
 type Line struct {
-	config Config
+	config   Config
+	throttle throttle.Throttle
 
 	mu      sync.Mutex // guards its sessions too
 	session *session   // nil between servers
@@ -65,17 +67,22 @@ type Line struct {
 
 // A call is a request that has yet to get a lasting answer.
 type call struct {
+	line    *Line
 	request Request
 	done    func(Answer)
 	pause   time.Duration // the ceiling of the last pause
 	until   time.Duration // no retry starts later; zero for no limit
+	unknown bool          // an attempt may have had effect, so it is no longer new work
 	// These are about the present attempt.
-	sent time.Duration
-	mark uint64
+	passage throttle.Passage // with no Call, unless it went through the throttle
+	sent    time.Duration
+	mark    uint64
 }
 
 // New returns a line that connects when it is first used.
-func New(config Config) *Line { return &Line{config: config, door: config.First} }
+func New(config Config) *Line {
+	return &Line{config: config, door: config.First, throttle: throttle.Throttle{After: config.Agenda.After}}
+}
 
 // Dial returns a line that is connected. It tries every door until the context ends.
 func Dial(ctx context.Context, config Config) (*Line, error) {
@@ -93,13 +100,13 @@ func (l *Line) Door() int {
 // Call sends a request until it has a result or a lasting problem, or the line
 // is closed. Then it calls done, which must neither block nor keep the answer.
 func (l *Line) Call(request Request, done func(Answer)) {
-	l.attempt(&call{request: request, done: done})
+	l.attempt(&call{line: l, request: request, done: done})
 }
 
 // CallWithin is Call for a caller that retries only for so long, and then is done
 // with no answer. Zero is for ever.
 func (l *Line) CallWithin(patience time.Duration, request Request, done func(Answer)) {
-	c := &call{request: request, done: done}
+	c := &call{line: l, request: request, done: done}
 	if patience > 0 {
 		c.until = l.config.Agenda.now() + patience
 	}
@@ -114,6 +121,15 @@ func (l *Line) Do(request Request) *pb.Response {
 }
 
 func (l *Line) attempt(c *call) {
+	if c.passage.Call = nil; !c.unknown && c.request.newWork() {
+		if c.passage.Call = c; !l.throttle.Admit(&c.passage) {
+			return
+		}
+	}
+	l.send(c)
+}
+
+func (l *Line) send(c *call) {
 	l.mu.Lock()
 	closed := l.closed
 	if l.session != nil {
@@ -170,6 +186,7 @@ func (l *Line) Close() {
 	waiting := l.waiting
 	l.waiting = nil
 	l.mu.Unlock()
+	l.throttle.Close()
 	for _, c := range waiting {
 		c.done(nil)
 	}

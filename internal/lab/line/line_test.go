@@ -3,7 +3,9 @@ package line
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -171,6 +173,22 @@ func TestAnInvitationIsReadAndAnsweredInPlace(t *testing.T) {
 		want := &pb.VoteRequest{Id: id, Digest: []byte("digest"), Yes: yes, Wait: true}
 		if got, state := <-votes, <-states; !proto.Equal(got, want) || state != pb.State_STATE_ABORTED {
 			t.Errorf("sent %v and heard %v, want %v and aborted", got, state, want)
+		}
+	}
+}
+
+func TestThrottleReadsRequestsAsTheProtoFilesSay(t *testing.T) {
+	id, legs := &pb.PaymentId{Anchor: 7}, []*pb.Leg{{Account: 7, Amount: -1}, {Account: 8, Amount: 1}}
+	for want, request := range map[string]*pb.Request{
+		"true [7 8]":  {Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Terms: &pb.Terms{Legs: legs}}}},
+		"false [7 8]": {Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Terms: &pb.Terms{Legs: legs, Fences: []*pb.Fence{{Token: 1}}}}}},
+		"true [7]":    {Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id}}},
+		"false [7]":   {Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id, Wait: true}}},
+		"false []":    {Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: id}}},
+	} {
+		c := &call{request: Encode(request)}
+		if got := fmt.Sprint(c.request.newWork(), slices.Collect(c.Accounts())); got != want {
+			t.Errorf("%v: got %s, want %s", request, got, want)
 		}
 	}
 }

@@ -25,6 +25,10 @@ const (
 	doubtLimit = 1500 * time.Millisecond
 )
 
+// A session with busyFrom calls open leaves its writing to the agenda, as the Go
+// client leaves it to a goroutine. So its batches grow when the process is busy.
+const busyFrom = 4
+
 // A session is a line's time with one server. The line's lock guards it.
 type session struct {
 	line   *Line
@@ -91,11 +95,11 @@ func (s *session) post(c *call) {
 	s.batched++
 
 	switch wait := s.flushed + config.Pace - now; {
-	case wait <= 0 && !s.flushDue || s.batched == maxBatch:
+	case wait <= 0 && !s.flushDue && len(s.open) < busyFrom || s.batched == maxBatch:
 		s.flush(now)
 	case !s.flushDue:
 		s.flushDue = true
-		config.Agenda.After(wait, s.flushPaced)
+		config.Agenda.After(max(wait, 0), s.flushPaced)
 	}
 }
 
@@ -172,10 +176,11 @@ func (s *session) answer(a Answer) {
 		return
 	}
 	l.config.History.AnsweredEncoded(c.mark, a)
-	switch problem.GetCode() {
-	case pb.Code_CODE_UNAVAILABLE, pb.Code_CODE_OVERLOADED, pb.Code_CODE_QUOTA:
+	c.settle(problem)
+	if passing(problem) {
+		c.unknown = c.unknown || problem.Fate != pb.Fate_FATE_REFUSED
 		l.retry(c, time.Duration(problem.RetryAfterMs)*time.Millisecond)
-	default:
+	} else {
 		c.done(a)
 	}
 }
@@ -239,7 +244,11 @@ func (s *session) giveUp(tag uint64) {
 	c := s.open[tag]
 	delete(s.open, tag)
 	s.line.config.History.Answered(c.mark, nil)
-	s.line.retry(c, 0)
+	c.unknown = true
+	s.line.config.Agenda.After(0, func() { // without the lock
+		c.settle(&pb.Problem{Code: pb.Code_CODE_UNAVAILABLE})
+		s.line.retry(c, 0)
+	})
 }
 
 // end closes the connection and retries every open call. The caller holds the lock.

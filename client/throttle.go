@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/throttle"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// newWork is a call that waits in the client while its shard is overloaded.
+type newWork struct {
+	ctx     context.Context
+	request *pb.Request
+	passage throttle.Passage
+	resumed chan bool
+}
+
+// asNewWork returns nil unless a request is a proposal or a poll. A payment
+// under a lease is neither: others wait for as long as it does.
+func asNewWork(ctx context.Context, request *pb.Request) *newWork {
+	pay, status := request.GetPay(), request.GetStatus()
+	if (pay == nil || len(pay.Terms.GetFences()) > 0) && (status == nil || status.Wait) {
+		return nil
+	}
+	w := &newWork{ctx: ctx, request: request, resumed: make(chan bool, 1)}
+	w.passage.Call = w
+	return w
+}
+
+func (w *newWork) Accounts() iter.Seq[domain.AccountID] {
+	return func(yield func(domain.AccountID) bool) {
+		if status := w.request.GetStatus(); status != nil {
+			yield(domain.AccountID(status.Id.GetAnchor()))
+		}
+		for _, leg := range w.request.GetPay().GetTerms().GetLegs() {
+			if !yield(domain.AccountID(leg.GetAccount())) {
+				return
+			}
+		}
+	}
+}
+
+func (w *newWork) Expired() bool        { return w.ctx.Err() != nil }
+func (w *newWork) Resume(admitted bool) { w.resumed <- admitted }
+
+// awaitTurn returns an error if the call ends while it is held back.
+func (c *Client) awaitTurn(w *newWork) *Error {
+	for admitted := false; !admitted && !c.throttle.Admit(&w.passage); {
+		select {
+		case admitted = <-w.resumed:
+		case <-w.ctx.Done():
+		case <-c.ctx.Done():
+		}
+		if cause := c.ended(w.ctx); cause != nil {
+			return &Error{Code: Overloaded, Message: "not sent, since its shard is overloaded", cause: cause}
+		}
+	}
+	return nil
+}
+
+// settle tells the throttle how an attempt ended.
+func (c *Client) settle(w *newWork, err error) {
+	switch e, failed := err.(*Error); {
+	case !failed || !e.passing():
+		c.throttle.Served(&w.passage)
+	case e.shedBy != nil:
+		c.throttle.Shed(&w.passage, domain.ShardID(e.shedBy.Number), int(e.shedBy.Of))
+	default:
+		c.throttle.Failed(&w.passage)
+	}
+}

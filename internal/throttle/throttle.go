@@ -1,0 +1,214 @@
+// Package throttle keeps a client from feeding an overload. A refusal costs a
+// server a read and a write, so clients that ask again and again take the time
+// that would have served them. Once a shard has shed one of its calls, a client
+// holds new work for that shard back, and sends it about as fast as it is served.
+//
+// Doors do not depend on this. journal/overload.md has the figures.
+package throttle
+
+import (
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/domain"
+)
+
+// Sending a call takes credit, and any answer but the shard's refusal gives it
+// back. So refusals are as frequent as credit is earned, and no more.
+const (
+	callCost = 16
+	// Each new call earns a little, so that clients share a shard in proportion
+	// to what they ask of it. Each result does too, so that a backlog drains.
+	earned = 1
+	// A gate that has let nothing through for probeEvery lets one call try.
+	probeEvery = 500 * time.Millisecond
+	// A call that has been held for so many of those is sent round again, or it
+	// would lie at the bottom for as long as the overload lasts.
+	maxTicksHeld = 12
+)
+
+// A Call is new work: a proposal, or a poll. Its methods must not block.
+type Call interface {
+	// Accounts yields the accounts whose shards it needs.
+	Accounts() iter.Seq[domain.AccountID]
+	// Expired reports whether its caller has stopped waiting.
+	Expired() bool
+	// Resume says that it is no longer held. Unless it is admitted, it must ask again or give up.
+	Resume(admitted bool)
+}
+
+// A Throttle belongs to one client. It is safe for concurrent use, and costs
+// next to nothing until a call is shed.
+type Throttle struct {
+	// After runs a function later. It must not block.
+	After func(time.Duration, func())
+
+	active atomic.Bool // there are gates, and a tick is due
+	mu     sync.Mutex
+	shards int
+	closed bool
+	ticks  int
+	gates  map[domain.ShardID]*gate
+}
+
+// A gate stands before a shard that has lately shed this client's calls.
+type gate struct {
+	// Invariant: if calls are held, there is too little credit for one.
+	credit int
+	// The newest goes first. The oldest would reach the shard just as its caller
+	// gave up, and all the work would be for nobody. Callers bound the list.
+	held       []held
+	shed, sent bool // since the last tick
+}
+
+type held struct {
+	Call
+	since    int // the tick
+	admitted bool
+}
+
+// A Passage is one call's way through a throttle.
+type Passage struct {
+	Call
+	gate  *gate // that the present attempt waits at or has paid, if any
+	known bool  // it has asked before
+}
+
+// Admit reports whether a call may be sent now. If not, it will be resumed.
+func (t *Throttle) Admit(p *Passage) bool {
+	first := !p.known
+	if p.gate, p.known = nil, true; !t.active.Load() {
+		return true
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	g := t.tightest(p.Call)
+	if p.gate = g; g == nil || t.closed {
+		return true
+	}
+	if first {
+		g.credit += earned
+	}
+	if g.credit < callCost {
+		g.held = append(g.held, held{Call: p.Call, since: t.ticks})
+		return false
+	}
+	g.credit, g.sent = g.credit-callCost, true
+	return true
+}
+
+// tightest returns the gate that governs a call, or nil. One is enough: the
+// shard that is shortest of time sets the pace of all the calls that need it.
+func (t *Throttle) tightest(c Call) (tightest *gate) {
+	for account := range c.Accounts() {
+		g := t.gates[domain.ShardAmong(t.shards, account)]
+		if g != nil && (tightest == nil || g.room() < tightest.room()) {
+			tightest = g
+		}
+	}
+	return tightest
+}
+
+func (g *gate) room() int { return g.credit - callCost*len(g.held) }
+
+// Served says that an attempt has a result, or a lasting problem.
+func (t *Throttle) Served(p *Passage) { t.repay(p, callCost+earned) }
+
+// Failed says that an attempt came to nothing, though no shard shed it.
+func (t *Throttle) Failed(p *Passage) { t.repay(p, callCost) }
+
+func (t *Throttle) repay(p *Passage, credit int) {
+	if !t.active.Load() {
+		return
+	}
+	t.mu.Lock()
+	g := p.gate
+	if g == nil { // it left before there was one, and shows how many the shard can take
+		g = t.tightest(p.Call)
+	}
+	t.unlockAndResume(g.add(credit, nil))
+}
+
+// Shed says that an attempt was refused because one shard, of so many, has no room.
+func (t *Throttle) Shed(p *Passage, shard domain.ShardID, shards int) {
+	shards = max(shards, 1) // it came over the wire
+	t.mu.Lock()
+	if !t.active.Swap(true) {
+		t.gates = map[domain.ShardID]*gate{}
+		t.After(probeEvery, t.tick)
+	}
+	g := t.gates[shard]
+	if g == nil {
+		g = &gate{credit: callCost}
+		t.gates[shard] = g
+	}
+	t.shards, g.shed, g.credit = shards, true, min(g.credit, callCost)
+	var resumed []held
+	if p.gate != g {
+		resumed = p.gate.add(callCost, nil)
+	}
+	t.unlockAndResume(resumed)
+}
+
+// add gives a gate credit, and appends the calls that it then lets go. g may be nil.
+func (g *gate) add(credit int, resumed []held) []held {
+	if g == nil {
+		return resumed
+	}
+	for g.credit += credit; g.credit >= callCost && len(g.held) > 0; {
+		last := len(g.held) - 1
+		newest := g.held[last]
+		if newest.admitted = !newest.Expired(); newest.admitted {
+			g.credit, g.sent = g.credit-callCost, true
+		}
+		resumed, g.held = append(resumed, newest), slices.Delete(g.held, last, last+1)
+	}
+	return resumed
+}
+
+// tick lets old calls go, probes, and removes the gates that are no longer needed.
+func (t *Throttle) tick() {
+	t.mu.Lock()
+	var resumed []held
+	t.ticks++
+	for shard, g := range t.gates {
+		for len(g.held) > 0 && (t.ticks-g.held[0].since > maxTicksHeld || g.held[0].Expired()) {
+			resumed, g.held[0], g.held = append(resumed, g.held[0]), held{}, g.held[1:]
+		}
+		if len(g.held) == 0 && !g.shed {
+			delete(t.gates, shard)
+		} else if !g.sent {
+			resumed = g.add(max(callCost-g.credit, 0), resumed)
+		}
+		g.shed, g.sent = false, false
+	}
+	if len(t.gates) > 0 {
+		t.After(probeEvery, t.tick)
+	} else {
+		t.gates = nil
+		t.active.Store(false)
+	}
+	t.unlockAndResume(resumed)
+}
+
+// Close resumes every call that is held, and holds no more.
+func (t *Throttle) Close() {
+	t.mu.Lock()
+	t.closed = true
+	var resumed []held
+	for _, g := range t.gates {
+		resumed, g.held = append(resumed, g.held...), nil
+	}
+	clear(t.gates)
+	t.unlockAndResume(resumed)
+}
+
+func (t *Throttle) unlockAndResume(calls []held) {
+	t.mu.Unlock()
+	for _, c := range calls {
+		c.Resume(c.admitted)
+	}
+}
