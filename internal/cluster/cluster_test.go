@@ -90,3 +90,15 @@ func TestLayoutSpreadsShardsOverSites(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbysAreInOtherSitesIfThereAreAny(t *testing.T) {
+	for want, hosts := range map[string][]Host{
+		"[2 3]": {{Name: "a"}},
+		"[2]":   {{"a", "east"}, {"b", "west"}, {"c", "east"}},
+	} {
+		c, err := New(Layout{Shards: 1, Replicas: 3, Hosts: hosts, Port: DefaultPort})
+		if got := fmt.Sprint(c.Standbys(1)); err != nil || got != want {
+			t.Errorf("on %v server 1's standbys are at %s, want %s: %v", hosts, got, want, err)
+		}
+	}
+}

@@ -25,19 +25,31 @@ type script func(*pb.Request) *pb.ServerBatch
 
 type scripted struct {
 	pb.UnimplementedClearingServer
-	script script
+	script    script
+	welcome   *pb.Welcome
+	greetings chan<- greeting // may be nil
+}
+
+// A greeting is a hello, and where it was said.
+type greeting struct {
+	*pb.Hello
+	server uint32
+	stream pb.Clearing_ConnectServer
 }
 
 func (s scripted) Connect(stream pb.Clearing_ConnectServer) error {
-	for {
+	for first := true; ; first = false {
 		batch, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		if batch.Hello != nil {
-			stream.Send(&pb.ServerBatch{Welcome: &pb.Welcome{}})
-		} else if len(batch.Requests) == 0 {
+		if first {
+			stream.Send(&pb.ServerBatch{Welcome: s.welcome})
+		} else if batch.Hello == nil && len(batch.Requests) == 0 {
 			stream.Send(&pb.ServerBatch{})
+		}
+		if batch.Hello != nil && s.greetings != nil {
+			s.greetings <- greeting{batch.Hello, s.welcome.Server, stream}
 		}
 		for _, request := range batch.Requests {
 			reply := s.script(request)
@@ -59,15 +71,21 @@ func must[T any](v T, err error) T {
 
 // dial connects to the first of some scripted servers.
 func dial(t *testing.T, config Config, scripts ...script) *Line {
+	return dialGreeted(t, config, nil, scripts...)
+}
+
+func dialGreeted(t *testing.T, config Config, greetings chan<- greeting, scripts ...script) *Line {
 	authority := must(identity.NewAuthority("test"))
 	serverTLS := must(authority.Issue(identity.Server(1))).Keeper().DoorTLS()
-	for _, script := range scripts {
+	config.Doors = make([]string, len(scripts))
+	for i, script := range scripts {
+		welcome := &pb.Welcome{Server: uint32(i + 1), Servers: config.Doors, Standbys: []uint32{uint32((i+1)%len(scripts) + 1)}}
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
 		server := grpc.NewServer(grpc.Creds(credentials.NewTLS(serverTLS)), grpc.MaxRecvMsgSize(64<<20))
-		pb.RegisterClearingServer(server, scripted{script: script})
+		pb.RegisterClearingServer(server, scripted{script: script, welcome: welcome, greetings: greetings})
 		go server.Serve(listener)
 		t.Cleanup(server.Stop)
-		config.Doors = append(config.Doors, listener.Addr().String())
+		config.Doors[i] = listener.Addr().String()
 	}
 	config.TLS = must(authority.Issue(identity.Terminal(domain.Terminal(1, 1)))).ClientTLS()
 	config.History, config.Agenda = must(history.Create(t.TempDir(), "test")), NewAgenda()
@@ -126,6 +144,35 @@ func TestALineLeavesAServerThatIsNoUse(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			l := dial(t, Config{}, bad, echo)
+			if got := l.Do(put(7, nil)); got.GetValue().GetVersion() != 7 || l.Door() != 1 {
+				t.Errorf("got %v at door %d, want version 7 at door 1", got, l.Door())
+			}
+		})
+	}
+}
+
+func TestAnIdleLineListensAtItsStandby(t *testing.T) {
+	for name, told := range map[string]bool{"told to take over": true, "told to leave": false} {
+		t.Run(name, func(t *testing.T) {
+			greetings := make(chan greeting, 3)
+			l := dialGreeted(t, Config{Standby: true, Invited: func(Invitation) {}}, greetings, echo, echo)
+			l.AwaitStandby(t.Context())
+			main, standby := <-greetings, <-greetings
+			if main.server == 2 { // each server reports by itself
+				main, standby = standby, main
+			}
+			if standby.StandbyFor != 1 || standby.Listen {
+				t.Fatalf("the standby said %v", standby.Hello)
+			}
+			if told {
+				standby.stream.Send(&pb.ServerBatch{TakeOver: true})
+			} else {
+				main.stream.Send(&pb.ServerBatch{Leave: true})
+			}
+			if next := <-greetings; !next.Listen || next.stream != standby.stream {
+				t.Fatalf("it said %v at server %d, and not on its standby", next.Hello, next.server)
+			}
+			<-main.stream.Context().Done()
 			if got := l.Do(put(7, nil)); got.GetValue().GetVersion() != 7 || l.Door() != 1 {
 				t.Errorf("got %v at door %d, want version 7 at door 1", got, l.Door())
 			}
