@@ -27,7 +27,7 @@ type Config struct {
 	// Outcome, if set, is told how each payment that Vote answered has ended.
 	Outcome func(Invitation, Payment)
 	// Listen has invitations and outcomes pushed here even though Vote is not set.
-	// Of a terminal's streams that listen, only the newest gets them.
+	// Of a terminal's streams that listen, the newest at each server gets them.
 	Listen bool
 	// NoStandby keeps a client that listens to one connection. By default it has a
 	// second, idle one in another site, where it carries on within a second of its

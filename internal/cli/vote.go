@@ -66,8 +66,8 @@ func listenCommand() *cobra.Command {
 	cmd := configured(&cobra.Command{
 		Use:   "listen",
 		Short: "Show a terminal's invitations as they come, and perhaps answer them",
-		Long: `Show a terminal's invitations as they come, until interrupted. Only a terminal's
-newest listener is invited, so this takes them from any program that is running as it.`,
+		Long: `Show a terminal's invitations as they come, until interrupted. At each server only a
+terminal's newest listener is invited, so this may take them from a program that is running as it.`,
 		Example: `  tollgate listen --as 1.1
   tollgate listen --as 1.1 --vote yes`,
 		Args: cobra.NoArgs,

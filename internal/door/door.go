@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -162,6 +163,24 @@ func (d *Door) SayLeave() {
 			s.out.post(func(m *mail) { m.leave = true })
 		}
 	}
+}
+
+// SendAway is SayLeave for a door that is cut off. Its terminals may never hear,
+// so after a grace it closes the streams that it told. Otherwise it would come
+// back reporting thousands of terminals that have long since gone.
+func (d *Door) SendAway(grace time.Duration) {
+	var told []*session
+	for _, c := range d.allCallers() {
+		told = append(told, c.allSessions()...)
+	}
+	d.SayLeave()
+	time.AfterFunc(grace, func() {
+		for _, s := range told {
+			if slices.Contains(s.conn.caller().allSessions(), s) {
+				s.conn.cut()
+			}
+		}
+	})
 }
 
 // Invite passes an invitation to a terminal, if it listens here. The invitation

@@ -2,6 +2,7 @@ package door
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
@@ -81,4 +82,15 @@ func TestStandbysGiveWayWhenFilesRunShort(t *testing.T) {
 	listen(17)
 	standby.end()
 	r.eventually("only listeners remain", func() bool { return r.door.Figures()["connections"] == 18 })
+}
+
+func TestADoorThatIsCutOffForgetsOnlyThoseItSentAway(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		deaf := r.connect(alice, true)
+		r.door.SendAway(100 * time.Millisecond)
+		newcomer := r.connect(bob, false)
+		deaf.end()
+		r.eventually("alice departs", func() bool { return r.backend.saw("arrive", "depart") })
+		newcomer.ping()
+	})
 }

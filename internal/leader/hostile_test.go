@@ -125,8 +125,9 @@ func TestArrivingAgainAndAgainBringsFewInvitationsAndLosesNone(t *testing.T) {
 	for range 3 {
 		r.pass(waiting * restEach)
 	}
-	if first, last := r.invitations[2], r.invitations[3]; first != waiting || last != waiting {
-		t.Errorf("the first door got %d invitations and the last %d, want %d each", first, last, waiting)
+	// Either door may be the true one, so the first is served once more for its 49 later arrivals.
+	if first, last := r.invitations[2], r.invitations[3]; first != 2*waiting || last != waiting {
+		t.Errorf("the first door got %d invitations and the last %d, want %d and %d", first, last, 2*waiting, waiting)
 	}
 }
 

@@ -249,5 +249,4 @@ func (l *Leader) Tend() {
 	l.dropSilentWaiters(now)
 	l.endRests(now)
 	l.watchWall()
-	l.watchDoors()
 }

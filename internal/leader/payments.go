@@ -176,7 +176,7 @@ func (l *Leader) announce(p *commit.Payment) {
 		if told&(1<<i) != 0 {
 			continue
 		}
-		if door := l.doorOf(party); door != 0 {
+		for door := range l.presence.doors(party) {
 			l.Network.Send(door, &peer.Notice{To: party, Payment: *outcome})
 			if i > 0 {
 				l.Tally.Messages++

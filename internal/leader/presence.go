@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -21,14 +22,12 @@ const (
 // presence is where terminals listen. A terminal that is nowhere is sent
 // nothing, so dead ones cost no traffic. Being wrong can only delay a payment or abort it.
 type presence struct {
-	// A terminal's latest places, newest first. It may still seem to be at a
-	// door that it has left, or really be at several.
+	// A terminal's latest places. It is sent everything at each, since a leader
+	// cannot tell which is true. Otherwise: door A is cut off; a voter moves to B;
+	// A comes back, and reports a connection that it does not know to be dead.
 	places map[domain.TerminalID][3]place
 	// A door's era ends when it reports afresh. That voids its places without a search.
 	eras []uint16 // by server
-	// divided are the terminals that seem to be at two live doors, and alive the doors that were when last looked at.
-	divided map[domain.TerminalID]bool
-	alive   []bool // by server
 
 	resting map[domain.TerminalID]*rest
 	rests   timers.Queue[*rest]
@@ -48,7 +47,6 @@ type place struct {
 
 func (p *presence) init(servers int) {
 	p.places, p.eras = map[domain.TerminalID][3]place{}, make([]uint16, servers+1)
-	p.divided, p.alive = map[domain.TerminalID]bool{}, make([]bool, servers+1)
 	p.resting = map[domain.TerminalID]*rest{}
 }
 
@@ -64,11 +62,6 @@ func (p *presence) move(terminal domain.TerminalID, door domain.ServerID, here b
 			kept = append(kept, old)
 		}
 	}
-	if len(kept) > 1 && slices.ContainsFunc(kept[1:], func(older place) bool { return p.alive[older.door] }) {
-		p.divided[terminal] = true
-	} else {
-		delete(p.divided, terminal)
-	}
 	if len(kept) == 0 {
 		delete(p.places, terminal)
 	} else {
@@ -76,32 +69,23 @@ func (p *presence) move(terminal domain.TerminalID, door domain.ServerID, here b
 	}
 }
 
-// doorOf returns where to reach a terminal, or 0. It prefers a door that is
-// alive, but one that is only slow must not cost its terminals their invitations.
-func (l *Leader) doorOf(terminal domain.TerminalID) (door domain.ServerID) {
-	for _, p := range l.presence.places[terminal] {
-		if p.door == 0 || p.era != l.presence.eras[p.door] {
-			continue
-		}
-		if l.Network.Alive(p.door) {
-			return p.door
-		}
-		if door == 0 {
-			door = p.door
+// doors visits those at which a terminal seems to be, silent ones too: they may only be slow.
+func (p *presence) doors(terminal domain.TerminalID) iter.Seq[domain.ServerID] {
+	return func(yield func(domain.ServerID) bool) {
+		for _, at := range p.places[terminal] {
+			if at.door != 0 && at.era == p.eras[at.door] && !yield(at.door) {
+				return
+			}
 		}
 	}
-	return door
 }
 
 func (l *Leader) receivePresence(door domain.ServerID, m *peer.Presence) {
-	l.presence.alive[door] = true
 	if m.Afresh {
-		l.vacate(door)
 		l.presence.eras[door]++
 	}
 	for _, terminal := range m.Departed {
 		l.presence.move(terminal, door, false)
-		l.inviteAgain(terminal, l.doorOf(terminal))
 	}
 	for _, terminal := range m.Arrived {
 		l.presence.move(terminal, door, true)
@@ -109,53 +93,18 @@ func (l *Leader) receivePresence(door domain.ServerID, m *peer.Presence) {
 	}
 }
 
-// watchDoors turns from the doors that have fallen silent. One that was only slow
-// must report afresh. Otherwise: a voter moves from A to B; B stalls, and is
-// vacated; A stops; and the voter, which is still at B, seems to be nowhere.
-func (l *Leader) watchDoors() {
-	if len(l.presence.divided) == 0 {
-		return
-	}
-	for door := domain.ServerID(1); int(door) < len(l.presence.alive); door++ {
-		was := l.presence.alive[door]
-		if l.presence.alive[door] = l.Network.Alive(door); was && !l.presence.alive[door] {
-			l.vacate(door)
-			l.Network.Send(door, &peer.Resync{})
-		}
-	}
-}
-
-// vacate turns from a door, for the terminals that have another. Otherwise: a
-// voter moves from A to B; A's report of it arrives last; A stops without a word;
-// and what was sent to A is never sent again, since the voter never arrives anywhere.
-func (l *Leader) vacate(door domain.ServerID) {
-	var there []domain.TerminalID
-	for terminal := range l.presence.divided {
-		if places := l.presence.places[terminal]; slices.ContainsFunc(places[:], func(p place) bool { return p.door == door }) {
-			there = append(there, terminal)
-		}
-	}
-	slices.Sort(there)
-	for _, terminal := range there {
-		wasFirst := l.presence.places[terminal][0].door == door
-		if l.presence.move(terminal, door, false); wasFirst {
-			l.inviteAgain(terminal, l.doorOf(terminal))
-		}
-	}
-}
-
-func (l *Leader) inviteAgain(voter domain.TerminalID, door domain.ServerID) {
-	if door == 0 {
-		return
-	}
+// inviteAgain sends a voter's open invitations to some doors, now or after its rest.
+func (l *Leader) inviteAgain(voter domain.TerminalID, doors ...domain.ServerID) {
 	if r := l.presence.resting[voter]; r != nil {
 		r.moved = true
 		return
 	}
 	sent := 0
 	for p := range l.shard.Coordinator.Awaiting(voter) {
-		l.invite(p, voter, door)
-		if sent++; sent == maxReinvited {
+		for _, door := range doors {
+			l.invite(p, voter, door)
+		}
+		if sent += len(doors); sent == maxReinvited*len(doors) {
 			break
 		}
 	}
@@ -171,7 +120,7 @@ func (l *Leader) endRests(now domain.LeaseTime) {
 		l.presence.rests.Stop(r)
 		delete(l.presence.resting, r.voter)
 		if r.moved {
-			l.inviteAgain(r.voter, l.doorOf(r.voter))
+			l.inviteAgain(r.voter, slices.Collect(l.presence.doors(r.voter))...)
 		}
 	}
 }
@@ -181,7 +130,7 @@ func (l *Leader) inviteAll(p *commit.Payment) {
 		return
 	}
 	for _, voter := range p.Parties()[1:] {
-		if door := l.doorOf(voter); door != 0 {
+		for door := range l.presence.doors(voter) {
 			l.invite(p, voter, door)
 		}
 	}

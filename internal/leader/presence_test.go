@@ -48,3 +48,16 @@ func TestAVoterAtADoorThatWasOnlySlowIsNotForgotten(t *testing.T) {
 		t.Errorf("invitations by door are %v, want one at door 3", r.invitations)
 	}
 }
+
+// A site that came back after a cut lost them this way.
+func TestADoorThatComesBackDoesNotTakeAVoterThatHasLeftIt(t *testing.T) {
+	r, here := newRig(), []domain.TerminalID{honest}
+	r.Receive(2, &peer.Presence{Term: 1, Arrived: here})
+	r.Receive(3, &peer.Presence{Term: 1, Arrived: here})
+	r.Receive(2, &peer.Presence{Term: 1, Afresh: true, Arrived: here})
+	r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
+	r.pass(tickEvery)
+	if r.invitations[3] != 1 {
+		t.Errorf("invitations by door are %v, want one at door 3", r.invitations)
+	}
+}

@@ -24,6 +24,8 @@ import (
 const (
 	// keepEntries is about two minutes of a busy leader's log.
 	keepEntries = 60_000
+	// answeredWithin is ample for a door to answer all that it has taken.
+	answeredWithin = 3 * time.Second
 	// stopWithin bounds each step of a graceful stop.
 	stopWithin = 3 * time.Second
 	// longPause is worth a line in the log.
@@ -182,7 +184,7 @@ func (s *server) tickDoor(ctx context.Context) {
 		stranded := s.node.Router.Stranded()
 		if stranded && !wasStranded {
 			s.Log.Warn("no leader is within reach; sending terminals elsewhere")
-			s.door.SayLeave()
+			s.door.SendAway(answeredWithin)
 		}
 		wasStranded = stranded
 	}

@@ -17,7 +17,7 @@ func lostSite(r *run) {
 	r.startCluster(local.Options{Shards: w.Size.Shards, Replicas: w.Size.Replicas})
 	window := sized(r, 3*time.Second, 10*time.Second)
 
-	freeze := func(standby bool) timeline {
+	freeze := func(standby bool) (frozen, thawed timeline) {
 		w := *w
 		if w.Standby = standby; standby {
 			w.Size.FirstAccount += w.Size.Accounts
@@ -30,17 +30,20 @@ func lostSite(r *run) {
 		r.inject("servers %v are frozen; standbys: %t", site, standby)
 		r.sleep(window + w.Voters.Timeout) // so that no thaw rescues a payment
 		r.cluster.Thaw(site...)
+		back := r.now()
+		r.sleep(window / 2)
 		r.finish()
-		return r.load.clean.dueIn(span{from, from + window})
+		return r.load.clean.dueIn(span{from, from + window}), r.load.clean.dueIn(span{back, r.now()})
 	}
 
-	without := freeze(false)
+	without, _ := freeze(false)
 	r.figure("clean_without_standbys", float64(len(without)))
 	r.figure("failed_without_standbys", float64(without.failed()))
-	with := freeze(true)
+	with, thawed := freeze(true)
 	r.figure("clean", float64(len(with)))
 	r.atMost("failed", float64(with.failed()), 0)
 	r.atMost("p999_ms", ms(with.wait(0.999)), 1500)
+	r.atMost("failed_after_thaw", float64(thawed.failed()), 0)
 }
 
 func (r *run) siteOf(id domain.ServerID) (site []domain.ServerID) {

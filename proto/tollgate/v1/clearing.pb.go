@@ -1395,7 +1395,7 @@ func (x *ClientBatch) GetRequests() []*Request {
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Send this terminal's invitations and outcomes here. If it listens on
-	// several streams, the newest gets them.
+	// several streams, the newest at each server gets them, at up to three servers.
 	Listen bool `protobuf:"varint,1,opt,name=listen,proto3" json:"listen,omitempty"`
 	// Instead of listening: keep this stream in reserve for the one that listens at
 	// this server, which is one of Welcome.standbys there. A later hello with

@@ -674,7 +674,7 @@ export const ClientBatchSchema: GenMessage<ClientBatch> = /*@__PURE__*/
 export type Hello = Message<"tollgate.v1.Hello"> & {
   /**
    * Send this terminal's invitations and outcomes here. If it listens on
-   * several streams, the newest gets them.
+   * several streams, the newest at each server gets them, at up to three servers.
    *
    * @generated from field: bool listen = 1;
    */
