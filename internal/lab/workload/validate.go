@@ -11,7 +11,7 @@ import (
 
 // Validate reports everything that is wrong with a workload, one setting a line.
 func (w *Workload) Validate() error {
-	var v faults
+	var v mistakes
 	v.need(w.Duration > 0, "duration is %v: give a time such as 30s", w.Duration)
 	v.need(w.Warmup >= 0, "warmup is %v: it cannot be negative", w.Warmup)
 	v.need(w.GatewayPace >= 0, "gateway_pace is %v: it cannot be negative", w.GatewayPace)
@@ -43,15 +43,16 @@ func (w *Workload) Validate() error {
 	return errors.Join(v...)
 }
 
-type faults []error
+// mistakes are what is wrong with a workload, so far.
+type mistakes []error
 
-func (v *faults) need(ok bool, format string, args ...any) {
+func (v *mistakes) need(ok bool, format string, args ...any) {
 	if !ok {
 		*v = append(*v, fmt.Errorf(format, args...))
 	}
 }
 
-func (v *faults) size(s *Size, p *Payments) {
+func (v *mistakes) size(s *Size, p *Payments) {
 	v.need(s.Shards >= 1, "size.shards is %d: it must be at least 1", s.Shards)
 	v.need(s.Replicas == 1 || s.Replicas == 3 || s.Replicas == 5, "size.replicas is %d: it must be 1, 3 or 5", s.Replicas)
 	v.need(s.Members >= 1 && s.Members <= s.Accounts, "size.members is %d: it must be from 1 to size.accounts", s.Members)
@@ -66,7 +67,7 @@ func (v *faults) size(s *Size, p *Payments) {
 		"size.gateways is %d: each of the %d members needs one, unless payments.by_gateway is 0", s.Gateways, s.Members)
 }
 
-func (v *faults) payments(p *Payments) {
+func (v *mistakes) payments(p *Payments) {
 	v.rate("payments.rate", p.Rate)
 	v.need(p.Arrivals == Poisson || p.Arrivals == Even, "payments.arrivals is %q: it must be %s or %s", p.Arrivals, Poisson, Even)
 	v.share("payments.by_gateway", p.ByGateway)
@@ -79,7 +80,7 @@ func (v *faults) payments(p *Payments) {
 	v.need(p.MerchantSkew >= 0, "payments.merchant_skew is %v: it must be 0 (uniform) or more", p.MerchantSkew)
 }
 
-func (v *faults) voters(voters *Voters) {
+func (v *mistakes) voters(voters *Voters) {
 	sum := 0.0
 	for i, share := range voters.Shares {
 		v.share(fmt.Sprintf("voters.shares[%d]", i), share)
@@ -92,16 +93,16 @@ func (v *faults) voters(voters *Voters) {
 	v.need(voters.Timeout >= time.Millisecond, "voters.timeout is %v: give a time such as 10s", voters.Timeout)
 }
 
-func (v *faults) share(name string, share float64) {
+func (v *mistakes) share(name string, share float64) {
 	v.need(share >= 0 && share <= 1, "%s is %v: a share is from 0 to 1, so write 10%% as 0.1", name, share)
 }
 
-func (v *faults) lognormal(name string, l Lognormal) {
+func (v *mistakes) lognormal(name string, l Lognormal) {
 	v.need(l.Median >= 0 && l.Sigma >= 0, "%s: median and sigma cannot be negative", name)
 	v.need(l.Max >= l.Median || l.Max == 0 && l.Sigma == 0, "%s.max is %v: it must be at least the median, %v", name, l.Max, l.Median)
 }
 
-func (v *faults) rate(name string, r Rate) {
+func (v *mistakes) rate(name string, r Rate) {
 	for i, p := range r {
 		v.need(p.PerSecond >= 0 && p.PerSecond <= 1e8, "%s is %v: it must be from 0 to 100 million a second", name, p.PerSecond)
 		v.need(i == 0 || p.At >= r[i-1].At, "%s has a point at %v after a later one: put them in order", name, p.At)
