@@ -24,6 +24,7 @@ One file for each: the problem, what was tried with its numbers, what was chosen
 | [Storage](storage.md) | Segment files for the log; accounts in sheets | Pebble for the log; a row for each account |
 | [The terminals' transport](terminal-transport.md) | Plain frames beside gRPC | gRPC alone |
 | [Handshakes](handshakes.md) | Keys that are cheap to connect with | |
+| [Standbys](standby.md) | An idle second connection, whose server says when to move | Keepalives; pings; listening twice |
 | [Handoffs](handoffs.md) | Releases skip the pace while a queue moves | |
 | [Overload](overload.md) | A window for each shard at each door | A fixed limit |
 | [300,000 deadlines at once](pile-up.md) | Slices, and a thread beside Pebble's | |

@@ -69,9 +69,9 @@ pings. What is not a request or an answer is TCP's own: acknowledgements, and th
 `keepalive: 10m` the first workload fell from 22,900 segments a second to 19,200, and the servers' CPU did not change.
 
 The default stays at 5 s. It lets a voter that only listens notice a server without power in 8 s, within the 10 s that
-it has to vote. A fleet that values packets more can raise `KeepAlive`.
+it has to vote. A fleet that values packets more can raise `KeepAlive`. [Standbys](standby.md) later made it 30 s.
 
 ## Not done
 
 About 4 KB of each connection is the terminal's parsed certificate, which `crypto/tls` keeps. Dropping it means changing
-what that package says must not be changed.
+what that package says must not be changed. [Standbys](standby.md) later made that worth doing.
