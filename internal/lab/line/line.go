@@ -230,8 +230,10 @@ func (l *Line) search(ctx context.Context, stay bool) error {
 		if doors := len(l.config.Doors); doors > 1 && (failures > 0 || !stay) {
 			door = (door + 1 + rand.N(doors-1)) % doors
 		}
+		done := awaitRoom(ctx)
 		attempt, cancel := context.WithTimeout(ctx, limit)
 		err := l.connect(attempt, door)
+		done()
 		if attempt.Err() != nil {
 			// Perhaps the server is frozen, or perhaps every server is busy with handshakes.
 			limit = min(limit*3/2, maxConnectTime)

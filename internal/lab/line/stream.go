@@ -37,36 +37,6 @@ type secured struct {
 func (s secured) close()                       { s.tcp.Close() }
 func (s secured) keepAlive(idle time.Duration) { s.tcp.SetKeepAlivePeriod(idle) }
 
-// A real terminal has a processor of its own. Thousands of lines share one, and
-// the handshakes of some must not make the others' answers seem late.
-var handshakes = socket.NewTurns(2)
-
-// takingTurns lies under TLS.
-type takingTurns struct {
-	*socket.Queue
-	turn *socket.Turn // nil after the handshake
-}
-
-func (c *takingTurns) handshake(ctx context.Context, secure *tls.Conn) error {
-	c.turn.Take()
-	defer func() {
-		c.turn.Give()
-		c.turn = nil
-	}()
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	return secure.HandshakeContext(ctx)
-}
-
-func (c *takingTurns) Read(b []byte) (int, error) {
-	if c.turn != nil {
-		c.turn.Give()
-		defer c.turn.Take()
-	}
-	return c.Queue.Read(b)
-}
-
 // dialStream uses frames if the server offers them, unless told to use gRPC.
 func dialStream(ctx context.Context, address string, config *Config) (stream, error) {
 	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: config.KeepAlive, Interval: time.Second, Count: 3}}
@@ -79,9 +49,8 @@ func dialStream(ctx context.Context, address string, config *Config) (stream, er
 	if settings.NextProtos = []string{frame.Protocol, "h2"}; config.GRPC {
 		settings.NextProtos = []string{"h2"}
 	}
-	under := &takingTurns{Queue: socket.NewQueue(socket.Wrap(tcp.(*net.TCPConn))), turn: &socket.Turn{Of: handshakes}}
-	secure := tls.Client(under, settings)
-	if err := under.handshake(ctx, secure); err != nil {
+	secure := tls.Client(socket.NewQueue(socket.Wrap(tcp.(*net.TCPConn))), settings)
+	if err := secure.HandshakeContext(ctx); err != nil {
 		tcp.Close()
 		return nil, err
 	}
