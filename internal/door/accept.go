@@ -109,7 +109,7 @@ func newHandshakes() *handshakes {
 	return &handshakes{turns: socket.NewTurns(handshakeThreads())}
 }
 
-func handshakeThreads() int { return max(1, runtime.GOMAXPROCS(0)/8) }
+func handshakeThreads() int { return max(1, runtime.GOMAXPROCS(0)/2) }
 
 // begin reports whether there is room for s.
 func (h *handshakes) begin(s *metered, now time.Duration) bool {
