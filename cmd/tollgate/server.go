@@ -54,7 +54,6 @@ Ctrl-C it hands its leadership and its terminals to others before it stops.`,
 	}
 	bundleFlags(cmd, &o)
 	cmd.Flags().StringVar(&o.Witness, "witness", "", "a memory-backed folder (default: the cluster file's, or /dev/shm)")
-	cmd.Flags().BoolVar(&o.Crowded, "crowded", false, "the machine has more servers than cores: use a second thread only when one is not enough")
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	cmd.Flags().BoolVar(&asJSON, "log-json", false, "write the log as JSON lines")
 	return cmd

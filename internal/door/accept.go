@@ -80,8 +80,7 @@ func (d *Door) greet(s *metered) {
 	d.makeRoom()
 	switch state.NegotiatedProtocol {
 	case frame.Protocol:
-		s.queue = socket.NewQueue(s.Conn.(*socket.Conn))
-		go d.serveFrames(c) // a new goroutine, without the stack that the handshake needed
+		d.serveFrames(c)
 	case "h2":
 		d.grpcConns.give(c)
 	default:
@@ -152,6 +151,10 @@ type metered struct {
 	caller  *caller       // nil during the handshake
 	queue   *socket.Queue // takes the writes, if the connection carries frames
 	drained bool          // the last read took all that there was
+	debt    time.Duration // for the last read
+	// A connection that carries frames is read by this task, unless it is resting.
+	task    *socket.Task
+	resting atomic.Bool
 
 	handshake *list.Element
 	accepted  time.Duration
@@ -163,17 +166,39 @@ func (s *metered) Read(b []byte) (int, error) {
 	if s.caller == nil {
 		return s.readHandshake(b)
 	}
-	if s.queue != nil && s.queue.Backlog() > maxBacklog {
-		s.queue.Wait() // TLS answers some records by itself, which no outbox bounds
-	}
+	pause := s.debt
 	if s.drained {
-		time.Sleep(s.caller.readPause(s.door.now()))
+		pause += s.caller.readPause(s.door.now())
+	}
+	s.debt, s.drained = 0, false
+	switch {
+	case s.queue == nil:
+		time.Sleep(pause)
+	case s.resting.Load():
+		return 0, socket.ErrDry
+	case pause > 0 || s.queue.Backlog() > maxBacklog: // TLS answers some records by itself, which no outbox bounds
+		s.rest(func() {
+			time.Sleep(pause)
+			s.queue.Wait()
+		})
+		return 0, socket.ErrDry
 	}
 	n, err := s.Conn.Read(b)
-	s.drained = n < len(b)
-	// This slows every kind of flood, also those that never amount to a request.
-	time.Sleep(s.caller.chargeRead(n, s.door.now()))
+	if n > 0 { // This slows every kind of flood, also those that never amount to a request.
+		s.debt, s.drained = s.caller.chargeRead(n, s.door.now()), n < len(b)
+	}
 	return n, err
+}
+
+// rest stops the poller from reading until wait has returned.
+func (s *metered) rest(wait func()) {
+	task := s.task
+	s.resting.Store(true)
+	go func() {
+		wait()
+		s.resting.Store(false)
+		task.Wake()
+	}()
 }
 
 func (s *metered) readHandshake(b []byte) (int, error) {

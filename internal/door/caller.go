@@ -74,7 +74,7 @@ func (b *bucket) try(n, perSecond int, now time.Duration) time.Duration {
 	return debt
 }
 
-// chargeRead returns how long a connection must wait before it acts on what it has read.
+// chargeRead returns how long a connection must wait before it reads again.
 func (c *caller) chargeRead(bytes int, now time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/frame"
+	"github.com/tollgate-clearing/tollgate/internal/socket"
 )
 
 const (
@@ -35,10 +36,12 @@ type Config struct {
 	// Standbys are the servers at which this door's listeners may keep a standby.
 	Standbys []domain.ServerID
 	// Files is how many the process may open, or zero for any number.
-	Files   int
-	Limits  domain.Limits
-	Pace    time.Duration // between two batches to a busy session
-	TLS     *tls.Config
+	Files  int
+	Limits domain.Limits
+	Pace   time.Duration // between two batches to a busy session
+	TLS    *tls.Config
+	// Poller reads the connections that carry frames. It must run until Stop has returned.
+	Poller  *socket.Poller
 	Backend Backend
 	Log     *slog.Logger
 }
@@ -92,6 +95,7 @@ func New(config Config) *Door {
 	}
 	d.stopping, d.beginStop = context.WithCancel(context.Background())
 	d.sender = sender{pace: config.Pace, work: make(chan *outbox), stop: d.stopping.Done()}
+	d.sender.pacer = d.Poller.Chore(d.sender.keepPace)
 	d.grpc, d.http = d.newGRPC(), d.newHTTP()
 	return d
 }

@@ -3,6 +3,7 @@ package door
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"time"
 
@@ -129,7 +130,18 @@ func (d *Door) servePlain(m method) grpc.StreamHandler {
 }
 
 func (d *Door) serveStream(_ any, stream grpc.ServerStream) error {
-	return asStatus(d.serveSession(connOf(stream.Context()), &grpcCarrier{ServerStream: stream}))
+	s := d.newSession(connOf(stream.Context()), &grpcCarrier{ServerStream: stream})
+	defer s.end()
+	for {
+		pause, err := s.step()
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return asStatus(err)
+		}
+		sleep(stream.Context(), pause)
+		s.out.awaitRoom()
+	}
 }
 
 // A grpcCarrier's send waits for room in the stream's window, so any may block.

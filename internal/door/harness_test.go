@@ -21,6 +21,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/frame"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
+	"github.com/tollgate-clearing/tollgate/internal/socket"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -151,7 +152,15 @@ func newRig(t testing.TB, change ...func(*Config)) *rig {
 	for _, f := range change {
 		f(&config)
 	}
+	config.Poller = must(socket.NewPoller(config.Pace / 4))
 	r.door = New(config)
+	var polling sync.WaitGroup
+	ctx, stop := context.WithCancel(context.Background())
+	polling.Go(func() { config.Poller.Run(ctx, r.door.Hold, r.door.Release) })
+	t.Cleanup(func() {
+		stop()
+		polling.Wait()
+	})
 	served := make(chan error)
 	go func() { served <- r.door.Serve(l) }()
 	t.Cleanup(func() {
@@ -203,8 +212,8 @@ func (r *rig) dialFrames(who identity.Identity) *framesClient {
 	config := must(r.authority.Issue(who)).ClientTLS()
 	config.NextProtos = []string{frame.Protocol}
 	c := must(tls.Dial("tcp", r.address, config))
-	socket := c.NetConn()
-	r.Cleanup(func() { socket.Close() })
+	raw := c.NetConn()
+	r.Cleanup(func() { raw.Close() })
 	return &framesClient{c, frame.Reader{From: c, Limit: frame.MaxSize}}
 }
 

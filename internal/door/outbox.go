@@ -130,6 +130,12 @@ func (o *outbox) notify(p *domain.Payment) bool {
 	return room
 }
 
+func (o *outbox) full() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.unsent > maxUnsent && !o.closed
+}
+
 // awaitRoom makes a terminal that does not read wait to be read.
 func (o *outbox) awaitRoom() {
 	o.mu.Lock()

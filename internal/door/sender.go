@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/socket"
 )
 
 const (
@@ -17,13 +19,14 @@ const (
 // A sender decides when, and on which goroutine, each outbox is written. An
 // outbox is in each list at most once, so the sessions bound them.
 type sender struct {
-	pace time.Duration
+	pace  time.Duration
+	pacer *socket.Task
 
 	mu       sync.Mutex // taken after any outbox's
 	holders  int
 	gathered []*outbox // until the next Release
 	booked   []*outbox // until the pacer comes
-	pacing   bool
+	pacerAt  time.Time
 
 	// Writers are for outboxes that may block. One that a terminal blocks holds
 	// up nobody else: another is started.
@@ -73,32 +76,33 @@ func (s *sender) writeAndUnlock() {
 	clear(w.outboxes)
 }
 
+// book has the pacer write an outbox, one pace after it last came.
 func (s *sender) book(o *outbox) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.booked = append(s.booked, o); !s.pacing {
-		s.pacing = true
-		go s.keepPace()
+	if s.booked = append(s.booked, o); len(s.booked) == 1 {
+		s.pacer.Wake()
 	}
 }
 
-// keepPace serves all busy sessions with one wake-up, for as long as there are any.
+// keepPace serves all busy sessions together, in a pass that the poller makes anyway.
 func (s *sender) keepPace() {
+	s.mu.Lock()
+	if time.Now().Before(s.pacerAt) {
+		s.mu.Unlock()
+		s.pacer.Wake()
+		return
+	}
 	w := scratches.Get().(*scratch)
 	defer scratches.Put(w)
-	for more := true; more; clear(w.outboxes) {
-		time.Sleep(s.pace)
-		s.mu.Lock()
-		w.outboxes, s.booked = s.booked, w.outboxes[:0]
-		more = len(w.outboxes) > 0
-		s.pacing = more
-		s.mu.Unlock()
-		for _, o := range w.outboxes {
-			if o.keepBooking() {
-				s.write(o, w)
-			}
+	w.outboxes, s.booked, s.pacerAt = s.booked, w.outboxes[:0], time.Now().Add(s.pace)
+	s.mu.Unlock()
+	for _, o := range w.outboxes {
+		if o.keepBooking() {
+			s.write(o, w)
 		}
 	}
+	clear(w.outboxes)
 }
 
 // write sends one batch here and now if it can, since waking a writer costs more

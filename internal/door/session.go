@@ -2,7 +2,6 @@ package door
 
 import (
 	"context"
-	"io"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
@@ -13,7 +12,8 @@ const maxBatch = 1024
 
 // A carrier moves a session's batches: as gRPC messages, or as frames.
 type carrier interface {
-	// receive waits for a batch, and returns the problem, if decode finds one.
+	// receive returns the problem, if decode finds one in the next batch. Until
+	// there is a batch it waits, or returns socket.ErrDry.
 	receive(decode func([]byte) *domain.Problem) error
 	send(*encoder) error
 	// mayBlock reports whether send or catchUp may now wait for the terminal.
@@ -24,7 +24,7 @@ type carrier interface {
 	Context() context.Context
 }
 
-// A session is one Connect stream. Its only goroutine of its own is the one that reads.
+// A session is one Connect stream. It has no goroutine of its own: its carrier calls step.
 type session struct {
 	door       *Door
 	conn       *conn
@@ -32,51 +32,68 @@ type session struct {
 	decode     func([]byte) *domain.Problem // into batch
 	batch      batch                        // the one being taken
 	out        outbox
+	begun      bool
 	standbyFor domain.ServerID // or zero; only the reader uses it
 }
 
-// serveSession returns a *domain.Problem if the terminal should be told why its stream ends.
-func (d *Door) serveSession(conn *conn, carrier carrier) error {
+func (d *Door) newSession(conn *conn, carrier carrier) *session {
 	s := &session{door: d, conn: conn, carrier: carrier}
 	s.out.init(s)
 	s.decode = func(data []byte) (p *domain.Problem) {
 		s.batch, p = d.batchIn(s.conn.caller().id, data)
 		return p
 	}
+	return s
+}
+
+// step receives a batch and acts on it. It blocks only if the carrier does. The
+// next step must wait for the pause, and for room in the outbox. The error is a
+// *domain.Problem if the terminal should be told why its stream ends.
+func (s *session) step() (pause time.Duration, _ error) {
 	if err := s.receive(); err != nil {
-		return ignoreEOF(err)
+		return 0, err
 	}
-	if s.batch.hello == nil {
+	if !s.begun {
+		if p := s.begin(s.batch.hello); p != nil {
+			return 0, p
+		}
+	}
+	if s.batch.hello.GetListen() && s.door.standDown(s) {
+		s.door.listen(s)
+	}
+	return s.take(), nil
+}
+
+func (s *session) begin(hello *pb.Hello) *domain.Problem {
+	d := s.door
+	if hello == nil {
 		return domain.Refuse(domain.Malformed, "the first batch has no hello: begin every stream with one")
 	}
-	if p := d.checkStandby(s.batch.hello); p != nil {
+	if p := d.checkStandby(hello); p != nil {
 		return p
 	}
-
-	welcome := d.welcome(conn.caller().id)
+	s.begun = true
+	welcome := d.welcome(s.conn.caller().id)
 	s.out.post(func(m *mail) {
 		m.welcome = welcome
 		m.leave = d.Leaving()
 	})
-	d.join(s, s.batch.hello.Listen)
-	defer d.part(s)
-	d.standBy(s, domain.ServerID(s.batch.hello.StandbyFor))
+	d.join(s, hello.Listen)
+	d.standBy(s, domain.ServerID(hello.StandbyFor))
 	if d.Leaving() { // it may have begun to, just before the session joined
 		s.out.post(func(m *mail) { m.leave = true })
 	}
+	return nil
+}
 
-	var err error
-	for ; err == nil; err = s.receive() {
-		if s.batch.hello.GetListen() && d.standDown(s) {
-			d.listen(s)
-		}
-		s.take()
-		s.out.awaitRoom()
+// end follows the last step, and waits until what was taken is answered.
+func (s *session) end() {
+	if s.begun {
+		s.door.standDown(s)
+		s.door.stopListening(s)
+		s.out.close()
+		s.door.part(s)
 	}
-	d.standDown(s)
-	d.stopListening(s)
-	s.out.close()
-	return ignoreEOF(err)
 }
 
 func (d *Door) welcome(id domain.TerminalID) *pb.Welcome {
@@ -88,13 +105,6 @@ func (d *Door) welcome(id domain.TerminalID) *pb.Welcome {
 		w.Standbys = append(w.Standbys, uint32(server))
 	}
 	return w
-}
-
-func ignoreEOF(err error) error {
-	if err == io.EOF {
-		return nil
-	}
-	return err
 }
 
 func (s *session) receive() error {
@@ -116,14 +126,13 @@ func (d *Door) checkRevoked(c *caller) *domain.Problem {
 }
 
 // take submits a batch's requests.
-func (s *session) take() {
+func (s *session) take() (pause time.Duration) {
 	d, c, now := s.door, s.conn.caller(), s.door.now()
 	if len(s.batch.asks) == 0 {
 		if s.batch.hello == nil {
 			s.out.post(func(*mail) {})
 		}
-		sleep(s.carrier.Context(), c.chargePing(now))
-		return
+		return c.chargePing(now)
 	}
 
 	s.out.expect(len(s.batch.asks))
@@ -143,6 +152,7 @@ func (s *session) take() {
 	}
 	d.Release()
 	if refused > 0 {
-		sleep(s.carrier.Context(), c.chargeRefusals(refused, retryAfter, now))
+		return c.chargeRefusals(refused, retryAfter, now)
 	}
+	return 0
 }

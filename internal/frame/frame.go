@@ -54,37 +54,47 @@ type Reader struct {
 	Limit int
 
 	header [HeaderSize]byte
-	buffer *[]byte
+	got    int     // bytes of the header
+	buffer *[]byte // the frame that is being read, or was last returned
 }
 
 // Next returns the next frame. The message is good until the next call. The
-// error is io.EOF only if the source ended between frames.
+// error is io.EOF only if the source ended between frames. After a timeout the
+// next call goes on with the same frame.
 func (r *Reader) Next() (Kind, []byte, error) {
-	if r.buffer != nil && cap(*r.buffer) <= maxPooled {
-		buffers.Put(r.buffer)
+	if r.got == 0 && r.buffer != nil {
+		if cap(*r.buffer) <= maxPooled {
+			buffers.Put(r.buffer)
+		}
+		r.buffer = nil
 	}
-	r.buffer = nil
-	if _, err := io.ReadFull(r.From, r.header[:]); err != nil {
-		return 0, nil, err
+	n, err := io.ReadFull(r.From, r.header[r.got:])
+	if r.got += n; err != nil {
+		return 0, nil, r.cutShort(err)
 	}
 	size := int(binary.BigEndian.Uint32(r.header[:]) & MaxSize)
 	if size > r.Limit {
 		return 0, nil, TooLarge{size, r.Limit}
 	}
-	r.buffer = buffers.Get().(*[]byte)
-	b := (*r.buffer)[:0]
+	if r.buffer == nil {
+		r.buffer = buffers.Get().(*[]byte)
+		*r.buffer = (*r.buffer)[:0]
+	}
 	// The buffer grows as bytes come, so a header alone reserves nothing.
-	for len(b) < size {
+	for b := *r.buffer; len(b) < size; b = *r.buffer {
 		b = slices.Grow(b, min(size-len(b), max(len(b), minGrowth)))
 		n, err := io.ReadFull(r.From, b[len(b):min(cap(b), size)])
-		if err == io.EOF {
-			err = io.ErrUnexpectedEOF
+		if *r.buffer = b[:len(b)+n]; err != nil {
+			return 0, nil, r.cutShort(err)
 		}
-		if err != nil {
-			return 0, nil, err
-		}
-		b = b[:len(b)+n]
 	}
-	*r.buffer = b
-	return Kind(r.header[0]), b, nil
+	r.got = 0
+	return Kind(r.header[0]), *r.buffer, nil
+}
+
+func (r *Reader) cutShort(err error) error {
+	if err == io.EOF && r.got > 0 {
+		return io.ErrUnexpectedEOF
+	}
+	return err
 }

@@ -3,6 +3,8 @@ package frame
 import (
 	"bytes"
 	"io"
+	"os"
+	"slices"
 	"testing"
 	"testing/iotest"
 )
@@ -39,4 +41,34 @@ type watched struct {
 func (w *watched) Read(b []byte) (int, error) {
 	w.largest = max(w.largest, cap(b))
 	return w.Reader.Read(b)
+}
+
+// halting gives one byte at a time, with a timeout before each.
+type halting struct {
+	from   io.Reader
+	halted bool
+}
+
+func (h *halting) Read(b []byte) (int, error) {
+	if h.halted = !h.halted; h.halted {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return h.from.Read(b[:1])
+}
+
+func TestAFrameGoesOnAfterATimeout(t *testing.T) {
+	r := Reader{From: &halting{from: bytes.NewReader(Append(Append(Append(nil, Batch, []byte("one")), Batch, nil), Batch, []byte("three")))}, Limit: 9}
+	var got []string
+	for {
+		if _, message, err := r.Next(); err == nil {
+			got = append(got, string(message))
+		} else if err == io.EOF {
+			break
+		} else if err != os.ErrDeadlineExceeded {
+			t.Fatal(err)
+		}
+	}
+	if !slices.Equal(got, []string{"one", "", "three"}) {
+		t.Errorf("read %q", got)
+	}
 }

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -10,6 +9,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,9 +40,10 @@ type TransportConfig struct {
 	AcceptTLS *tls.Config
 	DialTLS   func(domain.ServerID) *tls.Config
 	Identify  func(tls.ConnectionState) (domain.ServerID, error)
-	// Hold and Release, if set, are called around each run of packets that arrived together.
-	Hold, Release func()
-	Log           *slog.Logger
+	// Poller reads the connections. Those to Mates, the shard's other replicas, do not wait for its beat.
+	Poller *socket.Poller
+	Mates  []domain.ServerID
+	Log    *slog.Logger
 }
 
 // A Transport is a Wire of framed TLS connections. Two servers share one
@@ -49,15 +51,23 @@ type TransportConfig struct {
 type Transport struct {
 	TransportConfig
 	receive func(via domain.ServerID, packet []byte) error
+	running atomic.Bool            // and receive is set
 	conns   []atomic.Pointer[conn] // by server - 1
 	own     chan []byte            // packets to this server itself
+	readOwn *socket.Task
 
 	BytesSent, PacketsSent atomic.Int64
 }
 
 // NewTransport returns a transport that drops every packet until it runs.
 func NewTransport(cfg TransportConfig) *Transport {
-	return &Transport{TransportConfig: cfg, conns: make([]atomic.Pointer[conn], cfg.Servers), own: make(chan []byte, 4096)}
+	t := &Transport{TransportConfig: cfg, conns: make([]atomic.Pointer[conn], cfg.Servers), own: make(chan []byte, 4096)}
+	t.readOwn = t.Poller.Chore(func() {
+		for range len(t.own) {
+			t.report(context.Background(), "itself", t.receive(t.Self, <-t.own))
+		}
+	})
+	return t
 }
 
 // Write implements Wire.
@@ -75,7 +85,9 @@ func (t *Transport) Write(to domain.ServerID, head, body []byte) {
 
 // Flush implements Wire.
 func (t *Transport) Flush(to domain.ServerID) {
-	if c := t.conns[to-1].Load(); c != nil {
+	if to == t.Self && t.running.Load() {
+		t.readOwn.Wake()
+	} else if c := t.conns[to-1].Load(); c != nil {
 		c.flush()
 		t.PacketsSent.Add(1)
 	}
@@ -84,6 +96,7 @@ func (t *Transport) Flush(to domain.ServerID) {
 // Run keeps connections to all servers and passes their packets to receive, until ctx ends.
 func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func(domain.ServerID, []byte) error) {
 	t.receive = receive
+	t.running.Store(true)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer listener.Close()
@@ -99,14 +112,7 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func
 			}
 		}
 	})
-	for {
-		select {
-		case packet := <-t.own:
-			t.report(ctx, "itself", t.receiveRun(t.Self, packet, nil))
-		case <-ctx.Done():
-			return
-		}
-	}
+	<-ctx.Done()
 }
 
 func (t *Transport) keepDialling(ctx context.Context, id domain.ServerID) {
@@ -143,9 +149,9 @@ func sleep(ctx context.Context, d time.Duration) {
 
 // serve runs a connection until it fails. dialled is 0 if it was accepted.
 func (t *Transport) serve(ctx context.Context, raw net.Conn, dialled domain.ServerID) error {
-	defer raw.Close()
-	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	c := &conn{Queue: socket.NewQueue(socket.Wrap(raw.(*net.TCPConn)))}
+	defer c.Close()
+	defer context.AfterFunc(ctx, func() { c.Close() })()
 	c.secure = tls.Server(c, t.AcceptTLS)
 	if dialled != 0 {
 		c.secure = tls.Client(c, t.DialTLS(dialled))
@@ -161,7 +167,7 @@ func (t *Transport) serve(ctx context.Context, raw net.Conn, dialled domain.Serv
 		old.Close()
 	}
 	defer t.conns[id-1].CompareAndSwap(c, nil)
-	return t.keepReading(id, c.secure)
+	return t.keepReading(id, c)
 }
 
 func (t *Transport) greet(secure *tls.Conn) (domain.ServerID, error) {
@@ -184,54 +190,74 @@ func (t *Transport) greet(secure *tls.Conn) (domain.ServerID, error) {
 	return id, nil
 }
 
-func (t *Transport) keepReading(from domain.ServerID, secure *tls.Conn) error {
-	in := bufio.NewReaderSize(secure, 16<<10)
-	var extended time.Time
-	for {
-		if now := time.Now(); now.Sub(extended) > deadAfter/4 {
-			extended = now
-			secure.SetReadDeadline(now.Add(deadAfter))
+// keepReading has the poller read a connection, and returns when that fails or falls silent.
+func (t *Transport) keepReading(from domain.ServerID, c *conn) error {
+	var heard atomic.Bool
+	in, failed, rank := packets{from: c.secure}, make(chan error, 1), socket.Trusted
+	if slices.Contains(t.Mates, from) {
+		rank = socket.Prompt
+	}
+	err := t.Poller.Watch(c.Conn, rank, func(*socket.Task) (finished bool) {
+		for {
+			packet, err := in.next()
+			if err == nil {
+				heard.Store(true)
+				err = t.receive(from, packet)
+			}
+			if err == socket.ErrDry {
+				return false
+			} else if err != nil {
+				failed <- err
+				return true
+			}
 		}
-		packet, err := readPacket(in)
-		if err == nil {
-			err = t.receiveRun(from, packet, in)
-		}
-		if err != nil {
-			return err
+	})
+	for quiet, ticks := 0, time.Tick(deadAfter/3); err == nil; {
+		select {
+		case err = <-failed:
+		case <-ticks:
+			if quiet++; heard.Swap(false) {
+				quiet = 0
+			} else if quiet == 3 {
+				err = os.ErrDeadlineExceeded
+			}
 		}
 	}
+	return err
 }
 
-// receiveRun passes on a packet, and those that have arrived whole behind it.
-func (t *Transport) receiveRun(from domain.ServerID, packet []byte, in *bufio.Reader) error {
-	if t.Hold != nil {
-		t.Hold()
-		defer t.Release()
-	}
-	for {
-		if err := t.receive(from, packet); err != nil || in == nil || in.Buffered() < 4 {
-			return err
-		}
-		if length, _ := in.Peek(4); int(binary.BigEndian.Uint32(length)) > in.Buffered()-4 {
-			return nil
-		}
-		packet, _ = readPacket(in)
-	}
+// packets reads a connection's packets, each after its length. It goes on where an error left off.
+type packets struct {
+	from   io.Reader
+	length [4]byte
+	packet []byte // nil until the length is whole
+	got    int    // bytes of the one or the other
 }
 
-func readPacket(in *bufio.Reader) ([]byte, error) {
-	length, err := in.Peek(4)
-	if err != nil {
+func (p *packets) next() (packet []byte, _ error) {
+	if p.packet == nil {
+		if err := p.fill(p.length[:]); err != nil {
+			return nil, err
+		}
+		n := binary.BigEndian.Uint32(p.length[:])
+		if n > maxPacket {
+			return nil, fmt.Errorf("a packet of %d bytes", n)
+		}
+		p.packet = make([]byte, n)
+	}
+	if err := p.fill(p.packet); err != nil {
 		return nil, err
 	}
-	n := binary.BigEndian.Uint32(length)
-	if n > maxPacket {
-		return nil, fmt.Errorf("a packet of %d bytes", n)
+	packet, p.packet = p.packet, nil
+	return packet, nil
+}
+
+func (p *packets) fill(b []byte) error {
+	n, err := io.ReadFull(p.from, b[p.got:])
+	if p.got += n; err == nil {
+		p.got = 0
 	}
-	in.Discard(4)
-	packet := make([]byte, n)
-	_, err = io.ReadFull(in, packet)
-	return packet, err
+	return err
 }
 
 // A conn writes packets from the goroutine that flushes them, and never makes it

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
+	"github.com/tollgate-clearing/tollgate/internal/socket"
 )
 
 // A pair is two servers' credentials and ports, and what their transports receive and log.
@@ -54,7 +55,8 @@ func (p *pair) Write(line []byte) (int, error) {
 
 func (p *pair) run(id domain.ServerID) *Transport {
 	keeper := p.keepers[id-1]
-	transport := NewTransport(TransportConfig{Self: id, Servers: 2, Log: slog.New(slog.NewTextHandler(p, nil)),
+	poller := must(socket.NewPoller(time.Millisecond))
+	transport := NewTransport(TransportConfig{Poller: poller, Self: id, Servers: 2, Log: slog.New(slog.NewTextHandler(p, nil)),
 		Address:   func(id domain.ServerID) string { return p.listeners[id-1].Addr().String() },
 		AcceptTLS: keeper.PeerTLS(), DialTLS: keeper.DialTLS,
 		Identify: func(state tls.ConnectionState) (domain.ServerID, error) {
@@ -62,6 +64,7 @@ func (p *pair) run(id domain.ServerID) *Transport {
 			return who.Server, err
 		}})
 	ctx, stop := context.WithCancel(context.Background())
+	go poller.Run(ctx, func() {}, func() {})
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
@@ -97,7 +100,7 @@ func TestTransportCarriesPacketsBothWays(t *testing.T) {
 	long := strings.Repeat("long", 1<<18)
 	p.await(p.packets, "1 says hello", func() { one.Write(2, []byte("hel"), []byte("lo")); one.Flush(2) })
 	p.await(p.packets, "2 says "+long, func() { two.Write(1, nil, []byte(long)); two.Flush(1) })
-	p.await(p.packets, "2 says self", func() { two.Write(2, nil, []byte("self")) })
+	p.await(p.packets, "2 says self", func() { two.Write(2, nil, []byte("self")); two.Flush(2) })
 }
 
 func TestAnotherProtocolVersionIsRefused(t *testing.T) {

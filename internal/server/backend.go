@@ -23,15 +23,8 @@ func (s *server) Arrive(t domain.TerminalID)                 { s.node.Router.Set
 func (s *server) Depart(t domain.TerminalID)                 { s.node.Router.SetPresent(t, false) }
 func (s *server) Revoked(t domain.TerminalID) bool           { return s.node.Revoked(t) }
 
-// Flush sends at once on a quiet path, and lets calls gather on a busy one.
-func (s *server) Flush() {
-	if s.node.Mesh.FlushPaced() && s.flushDue.CompareAndSwap(false, true) {
-		time.AfterFunc(s.node.Mesh.Gap, func() {
-			s.flushDue.Store(false)
-			s.Flush()
-		})
-	}
-}
+// Flush sends at the end of the poller's pass on a quiet path, and lets calls gather on a busy one.
+func (s *server) Flush() { s.flush.Wake() }
 
 func (s *server) leaders() (ids []uint32) {
 	for shard := range s.topology.Shards() {
@@ -52,7 +45,12 @@ func onReplica[T any](ctx context.Context, s *server, f func() T) (none T, _ err
 	result := make(chan T, 1)
 	stuck := domain.Refuse(domain.Unavailable, "server %d's replica is not responding: check its disk", s.self.ID)
 	select {
-	case s.errand <- func() { result <- f() }:
+	case s.errand <- func() {
+		if ctx.Err() == nil {
+			result <- f()
+		}
+	}:
+		s.bell.Ring()
 	case <-ctx.Done():
 		return none, stuck
 	}

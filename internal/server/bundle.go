@@ -24,9 +24,7 @@ type Options struct {
 	Bundle string
 	// Data and Witness override the cluster file's folders.
 	Data, Witness string
-	// Crowded means that the machine has more servers than cores.
-	Crowded bool
-	Log     *slog.Logger
+	Log           *slog.Logger
 }
 
 // A bundle is a server's settings.

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
@@ -28,6 +27,9 @@ const (
 	answeredWithin = 3 * time.Second
 	// stopWithin bounds each step of a graceful stop.
 	stopWithin = 3 * time.Second
+	// beatsPerPace is how often a busy server reads its connections, for each entry that it may log.
+	beatsPerPace = 4
+	maxErrands   = 64
 	// longPause is worth a line in the log.
 	longPause = 100 * time.Millisecond
 )
@@ -38,10 +40,11 @@ type server struct {
 	door      *door.Door
 	transport *peer.Transport
 
-	flushDue atomic.Bool
+	poller *socket.Poller // is the door's side
+	flush  *socket.Task
 
-	wake   chan struct{}
-	errand chan func() // to run on the replica's side
+	bell   *socket.Bell // wakes the replica's side
+	errand chan func()  // to run on the replica's side
 	failed chan error
 
 	readingCut sync.Mutex
@@ -60,7 +63,13 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	defer witness.Close()
-	s := &server{bundle: b, wake: make(chan struct{}, 1), errand: make(chan func()), failed: make(chan error, 1)}
+	s := &server{bundle: b, errand: make(chan func(), maxErrands), failed: make(chan error, 1)}
+	if s.bell, err = socket.NewBell(); err != nil {
+		return err
+	}
+	if s.poller, err = socket.NewPoller(s.current().Pace / beatsPerPace); err != nil {
+		return err
+	}
 	if err := s.assemble(witness); err != nil {
 		return err
 	}
@@ -73,9 +82,6 @@ func Run(ctx context.Context, o Options) error {
 	stopped := make(chan error, 1)
 	go func() { stopped <- s.runReplica(running) }()
 	go s.tickDoor(running)
-	if s.Crowded {
-		go rationThreads(running)
-	}
 	s.Log.Info("serving", "door", s.self.Door, "data", s.Data)
 
 	select {
@@ -91,7 +97,7 @@ func Run(ctx context.Context, o Options) error {
 
 func (s *server) assemble(witness *witnessFile) (err error) {
 	s.transport = peer.NewTransport(peer.TransportConfig{
-		Self: s.self.ID, Servers: s.topology.Servers(), Log: s.Log,
+		Self: s.self.ID, Servers: s.topology.Servers(), Log: s.Log, Poller: s.poller, Mates: s.topology.Replicas(s.self.Shard),
 		Address:   func(id domain.ServerID) string { return s.current().Server(id).Peer },
 		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS,
 		Identify: func(state tls.ConnectionState) (domain.ServerID, error) {
@@ -102,10 +108,12 @@ func (s *server) assemble(witness *witnessFile) (err error) {
 	limits := s.current().Limits
 	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, TLS: s.keeper.DoorTLS(),
 		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders,
-		Standbys: s.current().Standbys(s.self.ID), Files: socket.MaxFiles(), Backend: s, Log: s.Log})
-
-	// All the answers that arrive together for one terminal leave in one write.
-	s.transport.Hold, s.transport.Release = s.door.Hold, s.door.Release
+		Standbys: s.current().Standbys(s.self.ID), Files: socket.MaxFiles(), Poller: s.poller, Backend: s, Log: s.Log})
+	s.flush = s.poller.Chore(func() {
+		if s.node.Mesh.FlushPaced() {
+			s.flush.Wake()
+		}
+	})
 
 	disk := s.storeOptions()
 	disk.Failed = s.fail
@@ -113,12 +121,7 @@ func (s *server) assemble(witness *witnessFile) (err error) {
 		Pace: s.current().Pace, SharePackets: s.current().SharePackets,
 		Store: disk, Witness: witness, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries,
-		Wake: func() {
-			select {
-			case s.wake <- struct{}{}:
-			default:
-			}
-		}})
+		Wake: s.bell.Ring})
 	return err
 }
 
@@ -139,6 +142,7 @@ func (s *server) serve(ctx context.Context) error {
 		listeners[i] = l
 		context.AfterFunc(ctx, func() { l.Close() })
 	}
+	go s.poller.Run(ctx, s.door.Hold, s.door.Release)
 	go s.transport.Run(ctx, listeners[0], s.node.Receive)
 	go s.door.Serve(listeners[1])
 	go monitor.Serve(ctx, listeners[2], s, s.keeper)
@@ -146,26 +150,22 @@ func (s *server) serve(ctx context.Context) error {
 }
 
 func (s *server) runReplica(ctx context.Context) error {
-	timer := time.NewTimer(0)
-	for {
+	defer s.bell.Close()
+	for ctx.Err() == nil {
 		began := time.Now()
 		wait, err := s.node.Work()
 		if err != nil {
 			return err
 		}
 		s.notePause("replica", time.Since(began))
-		timer.Reset(wait)
-		select {
-		case <-s.wake:
-		case <-timer.C:
-		case errand := <-s.errand:
-			if err := s.node.Guard(errand); err != nil {
+		s.bell.Wait(wait)
+		for range len(s.errand) {
+			if err := s.node.Guard(<-s.errand); err != nil {
 				return err
 			}
-		case <-ctx.Done():
-			return nil
 		}
 	}
+	return nil
 }
 
 func (s *server) tickDoor(ctx context.Context) {

@@ -16,10 +16,7 @@ type Process struct {
 }
 
 // Spawn starts the command as a Process.
-func Spawn(cmd *exec.Cmd) (*Process, error) { return spawn(cmd, 0) }
-
-// spawn lets the child's timers fire up to slack late, if that is not zero.
-func spawn(cmd *exec.Cmd, slack time.Duration) (*Process, error) {
+func Spawn(cmd *exec.Cmd) (*Process, error) {
 	p := &Process{cmd: cmd, exited: make(chan struct{})}
 	cmd.SysProcAttr = childAttributes()
 	started := make(chan error)
@@ -27,9 +24,7 @@ func spawn(cmd *exec.Cmd, slack time.Duration) (*Process, error) {
 		// Linux kills the child when the thread that started it ends, so keep that thread.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		setTimerSlack(slack) // which the child inherits
 		err := cmd.Start()
-		setTimerSlack(0)
 		started <- err
 		if err == nil {
 			p.err = cmd.Wait()

@@ -4,11 +4,8 @@ package local
 
 import (
 	"syscall"
-	"time"
 )
 
 // Only Linux can tie a child's life to its parent's. Elsewhere children stay in
 // the parent's process group, so that Ctrl-C and a closed terminal reach them.
 func childAttributes() *syscall.SysProcAttr { return nil }
-
-func setTimerSlack(time.Duration) {}

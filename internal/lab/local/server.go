@@ -104,16 +104,11 @@ func (c *Cluster) spawn(id domain.ServerID) (*Process, error) {
 	// Go would give each server threads for the whole machine, and they would spin against each other.
 	cores := runtime.GOMAXPROCS(0)
 	threads := max(2, min(cores, 2*cores/len(c.servers)))
-	var slack time.Duration
-	crowded := len(c.servers) > cores
-	if crowded { // journal/wake-ups.md has the figures
-		threads, slack = min(3, cores), time.Millisecond
-	}
 
-	cmd := exec.Command(c.Binary, "server", "--bundle", c.Bundle(id), "--witness", c.witness(id), fmt.Sprint("--crowded=", crowded))
+	cmd := exec.Command(c.Binary, "server", "--bundle", c.Bundle(id), "--witness", c.witness(id))
 	cmd.Env = slices.Concat(os.Environ(), []string{fmt.Sprint("GOMAXPROCS=", threads)}, c.options.Env)
 	cmd.Stdout, cmd.Stderr = log, log
-	process, err := spawn(cmd, slack)
+	process, err := Spawn(cmd)
 	if err == nil {
 		go c.supervise(id, process)
 	}
