@@ -33,6 +33,7 @@ The 10 s after a third of the servers are lost. One run each.
 |---|---|---|
 | 48 machines, `peak.yaml` at full size, a site cut off | p99.9 13.3 s; 332 failed (1859739) | p99.9 964 ms in the second of the cut, and 3.7 s in the next; none failed (1ef89cc) |
 | `drill lost-site --full`: 60,000 terminals, 10,000/s, a site frozen, on a busy machine (64f9927) | 3,817 of 97,052 failed | p99.9 1,210 ms; none of 98,468 failed |
+| The same again (134e289) | 3,887 of 97,549 failed | p99.9 1,033 ms; none of 98,534 failed, and none after the thaw |
 
 The 3.7 s is about one payment in a thousand of that one second. Those sampled ended some 5 s after the cut, which is a lease's
 length, so they probably waited behind a liar's lease. That was not traced.
@@ -55,7 +56,7 @@ fall from 100,000 packets a second to 25,000.
 
 An idle connection kept 11.0 KB of heap and 4.3 KB of stack (`BenchmarkIdleConnection` in `internal/door`, at 50ffbb3). A third of
 that heap was the parsed certificate, which the door now lets go: 7.6 KB. Most of what remains is inside `crypto/tls`: two
-ciphers, and buffers that the handshake grew.
+ciphers, and buffers that the handshake grew. Since e518b03 a connection has no goroutine, and so no stack. The table is from before that.
 
 Standbys go to any server in another site. Leaders have memory to spare, but sending more there would put the whole burst
 of a take-over on the busiest servers.
@@ -68,7 +69,7 @@ the first write to such a connection drawing a reset. But each door had said `le
 off and sent nothing. A local freeze cannot show this, since the kernel goes on working.
 
 Now a leader invites at every place that it knows, which also removed its code for choosing among them. And a door that is cut off
-closes the streams that it has told to leave, so it comes back with none to report.
+closes the streams that it has told to leave, so it comes back with none to report. Unit tests cover both.
 
 ## What is left
 
