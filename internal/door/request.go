@@ -120,14 +120,16 @@ func (r *request) classify() {
 			}
 		}
 	case *call.Vote:
-		r.held, r.mayHaveWaited = k.Wait, k.Wait
+		r.held, r.mayHaveWaited, r.mayHaveJumped = k.Wait, k.Wait, true
+	case *call.Renew, *call.Release:
+		r.mayHaveJumped = true
 	case *call.Status:
 		r.rank, r.held, r.mayHaveWaited = shedPoll, k.Wait, k.Wait
 		if k.Wait {
 			r.rank = shedFirst
 		}
 	case *call.Await:
-		r.mayHaveWaited = k.Wait
+		r.mayHaveWaited, r.mayHaveJumped = k.Wait, true
 	case *call.Acquire:
 		r.rank = shedFirst
 	case *call.Statement, *call.Inspect:

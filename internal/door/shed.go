@@ -36,7 +36,9 @@ const (
 	// All windows together hold about this many requests at most.
 	doorCapacity = 1 << 19
 
-	wantedFor = 500 * time.Millisecond
+	// Room counts as wanted for wantedFor after a refusal, or until the queue is as short as spareQueue.
+	wantedFor  = 3 * time.Second
+	spareQueue = queueTarget / 4
 
 	retrySoon = 100 * time.Millisecond
 	retryLate = 3 * time.Second
@@ -102,6 +104,7 @@ type sample struct {
 	sent, answered time.Duration
 	ahead          int  // requests in flight when it was sent
 	mayHaveWaited  bool // for a voter or a lease; then it can show that there is no queue, but not that there is one
+	mayHaveJumped  bool // the queue, as what finishes earlier work does; then it is the other way round
 }
 
 func (s sample) delay() time.Duration { return s.answered - s.sent }
@@ -169,7 +172,7 @@ func (s *shedder) observe(shard domain.ShardID, latest sample) {
 	w, delay := &s.windows[shard], latest.delay()
 	w.base, w.answers = min(w.base, delay), w.answers+1
 	slow := delay > w.target()
-	if latest.sent < w.cutAt || slow && latest.mayHaveWaited {
+	if latest.sent < w.cutAt || slow && latest.mayHaveWaited || !slow && latest.mayHaveJumped {
 		return
 	}
 	if w.quick+w.slow == 0 {
@@ -210,6 +213,10 @@ func (w *window) endRound(last sample, most int) {
 	size, queued := w.size, w.slow > 3*w.quick
 	length := (last.answered - w.began).Seconds()
 	w.best = max(float64(w.answers)/length, w.best*math.Exp2(-length/bestHalfLife.Seconds()))
+	mean := w.total / time.Duration(w.quick+w.slow)
+	if mean-w.base < spareQueue && w.wantedUntil < w.began+wantedFor {
+		w.wantedUntil = 0
+	}
 	switch {
 	case queued && w.first.delay()-last.delay() > (last.answered-w.first.answered)/4:
 		// The queue is going by itself, as it does after an election.
@@ -226,7 +233,7 @@ func (w *window) endRound(last sample, most int) {
 		size, w.cutAt = min(max(enough, int(w.best*queueTarget.Seconds())), size), last.answered
 	case w.slow > w.quick:
 		// The evidence is mixed.
-	case w.total/time.Duration(w.quick+w.slow) < w.target()/2 || w.slow == 0 && w.shed == 0:
+	case mean < w.target()/2 || w.slow == 0 && w.shed == 0:
 		size += size / 2
 	default:
 		size += size / 16

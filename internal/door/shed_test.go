@@ -250,3 +250,22 @@ func TestDefiantCallerGetsOnlyRoomThatNobodyElseWants(t *testing.T) {
 		t.Error("a defiant caller was refused room that nobody else wanted")
 	}
 }
+
+// A leader takes votes first, so they are quick however long proposals wait.
+func TestQuickVotesDoNotHideAQueueOfProposals(t *testing.T) {
+	d := &Door{Config: Config{Topology: topology}, shedder: newShedder(topology.Shards())}
+	id := paymentID(alice, 1)
+	d.shedder.windows[topology.ShardOfAccount(id.Anchor)].inFlight = 500
+	answer := func(k call.Request, now, delay time.Duration) {
+		r := &request{door: d, caller: &caller{id: alice.Terminal}, call: k, sample: sample{sent: now - delay, answered: now}}
+		r.classify()
+		r.measure(payment(id, domain.Committed))
+	}
+	for now := time.Second; now < 3*time.Second; now += 10 * time.Millisecond {
+		answer(&call.Vote{ID: id}, now, 10*time.Millisecond)
+		answer(&call.Pay{ID: id}, now, 500*time.Millisecond)
+	}
+	if size := d.shedder.narrowest(); size >= restingWindow {
+		t.Errorf("the window is still %d", size)
+	}
+}
