@@ -48,7 +48,7 @@ func (r *run) startLoad(w *workload.Workload, stall time.Duration) {
 	l, plan := new(load), workload.NewPlan(w)
 	options := bench.Options{Workload: w, Cluster: r.cluster.Dir, Binary: r.Binary}
 	// A part has one thread. Faults bring handshakes and retries, so it carries less than in a benchmark.
-	options.Parts = sized(r, 1, 8)
+	options.Parts = cmp.Or(r.parts, sized(r, 1, 8))
 	options.Observe = func(t bench.Timed) { l.clean.add(t, plan, r.cluster.Topology) }
 	if !r.Untimed {
 		options.Check.Stall = stall

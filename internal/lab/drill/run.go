@@ -24,6 +24,7 @@ type run struct {
 
 	cluster *local.Cluster
 	load    *load
+	parts   int // of the load, if not the usual number
 	probe   *prober
 
 	mu       sync.Mutex

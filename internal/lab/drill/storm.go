@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"runtime"
 	"slices"
 	"time"
 
@@ -8,10 +9,11 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
 
-// storm gives each server one thread. Otherwise the generator, which shares the
+// storm gives each server one core. Otherwise the generator, which shares the
 // machine, could not offer three times what they can take.
 func storm(r *run) {
-	r.startCluster(local.Options{Shards: sized(r, 1, 2), Env: []string{"GOMAXPROCS=1"}})
+	r.startCluster(local.Options{Shards: sized(r, 1, 2), OneCore: true, Env: []string{"GOMAXPROCS=1"}})
+	r.parts = sized(r, max(1, min(runtime.NumCPU()/2, 4)), 8)
 	best := r.capacity()
 
 	calm, length := 2*time.Second, sized(r, 4*time.Second, 20*time.Second)

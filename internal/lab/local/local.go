@@ -41,6 +41,8 @@ type Options struct {
 	Binary string
 	// Env is added to each server's environment.
 	Env []string
+	// OneCore keeps each server to one core.
+	OneCore bool
 	// Cuttable sends traffic between servers through proxies, which Cut needs.
 	Cuttable bool
 }

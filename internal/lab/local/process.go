@@ -16,7 +16,10 @@ type Process struct {
 }
 
 // Spawn starts the command as a Process.
-func Spawn(cmd *exec.Cmd) (*Process, error) {
+func Spawn(cmd *exec.Cmd) (*Process, error) { return spawn(cmd, cmd.Start) }
+
+// spawn calls start on a thread that nothing else uses meanwhile.
+func spawn(cmd *exec.Cmd, start func() error) (*Process, error) {
 	p := &Process{cmd: cmd, exited: make(chan struct{})}
 	cmd.SysProcAttr = childAttributes()
 	started := make(chan error)
@@ -24,7 +27,7 @@ func Spawn(cmd *exec.Cmd) (*Process, error) {
 		// Linux kills the child when the thread that started it ends, so keep that thread.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := cmd.Start()
+		err := start()
 		started <- err
 		if err == nil {
 			p.err = cmd.Wait()

@@ -108,7 +108,11 @@ func (c *Cluster) spawn(id domain.ServerID) (*Process, error) {
 	cmd := exec.Command(c.Binary, "server", "--bundle", c.Bundle(id), "--witness", c.witness(id))
 	cmd.Env = slices.Concat(os.Environ(), []string{fmt.Sprint("GOMAXPROCS=", threads)}, c.options.Env)
 	cmd.Stdout, cmd.Stderr = log, log
-	process, err := Spawn(cmd)
+	start := cmd.Start
+	if c.options.OneCore {
+		start = func() error { return startOnOneCore(cmd, int(id)-1, len(c.servers)) }
+	}
+	process, err := spawn(cmd, start)
 	if err == nil {
 		go c.supervise(id, process)
 	}
