@@ -24,7 +24,7 @@ const (
 	// A caller that is told to stay away is read after pauses of that time over
 	// gatherShare, but at most maxGather, until it has not been refused for gatherUntil.
 	gatherShare = 10
-	maxGather   = 200 * time.Millisecond
+	maxGather   = 100 * time.Millisecond
 	gatherUntil = time.Second
 	// maxReceiving is how many plain calls of one caller are read at once. The
 	// others hold no more than their flow-control windows.

@@ -131,3 +131,20 @@ func TestTheLastAnswersDoNotWaitForThePace(t *testing.T) {
 		s.responses(100)
 	}, func(c *Config) { c.Pace = time.Hour })
 }
+
+func TestASessionThatIsBeingShedGetsFewBatches(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(alice, true)
+		_, session := r.door.listener(alice.Terminal)
+		session.out.noteShed(time.Hour)
+		const notices = 4
+		began := time.Now()
+		for n := range notices {
+			r.door.Notify(alice.Terminal, payment(paymentID(bob, n), domain.Committed))
+			must(s.Recv())
+		}
+		if took := time.Since(began); took < (notices-1)*shedPace {
+			t.Errorf("%d batches came in %v", notices, took)
+		}
+	})
+}

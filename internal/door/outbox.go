@@ -45,14 +45,15 @@ type outbox struct {
 	mu      sync.Mutex
 	changed sync.Cond // for the reader
 	mail
-	due      bool          // a batch is to be sent, even an empty one
-	writing  bool          // the sender has it
-	booked   bool          // the pacer will come
-	since    time.Duration // when the present batch was taken, or zero
-	last     time.Duration // when the last one was
-	unsent   int           // the weight of responses
-	expected int           // responses that have yet to come
-	closed   bool
+	due       bool          // a batch is to be sent, even an empty one
+	writing   bool          // the sender has it
+	booked    bool          // the pacer will come
+	since     time.Duration // when the present batch was taken, or zero
+	last      time.Duration // when the last one was
+	shedUntil time.Duration
+	unsent    int // the weight of responses
+	expected  int // responses that have yet to come
+	closed    bool
 }
 
 func (o *outbox) init(s *session) { o.session, o.changed.L = s, &o.mu }
@@ -70,15 +71,27 @@ func (o *outbox) unlockAndSend() {
 
 // gather reports whether the next batch should wait for company, and if so books the pacer.
 func (o *outbox) gather() bool {
-	d := o.session.door
-	if o.expected < busyFrom || max(o.unsent, len(o.invitations), len(o.outcomes)) >= maxSent {
+	d, shed := o.session.door, o.last < o.shedUntil
+	if o.expected < busyFrom && !shed || max(o.unsent, len(o.invitations), len(o.outcomes)) >= maxSent {
 		return false
 	}
-	if !o.booked && d.now()-o.last < d.sender.pace {
+	switch since := d.now() - o.last; {
+	case o.booked:
+	case shed && since < shedPace:
+		o.booked = true
+		time.AfterFunc(shedPace-since, func() { d.sender.book(o) })
+	case since < d.sender.pace:
 		o.booked = true
 		d.sender.book(o)
 	}
 	return o.booked
+}
+
+// noteShed slows the session's batches for a while.
+func (o *outbox) noteShed(now time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.shedUntil = now + gatherUntil
 }
 
 // keepBooking reports whether the pacer, having come, is to write.

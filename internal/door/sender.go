@@ -12,6 +12,9 @@ const (
 	// A session that is owed busyFrom answers or more is written to at the door's
 	// pace. Any other has little to gather, and never waits.
 	busyFrom = 4
+	// A session that is being shed is written to less often still. Its calls wait
+	// anyway, and writes are a fifth of what a busy server does.
+	shedPace = 40 * time.Millisecond
 	// maxIdleWriters is how many writers wait for more work, keeping their grown stacks.
 	maxIdleWriters = 32
 )

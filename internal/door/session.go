@@ -136,7 +136,7 @@ func (s *session) take() (pause time.Duration) {
 	}
 
 	s.out.expect(len(s.batch.asks))
-	refused, retryAfter := 0, time.Duration(0)
+	refused, retryAfter, shed := 0, time.Duration(0), false
 	d.Hold()
 	for _, a := range s.batch.asks {
 		if a.problem == nil {
@@ -145,12 +145,16 @@ func (s *session) take() (pause time.Duration) {
 		if a.problem != nil {
 			s.out.respond(response{a.tag, 1, a.problem})
 			refused, retryAfter = refused+1, max(retryAfter, a.problem.RetryAfter)
+			shed = shed || a.problem.Reason == domain.Overloaded
 		}
 	}
 	if refused < len(s.batch.asks) {
 		d.Backend.Flush()
 	}
 	d.Release()
+	if shed {
+		s.out.noteShed(now)
+	}
 	if refused > 0 {
 		return c.chargeRefusals(refused, retryAfter, now)
 	}
