@@ -17,15 +17,16 @@ type newWork struct {
 	resumed chan bool
 }
 
-// asNewWork returns nil unless a request is a proposal or a poll. A payment
-// under a lease is neither: others wait for as long as it does.
+// asNewWork returns nil unless a request proposes, polls or asks for an account's
+// lease. A payment under a lease is not new: others wait for as long as it does.
 func asNewWork(ctx context.Context, request *pb.Request) *newWork {
 	pay, status := request.GetPay(), request.GetStatus()
-	if (pay == nil || len(pay.Terms.GetFences()) > 0) && (status == nil || status.Wait) {
+	proposes, polls := pay != nil && len(pay.Terms.GetFences()) == 0, status != nil && !status.Wait
+	if !proposes && !polls && request.GetAcquire().GetResource().GetAccount() == 0 {
 		return nil
 	}
 	w := &newWork{ctx: ctx, request: request, resumed: make(chan bool, 1)}
-	w.passage.Call = w
+	w.passage = throttle.Passage{Call: w, Poll: polls}
 	return w
 }
 
@@ -33,6 +34,8 @@ func (w *newWork) Accounts() iter.Seq[domain.AccountID] {
 	return func(yield func(domain.AccountID) bool) {
 		if status := w.request.GetStatus(); status != nil {
 			yield(domain.AccountID(status.Id.GetAnchor()))
+		} else if acquire := w.request.GetAcquire(); acquire != nil {
+			yield(domain.AccountID(acquire.Resource.Account))
 		}
 		for _, leg := range w.request.GetPay().GetTerms().GetLegs() {
 			if !yield(domain.AccountID(leg.GetAccount())) {

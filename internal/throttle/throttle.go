@@ -30,7 +30,7 @@ const (
 	maxTicksHeld = 12
 )
 
-// A Call is new work: a proposal, or a poll. Its methods must not block.
+// A Call is new work, such as a proposal or a poll. Its methods must not block.
 type Call interface {
 	// Accounts yields the accounts whose shards it needs.
 	Accounts() iter.Seq[domain.AccountID]
@@ -59,9 +59,10 @@ type gate struct {
 	// Invariant: if calls are held, there is too little credit for one.
 	credit int
 	// The newest goes first. The oldest would reach the shard just as its caller
-	// gave up, and all the work would be for nobody. Callers bound the list.
-	held       []held
-	shed, sent bool // since the last tick
+	// gave up, and all the work would be for nobody. Callers bound the lists.
+	// Polls wait for all proposals, as at the door.
+	proposals, polls []held
+	shed, sent       bool // since the last tick
 }
 
 type held struct {
@@ -73,6 +74,7 @@ type held struct {
 // A Passage is one call's way through a throttle.
 type Passage struct {
 	Call
+	Poll  bool
 	gate  *gate // that the present attempt waits at or has paid, if any
 	known bool  // it has asked before
 }
@@ -93,7 +95,11 @@ func (t *Throttle) Admit(p *Passage) bool {
 		g.credit += earned
 	}
 	if g.credit < callCost {
-		g.held = append(g.held, held{Call: p.Call, since: t.ticks})
+		list := &g.proposals
+		if p.Poll {
+			list = &g.polls
+		}
+		*list = append(*list, held{Call: p.Call, since: t.ticks})
 		return false
 	}
 	g.credit, g.sent = g.credit-callCost, true
@@ -112,7 +118,9 @@ func (t *Throttle) tightest(c Call) (tightest *gate) {
 	return tightest
 }
 
-func (g *gate) room() int { return g.credit - callCost*len(g.held) }
+func (g *gate) room() int { return g.credit - callCost*g.holding() }
+
+func (g *gate) holding() int { return len(g.proposals) + len(g.polls) }
 
 // Served says that an attempt has a result, or a lasting problem.
 func (t *Throttle) Served(p *Passage) { t.repay(p, callCost+earned) }
@@ -158,13 +166,17 @@ func (g *gate) add(credit int, resumed []held) []held {
 	if g == nil {
 		return resumed
 	}
-	for g.credit += credit; g.credit >= callCost && len(g.held) > 0; {
-		last := len(g.held) - 1
-		newest := g.held[last]
+	for g.credit += credit; g.credit >= callCost && g.holding() > 0; {
+		list := &g.proposals
+		if len(*list) == 0 {
+			list = &g.polls
+		}
+		last := len(*list) - 1
+		newest := (*list)[last]
 		if newest.admitted = !newest.Expired(); newest.admitted {
 			g.credit, g.sent = g.credit-callCost, true
 		}
-		resumed, g.held = append(resumed, newest), slices.Delete(g.held, last, last+1)
+		resumed, *list = append(resumed, newest), slices.Delete(*list, last, last+1)
 	}
 	return resumed
 }
@@ -175,10 +187,9 @@ func (t *Throttle) tick() {
 	var resumed []held
 	t.ticks++
 	for shard, g := range t.gates {
-		for len(g.held) > 0 && (t.ticks-g.held[0].since > maxTicksHeld || g.held[0].Expired()) {
-			resumed, g.held[0], g.held = append(resumed, g.held[0]), held{}, g.held[1:]
-		}
-		if len(g.held) == 0 && !g.shed {
+		g.proposals, resumed = t.takeOld(g.proposals, resumed)
+		g.polls, resumed = t.takeOld(g.polls, resumed)
+		if g.holding() == 0 && !g.shed {
 			delete(t.gates, shard)
 		} else if !g.sent {
 			resumed = g.add(max(callCost-g.credit, 0), resumed)
@@ -194,13 +205,20 @@ func (t *Throttle) tick() {
 	t.unlockAndResume(resumed)
 }
 
+func (t *Throttle) takeOld(list, taken []held) (_, _ []held) {
+	for len(list) > 0 && (t.ticks-list[0].since > maxTicksHeld || list[0].Expired()) {
+		taken, list[0], list = append(taken, list[0]), held{}, list[1:]
+	}
+	return list, taken
+}
+
 // Close resumes every call that is held, and holds no more.
 func (t *Throttle) Close() {
 	t.mu.Lock()
 	t.closed = true
 	var resumed []held
 	for _, g := range t.gates {
-		resumed, g.held = append(resumed, g.held...), nil
+		resumed, *g = slices.Concat(resumed, g.proposals, g.polls), gate{}
 	}
 	clear(t.gates)
 	t.unlockAndResume(resumed)

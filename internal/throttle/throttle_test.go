@@ -158,3 +158,30 @@ func TestLoneCallFindsThatThereIsRoomAgain(t *testing.T) {
 		})
 	})
 }
+
+type noted struct {
+	*call
+	name  string
+	order *[]string
+}
+
+func (n noted) Resume(bool) { *n.order = append(*n.order, n.name) }
+
+func TestNewestProposalGoesFirstAndPollsLast(t *testing.T) {
+	throttle := Throttle{After: func(time.Duration, func()) {}}
+	var order []string
+	passage := func(name string) *Passage {
+		return &Passage{Call: noted{&call{made: time.Now().Add(time.Hour)}, name, &order}, Poll: name == "poll"}
+	}
+	sent := passage("sent")
+	throttle.Shed(sent, 0, shards)
+	for _, p := range []*Passage{sent, passage("older"), passage("newer"), passage("poll")} {
+		throttle.Admit(p)
+	}
+	for range 3 {
+		throttle.Served(sent)
+	}
+	if want := []string{"newer", "older", "poll"}; !slices.Equal(order, want) {
+		t.Errorf("got %v, want %v", order, want)
+	}
+}

@@ -122,7 +122,8 @@ func (l *Line) Do(request Request) *pb.Response {
 
 func (l *Line) attempt(c *call) {
 	if c.passage.Call = nil; !c.unknown && c.request.newWork() {
-		if c.passage.Call = c; !l.throttle.Admit(&c.passage) {
+		c.passage.Call, c.passage.Poll = c, find(c.request, requestStatus).bytes != nil
+		if !l.throttle.Admit(&c.passage) {
 			return
 		}
 	}

@@ -231,6 +231,7 @@ func TestThrottleReadsRequestsAsTheProtoFilesSay(t *testing.T) {
 		"false [7 8]": {Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Terms: &pb.Terms{Legs: legs, Fences: []*pb.Fence{{Token: 1}}}}}},
 		"true [7]":    {Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id}}},
 		"false [7]":   {Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id, Wait: true}}},
+		"true [9]":    {Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{Resource: &pb.Resource{Account: 9}}}},
 		"false []":    {Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: id}}},
 	} {
 		c := &call{request: Encode(request)}

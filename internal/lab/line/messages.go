@@ -22,10 +22,11 @@ const (
 	paymentState                                  = 2
 	idKey                                         = 3
 
-	requestPay, requestStatus      = 2, 5
-	payTerms, statusID, statusWait = 2, 1, 2
-	termsLegs, termsFences         = 1, 3
-	legAccount, idAnchor           = 1, 2
+	requestPay, requestStatus                        = 2, 5
+	requestAcquire, acquireResource, resourceAccount = 10, 1, 1
+	payTerms, statusID, statusWait                   = 2, 1, 2
+	termsLegs, termsFences                           = 1, 3
+	legAccount, idAnchor                             = 1, 2
 
 	invitationID, invitationDigest, invitationRemaining = 1, 3, 4
 	voteID, voteDigest, voteYes, voteWait               = 1, 2, 3, 4

@@ -9,13 +9,15 @@ import (
 
 // This is a call as the throttle sees it. The rules are the Go client's.
 
-// newWork reports whether a request is a proposal or a poll. A payment under a
-// lease is neither: others wait for as long as it does.
+// newWork reports whether a request proposes, polls or asks for an account's lease.
+// A payment under a lease is not new: others wait for as long as it does.
 func (r Request) newWork() bool {
 	for field, body := range fields(r) {
 		switch field {
 		case requestPay:
 			return find(find(body.bytes, payTerms).bytes, termsFences).bytes == nil
+		case requestAcquire:
+			return leasedAccount(body.bytes) != 0
 		case requestStatus:
 			return find(body.bytes, statusWait).number == 0
 		}
@@ -23,10 +25,16 @@ func (r Request) newWork() bool {
 	return false
 }
 
+func leasedAccount(acquire []byte) domain.AccountID {
+	return domain.AccountID(find(find(acquire, acquireResource).bytes, resourceAccount).number)
+}
+
 func (c *call) Accounts() iter.Seq[domain.AccountID] {
 	return func(yield func(domain.AccountID) bool) {
 		if status := find(c.request, requestStatus).bytes; status != nil {
 			yield(domain.AccountID(find(find(status, statusID).bytes, idAnchor).number))
+		} else if acquire := find(c.request, requestAcquire).bytes; acquire != nil {
+			yield(leasedAccount(acquire))
 		}
 		for field, leg := range fields(find(find(c.request, requestPay).bytes, payTerms).bytes) {
 			if field == termsLegs && !yield(domain.AccountID(find(leg.bytes, legAccount).number)) {
