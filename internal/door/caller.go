@@ -18,10 +18,12 @@ const (
 	readCost = 256
 	// A caller may be refused at its rate over refusalCost, and in any case a full batch a second.
 	refusalCost = 32
+	// Each refusal of a defiant caller counts as this many.
+	defianceCost = 4
 	// A vote or release for an invented id has cost a shard, and counts as this many refusals.
 	inventionCost    = 100
 	maxInventionDebt = 2 * time.Second
-	// A caller that is told to stay away is read after pauses of that time over
+	// A gateway that is told to stay away is read after pauses of that time over
 	// gatherShare, but at most maxGather, until it has not been refused for gatherUntil.
 	gatherShare = 10
 	maxGather   = 100 * time.Millisecond
@@ -86,7 +88,12 @@ func (c *caller) chargeRead(bytes int, now time.Duration) time.Duration {
 func (c *caller) chargeRefusals(n int, retryAfter, now time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.refusedAt, c.gather = now, min(retryAfter/gatherShare, maxGather)
+	if c.gateway { // a terminal has too little to gather to pay for the pause
+		c.refusedAt, c.gather = now, min(retryAfter/gatherShare, maxGather)
+	}
+	if c.defiant(now) {
+		n *= defianceCost
+	}
 	return c.refusals.take(n, c.refusalRate(), now)
 }
 

@@ -254,8 +254,8 @@ func TestInventedVotesSlowOnlyACallerThatIsBeingRefused(t *testing.T) {
 		s.do(voteRequest(paymentID(bob, n)))
 	}
 	c := r.door.caller(alice.Terminal)
-	if pause := c.readPause(r.door.now()); pause != 0 {
-		t.Errorf("it is read only every %v, though nothing was refused", pause)
+	if shed := r.door.Figures()["shed_total"]; shed != 0 {
+		t.Errorf("%d were shed, though there was room for all", shed)
 	}
 	if debt := c.chargeRefusals(1, 0, began); debt < time.Second/2 {
 		t.Errorf("its first refusal costs it only %v", debt)
