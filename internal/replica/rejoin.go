@@ -79,6 +79,7 @@ func (r *Replica) recall() bool {
 func (r *Replica) beginRejoining(number uint64) {
 	r.follow()
 	r.dropSnapshots()
+	r.applyAll() // Raft will start again from what is applied
 	r.raft = nil
 	r.memory.Rejoining = true
 	*r.incarnation() = peer.Incarnation{Number: number, Nonce: r.Rand.Uint64() | 1}

@@ -66,6 +66,7 @@ type Replica struct {
 	applied domain.Position
 	leading uint64 // the term that the machine was told to Lead, or 0
 
+	unapplied unapplied
 	memory    memory
 	rejoining rejoining
 	elections elections
@@ -216,10 +217,11 @@ func (r *Replica) Work() time.Duration {
 	if now >= r.elections.tickAt {
 		r.tickElections(now)
 		r.tickSnapshots(now)
+		r.applyAll()
 	}
 	// One batch of committed entries at a time, so that heartbeats get in between.
 	r.step()
-	for r.raft.HasReady() && r.raft.BasicStatus().GetCommit() <= r.applied.Index+maxInOneGo {
+	for r.raft.HasReady() && r.raft.BasicStatus().GetCommit() <= r.raft.BasicStatus().Applied+maxInOneGo {
 		r.step()
 	}
 	r.save(now)
@@ -254,6 +256,7 @@ func (r *Replica) step() {
 		r.apply(ready.CommittedEntries, status)
 	}
 	if !raft.IsEmptySnap(ready.Snapshot) {
+		r.applyAll()
 		r.sync(nil)
 		r.installSnapshot(ready.Snapshot)
 	}
@@ -312,24 +315,6 @@ func (r *Replica) progress(of domain.ServerID) (found tracker.Progress) {
 		}
 	})
 	return found
-}
-
-func (r *Replica) apply(entries []*raftpb.Entry, status raft.BasicStatus) {
-	for _, e := range entries {
-		at := domain.Position{Term: e.GetTerm(), Index: e.GetIndex()}
-		if r.Observe != nil {
-			r.Observe(at, e.Data)
-		}
-		if len(e.Data) > 0 {
-			r.Machine.Apply(e.Data)
-		}
-		r.applied = at
-		if r.leading == 0 && status.RaftState == raft.StateLeader && e.GetTerm() == status.GetTerm() {
-			r.leading = status.GetTerm()
-			r.Log.Info("leading", "term", r.leading)
-			r.Machine.Lead(r.leading)
-		}
-	}
 }
 
 func (r *Replica) follow() {

@@ -1,6 +1,10 @@
 package rows
 
-import "github.com/tollgate-clearing/tollgate/internal/codec"
+import (
+	"bytes"
+
+	"github.com/tollgate-clearing/tollgate/internal/codec"
+)
 
 // A Live row is kept in memory by its owner. It embeds a Mark.
 type Live interface {
@@ -27,21 +31,15 @@ type Journal struct {
 
 	// History written since the last checkpoint, and before that: the last
 	// checkpoint may still be on its way to the disk.
-	fresh, saving map[string][]byte
-	written       []keyValue // to fresh, in order
+	fresh, saving history
 
 	coder codec.Coder
 	key   []byte
 }
 
-type keyValue struct {
-	key   string
-	value []byte
-}
-
 // NewJournal returns a journal of changes to disk.
 func NewJournal(disk Disk) *Journal {
-	return &Journal{disk: disk, fresh: map[string][]byte{}, saving: map[string][]byte{}}
+	return &Journal{disk: disk}
 }
 
 // Disk returns the rows as of a checkpoint, for loading.
@@ -67,15 +65,14 @@ func (j *Journal) Drop(row Live) {
 
 // Put writes a row of history.
 func (j *Journal) Put(key []byte, v codec.Value) {
-	row := keyValue{string(key), append([]byte(nil), j.encode(v)...)}
-	j.fresh[row.key], j.written = row.value, append(j.written, row)
+	j.fresh.put(key, j.encode(v))
 }
 
 // Get reads a row of history into v, and reports whether there is one.
 func (j *Journal) Get(key []byte, v codec.Value) bool {
-	value := j.fresh[string(key)]
+	value := j.fresh.get(key)
 	if value == nil {
-		value = j.saving[string(key)]
+		value = j.saving.get(key)
 	}
 	if value == nil {
 		value = j.disk.Get(key)
@@ -88,11 +85,11 @@ func (j *Journal) Get(key []byte, v codec.Value) bool {
 }
 
 // Keys visits the keys of history that have a prefix, in no order and some
-// perhaps twice, until visit returns false. It needs a HaltingDisk.
+// perhaps twice, until visit returns false. The keys are only lent. It needs a HaltingDisk.
 func (j *Journal) Keys(prefix []byte, visit func(key []byte) bool) {
-	for _, unsaved := range []map[string][]byte{j.fresh, j.saving} {
-		for key := range unsaved {
-			if len(key) >= len(prefix) && key[:len(prefix)] == string(prefix) && !visit([]byte(key)) {
+	for _, unsaved := range []*history{&j.fresh, &j.saving} {
+		for key := range unsaved.all() {
+			if bytes.HasPrefix(key, prefix) && !visit(key) {
 				return
 			}
 		}
@@ -118,19 +115,17 @@ func (j *Journal) Checkpoint(w Writer) {
 		}
 		m.dirty, m.saved = 0, true
 	}
-	for _, row := range j.written {
-		j.key = append(j.key[:0], row.key...)
-		w.Set(j.key, row.value)
+	for key, value := range j.fresh.all() {
+		w.Set(key, value)
 	}
 	clear(j.dirty)
-	clear(j.written)
-	clear(j.saving)
-	j.dirty, j.passed, j.written = j.dirty[:0], 0, j.written[:0]
+	j.dirty, j.passed = j.dirty[:0], 0
+	j.saving.reset()
 	j.fresh, j.saving = j.saving, j.fresh
 }
 
 // Pending returns how many rows the next checkpoint will look at.
-func (j *Journal) Pending() int { return len(j.dirty) - j.passed + len(j.written) }
+func (j *Journal) Pending() int { return len(j.dirty) - j.passed + len(j.fresh.rows) }
 
 func (j *Journal) encode(v codec.Value) []byte {
 	j.coder.Reset(j.coder.Buffer()[:0])

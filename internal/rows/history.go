@@ -1,0 +1,70 @@
+package rows
+
+import (
+	"bytes"
+	"hash/maphash"
+	"iter"
+	"slices"
+)
+
+// history is rows that have yet to reach the disk. Nearly all are never read, so
+// writing one only appends, and the index is brought up to date by the next read.
+type history struct {
+	bytes []byte
+	rows  []historyRow
+	// newest has the last of the first indexed rows with each hash of a key, counted from 1.
+	newest  map[uint64]int32
+	indexed int
+}
+
+// A historyRow is a key followed by its value, in bytes.
+type historyRow struct {
+	key, value, end int
+	older           int32 // with the same hash
+}
+
+var seed = maphash.MakeSeed()
+
+func (h *history) put(key, value []byte) {
+	at := len(h.bytes)
+	h.bytes = append(append(h.bytes, key...), value...)
+	h.rows = append(h.rows, historyRow{key: at, value: at + len(key), end: len(h.bytes)})
+}
+
+// get returns a copy of a key's last value, or nil.
+func (h *history) get(key []byte) []byte {
+	if h.newest == nil {
+		h.newest = map[uint64]int32{}
+	}
+	for ; h.indexed < len(h.rows); h.indexed++ {
+		row := &h.rows[h.indexed]
+		hash := maphash.Bytes(seed, h.bytes[row.key:row.value])
+		row.older, h.newest[hash] = h.newest[hash], int32(h.indexed+1)
+	}
+	for n := h.newest[maphash.Bytes(seed, key)]; n != 0; n = h.rows[n-1].older {
+		if row := h.rows[n-1]; bytes.Equal(key, h.bytes[row.key:row.value]) {
+			return slices.Clone(h.bytes[row.value:row.end])
+		}
+	}
+	return nil
+}
+
+// all visits the rows in the order in which they were written.
+func (h *history) all() iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for _, row := range h.rows {
+			if !yield(h.bytes[row.key:row.value], h.bytes[row.value:row.end]) {
+				return
+			}
+		}
+	}
+}
+
+// reset keeps the memory, unless a burst has left far more than was needed this time.
+func (h *history) reset() {
+	if cap(h.bytes) > 1<<20+8*len(h.bytes) {
+		*h = history{}
+	}
+	clear(h.newest)
+	h.bytes, h.rows, h.indexed = h.bytes[:0], h.rows[:0], 0
+}
