@@ -201,9 +201,6 @@ func (l *Leader) Propose() *shard.Entry {
 	return &r.entry
 }
 
-// InFlight reports whether an entry has been proposed and not yet applied.
-func (l *Leader) InFlight() bool { return len(l.inFlight) > 0 }
-
 // Oldest returns the oldest entry in flight, which is the next to be applied.
 func (l *Leader) Oldest() *shard.Entry { return &l.inFlight[0].entry }
 

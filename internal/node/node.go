@@ -206,7 +206,7 @@ func (n network) Flush() {
 		n.leader.Tend()
 	}
 	// A busy leader that shares packets sends to other shards once a round, when it has applied an entry.
-	if n.SharePackets && n.leader != nil && !n.applied && n.leader.InFlight() && n.leader.Resting() > 0 {
+	if n.SharePackets && n.leader != nil && !n.applied && n.leader.Resting() > 0 {
 		n.Mesh.FlushShard()
 	} else {
 		n.Mesh.Flush()

@@ -162,5 +162,8 @@ func (t *terminal) comeBack(order int) bool {
 // would put a whole door's terminals on one machine, and so on one path of the network.
 func (t *terminal) firstDoor() int {
 	party, parts := int(t.party), t.host.part.Count
+	if t.host.plan.Size.IsGateway(t.party) { // there are too few for that to come out even
+		return party % len(t.host.doors)
+	}
 	return (party/parts + party%parts) % len(t.host.doors)
 }
