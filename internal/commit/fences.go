@@ -10,7 +10,8 @@ import (
 // This is the participant as the leases see it.
 
 // maxTies bounds the pins and blocked debits, and is shared out by proposing
-// member. The entry that ends a lease sees to all of its own, on every replica at once.
+// member. One entry recalls or unblocks all that are tied to a lease, so this also
+// bounds how long that entry takes.
 const maxTies = 32_768
 
 // Pinned reports whether a payment fenced by the token may yet land somewhere.

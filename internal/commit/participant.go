@@ -103,7 +103,7 @@ func (s *Participant) track(p *part) {
 }
 
 // Prepare takes on a part. If it objects halfway, what it has taken stays until
-// the abort arrives, as one must.
+// the abort arrives, which an objection always brings.
 func (s *Participant) Prepare(m *Prepare) {
 	if !s.byMember.Admits(m.ID.Proposer.Member(), s.Limits.OpenPayments) {
 		s.object(m.ID, domain.Overloaded, 0)

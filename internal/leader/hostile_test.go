@@ -22,7 +22,6 @@ type rig struct {
 	jump           time.Duration          // of the wall clock
 	answers        map[uint64]call.Answer // by tag
 	invitations    map[domain.ServerID]int
-	resyncs        []domain.ServerID // the doors that were asked to report afresh
 	tags           uint64
 	silent         domain.ServerID
 }
@@ -44,8 +43,6 @@ func (n rigNetwork) Send(to domain.ServerID, message peer.Message) {
 		n.time += n.perReply
 	case *peer.Invite:
 		n.invitations[to]++
-	case *peer.Resync:
-		n.resyncs = append(n.resyncs, to)
 	}
 }
 

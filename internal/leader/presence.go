@@ -33,11 +33,11 @@ type presence struct {
 	rests   timers.Queue[*rest]
 }
 
-// A rest follows a voter's being invited again.
+// A rest is the time after a voter has been invited again, during which its arrivals bring no invitations.
 type rest struct {
 	timers.Timer
 	voter domain.TerminalID
-	moved bool // meanwhile, so it is invited again at the end
+	moved bool // it arrived somewhere during the rest, so it is invited again at the end
 }
 
 type place struct {
@@ -69,7 +69,7 @@ func (p *presence) move(terminal domain.TerminalID, door domain.ServerID, here b
 	}
 }
 
-// doors visits those at which a terminal seems to be, silent ones too: they may only be slow.
+// doors visits the doors at which a terminal seems to be, even silent ones: they may only be slow.
 func (p *presence) doors(terminal domain.TerminalID) iter.Seq[domain.ServerID] {
 	return func(yield func(domain.ServerID) bool) {
 		for _, at := range p.places[terminal] {

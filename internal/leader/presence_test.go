@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -41,9 +40,6 @@ func TestAVoterAtADoorThatWasOnlySlowIsNotForgotten(t *testing.T) {
 	r.silent = 2
 	r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
 	r.pass(tickEvery)
-	if slices.Contains(r.resyncs, 3) {
-		r.Receive(3, &peer.Presence{Term: 1, Afresh: true, Arrived: here})
-	}
 	if r.invitations[3] != 1 {
 		t.Errorf("invitations by door are %v, want one at door 3", r.invitations)
 	}

@@ -11,13 +11,13 @@ import (
 // its next tick: after the first, the rest find the processor's caches warm.
 const maxUnapplied = 256 << 10
 
-// unapplied are committed entries, which follow the last one applied.
+// unapplied are replicated entries, which follow the last one applied.
 type unapplied struct {
 	entries []*raftpb.Entry
 	bytes   int
 }
 
-// apply takes committed entries. Only a follower puts them off.
+// apply takes replicated entries. Only a follower puts them off.
 func (r *Replica) apply(entries []*raftpb.Entry, status raft.BasicStatus) {
 	u := &r.unapplied
 	for _, e := range entries {

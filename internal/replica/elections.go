@@ -15,10 +15,10 @@ import (
 const (
 	tick           = 50 * time.Millisecond
 	heartbeatEvery = 2 * tick
-	// leaderLease is how long a follower stands by a silent leader, and how often
+	// electionTimeout is how long a follower stands by a silent leader, and how often
 	// a leader checks that a majority still answers.
-	leaderLease = 8 * tick
-	turn        = 3 * tick
+	electionTimeout = 8 * tick
+	turn            = 3 * tick
 
 	// A leader gives way if its disk has been slow for slowSyncs running. One whose
 	// disk has stalled needs no rule: it is stuck in fsync, and sends no heartbeats.
@@ -50,9 +50,9 @@ func (r *Replica) startElections() {
 func (r *Replica) postponeCampaign() {
 	e, n := &r.elections, len(r.Replicas)
 	place := (r.rank(r.Self) - r.rank(e.lastLeader) + n - 1) % n
-	wait := leaderLease + tick + time.Duration(place)*turn + time.Duration(r.Rand.Int64N(int64(tick)))
+	wait := electionTimeout + tick + time.Duration(place)*turn + time.Duration(r.Rand.Int64N(int64(tick)))
 	if e.attempts > 1 { // the votes are split, or disks are too slow for them to come in time
-		wait += time.Duration(r.Rand.Int64N(int64(min(e.attempts, 8)) * int64(leaderLease)))
+		wait += time.Duration(r.Rand.Int64N(int64(min(e.attempts, 8)) * int64(electionTimeout)))
 	}
 	if e.shunning {
 		wait += shunningDelay
@@ -86,8 +86,8 @@ func (r *Replica) tickElections(now time.Duration) {
 		}
 		return
 	}
-	for range min(missed+1, leaderLease/tick) {
-		// This is the one way to let a leader's lease run out without campaigning.
+	for range min(missed+1, electionTimeout/tick) {
+		// This is the one way to let the election timeout pass without campaigning.
 		r.raft.TickQuiesced()
 	}
 	switch {
@@ -136,7 +136,7 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 const nearlyThere = 100
 
 func (r *Replica) answers(id domain.ServerID) bool {
-	return r.others[id] != nil && r.Clock.Now()-r.others[id].heardAt < leaderLease
+	return r.others[id] != nil && r.Clock.Now()-r.others[id].heardAt < electionTimeout
 }
 
 // Shun makes the replica give leadership up, and take it only if nobody else will.

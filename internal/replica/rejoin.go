@@ -31,7 +31,7 @@ type memory struct {
 	// Lost means that the disk is known to have forgotten, not just unproven.
 	Lost bool
 	// Invariant (durability): every entry that an earlier incarnation helped to
-	// commit is in any log that is not behind Floor. Until its own is one, this
+	// replicate is in any log that is not behind Floor. Until its own is one, this
 	// replica neither campaigns nor votes for a log behind it.
 	Floor domain.Position
 }

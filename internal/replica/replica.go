@@ -103,7 +103,7 @@ func (r *Replica) startRaft() {
 		ID:                        uint64(r.Self),
 		Storage:                   storage{r.Store.Log, r},
 		Applied:                   r.applied.Index,
-		ElectionTick:              int(leaderLease / tick),
+		ElectionTick:              int(electionTimeout / tick),
 		HeartbeatTick:             int(heartbeatEvery / tick),
 		PreVote:                   true,
 		CheckQuorum:               true,
@@ -219,7 +219,7 @@ func (r *Replica) Work() time.Duration {
 		r.tickSnapshots(now)
 		r.applyAll()
 	}
-	// One batch of committed entries at a time, so that heartbeats get in between.
+	// One batch of replicated entries at a time, so that heartbeats get in between.
 	r.step()
 	for r.raft.HasReady() && r.raft.BasicStatus().GetCommit() <= r.raft.BasicStatus().Applied+maxInOneGo {
 		r.step()
@@ -231,7 +231,7 @@ func (r *Replica) Work() time.Duration {
 	return r.elections.tickAt - r.Clock.Now()
 }
 
-// maxInOneGo is how many committed entries Work may apply without looking up.
+// maxInOneGo is how many replicated entries Work may apply before it returns to its caller.
 const maxInOneGo = 16
 
 // step saves, sends and applies what Raft has ready.

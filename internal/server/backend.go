@@ -8,8 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/replica"
@@ -84,9 +82,6 @@ func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
 	state.Figures["peer_bytes_sent_total"] = s.transport.BytesSent.Load()
 	state.Figures["peer_packets_sent_total"] = s.transport.PacketsSent.Load()
 	state.Figures["cpu_us_total"], state.Figures["rss_bytes"] = processUsage()
-	if disk, err := vfs.Default.GetDiskUsage(s.Data); err == nil {
-		state.Figures["disk_free_bytes"] = int64(disk.AvailBytes)
-	}
 	return state, nil
 }
 
