@@ -26,7 +26,7 @@ One file for each: the problem, what was tried with its numbers, what was chosen
 | [Handshakes](handshakes.md) | Keys that are cheap to connect with | |
 | [Standbys](standby.md) | An idle second connection, whose server says when to move | Keepalives; pings; listening twice |
 | [Handoffs](handoffs.md) | Releases skip the pace while a queue moves | |
-| [Overload](overload.md) | A window for each shard at each door | A fixed limit |
+| [Overload](overload.md) | A window for each shard at each door, and clients that hold back | A fixed limit |
 | [300,000 deadlines at once](pile-up.md) | Slices, and a thread beside Pebble's | |
 
 **Evidence and tools**

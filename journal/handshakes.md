@@ -21,3 +21,26 @@ P-256 certificates.
 - The authority signs certificates directly, so each end verifies two signatures and no intermediate.
 
 Issuing a key and a certificate takes 148 µs, so 250,000 simulated terminals cost 37 CPU-seconds.
+
+## Everyone at once
+
+After every server had lost power, 42,652 answers took over 2 s, mostly while 250,000 terminals reconnected. That run kept no trace of where the time went,
+so I rebuilt one load process's share: 15,600 terminals on two threads, and three servers of four threads that are killed and started again.
+Each row is the next 16 s, on a shared machine.
+
+| Load process | Door | Answers over 2 s | Failed handshakes | All back after |
+|---|---|---|---|---|
+| All dial at once | One turn | 1 of 2; 2 of 16 | 101,782; 98,901 | never |
+| Its handshakes take turns | One turn | 0 of 4,738; 0 of 3,249 | 99,708; 98,892 | never |
+| 128 dial at once | One turn | 0 of 103,983 | 0 | 9.7 s |
+| The same, in 8 processes | One turn | 0 of 101,148 | 12,165 | 6.1 s |
+| The same | No turns | 2 of 110,923 | 0 | 3.1 s |
+| The same | Two turns | 0 of 100,449; 0 of 98,300 | 2,547; 0 | 3.6 s; 2.8 s |
+
+**The time was in the load process.** Its handshakes were several seconds of work, Go runs what is ready in order, and an answer that had arrived waited
+behind them. So did each handshake, until it ran out of time and began again. A real terminal has a processor to itself, so the limit of 128 is in
+`lab/line` alone. I had guessed that taking turns would be enough there. It made the answers prompt, but nearly every dial still expired in the queue.
+
+The door had the same fault on one thread: no two handshakes overlap there, so its single turn was always free, and a heartbeat waited behind all that were ready.
+Now they give way every 20 ms (`socket.Turns`), one that has begun goes before new ones, and a caller that has hung up costs nothing. No storm has had an election since.
+Because they give way, they may have half the threads and not an eighth.

@@ -12,7 +12,8 @@ Each door keeps a **window** for each shard: the most requests that it will have
   An answer that may have waited for a voter can show that there is no queue, but not that there is one.
 - A vote, renewal or release is exempt only with a **pass**, which the door grants when it delivers the invitation or the lease
   itself. Invented ids have none.
-- Refusals are metered too, and a caller that is being refused is read less often, so that one read and write serve many.
+- Refusals are metered too. A caller that is being shed is written to less often, and a gateway is read less often, so that one read and write serve many.
+- Good clients [hold back](#refusing-was-the-overload), and one that does not gets only the room that nobody else wants.
 
 I rejected two things by reasoning, without measuring them. A fixed limit on requests in flight cannot be chosen, since capacity
 depends on the machine and most requests in flight are waiting for voters. One limit for the whole door would let a dead shard
@@ -32,7 +33,7 @@ fill it.
 ## What went wrong, on real processes
 
 The simulation missed all of these. The figures are from a shared 32-core machine whose load average ran from 25 to 240, so a
-server often had well under one core. They show direction, not size. Every run of `tollgate drill storm` made while tuning this is listed.
+server often had well under one core. They show direction, not size. Every run of `tollgate drill storm` made in this first round is listed.
 
 | Change | Size | `goodput_ratio` |
 |---|---|---|
@@ -55,15 +56,66 @@ The `no-majority` drill found the opposite fault. I had made every timeout count
 the healthy ones' windows to 8, and bystanders kept 0.86 of their pace. Now only a proposal that waits for no other shard can blame
 one, and they kept 0.99.
 
-## What is left
+## Refusing was the overload
 
-**The storm drill has not reached 0.8**, and its recovery took from 8 s to over 14 s against a target of 10 s. No run broke a
-promise. It has not run on a quiet machine, where the best and the storm would be measured alike.
+With all of that, the full drill on a quiet machine gave 0.56, with an election. The doors were making over 200,000 refusals a second
+to commit 19,000 payments. A lone terminal's refusal costs a read and a write however early it is made, so the cure is not to be asked.
 
-Noise is not the whole gap. Refusing takes the same thread as committing: the door and gRPC took a quarter to a half of a
-one-thread server in the storm, and a lone terminal's refusal costs a read and a write however early it is made. Clients that
-hold back all their proposals after one refusal would save most of that. The small drill's single generator also falls behind,
-so its votes come late.
+**Clients hold back** (`internal/throttle`, which the Go client and the load generator share). A refusal names its shard. From then on,
+new work for that shard takes credit, which any answer but that shard's refusal gives back. A new call earns a sixteenth, and so does a result.
+The newest goes first, since the oldest would arrive as its caller gave up. The hostile gateway ignores all this.
+
+I rejected three simpler rules by reasoning. One pause for the whole client lets a hot or dead shard stop its other payments. A budget for
+retries alone still refuses two first attempts in three. A window that grows only with results, as TCP's does, is fair to each connection,
+so 4,000 terminals would starve 50 gateways.
+
+Most figures below are from the storm alone, cut short, at a fixed rate. One machine's speed wandered by a third from minute to minute, so
+where I could I went by shares of the profile.
+
+| Change | What it did |
+|---|---|
+| Clients hold back; a *defiant* caller, which has used half its allowance of refusals, gets half a window | 27,400 a second on the quiet machine, where the drill had given 18,000. Refusals fell to about 45,000 |
+| A queue of 30 ms, not 100 | 22,200, with no reconnection. Dropped |
+| The defiant get nothing for 0.5 s after anyone else is shed | Not enough: the small drill gave 0.64 and 0.57, and the rate rose by half as soon as the attack and the polls ended |
+| ... for 3 s, or until the queue is short | The hostile gateway still filled the leader, since the windows stood at 20,000 |
+| Quick votes no longer show that there is no queue. A leader takes them first | Windows of 1,500 to 7,000. Full: 0.84 on a slow machine, 0.66 on the quiet one. Small: 0.70, 0.83 |
+| A session that is being shed is written to every 40 ms | 19,600 and 18,400 became 21,800 and 19,300. At 100 ms, 21,200 |
+| Polls go last; requests for accounts' leases are held too; less eager compaction | Full 0.78, small 0.78 and 0.87. Without the compaction, on the slow machine, full 0.67 |
+| Terminals' reads no longer pause | Applying entries, which is the useful work, went from 18% and 20% of a leader's time to 20% |
+| ... and a defiant caller's refusal counts as four | 23%, twice |
+
+**Wrong guesses.** That pausing a shed terminal's reads would gather its requests: at 13 a second there is nothing to gather, and each pause
+costs a timer. That the room which good clients leave would stay free: the hostile gateway took it. That the gap left was all refusals: the best
+is two seconds of a young store, and a longer run also pays for compaction, which took 9% to 13% of a server.
+
+A hot payer no longer collapses. `hot-debit.yaml` at 55,000 a second, with `--followers --parts 8`, committed from 40,600 to 45,700 in each of 8 seconds.
+Before, on other machines of the kind, 40,000 offered had mostly given about 21,000. [handshakes.md](handshakes.md) has the election's likely cause, which was the reconnection.
+
+**The drill changed in two ways**, though not in its limits, timing, load or seed. Servers gained two threads beyond `GOMAXPROCS`, after which the generator
+could not overload them and nothing was shed. So each is now kept to one core. And the small load has up to four processes, since one sent 2.5 s late.
+
+## Where it stands
+
+Six runs at `7abb553`, on the quiet machine, which still shares its host. None had an election or a violation, and no server took over 409 MiB.
+
+| Size | Best | In the storm | `goodput_ratio` | `recovery_s` |
+|---|---|---|---|---|
+| full | 25,154 | 21,730 | 0.86 | 5.5 |
+| full | 25,838 | 29,564 | 1.14 | 3.75 |
+| full | 28,830 | 33,178 | 1.15 | 3.75 |
+| small | 19,477 | 21,512 | 1.10 | 4.5 |
+| small | 26,970 | 18,472 | **0.69** | 5 |
+| small | 22,720 | 21,900 | 0.96 | 4 |
+
+**A ratio over 1 means that the rising load did not find the best.** It ends within seconds of falling behind. An earlier commit, on another
+machine of the same kind, had a best of 38,170, and against that the full runs are 0.57, 0.77 and 0.87. I did not find out whether the machine or the
+later changes lowered it. A steady load just under capacity would be a better measure. The small storm lasts 4 s, so one stall decides it.
+
+
+- The doors no longer see three times their capacity, because good clients do not send it. The Node client does not hold back, and a storm made
+  only of such clients has not been measured since.
+- A gateway that holds back, but wants over 25,000 a second of an overloaded shard through one door, can be taken for defiant.
+- The ratio compares two stretches a minute apart, so it moves with the machine.
 
 ## What the door costs
 
