@@ -8,8 +8,9 @@ import (
 )
 
 // No answer waits for a follower to apply an entry. So it lets them gather until
-// its next tick: after the first, the rest find the processor's caches warm.
-const maxUnapplied = 256 << 10
+// its next tick: after the first, the rest find the processor's caches warm. But
+// it acknowledges nothing while it applies, so that must take only about a millisecond.
+const maxUnapplied = 32 << 10
 
 // unapplied are replicated entries, which follow the last one applied.
 type unapplied struct {
