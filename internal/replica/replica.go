@@ -62,9 +62,10 @@ type Config struct {
 // A Replica belongs to one goroutine.
 type Replica struct {
 	Config
-	raft    *raft.RawNode // nil while rejoining
-	applied domain.Position
-	leading uint64 // the term that the machine was told to Lead, or 0
+	raft      *raft.RawNode // nil while rejoining
+	applied   domain.Position
+	announced uint64 // the highest commit index that a leader has sent
+	leading   uint64 // the term that the machine was told to Lead, or 0
 
 	unapplied unapplied
 	memory    memory
@@ -174,6 +175,8 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	switch m.GetType() {
 	case raftpb.MsgHeartbeatResp:
 		o.probed = true
+	case raftpb.MsgApp:
+		r.announced = max(r.announced, m.GetCommit())
 	case raftpb.MsgSnap:
 		if r.fetchSnapshot(from, envelope) {
 			return

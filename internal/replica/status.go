@@ -32,7 +32,7 @@ func (r *Replica) Status() Status {
 	switch {
 	case r.leading != 0:
 		s.Role = "leader"
-	case !r.caughtUp() || r.snapshots.fetching != nil:
+	case !r.caughtUp() || r.snapshots.fetching != nil || r.lagging():
 		s.Role = "catching up"
 	case status.RaftState == raft.StateFollower && s.Leader != 0:
 		s.Role = "follower"
@@ -41,6 +41,13 @@ func (r *Replica) Status() Status {
 		s.Troubles = append(s.Troubles, fmt.Sprintf("its shard has no leader: most of servers %v must be up and reach each other", r.Replicas))
 	}
 	return s
+}
+
+// lagging reports whether much has been committed that this replica has yet to
+// fetch or replay. Until it has, it could not take over, and no other should be stopped.
+func (r *Replica) lagging() bool {
+	status := r.raft.BasicStatus()
+	return status.Lead != raft.None && max(r.announced, status.GetCommit()) > status.Applied+nearlyThere
 }
 
 // raftLogger passes on what the library says. Its ordinary news is debugging detail here.

@@ -290,3 +290,18 @@ func TestALateRequestToRejoinShutsNobodyOut(t *testing.T) {
 	s.within(5*time.Second, "A rejoins above the old requests", rejoins(a))
 	s.end()
 }
+
+// A rolling restart goes on to the next replica when this one says that it is a
+// follower. It once said so as soon as it heard a leader, however far behind it was.
+func TestAReplicaThatIsFarBehindSaysSo(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	leader, followers := s.cast(0)
+	behind := followers[0]
+	s.repeat(5*time.Millisecond, func() { s.alice.send(leader, s.transfer(s.alice, s.account(0, 0), s.account(0, 1)), ignore) })
+	heal := s.network.isolate(behind)
+	s.runFor(2 * time.Second)
+	s.network.path(behind, leader).delay = 100 * time.Millisecond // so that catching up takes long enough to be seen
+	heal()
+	s.within(2*time.Second, "it says that it is catching up", func() bool { return behind.status().Role == "catching up" })
+	s.within(2*time.Second, "it has", func() bool { return behind.status().Role == "follower" })
+}
