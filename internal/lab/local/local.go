@@ -128,7 +128,7 @@ func (c *Cluster) create() error {
 		config.Servers[i].Site = fmt.Sprint("site", i%cmp.Or(c.options.Replicas, 3)+1)
 	}
 	// Servers that share processors gain more from fewer wake-ups than they lose by waiting.
-	crowded := 3 * time.Millisecond * time.Duration(len(config.Servers)) / time.Duration(runtime.GOMAXPROCS(0))
+	crowded := 5 * time.Millisecond * time.Duration(len(config.Servers)) / time.Duration(runtime.GOMAXPROCS(0))
 	config.Pace = cmp.Or(c.options.Pace, min(max(config.Pace, crowded), 8*time.Millisecond))
 	config.SharePackets = c.options.SharePackets
 	if c.options.Limits != nil {
