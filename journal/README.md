@@ -21,6 +21,9 @@ One file for each: the problem, what was tried with its numbers, what was chosen
 | [Skipping prepares](skipping-prepares.md) | Not asking about a credit that cannot be refused | Always asking |
 | [Early invitations](early-invitations.md) | Inviting once the terms are logged | 3 ms, which broke a promise |
 | [Wake-ups, pacing and packets](wake-ups.md) | A 2 ms pace; doors straight to leaders | Other paces; sharing the links' packets |
+| [Reading on a beat](beats.md) | One goroutine reads every connection | A goroutine for each; rationed threads |
+| [The worst ten seconds](stalls.md) | Dark paths and starved hosts, found by watching each machine | Three wrong guesses about the servers |
+| [From 4 shards to 64](scale.md) | What limits a large cluster | |
 | [Storage](storage.md) | Segment files for the log; accounts in sheets | Pebble for the log; a row for each account |
 | [The terminals' transport](terminal-transport.md) | Plain frames beside gRPC | gRPC alone |
 | [Handshakes](handshakes.md) | Keys that are cheap to connect with | |

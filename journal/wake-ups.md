@@ -58,5 +58,4 @@ The load generator does the same with `--followers`.
 On one machine a third of the servers' time is the kernel's TCP and epoll, and a tenth is syncs. On separate virtual machines the tail follows the hosts: on one cluster, where machines lost up to 60% of their time to other tenants,
 the p99 was 84 ms at a twentieth of the load.
 
-We blamed the hosts for the brief stalls in a full-size run too, since they hit one door's share of payments and one door's machine was starved. A 10-minute run on quiet hosts had them as well, at irregular
-intervals. They are the open question: the next step is to log each server's pauses (collections, page faults, flushes, TCP retransmissions) beside the seconds in which they fall.
+The next step was to [read on a beat](beats.md), which replaced the rationed threads and lazy timers above. The brief stalls of a long run have [an entry of their own](stalls.md).

@@ -64,6 +64,7 @@ type Load struct {
 	target    *terminal.Target
 	parts     []*part
 	meter     *meter
+	clocks    clocks
 	profiling errgroup.Group
 
 	began, origin time.Time
@@ -139,6 +140,9 @@ func (l *Load) start(ctx context.Context) (err error) {
 	} else {
 		err = l.spawnParts(ctx)
 	}
+	if err == nil {
+		err = l.readClocks(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -191,6 +195,10 @@ func (l *Load) Finish(ctx context.Context) (*Result, error) {
 	if err := l.eachPart(ctx, (*part).awaitFinished); err != nil {
 		return nil, err
 	}
+	if err := l.readClocks(ctx); err != nil {
+		return nil, err
+	}
+	l.allowForClocks()
 	if err := l.eachPart(ctx, func(p *part) error { return p.dismiss(l.History()) }); err != nil {
 		return nil, err
 	}

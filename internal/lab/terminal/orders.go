@@ -21,10 +21,12 @@ import (
 //	> stall 3.7 4.1             a lie, "honest", "crash" or "reconnect"; then terminals, or "all"
 //	> stop 12s                  send nothing that is due from then on
 //	< finished                  its own operations are done; it still votes
+//	> clock                     at any point; the answer is the time there
 //	> exit
 const (
 	Finished       = "finished"
 	ExitOrder      = "exit"
+	ClockOrder     = "clock"
 	CrashOrder     = "crash"
 	ReconnectOrder = "reconnect"
 )
@@ -85,6 +87,8 @@ func (h *Host) Converse(ctx context.Context, orders io.Reader, reports, complain
 			switch {
 			case line == ExitOrder:
 				return nil
+			case line == ClockOrder:
+				fmt.Fprintln(reports, time.Now().UTC().Format(time.RFC3339Nano))
 			case !open && wait:
 				return errors.New("whoever gave the orders has gone")
 			case !open:

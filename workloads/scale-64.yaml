@@ -1,0 +1,36 @@
+# The mix of gateways.yaml on 64 shards, in steps of 6 s: 3, 4, 5, 6 thousand payments a second for each shard.
+# Every size is in proportion to the shards, except that there is one fee account.
+warmup: 6s
+duration: 24s
+gateway_pace: 5ms
+
+size: {shards: 64, replicas: 3, members: 50, accounts: 16000000, merchants: 800000, businesses: 40000, terminals: 0, gateways: 1280}
+
+payments:
+  rate:
+    - {at: 0s, per_second: 192000}
+    - {at: 6s, per_second: 192000}
+    - {at: 6s, per_second: 256000}
+    - {at: 12s, per_second: 256000}
+    - {at: 12s, per_second: 320000}
+    - {at: 18s, per_second: 320000}
+    - {at: 18s, per_second: 384000}
+    - {at: 24s, per_second: 384000}
+  arrivals: poisson
+  by_gateway: 1
+  by_payee: 0.3
+  from_business: 0.1
+  two_payers: 0.1
+  with_fee: 0.5
+  business_skew: 0.99
+  merchant_skew: 0.99
+
+voters:
+  shares: [0.3, 0.6, 0.05, 0.05]
+  think: {median: 50ms, sigma: 1, max: 2s}
+  timeout: 10s
+
+leases: {payments: 0.02, ttl: 5s, wait_limit: 2s}
+pools: {rate: 3840, count: 3840, slots: 8, hold: {median: 50ms, sigma: 1, max: 2s}, write: 0.1}
+reads: {status: 16000, balance: 16000}
+liars: {gateways: 0.01, lies: [vanish, stall, replay, contradict]}
