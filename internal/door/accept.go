@@ -152,9 +152,8 @@ type metered struct {
 	queue   *socket.Queue // takes the writes, if the connection carries frames
 	drained bool          // the last read took all that there was
 	debt    time.Duration // for the last read
-	// A connection that carries frames is read by this task, unless it is resting.
-	task    *socket.Task
-	resting atomic.Bool
+	halted  bool          // reads are dry until repay is called
+	closed  atomic.Bool
 
 	handshake *list.Element
 	accepted  time.Duration
@@ -166,21 +165,13 @@ func (s *metered) Read(b []byte) (int, error) {
 	if s.caller == nil {
 		return s.readHandshake(b)
 	}
-	pause := s.debt
 	if s.drained {
-		pause += s.caller.readPause(s.door.now())
+		s.debt, s.drained = s.debt+s.caller.readPause(s.door.now()), false
 	}
-	s.debt, s.drained = 0, false
-	switch {
-	case s.queue == nil:
-		time.Sleep(pause)
-	case s.resting.Load():
-		return 0, socket.ErrDry
-	case pause > 0 || s.queue.Backlog() > maxBacklog: // TLS answers some records by itself, which no outbox bounds
-		s.rest(func() {
-			time.Sleep(pause)
-			s.queue.Wait()
-		})
+	if s.queue == nil {
+		s.repay()
+	} else if s.debt > 0 || s.queue.Backlog() > maxBacklog { // TLS answers some records by itself, which no outbox bounds
+		s.halted = true
 		return 0, socket.ErrDry
 	}
 	n, err := s.Conn.Read(b)
@@ -190,15 +181,21 @@ func (s *metered) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// rest stops the poller from reading until wait has returned.
-func (s *metered) rest(wait func()) {
-	task := s.task
-	s.resting.Store(true)
-	go func() {
-		wait()
-		s.resting.Store(false)
-		task.Wake()
-	}()
+// repay waits until the connection may be read again, or is closed. A caller's debt
+// can grow with each new connection, and their memory must not be kept for so long.
+func (s *metered) repay() {
+	for ; s.debt > 0 && !s.closed.Load(); s.debt -= time.Second {
+		time.Sleep(min(s.debt, time.Second))
+	}
+	if s.queue != nil {
+		s.queue.Wait()
+	}
+	s.debt, s.halted = 0, false
+}
+
+func (s *metered) Close() error {
+	s.closed.Store(true)
+	return s.Conn.Close()
 }
 
 func (s *metered) readHandshake(b []byte) (int, error) {

@@ -16,6 +16,11 @@ const (
 	bytesPerRequest = 256
 	// readCost is the least that one read is charged, since dribbled bytes cost a system call each.
 	readCost = 256
+	// Decoding a request is free up to freeDecoding. Beyond that a caller may take a
+	// thread's time over decodingShare. No byte takes dearestByte, unless the server stood still.
+	freeDecoding  = 10 * time.Microsecond
+	decodingShare = 10
+	dearestByte   = 250 * time.Nanosecond
 	// A caller may be refused at its rate over refusalCost, and in any case a full batch a second.
 	refusalCost = 32
 	// Each refusal of a defiant caller counts as this many.
@@ -40,6 +45,7 @@ type caller struct {
 	gateway   bool
 	limits    domain.CallerLimits
 	receiving chan struct{}
+	aside     sync.Mutex // held while a long batch of frames is taken, so that they keep one thread at most
 
 	mu        sync.Mutex
 	conns     []*conn    // oldest first; beyond the limit, the oldest is closed
@@ -81,6 +87,15 @@ func (c *caller) chargeRead(bytes int, now time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.bytes.take(max(bytes, readCost), max(c.limits.RequestsPerSecond*bytesPerRequest, maxMessage), now)
+}
+
+// chargeDecoding adds to the debt that the next read meets, since some bytes cost a hundred times what others do.
+func (c *caller) chargeDecoding(bytes, requests int, began, now time.Duration) {
+	if took := min(now-began, time.Duration(bytes)*dearestByte) - time.Duration(requests)*freeDecoding; took > 0 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.bytes = bucket(max(time.Duration(c.bytes), now) + took*decodingShare)
+	}
 }
 
 // chargeRefusals returns how long a stream must go unread. Refusing costs the

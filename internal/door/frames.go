@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,6 +14,9 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/socket"
 )
 
+// maxInline is the longest batch that the poller decodes itself. The worst bytes take 140 ms a MiB.
+const maxInline = 16 << 10
+
 // frames carries one session straight over TLS. The poller reads it, so neither
 // its reads nor its writes block, and an idle one has no goroutine.
 type frames struct {
@@ -20,6 +24,14 @@ type frames struct {
 	in      frame.Reader
 	session *session // nil once it has ended
 	done    func()   // with the caller's count of streams
+
+	// What in last returned, for the session's next step.
+	kind    frame.Kind
+	message []byte
+	err     error
+
+	// Invariant: while resting, all else here is one goroutine's, and not the poller's.
+	resting atomic.Bool
 }
 
 func (d *Door) serveFrames(c *conn) {
@@ -40,31 +52,72 @@ func (d *Door) serveFrames(c *conn) {
 	}
 }
 
-// read takes every batch that has come, unless the terminal must wait.
+// read takes every batch that has come. What would hold the poller up is done in a rest.
 func (f *frames) read(task *socket.Task) (finished bool) {
-	under := f.conn.under
-	for under.task = task; !under.resting.Load(); {
-		if f.session == nil {
-			return f.drain()
-		}
-		switch pause, err := f.session.step(); {
-		case err == socket.ErrDry:
-			return false
-		case err != nil:
-			under.rest(func() { f.end(err) })
-		case pause > 0 || f.session.out.full():
-			under.rest(func() {
-				time.Sleep(pause)
-				f.session.out.awaitRoom()
-			})
-		}
+	if f.resting.Load() {
+		return false
+	}
+	var rest func()
+	if f.session != nil {
+		rest = f.takeBatches()
+	} else if f.drain() {
+		return true
+	}
+	if under := f.conn.under; rest == nil && under.halted {
+		rest = under.repay
+	}
+	if rest != nil {
+		f.resting.Store(true)
+		go f.rest(rest, task)
 	}
 	return false
 }
 
+func (f *frames) rest(do func(), task *socket.Task) {
+	do()
+	f.resting.Store(false)
+	task.Wake()
+}
+
+// takeBatches goes on until the connection is dry, or must rest.
+func (f *frames) takeBatches() (rest func()) {
+	for rest == nil {
+		if f.kind, f.message, f.err = f.in.Next(); f.err == socket.ErrDry {
+			return nil
+		} else if len(f.message) > maxInline {
+			return f.stepAside
+		}
+		rest = f.step()
+	}
+	return rest
+}
+
+func (f *frames) step() (rest func()) {
+	switch pause, err := f.session.step(); {
+	case err != nil:
+		return func() { f.end(err) }
+	case pause > 0 || f.session.out.full():
+		return func() {
+			time.Sleep(pause)
+			f.session.out.awaitRoom()
+		}
+	}
+	return nil
+}
+
+// stepAside takes a long batch.
+func (f *frames) stepAside() {
+	c := f.conn.caller()
+	c.aside.Lock()
+	rest := f.step()
+	if c.aside.Unlock(); rest != nil {
+		rest()
+	}
+}
+
 func (f *frames) end(why error) {
 	f.session.end()
-	f.session = nil
+	f.session, f.message = nil, nil
 	f.done()
 	if p, ok := errors.AsType[*domain.Problem](why); ok {
 		f.refuse(p)
@@ -83,7 +136,7 @@ func (f *frames) drain() (finished bool) {
 }
 
 func (f *frames) receive(decode func([]byte) *domain.Problem) error {
-	kind, message, err := f.in.Next()
+	kind, message, err := f.kind, f.message, f.err
 	if err != nil {
 		if _, ok := errors.AsType[frame.TooLarge](err); ok {
 			return domain.Refuse(domain.TooLarge, "%v", err)

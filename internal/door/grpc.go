@@ -111,8 +111,9 @@ func (s gatedStream) RecvMsg(m any) error {
 
 func (d *Door) servePlain(m method) grpc.StreamHandler {
 	return func(_ any, stream grpc.ServerStream) error {
-		in := m.input.New().Interface()
+		c, in := connOf(stream.Context()).caller(), m.input.New().Interface()
 		request := parcel{decode: func(data []byte) *domain.Problem {
+			defer func(began time.Duration) { c.chargeDecoding(len(data), 1, began, d.now()) }(d.now())
 			if proto.Unmarshal(data, in) != nil {
 				return undecodable(string(m.Input().Name()))
 			}
@@ -121,7 +122,7 @@ func (d *Door) servePlain(m method) grpc.StreamHandler {
 		if err := request.receive(stream); err != nil {
 			return asStatus(err)
 		}
-		out, p := d.plain(stream.Context(), connOf(stream.Context()).caller(), m, in)
+		out, p := d.plain(stream.Context(), c, m, in)
 		if p != nil {
 			return statusOf(p)
 		}

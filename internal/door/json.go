@@ -60,15 +60,16 @@ func (d *Door) serveJSON(m method, w http.ResponseWriter, r *http.Request) (prot
 	if _, large := errors.AsType[*http.MaxBytesError](err); large {
 		return nil, domain.Refuse(domain.TooLarge, "the body is over 1 MiB: split the request")
 	}
-	in := m.input.New().Interface()
-	if err == nil && len(body) > 0 {
+	c, in := r.Context().Value(connKey{}).(*conn).caller(), m.input.New().Interface()
+	if began := d.now(); err == nil && len(body) > 0 {
 		err = protojson.Unmarshal(body, in)
+		c.chargeDecoding(len(body), 1, began, d.now())
 	}
 	if err != nil {
 		return nil, domain.Refuse(domain.Malformed, "the body is not a %s (%.200v): write it as protobuf's JSON", m.Input().Name(), err)
 	}
 	control.SetReadDeadline(time.Time{})
-	return d.plain(r.Context(), r.Context().Value(connKey{}).(*conn).caller(), m, in)
+	return d.plain(r.Context(), c, m, in)
 }
 
 var httpStatus = map[codes.Code]int{

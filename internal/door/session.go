@@ -13,7 +13,7 @@ const maxBatch = 1024
 // A carrier moves a session's batches: as gRPC messages, or as frames.
 type carrier interface {
 	// receive returns the problem, if decode finds one in the next batch. Until
-	// there is a batch it waits, or returns socket.ErrDry.
+	// there is a batch it waits, so a carrier that must not wait steps only when it has one.
 	receive(decode func([]byte) *domain.Problem) error
 	send(*encoder) error
 	// mayBlock reports whether send or catchUp may now wait for the terminal.
@@ -40,7 +40,9 @@ func (d *Door) newSession(conn *conn, carrier carrier) *session {
 	s := &session{door: d, conn: conn, carrier: carrier}
 	s.out.init(s)
 	s.decode = func(data []byte) (p *domain.Problem) {
-		s.batch, p = d.batchIn(s.conn.caller().id, data)
+		c, began := s.conn.caller(), d.now()
+		s.batch, p = d.batchIn(c.id, data)
+		c.chargeDecoding(len(data), len(s.batch.asks), began, d.now())
 		return p
 	}
 	return s
@@ -50,6 +52,7 @@ func (d *Door) newSession(conn *conn, carrier carrier) *session {
 // next step must wait for the pause, and for room in the outbox. The error is a
 // *domain.Problem if the terminal should be told why its stream ends.
 func (s *session) step() (pause time.Duration, _ error) {
+	defer func() { s.batch = batch{} }() // an idle stream keeps nothing of the last one
 	if err := s.receive(); err != nil {
 		return 0, err
 	}
@@ -108,7 +111,6 @@ func (d *Door) welcome(id domain.TerminalID) *pb.Welcome {
 }
 
 func (s *session) receive() error {
-	s.batch = batch{} // an idle stream keeps nothing of the last one
 	if err := s.carrier.receive(s.decode); err != nil {
 		return err
 	}
