@@ -20,7 +20,7 @@ func storm(r *run) {
 	storm := span{calm, calm + length}
 	after := span{storm.to, storm.to + 14*time.Second}
 	w := r.stormWorkload()
-	w.Size.FirstAccount += w.Size.Accounts
+	w.Size.FirstAccount += 2 * w.Size.Accounts
 	w.Payments.Rate = surge(storm, best/4, 3*best)
 	w.Reads.Status = surge(storm, best/80, best/2)
 	r.startLoad(w, 0)
@@ -66,9 +66,22 @@ func (r *run) stormWorkload() *workload.Workload {
 	return w
 }
 
-// capacity raises the load each second until the cluster falls behind. It
-// returns the most that committed in a second, averaged over the best two in a row.
-func (r *run) capacity() (best float64) {
+// capacity returns the most that the cluster commits in a second. A steep rise
+// finds it roughly, and too low, so a gentle one then starts from there.
+func (r *run) capacity() float64 {
+	rough, length := r.roughCapacity(), sized(r, 5*time.Second, 12*time.Second)
+	w := r.stormWorkload()
+	w.Size.FirstAccount += w.Size.Accounts
+	w.Payments.Rate = workload.Rate{{PerSecond: rough * 0.9}, {At: length, PerSecond: rough * 1.7}}
+	r.startLoad(w, 0)
+	r.sleep(length - r.now())
+	best := max(rough, r.finishForBest())
+	r.say("the cluster can take %.0f payments/s; the steep rise found %.0f", best, rough)
+	return best
+}
+
+// roughCapacity raises the load each second until the cluster falls behind.
+func (r *run) roughCapacity() float64 {
 	const first, growth, ceiling = 1000, 1.4, 300_000
 	w := r.stormWorkload()
 	w.Payments.Rate = nil
@@ -84,11 +97,15 @@ func (r *run) capacity() (best float64) {
 			behind = 0
 		}
 	}
+	return r.finishForBest()
+}
+
+// finishForBest ends the load, and returns the commits a second in its best two seconds in a row.
+func (r *run) finishForBest() (best float64) {
 	seconds := r.finish().Seconds
 	for i := 1; i < len(seconds); i++ {
 		best = max(best, float64(seconds[i-1].Committed+seconds[i].Committed)/2)
 	}
-	r.say("the cluster can take %.0f payments/s", best)
 	return best
 }
 
