@@ -12,8 +12,9 @@ import (
 
 // journal/overload.md gives the reasons for these.
 const (
-	// queueTarget is the standing queue, in time, that a shard is allowed.
-	queueTarget = 100 * time.Millisecond
+	// queueTarget is the standing queue, in time, that a shard is allowed. Longer queues make
+	// larger batches, which is how a cluster that is nearly full catches up after a fault.
+	queueTarget = 300 * time.Millisecond
 	// A round lasts until it has both this length and these samples.
 	roundLength  = 100 * time.Millisecond
 	roundSamples = 4
@@ -38,7 +39,7 @@ const (
 
 	// Room counts as wanted for wantedFor after a refusal, or until the queue is as short as spareQueue.
 	wantedFor  = 3 * time.Second
-	spareQueue = queueTarget / 4
+	spareQueue = 25 * time.Millisecond
 
 	retrySoon = 100 * time.Millisecond
 	retryLate = 3 * time.Second
