@@ -8,7 +8,7 @@ that anyone still waits for. The aim: at three times capacity, keep 0.8 of the b
 Each door keeps a **window** for each shard: the most requests that it will have in flight there (`internal/door/shed.go`).
 
 - A member may hold as much of a window as remains free. So the heaviest are shed first, with no list of members and no weights.
-- A window narrows when answers show a standing queue of over 100 ms, to the size that Little's law says would give 100 ms.
+- A window narrows when answers show a standing queue of over 300 ms (100 at first), to the size that Little's law says would give that.
   An answer that may have waited for a voter can show that there is no queue, but not that there is one.
 - A vote, renewal or release is exempt only with a **pass**, which the door grants when it delivers the invitation or the lease
   itself. Invented ids have none.
@@ -111,6 +111,24 @@ Six runs at `7abb553`, on the quiet machine, which still shares its host. None h
 machine of the same kind, had a best of 38,170, and against that the full runs are 0.57, 0.77 and 0.87. I did not find out whether the machine or the
 later changes lowered it. A steady load just under capacity would be a better measure. The small storm lasts 4 s, so one stall decides it.
 
+
+## A longer queue, and an honest best
+
+Two things came out of the independent check.
+
+**The shedding was too eager.** On a machine that could only just carry 40,000 a second, `failover --full` had a p99 of 1 to 22 s after its faults, where the older code had 0.7 to 1.7. Waits there pass 100 ms without any
+excess of load. So doors shed, the batches that would have caught up stayed small, and clients held the rest. With a queue of 300 ms (`054d86a`) it was 1.1 to 2.8 s.
+
+**The drill now finds the best with a second, gentle rise,** which can only raise it. At `054d86a`, on the slower machine:
+
+| Size | Best | In the storm | `goodput_ratio` | `recovery_s` |
+|---|---|---|---|---|
+| full | 24,253 | 21,694 | 0.90 | 6.5 |
+| full | 36,302 | 25,785 | **0.71** | **14** |
+
+[drills.jsonl](../docs/results/drills.jsonl) has every later run.
+
+## What is left
 
 - The doors no longer see three times their capacity, because good clients do not send it. The Node client does not hold back, and a storm made
   only of such clients has not been measured since.
