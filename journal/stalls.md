@@ -14,6 +14,8 @@ In 4 minutes no server, and no machine, paused for 100 ms. A sync took 0.4 ms at
 
 **What we did.** [Fewer wake-ups](beats.md) give a busy host fewer chances to be late. A server now logs `paused` when either of its sides stands still for 100 ms, which is the first thing to rule out.
 
+The final code then ran for 10 minutes on hosts that were busy throughout. There was no stall, and its worst 10 s was 124 ms, but its p99 was over 50 ms in every second.
+
 **What we did not.** A second copy of each late packet, sent through a third server, would hide a dark path between servers, but not a terminal's. Moving terminals and leadership off a slow machine would have to act within about a second to save
 the window, and must not set off when every machine is busy. Both are ways to meet the target on shared hosts, and neither is built.
 
