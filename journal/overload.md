@@ -126,7 +126,15 @@ excess of load. So doors shed, the batches that would have caught up stayed smal
 | full | 24,253 | 21,694 | 0.90 | 6.5 |
 | full | 36,302 | 25,785 | **0.71** | **14** |
 
-[drills.jsonl](../docs/results/drills.jsonl) has every later run.
+And on the quiet one:
+
+| Size | Best | In the storm | `goodput_ratio` | `recovery_s` |
+|---|---|---|---|---|
+| full | 39,328 | 29,236 | **0.74** | 6 |
+| full | 48,236 | 34,153 | **0.71** | 6.5 |
+| small | 33,847 | 25,780 | **0.76** | 4.75 |
+
+**So the target of 0.8 is missed**, in four runs of five. Recovery, memory and elections met theirs in all but the one run.
 
 ## What is left
 
