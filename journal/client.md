@@ -29,7 +29,7 @@ One shard of three, on a 32-core machine that was busy with other work; the wors
 
 The price: **an idle Go listener does not notice a frozen server.** (One that is only cut off says `leave`.) Payments that
 invite it time out until it next makes a request, or that server is restarted. That can abort a payment, never split one.
-That was later mended with [standbys](standby.md). The Node client has no TCP keepalives to lean on, so it pings every 10 s.
+That was later mended with [standbys](standby.md), in both clients. The Node client has no TCP keepalives to lean on, so it also pings every 10 s.
 
 A server that answers only "unavailable" may be cut off, or a shard may be down, and a client cannot tell which. It moves
 after 1.5 s, and waits twice as long before each further move, so that an outage does not become a storm of handshakes.

@@ -138,8 +138,8 @@ And on the quiet one:
 
 ## What is left
 
-- The doors no longer see three times their capacity, because good clients do not send it. The Node client does not hold back, and a storm made
-  only of such clients has not been measured since.
+- The doors no longer see three times their capacity, because good clients do not send it. A storm made
+  only of clients that do not hold back has not been measured since.
 - A gateway that holds back, but wants over 25,000 a second of an overloaded shard through one door, can be taken for defiant.
 - The ratio compares two stretches a minute apart, so it moves with the machine.
 

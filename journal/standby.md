@@ -77,4 +77,3 @@ closes the streams that it has told to leave, so it comes back with none to repo
   before, or in 33 s while the standby still seems alive.
 - A fault on a terminal's own path, which servers cannot see, takes an idle terminal 33 s to notice. It took 8.
 - Terminals do not move back to a site that has recovered.
-- The Node client keeps no standby.

@@ -2,7 +2,7 @@ import { fromBinary } from "@bufbuild/protobuf";
 import { BinaryReader } from "@bufbuild/protobuf/wire";
 import { AnySchema, anyUnpack } from "@bufbuild/protobuf/wkt";
 import type { StatusObject } from "@grpc/grpc-js";
-import { Code, Fate, type Problem, ProblemSchema } from "./gen/tollgate/v1/types_pb.js";
+import { Code, Fate, type Problem, ProblemSchema, type Shard } from "./gen/tollgate/v1/types_pb.js";
 
 /** Why a call had no result. */
 export class TollgateError extends Error {
@@ -14,6 +14,8 @@ export class TollgateError extends Error {
     readonly unknown: boolean,
     readonly detail: string,
     readonly retryAfterMs = 0,
+    /** The shard that shed the attempt, if one did. */
+    readonly shedBy?: Shard,
   ) {
     super(`${unknown ? "outcome unknown" : "refused"} (${Code[code]?.toLowerCase() ?? code}): ${detail}`);
   }
@@ -29,7 +31,7 @@ export class TollgateError extends Error {
 }
 
 export function problemError(p: Problem): TollgateError {
-  return new TollgateError(p.code, p.fate !== Fate.REFUSED, p.message, p.retryAfterMs);
+  return new TollgateError(p.code, p.fate !== Fate.REFUSED, p.message, p.retryAfterMs, p.shedBy);
 }
 
 /** Explains why a stream ended. */

@@ -1,12 +1,14 @@
 import { setMaxListeners } from "node:events";
 import type { Credentials } from "./credentials.js";
 import { TollgateError } from "./errors.js";
-import type { Invitation, Welcome } from "./gen/tollgate/v1/clearing_pb.js";
+import type { Welcome } from "./gen/tollgate/v1/clearing_pb.js";
 import { Code } from "./gen/tollgate/v1/types_pb.js";
 import { backoff, sleep, unlessAborted } from "./signals.js";
-import { type Answer, type RequestBody, Stream } from "./stream.js";
+import { type Greeted, Standby } from "./standby.js";
+import { type Answer, type Invited, type RequestBody, Stream } from "./stream.js";
+import { Throttle } from "./throttle.js";
 
-// gRPC for Node sends no TCP keepalives, so an idle listener pings.
+// gRPC for Node sends no TCP keepalives, so an idle listener pings, on its standby too.
 const probeEveryMs = 10_000;
 // A server that says only "unavailable" for this long may be cut off from the rest.
 const firstPatienceMs = 1500;
@@ -18,7 +20,9 @@ export class Session {
   readonly #closing = new AbortController();
   readonly closed = this.#closing.signal;
   readonly #prober?: NodeJS.Timeout;
+  readonly #throttle = new Throttle();
   #stream?: Stream;
+  #standby?: Standby; // for that stream, if the client listens
   #search?: Promise<Stream | undefined>;
   #tried?: string;
   #failure = "not sent";
@@ -28,15 +32,17 @@ export class Session {
   constructor(
     private readonly servers: string[],
     private readonly credentials: Credentials,
-    private readonly invited?: (invitation: Invitation) => void,
+    private readonly invited?: Invited,
   ) {
     setMaxListeners(0, this.closed);
-    if (invited) this.#prober = setInterval(() => this.#stream?.probe(), probeEveryMs);
+    if (invited) this.#prober = setInterval(() => this.#probe(), probeEveryMs);
   }
 
   close(): void {
     this.#closing.abort(new Error("the client is closed"));
     clearInterval(this.#prober);
+    this.#throttle.close();
+    this.#standby?.take()?.stream.close();
     this.#stream?.close();
   }
 
@@ -47,10 +53,15 @@ export class Session {
     let unknown = false;
     for (let failures = 0; ; failures++) {
       let stream: Stream | undefined;
-      try {
+      const attempt = async () => {
         stream = await this.connection(signal);
         const answer = await unlessAborted(stream.send(body), signal, this.closed);
         if (!answer) throw new TollgateError(Code.UNAVAILABLE, true, `gave up waiting for ${stream.address}`);
+        return answer;
+      };
+      try {
+        // What may be under way is never held back: finishing goes before starting.
+        const answer = await (unknown ? attempt() : this.#throttle.run(body, signal, attempt));
         [this.#failingSince, this.#moves] = [undefined, 0];
         return answer;
       } catch (error) {
@@ -67,12 +78,26 @@ export class Session {
   /** Returns the stream in use, waiting for one if need be. */
   async connection(signal?: AbortSignal): Promise<Stream> {
     if (!signal?.aborted && !this.closed.aborted) {
+      this.#promote();
       if (this.#stream?.usable) return this.#stream;
       this.#search ??= this.#findServer().finally(() => (this.#search = undefined));
       const stream = await unlessAborted(this.#search, signal, this.closed);
       if (stream) return stream;
     }
     throw new TollgateError(Code.UNAVAILABLE, false, this.closed.aborted ? "the client is closed" : `gave up: ${this.#failure}`);
+  }
+
+  #probe(): void {
+    this.#stream?.probe();
+    this.#standby?.probe();
+  }
+
+  /** Puts the standby, if there is one, in place of a stream that is lost. */
+  #promote(): void {
+    const next = this.#stream?.usable ? undefined : this.#standby?.take();
+    if (!next) return;
+    next.stream.listen(this.invited!);
+    this.#use(next);
   }
 
   // If a shard is down, moving cures nothing, so each further move waits twice as long.
@@ -103,22 +128,29 @@ export class Session {
 
   async #connect(address: string, limitMs: number): Promise<Stream> {
     this.#tried = address;
-    const stream = new Stream(address, this.credentials, this.invited);
+    const stream = new Stream(address, this.credentials, { invited: this.invited });
     const welcome = await unlessAborted(stream.welcome, AbortSignal.timeout(Math.round(limitMs)), this.closed);
     if (!welcome) {
       stream.close();
       throw new TollgateError(Code.UNAVAILABLE, false, `${address} did not answer in time`);
     }
-    [this.welcome, this.#stream, this.#failingSince, this.#failure] = [welcome, stream, undefined, "not sent"];
-    if (this.invited) {
-      // A listener comes back unasked, at a random moment so that not all come at once.
-      // Only revocation can make that fail, and the next call reports it.
-      stream.lost
-        .then(() => sleep(Math.random() * 200, this.closed))
-        .then(() => this.connection())
-        .catch(() => {});
-    }
+    this.#use({ stream, welcome });
     return stream;
+  }
+
+  #use({ stream, welcome }: Greeted): void {
+    const first = !this.welcome;
+    [this.welcome, this.#stream, this.#tried] = [welcome, stream, stream.address];
+    [this.#failingSince, this.#failure] = [undefined, "not sent"];
+    if (!this.invited) return;
+    this.#standby = new Standby({ stream, welcome }, this.credentials, first);
+    // A listener with no standby comes back unasked, at a random moment so that not all come at once.
+    // Only revocation can make that fail, and the next call reports it.
+    stream.lost
+      .then(() => this.#promote())
+      .then(() => sleep(Math.random() * 200, this.closed))
+      .then(() => this.connection())
+      .catch(() => {});
   }
 
   /** The known servers in random order, with the one tried last at the end. */

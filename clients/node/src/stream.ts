@@ -15,6 +15,8 @@ import { Code } from "./gen/tollgate/v1/types_pb.js";
 
 export type RequestBody = MessageInitShape<typeof RequestSchema>["body"];
 
+export type Invited = (invitation: Invitation) => void;
+
 /** A result, and the time by performance.now() at which its attempt was sent. */
 export interface Answer {
   body: Response["body"];
@@ -42,6 +44,8 @@ export class Stream {
   readonly welcome: Promise<Welcome>;
   /** Settles once the stream takes no more requests. */
   readonly lost: Promise<void>;
+  /** Settles if the server for which this stream stands by falls silent. */
+  readonly takeOver: Promise<void>;
   usable = true;
 
   readonly #channel: grpc.Client;
@@ -56,14 +60,18 @@ export class Stream {
   #greet!: (welcome: Welcome) => void;
   #refuse!: (error: TollgateError) => void;
   #lose!: () => void;
+  #takeOver!: () => void;
+  #invited?: Invited;
 
   constructor(
     readonly address: string,
     { ca, cert, key }: Credentials,
-    private readonly invited?: (invitation: Invitation) => void,
+    { invited, standbyFor }: { invited?: Invited; standbyFor?: number },
   ) {
+    this.#invited = invited;
     this.welcome = new Promise((resolve, reject) => ([this.#greet, this.#refuse] = [resolve, reject]));
     this.lost = new Promise((resolve) => (this.#lose = resolve));
+    this.takeOver = new Promise((resolve) => (this.#takeOver = resolve));
     this.#channel = new grpc.Client(address, grpc.credentials.createSsl(ca, key, cert), {
       "grpc.ssl_target_name_override": "tollgate",
       "grpc.default_authority": "tollgate",
@@ -80,7 +88,7 @@ export class Stream {
     this.#call.on("data", (batch: ServerBatch) => this.#receive(batch));
     this.#call.on("status", (status) => this.close(statusError(address, status)));
     this.#call.on("error", () => {}); // the status says the same
-    this.#call.write(encode({ hello: { listen: invited !== undefined } }));
+    this.#call.write(encode({ hello: { listen: invited !== undefined, standbyFor } }));
   }
 
   /** Sends a request once. */
@@ -92,6 +100,13 @@ export class Stream {
       this.#open.set(tag, { sent: performance.now(), resolve, reject });
       this.#watch ??= setInterval(() => this.#tick(), tickMs);
     });
+  }
+
+  /** Makes a standby the listener. Its server may have died unnoticed, so it is probed. */
+  listen(invited: Invited): void {
+    this.#invited = invited;
+    this.#post(encode({ hello: { listen: true } }));
+    this.probe();
   }
 
   /** Pings the server, and closes the stream unless it answers. */
@@ -106,6 +121,11 @@ export class Stream {
     this.usable = false;
     this.#lose();
     if (this.#open.size === 0) this.close();
+  }
+
+  /** Leaves a silent server. The fate of what it has not answered is unknown. */
+  giveUp(): void {
+    this.close(this.#unavailable(false, "the server fell silent"));
   }
 
   close(why = this.#unavailable(false, "the stream was closed")): void {
@@ -144,14 +164,15 @@ export class Stream {
       if (body.case === "problem") attempt?.reject(problemError(body.value));
       else attempt?.resolve({ body, sent: attempt.sent });
     }
-    for (const invitation of batch.invitations) this.invited?.(invitation);
+    for (const invitation of batch.invitations) this.#invited?.(invitation);
+    if (batch.takeOver && !batch.leave) this.#takeOver();
     if (batch.leave || !this.usable) this.retire();
     this.#rest();
   }
 
   #tick(): void {
     if (++this.#silentTicks === pingTicks) this.#post(new Uint8Array());
-    if (this.#silentTicks >= deadTicks) return this.close(this.#unavailable(false, "the server fell silent"));
+    if (this.#silentTicks >= deadTicks) return this.giveUp();
     for (const [tag, attempt] of this.#open) {
       if (performance.now() - attempt.sent < answerLimitMs) break;
       this.#open.delete(tag);

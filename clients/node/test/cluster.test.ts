@@ -1,13 +1,20 @@
 // These tests need a cluster. node_test.go starts one, and says where it is.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { request } from "node:https";
 import { join } from "node:path";
+import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { Client, Code, type Config, formatId, loadCredentials, parseId, type Payment, State, transfer } from "../src/index.js";
+import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
+import { Client, Code, type Config, formatId, loadCredentials, parseId, type Payment, State, type TermsInit, transfer } from "../src/index.js";
+import { type RequestBody, Stream } from "../src/stream.js";
 
-const cluster: { dir: string; foreign: string; servers: string[]; pids: number[] } = JSON.parse(process.env.TEST_CLUSTER!);
+const cluster: { dir: string; foreign: string; servers: string[]; pids: number[]; byShard: number[][] } = JSON.parse(
+  process.env.TEST_CLUSTER!,
+);
 
 // Member 1 owns account 1, which opens with 1,000,000. Member 2 owns account 2.
+// Member 3, whose terminal is a gateway, owns the accounts in byShard.
 const customer = { member: 1, number: 1 };
 const ownPayment = transfer(1n, 2n, 1n, "EUR");
 
@@ -28,11 +35,28 @@ function deferred<T>() {
   return { promise: new Promise<T>((r) => (resolve = r)), resolve };
 }
 
-/** Freezes the client's server until the test ends. */
-function freezeServerOf(t: TestContext, client: Client): void {
+/** Freezes the client's server until the test ends, or the result is called. */
+function freezeServerOf(t: TestContext, client: Client): () => void {
   const pid = cluster.pids[client.server - 1];
   process.kill(pid, "SIGSTOP");
-  t.after(() => process.kill(pid, "SIGCONT"));
+  const thaw = () => void process.kill(pid, "SIGCONT");
+  t.after(thaw);
+  return thaw;
+}
+
+async function standbysAt(address: string): Promise<number> {
+  const options = { ...loadCredentials(join(cluster.dir, "operator")), method: "POST", servername: "tollgate", agent: false };
+  const [response] = await once(request(`https://${address}/tollgate.v1.Operator/Describe`, options).end("{}"), "response");
+  return Number(((await json(response)) as { figures: Record<string, string> }).figures.standbys);
+}
+
+/** Waits until the cluster has one standby, and returns the number of its server. */
+async function awaitStandby(t: TestContext): Promise<number> {
+  for (;;) {
+    const counts = await Promise.all(cluster.servers.map(standbysAt));
+    if (counts.reduce((a, b) => a + b) === 1) return counts.indexOf(1) + 1;
+    await sleep(100, undefined, { signal: t.signal });
+  }
 }
 
 test("a payment moves money once, however often it is sent", async (t) => {
@@ -112,9 +136,72 @@ test("revoked and foreign credentials are refused", async (t) => {
   await assert.rejects(connect(t, "1.1", { credentials: loadCredentials(cluster.foreign) }), { code: Code.NOT_PERMITTED });
 });
 
+test("after a refusal, that shard's proposals are held back, and nothing else is", { timeout: 60_000 }, async (t) => {
+  const gateway = await connect(t, "3.1");
+  const [hot, cool] = cluster.byShard.map((accounts) => accounts.map(BigInt));
+  const among = (accounts: bigint[], i: number) => transfer(accounts[1 + (i % (accounts.length - 1))], accounts[0], 1n, "EUR");
+  const pay = (terms: TermsInit, signal?: AbortSignal) => gateway.pay(gateway.newId(terms), terms, signal);
+  const authorised = gateway.newId(among(hot, 0));
+  await gateway.propose(authorised, { ...among(hot, 0), voteLater: true });
+  const lease = await gateway.acquire({ name: "flood" });
+
+  const shed = deferred<void>();
+  const send = Stream.prototype.send;
+  const { mock } = t.mock.method(Stream.prototype, "send", function (this: Stream, body: RequestBody) {
+    const answer = send.call(this, body);
+    answer.catch((error) => error.code === Code.OVERLOADED && shed.resolve());
+    return answer;
+  });
+  const calls: Promise<Payment>[] = [];
+  /** Makes calls, and counts the requests that are sent at once. */
+  async function sentOf(count: number, call: (i: number) => Promise<Payment>): Promise<number> {
+    const before = mock.callCount();
+    calls.push(...Array.from({ length: count }, (_, i) => call(i)));
+    for (let i = 0; i < 100; i++) await null; // no timer and no answer can come between
+    return mock.callCount() - before;
+  }
+
+  // Each waits a second for a voter that is absent, and a door has room for about 500 of them.
+  const flood = Array.from({ length: 1000 }, (_, i) => {
+    const terms = { ...among(hot, i), voters: [{ member: 2, number: 1 }] };
+    return gateway.call<Payment>({ case: "pay", value: { id: gateway.newId(terms), terms, wait: true } });
+  });
+  await shed.promise;
+  await nextTurn();
+
+  const sent = await sentOf(160, (i) => pay(among(hot, i)));
+  assert.ok(sent <= 11, `${sent} of 160 proposals were sent, and not one in 16`);
+  assert.equal(await sentOf(1, () => gateway.capture(authorised)), 1, "a vote");
+  assert.equal(await sentOf(20, (i) => pay({ ...among(hot, i), fences: [lease.fence] })), 20, "payments under a lease");
+  assert.equal(await sentOf(20, (i) => pay(among(cool, i))), 20, "proposals for the other shard");
+  const impatient = new AbortController();
+  const abandoned = pay(among(hot, 0), impatient.signal);
+  impatient.abort();
+  await assert.rejects(abandoned, { code: Code.OVERLOADED, unknown: false });
+
+  for (const payment of await Promise.all(calls)) assert.equal(payment.state, State.COMMITTED);
+  for (const payment of await Promise.all(flood)) assert.equal(payment.state, State.PENDING);
+});
+
 test("a frozen server is left for one that the client was never given", async (t) => {
   const client = await connect(t, "1.1", { servers: [cluster.servers[0]] });
   freezeServerOf(t, client);
   assert.equal((await client.pay(client.newId(ownPayment), ownPayment)).state, State.COMMITTED);
   assert.notEqual(client.server, 1);
+});
+
+test("an idle voter whose server is frozen is invited at its standby, and gets another", { timeout: 30_000 }, async (t) => {
+  const voter = await connect(t, "1.2", { vote: () => true });
+  const standby = await awaitStandby(t);
+  const shop = await connect(t, "2.1", { servers: [cluster.servers[standby - 1]] });
+  t.mock.method(Math, "random", () => 0); // the shortest pause before the next standby
+  const thaw = freezeServerOf(t, voter);
+
+  // The vote is due before the voter's own ping, at 10 s, could find the server silent.
+  const terms = { legs: [{ ...ownPayment.legs[0], signer: voter.self }, ownPayment.legs[1]], voteTimeoutMs: 5000 };
+  assert.equal((await shop.pay(shop.newId(terms), terms)).state, State.COMMITTED);
+  assert.equal(voter.server, standby);
+
+  thaw();
+  assert.notEqual(await awaitStandby(t), standby);
 });
