@@ -141,6 +141,9 @@ And on the quiet one:
 - The doors no longer see three times their capacity, because good clients do not send it. A storm made
   only of clients that do not hold back has not been measured since.
 - A gateway that holds back, but wants over 25,000 a second of an overloaded shard through one door, can be taken for defiant.
+- Credit grows by about an eighth in each round trip, so slow calls take up new room slowly. A Node gateway offered 18,000 proposals in 12 s, each of which
+  waited a second for a voter, while a server froze. Holding back cut its refusals from 8,845 to 549, but the proposals answered within 5 s fell from
+  17,252 to 11,916. That is one run each, on two cores of a busy machine.
 - The ratio compares two stretches a minute apart, so it moves with the machine.
 
 ## What the door costs

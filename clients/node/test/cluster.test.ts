@@ -157,6 +157,7 @@ test("after a refusal, that shard's proposals are held back, and nothing else is
   async function sentOf(count: number, call: (i: number) => Promise<Payment>): Promise<number> {
     const before = mock.callCount();
     calls.push(...Array.from({ length: count }, (_, i) => call(i)));
+    void Promise.allSettled(calls); // or one failed assertion would print an error for each
     for (let i = 0; i < 100; i++) await null; // no timer and no answer can come between
     return mock.callCount() - before;
   }
@@ -166,6 +167,7 @@ test("after a refusal, that shard's proposals are held back, and nothing else is
     const terms = { ...among(hot, i), voters: [{ member: 2, number: 1 }] };
     return gateway.call<Payment>({ case: "pay", value: { id: gateway.newId(terms), terms, wait: true } });
   });
+  void Promise.allSettled(flood);
   await shed.promise;
   await nextTurn();
 
