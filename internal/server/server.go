@@ -119,7 +119,7 @@ func (s *server) assemble(witness *witnessFile) (err error) {
 	disk.Failed = s.fail
 	s.node, err = node.Open(node.Config{Self: s.self.ID, Topology: s.topology, Limits: limits.Shard,
 		Pace: s.current().Pace, SharePackets: s.current().SharePackets,
-		Store: disk, Witness: witness, Wire: s.chooseWire(), Terminals: s.door, Clock: clock{time.Now()},
+		Store: disk, Witness: witness, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries,
 		Wake: s.bell.Ring})
 	return err
@@ -143,7 +143,7 @@ func (s *server) serve(ctx context.Context) error {
 		context.AfterFunc(ctx, func() { l.Close() })
 	}
 	go s.poller.Run(ctx, s.door.Hold, s.door.Release)
-	go s.runWire(ctx, listeners[0])
+	go s.transport.Run(ctx, listeners[0], s.node.Receive)
 	go s.door.Serve(listeners[1])
 	go monitor.Serve(ctx, listeners[2], s, s.keeper)
 	return nil
