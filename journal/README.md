@@ -26,6 +26,7 @@ One file for each: the problem, what was tried with its numbers, what was chosen
 | [From 4 shards to 64](scale.md) | What limits a large cluster | |
 | [Storage](storage.md) | Segment files for the log; accounts in sheets | Pebble for the log; a row for each account |
 | [The terminals' transport](terminal-transport.md) | Plain frames beside gRPC | gRPC alone |
+| [The servers' transport](peer-transport.md) | Plain frames | gRPC, at twice the processor time |
 | [Handshakes](handshakes.md) | Keys that are cheap to connect with | |
 | [Standbys](standby.md) | An idle second connection, whose server says when to move | Keepalives; pings; listening twice |
 | [Handoffs](handoffs.md) | Releases skip the pace while a queue moves | |

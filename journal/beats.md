@@ -54,4 +54,4 @@ One replica's work for a payment takes 10 µs in a loop by itself, about 16 on t
 `69c6c2b` went after that. Followers apply a tick's entries together, history is indexed only when it is read, and Pebble compacts less eagerly. These were not timed one by one, so we claim nothing for them.
 A follower's batch was 256 KB at first, but it acknowledges nothing meanwhile and both reach the bound at the same entry. It is now 32 KB.
 
-**Not built: gRPC between servers.** At a door it cost [two thirds more than frames](terminal-transport.md), and its goroutines are what this change removed.
+gRPC between servers brings back the goroutines that this change removed. It [doubled the processor time](peer-transport.md).

@@ -23,8 +23,7 @@ payments in doubt. A numbered stream in each shard's replicated state needs neit
 - *Who leads* is one field in every packet's header. There is no "not the leader" reply: a door that resends has doubt anyway.
 
 Servers speak framed TLS with a hand-listed binary codec, not gRPC and protobuf. Each type names its fields once for both directions, and the state machine uses the
-same value types as the wire, so there is no conversion layer. gRPC between servers was not built; [terminal-transport.md](terminal-transport.md) measures
-the same difference at the door.
+same value types as the wire, so there is no conversion layer. Carrying the same packets over gRPC [doubled the servers' processor time](peer-transport.md).
 
 **Wrong guess.** The consistent cuts used for backups rely on every link packet carrying a cut number. When leaders began to tell each other that accounts exist
 ([skipping-prepares.md](skipping-prepares.md)), that message carried none, and a backup could owe a credit to an account that it did not contain. A review caught it.
