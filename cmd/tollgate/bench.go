@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -57,8 +56,7 @@ file and the figures.`,
 		fmt.Fprint(cmd.OutOrStdout(), result.Figures.String())
 		fmt.Fprintln(cmd.OutOrStdout(), result.Report)
 		if *results != "" {
-			text, marshalErr := json.Marshal(result)
-			err = errors.Join(err, marshalErr, os.WriteFile(*results, append(text, '\n'), 0o644))
+			err = errors.Join(err, result.Save(*results))
 		}
 		if *asJSON {
 			err = errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(result.Figures))

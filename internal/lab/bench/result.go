@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -20,6 +22,15 @@ type Result struct {
 	Origin  time.Time     `json:"origin"`
 	Seconds []Second      `json:"seconds"`
 	Report  *check.Report `json:"-"`
+}
+
+// Save writes the result to a file, as JSON.
+func (r *Result) Save(file string) error {
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(file, append(text, '\n'), 0o644)
 }
 
 // Figures sum up a run. docs/workloads.md defines each.

@@ -29,6 +29,7 @@ var All = []Drill{
 	{"liars", "a third of the terminals lie in four ways while leaders are killed", liars},
 	{"failover", "the busiest leader is killed, frozen and cut off; then comes a rolling restart", failover},
 	{"lost-site", "a whole site freezes, with and without standbys", lostSite},
+	{"blackout", "every server is killed at once, and every terminal connects again", blackout},
 	{"no-majority", "a shard loses its majority in three ways", noMajority},
 	{"old-disk", "replicas come back on old copies of their disks, or after a reboot", oldDisk},
 	{"empty-disk", "replicas come back on empty or corrupt disks", emptyDisk},

@@ -12,6 +12,10 @@ import (
 	"github.com/tollgate-clearing/tollgate/workloads"
 )
 
+// A part has one thread, which gets no more of a full machine than each of the
+// servers' threads does. Faults bring it retries, and all its terminals' handshakes.
+const paymentsPerPart, terminalsPerPart = 1250, 2500
+
 // A load is the traffic that runs while a drill injects its faults.
 type load struct {
 	*bench.Load
@@ -47,8 +51,7 @@ func (r *run) start(w *workload.Workload, options local.Options, stall time.Dura
 func (r *run) startLoad(w *workload.Workload, stall time.Duration) {
 	l, plan := new(load), workload.NewPlan(w)
 	options := bench.Options{Workload: w, Cluster: r.cluster.Dir, Binary: r.Binary}
-	// A part has one thread. Faults bring handshakes and retries, so it carries less than in a benchmark.
-	options.Parts = cmp.Or(r.parts, sized(r, 1, 8))
+	options.Parts = cmp.Or(r.parts, sized(r, 1, max(8, int(w.Payments.Rate.Peak()/paymentsPerPart), w.Size.Terminals/terminalsPerPart)))
 	options.Observe = func(t bench.Timed) { l.clean.add(t, plan, r.cluster.Topology) }
 	if !r.Untimed {
 		options.Check.Stall = stall
@@ -79,6 +82,7 @@ func (r *run) finish() *bench.Result {
 	r.say("draining, and checking the history")
 	result, err := r.load.Finish(r.ctx)
 	r.must(err)
+	r.must(result.Save(filepath.Join(filepath.Dir(r.load.History()), "results.json")))
 
 	// Only leaders answer, so no history shows a follower that has gone wrong.
 	r.audit(r.takeCut(), "healed")

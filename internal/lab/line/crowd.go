@@ -2,7 +2,7 @@ package line
 
 import (
 	"context"
-	"sync"
+	"runtime/metrics"
 	"time"
 )
 
@@ -10,9 +10,11 @@ import (
 // If all connected at once, each would run out of time waiting for the others'
 // handshakes, and so would the answers of those already connected.
 const (
-	maxConnecting = 128
-	// An attempt that takes longer is waiting for its server, and makes room.
+	maxConnecting = 64
+	// An attempt that takes longer is waiting for its server, and makes room,
+	// unless over maxRunnable goroutines show that it is waiting for this process.
 	connectingFor = 100 * time.Millisecond
+	maxRunnable   = 8
 )
 
 var connecting = make(chan struct{}, maxConnecting)
@@ -24,7 +26,25 @@ func awaitRoom(ctx context.Context) (done func()) {
 	case <-ctx.Done():
 		return func() {}
 	}
-	done = sync.OnceFunc(func() { <-connecting })
-	time.AfterFunc(connectingFor, done)
+	ctx, done = context.WithCancel(ctx)
+	go func() {
+		defer func() { <-connecting }()
+		for ticks := time.Tick(connectingFor); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+				if runnable() <= maxRunnable {
+					return
+				}
+			}
+		}
+	}()
 	return done
+}
+
+func runnable() uint64 {
+	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }

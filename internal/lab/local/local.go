@@ -43,8 +43,9 @@ type Options struct {
 	Env []string
 	// OneCore keeps each server to one core.
 	OneCore bool
-	// Cuttable sends traffic between servers through proxies, which Cut needs.
-	Cuttable bool
+	// Cuttable says which shards' servers Cut may cut off from others. Their
+	// traffic goes through proxies, which doubles its packets.
+	Cuttable func(domain.ShardID) bool
 }
 
 // A Cluster is a running local cluster. Its methods may be called concurrently.
@@ -98,7 +99,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.addServers(); err != nil {
 		return err
 	}
-	if c.options.Cuttable {
+	if c.options.Cuttable != nil {
 		if err := c.addProxies(); err != nil {
 			return err
 		}
