@@ -34,9 +34,9 @@ file and the figures.`,
 	flags.StringVar(&options.Dir, "keep", "", "keep the history, the logs and a fresh cluster's data in this new folder")
 	flags.StringVar(&options.Profiles, "profiles", "", "save a CPU profile of each server and local part in this folder")
 	flags.StringVar(&options.Listen, "listen", "", "collect from parts on other machines at this address, instead of starting any")
-	flags.DurationVar(&options.Pace, "pace", 0, "least time between a busy leader's log entries, in a fresh cluster")
-	flags.BoolVar(&options.SharePackets, "share-packets", false, "make a fresh cluster's doors reach other shards through their own leader")
-	flags.StringArrayVar(&options.ServerEnv, "server-env", nil, "set NAME=VALUE for a fresh cluster's servers, such as GOMAXPROCS=2")
+	flags.DurationVar(&options.Fresh.Pace, "pace", 0, "least time between a busy leader's log entries, in a fresh cluster")
+	flags.BoolVar(&options.Fresh.SharePackets, "share-packets", false, "make a fresh cluster's doors reach other shards through their own leader")
+	flags.StringArrayVar(&options.Fresh.Env, "server-env", nil, "set NAME=VALUE for a fresh cluster's servers, such as GOMAXPROCS=2")
 	flags.IntVar(&options.Parts, "parts", 0, "processes to share the terminals (default: as few as will do)")
 	flags.DurationVar(&options.Check.ClockError, "clock-error", 0, "the most that two load machines' clocks differ (default 50ms)")
 	flags.BoolVar(&options.Followers, "followers", false, "connect terminals only to servers that do not lead")
@@ -78,5 +78,9 @@ func openWorkloadAccounts(cmd *cobra.Command, cluster string, w *workload.Worklo
 		return err
 	}
 	defer target.Close()
-	return bench.OpenAccounts(cmd.Context(), target, w)
+	if err := bench.OpenAccounts(cmd.Context(), target, w); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "%d accounts are open\n", w.Size.Accounts)
+	return err
 }

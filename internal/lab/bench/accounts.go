@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math"
 	"strconv"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tollgate-clearing/tollgate/internal/lab/history"
 	"github.com/tollgate-clearing/tollgate/internal/lab/terminal"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -32,6 +34,20 @@ func accountRuns(w *workload.Workload, limit int) (runs []*pb.AccountRun) {
 	return runs
 }
 
+// openAccounts opens the accounts, and says so in the history.
+func (l *Load) openAccounts(ctx context.Context) error {
+	l.log("opening %d accounts on %d servers", l.plan.Size.Accounts, len(l.target.Conns))
+	if err := OpenAccounts(ctx, l.target, l.plan.Workload); err != nil {
+		return err
+	}
+	opened, err := history.Create(l.History(), "accounts")
+	if err != nil {
+		return err
+	}
+	opened.Opened(accountRuns(l.plan.Workload, math.MaxInt32)...)
+	return opened.Close()
+}
+
 // OpenAccounts opens a workload's accounts. The checker must know what each held
 // at the start, so it refuses accounts that an earlier run has used.
 func OpenAccounts(ctx context.Context, target *terminal.Target, w *workload.Workload) error {
@@ -39,7 +55,7 @@ func OpenAccounts(ctx context.Context, target *terminal.Target, w *workload.Work
 	group.SetLimit(8)
 	for i, run := range accountRuns(w, accountsPerCall) {
 		group.Go(func() error {
-			return persist(groupCtx, target, i, func(conn *grpc.ClientConn) error {
+			return tryServers(groupCtx, target, i, func(conn *grpc.ClientConn) error {
 				_, err := pb.NewOperatorClient(conn).OpenAccounts(groupCtx, &pb.OpenAccountsRequest{Runs: []*pb.AccountRun{run}})
 				return err
 			})
@@ -54,7 +70,7 @@ func OpenAccounts(ctx context.Context, target *terminal.Target, w *workload.Work
 	for n := range 20 {
 		pay := plan.Payment(uint64(n))
 		read := &pb.GetAccountRequest{Account: uint64(pay.Legs()[len(pay.Legs())-1].Account)}
-		err := persist(ctx, target, n, func(conn *grpc.ClientConn) error {
+		err := tryServers(ctx, target, n, func(conn *grpc.ClientConn) error {
 			account, err := pb.NewClearingClient(conn).GetAccount(ctx, read)
 			if err == nil && account.Balance != strconv.Itoa(workload.OpeningBalance) {
 				return fmt.Errorf("account %d has been used before: %s", account.Id, elsewhere)
@@ -68,8 +84,8 @@ func OpenAccounts(ctx context.Context, target *terminal.Target, w *workload.Work
 	return nil
 }
 
-// persist tries a call on one server after another, for up to a minute, while the failure is a passing one.
-func persist(ctx context.Context, target *terminal.Target, server int, call func(*grpc.ClientConn) error) error {
+// tryServers tries a call on one server after another, for up to a minute, while the failure is a passing one.
+func tryServers(ctx context.Context, target *terminal.Target, server int, call func(*grpc.ClientConn) error) error {
 	for start := time.Now(); ; server++ {
 		err := call(target.Conns[server%len(target.Conns)])
 		switch status.Code(err) {

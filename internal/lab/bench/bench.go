@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/check"
-	"github.com/tollgate-clearing/tollgate/internal/lab/history"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
 	"github.com/tollgate-clearing/tollgate/internal/lab/terminal"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
@@ -35,12 +33,8 @@ type Options struct {
 	Dir string
 	// Binary is the tollgate program; empty for the one that is running.
 	Binary string
-	// ServerEnv is added to the environment of a fresh cluster's servers, and not of the parts.
-	ServerEnv []string
-	// Pace is a fresh cluster's; zero for one that suits the machine.
-	Pace time.Duration
-	// SharePackets sets share_packets in a fresh cluster.
-	SharePackets bool
+	// Fresh is for the cluster that Run starts if it is given none. Run fills in the size, the folder and the program.
+	Fresh local.Options
 	// Parts is how many processes share the terminals; zero for as few as will do.
 	Parts int
 	// Listen is an address at which to wait for parts on other machines. If set, none is started here.
@@ -49,7 +43,8 @@ type Options struct {
 	Followers bool
 	// Profiles is a folder for a CPU profile of each server and each local part.
 	Profiles string
-	Check    check.Options
+	// Check is for the check of the history.
+	Check check.Options
 	// Observe, if set, is shown every timed payment during Finish, one at a time and in no order.
 	Observe func(Timed)
 	// Log is told of progress.
@@ -74,9 +69,8 @@ type Load struct {
 // Run runs a workload from start to finish, on a fresh local cluster unless given one.
 func Run(ctx context.Context, options Options) (result *Result, err error) {
 	if options.Cluster == "" {
-		size := options.Workload.Size
-		fresh := local.Options{Shards: size.Shards, Replicas: size.Replicas, Binary: options.Binary, Env: options.ServerEnv, Pace: options.Pace,
-			SharePackets: options.SharePackets}
+		fresh, size := options.Fresh, options.Workload.Size
+		fresh.Shards, fresh.Replicas, fresh.Binary = size.Shards, size.Replicas, options.Binary
 		if options.Dir != "" {
 			fresh.Dir = filepath.Join(options.Dir, "cluster")
 		}
@@ -120,30 +114,13 @@ func (l *Load) start(ctx context.Context) (err error) {
 	if l.target, err = terminal.OpenTarget(l.options.Cluster); err != nil {
 		return err
 	}
-	size := l.plan.Size
-	l.log("opening %d accounts on %d servers", size.Accounts, len(l.target.Conns))
-	if err := OpenAccounts(ctx, l.target, l.plan.Workload); err != nil {
+	if err := l.openAccounts(ctx); err != nil {
 		return err
 	}
-	opened, err := history.Create(l.History(), "accounts")
-	if err != nil {
+	if err := l.connectParts(ctx); err != nil {
 		return err
 	}
-	opened.Opened(accountRuns(l.plan.Workload, math.MaxInt32)...)
-	if err := opened.Close(); err != nil {
-		return err
-	}
-
-	l.log("connecting %d terminals and %d gateways", size.Terminals, size.Gateways)
-	if l.options.Listen != "" {
-		err = l.acceptParts(ctx)
-	} else {
-		err = l.spawnParts(ctx)
-	}
-	if err == nil {
-		err = l.readClocks(ctx)
-	}
-	if err != nil {
+	if err := l.readClocks(ctx); err != nil {
 		return err
 	}
 
@@ -215,7 +192,11 @@ func (l *Load) Finish(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	l.meter.stop()
+	return l.result()
+}
 
+// result checks the history and tallies the records, side by side.
+func (l *Load) result() (*Result, error) {
 	l.log("checking the history")
 	var (
 		group  errgroup.Group

@@ -20,8 +20,8 @@ const exposure = 100 * time.Millisecond
 // and never by whether a payment committed.
 type judge struct {
 	plan    *workload.Plan
-	leases  map[domain.AccountID][]lease
-	changes map[workload.Party][]terminal.Record
+	leases  map[domain.AccountID][]lease         // in the order that they start
+	changes map[workload.Party][]terminal.Record // from honest to not, and back, in order
 }
 
 // A lease is the time for which a payment held or queued for its payer.
@@ -33,7 +33,7 @@ type lease struct {
 }
 
 func newJudge(plan *workload.Plan, dir string) (*judge, error) {
-	j := &judge{plan, map[domain.AccountID][]lease{}, map[workload.Party][]terminal.Record{}}
+	j := &judge{plan: plan, leases: map[domain.AccountID][]lease{}, changes: map[workload.Party][]terminal.Record{}}
 	err := terminal.ReadRecords(dir, func(r terminal.Record) {
 		if r.Kind == terminal.Change {
 			party := workload.Party(r.Number)
@@ -90,6 +90,7 @@ func (j *judge) flaw(pay *workload.Payment, due, done time.Duration) (flaw, time
 	return clean, think
 }
 
+// misbehaved reports whether a party was a liar, or crashed, at any time between from and to.
 func (j *judge) misbehaved(party workload.Party, from, to time.Duration) bool {
 	bad := j.plan.Lie(party) != workload.Honest
 	for _, change := range j.changes[party] {
@@ -101,6 +102,7 @@ func (j *judge) misbehaved(party workload.Party, from, to time.Duration) bool {
 	return bad
 }
 
+// leasedByAnother reports whether another payment held or queued for an account at any time between from and to.
 func (j *judge) leasedByAnother(account domain.AccountID, payment uint64, from, to time.Duration) bool {
 	leases := j.leases[account]
 	i := sort.Search(len(leases), func(i int) bool { return leases[i].from > to })

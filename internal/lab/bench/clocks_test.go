@@ -6,12 +6,11 @@ import (
 )
 
 func TestTheCheckAllowsOnlyForClocksThatAreSurelyApart(t *testing.T) {
-	const ms = time.Millisecond
 	for name, c := range map[string]struct{ roundTrip, offset, given, want time.Duration }{
-		"a slow answer is no evidence": {roundTrip: 900 * ms, offset: 40 * ms},
-		"near enough":                  {offset: 15 * ms},
-		"one ahead and one behind":     {offset: 40 * ms, want: 100 * ms},
-		"what was asked for stands":    {offset: 40 * ms, given: 10 * ms, want: 10 * ms},
+		"a slow answer is no evidence": {roundTrip: 900 * milli, offset: 40 * milli},
+		"near enough":                  {offset: 15 * milli},
+		"one ahead and one behind":     {offset: 40 * milli, want: 100 * milli},
+		"what was asked for stands":    {offset: 40 * milli, given: 10 * milli, want: 10 * milli},
 	} {
 		l, asked := new(Load), time.Now()
 		l.options.Check.ClockError = c.given

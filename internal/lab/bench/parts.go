@@ -22,7 +22,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
 
-// What one part can carry. A process may be limited to 20,000 open files.
+// What one part can carry. A process may be limited to 20,000 open files, and a party with a standby takes two.
 const (
 	partiesPerPart  = 8_000
 	paymentsPerPart = 15_000
@@ -34,12 +34,20 @@ type part struct {
 	orders  io.WriteCloser
 	reports *bufio.Reader
 	process *local.Process // nil if it is on another machine
-	log     string
+	log     string         // the process's file
 }
 
 func partsNeeded(w *workload.Workload) int {
 	need := max(float64(w.Size.Parties())/partiesPerPart, w.Payments.Rate.Peak()/paymentsPerPart)
 	return min(int(math.Ceil(need)), w.Size.Parties())
+}
+
+func (l *Load) connectParts(ctx context.Context) error {
+	l.log("connecting %d terminals and %d gateways", l.plan.Size.Terminals, l.plan.Size.Gateways)
+	if l.options.Listen != "" {
+		return l.acceptParts(ctx)
+	}
+	return l.spawnParts(ctx)
 }
 
 // spawnParts starts the parts on this machine, and waits until all are connected.

@@ -66,7 +66,7 @@ type Figures struct {
 	P99MSByClass map[string]float64 `json:"p99_ms_by_class"`
 }
 
-// Waits are quantiles of the wait of clean payments. An infinite one is NeverMS.
+// Waits are quantiles of the wait of clean payments. An infinite one is neverMS.
 type Waits struct {
 	P50MS  float64 `json:"p50_ms"`
 	P99MS  float64 `json:"p99_ms"`
@@ -157,7 +157,7 @@ func (f *Figures) String() string {
 }
 
 func ms(wait float64) string {
-	if wait >= NeverMS {
+	if wait >= neverMS {
 		return "never"
 	}
 	return fmt.Sprintf("%.1f ms", wait)

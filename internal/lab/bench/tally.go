@@ -111,7 +111,7 @@ func (t *tally) payment(r terminal.Record) {
 		wait = r.Done - r.Due - think
 	}
 	if t.observe != nil {
-		t.observe(Timed{pay, r.Due, wait, flaw == clean, committed})
+		t.observe(Timed{Payment: pay, Due: r.Due, Wait: wait, Clean: flaw == clean, Committed: committed})
 	}
 	if flaw != clean {
 		t.unclean[string(flaw)]++
@@ -145,6 +145,7 @@ func classOf(pay *workload.Payment) string {
 	return "no_voters"
 }
 
+// other times a request that is not a payment.
 func (t *tally) other(class string, r terminal.Record) {
 	if !t.timed(r.Due) {
 		return
@@ -163,6 +164,7 @@ func (t *tally) class(name string) *sample {
 	return t.classes[name]
 }
 
+// sort readies every sample for quantile.
 func (t *tally) sort() {
 	all := append(slices.Clone(t.waits), t.lag)
 	for _, class := range t.classes {

@@ -81,7 +81,7 @@ func TestCleanPaymentsThatDoNotCommitWaitForEver(t *testing.T) {
 		"unrecorded": func(*terminal.Record) bool { return false },
 	} {
 		r := pretend(t, steady, func(r *terminal.Record) bool { return !within(r, time.Second, 1600*milli) || spoil(r) })
-		if r.CleanFailed != 60 || r.CleanCommitShare != 0.98 || r.P99MS != NeverMS || r.OfferedPerS != 100 {
+		if r.CleanFailed != 60 || r.CleanCommitShare != 0.98 || r.P99MS != neverMS || r.OfferedPerS != 100 {
 			t.Errorf("%s: want 60 of 3,000 to wait for ever:\n%s", name, &r.Figures)
 		}
 	}
@@ -116,18 +116,5 @@ func TestALiarIsExcusedOnlyWhileItLies(t *testing.T) {
 		terminal.Record{Kind: terminal.Change, Due: 3 * time.Second, Result: terminal.Succeeded})
 	if want := map[string]int{"liar": 110}; !maps.Equal(r.Unclean, want) {
 		t.Errorf("not clean: %v, want %v", r.Unclean, want)
-	}
-}
-
-func TestCountersSurviveARestart(t *testing.T) {
-	g := &gauge{cpu: map[int]float64{}, rss: map[int]int64{}}
-	note := func(second int, cpu, messages int64) {
-		g.note(second, map[string]int64{"cpu_us_total": cpu, "protocol_messages_total": messages})
-	}
-	note(0, 5000, 70)
-	note(1, 6000, 80)
-	note(3, 400, 3) // restarted, and silent at second 2
-	if want := map[int]float64{0: 1000, 1: 200, 2: 200}; !maps.Equal(g.cpu, want) || g.messages != 13 {
-		t.Errorf("CPU %v and %d messages, want %v and 13", g.cpu, g.messages, want)
 	}
 }

@@ -10,8 +10,8 @@ import (
 // never is the wait of a clean payment that did not commit.
 const never = math.MaxUint32 * time.Microsecond
 
-// NeverMS stands for an infinite wait in figures, since JSON has no infinity.
-const NeverMS = float64(never) / float64(time.Millisecond)
+// neverMS stands for an infinite wait in figures, since JSON has no infinity.
+const neverMS = float64(never) / float64(time.Millisecond)
 
 // A sample holds every wait, in microseconds, so that quantiles are exact.
 type sample []uint32
