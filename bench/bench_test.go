@@ -51,7 +51,7 @@ func (l *slowLedger) balances(_ context.Context, each func(account, balance int6
 	return nil
 }
 
-func TestDriver(t *testing.T) {
+func TestTheDriverTimesQueueingAndAuditsBalances(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, err := workload.Load(filepath.Join("workloads", "zipf-vote.yaml"))
 		if err != nil {
@@ -60,14 +60,21 @@ func TestDriver(t *testing.T) {
 		w.SetAccounts(1_000)
 		l := &slowLedger{make(chan struct{}, 1), 10 * time.Millisecond, w.Size.Accounts, map[int64]int64{}}
 		d := newDriver(l, &yard{}, w)
+		try := func(rate float64) trial {
+			got, err := d.try(t.Context(), rate)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return got
+		}
 
-		if got, _ := d.try(t.Context(), 10); !got.passed() || got.P50 != 10 {
+		if got := try(10); !got.passed() || got.P50 != 10 {
 			t.Errorf("a light load should wait 10 ms besides the vote: %v", got)
 		}
-		if got, _ := d.try(t.Context(), 95); got.passed() {
+		if got := try(95); got.swamped() || got.passed() {
 			t.Errorf("time spent queueing should count: %v", got)
 		}
-		if got, _ := d.try(t.Context(), 400); !got.swamped() {
+		if got := try(400); !got.swamped() {
 			t.Errorf("four times the capacity should swamp it: %v", got)
 		}
 

@@ -31,7 +31,7 @@ const (
 // etcdClients are connections to the leader, which saves each request a hop.
 type etcdClients []*etcd.Client
 
-func (c etcdClients) any() *etcd.Client { return c[rand.N(len(c))] }
+func (c etcdClients) pick() *etcd.Client { return c[rand.N(len(c))] }
 
 func startEtcd(ctx context.Context, y *yard) (etcdClients, error) {
 	// This builds etcd if Go has not cached it, and prints where it is.
@@ -117,7 +117,7 @@ func startEtcdLedger(ctx context.Context, y *yard, w *workload.Workload) (system
 			for account := first; account < first+etcdLoadBatch && account <= w.Size.Accounts; account++ {
 				puts = append(puts, etcd.OpPut(accountKey(int64(account)), strconv.Itoa(workload.OpeningBalance)))
 			}
-			_, err := clients.any().Txn(ctx).Then(puts...).Commit()
+			_, err := clients.pick().Txn(ctx).Then(puts...).Commit()
 			return err
 		})
 	}
@@ -149,7 +149,7 @@ func (l *etcdLedger) advance(ctx context.Context, t transfer, version int, state
 		// The write's condition catches a stale read, so the read needs no quorum.
 		reads = append(reads, etcd.OpGet(accountKey(c.account), etcd.WithSerializable()))
 	}
-	client := l.clients.any()
+	client := l.clients.pick()
 	read, err := client.Txn(ctx).Then(reads...).Commit()
 	if err != nil {
 		return err
@@ -181,7 +181,7 @@ func (l *etcdLedger) advance(ctx context.Context, t transfer, version int, state
 }
 
 func (l *etcdLedger) balances(ctx context.Context, each func(account, balance int64)) error {
-	all, err := l.clients.any().Get(ctx, accountPrefix, etcd.WithPrefix())
+	all, err := l.clients.pick().Get(ctx, accountPrefix, etcd.WithPrefix())
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ func etcdHandoffs(ctx context.Context, waiters int, length time.Duration) (float
 		return 0, err
 	}
 	newMutex := func() (*concurrency.Mutex, error) {
-		session, err := concurrency.NewSession(clients.any())
+		session, err := concurrency.NewSession(clients.pick())
 		return concurrency.NewMutex(session, name), err
 	}
 
@@ -65,7 +65,7 @@ func etcdHandoffs(ctx context.Context, waiters int, length time.Duration) (float
 		contending.Go(func() { stop(contend(ctx)) })
 		// Joining reads the whole queue, so thousands joining at once would time out.
 		if n%100 == 0 || n == waiters {
-			err = awaitKeys(ctx, clients.any(), name+"/", 1+n)
+			err = awaitKeys(ctx, clients.pick(), name+"/", 1+n)
 		}
 	}
 	if err == nil {

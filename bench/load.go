@@ -54,6 +54,7 @@ func (d *driver) try(ctx context.Context, rate float64) (trial, error) {
 	return d.offer(ctx, rate)
 }
 
+// offer runs one trial. A swamped one has no figures.
 func (d *driver) offer(ctx context.Context, rate float64) (trial, error) {
 	d.workload.Seed++ // new payments, with new ids
 	d.workload.SetRate(rate)
@@ -64,7 +65,7 @@ func (d *driver) offer(ctx context.Context, rate float64) (trial, error) {
 	var (
 		paying      sync.WaitGroup
 		open        atomic.Int64
-		mutex       sync.Mutex
+		mu          sync.Mutex
 		waits, lags []time.Duration
 		cpuBefore   time.Duration
 		swamped     bool
@@ -97,9 +98,9 @@ func (d *driver) offer(ctx context.Context, rate float64) (trial, error) {
 			d.moved[t.payer].Add(-t.amount)
 			d.moved[t.payee].Add(t.amount)
 			if measured {
-				mutex.Lock()
+				mu.Lock()
 				waits = append(waits, wait)
-				mutex.Unlock()
+				mu.Unlock()
 			}
 		})
 	}
@@ -109,9 +110,9 @@ func (d *driver) offer(ctx context.Context, rate float64) (trial, error) {
 	}
 	return trial{
 		CommitShare: 1,
-		P50:         millis(waits, 0.5),
-		P99:         millis(waits, 0.99),
-		SendLagP99:  millis(lags, 0.99),
+		P50:         quantileMillis(waits, 0.5),
+		P99:         quantileMillis(waits, 0.99),
+		SendLagP99:  quantileMillis(lags, 0.99),
 		CPU:         float64((d.yard.cpu() - cpuBefore).Microseconds()) / float64(len(waits)),
 	}, nil
 }
@@ -132,9 +133,9 @@ func draw(plan *workload.Plan, n uint64) (transfer, error) {
 	}, nil
 }
 
-func millis(times []time.Duration, quantile float64) float64 {
+func quantileMillis(times []time.Duration, q float64) float64 {
 	slices.Sort(times)
-	return times[int(quantile*float64(len(times)))].Seconds() * 1000
+	return times[int(q*float64(len(times)))].Seconds() * 1000
 }
 
 func (d *driver) audit(ctx context.Context) error {

@@ -4,8 +4,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -49,7 +47,6 @@ var (
 	duration  = flag.Duration("duration", 10*time.Second, "the measured length of each trial")
 	fixedRate = flag.Float64("rate", 0, "offer only this rate, instead of searching")
 	accounts  = flag.Int("accounts", 0, "use this many accounts, instead of the workload's")
-	output    = flag.String("out", "", "append every trial to this file, as lines of JSON")
 )
 
 func main() {
@@ -98,9 +95,6 @@ func run(ctx context.Context) error {
 			return fmt.Errorf("etcd's lock, %d waiters: %w", n, err)
 		}
 		fmt.Fprintf(&summary, "etcd     lock         %.0f handoffs/s with %d waiters\n", rate, n)
-		if err := record(map[string]any{"system": "etcd", "workload": "lock", "waiters": n, "handoffs_per_s": rate}); err != nil {
-			return err
-		}
 	}
 	return nil
 }
@@ -133,10 +127,10 @@ func measure(ctx context.Context, c contender, name string) ([]trial, error) {
 		if err != nil {
 			return false, err
 		}
-		t.System, t.Workload, t.Rate = c.name, name, rate
+		t.Rate = rate
 		log.Printf("%s %s: %v", c.name, name, t)
 		trials = append(trials, t)
-		return t.passed(), record(t)
+		return t.passed(), nil
 	}
 	if *fixedRate > 0 {
 		_, err = passes(*fixedRate)
@@ -147,17 +141,6 @@ func measure(ctx context.Context, c contender, name string) ([]trial, error) {
 		return nil, err
 	}
 	return trials, s.audit(ctx)
-}
-
-func record(result any) error {
-	if *output == "" {
-		return nil
-	}
-	file, err := os.OpenFile(*output, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
-		return err
-	}
-	return errors.Join(json.NewEncoder(file).Encode(result), file.Close())
 }
 
 func list(text string) []string {

@@ -37,8 +37,8 @@ checkpoint_timeout = 30min
 // postgres starts shards, each a primary with two standbys.
 type postgres struct {
 	*yard
-	bin   string
-	mutex sync.Mutex // for the yard, since shards start together
+	bin string
+	mu  sync.Mutex // for the yard, since shards start together
 }
 
 func newPostgres(y *yard) (*postgres, error) {
@@ -88,9 +88,9 @@ func (p *postgres) startShard(ctx context.Context, ports []string) (*pgxpool.Poo
 	if err != nil {
 		return nil, err
 	}
-	p.mutex.Lock()
+	p.mu.Lock()
 	p.onClose(pool.Close)
-	p.mutex.Unlock()
+	p.mu.Unlock()
 	if err := await(ctx, pool.Ping); err != nil {
 		return nil, err
 	}
@@ -119,7 +119,7 @@ func (p *postgres) run(tool string, args ...string) error {
 
 // start runs the server whose data folder is named after its port.
 func (p *postgres) start(port string) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	return p.serve(syscall.SIGQUIT, filepath.Join(p.bin, "postgres"), "-D", port, "-p", port)
 }

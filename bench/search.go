@@ -13,11 +13,9 @@ const (
 	bisections     = 3 // leaves the best rate and the lowest failure 9% apart
 )
 
-// A trial is the result of one rate. Its figures have the names that `tollgate bench` gives them.
+// A trial is the result of one rate. Tollgate's is read from the last line of `tollgate bench --json`.
 type trial struct {
-	System   string  `json:"system"`
-	Workload string  `json:"workload"`
-	Rate     float64 `json:"rate"`
+	Rate float64 `json:"-"`
 
 	CommitShare float64 `json:"clean_commit_share"`
 	P50         float64 `json:"p50_ms"`

@@ -31,19 +31,14 @@ func (t tollgate) try(ctx context.Context, rate float64) (trial, error) {
 	cmd := exec.CommandContext(ctx, t.program, "bench", t.workload, "--rate", fmt.Sprint(rate), "--json")
 	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) } // so that it cleans up
 	cmd.Stderr = &progress
-	out, exit := cmd.Output()
-
-	// It also exits non-zero if too few payments commit, which is only a failed trial.
-	var result struct {
-		trial
-		Violations *int `json:"violations"`
+	out, err := cmd.Output()
+	if err != nil { // a promise broke, or a server crashed; a swamped run is no error
+		return trial{}, fmt.Errorf("%s: %w\n%s%s", cmd, err, &progress, out)
 	}
+	var result trial
 	out = bytes.TrimSpace(out)
-	err := json.Unmarshal(out[bytes.LastIndexByte(out, '\n')+1:], &result)
-	if err != nil || result.Violations == nil || *result.Violations > 0 {
-		return trial{}, fmt.Errorf("%s gave no clean result (%v):\n%s%s", cmd, exit, &progress, out)
-	}
-	return result.trial, nil
+	err = json.Unmarshal(out[bytes.LastIndexByte(out, '\n')+1:], &result)
+	return result, err
 }
 
 // audit has nothing left to do: each trial checks its whole history, balances included.

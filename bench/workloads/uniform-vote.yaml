@@ -1,4 +1,4 @@
-# One payer, uniform, pays one merchant. The merchant is drawn uniform, and votes yes after 100 ms.
+# One payer pays one merchant. Both are drawn uniformly, and the merchant votes yes after 100 ms.
 warmup: 1s
 duration: 10s
 

@@ -1,4 +1,4 @@
-# One payer, uniform, pays one merchant. The merchant is drawn uniform.
+# One payer pays one merchant. Both are drawn uniformly.
 warmup: 1s
 duration: 10s
 

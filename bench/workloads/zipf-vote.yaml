@@ -1,4 +1,4 @@
-# One payer, uniform, pays one merchant. The merchant is drawn Zipf 0.99, and votes yes after 100 ms.
+# One payer, drawn uniformly, pays one merchant, drawn by Zipf 0.99, who votes yes after 100 ms.
 warmup: 1s
 duration: 10s
 

@@ -1,4 +1,4 @@
-# One payer, uniform, pays one merchant. The merchant is drawn Zipf 0.99.
+# One payer, drawn uniformly, pays one merchant, drawn by Zipf 0.99.
 warmup: 1s
 duration: 10s
 
