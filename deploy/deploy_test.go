@@ -21,11 +21,22 @@ func read(t *testing.T, path string) string {
 	return string(text)
 }
 
+// matches returns the first group of each match. There must be some, or a test would pass on nothing.
+func matches(t *testing.T, pattern, path string) (found []string) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(read(t, path), -1) {
+		found = append(found, match[1])
+	}
+	if len(found) == 0 {
+		t.Fatalf("nothing in %s matches %s", path, pattern)
+	}
+	return found
+}
+
 func TestEveryAlertHasARunbookEntryAndATest(t *testing.T) {
 	runbook, tests := read(t, "../docs/runbook.md"), read(t, "alerts_test.yaml")
-	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(read(t, "alerts.yaml"), -1) {
-		if !strings.Contains(runbook, "\n## "+alert[1]+"\n") || !strings.Contains(tests, `"`+alert[1]+`"`) {
-			t.Errorf("%s lacks an entry or a test", alert[1])
+	for _, alert := range matches(t, `alert: (\w+)`, "alerts.yaml") {
+		if !strings.Contains(runbook, "\n## "+alert+"\n") || !strings.Contains(tests, `"`+alert+`"`) {
+			t.Errorf("%s lacks an entry or a test", alert)
 		}
 	}
 }
@@ -38,9 +49,11 @@ func TestServerExportsEveryMetricInUse(t *testing.T) {
 	}
 	defer response.Body.Close()
 	metrics, _ := io.ReadAll(response.Body)
-	for _, name := range regexp.MustCompile(`tollgate_\w+`).FindAllString(read(t, "alerts.yaml")+read(t, "dashboard.json"), -1) {
-		if !strings.Contains(string(metrics), "\n"+name+"{") {
-			t.Errorf("a server does not export %s", name)
+	for _, path := range []string{"alerts.yaml", "dashboard.json"} {
+		for _, name := range matches(t, `(tollgate_\w+)`, path) {
+			if !strings.Contains(string(metrics), "\n"+name+"{") {
+				t.Errorf("%s uses %s, which a server does not export", path, name)
+			}
 		}
 	}
 }

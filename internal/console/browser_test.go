@@ -101,10 +101,10 @@ func TestInABrowser(t *testing.T) {
 	}()
 
 	b := newBrowser(t)
-	real, server := serve(nil)
+	plain, server := serve(nil)
 	b.do(chromedp.Navigate(server.URL))
 	b.shows("health", "open the whole address")
-	b.do(chromedp.Navigate("about:blank"), chromedp.Navigate(real.URL(server.Listener.Addr())))
+	b.do(chromedp.Navigate("about:blank"), chromedp.Navigate(plain.URL(server.Listener.Addr())))
 	b.shows("health", "2 of 2 shards serving · 6 of 6 servers up")
 	b.shows("figures", `Committed\s+[1-9].*Median wait\s+\d`)
 	b.shows("shards", `^(?!.*Kill).*Shard 1.*leader`)

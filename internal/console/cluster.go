@@ -28,7 +28,8 @@ const (
 	// lookTimeout keeps a frozen server from freezing the page.
 	lookTimeout = 500 * time.Millisecond
 	findTimeout = 3 * time.Second
-	listLength  = 12
+	// listLength bounds each list of a survey, and a statement.
+	listLength = 12
 )
 
 // A cluster is the console's connections, and what it last saw through them.
@@ -85,6 +86,7 @@ func (c *cluster) close() {
 	}
 }
 
+// look returns a view, and asks every server for a new one if the last is too old.
 func (c *cluster) look() view {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -143,6 +145,7 @@ func (c *cluster) find(ctx context.Context, query string) (map[string]message, e
 	return map[string]message{"account": {account}, "statement": {statement}}, plainly(err)
 }
 
+// plainly keeps the message of a gRPC error, and drops its wrapping.
 func plainly(err error) error {
 	if err == nil {
 		return nil

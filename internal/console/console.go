@@ -39,7 +39,7 @@ type Console struct {
 	cluster *cluster
 	demo    *Demo
 	lying   atomic.Bool
-	token   string // keeps out the machine's other users
+	token   string // keeps out the machine's other users; empty in a demo
 	handler http.Handler
 }
 
@@ -120,6 +120,7 @@ func (c *Console) view(w http.ResponseWriter, _ *http.Request) {
 	}{c.cluster.look(), c.demo != nil, c.lying.Load()}, nil)
 }
 
+// onServer serves a button that acts on one server.
 func (c *Console) onServer(act func(uint32) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		id, err := strconv.Atoi(r.PathValue("server"))

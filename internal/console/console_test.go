@@ -9,8 +9,8 @@ import (
 func TestWhoMayUseIt(t *testing.T) {
 	var killed []uint32
 	config := Config{Servers: []string{"127.0.0.1:1"}, TLS: &tls.Config{}}
-	real, _ := New(config)
-	defer real.Close()
+	plain, _ := New(config)
+	defer plain.Close()
 	config.Demo = &Demo{Kill: func(server uint32) error { killed = append(killed, server); return nil }}
 	demo, _ := New(config)
 	defer demo.Close()
@@ -23,11 +23,11 @@ func TestWhoMayUseIt(t *testing.T) {
 		site                            string
 		want                            int
 	}{
-		{"the operator", real, "GET", "/api/view", here, here, real.token, "", 200},
-		{"no token", real, "GET", "/api/view", here, here, "", "", 401},
-		{"a wrong token", real, "GET", "/api/find?q=1", here, here, "x", "", 401},
-		{"another machine", real, "GET", "/api/view", "10.0.0.1:80", here, real.token, "", 403},
-		{"no buttons outside the demo", real, "POST", "/api/kill/1", here, here, real.token, "", 404},
+		{"the operator", plain, "GET", "/api/view", here, here, plain.token, "", 200},
+		{"no token", plain, "GET", "/api/view", here, here, "", "", 401},
+		{"a wrong token", plain, "GET", "/api/find?q=1", here, here, "x", "", 401},
+		{"another machine", plain, "GET", "/api/view", "10.0.0.1:80", here, plain.token, "", 403},
+		{"no buttons outside the demo", plain, "POST", "/api/kill/1", here, here, plain.token, "", 404},
 		{"the demo", demo, "POST", "/api/kill/1", here, "localhost:80", "", "same-origin", 200},
 		{"no such server", demo, "POST", "/api/kill/2", here, here, "", "", 422},
 		{"the demo from another machine", demo, "GET", "/", "10.0.0.1:80", here, "", "", 403},
