@@ -1,14 +1,17 @@
-//go:build !linux
+//go:build !linux || portable
 
 package socket
 
 import (
 	"context"
+	"net"
 	"syscall"
 	"time"
 )
 
 // This is the same API on goroutines and channels. Reads wait, and are never dry.
+// Ranks count for nothing, and tasks may run at the same time as each other.
+// The tag "portable" chooses it on Linux too, so that it can be tested there.
 
 func receive(fd uintptr, b []byte) (int, error) { return syscall.Read(int(fd), b) }
 func send(fd uintptr, b []byte) (int, error)    { return syscall.Write(int(fd), b) }
@@ -16,9 +19,10 @@ func send(fd uintptr, b []byte) (int, error)    { return syscall.Write(int(fd), 
 // A Bell wakes one goroutine.
 type Bell struct{ rung chan struct{} }
 
+// NewBell returns a bell.
 func NewBell() (*Bell, error) { return &Bell{make(chan struct{}, 1)}, nil }
-func (b *Bell) Close()        {}
 
+// Ring ends the present Wait, or else the next. It does not block.
 func (b *Bell) Ring() {
 	select {
 	case b.rung <- struct{}{}:
@@ -26,6 +30,7 @@ func (b *Bell) Ring() {
 	}
 }
 
+// Wait returns when the bell is rung or d has passed.
 func (b *Bell) Wait(d time.Duration) {
 	select {
 	case <-b.rung:
@@ -33,48 +38,49 @@ func (b *Bell) Wait(d time.Duration) {
 	}
 }
 
+// Close has nothing to give back.
+func (b *Bell) Close() {}
+
 // A Poller gives each task a goroutine.
 type Poller struct {
 	beat    time.Duration
-	stopped chan struct{}
+	running context.Context
+	stop    context.CancelFunc
 }
 
 // A Task is work for a poller.
 type Task struct{ bell *Bell }
 
-func NewPoller(beat time.Duration) (*Poller, error) { return &Poller{beat, make(chan struct{})}, nil }
-func (t *Task) Wake()                               { t.bell.Ring() }
+// NewPoller returns a poller, which must be Run.
+func NewPoller(beat time.Duration) (*Poller, error) {
+	running, stop := context.WithCancel(context.Background())
+	return &Poller{beat, running, stop}, nil
+}
 
-func (p *Poller) Run(ctx context.Context, _, _ func()) {
+// Run waits until ctx ends, and then has the watched connections closed. It makes no passes, so it holds nothing.
+func (p *Poller) Run(ctx context.Context, hold, release func()) {
 	<-ctx.Done()
-	close(p.stopped)
+	p.stop()
 }
 
-func (p *Poller) Chore(run func()) *Task {
-	return p.start(func(*Task) bool {
-		run()
-		time.Sleep(p.beat)
-		return false
-	})
-}
-
-func (p *Poller) Watch(c *Conn, _ Rank, read func(*Task) (finished bool)) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	task := p.start(read)
-	c.watched = watch{c, task}
-	task.Wake()
-	return nil
-}
-
-func (p *Poller) start(run func(*Task) (finished bool)) *Task {
+func newTask() *Task {
 	bell, _ := NewBell()
-	task := &Task{bell}
+	return &Task{bell}
+}
+
+// Wake makes the task run once more. It does not block.
+func (t *Task) Wake() { t.bell.Ring() }
+
+// Chore returns a task that runs at most once a beat.
+func (p *Poller) Chore(run func()) *Task {
+	task := newTask()
 	go func() {
-		for finished := false; !finished; finished = run(task) {
+		for {
 			select {
-			case <-bell.rung:
-			case <-p.stopped:
+			case <-task.bell.rung:
+				run()
+				time.Sleep(p.beat)
+			case <-p.running.Done():
 				return
 			}
 		}
@@ -82,6 +88,31 @@ func (p *Poller) start(run func(*Task) (finished bool)) *Task {
 	return task
 }
 
+// Watch calls read now, and again whenever its task is woken, until read reports that it has finished.
+func (p *Poller) Watch(c *Conn, _ Rank, read func(*Task) (finished bool)) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p.running.Err() != nil {
+		c.Conn.Close()
+		return net.ErrClosed
+	}
+	if err := c.Conn.SetDeadline(time.Time{}); err != nil {
+		return err
+	}
+	w := watch{c, newTask()}
+	c.watched = w
+	// Only Close ends a read that waits, so a stopping poller must call it.
+	forget := context.AfterFunc(p.running, func() { w.Close() })
+	go func() {
+		for !read(w.task) {
+			<-w.task.bell.rung
+		}
+		forget()
+	}()
+	return nil
+}
+
+// A watch is a connection that has a goroutine to read it.
 type watch struct {
 	conn *Conn
 	task *Task

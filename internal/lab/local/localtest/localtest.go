@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -15,8 +16,13 @@ import (
 )
 
 // The go command keeps the programs that `go tool` builds in its cache, so every
-// package's tests share one build and nothing is left to clean up.
+// package's tests share one build and nothing is left to clean up. But `go tool`
+// ignores -race and -tags, even in GOFLAGS. To test a program that is built with
+// those, name it in TOLLGATE_TEST_BINARY.
 var build = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv("TOLLGATE_TEST_BINARY"); path != "" {
+		return path, nil
+	}
 	if err := dependOnSources(); err != nil {
 		return "", err
 	}
