@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/frame"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -132,12 +133,24 @@ func TestTheLastAnswersDoNotWaitForThePace(t *testing.T) {
 	}, func(c *Config) { c.Pace = time.Hour })
 }
 
+func TestATimeoutDoesNotWaitForAShedSessionsPace(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(alice, true)
+		_, session := r.door.listener(alice.Terminal)
+		session.out.mu.Lock()
+		session.out.shedUntil, session.out.shedPace = time.Hour, time.Hour
+		session.out.mu.Unlock()
+		r.backend.answerWith(func(call.Call) call.Answer { return domain.Refuse(domain.Unavailable, "too late") })
+		wantRefusal(t, s.do(payRequests(1)[0]).GetProblem(), pb.Code_CODE_UNAVAILABLE)
+	})
+}
+
 func TestASessionThatIsBeingShedGetsFewBatches(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
 		s := r.connect(alice, true)
 		_, session := r.door.listener(alice.Terminal)
-		session.out.noteShed(time.Hour)
-		const notices = 4
+		session.out.noteShed(time.Hour, retrySoon)
+		const notices, shedPace = 4, retrySoon / shedPaceShare
 		began := time.Now()
 		for n := range notices {
 			r.door.Notify(alice.Terminal, payment(paymentID(bob, n), domain.Committed))

@@ -46,13 +46,15 @@ type outbox struct {
 	changed sync.Cond // for the reader
 	mail
 	due       bool          // a batch is to be sent, even an empty one
+	urgent    bool          // and must not wait for any pace
 	writing   bool          // the sender has it
 	booked    bool          // the pacer will come
 	since     time.Duration // when the present batch was taken, or zero
 	last      time.Duration // when the last one was
 	shedUntil time.Duration
-	unsent    int // the weight of responses
-	expected  int // responses that have yet to come
+	shedPace  time.Duration // between batches until then
+	unsent    int           // the weight of responses
+	expected  int           // responses that have yet to come
 	closed    bool
 }
 
@@ -72,14 +74,14 @@ func (o *outbox) unlockAndSend() {
 // gather reports whether the next batch should wait for company, and if so books the pacer.
 func (o *outbox) gather() bool {
 	d, shed := o.session.door, o.last < o.shedUntil
-	if o.expected < busyFrom && !shed || max(o.unsent, len(o.invitations), len(o.outcomes)) >= maxSent {
+	if o.urgent || o.expected < busyFrom && !shed || max(o.unsent, len(o.invitations), len(o.outcomes)) >= maxSent {
 		return false
 	}
 	switch since := d.now() - o.last; {
 	case o.booked:
-	case shed && since < shedPace:
+	case shed && since < o.shedPace:
 		o.booked = true
-		time.AfterFunc(shedPace-since, func() { d.sender.book(o) })
+		time.AfterFunc(o.shedPace-since, func() { d.sender.book(o) })
 	case since < d.sender.pace:
 		o.booked = true
 		d.sender.book(o)
@@ -88,10 +90,10 @@ func (o *outbox) gather() bool {
 }
 
 // noteShed slows the session's batches for a while.
-func (o *outbox) noteShed(now time.Duration) {
+func (o *outbox) noteShed(now, retryAfter time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.shedUntil = now + gatherUntil
+	o.shedUntil, o.shedPace = now+shedFor, min(retryAfter/shedPaceShare, maxShedPace)
 }
 
 // keepBooking reports whether the pacer, having come, is to write.
@@ -120,6 +122,9 @@ func (o *outbox) respond(r response) {
 	o.expected--
 	o.unsent += r.weight
 	o.responses = append(o.responses, r)
+	if p, ok := r.answer.(*domain.Problem); ok && p.Reason == domain.Unavailable {
+		o.urgent = true // it may have used nearly all the time in which an answer is promised
+	}
 	o.unlockAndSend()
 }
 
@@ -220,7 +225,7 @@ func (o *outbox) take(m *mail) bool {
 	if o.since = now; !o.due || o.closed {
 		return false
 	}
-	o.last = now
+	o.last, o.urgent = now, false
 	m.welcome, m.leave, o.welcome, o.leave = o.welcome, o.leave, nil, false
 	m.takeOver, o.takeOver = o.takeOver, false
 

@@ -12,9 +12,11 @@ const (
 	// A session that is owed busyFrom answers or more is written to at the door's
 	// pace. Any other has little to gather, and never waits.
 	busyFrom = 4
-	// A session that is being shed is written to less often still. Its calls wait
-	// anyway, and writes are a fifth of what a busy server does.
-	shedPace = 40 * time.Millisecond
+	// For shedFor after it is shed, a session is written to less often still: a share of the time
+	// that it was told to stay away. Its calls wait anyway, and writes are a fifth of what a busy server does.
+	shedFor       = 3 * time.Second
+	shedPaceShare = 3
+	maxShedPace   = 200 * time.Millisecond
 	// maxIdleWriters is how many writers wait for more work, keeping their grown stacks.
 	maxIdleWriters = 32
 )

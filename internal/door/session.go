@@ -155,7 +155,7 @@ func (s *session) take() (pause time.Duration) {
 	}
 	d.Release()
 	if shed {
-		s.out.noteShed(now)
+		s.out.noteShed(now, retryAfter)
 	}
 	if refused > 0 {
 		return c.chargeRefusals(refused, retryAfter, now)
