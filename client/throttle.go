@@ -36,6 +36,8 @@ func (w *newWork) Accounts() iter.Seq[domain.AccountID] {
 			yield(domain.AccountID(status.Id.GetAnchor()))
 		} else if acquire := w.request.GetAcquire(); acquire != nil {
 			yield(domain.AccountID(acquire.Resource.Account))
+		} else if !yield(domain.AccountID(w.request.GetPay().GetId().GetAnchor())) {
+			return
 		}
 		for _, leg := range w.request.GetPay().GetTerms().GetLegs() {
 			if !yield(domain.AccountID(leg.GetAccount())) {

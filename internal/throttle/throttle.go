@@ -62,7 +62,8 @@ type gate struct {
 	// gave up, and all the work would be for nobody. Callers bound the lists.
 	// Polls wait for all proposals, as at the door.
 	proposals, polls []held
-	shed, sent       bool // since the last tick
+	sent             bool // since the last tick
+	calm             int  // ticks since the last refusal
 }
 
 type held struct {
@@ -123,12 +124,7 @@ func (g *gate) room() int { return g.credit - callCost*g.holding() }
 func (g *gate) holding() int { return len(g.proposals) + len(g.polls) }
 
 // Served says that an attempt has a result, or a lasting problem.
-func (t *Throttle) Served(p *Passage) { t.repay(p, callCost+earned) }
-
-// Failed says that an attempt came to nothing, though no shard shed it.
-func (t *Throttle) Failed(p *Passage) { t.repay(p, callCost) }
-
-func (t *Throttle) repay(p *Passage, credit int) {
+func (t *Throttle) Served(p *Passage) {
 	if !t.active.Load() {
 		return
 	}
@@ -137,7 +133,27 @@ func (t *Throttle) repay(p *Passage, credit int) {
 	if g == nil { // it left before there was one, and shows how many the shard can take
 		g = t.tightest(p.Call)
 	}
-	t.unlockAndResume(g.add(credit, nil))
+	t.unlockAndResume(g.add(callCost+g.reward(), nil))
+}
+
+// reward is what a result earns. It grows with each whole tick that had no
+// refusal, or a backlog would outlast its overload by many seconds.
+func (g *gate) reward() int {
+	switch {
+	case g == nil || g.calm < 2:
+		return earned
+	case g.calm == 2:
+		return callCost / 4
+	}
+	return callCost
+}
+
+// Failed says that an attempt came to nothing, though no shard shed it.
+func (t *Throttle) Failed(p *Passage) {
+	if p.gate != nil {
+		t.mu.Lock()
+		t.unlockAndResume(p.gate.add(callCost, nil))
+	}
 }
 
 // Shed says that an attempt was refused because one shard, of so many, has no room.
@@ -153,7 +169,7 @@ func (t *Throttle) Shed(p *Passage, shard domain.ShardID, shards int) {
 		g = &gate{credit: callCost}
 		t.gates[shard] = g
 	}
-	t.shards, g.shed, g.credit = shards, true, min(g.credit, callCost)
+	t.shards, g.calm, g.credit = shards, 0, min(g.credit, callCost)
 	var resumed []held
 	if p.gate != g {
 		resumed = p.gate.add(callCost, nil)
@@ -189,12 +205,12 @@ func (t *Throttle) tick() {
 	for shard, g := range t.gates {
 		g.proposals, resumed = t.takeOld(g.proposals, resumed)
 		g.polls, resumed = t.takeOld(g.polls, resumed)
-		if g.holding() == 0 && !g.shed {
+		if g.holding() == 0 && g.calm > 0 {
 			delete(t.gates, shard)
 		} else if !g.sent {
 			resumed = g.add(max(callCost-g.credit, 0), resumed)
 		}
-		g.shed, g.sent = false, false
+		g.calm, g.sent = g.calm+1, false
 	}
 	if len(t.gates) > 0 {
 		t.After(probeEvery, t.tick)

@@ -132,6 +132,19 @@ func TestOverloadCostsFewRefusalsAndEndsByItself(t *testing.T) {
 	})
 }
 
+func TestABacklogDrainsQuicklyOnceThereIsRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := new(world)
+		w.payer().offer(0, 10_000, 1)
+		w.in(time.Second, func() { w.room = 1_000_000 })
+		w.in(3*time.Second, func() {
+			if w.served != 10_000 {
+				t.Errorf("%d of 10,000 were served", w.served)
+			}
+		})
+	})
+}
+
 func TestFullShardHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := new(world)

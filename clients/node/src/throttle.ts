@@ -28,7 +28,7 @@ export class Throttle {
     try {
       const result = await attempt();
       // If it left before there was a gate, it shows how many calls the shard can take.
-      (paid ?? this.#tightest(accounts))?.add(callCost + earned);
+      (paid ?? this.#tightest(accounts))?.noteServed();
       return result;
     } catch (error) {
       const full = error instanceof TollgateError && error.shedBy ? this.#shed(error.shedBy) : undefined;
@@ -73,8 +73,8 @@ class Gate {
   readonly #proposals: Held[] = [];
   readonly #polls: Held[] = [];
   readonly #ticker = setInterval(() => this.#tick(), probeEveryMs);
-  #shed = false; // since the last tick
-  #sent = false; // likewise
+  #calm = 0; // ticks since the last refusal
+  #sent = false; // since the last tick
 
   constructor(private readonly closed: () => void) {}
 
@@ -105,8 +105,13 @@ class Gate {
     }
   }
 
+  // A result earns more with each whole tick that had no refusal, or a backlog would long outlast its overload.
+  noteServed(): void {
+    this.add(callCost + (this.#calm < 2 ? earned : this.#calm === 2 ? callCost / 4 : callCost));
+  }
+
   noteShed(): void {
-    this.#shed = true;
+    this.#calm = 0;
     this.#credit = Math.min(this.#credit, callCost);
   }
 
@@ -117,10 +122,11 @@ class Gate {
   }
 
   #tick(): void {
-    if (this.#holding === 0 && !this.#shed) return this.close();
+    if (this.#holding === 0 && this.#calm > 0) return this.close();
     this.#turnAway(performance.now() - maxHeldMs);
     if (!this.#sent) this.add(Math.max(callCost - this.#credit, 0));
-    this.#shed = this.#sent = false;
+    this.#calm++;
+    this.#sent = false;
   }
 
   #turnAway(heldBefore: number): void {

@@ -225,14 +225,14 @@ func TestAnInvitationIsReadAndAnsweredInPlace(t *testing.T) {
 }
 
 func TestThrottleReadsRequestsAsTheProtoFilesSay(t *testing.T) {
-	id, legs := &pb.PaymentId{Anchor: 7}, []*pb.Leg{{Account: 7, Amount: -1}, {Account: 8, Amount: 1}}
+	id, legs := &pb.PaymentId{Anchor: 7}, []*pb.Leg{{Account: 6, Amount: -1}, {Account: 8, Amount: 1}}
 	for want, request := range map[string]*pb.Request{
-		"true [7 8]":  {Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Terms: &pb.Terms{Legs: legs}}}},
-		"false [7 8]": {Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Terms: &pb.Terms{Legs: legs, Fences: []*pb.Fence{{Token: 1}}}}}},
-		"true [7]":    {Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id}}},
-		"false [7]":   {Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id, Wait: true}}},
-		"true [9]":    {Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{Resource: &pb.Resource{Account: 9}}}},
-		"false []":    {Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: id}}},
+		"true [7 6 8]":  {Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Terms: &pb.Terms{Legs: legs}}}},
+		"false [7 6 8]": {Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Terms: &pb.Terms{Legs: legs, Fences: []*pb.Fence{{Token: 1}}}}}},
+		"true [7]":      {Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id}}},
+		"false [7]":     {Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id, Wait: true}}},
+		"true [9]":      {Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{Resource: &pb.Resource{Account: 9}}}},
+		"false []":      {Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: id}}},
 	} {
 		c := &call{request: Encode(request)}
 		if got := fmt.Sprint(c.request.newWork(), slices.Collect(c.Accounts())); got != want {

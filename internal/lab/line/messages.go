@@ -24,7 +24,7 @@ const (
 
 	requestPay, requestStatus                        = 2, 5
 	requestAcquire, acquireResource, resourceAccount = 10, 1, 1
-	payTerms, statusID, statusWait                   = 2, 1, 2
+	payID, payTerms, statusID, statusWait            = 1, 2, 1, 2
 	termsLegs, termsFences                           = 1, 3
 	legAccount, idAnchor                             = 1, 2
 

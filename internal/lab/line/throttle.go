@@ -36,7 +36,11 @@ func (c *call) Accounts() iter.Seq[domain.AccountID] {
 		} else if acquire := find(c.request, requestAcquire).bytes; acquire != nil {
 			yield(leasedAccount(acquire))
 		}
-		for field, leg := range fields(find(find(c.request, requestPay).bytes, payTerms).bytes) {
+		pay := find(c.request, requestPay).bytes
+		if pay == nil || !yield(domain.AccountID(find(find(pay, payID).bytes, idAnchor).number)) {
+			return
+		}
+		for field, leg := range fields(find(pay, payTerms).bytes) {
 			if field == termsLegs && !yield(domain.AccountID(find(leg.bytes, legAccount).number)) {
 				return
 			}
