@@ -143,6 +143,20 @@ func TestServerThatIsCutOffIsLeftButNotOften(t *testing.T) {
 	})
 }
 
+func TestServerThatPassesOnAShardsRefusalsIsKept(t *testing.T) {
+	withFake(t, func(f *fake) {
+		c, began := f.dial(), time.Now()
+		pay(f.Context(), c)
+		for time.Since(began) < time.Minute {
+			r := f.next("pay")
+			if r.server != 1 {
+				f.Fatalf("moved after %v", time.Since(began))
+			}
+			r.problem(&pb.Problem{Fate: pb.Fate_FATE_REFUSED, Code: pb.Code_CODE_UNAVAILABLE, FromShard: true})
+		}
+	})
+}
+
 func TestDialPassesDeadAndFrozenServers(t *testing.T) {
 	withFake(t, func(f *fake) {
 		f.with(func() { f.down["s1"], f.frozen[2] = true, true })

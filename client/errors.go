@@ -86,6 +86,7 @@ type Error struct {
 
 	retryAfter time.Duration
 	shedBy     *pb.Shard
+	fromShard  bool
 	cause      error
 }
 
@@ -148,6 +149,7 @@ func problemError(p *pb.Problem) *Error {
 		Unknown:    p.Fate != pb.Fate_FATE_REFUSED,
 		retryAfter: time.Duration(p.RetryAfterMs) * time.Millisecond,
 		shedBy:     p.ShedBy,
+		fromShard:  p.FromShard,
 	}
 }
 

@@ -69,7 +69,7 @@ func (c *Client) retry(ctx context.Context, work *newWork, attempt func(*Conn) e
 			break
 		}
 		if last.Code == Unavailable && c.ended(ctx) == nil {
-			c.judge(conn, false)
+			c.judge(conn, last.fromShard)
 		}
 		if !c.sleep(ctx, last.retryAfter+pauses.next()) {
 			last.cause = c.ended(ctx)
@@ -102,7 +102,7 @@ func (b *backoff) next() time.Duration {
 // jitter returns a time from half of d to d.
 func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }
 
-// A doubt grows about a server that answers, but only with "unavailable". It may
+// A doubt grows about a server that answers, but only with its own "unavailable". It may
 // be cut off from the others, so the client moves. If a shard is down, moving
 // cures nothing, so the client waits twice as long before each further move.
 type doubt struct {
@@ -112,12 +112,12 @@ type doubt struct {
 
 const firstPatience = 1500 * time.Millisecond
 
-func (c *Client) judge(conn *Conn, served bool) {
+func (c *Client) judge(conn *Conn, inTouch bool) {
 	c.mu.Lock()
 	d, move := &c.doubt, false
 	switch {
 	case c.conn != conn:
-	case served:
+	case inTouch:
 		*d = doubt{}
 	case d.since.IsZero():
 		d.since = time.Now()

@@ -122,8 +122,8 @@ func (c *Coordinator) admit(p *Payment) *domain.Problem {
 		}
 	}
 	for _, shard := range p.shards {
-		if c.Links.Stalled(shard) {
-			return domain.Refuse(domain.Unavailable, "shard %d is not answering: ask again with the same id", shard).After(retryAfter)
+		if out := c.Links.Stalled(shard); out > 0 {
+			return domain.Refuse(domain.Unavailable, "shard %d is not answering: ask again with the same id", shard).After(domain.OutageRetry(out))
 		}
 	}
 	return nil

@@ -7,6 +7,8 @@
 package commit
 
 import (
+	"time"
+
 	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 )
@@ -16,7 +18,8 @@ import (
 type Links interface {
 	// Send returns the message's number on its link, or 0 if it is to this shard.
 	Send(to domain.ShardID, m Message) uint64
-	Stalled(to domain.ShardID) bool
+	// Stalled is zero unless a shard has stopped taking messages, and then says for how long.
+	Stalled(to domain.ShardID) time.Duration
 }
 
 // An Env is what a coordinator and a participant know of their shard. The shard

@@ -61,7 +61,13 @@ type Problem struct {
 	// If Shards is not zero, the attempt was shed because ShedBy, one of so many, is overloaded.
 	ShedBy ShardID
 	Shards int
+	// FromShard is set at the door, on an Unavailable that a shard's leader gave.
+	FromShard bool
 }
+
+// OutageRetry is how long new work should stay away from a shard that has been out for a time.
+// Callers gather all through an outage, and at a steady pace their retries would swamp the healthy shards.
+func OutageRetry(out time.Duration) time.Duration { return min(out/4, 3*time.Second) }
 
 // Shed returns the problem of an attempt for which a shard has no room.
 func Shed(t *Topology, shard ShardID, retryAfter time.Duration) *Problem {

@@ -61,9 +61,13 @@ func (e *encoder) problem(field byte, p *domain.Problem) {
 	appendBytes(e, 3, strings.ToValidUTF8(p.Message, "?"))
 	e.uint(4, uint64(millisOut(p.RetryAfter)))
 	if p.Shards > 0 {
-		defer e.end(e.begin(5))
+		shard := e.begin(5)
 		e.uint(1, uint64(p.ShedBy))
 		e.uint(2, uint64(p.Shards))
+		e.end(shard)
+	}
+	if p.FromShard {
+		e.uint(6, 1)
 	}
 }
 

@@ -81,7 +81,7 @@ func answerOut(answer call.Answer) proto.Message {
 
 func problemOut(p *domain.Problem) *pb.Problem {
 	out := &pb.Problem{Fate: fateOut(p), Code: pb.Code(p.Reason), Message: strings.ToValidUTF8(p.Message, "?"), RetryAfterMs: millisOut(p.RetryAfter)}
-	if p.Shards > 0 {
+	if out.FromShard = p.FromShard; p.Shards > 0 {
 		out.ShedBy = &pb.Shard{Number: uint32(p.ShedBy), Of: uint32(p.Shards)}
 	}
 	return out

@@ -201,7 +201,7 @@ func TestDeadShardNarrowsNoOtherWindow(t *testing.T) {
 	d.shedder.windows[topology.ShardOfAccount(id.Anchor)].inFlight = 100
 	for now := time.Duration(0); now < 10*time.Second; now += 10 * time.Millisecond {
 		for _, k := range []call.Request{&call.Pay{ID: id, Terms: terms, Wait: true}, &call.Vote{ID: id}, &call.Status{ID: id}} {
-			r := &request{door: d, caller: &caller{id: alice.Terminal}, call: k, sample: sample{sent: now, answered: now + 1700*time.Millisecond}}
+			r := &request{door: d, caller: &caller{id: alice.Terminal}, call: k, sample: sample{sent: now, answered: now + 1500*time.Millisecond}}
 			r.classify()
 			r.measure(domain.Refuse(domain.Unavailable, "the other shard does not answer").InDoubt())
 			if r.held {

@@ -64,7 +64,7 @@ func TestEncodingMatchesTheGeneratedCode(t *testing.T) {
 			&domain.Invitation{ID: id, Terms: termsIn(alice.Terminal, parse(new(pb.Terms), text)), Digest: domain.Digest{1}, Remaining: time.Second})
 	}
 	answers := []call.Answer{aborted, &domain.Payment{ID: id, Detail: &domain.PaymentDetail{}}, &domain.Released{}, domain.Refuse(domain.Quota, "\xff"),
-		domain.Shed(topology, 0, time.Second), domain.Shed(topology, 1, time.Second)}
+		&domain.Problem{Reason: domain.Unavailable, FromShard: true}, domain.Shed(topology, 0, time.Second), domain.Shed(topology, 1, time.Second)}
 	for _, length := range []int{0, 120, 127, 128, 20_000} {
 		answers = append(answers, domain.Refuse(domain.Busy, "%s", strings.Repeat("x", length)).After(time.Second).InDoubt())
 	}

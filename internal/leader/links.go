@@ -177,7 +177,7 @@ func (l *Leader) Troubles() (troubles []string) {
 	for i := range l.links {
 		if broken := l.links[i].broken; broken != "" {
 			troubles = append(troubles, broken)
-		} else if l.shard.Ends.Stalled(domain.ShardID(i), l.now()) {
+		} else if l.shard.Ends.Stalled(domain.ShardID(i), l.now()) > 0 {
 			troubles = append(troubles, fmt.Sprintf("shard %d is not taking messages, so payments that need it are refused: check its servers", i))
 		}
 	}

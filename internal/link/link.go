@@ -171,10 +171,12 @@ func (l *Ends) Unacknowledged(to domain.ShardID, first, last uint64) [][]byte {
 	return bodies
 }
 
-// Stalled reports whether a shard has stopped taking messages, or is far behind.
-func (l *Ends) Stalled(to domain.ShardID, now domain.LeaseTime) bool {
-	outbox := l.ends[to].outbox
-	return len(outbox) > 0 && now.Sub(outbox[0].queued) > stallAfter
+// Stalled returns for how long a shard has taken no message, or zero unless it has stopped or is far behind.
+func (l *Ends) Stalled(to domain.ShardID, now domain.LeaseTime) time.Duration {
+	if outbox := l.ends[to].outbox; len(outbox) > 0 && now.Sub(outbox[0].queued) > stallAfter {
+		return now.Sub(outbox[0].queued)
+	}
+	return 0
 }
 
 // Backlog returns the number of messages in all the outboxes.

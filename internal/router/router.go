@@ -16,7 +16,7 @@ import (
 
 const (
 	// answerWithin leaves room, under the promised 2 s, for ticks and the way back.
-	answerWithin = 1700 * time.Millisecond
+	answerWithin = 1500 * time.Millisecond
 	// A leader may hold a call for maxHold, and must leave holdMargin for its reply to arrive.
 	maxHold    = 1200 * time.Millisecond
 	holdMargin = 300 * time.Millisecond
@@ -98,8 +98,13 @@ func (r *Router) submit(c call.Call, done func(call.Answer)) *domain.Problem {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if now-r.shards[shard].ledAt > answerWithin && !r.led(shard) {
-		return leaderless(shard) // this is no mere election, so waiting would only tie up the door
+	if out := now - r.shards[shard].ledAt; out > answerWithin && !r.led(shard) {
+		// This is no mere election, so waiting would only tie up the door.
+		switch c.Request.(type) {
+		case *call.Pay, *call.Acquire, *call.Status:
+			return leaderless(shard).After(domain.OutageRetry(out))
+		}
+		return leaderless(shard) // votes, renewals and waiters must be back as soon as the shard is
 	}
 	r.calls = append(r.calls, &pending{call: c, done: done, shard: shard, deadline: now + answerWithin})
 	if r.led(shard) {
@@ -165,10 +170,13 @@ func (r *Router) reply(m *peer.Reply) {
 	if p == nil {
 		return
 	}
-	// One copy may be refused while another takes effect. A caller that heard
-	// "refused" would pay again under a new key.
-	if problem, ok := m.Answer.(*domain.Problem); ok && p.sends > 1 && !call.Reads(p.call.Request) {
-		m.Answer = problem.InDoubt()
+	if problem, ok := m.Answer.(*domain.Problem); ok {
+		problem.FromShard = problem.Reason == domain.Unavailable
+		// One copy may be refused while another takes effect. A caller that heard
+		// "refused" would pay again under a new key.
+		if p.sends > 1 && !call.Reads(p.call.Request) {
+			m.Answer = problem.InDoubt()
+		}
 	}
 	p.done(m.Answer)
 }

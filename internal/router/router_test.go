@@ -215,3 +215,33 @@ func TestLeadersAreToldWhoIsPresent(t *testing.T) {
 		t.Errorf("told %q, want %q", told, want)
 	}
 }
+
+func (r *rig) problemWith(request call.Request, meanwhile func()) (problem *domain.Problem) {
+	r.Submit(call.Call{Caller: alice, Request: request}, func(answer call.Answer) { problem = answer.(*domain.Problem) })
+	meanwhile()
+	return problem
+}
+
+func TestALongOutageKeepsNewWorkAwayButNotWhatFinishesIt(t *testing.T) {
+	r := newRig(t)
+	r.run(8 * time.Second)
+	if wait := r.problemWith(read(), func() {}).RetryAfter; wait != 2*time.Second {
+		t.Errorf("a poll is asked to wait %v", wait)
+	}
+	if wait := r.problemWith(change(), func() {}).RetryAfter; wait != 100*time.Millisecond {
+		t.Errorf("a cancellation is asked to wait %v", wait)
+	}
+}
+
+func TestOnlyALeadersUnavailableIsFromItsShard(t *testing.T) {
+	r := newRig(t)
+	r.elect(2, 5)
+	passedOn := r.problemWith(change(), func() {
+		r.run(tick)
+		r.answer(2, 0, domain.Refuse(domain.Unavailable, "another shard is out"))
+	})
+	timedOut := r.problemWith(change(), func() { r.run(2 * time.Second) })
+	if !passedOn.FromShard || timedOut.FromShard {
+		t.Errorf("from the shard: its own answer %t, a timeout %t", passedOn.FromShard, timedOut.FromShard)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/codec"
@@ -237,4 +238,4 @@ func (s links) Send(to domain.ShardID, m commit.Message) uint64 {
 	return s.Ends.Send(to, append([]byte(nil), s.coder.Buffer()...), s.Now.Lease)
 }
 
-func (s links) Stalled(to domain.ShardID) bool { return s.Ends.Stalled(to, s.Now.Lease) }
+func (s links) Stalled(to domain.ShardID) time.Duration { return s.Ends.Stalled(to, s.Now.Lease) }

@@ -16,6 +16,8 @@ export class TollgateError extends Error {
     readonly retryAfterMs = 0,
     /** The shard that shed the attempt, if one did. */
     readonly shedBy?: Shard,
+    /** Whether "unavailable" was a shard's own answer, which any server would pass on. */
+    readonly fromShard = false,
   ) {
     super(`${unknown ? "outcome unknown" : "refused"} (${Code[code]?.toLowerCase() ?? code}): ${detail}`);
   }
@@ -31,7 +33,7 @@ export class TollgateError extends Error {
 }
 
 export function problemError(p: Problem): TollgateError {
-  return new TollgateError(p.code, p.fate !== Fate.REFUSED, p.message, p.retryAfterMs, p.shedBy);
+  return new TollgateError(p.code, p.fate !== Fate.REFUSED, p.message, p.retryAfterMs, p.shedBy, p.fromShard);
 }
 
 /** Explains why a stream ended. */

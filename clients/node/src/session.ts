@@ -67,7 +67,8 @@ export class Session {
       } catch (error) {
         if (!(error instanceof TollgateError)) throw error;
         unknown ||= error.unknown;
-        if (stream && error.code === Code.UNAVAILABLE && !signal?.aborted) this.#doubt(stream);
+        if (error.fromShard) [this.#failingSince, this.#moves] = [undefined, 0];
+        else if (stream && error.code === Code.UNAVAILABLE && !signal?.aborted) this.#doubt(stream);
         if (!error.passing || !(await sleep(error.retryAfterMs + backoff(failures), signal, this.closed))) {
           throw error.withFate(unknown);
         }

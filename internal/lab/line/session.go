@@ -170,7 +170,7 @@ func (s *session) answer(a Answer) {
 	l.mu.Lock()
 	c := s.open[tag]
 	delete(s.open, tag)
-	s.judge(problem.GetCode())
+	s.judge(problem)
 	l.mu.Unlock()
 	if c == nil {
 		return
@@ -187,9 +187,9 @@ func (s *session) answer(a Answer) {
 
 // judge leaves a server that may be cut off from the others. If a shard is down,
 // moving cures nothing, so each further move waits twice as long.
-func (s *session) judge(code pb.Code) {
+func (s *session) judge(problem *pb.Problem) {
 	l := s.line
-	if code != pb.Code_CODE_UNAVAILABLE {
+	if problem.GetCode() != pb.Code_CODE_UNAVAILABLE || problem.FromShard {
 		s.doubted, l.moves = 0, 0
 	} else if now := l.config.Agenda.now(); s.doubted == 0 {
 		s.doubted = now

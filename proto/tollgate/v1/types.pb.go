@@ -1167,7 +1167,10 @@ type Problem struct {
 	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// Set if the request was shed because this shard is overloaded. A good client
 	// then holds back its other new work for the shard.
-	ShedBy        *Shard `protobuf:"bytes,5,opt,name=shed_by,json=shedBy,proto3" json:"shed_by,omitempty"`
+	ShedBy *Shard `protobuf:"bytes,5,opt,name=shed_by,json=shedBy,proto3" json:"shed_by,omitempty"`
+	// Set if "unavailable" is a shard's own answer. Then the server that passed it
+	// on is not at fault, and another would say the same.
+	FromShard     bool `protobuf:"varint,6,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1235,6 +1238,13 @@ func (x *Problem) GetShedBy() *Shard {
 		return x.ShedBy
 	}
 	return nil
+}
+
+func (x *Problem) GetFromShard() bool {
+	if x != nil {
+		return x.FromShard
+	}
+	return false
 }
 
 // A Shard is one of the cluster's, which are numbered from 0.
@@ -1367,13 +1377,15 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12 \n" +
 	"\fvalid_for_us\x18\x05 \x01(\x03R\n" +
-	"validForUs\"\xc4\x01\n" +
+	"validForUs\"\xe3\x01\n" +
 	"\aProblem\x12%\n" +
 	"\x04fate\x18\x01 \x01(\x0e2\x11.tollgate.v1.FateR\x04fate\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tollgate.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12+\n" +
-	"\ashed_by\x18\x05 \x01(\v2\x12.tollgate.v1.ShardR\x06shedBy\"/\n" +
+	"\ashed_by\x18\x05 \x01(\v2\x12.tollgate.v1.ShardR\x06shedBy\x12\x1d\n" +
+	"\n" +
+	"from_shard\x18\x06 \x01(\bR\tfromShard\"/\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02of\x18\x02 \x01(\rR\x02of*Y\n" +
