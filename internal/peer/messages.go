@@ -12,7 +12,7 @@ import (
 )
 
 // Version is that of the servers' protocol. Servers that differ refuse each other.
-const Version = 2
+const Version = 3
 
 // A Message is one of the pointer types below.
 type Message interface{ codec.Value }
@@ -29,7 +29,9 @@ type (
 	// Raft carries one of the library's messages between two incarnations.
 	Raft struct {
 		From, To uint64 // incarnation numbers, as the sender knows them
-		Message  *raftpb.Message
+		// Unfitness is how poor a leader the sender would make, from 0 to 100.
+		Unfitness uint8
+		Message   *raftpb.Message
 	}
 	// Rejoin asks a replica to stop listening to the sender's earlier incarnations.
 	Rejoin struct{ Incarnation }
@@ -141,6 +143,7 @@ type (
 func (m *Raft) Code(c *codec.Coder) {
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.To)
+	codec.Uint(c, &m.Unfitness)
 	var body []byte
 	if !c.Reading() {
 		body, _ = proto.Marshal(m.Message) // fails only on bad UTF-8, and there are no strings

@@ -34,6 +34,8 @@ type elections struct {
 	attempts   int // real elections since there was a leader
 	slowSyncs  int
 	shunning   bool
+	starved    uint8         // percent
+	settledAt  time.Duration // when it began to lead, or last tried to give way
 }
 
 func (r *Replica) startElections() {
@@ -84,8 +86,10 @@ func (r *Replica) tickElections(now time.Duration) {
 		if (e.shunning || e.slowSyncs >= slowSyncs) && r.HandOver(0) == nil {
 			e.slowSyncs = 0
 		}
+		r.giveWayIfStarved(now)
 		return
 	}
+	e.settledAt = now
 	for range min(missed+1, electionTimeout/tick) {
 		// This is the one way to let the election timeout pass without campaigning.
 		r.raft.TickQuiesced()

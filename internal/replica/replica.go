@@ -78,7 +78,8 @@ type Replica struct {
 
 // other is soft state about another replica.
 type other struct {
-	heardAt time.Duration
+	heardAt   time.Duration
+	unfitness uint8
 	// probed is set when it has answered a heartbeat, after which even an empty append matters.
 	probed bool
 }
@@ -171,7 +172,7 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 		return
 	}
 	o := r.others[from]
-	o.heardAt = r.Clock.Now()
+	o.heardAt, o.unfitness = r.Clock.Now(), envelope.Unfitness
 	switch m.GetType() {
 	case raftpb.MsgHeartbeatResp:
 		o.probed = true
@@ -296,7 +297,7 @@ func (r *Replica) send(messages []*raftpb.Message) {
 		case m.GetType() == raftpb.MsgVoteResp && !m.GetReject():
 			r.postponeCampaign()
 		}
-		r.Network.Send(to, &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to), Message: m})
+		r.Network.Send(to, &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to), Unfitness: r.unfitness(), Message: m})
 	}
 	for _, o := range r.others {
 		o.probed = false

@@ -81,6 +81,7 @@ func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
 	maps.Copy(state.Figures, s.door.Figures())
 	state.Figures["peer_bytes_sent_total"] = s.transport.BytesSent.Load()
 	state.Figures["peer_packets_sent_total"] = s.transport.PacketsSent.Load()
+	state.Figures["starved_percent"] = s.starved.Load()
 	state.Figures["cpu_us_total"], state.Figures["rss_bytes"] = processUsage()
 	return state, nil
 }

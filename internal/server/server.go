@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
@@ -48,6 +49,7 @@ type server struct {
 	failed chan error
 
 	readingCut sync.Mutex
+	starved    atomic.Int64 // percent
 }
 
 // Run runs a server until ctx ends, and then hands leadership and terminals
@@ -82,6 +84,7 @@ func Run(ctx context.Context, o Options) error {
 	stopped := make(chan error, 1)
 	go func() { stopped <- s.runReplica(running) }()
 	go s.tickDoor(running)
+	go s.watchHost(running)
 	s.Log.Info("serving", "door", s.self.Door, "data", s.Data)
 
 	select {

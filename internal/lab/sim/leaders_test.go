@@ -4,6 +4,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/node"
 )
 
 func TestAnUnfitLeaderGivesWay(t *testing.T) {
@@ -28,4 +30,25 @@ func TestAnUnfitLeaderGivesWay(t *testing.T) {
 			s.expect("committed", s.clear(successor))
 		})
 	}
+}
+
+func TestAStarvedLeaderGivesWayOnlyToOneThatIsBetterOff(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	first, followers := s.cast(0)
+	starve := func(who *server, percent uint8) { who.errand(func(n *node.Node) { n.Replica.NoteStarved(percent) }) }
+	leads := func(who *server) func() bool { return func() bool { return s.leaderOf(0) == who } }
+
+	starve(first, 50)
+	starve(followers[0], 30)
+	followers[1].errand(func(n *node.Node) { n.Replica.Shun(true) })
+	s.throughout(20*time.Second, "with no better heir, the first leads", leads(first))
+
+	starve(followers[0], 10)
+	if heir := s.awaitSuccessor(time.Second, first); heir != followers[0] {
+		t.Fatalf("%v took over", heir)
+	}
+	starve(followers[0], 90)
+	starve(first, 0)
+	s.throughout(10*time.Second, "a new leader stays a while", leads(followers[0]))
+	s.expect("committed", s.clear(s.awaitSuccessor(6*time.Second, followers[0])))
 }

@@ -1,0 +1,40 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	// starvedOver is how many seconds are looked at together.
+	starvedOver = 3
+	// leastWanted, in cores, keeps a few ticks stolen from an idle machine from looking like much.
+	leastWanted = 0.25
+)
+
+// watchHost tells the replica how starved its machine is. Where the system does not say, it never is.
+func (s *server) watchHost(ctx context.Context) {
+	proc, err := procfs.NewDefaultFS()
+	var past []procfs.CPUStat
+	for ticks := time.Tick(time.Second); err == nil && ctx.Err() == nil; <-ticks {
+		var stat procfs.Stat
+		if stat, err = proc.Stat(); err != nil {
+			return
+		}
+		if past = append(past, stat.CPUTotal); len(past) > starvedOver {
+			percent := starved(past[0], past[starvedOver])
+			past = past[1:]
+			s.starved.Store(int64(percent))
+			onReplica(ctx, s, func() bool { s.node.Replica.NoteStarved(percent); return true }) // if it is stuck, the next will do
+		}
+	}
+}
+
+// starved returns the percentage of the processor time that a machine wanted which its host gave to others.
+func starved(from, to procfs.CPUStat) uint8 {
+	busy := func(t procfs.CPUStat) float64 { return t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ }
+	stolen := max(to.Steal-from.Steal, 0)
+	return uint8(100 * stolen / max(stolen+busy(to)-busy(from), stolen, leastWanted*starvedOver))
+}
