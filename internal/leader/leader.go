@@ -245,5 +245,6 @@ func (l *Leader) Tend() {
 	}
 	l.dropSilentWaiters(now)
 	l.endRests(now)
+	l.presence.fileSome()
 	l.watchWall()
 }

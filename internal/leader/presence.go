@@ -17,6 +17,8 @@ const (
 	// restEach is how long each of them puts off the next that an arrival brings.
 	// Otherwise a voter could keep a leader busy by connecting again and again.
 	restEach = 100 * time.Microsecond
+	// fileAtOnce is how many terminals are filed between two bursts of work.
+	fileAtOnce = 256
 )
 
 // presence is where terminals listen. A terminal that is nowhere is sent
@@ -28,6 +30,9 @@ type presence struct {
 	places map[domain.TerminalID][3]place
 	// A door's era ends when it reports afresh. That voids its places without a search.
 	eras []uint16 // by server
+	// A new leader hears of every terminal at once, and filing them all would stop it
+	// for a fifth of a second. So a door's report is searched as it came until it is filed.
+	unfiled []report
 
 	resting map[domain.TerminalID]*rest
 	rests   timers.Queue[*rest]
@@ -38,6 +43,22 @@ type rest struct {
 	timers.Timer
 	voter domain.TerminalID
 	moved bool // it arrived somewhere during the rest, so it is invited again at the end
+}
+
+// A report is terminals that are at a door, in order.
+type report struct {
+	door      domain.ServerID
+	terminals []domain.TerminalID
+}
+
+// strike removes some terminals, which are in order too.
+func (r *report) strike(some []domain.TerminalID) {
+	if len(some) > 0 {
+		r.terminals = slices.DeleteFunc(r.terminals, func(t domain.TerminalID) bool {
+			_, found := slices.BinarySearch(some, t)
+			return found
+		})
+	}
 }
 
 type place struct {
@@ -77,18 +98,54 @@ func (p *presence) doors(terminal domain.TerminalID) iter.Seq[domain.ServerID] {
 				return
 			}
 		}
+		for _, r := range p.unfiled {
+			if _, here := slices.BinarySearch(r.terminals, terminal); here && !yield(r.door) {
+				return
+			}
+		}
+	}
+}
+
+// fileSome moves a few terminals from a report to their places.
+func (p *presence) fileSome() {
+	if len(p.unfiled) == 0 {
+		return
+	}
+	r := &p.unfiled[0]
+	n := min(fileAtOnce, len(r.terminals))
+	for _, terminal := range r.terminals[:n] {
+		p.move(terminal, r.door, true)
+	}
+	if r.terminals = r.terminals[n:]; len(r.terminals) == 0 {
+		p.unfiled = slices.Delete(p.unfiled, 0, 1)
+	}
+}
+
+// note takes in what a door says.
+func (p *presence) note(door domain.ServerID, m *peer.Presence) {
+	i := slices.IndexFunc(p.unfiled, func(r report) bool { return r.door == door })
+	if m.Afresh {
+		if p.eras[door]++; i >= 0 {
+			p.unfiled = slices.Delete(p.unfiled, i, i+1)
+		}
+		p.unfiled = append(p.unfiled, report{door, m.Arrived})
+		return
+	}
+	if i >= 0 { // or filing it would undo the news
+		p.unfiled[i].strike(m.Departed)
+		p.unfiled[i].strike(m.Arrived)
+	}
+	for _, terminal := range m.Departed {
+		p.move(terminal, door, false)
+	}
+	for _, terminal := range m.Arrived {
+		p.move(terminal, door, true)
 	}
 }
 
 func (l *Leader) receivePresence(door domain.ServerID, m *peer.Presence) {
-	if m.Afresh {
-		l.presence.eras[door]++
-	}
-	for _, terminal := range m.Departed {
-		l.presence.move(terminal, door, false)
-	}
+	l.presence.note(door, m)
 	for _, terminal := range m.Arrived {
-		l.presence.move(terminal, door, true)
 		l.inviteAgain(terminal, door)
 	}
 }

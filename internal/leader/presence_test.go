@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,5 +57,27 @@ func TestADoorThatComesBackDoesNotTakeAVoterThatHasLeftIt(t *testing.T) {
 	r.pass(tickEvery)
 	if r.invitations[3] != 1 {
 		t.Errorf("invitations by door are %v, want one at door 3", r.invitations)
+	}
+}
+
+func TestAVoterIsFoundAndLostAlikeBeforeAndAfterItsReportIsFiled(t *testing.T) {
+	const stays, leaves = 3*fileAtOnce - 1, 3*fileAtOnce - 2
+	var p presence
+	p.init(3)
+	crowd := make([]domain.TerminalID, 3*fileAtOnce)
+	for i := range crowd {
+		crowd[i] = domain.TerminalID(i)
+	}
+	p.note(2, &peer.Presence{Afresh: true, Arrived: crowd})
+	p.note(2, &peer.Presence{Arrived: []domain.TerminalID{0}, Departed: []domain.TerminalID{leaves}})
+	for round := range 5 {
+		got := fmt.Sprint(slices.Collect(p.doors(0)), slices.Collect(p.doors(stays)), slices.Collect(p.doors(leaves)))
+		if got != "[2] [2] []" {
+			t.Errorf("after %d rounds of filing, the doors are %s", round, got)
+		}
+		p.fileSome()
+	}
+	if len(p.unfiled) > 0 {
+		t.Error("the report is still searched")
 	}
 }

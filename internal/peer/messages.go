@@ -111,7 +111,7 @@ type (
 		Hold      time.Duration
 		Call      call.Call
 	}
-	// Presence says which terminals listen at the door. Departures count first.
+	// Presence says which terminals listen at the door. Each list is in order, and no terminal is in both.
 	Presence struct {
 		Term              uint64
 		Afresh            bool // forget what this door said before
