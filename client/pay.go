@@ -2,20 +2,23 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// NewID returns a fresh id for a payment with these terms, anchored at its first payer.
+// NewID returns a fresh id for a payment with these terms. It is anchored at the
+// first payer that another terminal signs for, or else at the first payer.
 func (c *Client) NewID(terms Terms) PaymentID {
 	id := PaymentID{Proposer: c.Self(), Key: NewKey()}
-	for _, leg := range terms.Legs {
-		if id.Anchor == 0 || leg.Amount < 0 {
-			id.Anchor = leg.Account
-		}
-		if leg.Amount < 0 {
-			break
-		}
+	// A debit can be held only once it is signed. The proposer's are held while the
+	// voters think, wherever they are. Another's costs two rounds unless it is the anchor.
+	i := slices.IndexFunc(terms.Legs, func(l Leg) bool { return l.Amount < 0 && l.Signer != Terminal{} && l.Signer != id.Proposer })
+	if i < 0 {
+		i = max(slices.IndexFunc(terms.Legs, func(l Leg) bool { return l.Amount < 0 }), 0)
+	}
+	if i < len(terms.Legs) {
+		id.Anchor = terms.Legs[i].Account
 	}
 	return id
 }

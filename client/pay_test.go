@@ -103,13 +103,15 @@ func TestIdleListenerComesBack(t *testing.T) {
 	})
 }
 
-func TestNewIDIsAnchoredAtTheFirstPayerAndOrderedByTime(t *testing.T) {
+func TestNewIDIsAnchoredAtThePayerWhoSignsLaterAndOrderedByTime(t *testing.T) {
 	withFake(t, func(f *fake) {
 		c := f.dial()
 		legs := client.Terms{Legs: []client.Leg{{Account: 1, Amount: 5}, {Account: 2, Amount: -3}, {Account: 3, Amount: -2}}}
 		first := c.NewID(legs)
 		time.Sleep(time.Millisecond)
 		f.equal(first.Anchor, 2)
+		legs.Legs[1].Signer, legs.Legs[2].Signer = c.Self(), client.Terminal{Member: 77, Number: 1}
+		f.equal(c.NewID(legs).Anchor, 3)
 		f.equal(first.Key.String()[:13] < c.NewID(legs).Key.String()[:13], true)
 		f.equal(first.Key[6]>>4, 7)
 		f.equal(must(client.ParsePaymentID(first.String())), first)

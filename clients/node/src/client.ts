@@ -76,9 +76,14 @@ export class Client {
     return this.#session.welcome!.server;
   }
 
-  /** A fresh id, anchored at the first payer. Store it before paying, and use it on every retry. */
+  /**
+   * A fresh id, anchored at the first payer that another terminal signs for, or else at the first payer.
+   * Store it before paying, and use it on every retry.
+   */
   newId({ legs = [] }: TermsInit): PaymentId {
-    const anchor = (legs.find((leg) => (leg.amount ?? 0n) < 0n) ?? legs[0])?.account;
+    const debits = legs.filter((leg) => (leg.amount ?? 0n) < 0n);
+    const another = debits.find(({ signer }) => signer && (signer.member !== this.self.member || signer.number !== this.self.number));
+    const anchor = (another ?? debits[0] ?? legs[0])?.account;
     return create(PaymentIdSchema, { proposer: this.self, anchor, key: newKey() });
   }
 

@@ -40,7 +40,7 @@ func newJudge(plan *workload.Plan, dir string) (*judge, error) {
 			j.changes[party] = append(j.changes[party], r)
 		} else if r.Kind == terminal.Payment && r.Leased > 0 {
 			pay := plan.Payment(r.Number)
-			j.leases[pay.Anchor()] = append(j.leases[pay.Anchor()], lease{payment: r.Number, from: r.Sent, to: r.Due + r.Leased})
+			j.leases[pay.Payer()] = append(j.leases[pay.Payer()], lease{payment: r.Number, from: r.Sent, to: r.Due + r.Leased})
 		}
 	})
 	for _, changes := range j.changes {

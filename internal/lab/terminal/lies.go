@@ -54,7 +54,7 @@ func (t *terminal) propose(op *operation, request *pb.PayRequest) {
 		other.Terms.Legs[len(terms.Legs)-1].Amount++
 		t.sendElsewhere(op.lie, payRequest(other))
 	case workload.Forge:
-		terms.Fences = []*pb.Fence{{Resource: &pb.Resource{Account: id.Anchor}, Token: inventToken()}}
+		terms.Fences = []*pb.Fence{{Resource: &pb.Resource{Account: terms.Legs[0].Account}, Token: inventToken()}}
 		defer t.lied(op.lie)
 	}
 	t.awaitDecision(op, id, payRequest(request))

@@ -26,7 +26,7 @@ func (t *terminal) pay(op *operation) {
 			t.propose(op, request)
 			return
 		}
-		op.Leased = t.underLease(op, &pb.Resource{Account: request.Id.Anchor}, func(fence *pb.Fence) {
+		op.Leased = t.underLease(op, &pb.Resource{Account: request.Terms.Legs[0].Account}, func(fence *pb.Fence) {
 			request.Terms.Fences = []*pb.Fence{fence}
 			t.propose(op, request)
 		}) - op.Due

@@ -36,8 +36,14 @@ type Leg struct {
 // Legs returns the debits and then the credits.
 func (p *Payment) Legs() []Leg { return p.legs[:p.nLegs] }
 
-// Anchor returns the first payer.
-func (p *Payment) Anchor() domain.AccountID { return p.legs[0].Account }
+// Payer returns the first payer.
+func (p *Payment) Payer() domain.AccountID { return p.legs[0].Account }
+
+// Anchor chooses as the clients' NewID does.
+func (p *Payment) Anchor() domain.AccountID {
+	i := slices.IndexFunc(p.Legs(), func(l Leg) bool { return l.Amount < 0 && l.Signer != p.Proposer })
+	return p.legs[max(i, 0)].Account
+}
 
 // Voters returns every party but the proposer, signers included.
 func (p *Payment) Voters() []Party { return p.voters[:p.nVoters] }

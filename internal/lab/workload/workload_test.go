@@ -50,7 +50,7 @@ func TestPeakIsTheReferenceMix(t *testing.T) {
 		count("two payers", pay.Legs()[1].Amount < 0)
 		count("fee", credits(feePlace))
 		count("busiest merchant", credits(size.merchant(0)))
-		count("busiest business", pay.Anchor() == size.account(size.business(0)))
+		count("busiest business", pay.Payer() == size.account(size.business(0)))
 		count("leased", pay.Leased)
 		count("no voter", len(pay.Voters()) == 0)
 		count("one voter", len(pay.Voters()) == 1)

@@ -312,7 +312,8 @@ type PaymentId struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In Pay and Cancel this must be the caller, and may be left out.
 	Proposer *Terminal `protobuf:"bytes,1,opt,name=proposer,proto3" json:"proposer,omitempty"`
-	// The anchor account's shard coordinates. The first payer is fastest.
+	// The anchor account's shard coordinates. A payer is fastest: one that
+	// another terminal signs for, if there is one.
 	Anchor uint64 `protobuf:"varint,2,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	// Exactly 16 bytes. Any key works; time-ordered ones (UUIDv7) are faster.
 	Key           []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`

@@ -51,7 +51,8 @@ export type PaymentId = Message<"tollgate.v1.PaymentId"> & {
   proposer?: Terminal | undefined;
 
   /**
-   * The anchor account's shard coordinates. The first payer is fastest.
+   * The anchor account's shard coordinates. A payer is fastest: one that
+   * another terminal signs for, if there is one.
    *
    * @generated from field: uint64 anchor = 2;
    */
