@@ -19,16 +19,12 @@ const (
 type pacer struct {
 	least  time.Duration
 	round  time.Duration // the recent time from proposing an entry to applying it
-	best   time.Duration // the least of those, lately
 	fullAt domain.LeaseTime
 }
 
-// every is the time between a busy leader's entries. It stretches when rounds take
-// longer than they need: if processors or disks are short, more entries would only
-// queue for them. Distance is no such reason, as long as there is room for entries in flight.
-func (p *pacer) every() time.Duration {
-	return max(p.least, min((p.round-p.best)*3/4, maxPace), p.round*2/maxInFlight)
-}
+// every is the time between a busy leader's entries. It stretches when rounds
+// do: if processors or disks are short, more entries would only queue for them.
+func (p *pacer) every() time.Duration { return max(p.least, min(p.round*3/4, maxPace)) }
 
 func (p *pacer) wait(now domain.LeaseTime) time.Duration {
 	return p.fullAt.Sub(now) - (paceBurst-1)*p.least
@@ -39,10 +35,7 @@ func (p *pacer) spend(now domain.LeaseTime) {
 	p.fullAt = min(max(p.fullAt, now), now.Add((paceBurst-1)*p.least)).Add(p.every())
 }
 
-func (p *pacer) observe(round time.Duration) {
-	p.round += (min(round, 2*maxPace) - p.round) / 16
-	p.best = min(p.best+time.Microsecond, round)
-}
+func (p *pacer) observe(round time.Duration) { p.round += (min(round, 2*maxPace) - p.round) / 16 }
 
 // Resting returns how long it is until the pace allows another entry. What
 // arrives in that time need not be looked at sooner.
