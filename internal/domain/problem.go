@@ -43,10 +43,10 @@ const (
 )
 
 var codeNames = [...]string{
-	"ok", "unavailable", "overloaded", "quota", "malformed", "unbalanced", "bad-amount", "too-large",
-	"not-permitted", "revoked", "id-reused", "not-found", "wrong-digest", "account-exists",
-	"unknown-account", "wrong-currency", "insufficient-funds", "declined", "timed-out", "cancelled",
-	"recalled", "stale-token", "not-holder", "busy", "queue-full", "not-waiting", "version-conflict",
+	"ok", "unavailable", "overloaded", "quota", "malformed", "unbalanced", "bad_amount", "too_large",
+	"not_permitted", "revoked", "id_reused", "not_found", "wrong_digest", "account_exists",
+	"unknown_account", "wrong_currency", "insufficient_funds", "declined", "timed_out", "cancelled",
+	"recalled", "stale_token", "not_holder", "busy", "queue_full", "not_waiting", "version_conflict",
 }
 
 func (c Code) String() string { return codeNames[c] }
