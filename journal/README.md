@@ -23,6 +23,8 @@ One file for each: the problem, what was tried with its numbers, what was chosen
 | [Wake-ups, pacing and packets](wake-ups.md) | A 2 ms pace; doors straight to leaders | Other paces; sharing the links' packets |
 | [Reading on a beat](beats.md) | One goroutine reads every connection | A goroutine for each; rationed threads |
 | [The worst ten seconds](stalls.md) | Dark paths and starved hosts, found by watching each machine | Three wrong guesses about the servers |
+| [Which payer anchors](anchors.md) | The one who signs later | The first |
+| [Starved leaders](starved-leaders.md) | Handing over by the host's steal time; serving before terminals are filed | Measuring lateness; moving terminals; hedging packets |
 | [From 4 shards to 64](scale.md) | What limits a large cluster | |
 | [Storage](storage.md) | Segment files for the log; accounts in sheets | Pebble for the log; a row for each account |
 | [The terminals' transport](terminal-transport.md) | Plain frames beside gRPC | gRPC alone |
@@ -31,6 +33,7 @@ One file for each: the problem, what was tried with its numbers, what was chosen
 | [Standbys](standby.md) | An idle second connection, whose server says when to move | Keepalives; pings; listening twice |
 | [Handoffs](handoffs.md) | Releases skip the pace while a queue moves | |
 | [Overload](overload.md) | A window for each shard at each door, and clients that hold back | A fixed limit |
+| [A shard that is down](outages.md) | Retry hints that grow; clients that stay with their server | Holding back as for overload |
 | [300,000 deadlines at once](pile-up.md) | Slices, and a thread beside Pebble's | |
 
 **Evidence and tools**

@@ -41,6 +41,17 @@ Each row is the next 16 s, on a shared machine.
 behind them. So did each handshake, until it ran out of time and began again. A real terminal has a processor to itself, so the limit of 128 is in
 `lab/line` alone. I had guessed that taking turns would be enough there. It made the answers prompt, but nearly every dial still expired in the queue.
 
+**That limit leaked.** An attempt gave up its place after 100 ms, on the grounds that its server must be silent. In a process that is behind, every attempt takes that long. One was found with 1,300 under way, all
+timing out, and it never recovered. This was why losing every server later cost 134,660 payments, where it had once cost 4,697. Now a place is given up only while the process has nothing else ready to run.
+
+| `drill blackout --full`, about 330,000 clean payments | Did not commit | Answers over 2 s | Waits normal after |
+|---|---|---|---|
+| The leaking limit, 8 load processes | 233,640 | 252,686 | never |
+| Mended | 5,108 | 1 | 18.5 s |
+| Mended, 25 processes; then the same on a quiet machine | 3; 7 | 0 | 7.75 s; 6.25 s |
+
+Those that I traced in the last row had been open at the kill and reached their 10 s deadline while their voters reconnected, or were still queued for a lease.
+
 The door had the same fault on one thread: no two handshakes overlap there, so its single turn was always free, and a heartbeat waited behind all that were ready.
 Now they give way every 20 ms (`socket.Turns`), one that has begun goes before new ones, and a caller that has hung up costs nothing. No storm has had an election since.
 Because they give way, they may have half the threads and not an eighth.

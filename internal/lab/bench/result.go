@@ -85,6 +85,8 @@ type Second struct {
 	// Failed counts the clean ones that never committed.
 	Failed int `json:"failed"`
 	Waits
+	// Next10sP999MS is of the payments due in this second and the nine after, as a fault's target is.
+	Next10sP999MS float64 `json:"next_10s_p999_ms"`
 	// These are about the second itself, whenever the payments were due.
 	Committed      int     `json:"committed"`
 	ServerCores    float64 `json:"server_cores"`
@@ -97,6 +99,7 @@ func newResult(t *tally, m *meter, report *check.Report) *Result {
 	for i := range r.Seconds {
 		s, cpu := &r.Seconds[i], 0.0
 		s.Second, s.Waits = i, waitsOf(t.waits[i])
+		s.Next10sP999MS = quantile(0.999, t.waits[i:min(i+10, len(t.waits))]...)
 		for _, g := range m.gauges {
 			cpu += g.cpu[i]
 			s.ServerRSSMaxMB = max(s.ServerRSSMaxMB, float64(g.rss[i]>>20))
