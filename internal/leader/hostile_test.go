@@ -155,3 +155,19 @@ func TestCallsHeldForOnePaymentAreEachAnsweredOnce(t *testing.T) {
 		t.Errorf("%d of %d calls were answered, and %d payments have chains", len(r.answers), r.tags, len(r.onPayment))
 	}
 }
+
+// Otherwise a voter that listens at each of 48 doors costs a new leader 400,000 invitations at a stroke.
+func TestAVoterAtEveryDoorIsInvitedAtFewWhileTheReportsAreUnfiled(t *testing.T) {
+	const doors = 48
+	r := newRig()
+	r.presence.init(doors)
+	r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
+	r.pass(0)
+	for door := range domain.ServerID(doors) {
+		r.Receive(door+1, &peer.Presence{Term: 1, Afresh: true, Arrived: []domain.TerminalID{honest}})
+	}
+	clear(r.invitations)
+	if r.pass(tickEvery); len(r.invitations) == 0 || len(r.invitations) > maxPlaces {
+		t.Errorf("after its rest it was invited at %d doors", len(r.invitations))
+	}
+}

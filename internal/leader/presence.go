@@ -19,6 +19,8 @@ const (
 	restEach = 100 * time.Microsecond
 	// fileAtOnce is how many terminals are filed between two bursts of work.
 	fileAtOnce = 256
+	// maxPlaces bounds the copies of what a terminal is sent, at however many doors it listens.
+	maxPlaces = 3
 )
 
 // presence is where terminals listen. A terminal that is nowhere is sent
@@ -27,7 +29,7 @@ type presence struct {
 	// A terminal's latest places. It is sent everything at each, since a leader
 	// cannot tell which is true. Otherwise: door A is cut off; a voter moves to B;
 	// A comes back, and reports a connection that it does not know to be dead.
-	places map[domain.TerminalID][3]place
+	places map[domain.TerminalID][maxPlaces]place
 	// A door's era ends when it reports afresh. That voids its places without a search.
 	eras []uint16 // by server
 	// A new leader hears of every terminal at once, and filing them all would stop it
@@ -67,13 +69,13 @@ type place struct {
 }
 
 func (p *presence) init(servers int) {
-	p.places, p.eras = map[domain.TerminalID][3]place{}, make([]uint16, servers+1)
+	p.places, p.eras = map[domain.TerminalID][maxPlaces]place{}, make([]uint16, servers+1)
 	p.resting = map[domain.TerminalID]*rest{}
 }
 
 // move records that a terminal is now at a door, or is not.
 func (p *presence) move(terminal domain.TerminalID, door domain.ServerID, here bool) {
-	var places [3]place
+	var places [maxPlaces]place
 	kept := places[:0]
 	if here {
 		kept = append(kept, place{door, p.eras[door]})
@@ -93,13 +95,18 @@ func (p *presence) move(terminal domain.TerminalID, door domain.ServerID, here b
 // doors visits the doors at which a terminal seems to be, even silent ones: they may only be slow.
 func (p *presence) doors(terminal domain.TerminalID) iter.Seq[domain.ServerID] {
 	return func(yield func(domain.ServerID) bool) {
+		left := maxPlaces
+		visit := func(door domain.ServerID) (more bool) {
+			left--
+			return yield(door) && left > 0
+		}
 		for _, at := range p.places[terminal] {
-			if at.door != 0 && at.era == p.eras[at.door] && !yield(at.door) {
+			if at.door != 0 && at.era == p.eras[at.door] && !visit(at.door) {
 				return
 			}
 		}
 		for _, r := range p.unfiled {
-			if _, here := slices.BinarySearch(r.terminals, terminal); here && !yield(r.door) {
+			if _, here := slices.BinarySearch(r.terminals, terminal); here && !visit(r.door) {
 				return
 			}
 		}
