@@ -145,6 +145,23 @@ func TestATimeoutDoesNotWaitForAShedSessionsPace(t *testing.T) {
 	})
 }
 
+func TestALeaseDoesNotWaitForAShedSessionsPace(t *testing.T) {
+	lease := &domain.Lease{Token: 1, ValidFor: time.Second}
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(alice, true)
+		_, session := r.door.listener(alice.Terminal)
+		session.out.mu.Lock()
+		session.out.shedUntil, session.out.shedPace = time.Hour, time.Hour
+		session.out.mu.Unlock()
+		for _, answer := range []call.Answer{&domain.Standing{Lease: lease}, lease} {
+			r.backend.answerWith(func(call.Call) call.Answer { return answer })
+			if p := s.do(&pb.Request{Body: &pb.Request_Renew{Renew: &pb.RenewRequest{Resource: &pb.Resource{Account: 1}, Token: 1}}}).GetProblem(); p != nil {
+				t.Error(p)
+			}
+		}
+	})
+}
+
 func TestASessionThatIsBeingShedGetsFewBatches(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
 		s := r.connect(alice, true)

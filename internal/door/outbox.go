@@ -124,8 +124,16 @@ func (o *outbox) respond(r response) {
 	o.responses = append(o.responses, r)
 	if p, ok := r.answer.(*domain.Problem); ok && p.Reason == domain.Unavailable {
 		o.urgent = true // it may have used nearly all the time in which an answer is promised
+	} else if o.last < o.shedUntil && givesLease(r.answer) {
+		o.urgent = true // the lease is running out, and others may be waiting for it
 	}
 	o.unlockAndSend()
+}
+
+func givesLease(answer call.Answer) bool {
+	_, renewed := answer.(*domain.Lease)
+	standing, ok := answer.(*domain.Standing)
+	return renewed || ok && standing.Lease != nil
 }
 
 func (o *outbox) invite(i *domain.Invitation) bool {
