@@ -143,6 +143,20 @@ func TestServerThatIsCutOffIsLeftButNotOften(t *testing.T) {
 	})
 }
 
+func TestServerThatIsCutOffCannotKeepACallWaitingElsewhere(t *testing.T) {
+	withFake(t, func(f *fake) {
+		const stayAway = 3 * time.Second
+		c, began := f.dial(), time.Now()
+		pay(f.Context(), c)
+		for r := f.next("pay"); r.server == 1; r = f.next("pay") {
+			r.problem(&pb.Problem{Fate: pb.Fate_FATE_REFUSED, Code: pb.Code_CODE_UNAVAILABLE, RetryAfterMs: uint32(stayAway.Milliseconds())})
+		}
+		if took := time.Since(began); took > stayAway+time.Second {
+			f.Fatalf("another server was asked only after %v", took)
+		}
+	})
+}
+
 func TestServerThatPassesOnAShardsRefusalsIsKept(t *testing.T) {
 	withFake(t, func(f *fake) {
 		c, began := f.dial(), time.Now()

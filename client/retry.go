@@ -68,8 +68,8 @@ func (c *Client) retry(ctx context.Context, work *newWork, attempt func(*Conn) e
 			c.judge(conn, true)
 			break
 		}
-		if last.Code == Unavailable && c.ended(ctx) == nil {
-			c.judge(conn, last.fromShard)
+		if last.Code == Unavailable && c.ended(ctx) == nil && c.judge(conn, last.fromShard) {
+			last.retryAfter = 0 // the outage may be that server's alone
 		}
 		if !c.sleep(ctx, last.retryAfter+pauses.next()) {
 			last.cause = c.ended(ctx)
@@ -112,9 +112,9 @@ type doubt struct {
 
 const firstPatience = 1500 * time.Millisecond
 
-func (c *Client) judge(conn *Conn, inTouch bool) {
+func (c *Client) judge(conn *Conn, inTouch bool) (move bool) {
 	c.mu.Lock()
-	d, move := &c.doubt, false
+	d := &c.doubt
 	switch {
 	case c.conn != conn:
 	case inTouch:
@@ -129,4 +129,5 @@ func (c *Client) judge(conn *Conn, inTouch bool) {
 	if move {
 		conn.retire()
 	}
+	return move
 }

@@ -48,7 +48,7 @@ func (r *Status) Check(caller domain.TerminalID) *domain.Problem { return checkI
 
 func checkID(id *domain.PaymentID, caller domain.TerminalID) *domain.Problem {
 	id.Proposer = cmp.Or(id.Proposer, caller)
-	return refuseIf(id.Anchor == 0, domain.Malformed, "the payment id has no anchor: use the first payer's account")
+	return refuseIf(id.Anchor == 0, domain.Malformed, "the payment id has no anchor: use a payer's account")
 }
 
 func checkOwnID(id *domain.PaymentID, caller domain.TerminalID) *domain.Problem {

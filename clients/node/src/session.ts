@@ -67,9 +67,10 @@ export class Session {
       } catch (error) {
         if (!(error instanceof TollgateError)) throw error;
         unknown ||= error.unknown;
+        let moved = false; // and then the outage may be that server's alone
         if (error.fromShard) [this.#failingSince, this.#moves] = [undefined, 0];
-        else if (stream && error.code === Code.UNAVAILABLE && !signal?.aborted) this.#doubt(stream);
-        if (!error.passing || !(await sleep(error.retryAfterMs + backoff(failures), signal, this.closed))) {
+        else if (stream && error.code === Code.UNAVAILABLE && !signal?.aborted) moved = this.#doubt(stream);
+        if (!error.passing || !(await sleep((moved ? 0 : error.retryAfterMs) + backoff(failures), signal, this.closed))) {
           throw error.withFate(unknown);
         }
       }
@@ -102,12 +103,14 @@ export class Session {
   }
 
   // If a shard is down, moving cures nothing, so each further move waits twice as long.
-  #doubt(stream: Stream): void {
-    if (!stream.usable) return;
+  /** Says whether the stream was left. */
+  #doubt(stream: Stream): boolean {
+    if (!stream.usable) return false;
     this.#failingSince ??= performance.now();
-    if (performance.now() - this.#failingSince < firstPatienceMs << Math.min(this.#moves, 4)) return;
+    if (performance.now() - this.#failingSince < firstPatienceMs << Math.min(this.#moves, 4)) return false;
     this.#moves++;
     stream.retire();
+    return true;
   }
 
   async #findServer(): Promise<Stream | undefined> {

@@ -170,7 +170,7 @@ func (s *session) answer(a Answer) {
 	l.mu.Lock()
 	c := s.open[tag]
 	delete(s.open, tag)
-	s.judge(problem)
+	moved := s.judge(problem)
 	l.mu.Unlock()
 	if c == nil {
 		return
@@ -179,6 +179,9 @@ func (s *session) answer(a Answer) {
 	c.settle(problem)
 	if passing(problem) {
 		c.unknown = c.unknown || problem.Fate != pb.Fate_FATE_REFUSED
+		if moved {
+			problem.RetryAfterMs = 0 // the outage may be that server's alone
+		}
 		l.retry(c, time.Duration(problem.RetryAfterMs)*time.Millisecond)
 	} else {
 		c.done(a)
@@ -187,7 +190,7 @@ func (s *session) answer(a Answer) {
 
 // judge leaves a server that may be cut off from the others. If a shard is down,
 // moving cures nothing, so each further move waits twice as long.
-func (s *session) judge(problem *pb.Problem) {
+func (s *session) judge(problem *pb.Problem) (moved bool) {
 	l := s.line
 	if problem.GetCode() != pb.Code_CODE_UNAVAILABLE || problem.FromShard {
 		s.doubted, l.moves = 0, 0
@@ -196,7 +199,9 @@ func (s *session) judge(problem *pb.Problem) {
 	} else if l.session == s && now-s.doubted >= doubtLimit<<min(l.moves, 4) {
 		l.moves++
 		s.retire()
+		return true
 	}
+	return false
 }
 
 // retire sends new requests elsewhere. The check ends the session after its last answer.
