@@ -269,3 +269,14 @@ func TestQuickVotesDoNotHideAQueueOfProposals(t *testing.T) {
 		t.Errorf("the window is still %d", size)
 	}
 }
+
+// A commit is not told until the payee's shard has it, even to a proposer that does not wait.
+func TestProposalThatWaitsForADeadShardNarrowsNoOtherWindow(t *testing.T) {
+	d := &Door{Config: Config{Topology: topology}, shedder: newShedder(topology.Shards())}
+	r := &request{door: d, caller: &caller{id: alice.Terminal}, call: &call.Pay{ID: domain.PaymentID{Anchor: 1}}, sample: sample{answered: 1200 * time.Millisecond}}
+	r.classify()
+	r.measure(&domain.Problem{Reason: domain.Unavailable, Unknown: true, FromShard: true})
+	if size := d.shedder.narrowest(); size != restingWindow {
+		t.Errorf("a healthy shard's window is %d", size)
+	}
+}
