@@ -31,6 +31,7 @@ type Conn struct {
 	lastTag uint64
 	open    map[uint64]*Attempt // by tag; each has one caller, which bounds them
 	outbox  outbox
+	hurry   chan struct{} // the outbox has something that must not gather
 	watch   watch
 	retired bool  // takes no new requests, and closes after its last answer
 	err     error // why it closed
@@ -44,10 +45,13 @@ type owner interface {
 	lost(*Conn)
 	// takeOver says that the server for which the Conn stands by has fallen silent.
 	takeOver(*Conn)
+	// throttled reports whether requests should gather, to spare an overloaded cluster.
+	throttled() bool
 }
 
 type nobody struct{}
 
+func (nobody) throttled() bool        { return false }
 func (nobody) invited(*pb.Invitation) {}
 func (nobody) notified(*pb.Payment)   {}
 func (nobody) lost(*Conn)             {}
@@ -70,7 +74,7 @@ func connect(ctx context.Context, address string, cfg *Config, owner owner) (*Co
 }
 
 func connectWith(ctx context.Context, hello *pb.Hello, address string, cfg *Config, owner owner) (*Conn, *pb.ServerBatch, error) {
-	c := &Conn{cfg: cfg, address: address, owner: owner, done: make(chan struct{})}
+	c := &Conn{cfg: cfg, address: address, owner: owner, done: make(chan struct{}), hurry: make(chan struct{}, 1)}
 	first, err := c.greet(ctx, hello)
 	switch {
 	case err == nil && first.Welcome != nil && !first.Leave:
@@ -210,7 +214,7 @@ func (c *Conn) start(request *pb.Request) (*Attempt, error) {
 			c.open = map[uint64]*Attempt{}
 		}
 		c.open[tag] = a
-		c.post(encoded)
+		c.post(encoded, mayGather(request))
 	}
 	c.mu.Unlock()
 	if err != nil {

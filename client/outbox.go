@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/internal/throttle"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -41,7 +42,7 @@ func encode(request *pb.Request) ([]byte, error) {
 }
 
 // post queues an encoded request, or a ping if it is empty. The caller holds c.mu.
-func (c *Conn) post(encoded []byte) {
+func (c *Conn) post(encoded []byte, mayGather bool) {
 	o := &c.outbox
 	if n := len(o.batches); n > 0 && o.batches[n-1].hasRoom(encoded) {
 		last := &o.batches[n-1]
@@ -49,6 +50,12 @@ func (c *Conn) post(encoded []byte) {
 		last.requests++
 	} else {
 		o.batches = append(o.batches, encodedBatch{encoded, 1})
+	}
+	if !mayGather || o.batches[0].requests >= throttle.GatherUpTo || len(o.batches) > 1 {
+		select {
+		case c.hurry <- struct{}{}:
+		default:
+		}
 	}
 	if !o.writing {
 		o.writing = true
@@ -65,6 +72,10 @@ func (c *Conn) write() {
 		c.mu.Lock()
 		batches := c.outbox.batches
 		c.outbox = outbox{writing: len(batches) > 0}
+		select {
+		case <-c.hurry:
+		default:
+		}
 		c.mu.Unlock()
 		if len(batches) == 0 {
 			return
@@ -75,5 +86,11 @@ func (c *Conn) write() {
 			}
 		}
 		time.Sleep(c.cfg.Pace)
+		if c.owner.throttled() {
+			select {
+			case <-time.After(throttle.GatherFor):
+			case <-c.hurry:
+			}
+		}
 	}
 }

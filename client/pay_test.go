@@ -138,6 +138,11 @@ func TestShedClientHoldsBackProposalsButNotWhatFinishesThem(t *testing.T) {
 		tried.state(client.Committed)
 		served := time.Now()
 		f.next("pay")
-		f.equal(time.Since(served), "0s")
+		f.equal(time.Since(served), "100ms") // since the vote was written just now
+
+		// What is about a lease does not gather.
+		go c.Acquire(f.Context(), client.Resource{Name: "lock"}, client.LeaseOptions{})
+		f.next("acquire")
+		f.equal(time.Since(served), "100ms")
 	})
 }

@@ -121,7 +121,7 @@ func (c *Conn) listen() {
 	defer c.mu.Unlock()
 	c.startWatch(time.Now())
 	c.watch.unproven = true
-	c.post(encodeHello(&pb.Hello{Listen: true}))
+	c.post(encodeHello(&pb.Hello{Listen: true}), false)
 }
 
 // spaceKeepAlives sets a multiple of the configured time. If that fails, the connection is closed already.

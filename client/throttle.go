@@ -30,6 +30,13 @@ func asNewWork(ctx context.Context, request *pb.Request) *newWork {
 	return w
 }
 
+func mayGather(request *pb.Request) bool {
+	pay := request.GetPay()
+	return pay != nil && len(pay.Terms.GetFences()) == 0 || request.GetVote() != nil || request.GetStatus() != nil
+}
+
+func (c *Client) throttled() bool { return c.throttle.Active() }
+
 func (w *newWork) Accounts() iter.Seq[domain.AccountID] {
 	return func(yield func(domain.AccountID) bool) {
 		if status := w.request.GetStatus(); status != nil {

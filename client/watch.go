@@ -82,7 +82,7 @@ func (c *Conn) probe(now time.Time) bool {
 	if !now.Before(next) {
 		if w.pinged.IsZero() {
 			w.pinged = now
-			c.post(nil)
+			c.post(nil, false)
 		}
 		next = w.pinged.Add(c.cfg.silence() - c.pingAfter())
 		if !now.Before(next) {

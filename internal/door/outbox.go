@@ -94,6 +94,9 @@ func (o *outbox) noteShed(now, retryAfter time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.shedUntil, o.shedPace = now+shedFor, min(retryAfter/shedPaceShare, maxShedPace)
+	if o.session.conn.caller().gateway {
+		o.shedPace = min(o.shedPace, maxGatewayShedPace)
+	}
 }
 
 // keepBooking reports whether the pacer, having come, is to write.

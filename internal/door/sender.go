@@ -14,9 +14,11 @@ const (
 	busyFrom = 4
 	// For shedFor after it is shed, a session is written to less often still: a share of the time
 	// that it was told to stay away. Its calls wait anyway, and writes are a fifth of what a busy server does.
-	shedFor       = 3 * time.Second
-	shedPaceShare = 3
-	maxShedPace   = 200 * time.Millisecond
+	// A gateway fills a batch sooner, and most of its calls may be to other shards.
+	shedFor            = 3 * time.Second
+	shedPaceShare      = 2
+	maxShedPace        = 200 * time.Millisecond
+	maxGatewayShedPace = 40 * time.Millisecond
 	// maxIdleWriters is how many writers wait for more work, keeping their grown stacks.
 	maxIdleWriters = 32
 )

@@ -23,11 +23,21 @@ const (
 	// Each new call earns a little, so that clients share a shard in proportion
 	// to what they ask of it. Each result does too, so that a backlog drains.
 	earned = 1
-	// A gate that has let nothing through for probeEvery lets one call try.
-	probeEvery = 500 * time.Millisecond
+	// A gate that has let nothing through for probeEvery lets one call try. If a call
+	// is still out, its answer will say more, so the gate first waits for patientTicks.
+	probeEvery   = 500 * time.Millisecond
+	patientTicks = 4
 	// A call that has been held for so many of those is sent round again, or it
 	// would lie at the bottom for as long as the overload lasts.
 	maxTicksHeld = 12
+)
+
+// While a throttle is Active, its client lets proposals, votes and polls gather for
+// GatherFor after each write, unless GatherUpTo are waiting. Each write costs a
+// server a read, whatever is in it. Leases are short, and their calls never wait.
+const (
+	GatherFor  = 100 * time.Millisecond
+	GatherUpTo = 16
 )
 
 // A Call is new work, such as a proposal or a poll. Its methods must not block.
@@ -62,8 +72,9 @@ type gate struct {
 	// gave up, and all the work would be for nobody. Callers bound the lists.
 	// Polls wait for all proposals, as at the door.
 	proposals, polls []held
-	sent             bool // since the last tick
-	calm             int  // ticks since the last refusal
+	out              int // calls that have paid, and have no answer yet
+	idle             int // ticks since one went
+	calm             int // ticks since the last refusal
 }
 
 type held struct {
@@ -79,6 +90,9 @@ type Passage struct {
 	gate  *gate // that the present attempt waits at or has paid, if any
 	known bool  // it has asked before
 }
+
+// Active reports whether any shard has lately shed this client's calls.
+func (t *Throttle) Active() bool { return t.active.Load() }
 
 // Admit reports whether a call may be sent now. If not, it will be resumed.
 func (t *Throttle) Admit(p *Passage) bool {
@@ -103,8 +117,18 @@ func (t *Throttle) Admit(p *Passage) bool {
 		*list = append(*list, held{Call: p.Call, since: t.ticks})
 		return false
 	}
-	g.credit, g.sent = g.credit-callCost, true
+	g.pay()
 	return true
+}
+
+func (g *gate) pay() { g.credit, g.out, g.idle = g.credit-callCost, g.out+1, 0 }
+
+// settle notes that a call's attempt has ended, and returns the gate that it paid, or nil. The caller holds the lock.
+func (p *Passage) settle() *gate {
+	if p.gate != nil {
+		p.gate.out--
+	}
+	return p.gate
 }
 
 // tightest returns the gate that governs a call, or nil. One is enough: the
@@ -129,7 +153,7 @@ func (t *Throttle) Served(p *Passage) {
 		return
 	}
 	t.mu.Lock()
-	g := p.gate
+	g := p.settle()
 	if g == nil { // it left before there was one, and shows how many the shard can take
 		g = t.tightest(p.Call)
 	}
@@ -152,7 +176,7 @@ func (g *gate) reward() int {
 func (t *Throttle) Failed(p *Passage) {
 	if p.gate != nil {
 		t.mu.Lock()
-		t.unlockAndResume(p.gate.add(callCost, nil))
+		t.unlockAndResume(p.settle().add(callCost, nil))
 	}
 }
 
@@ -171,8 +195,8 @@ func (t *Throttle) Shed(p *Passage, shard domain.ShardID, shards int) {
 	}
 	t.shards, g.calm, g.credit = shards, 0, min(g.credit, callCost)
 	var resumed []held
-	if p.gate != g {
-		resumed = p.gate.add(callCost, nil)
+	if paid := p.settle(); paid != g {
+		resumed = paid.add(callCost, nil)
 	}
 	t.unlockAndResume(resumed)
 }
@@ -190,7 +214,7 @@ func (g *gate) add(credit int, resumed []held) []held {
 		last := len(*list) - 1
 		newest := (*list)[last]
 		if newest.admitted = !newest.Expired(); newest.admitted {
-			g.credit, g.sent = g.credit-callCost, true
+			g.pay()
 		}
 		resumed, *list = append(resumed, newest), slices.Delete(*list, last, last+1)
 	}
@@ -207,10 +231,10 @@ func (t *Throttle) tick() {
 		g.polls, resumed = t.takeOld(g.polls, resumed)
 		if g.holding() == 0 && g.calm > 0 {
 			delete(t.gates, shard)
-		} else if !g.sent {
+		} else if g.idle > 0 && g.out == 0 || g.idle >= patientTicks {
 			resumed = g.add(max(callCost-g.credit, 0), resumed)
 		}
-		g.calm, g.sent = g.calm+1, false
+		g.calm, g.idle = g.calm+1, g.idle+1
 	}
 	if len(t.gates) > 0 {
 		t.After(probeEvery, t.tick)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	"github.com/tollgate-clearing/tollgate/internal/throttle"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -41,10 +42,11 @@ type session struct {
 	lastTag uint64
 	open    map[uint64]*call
 
-	batch    []byte
-	batched  int
-	flushed  time.Duration // when the last batch left
-	flushDue bool          // the agenda will flush
+	batch     []byte
+	batched   int
+	flushed   time.Duration // when the last batch left
+	flushDue  bool          // the agenda will flush
+	gathering bool          // but not for a while
 
 	unproven bool          // it was a standby, and has said nothing since
 	watched  bool          // the agenda will check on the server
@@ -94,8 +96,12 @@ func (s *session) post(c *call) {
 	c.sent, c.mark = now, config.History.Encoded(history.KindAttempt, config.Self, s.batch[len(s.batch)-size:])
 	s.batched++
 
+	gathers := s.line.throttle.Active() && c.request.mayGather() && s.batched < throttle.GatherUpTo
 	switch wait := s.flushed + config.Pace - now; {
-	case wait <= 0 && !s.flushDue && len(s.open) < busyFrom || s.batched == maxBatch:
+	case gathers && !s.flushDue && now < s.flushed+throttle.GatherFor:
+		s.flushDue, s.gathering = true, true
+		config.Agenda.After(s.flushed+throttle.GatherFor-now, s.flushPaced)
+	case wait <= 0 && !s.flushDue && len(s.open) < busyFrom, s.batched == maxBatch, s.gathering && !gathers:
 		s.flush(now)
 	case !s.flushDue:
 		s.flushDue = true
@@ -125,7 +131,7 @@ func (s *session) flush(now time.Duration) {
 func (s *session) flushPaced() {
 	s.line.mu.Lock()
 	defer s.line.mu.Unlock()
-	if s.flushDue = false; s.batched > 0 && !s.ended {
+	if s.flushDue, s.gathering = false, false; s.batched > 0 && !s.ended {
 		s.flush(s.line.config.Agenda.now())
 	}
 }
@@ -192,8 +198,10 @@ func (s *session) answer(a Answer) {
 // moving cures nothing, so each further move waits twice as long.
 func (s *session) judge(problem *pb.Problem) (moved bool) {
 	l := s.line
-	if problem.GetCode() != pb.Code_CODE_UNAVAILABLE || problem.FromShard {
+	if !passing(problem) || problem.FromShard {
 		s.doubted, l.moves = 0, 0
+	} else if problem.Code != pb.Code_CODE_UNAVAILABLE {
+		return false
 	} else if now := l.config.Agenda.now(); s.doubted == 0 {
 		s.doubted = now
 	} else if l.session == s && now-s.doubted >= doubtLimit<<min(l.moves, 4) {

@@ -25,6 +25,14 @@ func (r Request) newWork() bool {
 	return false
 }
 
+// mayGather reports whether a request may wait for company while its line is throttled.
+func (r Request) mayGather() bool {
+	if find(r, requestPay).bytes != nil {
+		return r.newWork()
+	}
+	return find(r, requestVote).bytes != nil || find(r, requestStatus).bytes != nil
+}
+
 func leasedAccount(acquire []byte) domain.AccountID {
 	return domain.AccountID(find(find(acquire, acquireResource).bytes, resourceAccount).number)
 }
