@@ -33,6 +33,7 @@ type elections struct {
 	lastLeader domain.ServerID
 	attempts   int // real elections since there was a leader
 	slowSyncs  int
+	lastSync   time.Duration
 	shunning   bool
 	starved    uint8         // percent
 	settledAt  time.Duration // when it began to lead, or last tried to give way
@@ -108,6 +109,7 @@ func (r *Replica) tickElections(now time.Duration) {
 }
 
 func (r *Replica) noteSync(took time.Duration) {
+	r.elections.lastSync = took
 	if r.elections.slowSyncs++; took < slowSync || r.leading == 0 {
 		r.elections.slowSyncs = 0
 	}

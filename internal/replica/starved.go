@@ -19,9 +19,9 @@ const (
 // NoteStarved says what percentage of the processor time that this machine lately wanted it did not get.
 func (r *Replica) NoteStarved(percent uint8) { r.elections.starved = percent }
 
-// unfitness is what the replica tells the others. None should choose one that shuns leadership.
+// unfitness is what the replica tells the others. None should choose one that would only give way again.
 func (r *Replica) unfitness() uint8 {
-	if r.elections.shunning {
+	if r.elections.shunning || r.elections.lastSync >= slowSync {
 		return 100
 	}
 	return r.elections.starved

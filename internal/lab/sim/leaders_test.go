@@ -43,7 +43,14 @@ func TestAStarvedLeaderGivesWayOnlyToOneThatIsBetterOff(t *testing.T) {
 	followers[1].errand(func(n *node.Node) { n.Replica.Shun(true) })
 	s.throughout(20*time.Second, "with no better heir, the first leads", leads(first))
 
+	followers[0].slowness = 100 * time.Millisecond
+	s.expect("committed", s.clear(first))
+	s.throughout(time.Second, "the first leads", leads(first))
 	starve(followers[0], 10)
+	s.throughout(2*time.Second, "the only heir's disk is slow, so the first leads", leads(first))
+
+	followers[0].slowness = 0
+	s.expect("committed", s.clear(first))
 	if heir := s.awaitSuccessor(time.Second, first); heir != followers[0] {
 		t.Fatalf("%v took over", heir)
 	}
