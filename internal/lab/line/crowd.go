@@ -6,11 +6,14 @@ import (
 	"time"
 )
 
+// Crowd is the most lines that one process may have connect at once, unless they are Crowded.
+const Crowd = 1000
+
 // A real terminal has a processor of its own, and thousands of lines share one.
 // If all connected at once, each would run out of time waiting for the others'
 // handshakes, and so would the answers of those already connected.
 const (
-	maxConnecting = 64
+	maxConnecting = 128
 	// An attempt that takes longer is waiting for its server, and makes room,
 	// unless over maxRunnable goroutines show that it is waiting for this process.
 	connectingFor = 100 * time.Millisecond

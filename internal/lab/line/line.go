@@ -39,6 +39,8 @@ type Config struct {
 	KeepAlive time.Duration
 	// Standby makes a line that listens keep a second connection in reserve.
 	Standby bool
+	// Crowded makes the process's lines take turns to connect.
+	Crowded bool
 	// GRPC keeps to gRPC, even if the server offers frames.
 	GRPC bool
 	// Invited, if set, makes the line listen. It must neither block nor keep the invitation.
@@ -231,7 +233,10 @@ func (l *Line) search(ctx context.Context, stay bool) error {
 		if doors := len(l.config.Doors); doors > 1 && (failures > 0 || !stay) {
 			door = (door + 1 + rand.N(doors-1)) % doors
 		}
-		done := awaitRoom(ctx)
+		done := func() {}
+		if l.config.Crowded {
+			done = awaitRoom(ctx)
+		}
 		attempt, cancel := context.WithTimeout(ctx, limit)
 		err := l.connect(attempt, door)
 		done()

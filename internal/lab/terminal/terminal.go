@@ -77,6 +77,7 @@ func (t *terminal) config() line.Config {
 	config := line.Config{
 		Self: history.Terminal(t.id), TLS: t.tls, Doors: h.doors, First: t.firstDoor(),
 		Invited: t.invited, History: h.history, Agenda: h.agenda, GRPC: h.plan.GRPC, KeepAlive: h.plan.KeepAlive, Standby: h.plan.Standby,
+		Crowded: len(h.terminals) > line.Crowd,
 	}
 	if h.plan.Size.IsGateway(t.party) {
 		config.Pace = h.plan.GatewayPace
