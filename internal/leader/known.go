@@ -78,19 +78,31 @@ func (l *Leader) markCertain(r *call.Pay) {
 
 // answerEnquiry needs no proof of leadership: whatever has been applied is true for ever.
 func (l *Leader) answerEnquiry(from domain.ServerID, m *peer.Enquiry) {
-	exists := func(account domain.AccountID) bool {
-		return l.shard.Ledger.Check(domain.Leg{Account: account, Amount: 1, Currency: m.Currency}) == domain.OK
-	}
-	if !exists(m.Account) {
+	if !l.exists(m.Account, m.Currency) {
 		return
 	}
-	whole := true
-	for i := domain.AccountID(0); i < blockSize && whole; i++ {
-		account := blockOf(m.Account) + i
-		whole = account == 0 || l.shard.Topology.ShardOfAccount(account) != l.shard.Self || exists(account)
-	}
 	l.Tally.Messages++
-	l.Network.Send(from, &peer.Assurance{Enquiry: *m, Block: whole, Cut: l.shard.Cut})
+	l.Network.Send(from, &peer.Assurance{Enquiry: *m, Block: l.hasBlock(m.Account, m.Currency), Cut: l.shard.Cut})
+}
+
+func (l *Leader) exists(account domain.AccountID, currency domain.Currency) bool {
+	return l.shard.Ledger.Check(domain.Leg{Account: account, Amount: 1, Currency: currency}) == domain.OK
+}
+
+// hasBlock reports whether all of this shard's accounts in a block exist. It remembers, because
+// a new leader enquires for each payment of its backlog, and the looking would stop this one for seconds.
+func (l *Leader) hasBlock(around domain.AccountID, currency domain.Currency) bool {
+	block := fact{blockOf(around), l.shard.Self, currency, true}
+	if l.known.has(block) {
+		return true
+	}
+	for i := range domain.AccountID(blockSize) {
+		if account := block.first + i; account != 0 && l.shard.Topology.ShardOfAccount(account) == l.shard.Self && !l.exists(account, currency) {
+			return false
+		}
+	}
+	l.known.learn(block)
+	return true
 }
 
 func (l *Leader) receiveAssurance(from domain.ShardID, m *peer.Assurance) {
