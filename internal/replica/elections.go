@@ -20,10 +20,6 @@ const (
 	electionTimeout = 8 * tick
 	turn            = 3 * tick
 
-	// A leader gives way if its disk has been slow for slowSyncs running. One whose
-	// disk has stalled needs no rule: it is stuck in fsync, and sends no heartbeats.
-	slowSync      = 40 * time.Millisecond
-	slowSyncs     = 20
 	shunningDelay = 2 * time.Second
 )
 
@@ -32,11 +28,7 @@ type elections struct {
 	campaignAt time.Duration
 	lastLeader domain.ServerID
 	attempts   int // real elections since there was a leader
-	slowSyncs  int
-	lastSync   time.Duration
 	shunning   bool
-	starved    uint8         // percent
-	settledAt  time.Duration // when it began to lead, or last tried to give way
 }
 
 func (r *Replica) startElections() {
@@ -84,13 +76,14 @@ func (r *Replica) tickElections(now time.Duration) {
 		r.raft.Tick()
 		e.lastLeader, e.attempts = r.Self, 0
 		r.postponeCampaign()
-		if (e.shunning || e.slowSyncs >= slowSyncs) && r.HandOver(0) == nil {
-			e.slowSyncs = 0
+		if e.shunning {
+			r.HandOver(0) // if none can take over now, the next tick tries again
+		} else {
+			r.giveWayIfUnfit(now)
 		}
-		r.giveWayIfStarved(now)
 		return
 	}
-	e.settledAt = now
+	r.fitness.settledAt = now
 	for range min(missed+1, electionTimeout/tick) {
 		// This is the one way to let the election timeout pass without campaigning.
 		r.raft.TickQuiesced()
@@ -108,13 +101,6 @@ func (r *Replica) tickElections(now time.Duration) {
 	}
 }
 
-func (r *Replica) noteSync(took time.Duration) {
-	r.elections.lastSync = took
-	if r.elections.slowSyncs++; took < slowSync || r.leading == 0 {
-		r.elections.slowSyncs = 0
-	}
-}
-
 // HandOver starts passing leadership to a replica or, given 0, to the most up to date.
 func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 	if r.raft == nil || r.raft.BasicStatus().RaftState != raft.StateLeader {
@@ -126,8 +112,7 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 	var best domain.ServerID
 	for _, i := range r.Rand.Perm(len(r.Replicas)) { // at random among equals, since one may be shunning too
 		id := r.Replicas[i]
-		if (to == 0 || id == to) && r.answers(id) && r.progress(id).Match+nearlyThere >= r.applied.Index &&
-			(best == 0 || r.progress(id).Match > r.progress(best).Match+maxInOneGo) {
+		if (to == 0 || id == to) && r.mayInherit(id) && (best == 0 || r.progress(id).Match > r.progress(best).Match+maxInOneGo) {
 			best = id
 		}
 	}
@@ -140,6 +125,10 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 
 // nearlyThere is how many entries an heir may lack. Proposals stop while it catches up.
 const nearlyThere = 100
+
+func (r *Replica) mayInherit(id domain.ServerID) bool {
+	return r.answers(id) && r.progress(id).Match+nearlyThere >= r.applied.Index
+}
 
 func (r *Replica) answers(id domain.ServerID) bool {
 	return r.others[id] != nil && r.Clock.Now()-r.others[id].heardAt < electionTimeout

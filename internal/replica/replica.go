@@ -71,6 +71,7 @@ type Replica struct {
 	memory    memory
 	rejoining rejoining
 	elections elections
+	fitness   fitness
 	snapshots snapshots
 	saving    saving
 	others    map[domain.ServerID]*other

@@ -13,12 +13,13 @@ func TestAnUnfitLeaderGivesWay(t *testing.T) {
 		harm   func(*story, *server)
 		within time.Duration
 	}{
-		"deaf":         {func(s *story, l *server) { s.network.cutOneWay(s.servers, only(l)) }, 1500 * time.Millisecond},
-		"dumb":         {func(s *story, l *server) { s.network.cutOneWay(only(l), s.servers) }, 1500 * time.Millisecond},
-		"frozen":       {func(s *story, l *server) { l.process.pause(false) }, 1500 * time.Millisecond},
-		"stalled disk": {func(s *story, l *server) { l.stalledTo = time.Hour }, 1500 * time.Millisecond},
-		"full disk":    {func(s *story, l *server) { l.diskError = syscall.ENOSPC }, 1500 * time.Millisecond},
-		"slow disk":    {func(s *story, l *server) { l.slowness = 100 * time.Millisecond }, 3 * time.Second},
+		"deaf":          {func(s *story, l *server) { s.network.cutOneWay(s.servers, only(l)) }, 1500 * time.Millisecond},
+		"dumb":          {func(s *story, l *server) { s.network.cutOneWay(only(l), s.servers) }, 1500 * time.Millisecond},
+		"frozen":        {func(s *story, l *server) { l.process.pause(false) }, 1500 * time.Millisecond},
+		"stalled disk":  {func(s *story, l *server) { l.stalledTo = time.Hour }, 1500 * time.Millisecond},
+		"full disk":     {func(s *story, l *server) { l.diskError = syscall.ENOSPC }, 1500 * time.Millisecond},
+		"crawling disk": {func(s *story, l *server) { l.slowness = 300 * time.Millisecond }, 2 * time.Second},
+		"slow disk":     {func(s *story, l *server) { l.slowness = 100 * time.Millisecond }, 3 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, calm(1, 3))
