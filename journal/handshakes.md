@@ -50,6 +50,9 @@ timing out, and it never recovered. This was why losing every server later cost 
 | Mended | 5,108 | 1 | 18.5 s |
 | Mended, 25 processes; then the same on a quiet machine | 3; 7 | 0 | 7.75 s; 6.25 s |
 
+A reader objected that this makes the load connect gently just when servers are busy. So now only processes of over 1,000 terminals take turns, and `blackout` adds 62,500 callers who all replay one greeting, which
+costs them nothing. That stampede exposed [a stall in new leaders](starved-leaders.md#a-handover-cost-too-much).
+
 Those that I traced in the last row had been open at the kill and reached their 10 s deadline while their voters reconnected, or were still queued for a lease.
 
 The door had the same fault on one thread: no two handshakes overlap there, so its single turn was always free, and a heartbeat waited behind all that were ready.

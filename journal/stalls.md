@@ -16,8 +16,7 @@ In 4 minutes no server, and no machine, paused for 100 ms. A sync took 0.4 ms at
 
 The final code then ran for 10 minutes on hosts that were busy throughout. There was no stall, and its worst 10 s was 124 ms, but its p99 was over 50 ms in every second.
 
-**What we did not.** A second copy of each late packet, sent through a third server, would hide a dark path between servers, but not a terminal's. Moving terminals and leadership off a slow machine would have to act within about a second to save
-the window, and must not set off when every machine is busy. Both are ways to meet the target on shared hosts, and neither is built.
+Later, [leadership was moved off starved machines](starved-leaders.md). Terminals are not, and late packets are not sent twice: that entry says why.
 
 **A trap.** Two runs reported 32 and 168 violations, such as votes sent after the commit that counted them, and leases that overlapped by a few milliseconds. The load machines' clocks had drifted 62 ms apart, and the check allows 50 unless told otherwise.
 Their histories were not kept, so we could not check them again. With the clocks held together the same code had none, even at `--clock-error 10ms`. `bench` now measures the clocks itself.
