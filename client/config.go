@@ -47,7 +47,7 @@ type Config struct {
 	Silence time.Duration
 	// KeepAlive is the time between an idle connection's TCP keepalives. The
 	// default is 5 s, and a negative value sends none. While there is a standby
-	// they are six times further apart, and the standby's own twelve.
+	// they are twice as far apart, and the standby's own twelve times.
 	KeepAlive time.Duration
 	// GRPC makes the stream use gRPC. By default it uses plain frames if the server
 	// offers them, which costs both ends less.

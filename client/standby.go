@@ -14,8 +14,9 @@ const (
 	// and standbyUntil after a loss, which may have hit a third of all terminals at once.
 	firstStandby              = time.Second
 	standbyFrom, standbyUntil = 10 * time.Second, time.Minute
-	// While there is a standby, keepalives are this many times further apart.
-	calmConn, calmStandby = 6, 12
+	// While there is a standby, keepalives are this many times further apart. Those of the Conn
+	// in use must still come within a vote's usual timeout: if every server loses power, no standby speaks.
+	calmConn, calmStandby = 2, 12
 )
 
 // A standby is an idle stream to another site, whose server says when the one in

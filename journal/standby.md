@@ -71,9 +71,24 @@ off and sent nothing. A local freeze cannot show this, since the kernel goes on 
 Now a leader invites at every place that it knows, which also removed its code for choosing among them. And a door that is cut off
 closes the streams that it has told to leave, so it comes back with none to report. Unit tests cover both.
 
+## What I missed: nobody is left to speak
+
+With a standby, keepalives were 30 s apart. When every server loses power no standby can say so, and an idle voter sat on a dead connection while its payments timed out. Losing every server had cost 4,697 payments
+before standbys, and 49,271 to 199,458 since. I blamed the saturated load machines twice. With larger ones the late answers went, but 22,651 still failed, fewer each second until about 20 s after the loss: a timer, and not a queue.
+
+One shard on three VMs, with a full-size share of terminals and payments. Every server loses power for 3 s. One run each, of about 98,000 clean payments.
+
+| Keepalives while there is a standby | Did not commit | Waits normal after |
+|---|---|---|
+| 30 s | 2,537 | 30 s |
+| 9 s, by the workload's `keepalive` | 0 | 9 s |
+| **10 s**, now the Go client's | 0 | 11 s |
+
+A keepalive goes only after that long without traffic, and most terminals at the peak have some. The servers' processor time did not rise in these runs. It was not run again at full size.
+
 ## What is left
 
 - For a minute or two after a loss, many terminals have no standby, or a dead one. A second loss then is noticed as slowly as
-  before, or in 33 s while the standby still seems alive.
-- A fault on a terminal's own path, which servers cannot see, takes an idle terminal 33 s to notice. It took 8.
+  before, or in 13 s while the standby still seems alive. That is probably why a site lost 32 s after a server had a p99.9 of 2.9 s, and a site lost alone 1.1 s.
+- A fault on a terminal's own path, which servers cannot see, takes an idle terminal 13 s to notice. It took 8.
 - Terminals do not move back to a site that has recovered.

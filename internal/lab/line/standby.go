@@ -17,7 +17,7 @@ const (
 	// A standby is replaced after a random time between these.
 	standbyFrom, standbyUntil = 10 * time.Second, time.Minute
 	// While there is a standby, keepalives are this many times further apart.
-	calmSession, calmStandby = 6, 12
+	calmSession, calmStandby = 2, 12
 )
 
 var listen, _ = proto.Marshal(&pb.ClientBatch{Hello: &pb.Hello{Listen: true}})
