@@ -42,7 +42,7 @@ behind them. So did each handshake, until it ran out of time and began again. A 
 `lab/line` alone. I had guessed that taking turns would be enough there. It made the answers prompt, but nearly every dial still expired in the queue.
 
 **That limit leaked.** An attempt gave up its place after 100 ms, on the grounds that its server must be silent. In a process that is behind, every attempt takes that long. One was found with 1,300 under way, all
-timing out, and it never recovered. This was why losing every server later cost 134,660 payments, where it had once cost 4,697. Now a place is given up only while the process has nothing else ready to run.
+timing out, and it never recovered. This, and [slow keepalives](standby.md#what-i-missed-nobody-is-left-to-speak), were why losing every server later cost 134,660 payments, where it had once cost 4,697. Now a place is given up only while the process has nothing else ready to run.
 
 | `drill blackout --full`, about 330,000 clean payments | Did not commit | Answers over 2 s | Waits normal after |
 |---|---|---|---|
@@ -50,8 +50,8 @@ timing out, and it never recovered. This was why losing every server later cost 
 | Mended | 5,108 | 1 | 18.5 s |
 | Mended, 25 processes; then the same on a quiet machine | 3; 7 | 0 | 7.75 s; 6.25 s |
 
-A reader objected that this makes the load connect gently just when servers are busy. So now only processes of over 1,000 terminals take turns, and `blackout` adds 62,500 callers who all replay one greeting, which
-costs them nothing. That stampede exposed [a stall in new leaders](starved-leaders.md#a-handover-cost-too-much).
+A reader objected that this makes the load connect gently just when servers are busy. So now only processes of over 1,000 terminals take turns, and `blackout` adds 62,500 callers, 15,000 at a time, who replay one greeting and
+hang up, which costs them nothing. That stampede exposed [a stall in new leaders](starved-leaders.md#a-handover-cost-too-much).
 
 Those that I traced in the last row had been open at the kill and reached their 10 s deadline while their voters reconnected, or were still queued for a lease.
 
