@@ -19,6 +19,13 @@ and another at the coordinator: five rounds, where other payments take three.
 | 12 VMs, 62,500 terminals: `e518b03` | 35.1 | 33.0 | 41.8 | 44.9 |
 | The same: `b3104f5`, which has other changes too | 31.6 | 31.1 | 35.0 | 38.9 |
 
-So the p99 stood 6 to 14% above that of payments with voters, and now stands 1 to 3% above. Messages a commit did not change.
+On one quiet machine with 16 shards, in turn, three runs each of `peak.yaml --terminals 20000 --accounts 2000000 --rate 20000 --duration 8s --warmup 3s --parts 16 --followers`:
+
+| p99 in ms | All | With voters | Two payers |
+|---|---|---|---|
+| `334ab7a` | 64.7, 58.8, 57.2 | 57.8, 50.3, 48.6 | 76.2, 65.5, 63.1 |
+| `e311ebc` | 52.4, 50.1, 51.7 | 50.2, 48.2, 49.7 | 59.6, 56.7, 58.4 |
+
+So the p99 stood 6 to 18% above that of payments with voters, and now stands 1 to 5% above. Messages a commit did not change.
 
 **The price.** If the proposer's own account lacks the funds, voters are now invited before that is known. A payment with two later signers still takes five rounds, if the second votes last.

@@ -134,16 +134,56 @@ And on the quiet one:
 | full | 48,236 | 34,153 | **0.71** | 6.5 |
 | small | 33,847 | 25,780 | **0.76** | 4.75 |
 
-**So the target of 0.8 is missed**, in four runs of five. Recovery, memory and elections met theirs in all but the one run.
+So the target of 0.8 was missed, in four runs of five. Recovery, memory and elections met theirs in all but the one run.
+
+## Making an overload cheaper than a busy day
+
+Profiles of the storm and of the best rate had nearly the same shape. Refusals, handshakes and the hostile gateway were only a tenth. The rest of the gap is that the best is two good seconds, and a storm
+is twenty ordinary ones. So the storm had to cost less for each payment than the best does. A quarter of a server's time is reads and writes of single messages, for terminals that are waiting anyway.
+
+- **Doors write to a shed terminal less often, the longer it is told to stay away**, up to 200 ms. Writes fell from 21% of the profile to 15%, and the full drill gave 0.75 and 0.78.
+  Timeouts, grants and renewals do not wait: a review showed that a flood on one shard had cost a gateway its leases on another. A gateway waits at most 40 ms.
+- **A throttled client gathers** its proposals, votes and polls for 100 ms.
+- **A client does not probe while a call is out.** Each of 4,000 terminals had been spending a refusal twice a second to learn what its own next answer would say.
+
+The storm alone, at 142,500 offered, in the order run. The host was busy for the first five and the ninth, so compare neighbours. These were switches of a few lines, and those that lost were not kept.
+
+| Variant | Commits a second |
+|---|---|
+| As it was | 27,709 |
+| A queue of 150 ms | 28,612 |
+| Patient probes, and a longer pace | 28,864 |
+| Clients gather | 34,910 |
+| Fenced payments go first | 32,848 |
+| Polls get a quarter of a window | 36,210 |
+| Probes, gathering, fenced first, 150 ms | 38,692, and later 39,620 |
+| As it was | 37,275, and last 38,120 |
+| Probes, gathering, fenced first, 100 ms | 34,737 |
+| Probes, gathering, fenced first | 43,529 |
+| Everything, with longer paces still | 40,945 |
+| Probes and gathering, 200 ms | 42,588 |
+
+I kept the probes and the gathering, with the queue at 300 ms. Putting fenced payments first showed no clear gain, and a liar can name any fence.
+
+**The whole drill did not bear that out.** At `e311ebc` three runs gave 0.85, 0.70 and 0.94. Then it ran in turn with `334ab7a`, which has none of these changes:
+
+| | Best | In the storm | `goodput_ratio` | `recovery_s` |
+|---|---|---|---|---|
+| `334ab7a` | 37,587; 39,452; 43,782 | 25,378; 40,006; 33,354 | 0.68, 1.01, 0.76 | 8, 5.25, 5.75 |
+| `e311ebc` | 43,029; 49,333; 53,089 | 28,463; 33,840; 31,429 | **0.66, 0.69, 0.59** | 8.75, 8, **14** |
+
+So **the target is still missed**, in four runs of six, and I claim no gain in goodput. The best rate is found in a mild overload, which these changes help too. It rose by a fifth, and the storm, which is three times it, rose with it.
+One commit's goodput ranges from 25,000 to 40,000 on one machine, which is more than any change here. Next I would look at why it falls as the offered load rises, when clients are holding back: leaders still shed thousands
+of calls a second that doors had admitted, and a payment that outlasts its hold costs three more messages.
 
 ## What is left
 
 - The doors no longer see three times their capacity, because good clients do not send it. A storm made
   only of clients that do not hold back has not been measured since.
 - A gateway that holds back, but wants over 25,000 a second of an overloaded shard through one door, can be taken for defiant.
-- Credit grows by about an eighth in each round trip, so slow calls take up new room slowly. A Node gateway offered 18,000 proposals in 12 s, each of which
-  waited a second for a voter, while a server froze. Holding back cut its refusals from 8,845 to 549, but the proposals answered within 5 s fell from
-  17,252 to 11,916. That is one run each, on two cores of a busy machine.
+- Credit grew by only an eighth in each round trip, so slow calls took up new room slowly: of 18,000 from a Node gateway, those answered within 5 s fell from 17,252 to 11,916.
+  It now doubles once refusals have stopped for a second. `TestABacklogDrainsQuicklyOnceThereIsRoom` shows that, but the gateway was not measured again.
+- The Node client holds back, but does not gather, and probes as before.
 - The ratio compares two stretches a minute apart, so it moves with the machine.
 
 ## What the door costs
