@@ -21,7 +21,7 @@ func chaos(r *run) {
 	w.Leases.Payments, w.Pools.Write = 0.1, 0.5
 	w.Pools.Count, w.Pools.Slots = sized(r, 4, 40), 2
 	w.Pools.Rate = workload.Steady(sized(r, 20.0, 400))
-	r.start(w, local.Options{Cuttable: local.AnyShard}, 0)
+	r.start(w, local.Options{Cuttable: true}, 0)
 
 	r.strikeFor(sized(r, 20*time.Second, 75*time.Second), sized(r, 2, 4))
 	report := r.finish().Report

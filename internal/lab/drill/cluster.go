@@ -54,12 +54,12 @@ func (r *run) replicas(shard domain.ShardID) (leader, second, third domain.Serve
 }
 
 // busiest returns the shard that the most of a workload's legs are on.
-func busiest(w *workload.Workload) (busiest domain.ShardID) {
+func (r *run) busiest(w *workload.Workload) (busiest domain.ShardID) {
 	plan, legs := workload.NewPlan(w), map[domain.ShardID]int{}
 	for n := range uint64(10_000) {
 		payment := plan.Payment(n)
 		for _, leg := range payment.Legs() {
-			shard := domain.ShardAmong(w.Size.Shards, leg.Account)
+			shard := r.cluster.Topology.ShardOfAccount(leg.Account)
 			if legs[shard]++; legs[shard] > legs[busiest] {
 				busiest = shard
 			}

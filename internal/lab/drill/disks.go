@@ -39,9 +39,9 @@ func emptyDisk(r *run) {
 func (r *run) startDiskDrill() domain.ShardID {
 	w := r.workload()
 	w.Size.Shards = sized(r, 2, w.Size.Shards)
-	r.start(w, local.Options{Cuttable: local.AnyShard}, 0)
+	r.start(w, local.Options{Cuttable: true}, 0)
 	r.prober()
-	return busiest(w)
+	return r.busiest(w)
 }
 
 // refusalTime is long enough for several elections, were any possible.

@@ -42,8 +42,8 @@ func (r *run) blows(shard domain.ShardID) []blow {
 func failover(r *run) {
 	w := r.workload()
 	w.SetRate(cmp.Or(r.Rate, sized(r, 200.0, 40_000)))
-	shard := busiest(w)
-	r.start(w, local.Options{Cuttable: local.Only(shard)}, 10*time.Second)
+	r.start(w, local.Options{Cuttable: true}, 10*time.Second)
+	shard := r.busiest(w)
 
 	spans := map[string]span{}
 	for _, blow := range r.blows(shard) {

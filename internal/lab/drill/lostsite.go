@@ -25,7 +25,7 @@ func lostSite(r *run) {
 		}
 		r.startLoad(&w, 10*time.Second)
 		r.sleep(sized(r, time.Second, 3*time.Second))
-		site, from := r.siteOf(r.leader(busiest(&w))), r.now()
+		site, from := r.siteOf(r.leader(r.busiest(&w))), r.now()
 		r.cluster.Freeze(site...)
 		r.inject("servers %v are frozen; standbys: %t", site, standby)
 		r.sleep(window + w.Voters.Timeout) // so that no thaw rescues a payment

@@ -13,9 +13,8 @@ func noMajority(r *run) {
 	w := r.workload()
 	w.Liars.Terminals = 0 // a liar that hangs up would count as unanswered
 	length := sized(r, 3*time.Second, 10*time.Second)
-	shard := busiest(w)
-	r.start(w, local.Options{Cuttable: local.Only(shard)}, 2*length+5*time.Second)
-	c := r.cluster
+	r.start(w, local.Options{Cuttable: true}, 2*length+5*time.Second)
+	c, shard := r.cluster, r.busiest(w)
 
 	var spans []span
 	outage := func(told string, lose, regain func(leader, second, third domain.ServerID)) {

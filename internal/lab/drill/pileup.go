@@ -43,7 +43,7 @@ type pass struct {
 func pileUp(r *run) {
 	w := r.workload()
 	r.start(w, local.Options{}, 15*time.Second)
-	p := &pile{shard: busiest(w), size: sized(r, 5000, 300_000)}
+	p := &pile{shard: r.busiest(w), size: sized(r, 5000, 300_000)}
 	for member := ownMember + 1; member <= ownMember+pileGateways; member++ {
 		config := r.config(identity.Gateway(domain.Terminal(member, 1)))
 		config.Pace = time.Millisecond

@@ -2,7 +2,7 @@ package line
 
 import (
 	"context"
-	"runtime/metrics"
+	"sync"
 	"time"
 )
 
@@ -14,10 +14,8 @@ const Crowd = 1000
 // handshakes, and so would the answers of those already connected.
 const (
 	maxConnecting = 128
-	// An attempt that takes longer is waiting for its server, and makes room,
-	// unless over maxRunnable goroutines show that it is waiting for this process.
+	// An attempt that takes longer is waiting for its server, and makes room.
 	connectingFor = 100 * time.Millisecond
-	maxRunnable   = 8
 )
 
 var connecting = make(chan struct{}, maxConnecting)
@@ -29,25 +27,7 @@ func awaitRoom(ctx context.Context) (done func()) {
 	case <-ctx.Done():
 		return func() {}
 	}
-	ctx, done = context.WithCancel(ctx)
-	go func() {
-		defer func() { <-connecting }()
-		for ticks := time.Tick(connectingFor); ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticks:
-				if runnable() <= maxRunnable {
-					return
-				}
-			}
-		}
-	}()
+	done = sync.OnceFunc(func() { <-connecting })
+	time.AfterFunc(connectingFor, done)
 	return done
-}
-
-func runnable() uint64 {
-	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(sample)
-	return sample[0].Value.Uint64()
 }

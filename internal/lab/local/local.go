@@ -43,9 +43,8 @@ type Options struct {
 	Env []string
 	// OneCore keeps each server to one core.
 	OneCore bool
-	// Cuttable says which shards' servers Cut may cut off from others. Their
-	// traffic goes through proxies, which doubles its packets.
-	Cuttable func(domain.ShardID) bool
+	// Cuttable sends traffic between servers through proxies, which Cut needs.
+	Cuttable bool
 }
 
 // A Cluster is a running local cluster. Its methods may be called concurrently.
@@ -99,7 +98,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.addServers(); err != nil {
 		return err
 	}
-	if c.options.Cuttable != nil {
+	if c.options.Cuttable {
 		if err := c.addProxies(); err != nil {
 			return err
 		}

@@ -8,15 +8,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 )
 
-// AnyShard makes every server Cuttable.
-func AnyShard(domain.ShardID) bool { return true }
-
-// Only makes one shard's servers Cuttable.
-func Only(shard domain.ShardID) func(domain.ShardID) bool {
-	return func(other domain.ShardID) bool { return other == shard }
-}
-
-// addProxies puts a proxy between each pair that may be cut. The lower id dials, so
+// addProxies puts a proxy between each pair of servers. The lower id dials, so
 // its own copy of the cluster file names the proxy in place of the other server.
 func (c *Cluster) addProxies() error {
 	c.proxies = map[[2]domain.ServerID]*proxy{}
@@ -25,9 +17,6 @@ func (c *Cluster) addProxies() error {
 		view.Servers = slices.Clone(view.Servers)
 		for i := int(low); i < len(view.Servers); i++ {
 			high := &view.Servers[i]
-			if !c.options.Cuttable(c.Topology.ShardOfServer(low)) && !c.options.Cuttable(high.Shard) {
-				continue
-			}
 			p, err := newProxy(high.Peer)
 			if err != nil {
 				return err
@@ -43,22 +32,18 @@ func (c *Cluster) addProxies() error {
 	return nil
 }
 
-func (c *Cluster) proxyBetween(a, b domain.ServerID) *proxy {
-	return c.proxies[[2]domain.ServerID{min(a, b), max(a, b)}]
-}
-
 // CutOneWay stops what one server sends from reaching the others. It still hears
 // them, until either end gives up on their connection: a new one needs both ways.
 func (c *Cluster) CutOneWay(from domain.ServerID, to ...domain.ServerID) {
+	if c.proxies == nil {
+		panic("local: cutting a cluster that was not started as Cuttable")
+	}
 	for _, other := range to {
-		switch p := c.proxyBetween(from, other); {
-		case from == other:
-		case p == nil:
-			panic("local: cutting servers that were not started as Cuttable")
+		switch {
 		case from < other:
-			p.out.shut()
-		default:
-			p.back.shut()
+			c.proxies[[2]domain.ServerID{from, other}].out.shut()
+		case from > other:
+			c.proxies[[2]domain.ServerID{other, from}].back.shut()
 		}
 	}
 }
@@ -77,7 +62,7 @@ func (c *Cluster) Isolate(id domain.ServerID) { c.Cut(id, c.Servers()...) }
 // Reconnect ends the cuts between a server and the others.
 func (c *Cluster) Reconnect(id domain.ServerID, others ...domain.ServerID) {
 	for _, other := range others {
-		if p := c.proxyBetween(id, other); p != nil {
+		if p := c.proxies[[2]domain.ServerID{min(id, other), max(id, other)}]; p != nil {
 			p.heal()
 		}
 	}
