@@ -42,7 +42,7 @@ invited, and their votes were shed or came late: the small drill's vote timeout 
 - `storm` retried for ever, so its backlog alone would take 53 s to drain. Terminals now give up after 5 s.
 - One load process could not carry `liars --full`, and fell 81 s behind. Full drills then had eight.
 - Eight could not carry `failover --full`. Each has one thread, and beside 48 servers got half a core, so votes went out up to 7 s late and a rolling restart seemed to fail thousands of payments.
-  I had blamed standbys and the servers' extra threads. Counting cores by kind of process showed it in one run, and that the proxies took three more. With 32 processes, and proxies only where a cut can come, none fails.
+  I had blamed standbys and the servers' extra threads. Counting cores by kind of process showed it in one run, and that the proxies took three more. With 32 processes none fails. I also proxied only the paths that get cut (`6df3793`), but that made the drill easier, so `692184c` put it back.
 
 ## 300,000 deadlines in one second
 

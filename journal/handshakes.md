@@ -42,7 +42,7 @@ behind them. So did each handshake, until it ran out of time and began again. A 
 `lab/line` alone. I had guessed that taking turns would be enough there. It made the answers prompt, but nearly every dial still expired in the queue.
 
 **That limit leaked.** An attempt gave up its place after 100 ms, on the grounds that its server must be silent. In a process that is behind, every attempt takes that long. One was found with 1,300 under way, all
-timing out, and it never recovered. This, and [slow keepalives](standby.md#what-i-missed-nobody-is-left-to-speak), were why losing every server later cost 134,660 payments, where it had once cost 4,697. Now a place is given up only while the process has nothing else ready to run.
+timing out, and it never recovered. This, and [slow keepalives](standby.md#what-i-missed-nobody-is-left-to-speak), were why losing every server later cost 134,660 payments, where it had once cost 4,697. From `6df3793` a place was given up only while the process had nothing else ready to run.
 
 | `drill blackout --full`, about 330,000 clean payments | Did not commit | Answers over 2 s | Waits normal after |
 |---|---|---|---|
@@ -53,7 +53,10 @@ timing out, and it never recovered. This, and [slow keepalives](standby.md#what-
 A reader objected that this makes the load connect gently just when servers are busy. So now only processes of over 1,000 terminals take turns, and `blackout` adds 62,500 callers, 15,000 at a time, who replay one greeting and
 hang up, which costs them nothing. That stampede exposed [a stall in new leaders](starved-leaders.md#a-handover-cost-too-much).
 
-Those that I traced in the last row had been open at the kill and reached their 10 s deadline while their voters reconnected, or were still queued for a lease.
+**The firmer limit was put back as it had been** (`692184c`), since two readers found it easier on the servers, and it came after a failure. `blackout --full` then failed 13,044 payments and held 17 elections.
+The load ran 2.1 s late, but the elections are the servers' own, and are not traced. So the table shows a gentler reconnection than the drill now makes.
+
+Those that I traced in the table's last row had been open at the kill and reached their 10 s deadline while their voters reconnected, or were still queued for a lease.
 
 The door had the same fault on one thread: no two handshakes overlap there, so its single turn was always free, and a heartbeat waited behind all that were ready.
 Now they give way every 20 ms (`socket.Turns`), one that has begun goes before new ones, and a caller that has hung up costs nothing. No storm has had an election since.
