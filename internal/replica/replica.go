@@ -219,10 +219,13 @@ func (r *Replica) Work() time.Duration {
 	if r.raft == nil {
 		return tick
 	}
-	if now >= r.elections.tickAt {
+	ticked := now >= r.elections.tickAt
+	if ticked {
 		r.tickElections(now)
 		r.tickSnapshots(now)
-		r.applyAll()
+	}
+	if ticked || r.unapplied.overdue {
+		r.applyStint(r.raft.BasicStatus())
 	}
 	// One batch of replicated entries at a time, so that heartbeats get in between.
 	r.step()
@@ -230,13 +233,13 @@ func (r *Replica) Work() time.Duration {
 		r.step()
 	}
 	r.save(now)
-	if r.raft.HasReady() {
+	if r.raft.HasReady() || r.unapplied.overdue {
 		return 0
 	}
 	return r.elections.tickAt - r.Clock.Now()
 }
 
-// maxInOneGo is how many replicated entries Work may apply before it returns to its caller.
+// maxInOneGo is how many more replicated entries Work may take before it returns to its caller.
 const maxInOneGo = 16
 
 // step saves, sends and applies what Raft has ready.
