@@ -12,19 +12,14 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-const (
-	// idleJitter spreads out the idle clients that lose a server together.
-	idleJitter = 200 * time.Millisecond
-	// maxConnectTime is what the time allowed for connecting grows to.
-	maxConnectTime = 16 * time.Second
-)
+// idleJitter spreads out the idle clients that lose a server together.
+const idleJitter = 200 * time.Millisecond
 
 // A Client is one terminal's way into a cluster. It is safe for concurrent use.
 type Client struct {
 	cfg   Config
 	ctx   context.Context // ends at Close
 	close context.CancelCauseFunc
-	hurry chan struct{} // tells the search that a caller is waiting
 
 	mu      sync.Mutex
 	conn    *Conn   // nil between servers
@@ -44,6 +39,9 @@ type Client struct {
 type search struct {
 	done chan struct{}
 	err  *Error
+	// idle lasts until a caller waits for the search, and calls hurry.
+	idle  context.Context
+	hurry context.CancelFunc
 }
 
 // Dial connects to a cluster. It tries the servers in turn until one answers,
@@ -55,7 +53,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	if len(cfg.Servers) == 0 {
 		return nil, refusal(Malformed, "no address to connect to: set Config.Servers")
 	}
-	c := &Client{cfg: cfg, hurry: make(chan struct{}, 1)}
+	c := &Client{cfg: cfg}
 	c.throttle.After = func(d time.Duration, do func()) { time.AfterFunc(d, do) }
 	c.ctx, c.close = context.WithCancelCause(context.Background())
 	if _, err := c.connection(ctx); err != nil {
@@ -105,10 +103,7 @@ func (c *Client) connection(ctx context.Context) (*Conn, error) {
 		s := c.startSearch()
 		c.mu.Unlock()
 
-		select {
-		case c.hurry <- struct{}{}:
-		default:
-		}
+		s.hurry()
 		select {
 		case <-s.done:
 			if s.err != nil {
@@ -160,22 +155,16 @@ func (c *Client) lost(conn *Conn) {
 // startSearch returns the search under way, or starts one. The caller holds c.mu.
 func (c *Client) startSearch() *search {
 	if c.search == nil {
-		select {
-		case <-c.hurry: // left over from the last search
-		default:
-		}
 		c.search = &search{done: make(chan struct{})}
+		c.search.idle, c.search.hurry = context.WithCancel(context.Background())
 		go c.runSearch(c.search)
 	}
 	return c.search
 }
 
 func (c *Client) runSearch(s *search) {
-	select {
-	case <-c.hurry:
-	case <-time.After(rand.N(idleJitter)):
-	}
-	conn, first, err := c.findServer()
+	c.sleep(s.idle, rand.N(idleJitter))
+	conn, first, err := c.findServer(s.idle)
 
 	c.mu.Lock()
 	c.search, s.err = nil, err
@@ -202,17 +191,12 @@ func (c *Client) use(conn *Conn) {
 }
 
 // findServer tries the servers in rounds. It returns nothing if the client is closed.
-func (c *Client) findServer() (*Conn, *pb.ServerBatch, *Error) {
-	limit := c.cfg.silence()
-	var pauses backoff
-	for failures := 0; ; {
+func (c *Client) findServer(idle context.Context) (*Conn, *pb.ServerBatch, *Error) {
+	for pace := (throttle.Search{Limit: c.cfg.silence()}); ; {
 		for _, address := range c.candidates() {
-			ctx, cancel := context.WithTimeout(c.ctx, limit)
+			ctx, cancel := context.WithTimeout(c.ctx, pace.Limit)
 			conn, first, err := connect(ctx, address, &c.cfg, c)
-			if ctx.Err() != nil {
-				// Perhaps the server is frozen, or perhaps every server is busy with handshakes.
-				limit = max(limit, min(limit*3/2, maxConnectTime))
-			}
+			timedOut := ctx.Err() != nil
 			cancel()
 
 			c.mu.Lock()
@@ -224,14 +208,15 @@ func (c *Client) findServer() (*Conn, *pb.ServerBatch, *Error) {
 			c.mu.Unlock()
 			switch {
 			case err == nil:
-				conn, first = c.preferFollower(conn, first, limit)
+				conn, first = c.preferFollower(conn, first, pace.Limit)
 				return conn, first, nil
 			case errors.Is(err, Revoked), !welcomed && !asError(err).passing():
 				return nil, nil, asError(err)
 			}
-			// A few dead servers are no reason to slow down.
-			if failures++; failures > 3 {
-				c.sleep(c.ctx, pauses.next())
+			if idle.Err() == nil {
+				c.sleep(idle, pace.Failed(timedOut, true))
+			} else {
+				c.sleep(c.ctx, pace.Failed(timedOut, false))
 			}
 			if c.ctx.Err() != nil {
 				return nil, nil, nil

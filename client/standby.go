@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/throttle"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -55,7 +56,7 @@ func (c *Client) connectStandby() {
 		return
 	}
 
-	ctx, cancel := context.WithTimeout(c.ctx, maxConnectTime)
+	ctx, cancel := context.WithTimeout(c.ctx, throttle.MaxConnectTime)
 	defer cancel()
 	server := main.welcome.Server
 	conn, first, err := connectWith(ctx, &pb.Hello{StandbyFor: server}, places[rand.N(len(places))], &c.cfg, c)

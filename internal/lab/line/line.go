@@ -22,8 +22,6 @@ const (
 	firstPause, maxPause = 10 * time.Millisecond, 500 * time.Millisecond
 	// idleJitter spreads out the idle lines that lose a server together.
 	idleJitter = 200 * time.Millisecond
-	// maxConnectTime is what the time allowed for connecting grows to.
-	maxConnectTime = 16 * time.Second
 )
 
 // A Config says how to reach a cluster, and as whom.
@@ -64,6 +62,7 @@ type Line struct {
 	moves   int        // since the last useful answer
 	// cancelSearch is set while a server is being looked for.
 	cancelSearch context.CancelFunc
+	hurry        context.CancelFunc // tells that search that a call is waiting
 	used, closed bool
 }
 
@@ -89,7 +88,7 @@ func New(config Config) *Line {
 // Dial returns a line that is connected. It tries every door until the context ends.
 func Dial(ctx context.Context, config Config) (*Line, error) {
 	l := New(config)
-	return l, l.search(ctx, true)
+	return l, l.search(ctx, nil, true)
 }
 
 // Door returns the index of the door in use, or tried last.
@@ -140,6 +139,7 @@ func (l *Line) send(c *call) {
 	} else if !closed {
 		l.waiting = append(l.waiting, c)
 		l.startSearch()
+		l.hurry()
 	}
 	l.mu.Unlock()
 	if closed {
@@ -219,40 +219,41 @@ func (l *Line) startSearch() {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	l.cancelSearch = cancel
+	idle, hurry := context.WithCancel(ctx)
+	l.cancelSearch, l.hurry = cancel, hurry
 	go func(stay bool) {
 		defer cancel()
-		l.search(ctx, stay) // fails only if the line is closed
+		l.search(ctx, idle, stay) // fails only if the line is closed
 	}(!l.used)
 }
 
 // search tries doors until one welcomes it: first the present one if told to, and then others at random.
-func (l *Line) search(ctx context.Context, stay bool) error {
-	door, limit, pause := l.Door(), silence, time.Duration(0)
-	for failures := 0; ; failures++ {
-		if doors := len(l.config.Doors); doors > 1 && (failures > 0 || !stay) {
+// idle lasts until a call is waiting, and is nil if one is.
+func (l *Line) search(ctx, idle context.Context, stay bool) error {
+	door, pace := l.Door(), throttle.Search{Limit: silence}
+	for ; ; stay = false {
+		if doors := len(l.config.Doors); doors > 1 && !stay {
 			door = (door + 1 + rand.N(doors-1)) % doors
 		}
 		done := func() {}
 		if l.config.Crowded {
 			done = awaitRoom(ctx)
 		}
-		attempt, cancel := context.WithTimeout(ctx, limit)
+		attempt, cancel := context.WithTimeout(ctx, pace.Limit)
 		err := l.connect(attempt, door)
 		done()
-		if attempt.Err() != nil {
-			// Perhaps the server is frozen, or perhaps every server is busy with handshakes.
-			limit = min(limit*3/2, maxConnectTime)
-		}
+		timedOut := attempt.Err() != nil
 		cancel()
 		if err == nil {
 			return nil
 		}
-		if failures >= 3 { // a few dead servers are no reason to slow down
-			select {
-			case <-time.After(nextPause(&pause)):
-			case <-ctx.Done():
-			}
+		pause, isIdle := ctx, idle != nil && idle.Err() == nil
+		if isIdle {
+			pause = idle
+		}
+		select {
+		case <-time.After(pace.Failed(timedOut, isIdle)):
+		case <-pause.Done():
 		}
 		if ctx.Err() != nil {
 			return errors.Join(ctx.Err(), err)

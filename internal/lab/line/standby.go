@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/internal/throttle"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -67,7 +68,7 @@ func (l *Line) connectStandby() {
 	}
 	l.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(context.Background(), maxConnectTime)
+	ctx, cancel := context.WithTimeout(context.Background(), throttle.MaxConnectTime)
 	defer cancel()
 	s, first, err := openSession(ctx, l, main.standbys.any(), &pb.Hello{StandbyFor: main.server})
 
