@@ -19,8 +19,8 @@ import (
 
 const (
 	handshakeTimeout = 15 * time.Second
-	// Beyond maxHandshakes, one that has kept the door waiting makes room. If
-	// there is none, newcomers wait in the kernel's backlog.
+	// Beyond maxHandshakes, one that has kept the door waiting for stalledAfter makes room,
+	// if the door has time for another. Otherwise newcomers wait in the kernel's backlog.
 	maxHandshakes = 2048
 	stalledAfter  = time.Second
 	// A caller that has waited longTurn for the door may have gone to another, and is checked for.
@@ -115,10 +115,10 @@ func (h *handshakes) begin(s *metered, now time.Duration) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for e := h.pending.Front(); h.pending.Len() >= maxHandshakes; e = e.Next() {
-		if e == nil || now-e.Value.(*metered).accepted < stalledAfter {
+		if e == nil || h.turns.Busy() || now-e.Value.(*metered).accepted < stalledAfter {
 			return false
 		}
-		if old := e.Value.(*metered); old.awaited.Load() {
+		if old := e.Value.(*metered); old.stalled(now) {
 			old.Close()
 			h.pending.Remove(e)
 			break
@@ -157,7 +157,8 @@ type metered struct {
 
 	handshake *list.Element
 	accepted  time.Duration
-	awaited   atomic.Bool // the handshake waits for the other end
+	awaited   atomic.Bool  // the handshake waits for the other end
+	queued    atomic.Int64 // how long it has waited for turns, which is not its caller's fault
 	turn      socket.Turn
 }
 
@@ -208,10 +209,15 @@ func (s *metered) readHandshake(b []byte) (int, error) {
 	}
 	asked := s.door.now()
 	s.turn.Take()
-	if s.door.now()-asked > longTurn && s.Conn.(*socket.Conn).HungUp() {
+	waited := s.door.now() - asked
+	if s.queued.Add(int64(waited)); waited > longTurn && s.Conn.(*socket.Conn).HungUp() {
 		return 0, io.EOF
 	}
 	return n, nil
+}
+
+func (s *metered) stalled(now time.Duration) bool {
+	return s.awaited.Load() && now-s.accepted-time.Duration(s.queued.Load()) >= stalledAfter
 }
 
 func (s *metered) Write(b []byte) (int, error) {

@@ -232,6 +232,10 @@ func TestStallersMakeRoomAndTheBusyDoNot(t *testing.T) {
 		t.Error("a handshake that waits for its turn was evicted")
 	}
 	last.awaited.Store(true)
+	if last.queued.Store(int64(stalledAfter)); h.begin(&metered{}, stalledAfter*3/2) {
+		t.Error("a caller was evicted for the time that the door kept it waiting")
+	}
+	last.queued.Store(0)
 	if h.begin(&metered{}, stalledAfter/2) || !h.begin(&metered{}, stalledAfter) || h.pending.Len() != maxHandshakes {
 		t.Error("a staller must make room after stalledAfter, and no sooner")
 	}

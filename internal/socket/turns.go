@@ -30,6 +30,9 @@ func NewTurns(n int) *Turns {
 	return t
 }
 
+// Busy reports whether a new handshake is waiting for its first turn.
+func (t *Turns) Busy() bool { return len(t.entrance) > 0 }
+
 // A Turn is one handshake's use of Turns.
 type Turn struct {
 	Of          *Turns
