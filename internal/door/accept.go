@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -108,7 +107,7 @@ func newHandshakes() *handshakes {
 	return &handshakes{turns: socket.NewTurns(handshakeThreads())}
 }
 
-func handshakeThreads() int { return max(1, runtime.GOMAXPROCS(0)/2) }
+func handshakeThreads() int { return max(1, socket.Threads()/2) }
 
 // begin reports whether there is room for s.
 func (h *handshakes) begin(s *metered, now time.Duration) bool {

@@ -48,11 +48,22 @@ func sleepOn(files []unix.PollFd, d time.Duration) {
 	syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&files[0])), uintptr(len(files)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 }
 
-var reserving sync.Mutex
+var (
+	reserving sync.Mutex
+	reserved  int
+)
+
+// Threads returns how many goroutines can compute at once, apart from those that sleep on a Bell.
+func Threads() int {
+	reserving.Lock()
+	defer reserving.Unlock()
+	return max(runtime.GOMAXPROCS(0)-reserved, 1)
+}
 
 // reserve gives the runtime one more processor, or with -1 takes it back.
 func reserve(n int) {
 	reserving.Lock()
 	defer reserving.Unlock()
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0)+n, 1))
+	reserved += n
 }

@@ -5,6 +5,7 @@ package socket
 import (
 	"context"
 	"net"
+	"runtime"
 	"syscall"
 	"time"
 )
@@ -122,3 +123,6 @@ func (w watch) Close() error {
 	defer w.task.Wake()
 	return w.conn.Conn.Close()
 }
+
+// Threads returns how many goroutines can compute at once.
+func Threads() int { return runtime.GOMAXPROCS(0) }
