@@ -74,6 +74,8 @@ func (r *request) submit(now time.Duration) *domain.Problem {
 	return nil
 }
 
+func (c *caller) holder() holder { return holder{c.id.Member(), c.gateway} }
+
 func (c *caller) makes(r call.Request) call.Call {
 	return call.Call{Caller: c.id, Gateway: c.gateway, Request: r}
 }
@@ -91,7 +93,7 @@ func (r *request) admit() *domain.Problem {
 	if r.pass != 0 || c.id.Operator() {
 		r.rank = neverShed
 	}
-	ahead, full, after := d.shedder.admit(c.id.Member(), r.shards, r.rank, r.sent)
+	ahead, full, after := d.shedder.admit(c.holder(), r.shards, r.rank, r.sent)
 	if after > 0 {
 		d.counts.shed.Add(1)
 		p := domain.Shed(d.Topology, full, after)
@@ -219,7 +221,7 @@ func (r *request) finish(answer call.Answer) {
 	r.answered = now
 	r.measure(answer)
 	if r.rank != neverShed {
-		d.shedder.release(r.caller.id.Member(), r.shards)
+		d.shedder.release(r.caller.holder(), r.shards)
 	}
 	r.caller.giveBack(r, answer, now)
 	if r.session != nil {

@@ -34,6 +34,9 @@ const (
 	// reserve is further room for members that hold none. Without it, chance
 	// alone often fills a small window.
 	reserve = 4
+	// So many of a gateway's requests count as one towards its share, up to a quarter of a window. It
+	// brings to one door what terminals spread over all, and in batches, which cost the door far less.
+	gatewayShare = 8
 	// All windows together hold about this many requests at most.
 	doorCapacity = 1 << 19
 
@@ -71,9 +74,15 @@ type shedder struct {
 	held    map[holding]int
 }
 
+// A holder has a share of each window. It is all of a member's terminals, or all its gateways.
+type holder struct {
+	member  domain.MemberID
+	gateway bool
+}
+
 type holding struct {
-	member domain.MemberID
-	shard  domain.ShardID
+	holder
+	shard domain.ShardID
 }
 
 // A window narrows while answers show a standing queue, and widens when they do not.
@@ -119,9 +128,9 @@ func newShedder(shards int) *shedder {
 }
 
 // admit takes room at each shard that a request involves, or says which is full
-// and when to try again. A member may hold as much as remains free, so the heaviest
+// and when to try again. A holder may have as much as remains free, so the heaviest
 // are shed first. ahead is what was in flight at the first shard.
-func (s *shedder) admit(member domain.MemberID, shards []domain.ShardID, r rank, now time.Duration) (ahead int, full domain.ShardID, retryAfter time.Duration) {
+func (s *shedder) admit(h holder, shards []domain.ShardID, r rank, now time.Duration) (ahead int, full domain.ShardID, retryAfter time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, shard := range shards {
@@ -129,9 +138,11 @@ func (s *shedder) admit(member domain.MemberID, shards []domain.ShardID, r rank,
 		if now-w.began > roundTimeout {
 			w.resize(2*w.size, s.maxWindow, now)
 		}
-		held, free := s.held[holding{member, shard}], r.room(w.size)-w.inFlight
+		held, free := s.held[holding{h, shard}], r.room(w.size)-w.inFlight
 		if held == 0 {
 			free += reserve
+		} else if h.gateway {
+			held = max(1+held/gatewayShare, held-w.size/4)
 		}
 		if r != neverShed && held >= free || r == shedDefiant && now < w.wantedUntil {
 			if w.shed++; r != shedDefiant {
@@ -145,7 +156,7 @@ func (s *shedder) admit(member domain.MemberID, shards []domain.ShardID, r rank,
 	}
 	if r != neverShed {
 		for _, shard := range shards {
-			s.held[holding{member, shard}]++
+			s.held[holding{h, shard}]++
 			s.windows[shard].inFlight++
 			s.windows[shard].admitted++
 		}
@@ -154,12 +165,12 @@ func (s *shedder) admit(member domain.MemberID, shards []domain.ShardID, r rank,
 }
 
 // release gives back what admit took.
-func (s *shedder) release(member domain.MemberID, shards []domain.ShardID) {
+func (s *shedder) release(h holder, shards []domain.ShardID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, shard := range shards {
 		s.windows[shard].inFlight--
-		if key := (holding{member, shard}); s.held[key] > 1 {
+		if key := (holding{h, shard}); s.held[key] > 1 {
 			s.held[key]--
 		} else {
 			delete(s.held, key)

@@ -19,6 +19,8 @@ type scene struct {
 	distance time.Duration // added to every answer
 	// load gives the rates at a time, as multiples of the capacity: of many small members, and of one heavy one.
 	load func(time.Duration) (light, heavy float64)
+	// The heavy member may use a gateway.
+	gateway bool
 	// The shard does nothing for stallFor from stallAt, as in an election.
 	stallAt, stallFor time.Duration
 	// From starvedAt, if set, every answer takes 300 ms more, however short the queue.
@@ -62,13 +64,13 @@ func (s scene) run(seconds int) []tally {
 		for len(due) > 0 && due[0].at <= now {
 			heap.Pop(&due).(event).do()
 		}
-		t, door, member := &tallies[now/time.Second], doors[random.IntN(s.doors)], domain.MemberID(1)
+		t, door, who := &tallies[now/time.Second], doors[random.IntN(s.doors)], holder{1, s.gateway}
 		isLight := random.Float64()*(light+heavy) < light
 		if isLight {
-			member += 1 + domain.MemberID(random.IntN(1000))
+			who = holder{member: 2 + domain.MemberID(random.IntN(1000))}
 			t.light++
 		}
-		ahead, _, retryAfter := door.admit(member, shard, shedFirst, now)
+		ahead, _, retryAfter := door.admit(who, shard, shedFirst, now)
 		if retryAfter > 0 {
 			if t.shed++; isLight {
 				t.lightShed++
@@ -94,7 +96,7 @@ func (s scene) run(seconds int) []tally {
 			} else {
 				door.timedOut(0, answer)
 			}
-			door.release(member, shard)
+			door.release(who, shard)
 		}})
 	}
 }
@@ -115,16 +117,19 @@ func TestOverloadKeepsGoodputAndRecovers(t *testing.T) {
 		doors        int
 		capacity     float64
 		light, heavy float64
+		gateway      bool
 	}{
-		{"one door, everyone", 1, 2500, 3, 0},
-		{"one door, one heavy member", 1, 2500, 0.5, 2.5},
-		{"48 doors, everyone", 48, 2500, 3, 0},
-		{"48 doors, one heavy member", 48, 2500, 0.5, 2.5},
-		{"12 doors, a fast shard", 12, 10_000, 0, 3},
-		{"12 doors, a slow shard", 12, 500, 3, 0},
-		{"12 doors, ten times over", 12, 2500, 10, 0},
+		{"one door, everyone", 1, 2500, 3, 0, false},
+		{"one door, one heavy member", 1, 2500, 0.5, 2.5, false},
+		{"48 doors, everyone", 48, 2500, 3, 0, false},
+		{"48 doors, one heavy member", 48, 2500, 0.5, 2.5, false},
+		{"12 doors, a fast shard", 12, 10_000, 0, 3, false},
+		{"12 doors, a slow shard", 12, 500, 3, 0, false},
+		{"12 doors, ten times over", 12, 2500, 10, 0, false},
+		{"one door, one heavy gateway", 1, 2500, 0.5, 2.5, true},
+		{"48 doors, one heavy gateway", 48, 2500, 0.5, 2.5, true},
 	} {
-		tallies := scene{doors: c.doors, capacity: c.capacity, distance: 5 * time.Millisecond, load: func(now time.Duration) (float64, float64) {
+		tallies := scene{doors: c.doors, capacity: c.capacity, gateway: c.gateway, distance: 5 * time.Millisecond, load: func(now time.Duration) (float64, float64) {
 			if now > 2*time.Second && now < 22*time.Second {
 				return c.light, c.heavy
 			}
@@ -160,7 +165,7 @@ func TestDistanceAndElectionsAreNotOverload(t *testing.T) {
 func TestDeadShardFillsOnlyItsOwnWindow(t *testing.T) {
 	s := newShedder(4)
 	admits := func(r rank, shards ...domain.ShardID) bool {
-		_, _, retryAfter := s.admit(1, shards, r, 0)
+		_, _, retryAfter := s.admit(holder{member: 1}, shards, r, 0)
 		return retryAfter == 0
 	}
 	admitted := 0
@@ -182,7 +187,7 @@ func TestInventedVotesLeaveRoomForOthersProposals(t *testing.T) {
 	s := newShedder(1)
 	fill := func(member domain.MemberID, r rank) (admitted int) {
 		for ; ; admitted++ {
-			if _, _, retryAfter := s.admit(member, []domain.ShardID{0}, r, 0); retryAfter > 0 {
+			if _, _, retryAfter := s.admit(holder{member: member}, []domain.ShardID{0}, r, 0); retryAfter > 0 {
 				return admitted
 			}
 		}
@@ -233,7 +238,7 @@ func TestDelayThatSheddingCannotCureDoesNotCloseTheWindow(t *testing.T) {
 func TestDefiantCallerGetsOnlyRoomThatNobodyElseWants(t *testing.T) {
 	s := newShedder(1)
 	admits := func(member domain.MemberID, r rank, now time.Duration) bool {
-		_, _, retryAfter := s.admit(member, []domain.ShardID{0}, r, now)
+		_, _, retryAfter := s.admit(holder{member: member}, []domain.ShardID{0}, r, now)
 		return retryAfter == 0
 	}
 	for admits(1, shedDefiant, 0) {
@@ -278,5 +283,19 @@ func TestProposalThatWaitsForADeadShardNarrowsNoOtherWindow(t *testing.T) {
 	r.measure(&domain.Problem{Reason: domain.Unavailable, Unknown: true, FromShard: true})
 	if size := d.shedder.narrowest(); size != restingWindow {
 		t.Errorf("a healthy shard's window is %d", size)
+	}
+}
+
+func TestAGatewayHoldsMoreThanTerminalsDoButLeavesRoom(t *testing.T) {
+	s := newShedder(1)
+	fill := func(h holder) (admitted int) {
+		for ; ; admitted++ {
+			if _, _, retryAfter := s.admit(h, []domain.ShardID{0}, shedFirst, 0); retryAfter > 0 {
+				return admitted
+			}
+		}
+	}
+	if gateway, terminals := fill(holder{1, true}), fill(holder{1, false}); gateway < restingWindow*3/5 || terminals < restingWindow/8 {
+		t.Errorf("of %d, a gateway took %d, and its member's terminals %d", restingWindow, gateway, terminals)
 	}
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 )
 
-// Sending a call takes credit, and any answer but the shard's refusal gives it
+// Sending a call takes credit, and any answer but a refusal gives it
 // back. So refusals are as frequent as credit is earned, and no more.
 const (
 	callCost = 16
@@ -194,11 +194,11 @@ func (t *Throttle) Shed(p *Passage, shard domain.ShardID, shards int) {
 		t.gates[shard] = g
 	}
 	t.shards, g.calm, g.credit = shards, 0, min(g.credit, callCost)
-	var resumed []held
-	if paid := p.settle(); paid != g {
-		resumed = paid.add(callCost, nil)
+	// Whichever gate it paid keeps the credit. Otherwise, with two full shards, half of all refusals would be free.
+	if paid := p.settle(); paid != nil {
+		paid.calm = 0
 	}
-	t.unlockAndResume(resumed)
+	t.mu.Unlock()
 }
 
 // add gives a gate credit, and appends the calls that it then lets go. g may be nil.

@@ -198,3 +198,15 @@ func TestNewestProposalGoesFirstAndPollsLast(t *testing.T) {
 		t.Errorf("got %v, want %v", order, want)
 	}
 }
+
+func TestARefusalByAnotherShardIsNotFree(t *testing.T) {
+	throttle := Throttle{After: func(time.Duration, func()) {}}
+	throttle.Shed(&Passage{}, 0, shards)
+	p := &Passage{Call: &call{shard: 0}}
+	if !throttle.Admit(p) {
+		t.Fatal("a new gate has credit for one call")
+	}
+	if throttle.Shed(p, 1, shards); throttle.Admit(p) {
+		t.Error("the call got its credit back")
+	}
+}

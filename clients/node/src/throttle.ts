@@ -3,7 +3,7 @@ import { Code, type Shard } from "./gen/tollgate/v1/types_pb.js";
 import { unlessAborted } from "./signals.js";
 import type { RequestBody } from "./stream.js";
 
-// Sending takes credit, and any answer but the shard's refusal gives it back. Asking earns a little, and
+// Sending takes credit, and any answer but a refusal gives it back. Asking earns a little, and
 // so does a result. So refusals are as frequent as credit is earned. journal/overload.md has the reasons.
 const callCost = 16;
 const earned = 1;
@@ -32,7 +32,8 @@ export class Throttle {
       return result;
     } catch (error) {
       const full = error instanceof TollgateError && error.shedBy ? this.#shed(error.shedBy) : undefined;
-      if (paid !== full) paid?.add(callCost);
+      if (full) paid?.noteShed(); // whichever shard refused, or with two that are full half of all refusals would be free
+      else paid?.add(callCost);
       throw error;
     }
   }
