@@ -63,9 +63,11 @@ func (j *Journal) Drop(row Live) {
 	}
 }
 
-// Put writes a row of history.
-func (j *Journal) Put(key []byte, v codec.Value) {
-	j.fresh.put(key, j.encode(v))
+// Put writes a row of history. It returns the value's bytes, which are only lent.
+func (j *Journal) Put(key []byte, v codec.Value) []byte {
+	value := j.encode(v)
+	j.fresh.put(key, value)
+	return value
 }
 
 // Get reads a row of history into v, and reports whether there is one.
