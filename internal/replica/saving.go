@@ -12,6 +12,11 @@ const (
 	checkpointEvery = time.Second
 	enoughPending   = 16_384
 	maxPending      = 8 * enoughPending
+	// In an overload entries are few and large, and open work alone is over enoughPending.
+	// Each checkpoint would write all of it, and the next delete it. So one waits for
+	// minEntries, which take far longer than it does, but at most for maxDelay.
+	minEntries = 48
+	maxDelay   = time.Second
 	// flushEvery bounds how much of the log a restart applies again.
 	flushEvery = 30 * time.Second
 	// A follower that is catching up holds the log back, up to this many times KeepEntries.
@@ -35,7 +40,11 @@ func (r *Replica) save(now time.Duration) {
 			state.Flush()
 		}
 	}
-	if now >= r.saving.checkpointAt || pending >= enoughPending {
+	due := now >= r.saving.checkpointAt
+	if pending >= enoughPending {
+		due = r.applied.Index >= state.Applied().Index+minEntries || now >= r.saving.checkpointAt+maxDelay || pending >= maxPending
+	}
+	if due {
 		r.saving.checkpointAt = now + checkpointEvery
 		r.checkpoint()
 	}
