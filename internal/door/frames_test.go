@@ -167,7 +167,7 @@ func TestASessionThatIsBeingShedGetsFewBatches(t *testing.T) {
 		s := r.connect(alice, true)
 		_, session := r.door.listener(alice.Terminal)
 		session.out.noteShed(time.Hour, retrySoon)
-		const notices, shedPace = 4, retrySoon / shedPaceShare
+		const notices, shedPace = 4, retrySoon / 2
 		began := time.Now()
 		for n := range notices {
 			r.door.Notify(alice.Terminal, payment(paymentID(bob, n), domain.Committed))

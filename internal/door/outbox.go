@@ -93,7 +93,7 @@ func (o *outbox) gather() bool {
 func (o *outbox) noteShed(now, retryAfter time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.shedUntil, o.shedPace = now+shedFor, min(retryAfter/shedPaceShare, maxShedPace)
+	o.shedUntil, o.shedPace = now+shedFor, min(retryAfter-retrySoon/2, maxShedPace)
 	if o.session.conn.caller().gateway {
 		o.shedPace = min(o.shedPace, maxGatewayShedPace)
 	}

@@ -14,8 +14,9 @@ import (
 const (
 	// burst is how many passes a quiet poller makes without waiting for the beat.
 	burst = 12
-	// slice is how long one pass reads untrusted connections.
-	slice = time.Millisecond
+	// A pass reads untrusted connections for as long as all else took, within these bounds.
+	// With a fixed slice, a burst of answers to write would leave votes and pings unread.
+	minSlice, maxSlice = time.Millisecond, 25 * time.Millisecond
 )
 
 // A Poller runs tasks on one goroutine, in passes. A quiet one makes a pass as
@@ -80,7 +81,8 @@ func (t *Task) queue() {
 func (p *Poller) Run(ctx context.Context, hold, release func()) {
 	defer p.close()
 	events := make([]unix.EpollEvent, 256)
-	var fullAt time.Time // a token bucket
+	var fullAt time.Time      // a token bucket
+	var sending time.Duration // in the last pass
 	for ctx.Err() == nil {
 		if early := time.Until(fullAt) - (burst-1)*p.beat; early > 0 {
 			sleepOn(p.sets[:Trusted], early)
@@ -97,9 +99,11 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 		hold()
 		p.runDue(Prompt, time.Hour)
 		p.runDue(Trusted, time.Hour)
-		p.runDue(Untrusted, max(slice, p.beat))
+		p.runDue(Untrusted, max(minSlice, p.beat, min(sending+time.Since(now), maxSlice)))
+		read := time.Now()
 		release()
 		p.runDue(chore, time.Hour)
+		sending = time.Since(read)
 	}
 }
 

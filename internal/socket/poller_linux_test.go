@@ -24,7 +24,7 @@ func TestACrowdOfSlowReadsDoesNotKeepATrustedOneWaiting(t *testing.T) {
 			if <-queued; served.Add(1) == 3 {
 				trusted.far.Write([]byte{1})
 			}
-			time.Sleep(2 * slice)
+			time.Sleep(2 * minSlice)
 		})))
 	}
 	for _, s := range sinks {

@@ -194,11 +194,12 @@ func (t *Throttle) Shed(p *Passage, shard domain.ShardID, shards int) {
 		t.gates[shard] = g
 	}
 	t.shards, g.calm, g.credit = shards, 0, min(g.credit, callCost)
-	// Whichever gate it paid keeps the credit. Otherwise, with two full shards, half of all refusals would be free.
-	if paid := p.settle(); paid != nil {
-		paid.calm = 0
+	var resumed []held
+	if paid := p.settle(); paid != nil && paid != g {
+		g.credit -= callCost // or, with two full shards, half of all refusals would be free
+		resumed = paid.add(callCost, nil)
 	}
-	t.mu.Unlock()
+	t.unlockAndResume(resumed)
 }
 
 // add gives a gate credit, and appends the calls that it then lets go. g may be nil.

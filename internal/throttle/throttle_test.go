@@ -206,7 +206,7 @@ func TestARefusalByAnotherShardIsNotFree(t *testing.T) {
 	if !throttle.Admit(p) {
 		t.Fatal("a new gate has credit for one call")
 	}
-	if throttle.Shed(p, 1, shards); throttle.Admit(p) {
-		t.Error("the call got its credit back")
+	if throttle.Shed(p, 1, shards); !throttle.Admit(p) || throttle.Admit(&Passage{Call: &call{shard: 1}}) {
+		t.Error("the credit must come from the gate of the shard that refused, and no other")
 	}
 }

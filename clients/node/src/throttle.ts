@@ -32,8 +32,10 @@ export class Throttle {
       return result;
     } catch (error) {
       const full = error instanceof TollgateError && error.shedBy ? this.#shed(error.shedBy) : undefined;
-      if (full) paid?.noteShed(); // whichever shard refused, or with two that are full half of all refusals would be free
-      else paid?.add(callCost);
+      if (paid && paid !== full) {
+        full?.add(-callCost); // or, with two full shards, half of all refusals would be free
+        paid.add(callCost);
+      }
       throw error;
     }
   }
