@@ -14,10 +14,7 @@ import (
 const (
 	// queueTarget is the standing queue, in time, that a shard is allowed. Longer queues make
 	// larger batches, which is how a cluster that is nearly full catches up after a fault.
-	// While callers are being shed it is sheddingTarget: a payment waits at the leader
-	// and at doors several times, and one that outlasts its hold costs three more messages.
-	queueTarget    = 300 * time.Millisecond
-	sheddingTarget = 200 * time.Millisecond
+	queueTarget = 300 * time.Millisecond
 	// For so long after a cut a window widens only by a little. The answers that show a queue
 	// come several rounds late, and by then a quick window would be five times too wide.
 	waryFor = 3 * time.Second
@@ -225,15 +222,7 @@ func (s *shedder) narrowest() int {
 	return slices.MinFunc(s.windows, func(a, b window) int { return a.size - b.size }).size
 }
 
-// allowed returns how long the shard's queue may be.
-func (w *window) allowed() time.Duration {
-	if w.began < w.wantedUntil {
-		return sheddingTarget
-	}
-	return queueTarget
-}
-
-func (w *window) target() time.Duration { return w.allowed() + 2*w.base }
+func (w *window) target() time.Duration { return queueTarget + 2*w.base }
 
 func (w *window) endRound(last sample, most int) {
 	size, queued := w.size, w.slow > 3*w.quick
@@ -256,7 +245,7 @@ func (w *window) endRound(last sample, most int) {
 		enough := min(int(1.5*w.served/float64(w.slow)*w.target().Seconds()), size-size/8)
 		// A server that is short of CPU is slow however little is sent, so a window
 		// that followed the delay alone would close. It keeps room for its recent best.
-		size, w.cutAt = min(max(enough, int(w.best*w.allowed().Seconds())), size), last.answered
+		size, w.cutAt = min(max(enough, int(w.best*queueTarget.Seconds())), size), last.answered
 	case w.slow > w.quick:
 		// The evidence is mixed.
 	case w.cutAt != 0 && last.answered < w.cutAt+waryFor:
