@@ -126,8 +126,9 @@ func (r *request) classify() {
 	case *call.Renew, *call.Release:
 		r.mayHaveJumped = true
 	case *call.Status:
-		if r.held, r.mayHaveWaited = k.Wait, k.Wait; !k.Wait {
-			r.rank = shedPoll
+		r.rank, r.held, r.mayHaveWaited = shedPoll, k.Wait, k.Wait
+		if k.Wait {
+			r.rank = shedFirst
 		}
 	case *call.Await:
 		r.mayHaveWaited, r.mayHaveJumped = k.Wait, true
