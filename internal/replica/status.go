@@ -47,7 +47,7 @@ func (r *Replica) Status() Status {
 // fetch or replay. Until it has, it could not take over, and no other should be stopped.
 func (r *Replica) lagging() bool {
 	status := r.raft.BasicStatus()
-	return status.Lead != raft.None && max(r.announced, status.GetCommit()) > status.Applied+nearlyThere
+	return status.Lead != raft.None && max(r.announced, status.GetCommit()) > r.applied.Index+nearlyThere
 }
 
 // raftLogger passes on what the library says. Its ordinary news is debugging detail here.

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// restartWithALongLog restarts a follower that must apply a thousand short entries again.
+func restartWithALongLog(t *testing.T) (s *story, leader, restarted *server) {
+	shape := calm(1, 3)
+	shape.keepEntries = 100_000
+	s = newStory(t, shape)
+	leader, followers := s.cast(0)
+	for range 1000 {
+		s.expect("committed", s.clear(leader))
+	}
+	followers[0].kill()
+	followers[0].start()
+	s.within(time.Second, "it has opened", func() bool { return followers[0].status().Role != "opening" })
+	if behind := leader.status().AppliedIndex - followers[0].status().AppliedIndex; behind < 900 {
+		t.Fatalf("it has only %d entries to apply", behind)
+	}
+	return s, leader, followers[0]
+}
+
+// A replica answers no heartbeat and no vote until Work returns.
+func TestALongLogIsAppliedInStints(t *testing.T) {
+	s, leader, restarted := restartWithALongLog(t)
+	applied, end, most := restarted.status().AppliedIndex, leader.status().AppliedIndex, uint64(0)
+	s.within(5*time.Second, "it has applied its log", func() bool {
+		now := restarted.status().AppliedIndex // as of its last Work
+		applied, most = now, max(most, now-applied)
+		return applied >= end
+	})
+	if most > 256 {
+		t.Errorf("one call of Work applied %d entries", most)
+	}
+	s.end()
+}
+
+// A rolling restart stops the next replica when this one says that it is a follower.
+func TestAReplicaWithMuchToApplySaysSo(t *testing.T) {
+	s, leader, restarted := restartWithALongLog(t)
+	end := leader.status().AppliedIndex
+	s.within(5*time.Second, "it is a follower", func() bool { return restarted.status().Role == "follower" })
+	if applied := restarted.status().AppliedIndex; applied+200 < end {
+		t.Errorf("it says that it is a follower with %d entries yet to apply", end-applied)
+	}
+}
