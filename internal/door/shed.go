@@ -74,18 +74,41 @@ type shedder struct {
 
 	mu      sync.Mutex
 	windows []window
-	held    map[holding]int
+	held    map[holding]share
 }
 
-// A holder has a share of each window. It is all of a member's terminals, or all its gateways.
+// A holder is whose request takes room.
 type holder struct {
 	member  domain.MemberID
 	gateway bool
 }
 
 type holding struct {
-	holder
-	shard domain.ShardID
+	member domain.MemberID
+	shard  domain.ShardID
+}
+
+// A share is what one member has in flight at one shard.
+type share struct{ terminals, gateways int }
+
+// counts returns how much of a window a share is taken to fill.
+func (s share) counts(window int) int {
+	return s.terminals + max((s.gateways+gatewayShare-1)/gatewayShare, s.gateways-window/4)
+}
+
+func (s *shedder) hold(h holder, shard domain.ShardID, n int) {
+	key := holding{h.member, shard}
+	held := s.held[key]
+	if h.gateway {
+		held.gateways += n
+	} else {
+		held.terminals += n
+	}
+	if s.windows[shard].inFlight += n; held == (share{}) {
+		delete(s.held, key)
+	} else {
+		s.held[key] = held
+	}
 }
 
 // A window narrows while answers show a standing queue, and widens when they do not.
@@ -123,7 +146,7 @@ type sample struct {
 func (s sample) delay() time.Duration { return s.answered - s.sent }
 
 func newShedder(shards int) *shedder {
-	s := &shedder{maxWindow: min(max(doorCapacity/shards, 1<<12), 1<<16), windows: make([]window, shards), held: make(map[holding]int)}
+	s := &shedder{maxWindow: min(max(doorCapacity/shards, 1<<12), 1<<16), windows: make([]window, shards), held: make(map[holding]share)}
 	for i := range s.windows {
 		s.windows[i] = window{size: restingWindow, base: maxBase, retryAfter: retrySoon}
 	}
@@ -131,7 +154,7 @@ func newShedder(shards int) *shedder {
 }
 
 // admit takes room at each shard that a request involves, or says which is full
-// and when to try again. A holder may have as much as remains free, so the heaviest
+// and when to try again. A member may hold as much as remains free, so the heaviest
 // are shed first. ahead is what was in flight at the first shard.
 func (s *shedder) admit(h holder, shards []domain.ShardID, r rank, now time.Duration) (ahead int, full domain.ShardID, retryAfter time.Duration) {
 	s.mu.Lock()
@@ -141,11 +164,9 @@ func (s *shedder) admit(h holder, shards []domain.ShardID, r rank, now time.Dura
 		if now-w.began > roundTimeout {
 			w.resize(2*w.size, s.maxWindow, now)
 		}
-		held, free := s.held[holding{h, shard}], r.room(w.size)-w.inFlight
+		held, free := s.held[holding{h.member, shard}].counts(w.size), r.room(w.size)-w.inFlight
 		if held == 0 {
 			free += reserve
-		} else if h.gateway {
-			held = max(1+held/gatewayShare, held-w.size/4)
 		}
 		if r != neverShed && held >= free || r == shedDefiant && now < w.wantedUntil {
 			if w.shed++; r != shedDefiant {
@@ -159,8 +180,7 @@ func (s *shedder) admit(h holder, shards []domain.ShardID, r rank, now time.Dura
 	}
 	if r != neverShed {
 		for _, shard := range shards {
-			s.held[holding{h, shard}]++
-			s.windows[shard].inFlight++
+			s.hold(h, shard, 1)
 			s.windows[shard].admitted++
 		}
 	}
@@ -172,12 +192,7 @@ func (s *shedder) release(h holder, shards []domain.ShardID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, shard := range shards {
-		s.windows[shard].inFlight--
-		if key := (holding{h, shard}); s.held[key] > 1 {
-			s.held[key]--
-		} else {
-			delete(s.held, key)
-		}
+		s.hold(h, shard, -1)
 	}
 }
 

@@ -286,16 +286,19 @@ func TestProposalThatWaitsForADeadShardNarrowsNoOtherWindow(t *testing.T) {
 	}
 }
 
-func TestAGatewayHoldsMoreThanTerminalsDoButLeavesRoom(t *testing.T) {
-	s := newShedder(1)
-	fill := func(h holder) (admitted int) {
-		for ; ; admitted++ {
-			if _, _, retryAfter := s.admit(h, []domain.ShardID{0}, shedFirst, 0); retryAfter > 0 {
-				return admitted
+func TestAGatewayHoldsMoreThanTerminalsDoButItsMemberLeavesRoom(t *testing.T) {
+	for _, order := range [][]holder{{{1, true}, {1, false}}, {{1, false}, {1, true}}} {
+		s := newShedder(1)
+		fill := func(h holder, r rank) (admitted int) {
+			for ; ; admitted++ {
+				if _, _, retryAfter := s.admit(h, []domain.ShardID{0}, r, 0); retryAfter > 0 {
+					return admitted
+				}
 			}
 		}
-	}
-	if gateway, terminals := fill(holder{1, true}), fill(holder{1, false}); gateway < restingWindow*3/5 || terminals < restingWindow/8 {
-		t.Errorf("of %d, a gateway took %d, and its member's terminals %d", restingWindow, gateway, terminals)
+		held := fill(order[0], shedLast) + fill(order[1], shedLast)
+		if other := fill(holder{member: 2}, shedFirst); other < restingWindow/8 || order[0].gateway && held < restingWindow*2/3 {
+			t.Errorf("of %d, one member holds %d, and another gets %d", restingWindow, held, other)
+		}
 	}
 }
