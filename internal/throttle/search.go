@@ -8,6 +8,8 @@ import (
 const (
 	// MaxConnectTime is what the time allowed for connecting grows to.
 	MaxConnectTime = 16 * time.Second
+	// maxQueueTime is what it grows to without a timeout. The next server may be frozen.
+	maxQueueTime = 3 * time.Second
 	// A few dead servers are no reason to slow down.
 	freeFailures = 3
 	// Pauses add to an outage, so they stay short while a call is waiting.
@@ -37,9 +39,9 @@ func (s *Search) Failed(timedOut, idle bool) (pause time.Duration) {
 		s.ceiling = min(max(2*s.ceiling, firstPause), longest)
 		pause = s.ceiling/2 + rand.N(s.ceiling/2)
 	}
-	longer := s.Limit + 2*pause
+	longer := min(s.Limit+2*pause, maxQueueTime)
 	if timedOut { // perhaps the server is frozen, or perhaps every server is busy with handshakes
-		longer += s.Limit / 2
+		longer = max(longer, s.Limit*3/2)
 	}
 	s.Limit = max(s.Limit, min(longer, MaxConnectTime))
 	return pause

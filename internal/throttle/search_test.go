@@ -22,7 +22,7 @@ func TestAfterAnOutageClientsExpectAQueueAndTheIdleGoLast(t *testing.T) {
 		for waited := pause; waited < outage; waited += pause {
 			pause = s.Failed(false, idle)
 		}
-		if pause < within[0] || pause > within[1] || s.Limit < outage || s.Limit > MaxConnectTime {
+		if pause < within[0] || pause > within[1] || s.Limit != maxQueueTime {
 			t.Errorf("idle %t: a pause of %v and a limit of %v", idle, pause, s.Limit)
 		}
 	}
