@@ -153,9 +153,7 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	}
 	if h.To != m.self {
 		next := h.To // a packet is relayed at most twice
-		if via == h.From && m.leads.Load() != 0 {
-			next = m.route(h.To, now)
-		} else if via == h.From {
+		if via == h.From {
 			next = m.detour(h.To, now)
 		}
 		m.write(next, nil, packet)

@@ -115,31 +115,11 @@ func (m *Mesh) route(to domain.ServerID, now time.Duration) domain.ServerID {
 		case ours == theirs || ours == 0 || theirs == 0:
 		case to == theirs && m.self != ours && counts(&m.path(ours).good, now):
 			return ours
-		case m.self == ours && m.corner(to, now) != 0:
-			return m.corner(to, now)
 		case to != theirs && m.self == ours && counts(&m.path(theirs).good, now):
 			return theirs
 		}
 	}
 	return m.detour(to, now)
-}
-
-// gridSide lays the shards out in rows. A leader that shares packets talks only
-// to its own row and column, so among 64 it has 14 neighbours and not 63.
-const gridSide = 8
-
-// corner returns the leader that is in this server's row and in another's
-// column, or 0 if there is no need of one, or none in reach.
-func (m *Mesh) corner(to domain.ServerID, now time.Duration) domain.ServerID {
-	ours, theirs := m.topology.ShardOfServer(m.self), m.topology.ShardOfServer(to)
-	corner := ours - ours%gridSide + theirs%gridSide
-	if corner == ours || corner == theirs || int(corner) >= m.topology.Shards() {
-		return 0
-	}
-	if leader := m.Leader(corner).Server; leader != 0 && counts(&m.path(leader).good, now) {
-		return leader
-	}
-	return 0
 }
 
 // detour returns the server itself if the path to it works. If two leaders cannot
