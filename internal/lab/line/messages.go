@@ -120,9 +120,6 @@ func (i Invitation) Key() (key [16]byte) {
 	return key
 }
 
-// Anchor returns the payment's anchor.
-func (i Invitation) Anchor() uint64 { return find(find(i, invitationID).bytes, idAnchor).number }
-
 // RemainingMS returns how long was left to vote.
 func (i Invitation) RemainingMS() uint64 { return find(i, invitationRemaining).number }
 

@@ -58,7 +58,6 @@ type Host struct {
 	plan      *workload.Plan
 	part      Part
 	doors     []string
-	leaders   []string // by shard, if gateways go straight there
 	terminals []*terminal
 	history   *history.Writer
 	records   *Recorder
@@ -88,11 +87,6 @@ func Connect(ctx context.Context, options Options) (_ *Host, err error) {
 	}
 	if options.Followers {
 		if h.doors, err = options.Target.followers(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if h.plan.ByShard {
-		if h.leaders, err = options.Target.leaders(ctx); err != nil {
 			return nil, err
 		}
 	}

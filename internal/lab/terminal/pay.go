@@ -17,9 +17,6 @@ func (t *terminal) pay(op *operation) {
 	planned := t.host.plan.Payment(op.Number)
 	request := t.host.payRequest(&planned, op.Due)
 	if op.lie == workload.Honest && !planned.Leased {
-		if t.direct != nil {
-			op.line = t.lineTo(request.Id.Anchor)
-		}
 		t.decide(op, request.Id, payRequest(request), op.finish)
 		return
 	}
@@ -74,11 +71,6 @@ func (t *terminal) invited(invitation line.Invitation) {
 		return
 	}
 	vote := invitation.Vote(yes)
-	if t.direct != nil {
-		direct := t.lineTo(invitation.Anchor())
-		h.agenda.After(think, func() { direct.Call(vote, func(line.Answer) {}) })
-		return
-	}
 	h.agenda.After(think, func() { t.send(vote) })
 }
 

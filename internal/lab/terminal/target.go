@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -68,18 +67,6 @@ func (t *Target) followers(ctx context.Context) ([]string, error) {
 		return nil, errors.New("every server leads, so terminals cannot keep to followers")
 	}
 	return doors, nil
-}
-
-// leaders returns the door of each shard's leader.
-func (t *Target) leaders(ctx context.Context) ([]string, error) {
-	followers, err := t.followers(ctx)
-	var doors []string
-	for _, server := range t.Config.Servers { // which are in order of shard
-		if !slices.Contains(followers, server.Door) {
-			doors = append(doors, server.Door)
-		}
-	}
-	return doors, err
 }
 
 // Close ends the operator's connections.

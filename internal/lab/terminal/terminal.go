@@ -24,7 +24,6 @@ type terminal struct {
 	tls   *tls.Config
 
 	line   atomic.Pointer[line.Line] // nil while it is away
-	direct []*line.Line              // to each of the host's leaders; only a gateway has them
 	lie    atomic.Uint32
 	latest atomic.Pointer[pb.PaymentId] // the last payment that it proposed and saw decided
 
@@ -60,16 +59,6 @@ func (t *terminal) enrol(ctx context.Context, authority *identity.Authority) err
 	}
 	t.line.Store(l)
 	l.AwaitStandby(ctx)
-	for i := 0; i < len(h.leaders) && h.plan.Size.IsGateway(t.party); i++ {
-		config := t.config()
-		config.Doors, config.First, config.Invited = h.leaders, i, nil
-		direct, err := line.Dial(ctx, config)
-		if err != nil {
-			return err
-		}
-		context.AfterFunc(h.life, direct.Close)
-		t.direct = append(t.direct, direct)
-	}
 	if t.id.Number() > 1 || h.plan.Pools.Rate.Peak() == 0 {
 		return nil
 	}
@@ -81,10 +70,6 @@ func (t *terminal) enrol(ctx context.Context, authority *identity.Authority) err
 		}
 	}
 	return nil
-}
-
-func (t *terminal) lineTo(anchor uint64) *line.Line {
-	return t.direct[domain.ShardAmong(len(t.direct), domain.AccountID(anchor))]
 }
 
 func (t *terminal) config() line.Config {

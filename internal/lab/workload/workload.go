@@ -28,8 +28,6 @@ type Workload struct {
 	KeepAlive time.Duration `yaml:"keepalive"`
 	// Standby makes each terminal and gateway keep a second connection in reserve, as the Go client does.
 	Standby bool `yaml:"standby"`
-	// ByShard makes each gateway connect to every leader too, and send its honest proposals and votes straight there.
-	ByShard bool `yaml:"by_shard"`
 	// GRPC makes terminals and gateways use gRPC for their streams, and not frames.
 	GRPC bool `yaml:"grpc"`
 
