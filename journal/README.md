@@ -20,16 +20,16 @@ One file for each: the problem, what was tried with its numbers, what was chosen
 | [The baseline](baseline.md) | What later versions are measured against | |
 | [Skipping prepares](skipping-prepares.md) | Not asking about a credit that cannot be refused | Always asking |
 | [Early invitations](early-invitations.md) | Inviting once the terms are logged | 3 ms, which broke a promise |
-| [Wake-ups, pacing and packets](wake-ups.md) | A 2 ms pace; doors straight to leaders | Other paces; sharing the links' packets |
+| [Wake-ups, pacing and packets](wake-ups.md) | A 2 ms pace; doors straight to leaders | Other paces; sharing the links' packets; gateways that route by shard |
 | [Reading on a beat](beats.md) | One goroutine reads every connection | A goroutine for each; rationed threads |
 | [The worst ten seconds](stalls.md) | Dark paths and starved hosts, found by watching each machine | Three wrong guesses about the servers |
 | [Which payer anchors](anchors.md) | The one who signs later | The first |
 | [Starved leaders](starved-leaders.md) | Handing over by the host's steal time; serving before terminals are filed | Measuring lateness; moving terminals; hedging packets |
-| [From 4 shards to 64](scale.md) | What limits a large cluster | |
+| [From 4 shards to 64](scale.md) | What limits a large cluster | A grid of leaders |
 | [Storage](storage.md) | Segment files for the log; accounts in sheets | Pebble for the log; a row for each account |
 | [The terminals' transport](terminal-transport.md) | Plain frames beside gRPC | gRPC alone |
 | [The servers' transport](peer-transport.md) | Plain frames | gRPC, at twice the processor time |
-| [Handshakes](handshakes.md) | Keys that are cheap to connect with | |
+| [Handshakes](handshakes.md) | Cheap keys; clients that expect a queue after an outage | Mending the load instead |
 | [Standbys](standby.md) | An idle second connection, whose server says when to move | Keepalives; pings; listening twice |
 | [Handoffs](handoffs.md) | Releases skip the pace while a queue moves | |
 | [Overload](overload.md) | A window for each shard at each door, and clients that hold back | A fixed limit |

@@ -54,10 +54,37 @@ A reader objected that this makes the load connect gently just when servers are 
 hang up, which costs them nothing. That stampede exposed [a stall in new leaders](starved-leaders.md#a-handover-cost-too-much).
 
 **The firmer limit was put back as it had been** (`692184c`), since two readers found it easier on the servers, and it came after a failure. `blackout --full` then failed 13,044 payments and held 17 elections.
-The load ran 2.1 s late, but the elections are the servers' own, and are not traced. So the table shows a gentler reconnection than the drill now makes.
+The load ran 2.1 s late, but the elections were the servers' own: see below. So the table shows a gentler reconnection than the drill now makes.
 
 Those that I traced in the table's last row had been open at the kill and reached their 10 s deadline while their voters reconnected, or were still queued for a lease.
 
 The door had the same fault on one thread: no two handshakes overlap there, so its single turn was always free, and a heartbeat waited behind all that were ready.
 Now they give way every 20 ms (`socket.Turns`), one that has begun goes before new ones, and a caller that has hung up costs nothing. No storm has had an election since.
 Because they give way, they may have half the threads and not an eighth.
+
+## Three faults that the gentler load had hidden
+
+I had blamed the load for `blackout`, and twice mended the load. With the drill left as it is, a count of connections each second showed 20,000 handshakes failing a second, long after the stampede. Nearly all of that work was thrown away half done.
+
+1. **The door evicted callers for its own slowness.** When 2,048 handshakes are under way, one that has stalled for a second makes room. But the second ran from the accept. So once the door's own queue was that long, each caller was greeted
+   and then at once evicted, as the oldest. Now only the time spent waiting for the caller counts, and nobody is evicted while newcomers are queueing for a turn anyway.
+2. **Clients came back all together, and impatient.** Each tried a shut door nearly three times a second, which alone took 18 cores, and then gave its handshake 1 s. Now one with nothing to send pauses for up to 2 s, and the time allowed grows
+   to 3 s while doors refuse (`throttle.Search`, which the Go client and the load share; the Node client's limit already grew). The price is that an idle voter is back up to 2 s later, and that a frozen server can then hold a client for 3 s.
+   I first let the limit grow to 16 s, and a review showed what a frozen server would make of that.
+3. **The further elections were not the handshakes' doing.** A new leader applied half a megabyte of its log in one go, and a few bytes can open 65,536 accounts. It was silent for up to a second, and lost its followers. Smaller batches, by bytes and then
+   by entries, changed nothing. Now a log is applied in stints of 25 ms (`replica/applying.go`).
+
+Handshakes also had half of `GOMAXPROCS`, which counts two threads that only sleep. So on four cores they took three.
+
+One run each, cut short, on a slow machine. Seconds count from just after the restart, and the limit could still grow to 16 s.
+
+| | Of 62,500 terminals, back after 4 s | All back after |
+|---|---|---|
+| Stints only | 15,000 | over 12 s |
+| ... and the door's fix | 11,000 | over 12 s |
+| Stints, and a growing limit | 19,000 | 11 s |
+| ... and idle clients last | 22,000 | 8 s |
+| ... and the door's fix | all | 4 s |
+
+Neither end's fix is enough alone. The whole drill went from 25,103 failed payments, 149,917 late answers, 7 elections and no recovery within 30 s, to 50, 12,255, 4 and 8 s. [promises.md](../docs/promises.md) has the final code's runs.
+**It still misses.** The machine is full for those four seconds and the load runs 0.8 s late, so late answers cannot be told from late reading. Session tickets would make a returning terminal cheaper, but need a key that all servers share. They are not tried.

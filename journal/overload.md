@@ -176,6 +176,27 @@ So **the target is still missed**, in four runs of six, and I claim no gain in g
 One commit's goodput ranges from 25,000 to 40,000 on one machine, which is more than any change here. Next I would look at why it falls as the offered load rises, when clients are holding back: leaders still shed thousands
 of calls a second that doors had admitted, and a payment that outlasts its hold costs three more messages.
 
+## Counting, since timing could not tell
+
+Two copies of the same storm, side by side on one machine, differed by up to a third. So I went by counts, which do not wander: each request by caller, kind and answer, each round of a window, and shares of the profile.
+
+| What the counts showed | Change | After it |
+|---|---|---|
+| Gateways offered half of the payments and got 22% of the commits. A gateway brings all of its member's load to one door, where it looks heavy. Terminals cost a door far more | Eight of a gateway's requests count as one, up to a quarter of a window | About 40%, when a member's gateways had a share of their own. Review showed that one member could then fill a window, so they share one again |
+| A call paid at one shard's gate and was refused by the other for free. That was a third to a half of all refusals | The gate of the shard that refused pays | Charging the gate that had been paid halved good clients' refusals, but let a full shard slow the others. The present rule was not counted |
+| Retries, polls and late votes each read Pebble, for tens of microseconds | [Recent records stay in memory](storage.md#looking-up-new-ids) | Finding payments fell from 6.5% of a leader to 4% |
+| Open work alone was enough to call for a checkpoint, so each wrote all of it and the next deleted it | A large checkpoint waits for 48 entries | Checkpoints and Pebble fell from about 16% of a server to 11% |
+| Windows swung between 4,000 and 19,000, since they grew by half in each 100 ms and heard of it 400 ms later | After a cut they widen slowly | With a thirty-second a round, between 4,600 and 8,100. A sixteenth was kept |
+| A busy door admitted 20 requests in one round and 4,000 in the next. It wrote for 50 ms and then read for 1 | It reads for as long as all else took | Half as many connections waiting to be read |
+
+**What lost** (`2062197`). With steady windows, a queue of 200 ms nearly ended payments outlasting their hold: from 4,300 a second to 600, with terminals kept to followers. But `failover` at 50,000 a second, which is just more than the machine carries, then had a p99 of 15 s after
+the kill in one run of two, where the older rules had 1 to 8 s in four, and 300 ms had 6 and 8 s. That is thin evidence, but a machine that is short of processors is slow however little it is sent, and being a little too full is the
+likelier trouble, so 300 ms stays. Gathering for 200 ms went too: with it, and other variants mixed in, six runs of eight had 14 to 20 s. Giving polls half a window did not reduce them. Ranking a wait for an outcome above new work let one member crowd out the others.
+
+**The drill's ratio did not clearly move.** Before most of this it gave 0.90, 0.62, 0.66, 0.85 and 0.65, and after it 0.81 and 0.68. [promises.md](../docs/promises.md) has the final code's runs.
+Side by side with a plain load just over capacity, with no polls, attack or reconnection, the storm committed 0.96 and 0.80 as much. So much of the gap is not the storm's: the best is two seconds of an empty store, and
+in one run a steady overload half a minute later held only 0.7 of it. Of what is the storm's own, the reconnection costs about a second of the twenty.
+
 ## What is left
 
 - The doors no longer see three times their capacity, because good clients do not send it. A storm made

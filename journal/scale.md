@@ -23,4 +23,14 @@ The best rate is the highest step whose median second had a p99 under 250 ms.
 
 **Tried.** Shared packets and a longer pace, which with [the beat](beats.md) took 16 shards from 2,500 a shard to 15,000, though that was also on quieter hosts. Flushing a leader's links once a round and not twice (`7abb553`): no gain that showed through the noise.
 
-**Not tried.** Routing links through a grid, so that a leader has 14 neighbours and not 63, at the price of a hop. It would cut the first limit and not the other two.
+**A grid** (`5171502`, since removed) gave a leader 14 neighbours and not 63, at the price of a hop. It could be tried only on one slow machine, with all 192 servers: `scale-64.yaml --share-packets --followers`, with fewer accounts and gateways.
+
+| Offered, and pace | Committed a second: without; with | µs a commit | p50, ms |
+|---|---|---|---|
+| Light, 20 ms | 3,301; 3,277 | 7,678; 7,876 | 123; 191 |
+| More than it carries, 10 ms, twice | 14,234 and 12,223; 14,749 and 13,159 | 1,846 and 2,149; 1,801 and 2,004 | over 1,300 |
+
+It added to the wait, and saved too little to show. That is weak evidence for separate machines, where a packet costs more.
+
+**What the trial showed instead** is that 192 servers take 25 cores to do almost nothing. The likely cause is that every server pings every other four times a second, which is 147,000 packets, and no routing of the links touches those.
+Followers of different shards need hear from each other only to relay and to watch for standbys. Thinning those pings is the next thing to try.

@@ -59,3 +59,15 @@ On one machine a third of the servers' time is the kernel's TCP and epoll, and a
 the p99 was 84 ms at a twentieth of the load.
 
 The next step was to [read on a beat](beats.md), which replaced the rationed threads and lazy timers above. The brief stalls of a long run have [an entry of their own](stalls.md).
+
+## Gateways that route by shard
+
+A gateway that sends each proposal and vote straight to its shard's leader saves the hop from door to leader (`8bf3f91`, since removed). But it then has sixteen thin batches for one, and leaders do the doors' work.
+`gateways.yaml --rate 50000 --accounts 2000000 --followers --parts 16` on one slow machine, in turn, twice:
+
+| | Servers' µs a commit | The load's | p50, ms | p99, ms |
+|---|---|---|---|---|
+| **Through one door** | 438, 432 | 84, 85 | 62, 57 | 171, 169 |
+| Straight to leaders | 417, 401 | 109, 119 | 204, 114 | 908, 399 |
+
+The servers saved 6%, and the gateways paid all of that. The machine was nearly full, so the load ran late, and the waits doubled. Gateways would also have to follow elections, and their votes would lose their passes.
