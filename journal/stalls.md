@@ -14,7 +14,7 @@ In 4 minutes no server, and no machine, paused for 100 ms. A sync took 0.4 ms at
 
 **What we did.** [Fewer wake-ups](beats.md) give a busy host fewer chances to be late. A server now logs `paused` when either of its sides stands still for 100 ms, which is the first thing to rule out.
 
-The final code then ran for 10 minutes on hosts that were busy throughout. There was no stall, and its worst 10 s was 124 ms, but its p99 was over 50 ms in every second.
+The code as it then stood ran for 10 minutes on hosts that were busy throughout. There was no stall, and its worst 10 s was 124 ms, but its p99 was over 50 ms in every second.
 
 Later, [leadership was moved off starved machines](starved-leaders.md). Terminals are not, and late packets are not sent twice: that entry says why.
 
