@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
@@ -23,7 +24,22 @@ var build = sync.OnceValues(func() (string, error) {
 	if path := os.Getenv("TOLLGATE_TEST_BINARY"); path != "" {
 		return path, nil
 	}
-	if err := dependOnSources(); err != nil {
+	module, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", err
+	}
+	root := filepath.Dir(string(module))
+	if err := dependOnSources(root); err != nil {
+		return "", err
+	}
+	// Packages take turns. Two that build at once both write the cached file in
+	// place, and it cannot be run until the slower has finished: "text file busy".
+	turn, err := os.Open(filepath.Join(root, "cmd", "tollgate"))
+	if err != nil {
+		return "", err
+	}
+	defer turn.Close()
+	if err := syscall.Flock(int(turn.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
 	path, err := exec.Command("go", "tool", "-n", "tollgate").Output()
@@ -35,11 +51,9 @@ var build = sync.OnceValues(func() (string, error) {
 
 // dependOnSources lists the program's folders, which `go test` notices. Otherwise
 // it would reuse a passing result after the server had changed.
-func dependOnSources() error {
-	module, err := exec.Command("go", "env", "GOMOD").Output()
+func dependOnSources(root string) (err error) {
 	for _, top := range []string{"client", "cmd", "internal", "proto"} {
-		root := filepath.Join(filepath.Dir(string(module)), top)
-		err = errors.Join(err, filepath.WalkDir(root, func(string, fs.DirEntry, error) error { return nil }))
+		err = errors.Join(err, filepath.WalkDir(filepath.Join(root, top), func(string, fs.DirEntry, error) error { return nil }))
 	}
 	return err
 }
