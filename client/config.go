@@ -31,8 +31,8 @@ type Config struct {
 	Listen bool
 	// NoStandby keeps a client that listens to one connection. By default it has a
 	// second, idle one in another site, where it carries on within a second of its
-	// server falling silent. Without that, an idle client takes 8 s to notice a
-	// server without power, and never notices one that is frozen.
+	// server falling silent, and it pings while it waits for one. With NoStandby, an idle
+	// client takes 8 s to notice a server without power, and never notices one that is frozen.
 	NoStandby bool
 
 	// First is the server to try first. By default it is a random one of Servers.

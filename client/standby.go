@@ -15,6 +15,8 @@ const (
 	// and standbyUntil after a loss, which may have hit a third of all terminals at once.
 	firstStandby              = time.Second
 	standbyFrom, standbyUntil = 10 * time.Second, time.Minute
+	// Meanwhile the Conn in use is asked this often to show that it is alive.
+	vigilEvery = 4 * time.Second
 	// While there is a standby, keepalives are this many times further apart. Those of the Conn
 	// in use must still come within a vote's usual timeout: if every server loses power, no standby speaks.
 	calmConn, calmStandby = 2, 12
@@ -27,6 +29,7 @@ type standby struct {
 	// it the moment that it is lost. So no search runs while there is a standby.
 	conn    *Conn
 	planned bool // an attempt to connect is due, or under way
+	vigil   bool // keepVigil is due
 }
 
 // planStandby does nothing if none is wanted. The caller holds c.mu.
@@ -44,6 +47,34 @@ func (c *Client) planStandby(first bool) {
 			c.connectStandby()
 		}
 	}()
+	if !c.standby.vigil {
+		c.standby.vigil = true
+		time.AfterFunc(vigilEvery, c.keepVigil)
+	}
+}
+
+// keepVigil does a standby's work until there is one. Nothing else would tell an
+// idle listener that its server has frozen, since the kernel answers keepalives.
+func (c *Client) keepVigil() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.standby.vigil = c.standby.planned && c.ctx.Err() == nil; !c.standby.vigil {
+		return
+	}
+	if c.conn != nil {
+		c.conn.challenge()
+	}
+	time.AfterFunc(vigilEvery, c.keepVigil)
+}
+
+// challenge makes the server owe a word, unless it has spoken lately.
+func (c *Conn) challenge() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now := time.Now(); c.err == nil && !c.owes() && now.Sub(c.watch.quiet) > vigilEvery/2 {
+		c.startWatch(now)
+		c.watch.unproven = true
+	}
 }
 
 func (c *Client) connectStandby() {

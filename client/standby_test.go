@@ -83,6 +83,19 @@ func TestAnIdleClientLeavesAPromotedStandbyThatIsSilent(t *testing.T) {
 	})
 }
 
+func TestAnIdleClientThatWaitsForAStandbyLeavesAFrozenServer(t *testing.T) {
+	withFake(t, func(f *fake) {
+		c, main, standby := f.dialWithStandby()
+		standby.crash()
+		time.Sleep(time.Second)
+		f.with(func() { f.frozen[main.server] = true })
+		time.Sleep(8 * time.Second) // the next standby is not due yet
+		if c.Server() == main.server {
+			f.Fatal("it stayed")
+		}
+	})
+}
+
 func TestAStandbyThatMustLeaveIsReplaced(t *testing.T) {
 	withFake(t, func(f *fake) {
 		c, _, standby := f.dialWithStandby()

@@ -20,7 +20,7 @@ type watch struct {
 	running bool
 	quiet   time.Time // since when an answer has been owed and nothing heard
 	pinged  time.Time // zero unless a ping is unanswered
-	// unproven means that the Conn was a standby, and has said nothing since.
+	// unproven means that the Conn was a standby or was challenged, and has said nothing since.
 	unproven bool
 }
 

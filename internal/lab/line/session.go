@@ -48,7 +48,7 @@ type session struct {
 	flushDue  bool          // the agenda will flush
 	gathering bool          // but not for a while
 
-	unproven bool          // it was a standby, and has said nothing since
+	unproven bool          // it was a standby or was challenged, and has said nothing since
 	watched  bool          // the agenda will check on the server
 	heard    time.Duration // or when an answer came to be owed, if later
 	pinged   time.Duration // zero unless a ping is unanswered

@@ -17,6 +17,8 @@ import (
 const (
 	// A standby is replaced after a random time between these.
 	standbyFrom, standbyUntil = 10 * time.Second, time.Minute
+	// Meanwhile the session is asked this often to show that it is alive.
+	vigilEvery = 4 * time.Second
 	// While there is a standby, keepalives are this many times further apart.
 	calmSession, calmStandby = 2, 12
 )
@@ -27,6 +29,7 @@ var listen, _ = proto.Marshal(&pb.ClientBatch{Hello: &pb.Hello{Listen: true}})
 type standby struct {
 	session *session      // for the line's present session, or nil
 	planned bool          // an attempt to connect is due, or under way
+	vigil   bool          // keepVigil is due
 	tried   chan struct{} // closed after the first
 }
 
@@ -37,6 +40,10 @@ func (l *Line) planStandby(first bool) {
 	if !l.config.Standby || l.config.Invited == nil || l.closed || b.planned {
 		return
 	}
+	if !b.vigil {
+		b.vigil = true
+		l.config.Agenda.After(vigilEvery, l.keepVigil)
+	}
 	if b.planned = true; !first {
 		l.config.Agenda.After(standbyFrom+rand.N(standbyUntil-standbyFrom), func() { go l.connectStandby() })
 		return
@@ -46,6 +53,20 @@ func (l *Line) planStandby(first bool) {
 		defer close(b.tried)
 		l.connectStandby()
 	}()
+}
+
+// keepVigil does a standby's work until there is one.
+func (l *Line) keepVigil() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.standby.vigil = l.standby.planned && !l.closed; !l.standby.vigil {
+		return
+	}
+	if s, now := l.session, l.config.Agenda.now(); s != nil && !s.owes() && now-s.heard > vigilEvery/2 {
+		s.watch(now)
+		s.unproven = true
+	}
+	l.config.Agenda.After(vigilEvery, l.keepVigil)
 }
 
 // AwaitStandby returns once a line from Dial has tried to get its standby, if it wants one.
