@@ -28,7 +28,7 @@ type Coordinator struct {
 
 	// Bounded by Limits.OpenPayments, shared out by proposing member. When a
 	// member has its share, its proposals are refused.
-	open     map[domain.PaymentID]*Payment
+	open     index[*Payment]
 	byMember quota.Tally[domain.MemberID]
 
 	deadlines timers.Queue[*Payment]
@@ -36,6 +36,9 @@ type Coordinator struct {
 	owed      [][]owed // by shard, in order of number
 	evidence  evidence
 	settled   settled
+
+	batch  []*Payment // scratch space
+	warmed uint64
 
 	// What the last entry did, for the leader. The shard empties them.
 	Proposed, Decided []*Payment
@@ -50,7 +53,7 @@ func (c *Coordinator) Code(d *codec.Coder) {
 
 // LoadCoordinator returns the coordinator that is on disk.
 func LoadCoordinator(env *Env, journal *rows.Journal) *Coordinator {
-	c := &Coordinator{Env: env, journal: journal, open: map[domain.PaymentID]*Payment{},
+	c := &Coordinator{Env: env, journal: journal,
 		owed: make([][]owed, env.Topology.Shards()), settled: settled{journal: journal, seed: maphash.MakeSeed()}}
 	journal.Get(coordinatorKey, c)
 	c.evidence.load(journal)
@@ -63,7 +66,7 @@ func LoadCoordinator(env *Env, journal *rows.Journal) *Coordinator {
 func (c *Coordinator) Checkpoint(w rows.Writer) { c.journal.Write(w, coordinatorKey, c) }
 
 func (c *Coordinator) track(p *Payment) {
-	c.open[p.ID] = p
+	c.open.add(p)
 	c.byMember.Add(p.ID.Proposer.Member(), 1)
 	if p.Final() {
 		c.noteOwed(p)
@@ -75,7 +78,7 @@ func (c *Coordinator) track(p *Payment) {
 
 // Find returns a payment, open or settled, or nil.
 func (c *Coordinator) Find(id domain.PaymentID) *Payment {
-	if p := c.open[id]; p != nil {
+	if p := c.open.get(id); p != nil {
 		return p
 	}
 	if record := c.settled.get(id, c.Now.Wall); record != nil {
@@ -200,7 +203,7 @@ func (c *Coordinator) Cancel(id domain.PaymentID) *Payment {
 }
 
 func (c *Coordinator) save(p *Payment) {
-	if c.open[p.ID] != nil {
+	if c.open.get(p.ID) != nil {
 		c.journal.Touch(p)
 	} else {
 		c.settled.put(&p.Record)
@@ -223,7 +226,7 @@ func (c *Coordinator) Objection(m *Objection) {
 }
 
 func (c *Coordinator) undecided(id domain.PaymentID) *Payment {
-	p := c.open[id]
+	p := c.open.get(id)
 	if p == nil {
 		return nil
 	}
@@ -257,4 +260,4 @@ func (c *Coordinator) abort(p *Payment, why domain.Outcome) {
 }
 
 // Open returns the number of payments that are not settled.
-func (c *Coordinator) Open() int { return len(c.open) }
+func (c *Coordinator) Open() int { return c.open.len() }

@@ -19,23 +19,23 @@ func (c *Coordinator) Advance(to domain.Stamp) {
 // Expire aborts at most limit overdue payments, so that a great many falling
 // due together do not stall the live ones.
 func (c *Coordinator) Expire(limit int) {
-	for range limit {
-		if p, ok := c.deadlines.First(); !ok || !c.expireIfDue(p) {
-			return
-		}
+	due := c.batch[:0]
+	for p, ok := c.deadlines.First(); ok && p.Due <= c.clock && len(due) < limit; p, ok = c.deadlines.First() {
+		c.deadlines.Stop(p)
+		due = append(due, p)
 	}
+	c.forEach(due, c.expireIfDue)
 }
 
-func (c *Coordinator) expireIfDue(p *Payment) bool {
+func (c *Coordinator) expireIfDue(p *Payment) {
 	if p.Final() || p.Due > c.clock {
-		return false
+		return
 	}
 	why := domain.Outcome{Reason: domain.TimedOut}
 	if !p.allSaidYes() {
 		why.Culprit = p.parties[bits.TrailingZeros32(^p.Yes)]
 	}
 	c.abort(p, why)
-	return true
 }
 
 // NextDue returns the lease time of the nearest deadline, if there is one.

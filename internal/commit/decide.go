@@ -74,16 +74,17 @@ func (c *Coordinator) Owed(to domain.ShardID, after, last uint64) iter.Seq[*Paym
 
 // Acknowledged settles the payments whose last decision a shard has now applied.
 func (c *Coordinator) Acknowledged(from domain.ShardID, through uint64) {
-	queue := c.owed[from]
+	queue, applied := c.owed[from], c.batch[:0]
 	for ; len(queue) > 0 && queue[0].number <= through; queue = queue[1:] {
-		p := queue[0].payment
-		queue[0].payment = nil
+		applied, queue[0].payment = append(applied, queue[0].payment), nil
+	}
+	c.owed[from] = queue
+	c.forEach(applied, func(p *Payment) {
 		p.owed = slices.DeleteFunc(p.owed, func(d decisionSent) bool { return d.to == from })
 		if c.journal.Touch(p); len(p.owed) == 0 {
 			c.settle(p)
 		}
-	}
-	c.owed[from] = queue
+	})
 }
 
 // settle moves a payment from memory to the disk, and lets its leases go.
@@ -94,7 +95,7 @@ func (c *Coordinator) settle(p *Payment) {
 		}
 	}
 	p.Settled = c.Now.Wall
-	delete(c.open, p.ID)
+	c.open.remove(p.ID)
 	c.byMember.Add(p.ID.Proposer.Member(), -1)
 	c.journal.Drop(p)
 	c.save(p)

@@ -27,9 +27,10 @@ type Participant struct {
 	ledger  *ledger.Ledger
 
 	arrivals uint64
+	warmed   uint64
 	// Bounded by Limits.OpenPayments, shared out by proposing member. When a
 	// member has its share, the answer is no.
-	parts    map[domain.PaymentID]*part // the first of each payment's
+	parts    index[*part] // the first of each payment's
 	byMember quota.Tally[domain.MemberID]
 
 	// Both are in order of arrival.
@@ -65,7 +66,7 @@ func (s *Participant) Code(c *codec.Coder) { codec.Uint(c, &s.arrivals) }
 
 // LoadParticipant returns the participant that is on disk, and puts its holds back in the ledger.
 func LoadParticipant(env *Env, journal *rows.Journal, accounts *ledger.Ledger) *Participant {
-	s := &Participant{Env: env, journal: journal, ledger: accounts, parts: map[domain.PaymentID]*part{},
+	s := &Participant{Env: env, journal: journal, ledger: accounts,
 		pins: map[domain.Token][]*part{}, blocked: map[domain.AccountID][]*part{}}
 	journal.Get(participantKey, s)
 	rows.Load(journal.Disk(), rows.Parts, func(p *part) {
@@ -91,9 +92,9 @@ func (s *Participant) Checkpoint(w rows.Writer) { s.journal.Write(w, participant
 
 func (s *Participant) track(p *part) {
 	s.byMember.Add(p.ID.Proposer.Member(), 1)
-	last := s.parts[p.ID]
+	last := s.parts.get(p.ID)
 	if last == nil {
-		s.parts[p.ID] = p
+		s.parts.add(p)
 		return
 	}
 	for last.next != nil {
@@ -182,7 +183,7 @@ func (s *Participant) Decision(m *Decision) {
 	for _, credit := range m.Credits {
 		s.ledger.Credit(credit, m.ID, s.Now.Wall)
 	}
-	first := s.parts[m.ID]
+	first := s.parts.get(m.ID)
 	if m.Commit && first == nil && len(m.Credits) == 0 {
 		panic(fmt.Sprintf("commit: payment %s committed with nothing prepared on shard %d", m.ID, s.Self))
 	}
@@ -209,7 +210,7 @@ func (s *Participant) Decision(m *Decision) {
 
 // Settled forgets a finished payment, and lets the leases that it pinned hand over.
 func (s *Participant) Settled(id domain.PaymentID) {
-	for p := s.parts[id]; p != nil; p = p.next {
+	for p := s.parts.get(id); p != nil; p = p.next {
 		for i, fence := range p.Fences {
 			if p.pinned.has(i) && untie(s, s.pins, fence.Token, p) {
 				s.Leases.Unpinned(fence.Token)
@@ -218,7 +219,7 @@ func (s *Participant) Settled(id domain.PaymentID) {
 		s.byMember.Add(id.Proposer.Member(), -1)
 		s.journal.Drop(p)
 	}
-	delete(s.parts, id)
+	s.parts.remove(id)
 }
 
 // Open returns the number of parts.

@@ -176,11 +176,13 @@ func (n *Node) work() time.Duration {
 			n.leader.Lost(d.From)
 		}
 	}
-	if n.leader != nil && n.Replica.CanPropose() {
-		if entry := n.leader.Propose(); entry != nil {
-			n.encoded = codec.Append(n.encoded[:0], entry)
-			n.Replica.Propose(slices.Clone(n.encoded))
+	for n.leader != nil && n.Replica.CanPropose() {
+		entry := n.leader.Propose()
+		if entry == nil {
+			break
 		}
+		n.encoded = codec.Append(n.encoded[:0], entry)
+		n.Replica.Propose(slices.Clone(n.encoded))
 	}
 	wait := n.Replica.Work()
 	network{n}.Flush()

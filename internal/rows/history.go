@@ -27,6 +27,7 @@ var seed = maphash.MakeSeed()
 
 func (h *history) put(key, value []byte) {
 	at := len(h.bytes)
+	h.bytes, h.rows = Room(h.bytes, len(key)+len(value)), Room(h.rows, 1)
 	h.bytes = append(append(h.bytes, key...), value...)
 	h.rows = append(h.rows, historyRow{key: at, value: at + len(key), end: len(h.bytes)})
 }
@@ -67,4 +68,13 @@ func (h *history) reset() {
 	}
 	clear(h.newest)
 	h.bytes, h.rows, h.indexed = h.bytes[:0], h.rows[:0], 0
+}
+
+// Room makes room for n more, by doubling. Append grows a long list by only a
+// quarter, and so copies a burst five times over.
+func Room[T any](list []T, n int) []T {
+	if len(list)+n <= cap(list) {
+		return list
+	}
+	return slices.Grow(list, len(list)+n)
 }

@@ -189,8 +189,11 @@ func (s *Shard) deliver(m commit.Message) {
 }
 
 func (s *Shard) drainLocal() {
-	for i := 0; i < len(s.local); i++ { // delivering may add more
-		s.deliver(s.local[i])
+	for done := 0; done < len(s.local); { // delivering may add more
+		for m := range commit.Warmed(s.local[done:], s.Participant.Warm) {
+			s.deliver(m)
+			done++
+		}
 	}
 	s.local = reset(s.local)
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tollgate-clearing/tollgate/internal/rows"
 )
 
 // changes gathers one atomic write. It is a rows.Writer.
@@ -25,6 +27,7 @@ func (c *changes) reset() { c.bytes, c.list = c.bytes[:0], c.list[:0] }
 
 func (c *changes) Set(key, value []byte) {
 	at := len(c.bytes)
+	c.bytes, c.list = rows.Room(c.bytes, len(key)+len(value)), rows.Room(c.list, 1)
 	c.bytes = append(append(c.bytes, key...), value...)
 	c.list = append(c.list, change{key: at, value: at + len(key), end: len(c.bytes)})
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"weak"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,7 +21,9 @@ type State struct {
 	db    *pebble.DB
 	open  map[*View]bool
 
-	changes  changes // of the last Save
+	// The last Save's memory serves the next, but is not kept for it: a burst needs many megabytes.
+	spare weak.Pointer[changes]
+
 	applied  domain.Position
 	saving   chan error      // of the last Save, until it is known to be done
 	durable  uint64          // the applied index that a crash would leave, at least
@@ -95,17 +98,22 @@ func prefixEnd(prefix []byte) []byte {
 
 // Save atomically writes the changes up to a position. It gathers them now and
 // writes them in the background: they are readable by the time of the next Save.
-func (s *State) Save(applied domain.Position, changes func(rows.Writer)) {
+func (s *State) Save(applied domain.Position, gather func(rows.Writer)) {
 	s.settle()
-	s.changes.reset()
-	changes(&s.changes)
-	s.changes.Set(appliedKey, codec.Append(nil, &applied))
+	gathered := s.spare.Value()
+	if gathered == nil {
+		gathered = new(changes)
+		s.spare = weak.Make(gathered)
+	}
+	gathered.reset()
+	gather(gathered)
+	gathered.Set(appliedKey, codec.Append(nil, &applied))
 	s.applied, s.saving = applied, make(chan error, 1)
 	write := func(done chan<- error) {
 		var err error
 		defer func() { done <- err }()
 		defer Recover(&err)
-		err = s.changes.commit(s.db)
+		err = gathered.commit(s.db)
 	}
 	if s.store.Inline {
 		write(s.saving)
