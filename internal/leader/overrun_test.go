@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
 
@@ -21,5 +22,20 @@ func TestAJumpOfTheWallClockIsNoOverrunAndHidesNone(t *testing.T) {
 	propose(2)
 	if r.pass(17 * time.Second); r.Tally.Overrun != 7*time.Second {
 		t.Errorf("a payment was aborted 7 s late, and the overrun is %v", r.Tally.Overrun)
+	}
+}
+
+func TestOnlyABacklogOfOverduePaymentsSkipsThePace(t *testing.T) {
+	r := newRig()
+	const pile = 10_000
+	for key := range uint64(pile) {
+		r.ask(shardtest.Transfer(hostile, key, 1, 2, 1, domain.Terminal(2, 1+uint32(key%1000))), time.Second)
+		r.pass(0)
+	}
+	r.pace.least = time.Millisecond
+	before := r.Tally.Entries
+	r.pass(time.Minute) // and no more time passes
+	if entries := r.Tally.Entries - before; r.Tally.Aborted != pile || entries != 10 {
+		t.Errorf("%d of %d were aborted, in %d entries", r.Tally.Aborted, pile, entries)
 	}
 }
