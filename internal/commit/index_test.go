@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
@@ -11,7 +12,7 @@ func TestIDsThatShareAFingerprintAreKeptApart(t *testing.T) {
 	seen := map[uint32]*Record{}
 	for anchor := domain.AccountID(1); first == nil; anchor++ {
 		second = &Record{ID: domain.PaymentID{Anchor: anchor}}
-		key := fingerprint(second.ID)
+		key := hashOf(second.ID)
 		first, seen[key] = seen[key], second
 	}
 	for _, order := range [][2]*Record{{first, second}, {second, first}} {
@@ -32,5 +33,25 @@ func TestIDsThatShareAFingerprintAreKeptApart(t *testing.T) {
 		holds(1, nil, order[1])
 		x.remove(order[1].ID)
 		holds(0, nil, nil)
+	}
+}
+
+func TestAnIndexAgreesWithAMap(t *testing.T) {
+	for _, ids := range []int{5, 12, 100, 3000} { // small ones often wrap round
+		var x index[*Record]
+		model, first := map[domain.PaymentID]*Record{}, rand.Uint64()
+		for range 100_000 {
+			id := domain.PaymentID{Anchor: domain.AccountID(first + uint64(rand.N(ids)))}
+			if x.get(id) != model[id] || x.len() != len(model) {
+				t.Fatalf("of %d ids, %s is %p and not %p, or %d is not %d", ids, id, x.get(id), model[id], x.len(), len(model))
+			}
+			if model[id] == nil && rand.N(4) > 0 {
+				model[id] = &Record{ID: id}
+				x.add(model[id])
+			} else if rand.N(3) == 0 {
+				delete(model, id)
+				x.remove(id)
+			}
+		}
 	}
 }

@@ -1,10 +1,5 @@
 package commit
 
-import (
-	"iter"
-	"slices"
-)
-
 // A payment that has lain open for seconds is in none of the processor's caches,
 // and its pieces are scattered. Taken one at a time, it stalls for longer than its
 // work takes. So a long run of them is read first, and the misses overlap.
@@ -14,25 +9,18 @@ const (
 	worthWarming = 32
 )
 
-// Warmed visits a list in order. If it is long, warm sees each piece of it first.
-func Warmed[T any](list []T, warm func([]T)) iter.Seq[T] {
-	return func(yield func(T) bool) {
-		for piece := range slices.Chunk(list, warmAtOnce) {
-			if len(list) >= worthWarming {
-				warm(piece)
-			}
-			for _, item := range piece {
-				if !yield(item) {
-					return
-				}
-			}
-		}
+// toWarm returns the piece of a list that is to be warmed before item i is taken, if any.
+func toWarm[T any](list []T, i int) []T {
+	if i%warmAtOnce != 0 || len(list)-i < worthWarming {
+		return nil
 	}
+	return list[i:min(i+warmAtOnce, len(list))]
 }
 
 // forEach visits payments that were gathered in c.batch.
 func (c *Coordinator) forEach(batch []*Payment, visit func(*Payment)) {
-	for p := range Warmed(batch, c.warm) {
+	for i, p := range batch {
+		c.warm(toWarm(batch, i))
 		visit(p)
 	}
 	clear(batch)
@@ -60,8 +48,11 @@ func (c *Coordinator) warm(payments []*Payment) {
 	}
 }
 
-// Warm reads the parts that some messages will finish.
-func (s *Participant) Warm(messages []Message) {
+// Warm is called before message i is delivered. It reads the parts that those ahead will finish.
+func (s *Participant) Warm(messages []Message, i int) {
+	if messages = toWarm(messages, i); messages == nil {
+		return
+	}
 	found := make([]*part, 0, warmAtOnce)
 	for _, m := range messages {
 		if decision, ok := m.(*Decision); ok {

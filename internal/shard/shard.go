@@ -142,7 +142,8 @@ func (s *Shard) Apply(e *Entry) []Result {
 		}
 	}
 	s.warm(e.Calls)
-	for _, m := range s.arrived {
+	for i, m := range s.arrived {
+		s.Participant.Warm(s.arrived, i)
 		s.deliver(m)
 		s.drainLocal()
 	}
@@ -189,11 +190,9 @@ func (s *Shard) deliver(m commit.Message) {
 }
 
 func (s *Shard) drainLocal() {
-	for done := 0; done < len(s.local); { // delivering may add more
-		for m := range commit.Warmed(s.local[done:], s.Participant.Warm) {
-			s.deliver(m)
-			done++
-		}
+	for i := 0; i < len(s.local); i++ { // delivering may add more
+		s.Participant.Warm(s.local, i)
+		s.deliver(s.local[i])
 	}
 	s.local = reset(s.local)
 }
