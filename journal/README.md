@@ -34,7 +34,7 @@ One file for each: the problem, what was tried with its numbers, what was chosen
 | [Handoffs](handoffs.md) | Releases skip the pace while a queue moves | |
 | [Overload](overload.md) | A window for each shard at each door, and clients that hold back | A fixed limit |
 | [A shard that is down](outages.md) | Retry hints that grow; clients that stay with their server | Holding back as for overload |
-| [300,000 deadlines at once](pile-up.md) | Slices, and a thread beside Pebble's | |
+| [300,000 deadlines at once](pile-up.md) | Slices that skip the pace, with their cache misses overlapped | Longer slices; a side table for timers |
 
 **Evidence and tools**
 

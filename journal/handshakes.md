@@ -71,7 +71,7 @@ I had blamed the load for `blackout`, and twice mended the load. With the drill 
 2. **Clients came back all together, and impatient.** Each tried a shut door nearly three times a second, which alone took 18 cores, and then gave its handshake 1 s. Now one with nothing to send pauses for up to 2 s, and the time allowed grows
    to 3 s while doors refuse (`throttle.Search`, which the Go client and the load share; the Node client's limit already grew). The price is that an idle voter is back up to 2 s later, and that a frozen server can then hold a client for 3 s.
    I first let the limit grow to 16 s, and a review showed what a frozen server would make of that. Even at 3 s, the last of 200 clients came back in 6 to 7 s past a frozen server, where it had taken 2.
-   Trying a second door while the first is still silent would avoid that, and is not built.
+   Up to 2 s of that was a further pause after the timeout, which is gone (`57e724d`). Trying a second door while the first is still silent would avoid the rest, but doubles the attempts in a stampede, and is not built.
 3. **The further elections were not the handshakes' doing.** A new leader applied half a megabyte of its log in one go, and a few bytes can open 65,536 accounts. It was silent for up to a second, and lost its followers. Smaller batches, by bytes and then
    by entries, changed nothing. Now a log is applied in stints of 25 ms (`replica/applying.go`).
 
@@ -89,3 +89,4 @@ One run each, cut short, on a slow machine. Seconds count from just after the re
 
 Neither end's fix is enough alone. The whole drill went from 25,103 failed payments, 149,917 late answers, 7 elections and no recovery within 30 s, to 50, 12,255, 4 and 8 s. [promises.md](../docs/promises.md) has the final code's runs.
 **It still misses.** The machine is full for those four seconds and the load runs 0.8 s late, so late answers cannot be told from late reading. Session tickets would make a returning terminal cheaper, but need a key that all servers share. They are not tried.
+In a later profile handshakes were half of the servers' time, and the signatures and certificates that a ticket saves were half of that. The machine would still be full.

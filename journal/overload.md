@@ -193,9 +193,19 @@ Two copies of the same storm, side by side on one machine, differed by up to a t
 the kill in one run of two, where the older rules had 1 to 8 s in four, and 300 ms had 6 and 8 s. That is thin evidence, but a machine that is short of processors is slow however little it is sent, and being a little too full is the
 likelier trouble, so 300 ms stays. Gathering for 200 ms went too: with it, and other variants mixed in, six runs of eight had 14 to 20 s. Giving polls half a window did not reduce them. Ranking a wait for an outcome above new work let one member crowd out the others.
 
-**The drill's ratio did not clearly move.** Before most of this it gave 0.90, 0.62, 0.66, 0.85 and 0.65, and after it 0.81 and 0.68. On the final code it gave 0.72, 0.59 and 0.90. The changes also cost memory: in `pile-up` an open payment went from 903 bytes to 1,003. I did not trace that; larger checkpoints and the kept records are the suspects.
+**The drill's ratio did not clearly move.** Before most of this it gave 0.90, 0.62, 0.66, 0.85 and 0.65, and after it 0.81 and 0.68. On the final code it gave 0.72, 0.59 and 0.90. The changes also cost memory: in `pile-up` an open payment went from 903 bytes to 1,003. That was the larger checkpoints, and [is mended](pile-up.md#the-second-round).
 Side by side with a plain load just over capacity, with no polls, attack or reconnection, the storm committed 0.96 and 0.80 as much. So much of the gap is not the storm's: the best is two seconds of an empty store, and
 in one run a steady overload half a minute later held only 0.7 of it. Of what is the storm's own, the reconnection costs about a second of the twenty.
+
+## Where the last fifth goes
+
+At `ee41276` I profiled the best rate and the storm in one run. Applying entries was 24% of a leader at the best rate, and 23% in the storm. Both leaders were full, and followers about 85% so. No one thing is left to remove:
+
+- Compaction took 5% of a server in the storm, and nothing at the best rate, whose store is younger. Putting it off until the overload ends would move it into the recovery, which has less to spare. Not built.
+- Keeping every terminal off the leaders only made the followers full: about 22,500 a second against 22,900, one run each.
+- Commits come in lumps. In one storm the mean was 0.77 of that storm's own best two seconds. So a cluster that lost nothing at all to a storm could still miss 0.8.
+
+A longer measure of the best would be fairer, but it is also easier, so the drill is as it was.
 
 ## What is left
 

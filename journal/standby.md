@@ -86,9 +86,14 @@ One shard on three VMs, with a full-size share of terminals and payments. Every 
 
 A keepalive goes only after that long without traffic, and most terminals at the peak have some. The servers' processor time did not rise in these runs. It was not run again at full size.
 
+## What I missed: the minute without one
+
+After a loss, the next standby comes 10 to 60 s later. The independent check froze a server in that gap, and its idle voters were deaf for up to 51 s. Getting standbys sooner would bring back the storm of handshakes.
+So a listener that waits for one pings every 4 s, unless it has heard something lately (`57e724d`). The ping mostly takes the place of the keepalive that was due at 5 s. The table above rejects pings twice a second, from all, for ever.
+
 ## What is left
 
-- For a minute or two after a loss, many terminals have no standby, or a dead one. A second loss then is noticed as slowly as
-  before, or in 13 s while the standby still seems alive. That is probably why a site lost 32 s after a server had a p99.9 of 2.9 s, and a site lost alone 1.1 s.
+- For a minute or two after a loss, many terminals have no standby, or a dead one. A second loss then is noticed in up to
+  7 s, or in 13 s while the standby still seems alive. That is probably why a site lost 32 s after a server had a p99.9 of 2.9 s, and a site lost alone 1.1 s.
 - A fault on a terminal's own path, which servers cannot see, takes an idle terminal 13 s to notice. It took 8.
 - Terminals do not move back to a site that has recovered.
