@@ -38,6 +38,7 @@ type Config struct {
 	// First is the server to try first. By default it is a random one of Servers.
 	First string
 	// OnlyThese keeps the client to Servers, as behind a proxy or within one site.
+	// If none of them is in another site, it is as with NoStandby.
 	OnlyThese bool
 	// Pace is the least time between two batches. A busy gateway that sets a
 	// millisecond or so costs its server less. By default nothing is held back.

@@ -15,8 +15,8 @@ const (
 	// and standbyUntil after a loss, which may have hit a third of all terminals at once.
 	firstStandby              = time.Second
 	standbyFrom, standbyUntil = 10 * time.Second, time.Minute
-	// Meanwhile the Conn in use is asked this often to show that it is alive.
-	vigilEvery = 4 * time.Second
+	// Meanwhile the Conn in use is pinged once it has been quiet for nudgeAfter.
+	nudgeAfter, nudgePatience = 4 * time.Second, 2 * time.Second
 	// While there is a standby, keepalives are this many times further apart. Those of the Conn
 	// in use must still come within a vote's usual timeout: if every server loses power, no standby speaks.
 	calmConn, calmStandby = 2, 12
@@ -49,7 +49,7 @@ func (c *Client) planStandby(first bool) {
 	}()
 	if !c.standby.vigil {
 		c.standby.vigil = true
-		time.AfterFunc(vigilEvery, c.keepVigil)
+		time.AfterFunc(rand.N(nudgeAfter), c.keepVigil) // or all who lost a server together would ping together
 	}
 }
 
@@ -61,20 +61,32 @@ func (c *Client) keepVigil() {
 	if c.standby.vigil = c.standby.planned && c.ctx.Err() == nil; !c.standby.vigil {
 		return
 	}
+	next := nudgeAfter
 	if c.conn != nil {
-		c.conn.challenge()
+		next = c.conn.challenge()
 	}
-	time.AfterFunc(vigilEvery, c.keepVigil)
+	time.AfterFunc(next, c.keepVigil)
 }
 
-// challenge makes the server owe a word, unless it has spoken lately.
-func (c *Conn) challenge() {
+// challenge pings a quiet server, and returns when to look again. Only if that
+// is ignored does the server owe a word: after an outage it may well be slow.
+func (c *Conn) challenge() (next time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if now := time.Now(); c.err == nil && !c.owes() && now.Sub(c.watch.quiet) > vigilEvery/2 {
+	w, now := &c.watch, time.Now()
+	switch quiet := now.Sub(w.quiet); {
+	case c.err != nil || c.owes():
+	case quiet < nudgeAfter:
+		return nudgeAfter - quiet
+	case !w.nudged:
+		w.nudged = true
+		c.post(nil, false)
+		return nudgePatience
+	default:
 		c.startWatch(now)
-		c.watch.unproven = true
+		w.unproven = true
 	}
+	return nudgeAfter
 }
 
 func (c *Client) connectStandby() {

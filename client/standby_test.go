@@ -96,6 +96,20 @@ func TestAnIdleClientThatWaitsForAStandbyLeavesAFrozenServer(t *testing.T) {
 	})
 }
 
+func TestAnIdleClientThatWaitsForAStandbyBearsASlowServer(t *testing.T) {
+	withFake(t, func(f *fake) {
+		c, main, standby := f.dialWithStandby()
+		main.send(&pb.ServerBatch{})
+		standby.crash()
+		f.with(func() { f.frozen[main.server] = true })
+		time.Sleep(6 * time.Second) // which is 2 s after its ping
+		main.send(&pb.ServerBatch{})
+		time.Sleep(2 * time.Second)
+		f.streamCount(2)
+		f.equal(c.Server(), main.server)
+	})
+}
+
 func TestAStandbyThatMustLeaveIsReplaced(t *testing.T) {
 	withFake(t, func(f *fake) {
 		c, _, standby := f.dialWithStandby()

@@ -22,9 +22,12 @@ type watch struct {
 	pinged  time.Time // zero unless a ping is unanswered
 	// unproven means that the Conn was a standby or was challenged, and has said nothing since.
 	unproven bool
+	nudged   bool // by challenge, since it last spoke
 }
 
-func (w *watch) heard(now time.Time) { w.quiet, w.pinged, w.unproven = now, time.Time{}, false }
+func (w *watch) heard(now time.Time) {
+	w.quiet, w.pinged, w.unproven, w.nudged = now, time.Time{}, false, false
+}
 
 // owes reports whether the server must say something soon. The caller holds c.mu.
 func (c *Conn) owes() bool { return c.err == nil && (len(c.open) > 0 || c.watch.unproven) }

@@ -43,8 +43,6 @@ func (s *Search) Failed(timedOut, idle bool) (pause time.Duration) {
 	if timedOut { // perhaps the server is frozen, or perhaps every server is busy with handshakes
 		longer = max(longer, s.Limit*3/2)
 	}
-	if s.Limit = max(s.Limit, min(longer, MaxConnectTime)); timedOut {
-		return 0 // it has waited enough
-	}
+	s.Limit = max(s.Limit, min(longer, MaxConnectTime))
 	return pause
 }

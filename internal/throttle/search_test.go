@@ -27,13 +27,3 @@ func TestAfterAnOutageClientsExpectAQueueAndTheIdleGoLast(t *testing.T) {
 		}
 	}
 }
-
-func TestAFrozenServerIsNotFollowedByAPause(t *testing.T) {
-	s := Search{Limit: time.Second}
-	for range 20 {
-		s.Failed(false, true)
-	}
-	if pause := s.Failed(true, true); pause != 0 {
-		t.Fatal("a pause of", pause)
-	}
-}

@@ -49,6 +49,7 @@ type session struct {
 	gathering bool          // but not for a while
 
 	unproven bool          // it was a standby or was challenged, and has said nothing since
+	nudged   bool          // by the vigil, since it last spoke
 	watched  bool          // the agenda will check on the server
 	heard    time.Duration // or when an answer came to be owed, if later
 	pinged   time.Duration // zero unless a ping is unanswered
@@ -154,7 +155,7 @@ func (s *session) receive(batch []byte) {
 	} else if find(batch, serverLeave).number != 0 {
 		s.retire()
 	}
-	s.heard, s.pinged, s.unproven = config.Agenda.now(), 0, false
+	s.heard, s.pinged, s.unproven, s.nudged = config.Agenda.now(), 0, false, false
 	l.mu.Unlock()
 	for field, v := range fields(batch) {
 		switch field {

@@ -17,8 +17,8 @@ import (
 const (
 	// A standby is replaced after a random time between these.
 	standbyFrom, standbyUntil = 10 * time.Second, time.Minute
-	// Meanwhile the session is asked this often to show that it is alive.
-	vigilEvery = 4 * time.Second
+	// Meanwhile the session is pinged once it has been quiet for nudgeAfter.
+	nudgeAfter, nudgePatience = 4 * time.Second, 2 * time.Second
 	// While there is a standby, keepalives are this many times further apart.
 	calmSession, calmStandby = 2, 12
 )
@@ -42,7 +42,7 @@ func (l *Line) planStandby(first bool) {
 	}
 	if !b.vigil {
 		b.vigil = true
-		l.config.Agenda.After(vigilEvery, l.keepVigil)
+		l.config.Agenda.After(rand.N(nudgeAfter), l.keepVigil)
 	}
 	if b.planned = true; !first {
 		l.config.Agenda.After(standbyFrom+rand.N(standbyUntil-standbyFrom), func() { go l.connectStandby() })
@@ -62,11 +62,19 @@ func (l *Line) keepVigil() {
 	if l.standby.vigil = l.standby.planned && !l.closed; !l.standby.vigil {
 		return
 	}
-	if s, now := l.session, l.config.Agenda.now(); s != nil && !s.owes() && now-s.heard > vigilEvery/2 {
+	next := nudgeAfter
+	switch s, now := l.session, l.config.Agenda.now(); {
+	case s == nil || s.owes():
+	case now-s.heard < nudgeAfter:
+		next = s.heard + nudgeAfter - now
+	case !s.nudged:
+		s.nudged, next = true, nudgePatience
+		s.stream.send(nil)
+	default:
 		s.watch(now)
 		s.unproven = true
 	}
-	l.config.Agenda.After(vigilEvery, l.keepVigil)
+	l.config.Agenda.After(next, l.keepVigil)
 }
 
 // AwaitStandby returns once a line from Dial has tried to get its standby, if it wants one.
