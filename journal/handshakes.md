@@ -71,7 +71,7 @@ I had blamed the load for `blackout`, and twice mended the load. With the drill 
 2. **Clients came back all together, and impatient.** Each tried a shut door nearly three times a second, which alone took 18 cores, and then gave its handshake 1 s. Now one with nothing to send pauses for up to 2 s, and the time allowed grows
    to 3 s while doors refuse (`throttle.Search`, which the Go client and the load share; the Node client's limit already grew). The price is that an idle voter is back up to 2 s later, and that a frozen server can then hold a client for 3 s.
    I first let the limit grow to 16 s, and a review showed what a frozen server would make of that. Even at 3 s, the last of 200 clients came back in 6 to 7 s past a frozen server, where it had taken 2.
-   Up to 2 s of that was a further pause after the timeout, which is gone (`57e724d`). Trying a second door while the first is still silent would avoid the rest, but doubles the attempts in a stampede, and is not built.
+   Dropping the pause after a timeout (`57e724d`) left the worst at 6.8 s, so `147a88a` put it back. Trying a second door while the first is still silent would avoid the rest, but doubles the attempts in a stampede, and is not built.
 3. **The further elections were not the handshakes' doing.** A new leader applied half a megabyte of its log in one go, and a few bytes can open 65,536 accounts. It was silent for up to a second, and lost its followers. Smaller batches, by bytes and then
    by entries, changed nothing. Now a log is applied in stints of 25 ms (`replica/applying.go`).
 

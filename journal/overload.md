@@ -199,12 +199,13 @@ in one run a steady overload half a minute later held only 0.7 of it. Of what is
 
 ## Where the last fifth goes
 
-At `ee41276` I profiled the best rate and the storm in one run. Applying entries was 24% of a leader at the best rate, and 23% in the storm. Both leaders were full, and followers about 85% so. No one thing is left to remove:
+At `ee41276` I profiled the best rate and the storm, in one run that was cut short. Applying entries was 24% of a leader at the best rate, and 23% in the storm. Both leaders were full, and followers about 85% so. No one thing is left to remove:
 
 - Compaction took 5% of a server in the storm, and nothing at the best rate, whose store is younger. Putting it off until the overload ends would move it into the recovery, which has less to spare. Not built.
 - Keeping every terminal off the leaders only made the followers full: about 22,500 a second against 22,900, one run each.
 - Commits come in lumps. In one storm the mean was 0.77 of that storm's own best two seconds. So a cluster that lost nothing at all to a storm could still miss 0.8.
 
+One whole run of the drill gave 0.96, and five at `ae58768` gave 0.97, 0.76, 0.64, 0.72 and 0.52, while the best rate ranged from 22,000 to 38,000.
 A longer measure of the best would be fairer, but it is also easier, so the drill is as it was.
 
 ## What is left

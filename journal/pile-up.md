@@ -1,7 +1,7 @@
 # 300,000 deadlines at once
 
 **Problem.** Termination promises a decision within 5 s of a deadline, and the `pile-up` drill has 300,000 fall due on one coordinator in the same second. It was met on a quiet
-machine and missed on slower ones, until [the second round](#the-second-round). `docs/results/drills.jsonl` has every run.
+machine and missed on slower ones. After [the second round](#the-second-round) it is met there in about half the runs. `docs/results/drills.jsonl` has every run.
 
 | Version, 48 servers on one machine | Worst overrun | Other payments' p99 meanwhile |
 |---|---|---|
@@ -36,7 +36,9 @@ and lifting either alone showed nothing. That is why both of the guesses above h
 The extra bytes were the checkpoint, of which there are two copies while it is written. No way of keeping its buffer helped, since the drill measures in the middle of one. The two maps from ids, at 80 bytes a payment each, were the better target.
 The first index used a Go map, and the first warming used iterators, which added 3 allocations to every payment's 20. At `ae58768` `BenchmarkPayment` is as it was (medians of seven in turn: 10.5 and 10.5 µs), and `BenchmarkExpiry` is 6.3 µs for 9.9.
 
-**The price.** While a pile expires, other payments' p99 is about 0.3 s, where it was 0.15 to 0.25.
+**It is not enough.** The independent check of `ae58768` took 5.8 and 5.2 s. Half an hour later one pair in turn took 6.1 s before these changes and 4.0 s after. So the gain is probably real, and the machine's speed wanders by as much.
+
+**The price.** While a pile expires, other payments' p99 is 0.26 to 0.34 s, where it was 0.15 to 0.28.
 
 **For more margin.** Stop doing anything for each payment before the shards hear. One message on each link, "abort all of mine that were due by time T", is enough: the link's order puts every commit before it, and a
 coordinator already treats an overdue payment as aborted when it is touched. Participants would need each part's deadline. The rows could then be written at leisure. It changes the protocol, so the model comes first.

@@ -89,7 +89,19 @@ A keepalive goes only after that long without traffic, and most terminals at the
 ## What I missed: the minute without one
 
 After a loss, the next standby comes 10 to 60 s later. The independent check froze a server in that gap, and its idle voters were deaf for up to 51 s. Getting standbys sooner would bring back the storm of handshakes.
-So a listener that waits for one pings every 4 s, unless it has heard something lately (`57e724d`). The ping mostly takes the place of the keepalive that was due at 5 s. The table above rejects pings twice a second, from all, for ever.
+So a listener that waits for one pings after 4 s of quiet. The ping mostly takes the place of the keepalive that was due at 5 s. With a server frozen in that gap, 63 aborted payments became none.
+
+**My first version made `blackout` worse** (`57e724d`). Its timers all ran from the moment of the loss, so the pings came together in the middle of the recovery, and a server that took a second to answer was left.
+The same commit dropped a pause between attempts to connect. One run had looked fine to me; the independent check's did not, and runs in turn agreed. `147a88a` spreads the pings, allows 3 s, and puts the pause back. I did not tell the causes apart.
+
+| `blackout --full`, in turn | Failed | Recovery |
+|---|---|---|
+| `4abf5c3`, with no such pings | 11, 2, 2 | 6.75, 5.75, 6.5 s |
+| `ae58768`, the first version | 52, 10, 74 | 8.75, 7, 8.75 s |
+| Then `147a88a` | 1, 15, 77 | 6.25, 8, 8.75 s |
+| ... and `4abf5c3` again | 85, 10 | 8.75, 8 s |
+
+The last two rows cannot be told apart, but the noise is as large as the effect.
 
 ## What is left
 
