@@ -25,7 +25,7 @@ and lifting either alone showed nothing. That is why both of the guesses above h
 | Change, each on top of the last | Result |
 |---|---|
 | None (`c94ae5e`) | Overrun 5.8 s; 1,008 bytes |
-| Two overdue entries in flight; a large checkpoint's buffer is dropped after use | 5.6 s; 971 bytes. The thread was now full, and growing that buffer again took 0.6 s |
+| Two overdue entries in flight; buffers grow by doubling (`rows.Room`, not measured alone); a large checkpoint's buffer is dropped after use | 5.6 s; 971 bytes. The thread was now full, and growing that buffer again took 0.6 s |
 | Read 64 payments before working on them, so that their cache misses overlap (`commit/warm.go`) | `BenchmarkExpiry`, five times in turn: 9.0 to 13.3 µs became 5.7 to 8.7 |
 | The timers' places in a table of their own. Not kept | 6.8 to 9.1 µs became 7.0 to 9.2, though the profile had put a quarter of the time there |
 | The buffer is held by a weak pointer, so it serves a burst and then goes | A shortened drill took 4.9 s to drain |
