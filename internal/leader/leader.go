@@ -26,9 +26,9 @@ const (
 	// maxInFlight bounds the entries that are proposed and not yet applied.
 	// Beyond it, work gathers in the queues, which shed.
 	maxInFlight = 16
-	// An entry expires only a slice of what is overdue. Until that is all gone, so
-	// many entries skip the pace, and share their packets and syncs.
-	overdueInFlight = 4
+	// An entry that is full, of calls or of what is overdue, gains nothing by waiting.
+	// So many of those skip the pace, and share their packets and syncs.
+	fullInFlight = 4
 	// maxCalls bounds the calls in one entry, and so how long it takes to apply.
 	maxCalls = 1024
 )
@@ -164,7 +164,7 @@ func (l *Leader) Due() time.Duration {
 		return tickEvery
 	case l.handover && len(l.inFlight) <= 1:
 		return 0
-	case timing && due <= l.shard.Now.Lease && len(l.inFlight) < overdueInFlight:
+	case len(l.inFlight) < fullInFlight && (l.queues.len() >= maxCalls || timing && due <= l.shard.Now.Lease):
 		return 0
 	case l.urgent || l.queues.len() > 0:
 		wanted = 0

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
@@ -25,7 +26,7 @@ func TestAJumpOfTheWallClockIsNoOverrunAndHidesNone(t *testing.T) {
 	}
 }
 
-func TestOnlyABacklogOfOverduePaymentsSkipsThePace(t *testing.T) {
+func TestABacklogOfOverduePaymentsSkipsThePace(t *testing.T) {
 	r := newRig()
 	const pile = 10_000
 	for key := range uint64(pile) {
@@ -37,5 +38,20 @@ func TestOnlyABacklogOfOverduePaymentsSkipsThePace(t *testing.T) {
 	r.pass(time.Minute) // and no more time passes
 	if entries := r.Tally.Entries - before; r.Tally.Aborted != pile || entries != 10 {
 		t.Errorf("%d of %d were aborted, in %d entries", r.Tally.Aborted, pile, entries)
+	}
+}
+
+func TestOnlyFullEntriesOfCallsSkipThePace(t *testing.T) {
+	r := newRig()
+	r.pace.least = time.Millisecond
+	const full = 2 * paceBurst
+	for key := range uint64(full*maxCalls + 1) {
+		r.ask(call.Call{Caller: domain.Terminal(domain.MemberID(1+key%50), 1), Request: &call.GetAccount{OnAccount: call.OnAccount{Account: 1}}}, time.Second)
+		if key%maxCalls == maxCalls-1 {
+			r.pass(0)
+		}
+	}
+	if r.pass(0); r.Tally.Entries != full || r.queues.len() != 1 {
+		t.Errorf("with the clock stopped there were %d entries and %d calls left, want %d and 1", r.Tally.Entries, r.queues.len(), full)
 	}
 }
