@@ -73,7 +73,7 @@ func (o *outbox) unlockAndSend() {
 
 // gather reports whether the next batch should wait for company, and if so books the pacer.
 func (o *outbox) gather() bool {
-	d, shed := o.session.door, o.last < o.shedUntil
+	d, shed := o.session.door, o.shed()
 	if o.urgent || o.expected < busyFrom && !shed || max(o.unsent, len(o.invitations), len(o.outcomes)) >= maxSent {
 		return false
 	}
@@ -97,6 +97,11 @@ func (o *outbox) noteShed(now, retryAfter time.Duration) {
 	if o.session.conn.caller().gateway {
 		o.shedPace = min(o.shedPace, maxGatewayShedPace)
 	}
+}
+
+// shed reports whether the session was shed lately, and the overload has not ended since.
+func (o *outbox) shed() bool {
+	return o.last < o.shedUntil && time.Duration(o.session.door.shedder.relievedAt.Load()) <= o.shedUntil-shedFor
 }
 
 // keepBooking reports whether the pacer, having come, is to write.
@@ -127,7 +132,7 @@ func (o *outbox) respond(r response) {
 	o.responses = append(o.responses, r)
 	if p, ok := r.answer.(*domain.Problem); ok && p.Reason == domain.Unavailable {
 		o.urgent = true // it may have used nearly all the time in which an answer is promised
-	} else if o.last < o.shedUntil && givesLease(r.answer) {
+	} else if o.shed() && givesLease(r.answer) {
 		o.urgent = true // the lease is running out, and others may be waiting for it
 	}
 	o.unlockAndSend()

@@ -12,8 +12,8 @@ const (
 	// A session that is owed busyFrom answers or more is written to at the door's
 	// pace. Any other has little to gather, and never waits.
 	busyFrom = 4
-	// For shedFor after it is shed, a session is written to less often still: for most of the time
-	// that it was told to stay away. Its calls wait anyway, and writes are a fifth of what a busy server does.
+	// For shedFor after it is shed, or until the queue has gone, a session is written to less often still: for most
+	// of the time that it was told to stay away. Its calls wait anyway, and writes are a fifth of what a busy server does.
 	// A gateway fills a batch sooner, and most of its calls may be to other shards.
 	shedFor            = 3 * time.Second
 	maxShedPace        = 200 * time.Millisecond

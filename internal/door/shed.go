@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
@@ -71,6 +72,8 @@ func (r rank) room(window int) int { return window + int(r-shedFirst)*window/8 }
 // one costs the others nothing.
 type shedder struct {
 	maxWindow int
+	// relievedAt is when a shard that had been shedding was last found to have no queue.
+	relievedAt atomic.Int64
 
 	mu      sync.Mutex
 	windows []window
@@ -216,7 +219,10 @@ func (s *shedder) observe(shard domain.ShardID, latest sample) {
 		w.quick++
 	}
 	if latest.answered-w.first.answered >= roundLength && w.quick+w.slow >= roundSamples {
-		w.endRound(latest, s.maxWindow)
+		wanted := latest.answered < w.wantedUntil
+		if w.endRound(latest, s.maxWindow); wanted && w.wantedUntil == 0 {
+			s.relievedAt.Store(int64(latest.answered))
+		}
 	}
 }
 
@@ -228,6 +234,17 @@ func (s *shedder) timedOut(shard domain.ShardID, late sample) {
 	if w := &s.windows[shard]; late.sent >= w.cutAt {
 		w.cutAt = late.answered
 		w.resize(min(w.size, max(w.inFlight/2, timeoutWindow)), s.maxWindow, late.answered)
+	}
+}
+
+// turnedBack says that a shard's leader had no room for what this door let in. That
+// is surer than any delay, and dear: the leader is who has least time for refusing.
+func (s *shedder) turnedBack(shard domain.ShardID, refused sample) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w := &s.windows[shard]; refused.sent >= w.cutAt {
+		w.cutAt = refused.answered
+		w.resize(w.size-w.size/8, s.maxWindow, refused.answered)
 	}
 }
 

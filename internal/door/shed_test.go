@@ -302,3 +302,51 @@ func TestAGatewayHoldsMoreThanTerminalsDoButItsMemberLeavesRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatALeaderTurnsBackNarrowsTheWindowOnceEachRoundTrip(t *testing.T) {
+	d := &Door{Config: Config{Topology: topology}, shedder: newShedder(topology.Shards())}
+	id := paymentID(alice, 1)
+	refuse := func(sent time.Duration, p *domain.Problem) int {
+		r := &request{door: d, caller: &caller{id: alice.Terminal}, call: &call.Pay{ID: id}, sample: sample{sent: sent, answered: sent + time.Millisecond}}
+		r.classify()
+		r.measure(p)
+		return d.shedder.narrowest()
+	}
+	if size := refuse(0, domain.Refuse(domain.Quota, "the member has its share of open payments")); size != restingWindow {
+		t.Errorf("one member's quota narrowed everyone's window to %d", size)
+	}
+	shed := domain.Shed(topology, topology.ShardOfAccount(id.Anchor), retrySoon)
+	first, same, later := refuse(0, shed), refuse(0, shed), refuse(time.Second, shed)
+	if first >= restingWindow || same != first || later >= first {
+		t.Errorf("the window went from %d to %d, then %d for a refusal of the same burst, then %d for a later one", restingWindow, first, same, later)
+	}
+}
+
+func TestAShedSessionsPaceEndsWithTheQueue(t *testing.T) {
+	d := &Door{shedder: newShedder(2)}
+	o := &outbox{session: &session{door: d, conn: &conn{under: &metered{caller: new(caller)}}}}
+	now := time.Second
+	answer := func(shard domain.ShardID, delay time.Duration) {
+		for until := now + 4*roundLength; now < until; now += time.Millisecond {
+			d.shedder.observe(shard, sample{sent: now - delay, answered: now})
+		}
+	}
+	overload := func() {
+		for retryAfter := time.Duration(0); retryAfter == 0; {
+			_, _, retryAfter = d.shedder.admit(holder{member: 1}, []domain.ShardID{0}, shedFirst, now)
+		}
+		o.noteShed(now, retrySoon)
+	}
+	answer(0, time.Millisecond)
+	overload()
+	answer(0, 200*time.Millisecond)
+	if answer(1, time.Millisecond); !o.shed() {
+		t.Error("the pace ended though the shard still has a queue")
+	}
+	if answer(0, time.Millisecond); o.shed() {
+		t.Error("the pace outlasted the queue")
+	}
+	if overload(); !o.shed() {
+		t.Error("a second overload brought no pace")
+	}
+}
