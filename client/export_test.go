@@ -1,8 +1,23 @@
 package client
 
+import "net"
+
 // StopTimers leaves a lease as a process finds it that has just been thawed.
 func (l *Lease) StopTimers() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.stopTimers()
+}
+
+func (c *Client) HasStandby() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.standby.conn != nil
+}
+
+// Socket returns what lies under the Conn in use.
+func (c *Client) Socket() *net.TCPConn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.conn.tcp.Load()
 }
