@@ -211,7 +211,7 @@ func (s *Store) openRows(dir string) *pebble.DB {
 	o := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
 	// Payments that settle late make each flush overlap the last, and open work leaves
 	// tombstones. Compacting as soon as Pebble would rewrites recent history many times.
-	o.L0CompactionThreshold, o.Experimental.TombstoneDenseCompactionThreshold = 24, -1
+	o.L0CompactionThreshold, o.Experimental.TombstoneDenseCompactionThreshold = 12, -1
 	o.Levels[0].BlockSize = 16 << 10
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // nearly every payment id that is looked up is new
 	// Each table gets files of its own. History only appends, so its files then
