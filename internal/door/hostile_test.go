@@ -1,9 +1,7 @@
 package door
 
 import (
-	"fmt"
 	"net"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -124,61 +122,6 @@ func TestOverloadSparesOnlyWhatTheDoorHasSeen(t *testing.T) {
 			p := s.do(step.request).GetProblem()
 			if shed := p.GetCode() == pb.Code_CODE_OVERLOADED && p.RetryAfterMs > 0; shed != step.shed || !shed && p != nil {
 				t.Errorf("{%v} got {%v}, want shed %v", step.request, p, step.shed)
-			}
-		}
-	})
-}
-
-func TestOverloadSparesOnePaymentForEachLeasedAccount(t *testing.T) {
-	overBoth(t, func(t *testing.T, r *rig) {
-		var leaderless atomic.Bool
-		r.backend.answerWith(func(c call.Call) call.Answer {
-			switch k := c.Request.(type) {
-			case *call.Acquire:
-				return &domain.Standing{Lease: &domain.Lease{Resource: k.Resource, Token: 7, ValidFor: time.Hour}}
-			case *call.Renew:
-				return &domain.Lease{Resource: k.Resource, Token: k.Token, ValidFor: time.Hour}
-			case *call.Release:
-				return &domain.Released{Ended: true}
-			}
-			if leaderless.Swap(false) {
-				return domain.Refuse(domain.Unavailable, "there is an election")
-			}
-			return commitAll(c)
-		})
-		s := r.connect(alice, true)
-		onAccount := func(call string, account uint64, fields string) *pb.Request {
-			return parse(new(pb.Request), fmt.Sprintf("%s {resource {account: %d} %s}", call, account, fields))
-		}
-		fenced := func(account, token uint64) *pb.Request {
-			request := payRequest(1)
-			request.GetPay().Terms.Fences = []*pb.Fence{{Resource: &pb.Resource{Account: account}, Token: token}}
-			return request
-		}
-		s.do(onAccount("acquire", 1, "ticket: 1"))
-		s.do(onAccount("renew", 2, "token: 7")) // granted at another door
-		s.do(onAccount("acquire", 3, "ticket: 1"))
-		r.overload()
-		leaderless.Store(true)
-
-		const served, shed = pb.Code(0), pb.Code_CODE_OVERLOADED
-		for _, step := range []struct {
-			request *pb.Request
-			want    pb.Code
-		}{
-			{fenced(1, 8), shed}, // invented
-			{fenced(1, 7), pb.Code_CODE_UNAVAILABLE},
-			{onAccount("renew", 1, "token: 7"), served},
-			{fenced(1, 7), served},
-			{fenced(1, 7), shed},
-			{onAccount("renew", 1, "token: 7"), served},
-			{fenced(1, 7), shed},
-			{fenced(2, 7), served},
-			{onAccount("release", 3, "token: 7"), served},
-			{fenced(3, 7), shed},
-		} {
-			if got := s.do(step.request).GetProblem().GetCode(); got != step.want {
-				t.Errorf("{%v} got %v, want %v", step.request, got, step.want)
 			}
 		}
 	})

@@ -35,9 +35,6 @@ const (
 	toRenew leaseUse = iota
 	toAwait
 	toRelease
-	// An account's lease is good for one payment. Shedding that would save nothing,
-	// since the holder would keep the lease and hold up the account's other debits.
-	toPay
 )
 
 func leaseKey(use leaseUse, resource domain.Resource, token domain.Token, ticket domain.Ticket) passKey {
@@ -48,16 +45,6 @@ func leaseKey(use leaseUse, resource domain.Resource, token domain.Token, ticket
 		ticket   domain.Ticket
 	}
 	return passKey(maphash.Comparable(passSeed, key{use, resource, token, ticket})) | 1
-}
-
-// payKey goes by a payment's first fence on an account.
-func payKey(pay *call.Pay) passKey {
-	for _, fence := range pay.Terms.Fences {
-		if fence.Resource.Account != 0 {
-			return leaseKey(toPay, fence.Resource, fence.Token, 0)
-		}
-	}
-	return 0
 }
 
 // passFor returns the pass that would cover a request, and whether the request
@@ -72,8 +59,6 @@ func passFor(r call.Request) (key passKey, once bool) {
 		return leaseKey(toRenew, r.Resource, r.Token, 0), false
 	case *call.Await:
 		return leaseKey(toAwait, r.Resource, 0, r.Ticket), false
-	case *call.Pay:
-		return payKey(r), false // a shard may refuse it again and again, so quotas apply
 	}
 	return 0, false
 }
@@ -83,11 +68,6 @@ func passFor(r call.Request) (key passKey, once bool) {
 type passes struct {
 	held   map[passKey]pass
 	shares shares
-}
-
-func (ps *passes) has(key passKey) bool {
-	_, ok := ps.held[key]
-	return ok
 }
 
 // use takes a pass, if it is there and free.
@@ -158,11 +138,8 @@ func (c *caller) grantVote(i *domain.Invitation, now time.Duration) {
 func (c *caller) learn(r call.Request, answer call.Answer, now time.Duration) {
 	switch a := answer.(type) {
 	case *domain.Payment:
-		if pay, ok := r.(*call.Pay); ok {
-			c.passes.drop(payKey(pay))
-			if pay.Terms.VoteLater && a.State == domain.Pending {
-				c.grantOwn(voteKey(a.ID), now+min(pay.Terms.VoteTimeout, time.Hour))
-			}
+		if pay, ok := r.(*call.Pay); ok && pay.Terms.VoteLater && a.State == domain.Pending {
+			c.grantOwn(voteKey(a.ID), now+min(pay.Terms.VoteTimeout, time.Hour))
 		}
 	case *domain.Lease:
 		if _, ok := r.(*call.Renew); ok {
@@ -178,7 +155,6 @@ func (c *caller) learn(r call.Request, answer call.Answer, now time.Duration) {
 	case *domain.Released:
 		if r, ok := r.(*call.Release); ok {
 			c.passes.drop(leaseKey(toRenew, r.Resource, r.Token, 0))
-			c.passes.drop(leaseKey(toPay, r.Resource, r.Token, 0))
 		}
 	}
 }
@@ -196,11 +172,6 @@ func (c *caller) learnStanding(resource domain.Resource, ticket domain.Ticket, s
 }
 
 func (c *caller) learnLease(l *domain.Lease, now time.Duration) {
-	renew, pay := leaseKey(toRenew, l.Resource, l.Token, 0), leaseKey(toPay, l.Resource, l.Token, 0)
-	// Renewals are never shed, so they only keep the payment's pass alive, and bring no second one.
-	if l.Resource.Account != 0 && (!c.passes.has(renew) || c.passes.has(pay)) {
-		c.grantOwn(pay, now+l.ValidFor)
-	}
-	c.grantOwn(renew, now+l.ValidFor)
+	c.grantOwn(leaseKey(toRenew, l.Resource, l.Token, 0), now+l.ValidFor)
 	c.grantOwn(leaseKey(toRelease, l.Resource, l.Token, 0), now+l.ValidFor)
 }
