@@ -242,9 +242,6 @@ func (r *request) measure(answer call.Answer) {
 		if a.Reason == domain.Unavailable {
 			d.counts.unavailable.Add(1)
 		}
-		if a.Shards > 0 && telling {
-			d.shedder.turnedBack(r.shards[0], r.sample)
-		}
 		// Only a proposal that waits for no other shard shows whose fault a timeout is. A shard's own answer is none.
 		if _, pay := r.call.(*call.Pay); pay && a.Unknown && !a.FromShard && r.delay() > time.Second && (!r.held || len(r.shards) == 1) {
 			d.shedder.timedOut(r.shards[0], r.sample)

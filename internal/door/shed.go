@@ -237,17 +237,6 @@ func (s *shedder) timedOut(shard domain.ShardID, late sample) {
 	}
 }
 
-// turnedBack says that a shard's leader had no room for what this door let in. That
-// is surer than any delay, and dear: the leader is who has least time for refusing.
-func (s *shedder) turnedBack(shard domain.ShardID, refused sample) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if w := &s.windows[shard]; refused.sent >= w.cutAt {
-		w.cutAt = refused.answered
-		w.resize(w.size-w.size/8, s.maxWindow, refused.answered)
-	}
-}
-
 func (s *shedder) narrowest() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -303,22 +303,17 @@ func TestAGatewayHoldsMoreThanTerminalsDoButItsMemberLeavesRoom(t *testing.T) {
 	}
 }
 
-func TestWhatALeaderTurnsBackNarrowsTheWindowOnceEachRoundTrip(t *testing.T) {
+// A leader refuses a member that has its share of the queue, which says nothing of the others.
+func TestWhatALeaderRefusesOneMemberNarrowsNoWindow(t *testing.T) {
 	d := &Door{Config: Config{Topology: topology}, shedder: newShedder(topology.Shards())}
 	id := paymentID(alice, 1)
-	refuse := func(sent time.Duration, p *domain.Problem) int {
-		r := &request{door: d, caller: &caller{id: alice.Terminal}, call: &call.Pay{ID: id}, sample: sample{sent: sent, answered: sent + time.Millisecond}}
+	for now := time.Duration(0); now < 10*time.Second; now += 10 * time.Millisecond {
+		r := &request{door: d, caller: &caller{id: alice.Terminal}, call: &call.Pay{ID: id}, sample: sample{sent: now, answered: now + time.Millisecond}}
 		r.classify()
-		r.measure(p)
-		return d.shedder.narrowest()
+		r.measure(domain.Shed(topology, r.shards[0], retrySoon))
 	}
-	if size := refuse(0, domain.Refuse(domain.Quota, "the member has its share of open payments")); size != restingWindow {
-		t.Errorf("one member's quota narrowed everyone's window to %d", size)
-	}
-	shed := domain.Shed(topology, topology.ShardOfAccount(id.Anchor), retrySoon)
-	first, same, later := refuse(0, shed), refuse(0, shed), refuse(time.Second, shed)
-	if first >= restingWindow || same != first || later >= first {
-		t.Errorf("the window went from %d to %d, then %d for a refusal of the same burst, then %d for a later one", restingWindow, first, same, later)
+	if size := d.shedder.narrowest(); size < restingWindow {
+		t.Errorf("everyone's window fell to %d", size)
 	}
 }
 
