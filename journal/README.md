@@ -33,6 +33,7 @@ One file for each: the problem, what was tried with its numbers, what was chosen
 | [Standbys](standby.md) | An idle second connection, whose server says when to move | Keepalives; pings; listening twice |
 | [Handoffs](handoffs.md) | Releases skip the pace while a queue moves | |
 | [Overload](overload.md) | A window for each shard at each door, and clients that hold back | A fixed limit |
+| [Who refuses, and what](who-refuses.md) | Full entries skip the pace | Doors that heed a leader's refusals; compacting later; a pass for a lease's payment |
 | [A shard that is down](outages.md) | Retry hints that grow; clients that stay with their server | Holding back as for overload |
 | [300,000 deadlines at once](pile-up.md) | Slices that skip the pace, with their cache misses overlapped | Longer slices; a side table for timers |
 

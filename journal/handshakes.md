@@ -14,7 +14,7 @@ P-256 certificates.
 
 - **Key exchange: X25519 or P-256.** The post-quantum hybrid costs 27% more, and about 1 KB each way. The price of leaving it
   out is that recorded traffic is not safe from a future quantum computer. It is one line in `identity/tls.go`.
-- I expected P-256 to beat X25519 clearly, since Go has assembly for it. The gap is within the noise, so clients prefer neither.
+- I expected P-256 to beat X25519 clearly, since Go has assembly for it. The gap is within the noise, so clients prefer neither. On a quieter machine, four times each, P-256 took 518 to 564 µs and X25519 508 to 513.
 - **Keys: ECDSA P-256.** Browsers do not accept Ed25519 certificates, so it was not measured.
 - **No session tickets.** Not measured. Every handshake would pay to issue one, and a ticket is good only at the running server
   that issued it, which is the one that a reconnecting terminal has just lost.

@@ -199,7 +199,7 @@ in one run a steady overload half a minute later held only 0.7 of it. Of what is
 
 ## Where the last fifth goes
 
-At `ee41276` I profiled the best rate and the storm, in one run that was cut short. Applying entries was 24% of a leader at the best rate, and 23% in the storm. Both leaders were full, and followers about 85% so. No one thing is left to remove:
+At `ee41276` I profiled the best rate and the storm, in one run that was cut short. Applying entries was 24% of a leader at the best rate, and 23% in the storm. Both leaders were full, and followers about 85% so. No one cost is left to remove, though [counters later showed more](who-refuses.md):
 
 - Compaction took 5% of a server in the storm, and nothing at the best rate, whose store is younger. Putting it off until the overload ends would move it into the recovery, which has less to spare. Not built.
 - Keeping every terminal off the leaders only made the followers full: about 22,500 a second against 22,900, one run each.
