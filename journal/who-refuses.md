@@ -68,4 +68,6 @@ So I gave each account's lease a pass for one payment (`a240a63`), thinking that
 - The pass outlived a release by ticket, and escaped the quota of requests in flight.
 - It outlived the leader's own refusals.
 
-**Next.** A pass should cover only the leased account's own shard, stay within the quotas, and end with any release or refusal. Judge it by `failover` on half the cores, and by the flood above.
+It did spare the payments: 10 of 217,456 first ones were shed. But `failover` on half the cores still failed 18, 5 and 12, the first beside other tests. So **shed holders are not the whole cause**.
+
+**Next.** Trace the holders that the others waited for. Any pass should cover only the leased account's own shard, stay within the quotas, and end with any release or refusal. Judge it by `failover` on half the cores, and by the flood above.
