@@ -62,7 +62,7 @@ func (c *Client) Cancel(ctx context.Context, id PaymentID) (Payment, error) {
 }
 
 // Status returns a payment's state now. NotFound is not final: a proposal may
-// still be on its way.
+// still be on its way. It is also the answer to a member that is no party.
 func (c *Client) Status(ctx context.Context, id PaymentID) (Payment, error) {
 	return c.payment(ctx, statusRequest(&pb.StatusRequest{Id: id.Proto()}))
 }

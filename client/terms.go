@@ -12,7 +12,7 @@ type Terms struct {
 	// Voters must say yes, besides the signers of debits and the holders of fences.
 	Voters []Terminal `json:"voters,omitempty"`
 	Fences []Fence    `json:"fences,omitempty"`
-	// VoteTimeout is how long voters have. The default is 10 s.
+	// VoteTimeout is how long voters have. The default is 10 s. One over the cluster's cap is refused as TooLarge.
 	VoteTimeout time.Duration `json:"vote_timeout_ns,omitzero"`
 	Memo        string        `json:"memo,omitempty"`
 	// VoteLater holds back the proposer's own yes: see Propose.

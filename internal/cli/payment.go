@@ -139,7 +139,7 @@ func reason(p client.Payment) string {
 	case client.InsufficientFunds:
 		return account + " has too little available: fund it, or pay less"
 	case client.NotPermitted:
-		return "the signer may not use " + account + ": name a terminal of its owner or a delegate as signer"
+		return "the signer may not use " + account + ", or it does not exist: check its number, and name a terminal of its owner or a delegate as signer"
 	case client.Declined:
 		return voter + " voted no"
 	case client.TimedOut:

@@ -47,6 +47,7 @@ func TestBrokenFilesSayWhatToDo(t *testing.T) {
 	for _, test := range [][3]string{
 		{twoShards, "", "restore the one"},
 		{"max_lease", "max_leese", "field max_leese not found"},
+		{"max_lease: 30s", "max_vote_timeout: 9s", "max_vote_timeout is 9s: give at least 10s"},
 		{"30s", "0s", "limits.shard.max_lease is 0s: make it positive"},
 		{"id: 2", "id: 3", "in order"},
 		{"shard: 1", "shard: 0", "shard 0 has 2 servers"},

@@ -87,6 +87,17 @@ func (c *Coordinator) Find(id domain.PaymentID) *Payment {
 	return nil
 }
 
+// FindFor returns a payment that the caller may see. A stranger gets the same answer
+// whether or not it exists, since ids can be guessed: a shop may make them from its order numbers.
+func (c *Coordinator) FindFor(caller domain.TerminalID, id domain.PaymentID) (*Payment, *domain.Problem) {
+	p := c.Find(id)
+	if p == nil || !p.readable(caller) {
+		return nil, domain.Refuse(domain.NotFound,
+			"payment %s has not arrived, or you are no party to it: ask its proposer, who can cancel it to be sure", id)
+	}
+	return p, nil
+}
+
 // Propose starts a payment, or finds the one that has this id and these terms.
 // certain has a bit for each leg that is a credit to an account known to exist in its currency.
 func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms, certain uint16) (*Payment, *domain.Problem) {
@@ -104,7 +115,7 @@ func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms, certain u
 	if !terms.VoteLater {
 		p.Yes = p.bit(id.Proposer)
 	}
-	timeout := min(terms.VoteTimeout, c.Limits.MaxVoteTimeout)
+	timeout := terms.VoteTimeout
 	c.arrivals++
 	p.State, p.Timer = domain.Pending, timers.Timer{Due: c.clock.Add(timeout), Arrival: c.arrivals}
 	p.Proposed, p.Deadline = c.Now.Wall, c.Now.Wall+domain.WallTime(timeout)
@@ -115,6 +126,10 @@ func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms, certain u
 }
 
 func (c *Coordinator) admit(p *Payment) *domain.Problem {
+	if p.Terms.VoteTimeout > c.Limits.MaxVoteTimeout {
+		return domain.Refuse(domain.TooLarge, "a vote timeout of %s: give at most %s, which is this cluster's max_vote_timeout",
+			p.Terms.VoteTimeout, c.Limits.MaxVoteTimeout)
+	}
 	member := p.ID.Proposer.Member()
 	if !c.byMember.Admits(member, c.Limits.OpenPayments) {
 		return domain.Refuse(domain.Quota, "member %d has its share of shard %d's open payments: finish or cancel some", member, c.Self).After(retryAfter)
@@ -137,8 +152,9 @@ func (c *Coordinator) admit(p *Payment) *domain.Problem {
 // only if it is the voter's first yes or first no and either comes in time or
 // contradicts the other.
 func (c *Coordinator) Weigh(voter domain.TerminalID, id domain.PaymentID, digest domain.Digest, yes bool) (p *Payment, news bool, _ *domain.Problem) {
-	if p = c.Find(id); p == nil {
-		return nil, false, NotFound(id)
+	p, problem := c.FindFor(voter, id)
+	if problem != nil {
+		return nil, false, problem
 	}
 	bit := p.bit(voter)
 	same, opposite := p.Yes, p.No
@@ -152,11 +168,6 @@ func (c *Coordinator) Weigh(voter domain.TerminalID, id domain.PaymentID, digest
 		return nil, false, domain.Refuse(domain.WrongDigest, "the vote is for other terms than payment %s has: use the digest in the invitation", id)
 	}
 	return p, same&bit == 0 && (!p.Final() || opposite&bit != 0), nil
-}
-
-// NotFound is the answer about an id that the coordinator has not logged.
-func NotFound(id domain.PaymentID) *domain.Problem {
-	return domain.Refuse(domain.NotFound, "payment %s is not known, but may yet arrive: its proposer can cancel it to be sure", id)
 }
 
 // Vote counts a vote.

@@ -13,7 +13,7 @@ import (
 
 // Leases is what a participant needs from its shard's leases.
 type Leases interface {
-	Check(domain.Fence) (*domain.Lease, *domain.Problem)
+	Verify(domain.Fence) *domain.Problem
 	Leased(domain.AccountID) bool
 	Unpinned(domain.Token)
 }
@@ -121,7 +121,7 @@ func (s *Participant) Prepare(m *Prepare) {
 	s.journal.Touch(p)
 
 	for i, fence := range p.Fences {
-		if _, problem := s.Leases.Check(fence); problem != nil {
+		if problem := s.Leases.Verify(fence); problem != nil {
 			s.object(p.ID, problem.Reason, fence.Resource.Account)
 			return
 		}

@@ -166,8 +166,8 @@ func (p *Payment) prepare(part items) *Prepare {
 // Parties returns everyone who must say yes, the proposer first.
 func (p *Payment) Parties() []domain.TerminalID { return p.parties }
 
-// Readable reports whether a caller may see the payment.
-func (p *Payment) Readable(caller domain.TerminalID) bool {
+// readable reports whether a caller may see the payment.
+func (p *Payment) readable(caller domain.TerminalID) bool {
 	return caller.Operator() ||
 		slices.ContainsFunc(p.parties, func(party domain.TerminalID) bool { return party.Member() == caller.Member() })
 }

@@ -103,13 +103,7 @@ func (p *Problem) Code(c *codec.Coder) {
 	codec.Int(c, &p.Shards)
 }
 
-// AccountProblem puts into words a member's lack of access to an account. It is nil for OK.
-func AccountProblem(code Code, account AccountID, member MemberID) *Problem {
-	switch code {
-	case OK:
-		return nil
-	case UnknownAccount:
-		return Refuse(code, "there is no account %d: check the number, or have an operator open it", account)
-	}
-	return Refuse(code, "account %d is not member %d's: ask its owner to add you as a delegate", account, member)
+// NotYourAccount is the answer to a member that may not use an account, whether or not it exists.
+func NotYourAccount(account AccountID, member MemberID) *Problem {
+	return Refuse(NotPermitted, "account %d is not member %d's, or does not exist: check the number, or ask its owner to add you as a delegate", account, member)
 }

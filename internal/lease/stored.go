@@ -56,10 +56,10 @@ func (t *Table) Permit(r domain.Resource, caller domain.TerminalID) *domain.Prob
 
 func (t *Table) permit(p *pool, caller domain.TerminalID) *domain.Problem {
 	r, member := p.resource, caller.Member()
-	if r.Account != 0 {
-		return domain.AccountProblem(t.accounts.Access(r.Account, member), r.Account, member)
+	if r.Account != 0 && !t.accounts.Permits(r.Account, member) {
+		return domain.NotYourAccount(r.Account, member)
 	}
-	if r.Owner != member && !slices.Contains(p.sharedWith, member) {
+	if r.Account == 0 && r.Owner != member && !slices.Contains(p.sharedWith, member) {
 		return domain.Refuse(domain.NotPermitted, "%s is not shared with member %d: ask member %d to share it", r, member, r.Owner)
 	}
 	return nil

@@ -27,7 +27,7 @@ type Payments interface {
 
 // Accounts says who may lease an account.
 type Accounts interface {
-	Access(domain.AccountID, domain.MemberID) domain.Code
+	Permits(domain.AccountID, domain.MemberID) bool
 }
 
 // A Key names one acquisition.

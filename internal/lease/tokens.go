@@ -6,23 +6,44 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 )
 
-// current returns the lease that a fence names, if it is current, unexpired and
+// find returns the lease that a fence names, if it is current, unexpired and
 // the fence's holder's. "No higher token seen" would not do: it admits a stale
 // write that beats the successor's, and lets a liar lock everyone out.
-func (t *Table) current(f domain.Fence) (*claim, *domain.Problem) {
+func (t *Table) find(f domain.Fence) (*claim, *domain.Problem) {
 	c := t.leases[f.Token]
 	switch {
 	case c == nil || c.pool.resource != f.Resource || c.draining || c.Due <= t.now.Lease:
-		return nil, domain.Refuse(domain.StaleToken, "token %d is not a current lease on %s: acquire a new one, and read again before writing", f.Token, f.Resource)
+		return nil, stale(f)
 	case f.Holder != 0 && f.Holder != c.terminal:
 		return nil, domain.Refuse(domain.NotHolder, "token %d on %s is not %s's: only its holder may use it", f.Token, f.Resource, f.Holder)
 	}
 	return c, nil
 }
 
-// Check returns the current lease that a fence names. A zero holder matches any.
+func stale(f domain.Fence) *domain.Problem {
+	return domain.Refuse(domain.StaleToken, "token %d is not a current lease on %s: acquire a new one, and read again before writing", f.Token, f.Resource)
+}
+
+// current is find for a fence that its own holder presents. To a member with no right to the resource,
+// another's token is stale: "not the holder" would show that the resource exists and is leased.
+func (t *Table) current(f domain.Fence) (*claim, *domain.Problem) {
+	c, problem := t.find(f)
+	if problem != nil && problem.Reason == domain.NotHolder && t.Permit(f.Resource, f.Holder) != nil {
+		return nil, stale(f)
+	}
+	return c, problem
+}
+
+// Verify refuses a fence unless its holder may write under it now.
+func (t *Table) Verify(f domain.Fence) *domain.Problem {
+	_, problem := t.current(f)
+	return problem
+}
+
+// Check returns the current lease that a fence names, for a caller that may read the resource.
+// A zero holder matches any.
 func (t *Table) Check(f domain.Fence) (*domain.Lease, *domain.Problem) {
-	c, problem := t.current(f)
+	c, problem := t.find(f)
 	if problem != nil {
 		return nil, problem
 	}

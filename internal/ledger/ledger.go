@@ -37,19 +37,14 @@ func (l *Ledger) Open(id domain.AccountID, settings domain.AccountSettings, dele
 	}
 }
 
-// Access says whether a member may debit, lease and read an account.
-func (l *Ledger) Access(id domain.AccountID, member domain.MemberID) domain.Code {
-	return l.access(l.find(id), member)
+// Permits reports whether a member may debit, lease and read an account. It does not tell
+// a missing account from another's, so that no refusal can.
+func (l *Ledger) Permits(id domain.AccountID, member domain.MemberID) bool {
+	return l.permits(l.find(id), member)
 }
 
-func (l *Ledger) access(a *account, member domain.MemberID) domain.Code {
-	switch {
-	case a == nil:
-		return domain.UnknownAccount
-	case a.Owner != member && !slices.Contains(l.delegates.members(a.delegates), member):
-		return domain.NotPermitted
-	}
-	return domain.OK
+func (l *Ledger) permits(a *account, member domain.MemberID) bool {
+	return a != nil && (a.Owner == member || slices.Contains(l.delegates.members(a.delegates), member))
 }
 
 // Account returns an account, or nil.
@@ -75,10 +70,10 @@ func (l *Ledger) Check(leg domain.Leg) domain.Code { return l.check(l.find(leg.A
 
 func (l *Ledger) check(a *account, leg domain.Leg) domain.Code {
 	switch {
+	case leg.Debit() && !l.permits(a, leg.Signer.Member()):
+		return domain.NotPermitted
 	case a == nil:
 		return domain.UnknownAccount
-	case leg.Debit() && l.access(a, leg.Signer.Member()) != domain.OK:
-		return domain.NotPermitted
 	case a.Currency != leg.Currency:
 		return domain.WrongCurrency
 	}

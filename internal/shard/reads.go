@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/tollgate-clearing/tollgate/internal/call"
-	"github.com/tollgate-clearing/tollgate/internal/commit"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lease"
 )
@@ -14,7 +13,7 @@ import (
 func (s *Shard) Read(c call.Call) Result {
 	switch r := c.Request.(type) {
 	case *call.Status:
-		return payment(s.status(c.Caller, r.ID))
+		return payment(s.Coordinator.FindFor(c.Caller, r.ID))
 	case *call.GetAccount:
 		return answer(s.Ledger.Account(r.Account), s.mayRead(c.Caller, r.Account))
 	case *call.Statement:
@@ -51,23 +50,15 @@ func (s *Shard) Read(c call.Call) Result {
 	panic(fmt.Sprintf("shard: a %T is not a read", c.Request))
 }
 
-func (s *Shard) status(caller domain.TerminalID, id domain.PaymentID) (*commit.Payment, *domain.Problem) {
-	switch p := s.Coordinator.Find(id); {
-	case p == nil:
-		return nil, commit.NotFound(id)
-	case !p.Readable(caller):
-		return nil, domain.Refuse(domain.NotPermitted, "member %d is no party to payment %s: ask its proposer", caller.Member(), id)
-	default:
-		return p, nil
-	}
-}
-
+// mayRead refuses a caller that may not read an account. Only an operator is told that one does not exist.
 func (s *Shard) mayRead(caller domain.TerminalID, account domain.AccountID) *domain.Problem {
-	code := s.Ledger.Access(account, caller.Member())
-	if code == domain.NotPermitted && caller.Operator() {
-		return nil
+	switch {
+	case !caller.Operator() && !s.Ledger.Permits(account, caller.Member()):
+		return domain.NotYourAccount(account, caller.Member())
+	case s.Ledger.Account(account) == nil:
+		return domain.Refuse(domain.UnknownAccount, "there is no account %d: check the number, or open it", account)
 	}
-	return domain.AccountProblem(code, account, caller.Member())
+	return nil
 }
 
 func (s *Shard) statement(caller domain.TerminalID, r *call.Statement) (*domain.Postings, *domain.Problem) {

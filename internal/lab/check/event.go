@@ -88,7 +88,7 @@ func orCaller(t *pb.Terminal, caller terminal) terminal {
 	return cmp.Or(history.TerminalOf(t), caller)
 }
 
-// orDefault reads a vote timeout or a lease's length. The cluster may cut it.
+// orDefault reads a vote timeout or a lease's length. The cluster may cut a lease.
 func orDefault(ms uint32) time.Duration {
 	return cmp.Or(time.Duration(ms)*time.Millisecond, defaultTimeout)
 }

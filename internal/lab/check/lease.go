@@ -119,8 +119,10 @@ func (r *resource) findEnds() {
 		if e.Request.GetRenew() != nil && e.Terminal == l.holder && !e.refused() {
 			l.renewals = append(l.renewals, e)
 		}
-		// Until a lease is granted, its token is stale without having ended.
-		if l.seenAt < e.Start && (releases && e.succeeded() || e.refusedAs(pb.Code_CODE_STALE_TOKEN)) {
+		// Until a lease is granted, its token is stale without having ended. So it is to a writer with no
+		// right to the resource, and only the holder's member and a token's checker are sure to have one.
+		informed := e.Terminal.Member() == l.holder.Member() || e.Request.GetCheckToken() != nil
+		if l.seenAt < e.Start && (releases && e.succeeded() || informed && e.refusedAs(pb.Code_CODE_STALE_TOKEN)) {
 			l.end(e.End, e)
 		}
 	}

@@ -56,6 +56,10 @@ func TestExclusion(t *testing.T) {
 			s.do(alice, s.acquire(1), granted(5))
 			s.do(alice, s.acquire(either[uint64](s, 1, 2)), granted(5))
 		}},
+		{"a token is called stale early, which is right only to a stranger", FullTerm, func(s *story) {
+			s.do(alice, s.acquire(1), granted(1))
+			s.do(either(s, bob, alice), s.put(1, 1, "a"), stale)
+		}},
 		{"a lease ends early", FullTerm, func(s *story) {
 			s.do(alice, s.acquire(1), granted(1))
 			s.wait(either(s, 10*time.Second, 9*time.Second))

@@ -214,7 +214,10 @@ func (l *load) read(t *terminal) {
 	case 2, 3:
 		if len(known) > 0 {
 			id := pick(l.world, known[max(0, len(known)-10):]...).id
-			t, request = l.operator, &call.Status{ID: id, Wait: l.chance(0.5), Detail: l.chance(0.5)}
+			request = &call.Status{ID: id, Wait: l.chance(0.5), Detail: l.chance(0.5)}
+			if t != l.payers[0] { // who asks for itself, and is often a stranger
+				t = l.operator
+			}
 			break
 		}
 		fallthrough

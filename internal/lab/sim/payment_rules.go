@@ -32,6 +32,12 @@ type payment struct {
 	posted   []domain.AccountID
 }
 
+// stranger reports whether the caller has no right to know of the payment.
+func (p *payment) stranger(caller domain.TerminalID) bool {
+	ofItsMember := func(party domain.TerminalID) bool { return party.Member() == caller.Member() }
+	return !caller.Operator() && !slices.ContainsFunc(p.terms.Parties(p.id.Proposer), ofItsMember)
+}
+
 type yes struct {
 	voter  domain.TerminalID
 	digest domain.Digest
@@ -58,11 +64,11 @@ func (r *paymentRules) sent(a *attempt) (judge func(call.Answer)) {
 		if request.Yes {
 			r.payment(request.ID).yes[yes{a.Caller, request.Digest}] = true
 		}
-		return r.asking(request.ID)
+		return r.asking(a.Caller, request.ID)
 	case *call.Cancel:
-		return r.asking(request.ID)
+		return r.asking(a.Caller, request.ID)
 	case *call.Status:
-		return r.asking(request.ID)
+		return r.asking(a.Caller, request.ID)
 	case *call.GetAccount:
 		return r.reading(request.Account)
 	}
@@ -70,7 +76,7 @@ func (r *paymentRules) sent(a *attempt) (judge func(call.Answer)) {
 }
 
 func (r *paymentRules) proposing(request *call.Pay) func(call.Answer) {
-	p, digest, judge := r.payment(request.ID), request.Terms.Digest(request.ID), r.asking(request.ID)
+	p, digest, judge := r.payment(request.ID), request.Terms.Digest(request.ID), r.asking(request.ID.Proposer, request.ID)
 	p.unrefused[digest]++
 	if !request.Terms.VoteLater {
 		p.yes[yes{p.id.Proposer, digest}] = true
@@ -97,17 +103,24 @@ func (r *paymentRules) checkRefusals(p *payment) {
 	}
 }
 
-// asking judges any answer about a payment. None may be older than the question.
-func (r *paymentRules) asking(id domain.PaymentID) func(call.Answer) {
+// asking judges any answer about a payment. None may be older than the question,
+// or show a stranger that the payment exists.
+func (r *paymentRules) asking(caller domain.TerminalID, id domain.PaymentID) func(call.Answer) {
 	p := r.payment(id)
 	wasKnown, wasDecided := p.proposed, p.outcome.State != 0
 	return func(answer call.Answer) {
 		switch a := answer.(type) {
 		case *domain.Problem:
-			if a.Reason == domain.NotFound && wasKnown {
+			if a.Reason == domain.NotFound && wasKnown && !p.stranger(caller) {
 				r.world.fail("durability", "%v was not found after it had been logged", id)
 			}
+			if a.Reason == domain.NotPermitted && p.stranger(caller) {
+				r.world.fail("privacy", "%v was refused %v in a way that shows that it exists", caller, id)
+			}
 		case *domain.Payment:
+			if p.stranger(caller) {
+				r.world.fail("privacy", "%v is no party to %v, and was told of it", caller, id)
+			}
 			if a.State == domain.Pending && wasDecided {
 				r.world.fail("fresh reads", "%v was said to be pending after it had been decided", id)
 			}

@@ -144,7 +144,7 @@ const (
 	Code_CODE_NOT_PERMITTED  Code = 8
 	Code_CODE_REVOKED        Code = 9
 	Code_CODE_ID_REUSED      Code = 10 // the id belongs to a payment with other terms
-	Code_CODE_NOT_FOUND      Code = 11 // not final for a payment: Cancel makes it so
+	Code_CODE_NOT_FOUND      Code = 11 // a payment has not arrived (Cancel makes that final), or the caller is no party to it
 	Code_CODE_WRONG_DIGEST   Code = 12
 	Code_CODE_ACCOUNT_EXISTS Code = 13 // with other settings
 	// Why a payment aborts. Overloaded, not permitted and stale token are reasons too.
@@ -581,7 +581,7 @@ type Terms struct {
 	Voters []*Terminal `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Up to 4.
 	Fences []*Fence `protobuf:"bytes,3,rep,name=fences,proto3" json:"fences,omitempty"`
-	// How long voters have. Zero means 10 s. Cut to the cluster's cap.
+	// How long voters have. Zero means 10 s. One over the cluster's cap is refused as too large.
 	VoteTimeoutMs uint32 `protobuf:"varint,4,opt,name=vote_timeout_ms,json=voteTimeoutMs,proto3" json:"vote_timeout_ms,omitempty"`
 	// Up to 140 bytes.
 	Memo string `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"`

@@ -208,7 +208,7 @@ export type Terms = Message<"tollgate.v1.Terms"> & {
   fences: Fence[];
 
   /**
-   * How long voters have. Zero means 10 s. Cut to the cluster's cap.
+   * How long voters have. Zero means 10 s. One over the cluster's cap is refused as too large.
    *
    * @generated from field: uint32 vote_timeout_ms = 4;
    */
@@ -746,7 +746,7 @@ export enum Code {
   ID_REUSED = 10,
 
   /**
-   * not final for a payment: Cancel makes it so
+   * a payment has not arrived (Cancel makes that final), or the caller is no party to it
    *
    * @generated from enum value: CODE_NOT_FOUND = 11;
    */
