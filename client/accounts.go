@@ -24,17 +24,19 @@ type Account struct {
 	Available *big.Int `json:"available"`
 }
 
-// A Posting is one committed leg. Its shard and number identify it.
+// A Posting is one committed leg, or an opening balance. Its shard and number identify it.
 type Posting struct {
 	Shard    uint32    `json:"shard"`
 	Number   uint64    `json:"number"`
-	Payment  PaymentID `json:"payment"`
+	Payment  PaymentID `json:"payment,omitzero"` // zero for an opening balance
 	Account  uint64    `json:"account"`
 	Amount   int64     `json:"amount"`
 	Currency string    `json:"currency"`
 	// Balance is the account's, after this posting.
 	Balance *big.Int  `json:"balance"`
 	Posted  time.Time `json:"posted"`
+	// Act is, for an opening balance, the number on its shard of the operator's act that opened the account.
+	Act uint64 `json:"act,omitempty"`
 }
 
 // A Page is part of a statement or of the feed.
@@ -105,6 +107,7 @@ func postingFrom(p *pb.Posting) Posting {
 		Currency: p.Currency,
 		Balance:  decimal(p.Balance),
 		Posted:   timeFrom(p.PostedAtUs),
+		Act:      p.Act,
 	}
 }
 

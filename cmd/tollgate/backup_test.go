@@ -21,11 +21,12 @@ $ tollgate account open 8 --owner 2 --currency EUR
 account 8 is open
 $ tollgate pay --as 1.1 --from 7 --to 8 --amount 250 --currency EUR >/dev/null
 $ tollgate audit
-Cut ...: 2 shards, 6 replicas, 2 accounts, 1 payments (1 committed), 2 postings.
+Cut ...: 2 shards, 6 replicas, 2 accounts, 1 payments (1 committed), 3 postings.
 EUR: opened with 1000; 1000 in accounts and 0 on its way.
+  operator 0.1 created 1000 in 2 accounts, and allowed overdrafts of 0.
 Money is conserved, ...
 $ tollgate audit --json
-{"cut":...,"money":{"EUR":{"opening":1000,"balances":1000,"on_its_way":0}},"differences":[],"unchecked":[]}
+{"cut":...,"money":{"EUR":{"opening":1000,"balances":1000,"on_its_way":0,"created_by":{"0.1":{"accounts":2,"opening":1000,"overdraft":0}}}},"differences":[],"unchecked":[]}
 $ tollgate audit --as 1.1
 tollgate: take a cut: not_permitted: ...
 [exit 1]
@@ -60,7 +61,7 @@ tollgate: ... already holds a replica: ...
 	restored := localtest.Start(t, local.Options{Shards: 2, Replicas: 1, Backup: backup})
 	newShell(t, "TOLLGATE_CLUSTER="+restored.Dir).play(`
 $ tollgate audit
-Cut ...: 2 shards, 2 replicas, 2 accounts, 1 payments (1 committed), 2 postings.
+Cut ...: 2 shards, 2 replicas, 2 accounts, 1 payments (1 committed), 3 postings.
 ...
 `)
 }

@@ -108,8 +108,8 @@ func TestAGatewayCanNeitherActForAnotherMemberNorReadIt(t *testing.T) {
 		}
 	}
 
-	if page, code := frames(parse(`feed {}`)); code != 0 || len(page.GetPostings().GetPostings()) > 0 {
-		t.Errorf("the feed gave %v, %v", page, code)
+	if page, code := frames(parse(`feed {}`)); code != 0 || len(page.GetPostings().GetPostings()) != 1 || page.GetPostings().Postings[0].Account != 3 {
+		t.Errorf("the feed gave %v, %v; want only its own account's opening balance", page, code)
 	}
 	// Naming the victim as a signer must hold nothing until it has said yes.
 	if _, code := frames(parse(`pay {id {anchor: 1 key: "freeze-it-all!!!"} terms {

@@ -6,11 +6,13 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/rows"
 )
 
-// A book is an account as its opening balance and its postings make it.
+// A book is an account as the record of acts and its postings make it.
 type book struct {
 	balance     domain.Sum
 	lastPosting uint64
 	currency    domain.Currency
+	act         uint64 // that opened it
+	opening     int64  // by that act, until it is posted
 }
 
 // sumAccounts keeps the books again from the postings, and compares the accounts with them.
@@ -18,8 +20,9 @@ func (s *sums) sumAccounts() {
 	accounts := ledger.Load(rows.NewJournal(s.Disk))
 	books := make([]book, accounts.Len())
 	accounts.Rows(func(place int, a ledger.AccountRow) {
-		books[place] = book{balance: domain.SumOf(a.Opening), currency: a.Currency}
+		books[place] = book{currency: a.Currency}
 	})
+	s.sumActs(accounts, books)
 
 	var number uint64
 	ledger.ScanPostings(s.Disk, func(p domain.Posting) {
@@ -28,7 +31,9 @@ func (s *sums) sumAccounts() {
 		}
 		number = p.Number
 		s.Postings++
-		s.PostingsFrom[s.Topology.ShardOfAccount(p.Payment.Anchor)] += legOf(p).hash()
+		if p.Act == 0 {
+			s.PostingsFrom[s.Topology.ShardOfAccount(p.Payment.Anchor)] += legOf(p).hash()
+		}
 		if place := accounts.Place(p.Account); place >= 0 {
 			s.post(&books[place], p)
 		} else {
@@ -40,13 +45,15 @@ func (s *sums) sumAccounts() {
 		s.compare(&a, books[place])
 		s.Accounts++
 		m := s.in(a.Currency)
-		m.opening, m.balances = m.opening.Plus(domain.SumOf(a.Opening)), m.balances.Plus(a.Balance)
+		m.balances = m.balances.Plus(a.Balance)
 	})
 }
 
 func (s *sums) post(b *book, p domain.Posting) {
 	b.balance = b.balance.Plus(domain.SumOf(p.Amount))
 	switch {
+	case p.Act != 0 && (p.Act != b.act || p.Amount != b.opening):
+		s.find("posting %d opens account %d with %d in the name of act %d, which did not", p.Number, p.Account, p.Amount, p.Act)
 	case p.Currency != b.currency:
 		s.find("posting %d is in %s, and account %d in %s", p.Number, p.Currency, p.Account, b.currency)
 	case p.Previous != b.lastPosting:
@@ -55,10 +62,17 @@ func (s *sums) post(b *book, p domain.Posting) {
 		s.find("posting %d shows account %d at %s, and should at %s", p.Number, p.Account, p.Balance, b.balance)
 	}
 	b.lastPosting = p.Number
+	if p.Act != 0 {
+		b.opening = 0
+	}
 }
 
 func (s *sums) compare(a *ledger.AccountRow, b book) {
 	switch {
+	case b.act == 0:
+		s.find("account %d was opened by no act on record", a.ID)
+	case b.opening != 0:
+		s.find("account %d has no posting of the %d that act %d opened it with", a.ID, b.opening, b.act)
 	case a.Balance != b.balance:
 		s.find("account %d has a balance of %s, but its opening balance and postings make %s", a.ID, a.Balance, b.balance)
 	case a.LastPosting != b.lastPosting:

@@ -1,6 +1,6 @@
 // Package audit checks a cut of a running cluster: that replicas agree, that each
-// balance is its opening balance plus its postings, that shards agree on every
-// outcome, and that money is conserved.
+// balance is the sum of its postings, that shards agree on every outcome, and that
+// there is exactly the money that operators are on record as having created.
 //
 // The rows stay on the servers. Each sums its own Part, Run compares the sums,
 // and only where they differ does it ask for more.
@@ -195,7 +195,7 @@ func (a *auditor) addUp() {
 		r.Payments, r.Committed = r.Payments+s.sums.Payments, r.Committed+s.sums.Committed
 		for _, m := range s.sums.Money {
 			if r.Money[m.Currency] == nil {
-				r.Money[m.Currency] = &Money{new(big.Int), new(big.Int), new(big.Int)}
+				r.Money[m.Currency] = newMoney()
 			}
 			r.Money[m.Currency].add(m)
 		}

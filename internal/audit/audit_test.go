@@ -100,6 +100,27 @@ func TestMoneyOnItsWayIsCounted(t *testing.T) {
 	}
 }
 
+func TestAuditSaysWhoCreatedMoney(t *testing.T) {
+	s := newScene(t)
+	open := func(operator uint32, id domain.AccountID, settings domain.AccountSettings) {
+		s.Call(call.Call{Caller: domain.Terminal(0, operator), Request: &call.OpenAccounts{Runs: []domain.AccountRun{{First: id, Count: 1, AccountSettings: settings}}}})
+	}
+	settlement := shardtest.Euros(3, 0)
+	settlement.Floor = -500
+	open(2, s.Account(0, 2), shardtest.Euros(3, 1e15))
+	open(2, s.Account(0, 3), settlement)
+	open(3, s.from, shardtest.Euros(1, 1_000_000)) // it is open already
+
+	r := cuttest.Audit(s.Rows())
+	expect(t, r)
+	if !strings.Contains(r.String(), `EUR: opened with 1000000001000000; 1000000001000000 in accounts and 0 on its way.
+  operator 0.1 created 1000000 in 2 accounts, and allowed overdrafts of 0.
+  operator 0.2 created 1000000000000000 in 2 accounts, and allowed overdrafts of 500.
+Money is`) {
+		t.Fatal(r)
+	}
+}
+
 func TestPlantedDifferences(t *testing.T) {
 	s := newScene(t)
 	settled := s.id(123).AppendKey(rows.Settled.Key())
@@ -126,6 +147,28 @@ func TestPlantedDifferences(t *testing.T) {
 		disks := s.Rows()
 		edit(disks[1], rows.Postings.Key(3), func(page *ledger.Page) { (*page)[5].Balance = domain.SumOf(1) })
 		expect(t, cuttest.Audit(disks), fmt.Sprintf("posting 102 shows account %d at 1, and should at 714", s.to))
+	})
+	t.Run("money that no act created", func(t *testing.T) {
+		disks := s.Rows()
+		disks[0].Delete(rows.Acts.Key(0, 1))
+		expect(t, cuttest.Audit(disks), "the record has 0 of the operators' 1 acts",
+			fmt.Sprintf("posting 1 opens account %d with 1000000 in the name of act 1, which did not", s.from),
+			fmt.Sprintf("account %d was opened by no act on record", s.from),
+			"EUR is not conserved: accounts were opened with 0, and there is now 1000000")
+	})
+	t.Run("an opening balance that was not posted", func(t *testing.T) {
+		disks := s.Rows()
+		edit(disks[1], rows.Acts.Key(0, 1), func(act *call.Act) { act.Request.(*call.OpenAccounts).Runs[0].Opening = 5 })
+		expect(t, cuttest.Audit(disks), "has other settings than act 1 opened it with", "has no posting of the 5 that act 1 opened it with",
+			"EUR is not conserved: accounts were opened with 1000005")
+	})
+	t.Run("an account that is gone", func(t *testing.T) {
+		disks := s.Rows()
+		edit(disks[1], rows.Acts.Key(0, 1), func(act *call.Act) {
+			request := act.Request.(*call.OpenAccounts)
+			request.Runs = append(request.Runs, domain.AccountRun{First: s.Account(1, 2), Count: 1})
+		})
+		expect(t, cuttest.Audit(disks), fmt.Sprintf("act 1 opened account %d, which does not exist", s.Account(1, 2)))
 	})
 	t.Run("one replica", func(t *testing.T) {
 		c, servers := cuttest.New(s.Rows(), 3)

@@ -49,7 +49,10 @@ type sums struct {
 	money map[string]*money // by currency
 }
 
-type money struct{ opening, balances, onItsWay domain.Sum }
+type money struct {
+	balances, onItsWay domain.Sum
+	created            map[domain.TerminalID]*created // by operator
+}
 
 // Sum checks what a shard can check alone, and sums what it cannot.
 func (p Part) Sum(in *pb.SumCutRequest) (*pb.CutSums, error) {
@@ -70,10 +73,18 @@ func (p Part) Sum(in *pb.SumCutRequest) (*pb.CutSums, error) {
 	s.sumPayments(in.Delivered)
 	s.sumAccounts()
 	for _, currency := range slices.Sorted(maps.Keys(s.money)) {
-		m := s.money[currency]
-		s.Money = append(s.Money, &pb.Money{Currency: currency, Opening: m.opening.String(), Balances: m.balances.String(), OnItsWay: m.onItsWay.String()})
+		s.Money = append(s.Money, s.money[currency].out(currency))
 	}
 	return s.CutSums, nil
+}
+
+func (m *money) out(currency string) *pb.Money {
+	out := &pb.Money{Currency: currency, Balances: m.balances.String(), OnItsWay: m.onItsWay.String()}
+	for _, operator := range slices.Sorted(maps.Keys(m.created)) {
+		c := m.created[operator]
+		out.Created = append(out.Created, &pb.Created{Operator: operator.Number(), Accounts: c.accounts, Opening: c.opening.String(), Overdraft: c.overdraft.String()})
+	}
+	return out
 }
 
 func malformed(field string) error {
@@ -89,7 +100,7 @@ func (s *sums) find(format string, args ...any) {
 func (s *sums) in(currency domain.Currency) *money {
 	m := s.money[string(currency[:])]
 	if m == nil {
-		m = new(money)
+		m = &money{created: map[domain.TerminalID]*created{}}
 		s.money[currency.String()] = m
 	}
 	return m

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tollgate-clearing/tollgate/internal/domain"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -31,13 +32,41 @@ type Money struct {
 	Balances *big.Int `json:"balances"`
 	// OnItsWay sums the committed legs that their shards had yet to hear of.
 	OnItsWay *big.Int `json:"on_its_way"`
+	// CreatedBy says, by operator, where Opening came from. Both are read from the record of acts.
+	CreatedBy map[string]*Created `json:"created_by"`
+}
+
+// Created is the money that one operator made by opening accounts.
+type Created struct {
+	Accounts uint64   `json:"accounts"`
+	Opening  *big.Int `json:"opening"`
+	// Overdraft is how far below zero the accounts may go. That can be spent too.
+	Overdraft *big.Int `json:"overdraft"`
+}
+
+func newMoney() *Money {
+	return &Money{Opening: new(big.Int), Balances: new(big.Int), OnItsWay: new(big.Int), CreatedBy: map[string]*Created{}}
 }
 
 func (m *Money) add(part *pb.Money) {
-	for total, text := range map[*big.Int]string{m.Opening: part.Opening, m.Balances: part.Balances, m.OnItsWay: part.OnItsWay} {
-		if n, ok := new(big.Int).SetString(text, 10); ok {
-			total.Add(total, n)
+	addDecimal(m.Balances, part.Balances)
+	addDecimal(m.OnItsWay, part.OnItsWay)
+	for _, c := range part.Created {
+		operator := domain.Terminal(0, c.Operator).String()
+		if m.CreatedBy[operator] == nil {
+			m.CreatedBy[operator] = &Created{Opening: new(big.Int), Overdraft: new(big.Int)}
 		}
+		total := m.CreatedBy[operator]
+		total.Accounts += c.Accounts
+		addDecimal(total.Opening, c.Opening)
+		addDecimal(total.Overdraft, c.Overdraft)
+		addDecimal(m.Opening, c.Opening)
+	}
+}
+
+func addDecimal(total *big.Int, text string) {
+	if n, ok := new(big.Int).SetString(text, 10); ok {
+		total.Add(total, n)
 	}
 }
 
@@ -51,6 +80,10 @@ func (r *Report) String() string {
 	for _, currency := range slices.Sorted(maps.Keys(r.Money)) {
 		m := r.Money[currency]
 		fmt.Fprintf(&b, "%s: opened with %s; %s in accounts and %s on its way.\n", currency, m.Opening, m.Balances, m.OnItsWay)
+		for _, operator := range slices.Sorted(maps.Keys(m.CreatedBy)) {
+			c := m.CreatedBy[operator]
+			fmt.Fprintf(&b, "  operator %s created %s in %d accounts, and allowed overdrafts of %s.\n", operator, c.Opening, c.Accounts, c.Overdraft)
+		}
 	}
 	for _, difference := range r.Differences {
 		fmt.Fprintln(&b, "DIFFERS:", difference)

@@ -71,7 +71,7 @@ func (p Part) Sift(in *pb.SiftCutRequest) (*pb.CutSieve, error) {
 		})
 	case in.List == pb.CutList_CUT_LIST_POSTINGS:
 		ledger.ScanPostings(p.Disk, func(posting domain.Posting) {
-			if l := legOf(posting); p.Topology.ShardOfAccount(l.payment.Anchor) == other {
+			if l := legOf(posting); posting.Act == 0 && p.Topology.ShardOfAccount(l.payment.Anchor) == other {
 				s.add(l.hash(), l.String)
 			}
 		})

@@ -2,6 +2,7 @@ package call
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -69,6 +70,20 @@ func (r *OpenAccounts) Check(caller domain.TerminalID) *domain.Problem {
 		}
 	}
 	return nil
+}
+
+// Accounts visits those of the accounts that are one shard's, each with its run.
+func (r *OpenAccounts) Accounts(t *domain.Topology, on domain.ShardID) iter.Seq2[domain.AccountID, *domain.AccountRun] {
+	return func(yield func(domain.AccountID, *domain.AccountRun) bool) {
+		for i := range r.Runs {
+			run := &r.Runs[i]
+			for id := run.First; id < run.First+domain.AccountID(run.Count); id++ {
+				if t.ShardOfAccount(id) == on && !yield(id, run) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func checkRun(run domain.AccountRun) *domain.Problem {

@@ -147,7 +147,11 @@ func (r *run) printPage(page client.Page) error {
 	return r.print(page, func(w io.Writer) {
 		fmt.Fprintln(w, "POSTED\tACCOUNT\tAMOUNT\tBALANCE\tPAYMENT")
 		for _, p := range page.Postings {
-			fmt.Fprintf(w, "%s\t%d\t%+d %s\t%d\t%s\n", timestamp(p.Posted), p.Account, p.Amount, p.Currency, p.Balance, p.Payment)
+			cause := p.Payment.String()
+			if p.Act != 0 {
+				cause = "opening balance"
+			}
+			fmt.Fprintf(w, "%s\t%d\t%+d %s\t%d\t%s\n", timestamp(p.Posted), p.Account, p.Amount, p.Currency, p.Balance, cause)
 		}
 	})
 }

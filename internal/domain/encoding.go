@@ -121,7 +121,10 @@ func (a *Account) Code(c *codec.Coder) {
 func (p *Posting) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Number)
 	codec.Uint(c, &p.Previous)
-	p.Payment.Code(c)
+	codec.Uint(c, &p.Act)
+	if p.Act == 0 {
+		p.Payment.Code(c)
+	}
 	codec.Uint(c, &p.Account)
 	codec.Int(c, &p.Amount)
 	c.Fixed(p.Currency[:])

@@ -88,11 +88,12 @@ type Account struct {
 // Available returns the balance less what is held.
 func (a *Account) Available() Sum { return a.Balance.Minus(a.Held) }
 
-// A Posting is one committed leg.
+// A Posting is one committed leg, or an opening balance.
 type Posting struct {
-	Number   uint64 // on its shard, from 1
-	Previous uint64 // the number of the account's posting before this one, or 0
-	Payment  PaymentID
+	Number   uint64    // on its shard, from 1
+	Previous uint64    // the number of the account's posting before this one, or 0
+	Payment  PaymentID // zero for an opening balance
+	Act      uint64    // for an opening balance, the number of the operator's act; otherwise 0
 	Account  AccountID
 	Amount   int64
 	Currency Currency

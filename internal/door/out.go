@@ -139,10 +139,14 @@ func accountOut(a *domain.Account) *pb.Account {
 
 func postingsOut(page *domain.Postings) []*pb.Posting {
 	return each(page.Postings, func(p domain.Posting) *pb.Posting {
-		return &pb.Posting{
-			Shard: uint32(page.Shard), Number: p.Number, Payment: idOut(&p.Payment), Account: uint64(p.Account),
+		out := &pb.Posting{
+			Shard: uint32(page.Shard), Number: p.Number, Act: p.Act, Account: uint64(p.Account),
 			Amount: p.Amount, Currency: p.Currency.String(), Balance: p.Balance.String(), PostedAtUs: microsOut(p.At),
 		}
+		if p.Act == 0 {
+			out.Payment = idOut(&p.Payment)
+		}
+		return out
 	})
 }
 

@@ -76,7 +76,7 @@ func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 	l.arrivals++
 	a := &ask{door: door, tag: m.Tag, call: m.Call, arrived: l.now(), read: call.Reads(m.Call.Request)}
 	a.Timer = timers.Timer{Due: a.arrived.Add(m.Hold), Arrival: l.arrivals}
-	if problem := l.shard.Barred(a.call.Caller); problem != nil {
+	if problem := l.shard.Barred(a.call); problem != nil {
 		l.reply(a, problem)
 		return
 	}

@@ -50,8 +50,8 @@ func (n rigNetwork) Send(to domain.ServerID, message peer.Message) {
 func newRig() *rig {
 	r := &rig{answers: map[uint64]call.Answer{}, invitations: map[domain.ServerID]int{}}
 	s := shard.Load(0, domain.NewTopology([]domain.ShardID{0, 0, 0}), rows.Memory{})
-	s.Ledger.Open(1, shardtest.Euros(1, 1e6), nil)
-	s.Ledger.Open(2, shardtest.Euros(2, 1e6), nil)
+	s.Ledger.Open(1, shardtest.Euros(1, 1e6), nil, 1, 0)
+	s.Ledger.Open(2, shardtest.Euros(2, 1e6), nil, 1, 0)
 	r.Leader = New(Config{Clock: r, Network: rigNetwork{r}, Limits: domain.DefaultLimits().Shard, Tally: new(Tally)}, s, 1)
 	return r
 }

@@ -29,11 +29,15 @@ func (l *Ledger) Conflicts(id domain.AccountID, settings domain.AccountSettings)
 	return a != nil && a.AccountSettings != settings
 }
 
-// Open opens an account unless it exists.
-func (l *Ledger) Open(id domain.AccountID, settings domain.AccountSettings, delegates []domain.MemberID) {
-	if l.find(id) == nil {
-		l.noteChanged(l.add(account{id: id, AccountSettings: settings,
-			balance: domain.SumOf(settings.Opening), delegates: l.delegates.retain(delegates)}))
+// Open opens an account unless it exists, and posts its opening balance, if it has one, in the name of an operator's act.
+func (l *Ledger) Open(id domain.AccountID, settings domain.AccountSettings, delegates []domain.MemberID, act uint64, at domain.WallTime) {
+	if l.find(id) != nil {
+		return
+	}
+	place := l.add(account{id: id, AccountSettings: settings, delegates: l.delegates.retain(delegates)})
+	l.noteChanged(place)
+	if settings.Opening != 0 {
+		l.post(l.at(place), domain.Posting{Act: act, Amount: settings.Opening, At: at})
 	}
 }
 
@@ -60,6 +64,9 @@ func (l *Ledger) Account(id domain.AccountID) *domain.Account {
 // SetDelegates replaces an existing account's delegates.
 func (l *Ledger) SetDelegates(id domain.AccountID, delegates []domain.MemberID) {
 	a := l.find(id)
+	if slices.Equal(delegates, l.delegates.members(a.delegates)) {
+		return
+	}
 	l.delegates.release(a.delegates)
 	a.delegates = l.delegates.retain(delegates)
 	l.noteChanged(l.placeOf(id))
@@ -104,7 +111,7 @@ func (l *Ledger) Abort(leg domain.Leg) { l.find(leg.Account).reserve(leg, -1) }
 func (l *Ledger) Commit(leg domain.Leg, payment domain.PaymentID, at domain.WallTime) {
 	a := l.find(leg.Account)
 	a.reserve(leg, -1)
-	l.post(a, leg, payment, at)
+	l.post(a, domain.Posting{Payment: payment, Amount: leg.Amount, At: at})
 }
 
 // Credit commits a credit that was not prepared, because it is known to be good.
@@ -113,16 +120,17 @@ func (l *Ledger) Credit(leg domain.Leg, payment domain.PaymentID, at domain.Wall
 	if code := l.check(a, leg); code != domain.OK || leg.Debit() {
 		panic(fmt.Sprintf("ledger: payment %s committed %+v unprepared, and it is %s", payment, leg, code))
 	}
-	l.post(a, leg, payment, at)
+	l.post(a, domain.Posting{Payment: payment, Amount: leg.Amount, At: at})
 }
 
-func (l *Ledger) post(a *account, leg domain.Leg, payment domain.PaymentID, at domain.WallTime) {
-	a.balance = a.balance.Plus(domain.SumOf(leg.Amount))
+// post is the only way in which a balance changes. It fills in what the posting says of the account.
+func (l *Ledger) post(a *account, p domain.Posting) {
+	a.balance = a.balance.Plus(domain.SumOf(p.Amount))
 	if a.balance.Minus(a.held).Less(domain.SumOf(a.Floor)) {
-		panic(fmt.Sprintf("ledger: payment %s took account %+v below its floor", payment, *a))
+		panic(fmt.Sprintf("ledger: payment %s took account %+v below its floor", p.Payment, *a))
 	}
-	a.lastPosting = l.postings.append(domain.Posting{Previous: a.lastPosting, Payment: payment,
-		Account: a.id, Amount: leg.Amount, Currency: leg.Currency, Balance: a.balance, At: at})
+	p.Previous, p.Account, p.Currency, p.Balance = a.lastPosting, a.id, a.Currency, a.balance
+	a.lastPosting = l.postings.append(p)
 	if a.lastPosting%sheetSize == 0 {
 		l.writeNextSheet()
 	}

@@ -18,13 +18,13 @@ func TestALoadedLedgerHasEveryPosting(t *testing.T) {
 	for entry := range 300 {
 		for range max(1-len(ids), random.IntN(40)-25) {
 			ids = append(ids, domain.AccountID(random.Uint64()))
-			l.Open(ids[len(ids)-1], domain.AccountSettings{Owner: 1, Currency: euro}, nil)
+			l.Open(ids[len(ids)-1], domain.AccountSettings{Owner: 1, Currency: euro, Opening: random.Int64N(3)}, nil, 1, 0)
 		}
 		for range random.IntN(200) {
 			l.Credit(domain.Leg{Account: ids[random.IntN(len(ids))], Amount: 1 + random.Int64N(99), Currency: euro}, domain.PaymentID{}, 0)
 		}
 		l.SetDelegates(ids[random.IntN(len(ids))/8], []domain.MemberID{domain.MemberID(2 + entry%3)})
-		l.EndEntry()
+		l.WriteChanged()
 		l.Checkpoint(disk)
 		journal.Checkpoint(disk)
 

@@ -39,7 +39,7 @@ func (r *AccountRow) Code(c *codec.Coder) {
 
 type sheets struct {
 	next    int   // in turn
-	changed []int // by this entry, other than by a posting
+	changed []int // by this call, other than by a posting
 	scratch Sheet
 }
 
@@ -73,8 +73,8 @@ func (l *Ledger) noteChanged(place int) {
 	}
 }
 
-// EndEntry writes the accounts that an entry has opened or given delegates.
-func (l *Ledger) EndEntry() {
+// WriteChanged writes the accounts that have been opened or given delegates. It must follow every call that does either.
+func (l *Ledger) WriteChanged() {
 	for _, number := range l.sheets.changed {
 		l.writeSheet(number)
 	}

@@ -25,9 +25,10 @@ func (m *Mark) JournalMark() *Mark { return m }
 // A Journal gathers the changes since the last checkpoint. Most open work comes
 // and goes between two checkpoints, and so never reaches the disk.
 type Journal struct {
-	disk   Disk
-	dirty  []Live // nil where a row has come and gone
-	passed int    // how many of those
+	disk    Disk
+	dirty   []Live // nil where a row has come and gone
+	passed  int    // how many of those
+	changes uint64
 
 	// History written since the last checkpoint, and before that: the last
 	// checkpoint may still be on its way to the disk.
@@ -47,6 +48,7 @@ func (j *Journal) Disk() Disk { return j.disk }
 
 // Touch notes that a live row is new or has changed.
 func (j *Journal) Touch(row Live) {
+	j.changes++
 	if m := row.JournalMark(); m.dirty == 0 {
 		j.dirty = append(j.dirty, row)
 		m.dirty = int32(len(j.dirty))
@@ -65,6 +67,7 @@ func (j *Journal) Drop(row Live) {
 
 // Put writes a row of history. It returns the value's bytes, which are only lent.
 func (j *Journal) Put(key []byte, v codec.Value) []byte {
+	j.changes++
 	value := j.encode(v)
 	j.fresh.put(key, value)
 	return value
@@ -128,6 +131,9 @@ func (j *Journal) Checkpoint(w Writer) {
 
 // Pending returns how many rows the next checkpoint will look at.
 func (j *Journal) Pending() int { return len(j.dirty) - j.passed + len(j.fresh.rows) }
+
+// Changes returns a number that rises with every Touch, Drop and Put.
+func (j *Journal) Changes() uint64 { return j.changes }
 
 func (j *Journal) encode(v codec.Value) []byte {
 	j.coder.Reset(j.coder.Buffer()[:0])

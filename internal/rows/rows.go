@@ -18,19 +18,21 @@ type Table byte
 
 // The tables.
 const (
-	Accounts  Table = 'a'
-	Claims    Table = 'c' // leases and waiters
-	Pools     Table = 'd'
-	Evidence  Table = 'e'
-	Globals   Table = 'g'
-	Postings  Table = 'j'
-	Outboxes  Table = 'l'
-	Open      Table = 'o' // payments that this shard coordinates and has not settled
-	Parts     Table = 'p' // what this shard has prepared
-	Revoked   Table = 'r'
-	Settled   Table = 's' // outcomes, for ever
-	StoredFor Table = 'u' // how many pools and values each member keeps
-	Values    Table = 'v'
+	Accounts   Table = 'a'
+	Claims     Table = 'c' // leases and waiters
+	Pools      Table = 'd'
+	Evidence   Table = 'e'
+	Globals    Table = 'g'
+	ActDigests Table = 'h' // which calls of operators are among the acts
+	Postings   Table = 'j'
+	Acts       Table = 'k' // what operators did, and changes of delegates, for ever
+	Outboxes   Table = 'l'
+	Open       Table = 'o' // payments that this shard coordinates and has not settled
+	Parts      Table = 'p' // what this shard has prepared
+	Revoked    Table = 'r'
+	Settled    Table = 's' // outcomes, for ever
+	StoredFor  Table = 'u' // how many pools and values each member keeps
+	Values     Table = 'v'
 )
 
 // Key returns a key of the table made of numbers, which sort as numbers.

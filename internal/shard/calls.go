@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"iter"
 
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/commit"
@@ -32,19 +31,36 @@ func payment(p *commit.Payment, problem *domain.Problem) Result {
 	return Result{Payment: p}
 }
 
-// Barred refuses a caller that has been revoked.
-func (s *Shard) Barred(caller domain.TerminalID) *domain.Problem {
-	if s.revoked[caller] {
-		return domain.Refuse(domain.Revoked, "%s has been revoked: ask an operator to enrol a new terminal", caller)
+// Barred refuses a caller that has been revoked. What it has done to a server is recorded all the same.
+func (s *Shard) Barred(c call.Call) *domain.Problem {
+	if !s.revoked[c.Caller] {
+		return nil
 	}
-	return nil
+	if _, done := c.Request.(call.ServerAct); done {
+		return nil
+	}
+	return domain.Refuse(domain.Revoked, "%s has been revoked: ask an operator to enrol a new terminal", c.Caller)
 }
 
-// execute carries out a call that was logged.
+// execute carries out a call that was logged, and records it if it is an act.
 func (s *Shard) execute(c call.Call) Result {
-	if problem := s.Barred(c.Caller); problem != nil {
+	if problem := s.Barred(c); problem != nil {
 		return Result{Answer: problem}
 	}
+	if !isAct(c) {
+		return s.carryOut(c)
+	}
+	before := s.journal.Changes()
+	result := s.carryOut(c)
+	s.Ledger.WriteChanged()
+	changedRows := s.journal.Changes() != before
+	if _, refused := result.Answer.(*domain.Problem); changedRows || !refused {
+		s.acts.record(c, changedRows, s.Now.Wall)
+	}
+	return result
+}
+
+func (s *Shard) carryOut(c call.Call) Result {
 	switch r := c.Request.(type) {
 	case *call.Pay:
 		return payment(s.Coordinator.Propose(r.ID, r.Terms, r.Certain))
@@ -75,9 +91,9 @@ func (s *Shard) execute(c call.Call) Result {
 	case *call.OpenAccounts:
 		return answer(&domain.Done{}, s.openAccounts(r))
 	case *call.Revoke:
-		s.revoked[r.Terminal] = true
-		s.NewlyRevoked = append(s.NewlyRevoked, r.Terminal)
-		s.journal.Put(rows.Revoked.Key(uint64(r.Terminal)), &r.Terminal)
+		s.revoke(r.Terminal)
+		return Result{Answer: &domain.Done{}}
+	case call.ServerAct:
 		return Result{Answer: &domain.Done{}}
 	case *call.Cut:
 		if s.Cut != r.Number { // the leader has put it in the entry, unless there was a higher one
@@ -86,6 +102,15 @@ func (s *Shard) execute(c call.Call) Result {
 		return Result{Answer: &domain.Done{}}
 	}
 	panic(fmt.Sprintf("shard: a %T was logged", c.Request))
+}
+
+func (s *Shard) revoke(terminal domain.TerminalID) {
+	if s.revoked[terminal] {
+		return
+	}
+	s.revoked[terminal] = true
+	s.NewlyRevoked = append(s.NewlyRevoked, terminal)
+	s.journal.Put(rows.Revoked.Key(uint64(terminal)), &terminal)
 }
 
 func (s *Shard) release(f domain.Fence) Result {
@@ -105,28 +130,15 @@ func (s *Shard) setDelegates(caller domain.TerminalID, r *call.SetDelegates) (*d
 }
 
 func (s *Shard) openAccounts(r *call.OpenAccounts) *domain.Problem {
-	for id, run := range s.ownAccounts(r.Runs) {
+	for id, run := range r.Accounts(s.Topology, s.Self) {
 		if s.Ledger.Conflicts(id, run.AccountSettings) {
 			return domain.Refuse(domain.AccountExists, "account %d exists with other settings: repeat them exactly, or use another number", id)
 		}
 	}
 	if !r.CheckOnly {
-		for id, run := range s.ownAccounts(r.Runs) {
-			s.Ledger.Open(id, run.AccountSettings, run.Delegates)
+		for id, run := range r.Accounts(s.Topology, s.Self) {
+			s.Ledger.Open(id, run.AccountSettings, run.Delegates, s.acts.next(call.ByOperators), s.Now.Wall)
 		}
 	}
 	return nil
-}
-
-func (s *Shard) ownAccounts(runs []domain.AccountRun) iter.Seq2[domain.AccountID, *domain.AccountRun] {
-	return func(yield func(domain.AccountID, *domain.AccountRun) bool) {
-		for i := range runs {
-			run := &runs[i]
-			for id := run.First; id < run.First+domain.AccountID(run.Count); id++ {
-				if s.Topology.ShardOfAccount(id) == s.Self && !yield(id, run) {
-					return
-				}
-			}
-		}
-	}
 }

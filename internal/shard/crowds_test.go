@@ -100,15 +100,15 @@ func TestPagesMissNoPostingAndRepeatNone(t *testing.T) {
 	}
 	for member, count := range map[domain.MemberID]int{2: crowd - crowd/20, 3: crowd / 20} {
 		var want []string
-		for n := range count {
-			want = append(want, fmt.Sprint(crowd+n+1))
+		for n := range count + 1 { // the opening balance comes first
+			want = append(want, fmt.Sprint(crowd+n))
 		}
 		feed := readAll(member, func(cursor uint64) call.Request { return &call.Feed{Cursor: cursor} })
 		statement := readAll(member, func(cursor uint64) call.Request {
 			return &call.Statement{OnAccount: call.OnAccount{Account: domain.AccountID(member)}, Cursor: cursor}
 		})
 		if slices.Reverse(statement); !slices.Equal(feed, want) || !slices.Equal(statement, want) {
-			t.Errorf("member %d has %d postings, its feed %d and its statement %d, or others", member, count, len(feed), len(statement))
+			t.Errorf("member %d has %d postings, its feed %d and its statement %d, or others", member, len(want), len(feed), len(statement))
 		}
 	}
 }

@@ -52,8 +52,10 @@ func TestAMemberCanTieOnlyItsShareOfPaymentsToLeases(t *testing.T) {
 		topology, limits := domain.NewTopology([]domain.ShardID{0}), domain.DefaultLimits().Shard
 		limits.InvitationsPerVoter = 10 * tries
 		s := shard.Load(0, topology, disk)
-		s.Ledger.Open(1, shardtest.Euros(1, 1e6), nil)
-		s.Ledger.Open(2, shardtest.Euros(2, 0), nil)
+		s.Ledger.Open(1, shardtest.Euros(1, 1e6), nil, 1, 0)
+		s.Ledger.WriteChanged()
+		s.Ledger.Open(2, shardtest.Euros(2, 0), nil, 1, 0)
+		s.Ledger.WriteChanged()
 		var key uint64
 		tie := func(ticket domain.Ticket) {
 			calls := []call.Call{{Caller: payer, Request: &call.Acquire{OnResource: call.OnResource{Resource: account}, Ticket: ticket, TTL: time.Minute}}}

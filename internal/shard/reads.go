@@ -40,6 +40,8 @@ func (s *Shard) Read(c call.Call) Result {
 		}
 		return answer(s.Leases.Check(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: r.Holder}))
 
+	case *call.ListActs:
+		return Result{Answer: s.acts.page(r.List, r.After)}
 	case *call.Survey:
 		survey := &domain.Survey{Contended: s.Leases.Contended(r.Limit), Evidence: s.Coordinator.Evidence(r.Limit)}
 		for _, p := range s.Coordinator.Urgent(r.Limit) {

@@ -115,6 +115,14 @@ func (s *story) request(caller domain.TerminalID, subject string) call.Request {
 		return &call.Feed{OnShard: call.OnShard{To: shardNamed(subject)}, Cursor: cursor, Limit: limit}
 	case "survey":
 		return &call.Survey{OnShard: call.OnShard{To: shardNamed(subject)}}
+	case "acts":
+		acts := &call.ListActs{OnShard: call.OnShard{To: shardNamed(subject)}, After: cursor}
+		if s.line.HasArg("members") {
+			acts.List = call.ByMembers
+		}
+		return acts
+	case "drain":
+		return &call.Drain{OnServer: call.OnServer{OnShard: call.OnShard{To: shardNamed(subject)}, Server: 1, Version: number[uint64](s, "version")}}
 
 	case "acquire":
 		return &call.Acquire{OnResource: resource(), Ticket: s.ticket(), TTL: ttl, WaitLimit: s.duration(s.value("wait"))}

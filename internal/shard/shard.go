@@ -61,6 +61,7 @@ type Shard struct {
 	NewlyRevoked []domain.TerminalID
 
 	journal *rows.Journal
+	acts    acts
 	revoked map[domain.TerminalID]bool
 	local   []commit.Message // to this shard itself
 	results []Result
@@ -85,6 +86,7 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 	s := &Shard{journal: rows.NewJournal(disk), revoked: map[domain.TerminalID]bool{}, reader: codec.Reader(nil)}
 	s.Env = commit.Env{Self: self, Topology: topology, Links: links{s}, IsRevoked: func(t domain.TerminalID) bool { return s.revoked[t] }}
 	s.journal.Get(shardKey, s)
+	s.acts.load(s.journal)
 	s.Ledger = ledger.Load(s.journal)
 	s.Ends = link.Load(s.journal, topology.Shards())
 	s.Coordinator = commit.LoadCoordinator(&s.Env, s.journal)
@@ -99,6 +101,7 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 // be readable from the disk.
 func (s *Shard) Checkpoint(w rows.Writer) {
 	s.journal.Write(w, shardKey, s)
+	s.acts.checkpoint(w)
 	s.Ledger.Checkpoint(w)
 	s.Ends.Checkpoint(w)
 	s.Coordinator.Checkpoint(w)
@@ -152,7 +155,6 @@ func (s *Shard) Apply(e *Entry) []Result {
 		s.results = append(s.results, s.execute(c))
 		s.drainLocal()
 	}
-	s.Ledger.EndEntry()
 	return s.results
 }
 

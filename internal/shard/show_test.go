@@ -2,7 +2,10 @@ package shard_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
@@ -38,9 +41,24 @@ func (s *story) show(answer call.Answer) string {
 	case *domain.Postings:
 		var lines string
 		for _, p := range a.Postings {
-			lines += fmt.Sprintf("%d: %s %s %+d balance=%s\n", p.Number, paymentName(p.Payment), s.accountName(p.Account), p.Amount, p.Balance)
+			cause := paymentName(p.Payment)
+			if p.Act != 0 {
+				cause = fmt.Sprint("act ", p.Act)
+			}
+			lines += fmt.Sprintf("%d: %s %s %+d balance=%s\n", p.Number, cause, s.accountName(p.Account), p.Amount, p.Balance)
 		}
 		return fmt.Sprintf("%scursor=%d", lines, a.Cursor) + field("more", a.More)
+	case *call.Acts:
+		var lines string
+		for _, act := range a.Acts {
+			kind, details := call.Describe(act.Request)
+			lines += fmt.Sprintf("%d: at %v %s %s", act.Number, time.Duration(act.At), act.Caller, kind)
+			for _, name := range slices.Sorted(maps.Keys(details)) {
+				lines += field(name, details[name])
+			}
+			lines += "\n"
+		}
+		return strings.TrimSpace(lines)
 	case *domain.Standing:
 		if a.Lease == nil {
 			return fmt.Sprintf("queued position=%d", a.Position)

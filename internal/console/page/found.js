@@ -45,7 +45,7 @@ function account(a, statement) {
       ['Floor', money(a.floor)],
     ]),
     table(['Posted', 'Payment', 'Amount', 'Balance'],
-      statement.postings.map(p => [clock(p.posted_at_us), paymentLink(p.payment), amount(p.amount), amount(p.balance)]),
+      statement.postings.map(p => [clock(p.posted_at_us), p.payment ? paymentLink(p.payment) : 'opening balance', amount(p.amount), amount(p.balance)]),
       'No postings yet.'),
   ];
 }

@@ -181,7 +181,11 @@ func (r *paymentRules) applied(t *truth) {
 	for more := true; more; {
 		page := t.Ledger.Feed(0, r.postings[t.Self], domain.MaxPage)
 		for _, posting := range page.Postings {
-			r.posted(posting, t.Ledger.Account(posting.Account))
+			if posting.Act != 0 {
+				r.opened(posting, t.Ledger.Account(posting.Account))
+			} else {
+				r.posted(posting, t.Ledger.Account(posting.Account))
+			}
 		}
 		r.postings[t.Self], more = page.Cursor, page.More
 	}
@@ -207,10 +211,17 @@ func (r *paymentRules) decided(p *payment, outcome domain.Outcome, now domain.Le
 	}
 }
 
+func (r *paymentRules) opened(posting domain.Posting, account *domain.Account) {
+	if r.balances[account.ID] != nil || posting.Amount != account.Opening || posting.Balance != domain.SumOf(account.Opening) {
+		r.world.fail("money", "%+v should be the first posting of %+v, and its opening balance", posting, account)
+	}
+	r.balances[account.ID] = []domain.Sum{posting.Balance}
+}
+
 func (r *paymentRules) posted(posting domain.Posting, account *domain.Account) {
 	p, id := r.payment(posting.Payment), posting.Account
 	if r.balances[id] == nil {
-		r.balances[id] = []domain.Sum{domain.SumOf(account.Opening)}
+		r.balances[id] = []domain.Sum{{}} // it was opened empty
 	}
 	balance := r.balances[id][len(r.balances[id])-1].Plus(domain.SumOf(posting.Amount))
 	switch {

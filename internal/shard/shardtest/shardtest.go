@@ -133,7 +133,7 @@ func (c *Cluster) Call(k call.Call) call.Answer {
 		return c.Apply(id, shard.Entry{Calls: []call.Call{k}})[0]
 	}
 	r := c.shards[id]
-	if problem := r.steady.Barred(k.Caller); problem != nil {
+	if problem := r.steady.Barred(k); problem != nil {
 		return problem
 	}
 	return c.agreed(r, r.steady.Read(k), r.restless.Read(k))

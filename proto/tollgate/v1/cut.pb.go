@@ -731,7 +731,7 @@ func (x *CutSums) GetFindingCount() uint64 {
 type Money struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Currency string                 `protobuf:"bytes,1,opt,name=currency,proto3" json:"currency,omitempty"`
-	Opening  string                 `protobuf:"bytes,2,opt,name=opening,proto3" json:"opening,omitempty"`
+	Created  []*Created             `protobuf:"bytes,2,rep,name=created,proto3" json:"created,omitempty"`
 	Balances string                 `protobuf:"bytes,3,opt,name=balances,proto3" json:"balances,omitempty"`
 	// Committed legs whose decisions were still on their way.
 	OnItsWay      string `protobuf:"bytes,4,opt,name=on_its_way,json=onItsWay,proto3" json:"on_its_way,omitempty"`
@@ -776,11 +776,11 @@ func (x *Money) GetCurrency() string {
 	return ""
 }
 
-func (x *Money) GetOpening() string {
+func (x *Money) GetCreated() []*Created {
 	if x != nil {
-		return x.Opening
+		return x.Created
 	}
-	return ""
+	return nil
 }
 
 func (x *Money) GetBalances() string {
@@ -793,6 +793,76 @@ func (x *Money) GetBalances() string {
 func (x *Money) GetOnItsWay() string {
 	if x != nil {
 		return x.OnItsWay
+	}
+	return ""
+}
+
+// Created is the money that one operator made, according to the record of acts.
+type Created struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Operator uint32                 `protobuf:"varint,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	Accounts uint64                 `protobuf:"varint,2,opt,name=accounts,proto3" json:"accounts,omitempty"`
+	// Their opening balances, and how far below zero their floors let them go.
+	Opening       string `protobuf:"bytes,3,opt,name=opening,proto3" json:"opening,omitempty"`
+	Overdraft     string `protobuf:"bytes,4,opt,name=overdraft,proto3" json:"overdraft,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Created) Reset() {
+	*x = Created{}
+	mi := &file_tollgate_v1_cut_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Created) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Created) ProtoMessage() {}
+
+func (x *Created) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_cut_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Created.ProtoReflect.Descriptor instead.
+func (*Created) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Created) GetOperator() uint32 {
+	if x != nil {
+		return x.Operator
+	}
+	return 0
+}
+
+func (x *Created) GetAccounts() uint64 {
+	if x != nil {
+		return x.Accounts
+	}
+	return 0
+}
+
+func (x *Created) GetOpening() string {
+	if x != nil {
+		return x.Opening
+	}
+	return ""
+}
+
+func (x *Created) GetOverdraft() string {
+	if x != nil {
+		return x.Overdraft
 	}
 	return ""
 }
@@ -813,7 +883,7 @@ type SiftCutRequest struct {
 
 func (x *SiftCutRequest) Reset() {
 	*x = SiftCutRequest{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[12]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +895,7 @@ func (x *SiftCutRequest) String() string {
 func (*SiftCutRequest) ProtoMessage() {}
 
 func (x *SiftCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[12]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +908,7 @@ func (x *SiftCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiftCutRequest.ProtoReflect.Descriptor instead.
 func (*SiftCutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SiftCutRequest) GetCut() uint64 {
@@ -889,7 +959,7 @@ type CutSieve struct {
 
 func (x *CutSieve) Reset() {
 	*x = CutSieve{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[13]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +971,7 @@ func (x *CutSieve) String() string {
 func (*CutSieve) ProtoMessage() {}
 
 func (x *CutSieve) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[13]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +984,7 @@ func (x *CutSieve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutSieve.ProtoReflect.Descriptor instead.
 func (*CutSieve) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CutSieve) GetBuckets() []uint64 {
@@ -948,7 +1018,7 @@ type CutItem struct {
 
 func (x *CutItem) Reset() {
 	*x = CutItem{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[14]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1030,7 @@ func (x *CutItem) String() string {
 func (*CutItem) ProtoMessage() {}
 
 func (x *CutItem) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[14]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1043,7 @@ func (x *CutItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutItem.ProtoReflect.Descriptor instead.
 func (*CutItem) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CutItem) GetHash() uint64 {
@@ -1037,13 +1107,18 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\blegs_for\x18\x06 \x03(\x06R\alegsFor\x12#\n" +
 	"\rpostings_from\x18\a \x03(\x06R\fpostingsFrom\x12\x1a\n" +
 	"\bfindings\x18\b \x03(\tR\bfindings\x12#\n" +
-	"\rfinding_count\x18\t \x01(\x04R\ffindingCount\"w\n" +
+	"\rfinding_count\x18\t \x01(\x04R\ffindingCount\"\x8d\x01\n" +
 	"\x05Money\x12\x1a\n" +
-	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x18\n" +
-	"\aopening\x18\x02 \x01(\tR\aopening\x12\x1a\n" +
+	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12.\n" +
+	"\acreated\x18\x02 \x03(\v2\x14.tollgate.v1.CreatedR\acreated\x12\x1a\n" +
 	"\bbalances\x18\x03 \x01(\tR\bbalances\x12\x1c\n" +
 	"\n" +
-	"on_its_way\x18\x04 \x01(\tR\bonItsWay\"\x98\x01\n" +
+	"on_its_way\x18\x04 \x01(\tR\bonItsWay\"y\n" +
+	"\aCreated\x12\x1a\n" +
+	"\boperator\x18\x01 \x01(\rR\boperator\x12\x1a\n" +
+	"\baccounts\x18\x02 \x01(\x04R\baccounts\x12\x18\n" +
+	"\aopening\x18\x03 \x01(\tR\aopening\x12\x1c\n" +
+	"\toverdraft\x18\x04 \x01(\tR\toverdraft\"\x98\x01\n" +
 	"\x0eSiftCutRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12(\n" +
 	"\x04list\x18\x02 \x01(\x0e2\x14.tollgate.v1.CutListR\x04list\x12\x14\n" +
@@ -1076,7 +1151,7 @@ func file_tollgate_v1_cut_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_cut_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tollgate_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tollgate_v1_cut_proto_goTypes = []any{
 	(CutList)(0),              // 0: tollgate.v1.CutList
 	(*TakeCutRequest)(nil),    // 1: tollgate.v1.TakeCutRequest
@@ -1091,9 +1166,10 @@ var file_tollgate_v1_cut_proto_goTypes = []any{
 	(*SumCutRequest)(nil),     // 10: tollgate.v1.SumCutRequest
 	(*CutSums)(nil),           // 11: tollgate.v1.CutSums
 	(*Money)(nil),             // 12: tollgate.v1.Money
-	(*SiftCutRequest)(nil),    // 13: tollgate.v1.SiftCutRequest
-	(*CutSieve)(nil),          // 14: tollgate.v1.CutSieve
-	(*CutItem)(nil),           // 15: tollgate.v1.CutItem
+	(*Created)(nil),           // 13: tollgate.v1.Created
+	(*SiftCutRequest)(nil),    // 14: tollgate.v1.SiftCutRequest
+	(*CutSieve)(nil),          // 15: tollgate.v1.CutSieve
+	(*CutItem)(nil),           // 16: tollgate.v1.CutItem
 }
 var file_tollgate_v1_cut_proto_depIdxs = []int32{
 	3,  // 0: tollgate.v1.Cut.servers:type_name -> tollgate.v1.CutHolder
@@ -1101,13 +1177,14 @@ var file_tollgate_v1_cut_proto_depIdxs = []int32{
 	9,  // 2: tollgate.v1.CutOutline.holds:type_name -> tollgate.v1.Hold
 	9,  // 3: tollgate.v1.SumCutRequest.holds:type_name -> tollgate.v1.Hold
 	12, // 4: tollgate.v1.CutSums.money:type_name -> tollgate.v1.Money
-	0,  // 5: tollgate.v1.SiftCutRequest.list:type_name -> tollgate.v1.CutList
-	15, // 6: tollgate.v1.CutSieve.items:type_name -> tollgate.v1.CutItem
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	13, // 5: tollgate.v1.Money.created:type_name -> tollgate.v1.Created
+	0,  // 6: tollgate.v1.SiftCutRequest.list:type_name -> tollgate.v1.CutList
+	16, // 7: tollgate.v1.CutSieve.items:type_name -> tollgate.v1.CutItem
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_cut_proto_init() }
@@ -1121,7 +1198,7 @@ func file_tollgate_v1_cut_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_cut_proto_rawDesc), len(file_tollgate_v1_cut_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

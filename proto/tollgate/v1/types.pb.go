@@ -977,15 +977,19 @@ func (x *Account) GetIncoming() string {
 type Posting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Postings are numbered from 1 on each shard, in the order they were applied.
-	Shard    uint32     `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Number   uint64     `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Shard  uint32 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// Absent for an opening balance.
 	Payment  *PaymentId `protobuf:"bytes,3,opt,name=payment,proto3" json:"payment,omitempty"`
 	Account  uint64     `protobuf:"varint,4,opt,name=account,proto3" json:"account,omitempty"`
 	Amount   int64      `protobuf:"zigzag64,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	Currency string     `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
 	// The account's balance after this posting.
-	Balance       string `protobuf:"bytes,7,opt,name=balance,proto3" json:"balance,omitempty"`
-	PostedAtUs    int64  `protobuf:"varint,8,opt,name=posted_at_us,json=postedAtUs,proto3" json:"posted_at_us,omitempty"`
+	Balance    string `protobuf:"bytes,7,opt,name=balance,proto3" json:"balance,omitempty"`
+	PostedAtUs int64  `protobuf:"varint,8,opt,name=posted_at_us,json=postedAtUs,proto3" json:"posted_at_us,omitempty"`
+	// For an opening balance, the number on this shard of the operator's act that
+	// opened the account. Otherwise 0.
+	Act           uint64 `protobuf:"varint,9,opt,name=act,proto3" json:"act,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1072,6 +1076,13 @@ func (x *Posting) GetBalance() string {
 func (x *Posting) GetPostedAtUs() int64 {
 	if x != nil {
 		return x.PostedAtUs
+	}
+	return 0
+}
+
+func (x *Posting) GetAct() uint64 {
+	if x != nil {
+		return x.Act
 	}
 	return 0
 }
@@ -1361,7 +1372,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\abalance\x18\x06 \x01(\tR\abalance\x12\x12\n" +
 	"\x04held\x18\a \x01(\tR\x04held\x12\x1c\n" +
 	"\tavailable\x18\b \x01(\tR\tavailable\x12\x1a\n" +
-	"\bincoming\x18\t \x01(\tR\bincoming\"\xf3\x01\n" +
+	"\bincoming\x18\t \x01(\tR\bincoming\"\x85\x02\n" +
 	"\aPosting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x120\n" +
@@ -1371,7 +1382,8 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x12\x18\n" +
 	"\abalance\x18\a \x01(\tR\abalance\x12 \n" +
 	"\fposted_at_us\x18\b \x01(\x03R\n" +
-	"postedAtUs\"\xb5\x01\n" +
+	"postedAtUs\x12\x10\n" +
+	"\x03act\x18\t \x01(\x04R\x03act\"\xb5\x01\n" +
 	"\x05Lease\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12-\n" +
 	"\x06holder\x18\x02 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\x12\x14\n" +
