@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"ledger", "link", "lease", "commit", "shard"},
 	{"socket", "store", "peer", "replica", "leader", "router", "node"},
 	{"atomicfile", "frame", "throttle", "identity", "cluster", "door", "monitor", "cut", "audit", "backup", "server"},
-	{"provision", "console", "cli"},
+	{"job", "provision", "console", "cli"},
 	{"lab"},
 }
 

@@ -10,6 +10,7 @@ One file for each: the problem, what was tried with its numbers, what was chosen
 | [Links](links.md) | A numbered stream between each two shards | Retries and inquiries for each payment |
 | [Lease time](lease-time.md) | A clock in the log that can only run slow | Wall clocks; timers that restart at elections |
 | [Leases and payments](leases-and-payments.md) | Credits pass, and debits wait for the next handover | Blocking, refusing or queueing them |
+| [A lock's command](lock-supervisor.md) | A supervisor that adopts orphans and knows the lease's end | Process groups; signal handlers; cgroups |
 | [Rejoining](rejoining.md) | A witness in memory, or else ask every other replica | Believing the disk |
 | [Consistent cuts](consistent-cuts.md) | A number on every link packet | Pausing the cluster |
 

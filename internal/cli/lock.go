@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/job"
 )
 
 const resourceHelp = `A resource is a name of the caller's member, MEMBER/NAME for another's, or account:NUMBER.`
@@ -32,8 +33,11 @@ func lockCommand() *cobra.Command {
 
 The command finds TOLLGATE_TOKEN, TOLLGATE_SLOT and TOLLGATE_RESOURCE in its environment,
 and any tollgate commands in it act as the same terminal. Its exit code is passed on.
-If the lease is lost, the command is killed at once and the exit code is 5. A frozen
-machine can kill nothing, so pass the token with every write that matters.`,
+
+Nothing that the command starts outlives the lease. It is all killed when the command ends,
+when the lease is lost (the exit code is then 5), and when this program is killed or stays
+suspended. SIGINT, SIGTERM, SIGHUP and SIGQUIT send it SIGTERM, and the lease is kept until it ends.
+A frozen machine can kill nothing, so pass the token with every write that matters.`,
 		Example: `  tollgate lock end-of-day -- ./settle.sh
   tollgate lock --try settings -- tollgate put settings "fee=5"
   tollgate lock account:7 -- sh -c 'tollgate pay --from 7 --to 8 --amount 1 --currency EUR \
@@ -49,9 +53,9 @@ machine can kill nothing, so pass the token with every write that matters.`,
 		if err != nil {
 			return err
 		}
-		child := exec.Command(r.args[1], r.args[2:]...)
-		if child.Err != nil {
-			return child.Err
+		path, err := exec.LookPath(r.args[1])
+		if err != nil {
+			return err
 		}
 		lease, err := r.acquire(resource, options, wait)
 		if err != nil {
@@ -61,7 +65,7 @@ machine can kill nothing, so pass the token with every write that matters.`,
 		if r.json {
 			r.print(object{"resource": resource, "token": lease.Token, "slot": lease.Slot}, nil)
 		}
-		return r.runUnder(lease, child)
+		return r.runUnder(lease, path)
 	})
 	cmd.Flags().DurationVar(&options.TTL, "ttl", 10*time.Second, "how long the lease outlasts a holder that dies")
 	cmd.Flags().BoolVar(&options.Try, "try", false, "fail if the resource is taken")
@@ -101,54 +105,52 @@ func (r *run) release(lease *client.Lease) {
 	}
 }
 
-func (r *run) runUnder(lease *client.Lease, child *exec.Cmd) error {
+func (r *run) runUnder(lease *client.Lease, path string) error {
 	credentials, err := filepath.Abs(r.chosen.Credentials)
 	if err != nil {
 		return err
 	}
-	child.Stdin, child.Stdout, child.Stderr = r.cmd.InOrStdin(), r.cmd.OutOrStdout(), r.cmd.ErrOrStderr()
-	child.Env = append(os.Environ(),
+	// Environ drops the values of an enclosing lock, which these replace.
+	child := exec.Cmd{Env: append(os.Environ(),
 		fmt.Sprint("TOLLGATE_TOKEN=", lease.Token),
 		fmt.Sprint("TOLLGATE_SLOT=", lease.Slot),
 		fmt.Sprint("TOLLGATE_RESOURCE=", lease.Resource),
 		"TOLLGATE_SERVERS="+strings.Join(r.chosen.Servers, ","),
-		"TOLLGATE_CREDENTIALS="+credentials)
-	// In a group of its own, the command can be killed with all that it started.
-	// But only the foreground group may read the keyboard.
-	group := !isTerminal(child.Stdin)
-	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: group}
-	dieWithParent(child.SysProcAttr)
-	runtime.LockOSThread() // the parent, to the kernel, is this thread
-	defer runtime.UnlockOSThread()
+		"TOLLGATE_CREDENTIALS="+credentials)}
 
-	if err := lease.Err(); err != nil {
-		return exit{exitLost, err}
+	// The command's context already ends at SIGINT and SIGTERM.
+	interrupts := []os.Signal{syscall.SIGQUIT}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		interrupts = append(interrupts, syscall.SIGHUP)
 	}
-	if err := child.Start(); err != nil {
-		return err
-	}
-	signal := func(s syscall.Signal) {
-		if group {
-			syscall.Kill(-child.Process.Pid, s)
-		} else {
-			child.Process.Signal(s)
-		}
-	}
-	// After an interrupt the lease is kept until the command has ended.
-	defer context.AfterFunc(r.cmd.Context(), func() { signal(syscall.SIGTERM) })()
-	defer context.AfterFunc(lease.Context(), func() { signal(syscall.SIGKILL) })()
-	err = child.Wait()
-	signal(syscall.SIGKILL) // what it left behind must not outlive the lease
+	ctx, stop := signal.NotifyContext(r.cmd.Context(), interrupts...)
+	defer stop()
+	status, err := job.Run(ctx, lease, job.Command{Path: path, Args: r.args[1:], Env: child.Environ()})
 
-	if lost := lease.Err(); lost != nil {
+	lost := lease.Err()
+	if lost == nil && errors.Is(err, job.ErrOutOfTime) {
+		lost = fmt.Errorf("%s: %w: %w", lease.Resource, client.ErrLeaseLost, err)
+	}
+	switch {
+	case lost != nil:
 		return exit{exitLost, fmt.Errorf("%w; the command was stopped", lost)}
+	case err != nil:
+		return err
+	case status.Signaled():
+		return exit{128 + int(status.Signal()), fmt.Errorf("%s: signal: %v", r.args[1], status.Signal())}
+	case status.ExitStatus() != 0:
+		return exit{status.ExitStatus(), fmt.Errorf("%s: exit status %d", r.args[1], status.ExitStatus())}
 	}
-	if failed, ok := errors.AsType[*exec.ExitError](err); ok {
-		code := failed.ExitCode()
-		if status := failed.Sys().(syscall.WaitStatus); status.Signaled() {
-			code = 128 + int(status.Signal())
-		}
-		return exit{code, fmt.Errorf("%s: %w", r.args[1], err)}
+	return nil
+}
+
+// superviseCommand is the second process of `tollgate lock`.
+func superviseCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    job.SupervisorCommand + " DESCRIPTOR",
+		Short:  "Kill a lock's command when its lease or its holder ends",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE:   func(_ *cobra.Command, args []string) error { return job.Supervise(args[0]) },
 	}
-	return err
 }

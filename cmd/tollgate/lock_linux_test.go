@@ -1,0 +1,265 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/creack/pty"
+	"github.com/prometheus/procfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+)
+
+// stubbornJob writes down its processes: itself, a child, and a daemon that has
+// left the job's session, lost its parent and ignores polite signals.
+const stubbornJob = `
+echo $$ >>pids
+echo $TOLLGATE_TOKEN >token
+sleep 300 &
+echo $! >>pids
+(setsid sh -c 'trap "" HUP INT QUIT TERM; echo $$ >>pids; echo $0 >parent; exec sleep 300' $PPID &)
+wait
+`
+
+// nextHolder fails if any of those processes is there, unless as a zombie.
+const nextHolder = `for pid in $(cat pids); do grep -s ") [^Z]" /proc/$pid/stat && exit 9; done; true`
+
+// A holder is a `tollgate lock` that runs stubbornJob, in a session of its own.
+type holder struct {
+	*shell
+	lock       *exec.Cmd
+	supervisor int      // the job's parent
+	keyboard   *os.File // nil without a terminal
+}
+
+func (h *holder) signal(pid int, s syscall.Signal) { noError(h.t, syscall.Kill(pid, s)) }
+
+func signalLock(s syscall.Signal) func(*holder) {
+	return func(h *holder) { h.signal(h.lock.Process.Pid, s) }
+}
+
+func signalGroup(s syscall.Signal) func(*holder) {
+	return func(h *holder) { h.signal(-h.lock.Process.Pid, s) }
+}
+
+func TestLockLeavesNothingRunningUnderTheNextHolder(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Shards: 1, Replicas: 1})
+	localtest.Enrol(t, c, "1.1-2")
+	const killed = -1
+	var cases sync.WaitGroup // they mostly sleep, so they need not take turns on a small machine
+	defer cases.Wait()
+	for name, test := range map[string]struct {
+		fault func(*holder)
+		exit  int
+	}{
+		"SIGTERM":            {signalLock(syscall.SIGTERM), 143},
+		"SIGHUP":             {signalLock(syscall.SIGHUP), 143},
+		"SIGQUIT":            {signalLock(syscall.SIGQUIT), 143},
+		"SIGKILL":            {signalLock(syscall.SIGKILL), killed},
+		"SIGSTOP":            {signalLock(syscall.SIGSTOP), 5},
+		"group-SIGKILL":      {signalGroup(syscall.SIGKILL), killed},
+		"group-SIGSTOP":      {signalGroup(syscall.SIGSTOP), 5},
+		"supervisor-SIGKILL": {func(h *holder) { h.signal(h.supervisor, syscall.SIGKILL) }, 1},
+		"supervisor-SIGSTOP": {func(h *holder) {
+			h.signal(h.supervisor, syscall.SIGSTOP)
+			h.signal(h.lock.Process.Pid, syscall.SIGTERM)
+		}, 143},
+		"lease-ended": {func(h *holder) {
+			h.play("$ tollgate end-lease 1/$LOCK $(cat token) >/dev/null")
+			h.lock.Wait() // an operator does not wait for the holder to hear
+		}, 5},
+	} {
+		for _, input := range []string{"file", "terminal"} {
+			cases.Go(func() {
+				t.Run(name+"/"+input, func(t *testing.T) {
+					h := startHolder(newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "LOCK="+name+"-"+input), input == "terminal")
+					test.fault(h)
+					h.play("$ tollgate lock --as 1.2 $LOCK --wait 30s -- sh -c '" + nextHolder + "' 2>/dev/null")
+					syscall.Kill(-h.lock.Process.Pid, syscall.SIGCONT)
+					h.lock.Wait()
+					if got := h.lock.ProcessState.ExitCode(); got != test.exit {
+						t.Errorf("exit code %d, want %d", got, test.exit)
+					}
+				})
+			})
+		}
+	}
+}
+
+func startHolder(sh *shell, onTerminal bool) *holder {
+	h := &holder{shell: sh}
+	h.lock = exec.Command("bash", "-c", `exec tollgate lock --as 1.1 $LOCK --ttl 3s -- sh -c "$0"`, stubbornJob)
+	h.lock.Dir, h.lock.Env = sh.dir, sh.env
+	if onTerminal {
+		h.keyboard = startOnTerminal(sh.t, h.lock)
+	} else {
+		h.lock.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+		noError(sh.t, h.lock.Start())
+	}
+	sh.t.Cleanup(func() {
+		h.lock.Process.Kill()
+		h.lock.Wait()
+	})
+	h.supervisor = awaitJob(sh)
+	return h
+}
+
+// startOnTerminal starts a session on a new pseudo-terminal, and returns its keyboard.
+func startOnTerminal(t *testing.T, cmd *exec.Cmd) *os.File {
+	keyboard, err := pty.Start(cmd)
+	noError(t, err)
+	t.Cleanup(func() { keyboard.Close() })
+	go io.Copy(io.Discard, keyboard)
+	return keyboard
+}
+
+// awaitJob waits until stubbornJob has started all its processes, and returns its parent.
+func awaitJob(sh *shell) int {
+	sh.play("$ eventually 'test -s parent'")
+	var processes []*os.Process
+	for _, pid := range readPids(sh, "pids") {
+		process, err := os.FindProcess(pid)
+		noError(sh.t, err)
+		processes = append(processes, process)
+	}
+	sh.t.Cleanup(func() {
+		for _, process := range processes {
+			process.Kill()
+		}
+	})
+	return readPids(sh, "parent")[0]
+}
+
+func readPids(sh *shell, file string) (pids []int) {
+	for _, field := range strings.Fields(read(sh.t, filepath.Join(sh.dir, file))) {
+		pid, err := strconv.Atoi(field)
+		noError(sh.t, err)
+		pids = append(pids, pid)
+	}
+	return pids
+}
+
+func awaitStopped(t *testing.T, pid int) {
+	for range 3000 {
+		process, err := procfs.NewProc(pid)
+		noError(t, err)
+		stat, err := process.Stat()
+		noError(t, err)
+		if stat.State == "T" {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	t.Fatalf("process %d did not stop", pid)
+}
+
+func TestLockUnderAnInteractiveShell(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Shards: 1, Replicas: 1})
+	localtest.Enrol(t, c, "1.1-2")
+	login := func(t *testing.T, lock string) (*shell, *exec.Cmd, *os.File) {
+		t.Parallel()
+		sh := newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "LOCK="+lock, "JOB="+stubbornJob, "HISTFILE=")
+		bash := exec.Command("bash", "--norc", "--noediting", "-i")
+		bash.Dir, bash.Env = sh.dir, sh.env
+		keyboard := startOnTerminal(t, bash)
+		t.Cleanup(func() {
+			bash.Process.Signal(syscall.SIGHUP)
+			bash.Wait()
+		})
+		return sh, bash, keyboard
+	}
+	const hold = `tollgate lock --as 1.1 $LOCK --ttl 3s -- sh -c "$JOB"`
+	const follow = "$ tollgate lock --as 1.2 $LOCK --wait 30s -- sh -c '" + nextHolder + "' 2>/dev/null"
+
+	for name, key := range map[string]string{"interrupt": "\x03", "quit": "\x1c"} {
+		t.Run(name, func(t *testing.T) {
+			sh, _, keyboard := login(t, name)
+			fmt.Fprintln(keyboard, hold)
+			awaitJob(sh)
+			fmt.Fprint(keyboard, key)
+			sh.play(follow)
+		})
+	}
+	t.Run("hang up", func(t *testing.T) {
+		sh, bash, keyboard := login(t, "hang-up")
+		fmt.Fprintln(keyboard, hold)
+		awaitJob(sh)
+		noError(t, bash.Process.Signal(syscall.SIGHUP))
+		sh.play(follow)
+	})
+	t.Run("suspend for longer than the lease", func(t *testing.T) {
+		sh, _, keyboard := login(t, "long")
+		fmt.Fprintln(keyboard, hold)
+		awaitJob(sh)
+		fmt.Fprint(keyboard, "\x1a")
+		sh.play(follow)
+		fmt.Fprintln(keyboard, "fg; echo $? >code")
+		sh.play("$ eventually 'test -s code' && cat code\n5")
+	})
+	t.Run("suspend, resume and type", func(t *testing.T) {
+		sh, _, keyboard := login(t, "short")
+		fmt.Fprintln(keyboard, `tollgate lock --as 1.1 $LOCK --ttl 1m -- sh -c 'echo $$ >pids; read line; echo $line >typed'`)
+		sh.play("$ eventually 'test -s pids'")
+		fmt.Fprint(keyboard, "\x1a")
+		awaitStopped(t, readPids(sh, "pids")[0])
+		fmt.Fprintln(keyboard, "fg; echo $? >code\nhello")
+		sh.play("$ eventually 'test -s code' && cat typed code\nhello\n0")
+	})
+}
+
+func TestLockTreatsItsJobAsAShellWould(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Shards: 1, Replicas: 1})
+	localtest.Enrol(t, c, "1.1-2")
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
+# The job has the caller's files, and no others.
+$ tollgate lock --as 1.1 job -- sh -c 'echo three >&3' 3>file; cat file
+three
+$ ls /proc/self/fd >files; tollgate lock --as 1.1 job -- ls /proc/self/fd | diff files -
+
+# An inner lock's token replaces an outer one's.
+$ tollgate lock --as 1.1 outer -- tollgate lock inner -- printenv TOLLGATE_RESOURCE
+inner
+
+# A job that cannot start says why.
+$ chmod +x file; tollgate lock --as 1.1 job -- ./file
+tollgate: ... ./file: exec format error
+[exit 1]
+
+# What a finished job left behind is gone before the lease is.
+$ tollgate lock --as 1.1 job -- sh -c 'setsid sleep 300 >/dev/null 2>&1 & echo $! >pids'; ` + nextHolder + `
+
+# A job has time to clean up, under its lease.
+$ tollgate lock --as 1.1 job -- sh -c 'trap "tollgate put job tidy; exit 0" TERM; touch ready; while :; do sleep 0.1; done' >said 2>/dev/null &
+$ eventually 'test -e ready' && kill -HUP $! && wait $! && cat said
+wrote version 1 of job
+
+# nohup works.
+$ nohup tollgate lock --as 1.1 job -- sh -c 'touch held; until test -e go; do sleep 0.1; done; kill -HUP $$; echo alive' >said 2>&1 &
+$ eventually 'test -e held' && kill -HUP $! && sleep 0.3 && touch go && wait $! && cat said
+alive
+
+# A child that the lock inherited from a shell is not the job's.
+$ bash -c 'sleep 300 >/dev/null 2>&1 & echo $! >other; exec tollgate lock --as 1.1 job -- sh -c "kill -KILL \$PPID; sleep 300"'
+tollgate: the command's supervisor ended (signal: killed), so the command was stopped
+[exit 1]
+$ grep -c ') S' /proc/$(cat other)/stat && kill $(cat other)
+1
+
+# With the lock and the supervisor both killed, the kernel still kills the job's first process.
+$ tollgate lock --as 1.1 last -- sh -c 'echo $PPID >parent; echo $$ >first; exec sleep 300' & disown
+$ eventually 'test -s first' && kill -STOP $! && kill -KILL $(cat parent) $! && eventually '! grep ") [^Z]" /proc/$(cat first)/stat'
+`)
+}

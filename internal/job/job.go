@@ -1,0 +1,178 @@
+// Package job runs a command so that neither it nor anything that it starts
+// outlives a lease.
+//
+// A holder that is killed or stopped can kill nothing, so a second process, the
+// supervisor, stands between the holder and the command:
+//
+//	holder (Run) ── supervisor (Supervise) ── command ── its descendants
+//
+// The holder keeps telling the supervisor how long the lease is good for. The
+// supervisor kills the job when that time passes, when the holder is gone, and
+// when the command ends. If the supervisor dies, the holder kills the job.
+//
+// The command stays in the holder's process group, so the keyboard, Ctrl-C and
+// Ctrl-Z work as they would without a lock. The supervisor has a group of its
+// own, so that nothing sent to that group reaches it.
+package job
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// SupervisorCommand is the first argument with which Run starts this program
+// again. The program must then call Supervise with the second.
+const SupervisorCommand = "supervise-job"
+
+// ErrOutOfTime means that the job was killed because its lease was about to end.
+var ErrOutOfTime = errors.New("it was about to run out")
+
+const (
+	// Finding and killing processes takes time, so the job is killed early: by
+	// this much, or by a tenth of the lease if that is less.
+	maxKillLead = 250 * time.Millisecond
+	// minOrderGap keeps the holder from spinning as the lease runs out.
+	minOrderGap = 5 * time.Millisecond
+)
+
+// A Lease is the time for which a job may run.
+type Lease interface {
+	// Expiry may move later, but never earlier.
+	Expiry() time.Time
+	// Context ends if the lease is lost.
+	Context() context.Context
+}
+
+// A Command is a program to run with this process's open files.
+type Command struct {
+	Path string
+	Args []string // with the program's name first
+	Env  []string
+}
+
+// The holder sends its supervisor one Command and then orders. The supervisor sends one report.
+type (
+	order struct {
+		// KillAt is a reading of the machine's clock. It is not a duration, which
+		// would grow by however long either process was stopped.
+		KillAt    time.Duration
+		Terminate bool // the job is to be sent SIGTERM, once
+	}
+	// Invariant (exclusion): a report is sent only when no process of the job is left.
+	report struct {
+		Status      syscall.WaitStatus
+		OutOfTime   bool
+		CannotStart string
+	}
+)
+
+// Run runs a command, and returns how it ended once all its descendants are gone
+// too. If ctx ends they are sent SIGTERM, and may go on while the lease lasts.
+// The caller must start no other process meanwhile.
+func Run(ctx context.Context, lease Lease, command Command) (syscall.WaitStatus, error) {
+	if err := adoptOrphans(); err != nil {
+		return 0, err
+	}
+	// A shell that replaces itself with this program leaves it its children, as
+	// in `tollgate lock ... 2> >(tee log)`. They are no part of the job.
+	inherited, err := descendants(nil)
+	if err != nil {
+		return 0, err
+	}
+	supervisor, socket, err := startSupervisor()
+	if err != nil {
+		return 0, fmt.Errorf("start the command's supervisor: %w", err)
+	}
+	defer socket.Close()
+
+	reported, stopOrders := context.WithCancel(lease.Context())
+	defer stopOrders()
+	go sendOrders(reported, ctx, socket, supervisor.Process, lease, command)
+	var r report
+	unreported := gob.NewDecoder(socket).Decode(&r)
+	stopOrders()
+	ended := supervisor.Wait()
+
+	switch {
+	case unreported != nil:
+		killDescendants(inherited)
+		return 0, fmt.Errorf("the command's supervisor ended (%w), so the command was stopped", ended)
+	case r.CannotStart != "":
+		return 0, errors.New(r.CannotStart)
+	case r.OutOfTime:
+		return 0, ErrOutOfTime
+	}
+	return r.Status, nil
+}
+
+func startSupervisor() (*exec.Cmd, *os.File, error) {
+	program, err := thisProgram()
+	if err != nil {
+		return nil, nil, err
+	}
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	// The supervisor inherits its end under the number that it has here.
+	// ExtraFiles would put it at 3, over a file that may be meant for the command.
+	defer syscall.Close(ends[1])
+	syscall.CloseOnExec(ends[0])
+	socket := os.NewFile(uintptr(ends[0]), "supervisor")
+	supervisor := &exec.Cmd{
+		Path: program,
+		// It has another name, so that killing every tollgate by name spares it.
+		Args:  []string{"lock-supervisor", SupervisorCommand, strconv.Itoa(ends[1])},
+		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr,
+		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+	}
+	if err := supervisor.Start(); err != nil {
+		socket.Close()
+		return nil, nil, err
+	}
+	return supervisor, socket, nil
+}
+
+// sendOrders keeps the supervisor up to date until `until` ends, and then has it kill the job.
+func sendOrders(until, interrupt context.Context, socket *os.File, supervisor *os.Process, lease Lease, command Command) {
+	// A write fails only if the supervisor has gone, which Run sees for itself.
+	encoder := gob.NewEncoder(socket)
+	send := func(message any) {
+		supervisor.Signal(syscall.SIGCONT) // in case someone has stopped it
+		encoder.Encode(message)
+	}
+	send(command)
+	lead := min(maxKillLead, time.Until(lease.Expiry())/10)
+	interrupted := interrupt.Done()
+	for until.Err() == nil {
+		// The clock is read first, so that a pause between the two readings makes the time earlier.
+		now := machineClock()
+		left := time.Until(lease.Expiry()) - lead
+		send(order{KillAt: now + left, Terminate: interrupt.Err() != nil})
+		select {
+		case <-time.After(max(left/8, minOrderGap)):
+		case <-interrupted:
+			interrupted = nil
+		case <-until.Done():
+		}
+	}
+	send(order{KillAt: 0})
+}
+
+// machineClock is monotonic, and the same in every process.
+func machineClock() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &now); err != nil {
+		panic(err)
+	}
+	return time.Duration(now.Nano())
+}

@@ -1,0 +1,117 @@
+package job
+
+import (
+	"encoding/gob"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"strconv"
+	"syscall"
+	"time"
+)
+
+// Supervise is all that the supervisor does. Its argument comes from Run.
+func Supervise(descriptor string) error {
+	fd, err := strconv.Atoi(descriptor)
+	if err != nil {
+		return err
+	}
+	syscall.CloseOnExec(fd)
+	socket := os.NewFile(uintptr(fd), "holder")
+	decoder := gob.NewDecoder(socket)
+	var command Command
+	if err := decoder.Decode(&command); err != nil {
+		return fmt.Errorf("read the command to supervise: %w", err)
+	}
+
+	r, err := watch(command, readOrders(decoder))
+	if err != nil {
+		r.CannotStart = err.Error()
+	}
+	killDescendants(nil)
+	gob.NewEncoder(socket).Encode(r) // which fails if the holder has gone
+	return nil
+}
+
+// readOrders returns a channel that is closed when the holder has gone. It then
+// yields the zero order, whose time has passed.
+func readOrders(decoder *gob.Decoder) <-chan order {
+	orders := make(chan order)
+	go func() {
+		defer close(orders)
+		for {
+			var o order
+			if err := decoder.Decode(&o); err != nil {
+				return
+			}
+			orders <- o
+		}
+	}()
+	return orders
+}
+
+// watch starts the command, and returns when it has ended or its time is up.
+func watch(command Command, orders <-chan order) (report, error) {
+	childEnded := make(chan os.Signal, 1)
+	signal.Notify(childEnded, syscall.SIGCHLD)
+	current := <-orders
+	if current.KillAt <= machineClock() {
+		return report{OutOfTime: true}, nil
+	}
+	pid, err := start(command)
+	if err != nil {
+		return report{}, err
+	}
+	terminated := false
+	for {
+		status, ended := reapChildren(pid)
+		if ended {
+			return report{Status: status}, nil
+		}
+		left := current.KillAt - machineClock()
+		if left <= 0 {
+			return report{OutOfTime: true}, nil
+		}
+		if current.Terminate && !terminated {
+			terminated = true
+			signalDescendants(syscall.SIGTERM, nil)
+			continue
+		}
+		select {
+		case current = <-orders:
+		case <-childEnded:
+		case <-time.After(left):
+		}
+	}
+}
+
+// start starts the command in the holder's process group.
+func start(command Command) (pid int, err error) {
+	if err := adoptOrphans(); err != nil {
+		return 0, err
+	}
+	group, err := syscall.Getpgid(os.Getppid())
+	if err != nil {
+		return 0, fmt.Errorf("find the lock's process group: %w", err)
+	}
+	attributes := &syscall.SysProcAttr{Setpgid: true, Pgid: group}
+	dieWithParent(attributes)
+	runtime.LockOSThread() // the parent, to the kernel, is this thread
+	process, err := os.StartProcess(command.Path, command.Args,
+		&os.ProcAttr{Env: command.Env, Files: []*os.File{os.Stdin, os.Stdout, os.Stderr}, Sys: attributes})
+	if err != nil {
+		return 0, err
+	}
+	return process.Pid, nil
+}
+
+// reapChildren collects the children that have ended, adopted ones too, until it meets the command.
+func reapChildren(command int) (status syscall.WaitStatus, ended bool) {
+	for {
+		pid, _ := syscall.Wait4(-1, &status, syscall.WNOHANG, nil)
+		if pid <= 0 || pid == command {
+			return status, pid == command
+		}
+	}
+}

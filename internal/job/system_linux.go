@@ -1,0 +1,40 @@
+package job
+
+import (
+	"fmt"
+	"syscall"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// thisProgram names the running program even if its file has been replaced.
+func thisProgram() (string, error) { return "/proc/self/exe", nil }
+
+// adoptOrphans makes this process the parent of any descendant whose own parent
+// ends. No process can then leave its tree, as one can leave a group or a session.
+func adoptOrphans() error {
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return fmt.Errorf("become a subreaper: %w", err)
+	}
+	return nil
+}
+
+// dieWithParent has the kernel kill the command, though not its descendants, if
+// the holder and the supervisor are killed together.
+func dieWithParent(attributes *syscall.SysProcAttr) { attributes.Pdeathsig = syscall.SIGKILL }
+
+func childrenByParent() (map[int][]int, error) {
+	processes, err := procfs.AllProcs()
+	if err != nil {
+		return nil, fmt.Errorf("list processes: %w", err)
+	}
+	children := map[int][]int{}
+	for _, process := range processes {
+		stat, err := process.Stat()
+		if err == nil { // or else it has gone
+			children[stat.PPID] = append(children[stat.PPID], stat.PID)
+		}
+	}
+	return children, nil
+}
