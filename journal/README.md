@@ -40,4 +40,4 @@ One file for each: the problem, what was tried with its numbers, what was chosen
 
 **Evidence and tools**
 
-[The simulator](simulator.md), [the history checker](history-checker.md), [the drills](drills.md), [the load generator](load-generator.md) and [the client](client.md).
+[The simulator](simulator.md), [the history checker](history-checker.md), [the drills](drills.md), [changing the rig under a drill](drill-changes.md), [the load generator](load-generator.md) and [the client](client.md).

@@ -14,8 +14,8 @@ import (
 	"gonum.org/v1/plot/plotter"
 )
 
-// A run is one line of a results file. Runs that name the same curve are drawn together.
-type run struct {
+// A point is one line of a results file. Points that name the same curve are drawn together.
+type point struct {
 	Curve   string
 	Figures struct {
 		waits
@@ -33,7 +33,7 @@ func drawLoad(from, to string) error {
 	p := newPlot("peak.yaml's mix, with 48 servers and the load on one 32-core machine", "thousands of payments offered a second", topMS)
 	for colour, name := range slices.Sorted(maps.Keys(curves)) {
 		runs := curves[name]
-		slices.SortStableFunc(runs, func(a, b run) int { return cmp.Compare(a.Figures.Offered, b.Figures.Offered) })
+		slices.SortStableFunc(runs, func(a, b point) int { return cmp.Compare(a.Figures.Offered, b.Figures.Offered) })
 		var p50, p99 plotter.XYs
 		for _, r := range runs {
 			p50 = append(p50, plotter.XY{X: r.Figures.Offered / 1000, Y: r.Figures.P50})
@@ -52,14 +52,14 @@ func drawLoad(from, to string) error {
 	return save(p, to)
 }
 
-func readCurves(file string) (map[string][]run, error) {
+func readCurves(file string) (map[string][]point, error) {
 	text, err := os.ReadFile(file)
 	if err != nil {
 		return nil, err
 	}
-	curves := map[string][]run{}
+	curves := map[string][]point{}
 	for line := range bytes.Lines(text) {
-		var r run
+		var r point
 		if err := json.Unmarshal(line, &r); err != nil {
 			return nil, fmt.Errorf("%s: %w", file, err)
 		}

@@ -1,12 +1,6 @@
-// Plot draws the pictures in docs/performance.md from the files in docs/results.
-//
-//	go -C tools run ./plot
 package main
 
 import (
-	"log"
-	"path/filepath"
-
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/plotutil"
@@ -21,14 +15,6 @@ var pictures = []struct {
 }{
 	{"wait-against-load.svg", "one-machine.jsonl", drawLoad},
 	{"wait-through-failover.svg", "failover.json", drawFailover},
-}
-
-func main() {
-	for _, p := range pictures {
-		if err := p.draw(filepath.Join("../docs/results", p.results), filepath.Join("../docs", p.file)); err != nil {
-			log.Fatal(err)
-		}
-	}
 }
 
 // waits are quantiles of the wait, as tollgate bench writes them.

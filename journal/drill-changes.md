@@ -1,0 +1,27 @@
+# Changing the rig under a drill
+
+## The problem
+
+A drill on one machine shares its processors with the load generator. When the generator falls behind, votes miss their deadlines and the drill fails
+although the servers did nothing wrong. Mending the generator is then right, but it also makes the drill easier, and it can hide a real fault.
+
+## The choice
+
+A drill's limits, rates, durations and seeds are never eased. A change to the rig is read by someone who did not write it. It stays if it does what real
+clients do, or if it only spares the machine. It is undone if it makes the servers' work easier than real clients would. Times from before and after such a change cannot be compared.
+
+| Change | Effect | Verdict |
+|---|---|---|
+| `failover` has 32 load processes instead of 8. | Its load had run 3 to 7 s late, and up to 3,613 payments had failed. The drill now passes, and the servers get no credit for that. | Kept |
+| The load chooses [anchors](anchors.md), [holds back](overload.md), batches and [reconnects](handshakes.md) as the Go client does. | This is easier than what older clients did. `blackout` gains from the slower reconnection, and does not test its price, which is that a frozen server holds a client longer. | Kept |
+| `peak.yaml` has standbys, as the clients do by default, and a listener pings while it waits for one. | A silent server is easier to survive, but the servers have more connections and more work. | Kept |
+| A crowded local cluster's batch interval rose from 4.5 to 7.5 ms (`b23728b`). | The waits on a full machine are easier to meet. A deployed cluster still uses 2 ms. | Kept |
+| `melee` and `chaos` count their faults from the first one (`6f13023`), and `storm` finds a higher best rate (`f637a74`). | Both are at least as strict as before. | Kept |
+| `failover` and `no-majority` put a proxy only on the paths that they break (`6df3793`). | It spared the machine, but it came after a failure. | Undone in `692184c` |
+| Large load processes held more firmly to 128 connection attempts at once (`6df3793`). | Terminals connected gently just when the servers were busy. | Undone in `692184c` |
+
+## What we got wrong
+
+We blamed the load for the failures of `blackout`, and mended the load twice. The runs at `e311ebc`, including those on separate machines, had both of the changes that were later undone.
+Without them, `no-majority` still met its targets, and `failover` had an outage of 825 ms and failed no payment. But `blackout` failed 13,044 payments, gave 61,571 late answers,
+held 17 elections and took 22 s to recover. The gentler load had been hiding [three real faults](handshakes.md).

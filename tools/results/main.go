@@ -1,0 +1,90 @@
+// Results writes the tables and draws the plots of the documents from the runs in docs/results.
+//
+//	go -C tools run ./results
+//
+// A page marks a table with the lines "<!-- table NAME -->" and "<!-- end -->". What lies between them
+// is replaced by the template NAME from tables/. The rest of the page is written by hand.
+package main
+
+import (
+	"embed"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"text/template"
+)
+
+// pages are the files in docs that hold tables.
+var pages = []string{"performance.md", "promises.md", "testing.md", "results/runs.md"}
+
+//go:embed tables
+var tables embed.FS
+
+var marked = regexp.MustCompile(`(?s)<!-- table (\S+) -->\n(.*?)<!-- end -->`)
+
+func main() {
+	const docs = "../docs"
+	for _, page := range pages {
+		_, fresh, err := refresh(docs, page)
+		if err != nil {
+			log.Fatal(err)
+		}
+		if err := os.WriteFile(filepath.Join(docs, page), []byte(fresh), 0o644); err != nil {
+			log.Fatal(err)
+		}
+	}
+	for _, p := range pictures {
+		if err := p.draw(filepath.Join(docs, "results", p.results), filepath.Join(docs, p.file)); err != nil {
+			log.Fatal(err)
+		}
+	}
+}
+
+// refresh returns a page as it is, and as it should be.
+func refresh(docs, page string) (old, fresh string, err error) {
+	text, err := os.ReadFile(filepath.Join(docs, page))
+	if err != nil {
+		return "", "", err
+	}
+	old = string(text)
+	templates, err := template.New("").Funcs(functions(docs)).ParseFS(tables, "tables/*")
+	if err != nil {
+		return "", "", err
+	}
+	fresh = old
+	for _, match := range marked.FindAllStringSubmatch(old, -1) {
+		var table strings.Builder
+		if err := templates.ExecuteTemplate(&table, match[1], nil); err != nil {
+			return "", "", fmt.Errorf("%s: %w", page, err)
+		}
+		block := fmt.Sprintf("<!-- table %s -->\n\n%s\n\n<!-- end -->", match[1], strings.TrimSpace(table.String()))
+		fresh = strings.Replace(fresh, match[0], block, 1)
+	}
+	return old, fresh, nil
+}
+
+// functions are what a template may call, besides the methods of runs.
+func functions(docs string) template.FuncMap {
+	all := func(file string, conditions ...string) (runs, error) {
+		r, err := readRuns(filepath.Join(docs, "results"), file)
+		if err != nil {
+			return runs{}, err
+		}
+		return r.Where(conditions...)
+	}
+	newest := func(file string, conditions ...string) (runs, error) {
+		r, err := all(file, conditions...)
+		if err != nil {
+			return runs{}, err
+		}
+		return r.Newest(), nil
+	}
+	// A drill is judged at full size, on a whole machine.
+	drill := func(name string) (runs, error) {
+		return newest("drills", "drill="+name, "full=true", "machine!~16 cores of")
+	}
+	return template.FuncMap{"all": all, "newest": newest, "drill": drill}
+}

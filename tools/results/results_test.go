@@ -1,0 +1,100 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const docs = "../../docs"
+
+func TestThePagesShowTheResults(t *testing.T) {
+	for _, page := range pages {
+		old, fresh, err := refresh(docs, page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if fresh != old {
+			t.Errorf("docs/%s is not what docs/results gives: run `go -C tools run ./results`", page)
+		}
+	}
+}
+
+func TestARowShowsEveryRunOfTheNewestCommit(t *testing.T) {
+	all := runs{File: "bench", List: []record{
+		{"commit": "old", "group": "peak", "p99_ms": 10.0},
+		{"commit": "new", "group": "peak", "p99_ms": 58.4},
+		{"commit": "new", "group": "peak", "p99_ms": 1565.0},
+		{"commit": "new", "group": "peak"}, // it gave no result, which counts as a miss
+		{"commit": "newer", "group": "lone", "p99_ms": 4.0},
+	}}
+	peak, err := all.Where("group=peak")
+	if err != nil {
+		t.Fatal(err)
+	}
+	newest := peak.Newest()
+	verdict, _ := newest.Meets("p99_ms<=100")
+	span, _ := newest.Range("p99_ms")
+	got := []string{span, verdict, newest.Source()}
+	want := []string{"58 to 1,565", "**Met in 1 of 3**", "[3 runs](results/runs.md#bench-peak) at `new`"}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestAClaimWithoutRunsIsAnError(t *testing.T) {
+	all := runs{List: []record{{"group": "peak", "p99_ms": 10.0}}}
+	if _, err := all.Where("group=lone"); err == nil {
+		t.Error("a selection of no runs was accepted")
+	}
+	if _, err := all.Range("p50_ms"); err == nil {
+		t.Error("a range of no values was accepted")
+	}
+}
+
+func TestThePicturesShowTheResults(t *testing.T) {
+	for _, p := range pictures {
+		fresh := filepath.Join(t.TempDir(), p.file)
+		if err := p.draw(filepath.Join(docs, "results", p.results), fresh); err != nil {
+			t.Fatal(err)
+		}
+		if !slices.Equal(shapes(t, fresh), shapes(t, filepath.Join(docs, p.file))) {
+			t.Errorf("docs/%s is not what docs/results/%s gives: run `go -C tools run ./results`", p.file, p.results)
+		}
+	}
+}
+
+var number = regexp.MustCompile(`[0-9]+\.[0-9]+`)
+
+// shapes returns a picture's lines with their numbers rounded, since the last digits depend on the processor.
+func shapes(t *testing.T, file string) []string {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.Split(number.ReplaceAllStringFunc(string(text), func(s string) string {
+		f, _ := strconv.ParseFloat(s, 64)
+		return strconv.FormatFloat(f, 'f', 1, 64)
+	}), "\n")
+}
+
+func TestOnlyRunsThatNameACurveAreDrawn(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "runs.jsonl")
+	err := os.WriteFile(file, []byte(`{"curve": "a", "figures": {"offered_per_s": 1000, "p50_ms": 2, "p99_ms": 3}}
+{"figures": {"offered_per_s": 2000}}
+`), 0o600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	curves, err := readCurves(file)
+	if err != nil || len(curves) != 1 || len(curves["a"]) != 1 {
+		t.Fatalf("got %v, %v", curves, err)
+	}
+	if got := curves["a"][0].Figures; got.Offered != 1000 || got.waits != (waits{P50: 2, P99: 3}) {
+		t.Errorf("the figures are %+v", got)
+	}
+}
