@@ -13,6 +13,7 @@ One file for each: the problem, what was tried with its numbers, what was chosen
 | [A lock's command](lock-supervisor.md) | A supervisor that adopts orphans and knows the lease's end | Process groups; signal handlers; cgroups |
 | [Rejoining](rejoining.md) | A witness in memory, or else ask every other replica | Believing the disk |
 | [Consistent cuts](consistent-cuts.md) | A number on every link packet | Pausing the cluster |
+| [Tokens after a restore](token-generations.md) | A generation, handed on from the last cluster's folder | The clock; a counter in the backup |
 
 **Speed**
 

@@ -50,17 +50,9 @@ million payments. Its audit took 141 s and 32 s of CPU, and its garbage took the
 What an audit costs the wait of payments has not been measured on a quiet machine. An audit reads all history, so it grows
 with it. Keeping the sums of the last audit would mend that, and is not built.
 
-## Tokens after a restore
+## Numbering cuts
 
-The lost cluster went on granting after its backup, so the restored counter is behind.
-
-| Option | Why, or why not |
-|---|---|
-| Add a large constant, or start from the backup's time | Restoring the same backup twice issues the same tokens twice. |
-| Each server reads its clock as it restores | Replicas would differ. |
-| A flag on `restore` | One typing mistake, and replicas differ in silence. |
-| `init --restore` writes the time in microseconds into the cluster file | Every replica has the same floor, and each new cluster a higher one. **Chosen.** |
-
-The same lines name the backup by its checksum, so no server can be formatted empty, or restored from another day's. It assumes
-that the old cluster has stopped by then, and that no shard averages a grant every microsecond. Every lease and wait in the backup is
-ended too, since any of them may have had a successor.
+Cuts are counted from 1. The door reads every shard's last number, and asks for one more than the highest. Its own replica's number would
+not do: if that replica lags, it names a cut that has been taken, and a backup misses payments that had committed. The read also means that
+retries while a shard is down take no cuts, which would push out one that a backup is reading. A shard that has reached a number ignores
+it, so late and repeated calls are harmless. Numbering by the clock saved the read, and [broke restores](token-generations.md).

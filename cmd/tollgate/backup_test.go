@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/provision"
 )
 
 func TestAuditBackupAndRestore(t *testing.T) {
@@ -13,7 +14,8 @@ func TestAuditBackupAndRestore(t *testing.T) {
 	c := localtest.Start(t, local.Options{Shards: 2, Replicas: 3})
 	localtest.Enrol(t, c, "1.1")
 	backup := filepath.Join(t.TempDir(), "backup")
-	sh := newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "BACKUP="+backup, "NEW="+filepath.Join(t.TempDir(), "new"))
+	next := filepath.Join(t.TempDir(), "new")
+	sh := newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "BACKUP="+backup, "NEW="+next)
 	sh.play(`
 $ tollgate account open 7 --owner 1 --currency EUR --balance 1000
 account 7 is open
@@ -21,12 +23,12 @@ $ tollgate account open 8 --owner 2 --currency EUR
 account 8 is open
 $ tollgate pay --as 1.1 --from 7 --to 8 --amount 250 --currency EUR >/dev/null
 $ tollgate audit
-Cut ...: 2 shards, 6 replicas, 2 accounts, 1 payments (1 committed), 3 postings.
+Cut 1: 2 shards, 6 replicas, 2 accounts, 1 payments (1 committed), 3 postings.
 EUR: opened with 1000; 1000 in accounts and 0 on its way.
   operator 0.1 created 1000 in 2 accounts, and allowed overdrafts of 0.
 Money is conserved, ...
 $ tollgate audit --json
-{"cut":...,"money":{"EUR":{"opening":1000,"balances":1000,"on_its_way":0,"created_by":{"0.1":{"accounts":2,"opening":1000,"overdraft":0}}}},"differences":[],"unchecked":[]}
+{"cut":2,...,"money":{"EUR":{"opening":1000,"balances":1000,"on_its_way":0,"created_by":{"0.1":{"accounts":2,"opening":1000,"overdraft":0}}}},"differences":[],"unchecked":[]}
 $ tollgate audit --as 1.1
 tollgate: take a cut: not_permitted: ...
 [exit 1]
@@ -45,10 +47,17 @@ Backup ... is whole: 2 shards of cluster ...
 $ tollgate restore --bundle "$TOLLGATE_CLUSTER/servers/1" --from "$BACKUP"
 tollgate: cluster ... was not made for a restore: ...
 [exit 1]
-$ tollgate init --dir "$NEW" --shards 3 --restore "$BACKUP"
+$ tollgate init --dir "$NEW" --shards 2 --restore "$BACKUP"
+tollgate: the new cluster's fencing tokens must be above all earlier ones, ...
+[exit 1]
+$ tollgate init --dir "$NEW" --shards 3 --restore "$BACKUP" --replaces "$TOLLGATE_CLUSTER"
 tollgate: the backup has 2 shards and the new cluster 3: make it with --shards 2
 [exit 1]
-$ tollgate init --dir "$NEW" --shards 2 --restore "$BACKUP" >/dev/null
+$ tollgate init --dir "$NEW" --shards 2 --restore "$BACKUP" --replaces "$TOLLGATE_CLUSTER" | grep -o 'This is generation [0-9]*'
+This is generation 1
+$ tollgate init --dir "$NEW-2" --shards 2 --restore "$BACKUP" --replaces "$TOLLGATE_CLUSTER"
+tollgate: --replaces: the cluster in ... has been replaced by cluster ..., of generation 1, in ...
+[exit 1]
 $ tollgate format --bundle "$NEW/servers/1"
 tollgate: cluster ... is to start from backup ...: use tollgate restore
 [exit 1]
@@ -58,8 +67,13 @@ $ tollgate restore --bundle "$NEW/servers/1" --from "$BACKUP"
 tollgate: ... already holds a replica: ...
 [exit 1]
 `)
-	restored := localtest.Start(t, local.Options{Shards: 2, Replicas: 1, Backup: backup})
-	newShell(t, "TOLLGATE_CLUSTER="+restored.Dir).play(`
+	restored := localtest.Start(t, local.Options{Shards: 2, Replicas: 1, Restore: provision.Restore{Backup: backup, Replaces: next}})
+	localtest.Enrol(t, restored, "1.1")
+	newShell(t, "TOLLGATE_CLUSTER="+restored.Dir, "BACKUP="+backup).play(`
+$ tollgate lock --as 1.1 door -- printenv TOLLGATE_TOKEN 2>/dev/null
+20000000000001
+$ tollgate backup "$BACKUP-2" --json | grep -o '"generation":[0-9]*'
+"generation":2
 $ tollgate audit
 Cut ...: 2 shards, 2 replicas, 2 accounts, 1 payments (1 committed), 3 postings.
 ...

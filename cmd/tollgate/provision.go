@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tollgate-clearing/tollgate/internal/backup"
 	"github.com/tollgate-clearing/tollgate/internal/cluster"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
@@ -56,7 +55,8 @@ no server needs the authority's key.`,
 	cmd.Flags().IntVar(&layout.Port, "port", cluster.DefaultPort, "the first port on each host")
 	cmd.Flags().StringVar(&layout.Data, "data", "", "a folder under which each server keeps its data (default: in its bundle)")
 	cmd.Flags().StringVar(&layout.Witness, "witness", "", "a memory-backed folder on each host (default /dev/shm)")
-	restore := cmd.Flags().String("restore", "", "a backup's `folder` to start from; stop the cluster that it replaces first")
+	var restore provision.Restore
+	restoreFlags(cmd, &restore)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		for _, host := range *hosts {
 			layout.Hosts = append(layout.Hosts, parseHost(host))
@@ -65,19 +65,20 @@ no server needs the authority's key.`,
 		if err != nil {
 			return err
 		}
+		var folder *provision.Folder
 		first := "format --bundle BUNDLE"
-		if *restore != "" {
+		if restore == (provision.Restore{}) {
+			folder, err = provision.Init(*dir, config)
+		} else {
 			first = "restore --bundle BUNDLE --from BACKUP"
-			if err := backup.Adopt(*restore, config); err != nil {
-				return err
-			}
+			folder, err = provision.InitFromBackup(*dir, config, restore)
 		}
-		folder, err := provision.Init(*dir, config)
 		if err != nil {
 			return err
 		}
 		out := cmd.OutOrStdout()
 		fmt.Fprintf(out, "Made cluster %s in %s.\n\n", config.ID, *dir)
+		sayGeneration(out, config)
 		for _, s := range config.Servers {
 			fmt.Fprintf(out, "  %s  shard %d  %s  %s\n", folder.Bundle(s.ID), s.Shard, s.Door, s.Site)
 		}

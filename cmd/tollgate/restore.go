@@ -2,12 +2,33 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tollgate-clearing/tollgate/internal/cluster"
+	"github.com/tollgate-clearing/tollgate/internal/provision"
 	"github.com/tollgate-clearing/tollgate/internal/server"
 )
+
+// restoreFlags are those of the commands that make a cluster.
+func restoreFlags(cmd *cobra.Command, r *provision.Restore) {
+	cmd.Flags().StringVar(&r.Backup, "restore", "", "a backup's `folder` to start from")
+	cmd.Flags().StringVar(&r.Replaces, "replaces", "", "with --restore: the `folder` of the cluster that ran last, which must have stopped for good")
+	cmd.Flags().Uint32Var((*uint32)(&r.Generation), "generation", 0, "with --restore, if that folder is lost: a `number` above that of every cluster restored so far")
+}
+
+func sayGeneration(out io.Writer, config *cluster.Config) {
+	switch r := config.Restore; {
+	case r == nil:
+	case r.Rehearsal:
+		fmt.Fprint(out, "This is a rehearsal, and grants no leases. To replace a cluster, restore with --replaces.\n\n")
+	default:
+		fmt.Fprintf(out, "This is generation %d, whose fencing tokens are above %d. Write that down: if this\n"+
+			"cluster's folder is lost, the next restore must be given a higher generation.\n\n", r.Generation, r.Generation.Floor())
+	}
+}
 
 func restoreCommand() *cobra.Command {
 	var o server.Options

@@ -17,7 +17,9 @@ func upCommand() *cobra.Command {
 		Short: "Run a lasting cluster on this machine",
 		Long: `Run a cluster on this machine until Ctrl-C, each server a process of its own.
 
-The first run makes the cluster's folder. Later runs restart from it, with all its data.`,
+The first run makes the cluster's folder. Later runs restart from it, with all its data.
+
+With --restore alone it is a rehearsal, which grants no leases.`,
 		Example: "  tollgate up\n  tollgate up --dir big --shards 16 --port 8100",
 		Args:    cobra.NoArgs,
 	}
@@ -26,20 +28,23 @@ The first run makes the cluster's folder. Later runs restart from it, with all i
 	cmd.Flags().IntVar(&options.Shards, "shards", 4, "how many shards")
 	cmd.Flags().IntVar(&options.Replicas, "replicas", 3, "servers for each shard: 1, 3 or 5")
 	cmd.Flags().IntVar(&options.Port, "port", cluster.DefaultPort, "the first port, or 0 for any that are free")
-	cmd.Flags().StringVar(&options.Backup, "restore", "", "a backup's `folder` to start from")
+	restoreFlags(cmd, &options.Restore)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options.Dir = *dir
-		for _, flag := range []string{"shards", "replicas", "port", "restore"} {
+		for _, flag := range []string{"shards", "replicas", "port", "restore", "replaces", "generation"} {
 			if cmd.Flags().Changed(flag) && provision.Exists(*dir) {
 				return fmt.Errorf("%s holds a cluster already: leave out --%s to restart it, or name another --dir", *dir, flag)
 			}
 		}
+		restore := &options.Restore
+		restore.Rehearsal = restore.Backup != "" && restore.Replaces == "" && restore.Generation == 0
 		c, err := local.Start(cmd.Context(), options)
 		if err != nil {
 			return err
 		}
 		out := cmd.OutOrStdout()
 		fmt.Fprintf(out, "%d shards on %d servers are up, with their data and logs in %s.\n", c.Topology.Shards(), c.Topology.Servers(), c.Dir)
+		sayGeneration(out, c.Config)
 		defer suggest(out, "local", c.Dir, []string{
 			"status",
 			"enrol 1.1 --dir " + c.Dir,

@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/cluster"
 	"github.com/tollgate-clearing/tollgate/internal/cut/cuttest"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lease"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
@@ -61,9 +62,12 @@ func newCluster(t *testing.T, shards int) *cluster.Config {
 	return config
 }
 
-func adopt(t *testing.T, dir string) *cluster.Config {
+// adopt returns the file of a cluster that is to start from a backup.
+func adopt(t *testing.T, dir string, generation domain.Generation) *cluster.Config {
+	m, err := backup.Verify(dir)
+	check(t, err)
 	config := newCluster(t, 2)
-	check(t, backup.Adopt(dir, config))
+	config.Restore = &cluster.Restore{Backup: m.ID, Generation: generation}
 	return config
 }
 
@@ -79,7 +83,7 @@ func restore(t *testing.T, dir string, config *cluster.Config) []rows.Memory {
 
 func TestRestoredClusterFinishesWhatWasOpen(t *testing.T) {
 	dir := take(t, busy(t))
-	c := shardtest.Load(t, restore(t, dir, adopt(t, dir)))
+	c := shardtest.Load(t, restore(t, dir, adopt(t, dir, 1)))
 	if r := cuttest.Audit(c.Rows()); !r.Passed() || r.Payments != 20 || r.Postings == 41 {
 		t.Fatalf("as restored:\n%s", r)
 	}
@@ -101,8 +105,8 @@ func TestNoTokenIsIssuedTwice(t *testing.T) {
 	lost.Advance(domain.DefaultLease)
 	last := acquire(lost, bob).Token
 
-	for range 2 { // the cluster that was restored is lost too
-		config := adopt(t, dir)
+	for generation := range domain.Generation(2) { // the cluster that was restored is lost too
+		config := adopt(t, dir, generation+1)
 		disks := restore(t, dir, config)
 		for shard, again := range restore(t, dir, config) {
 			if !maps.EqualFunc(disks[shard], again, bytes.Equal) {
@@ -162,13 +166,14 @@ func TestDamagedBackupsAreRefused(t *testing.T) {
 		{"shard-1.rows.zst", func(b []byte) []byte { b[len(b)/2] ^= 1; return b }, "is damaged"},
 	} {
 		dir := take(t, c)
-		config, path := adopt(t, dir), filepath.Join(dir, test.file)
+		config, path := adopt(t, dir, 1), filepath.Join(dir, test.file)
 		content, err := os.ReadFile(path)
 		check(t, err)
 		if check(t, os.Remove(path)); test.change != nil {
 			check(t, os.WriteFile(path, test.change(content), 0o600))
 		}
-		refuses(t, backup.Adopt(dir, newCluster(t, 2)), test.phrase)
+		_, err = backup.Verify(dir)
+		refuses(t, err, test.phrase)
 		_, err = backup.Filler(dir, config, 1)
 		refuses(t, err, test.phrase)
 	}
@@ -176,18 +181,50 @@ func TestDamagedBackupsAreRefused(t *testing.T) {
 
 func TestWrongClustersAreRefused(t *testing.T) {
 	dir := take(t, busy(t))
-	refuses(t, backup.Adopt(dir, newCluster(t, 3)), "--shards 2")
-	_, err := backup.Filler(dir, newCluster(t, 2), 0)
+	larger := newCluster(t, 3)
+	larger.Restore = adopt(t, dir, 1).Restore
+	_, err := backup.Filler(dir, larger, 0)
+	refuses(t, err, "--shards 2")
+	_, err = backup.Filler(dir, adopt(t, dir, 0), 0)
+	refuses(t, err, "has been used already")
+	_, err = backup.Filler(dir, newCluster(t, 2), 0)
 	refuses(t, err, "not made for a restore")
-	_, err = backup.Filler(take(t, shardtest.New(t, 2)), adopt(t, dir), 0)
+	_, err = backup.Filler(take(t, shardtest.New(t, 2)), adopt(t, dir, 1), 0)
 	refuses(t, err, "give every server that one")
 
 	taken, _ := cuttest.New(busy(t).Rows(), 1)
 	_, err = backup.Take(t.Context(), taken, dir)
 	refuses(t, err, "not empty")
+}
 
-	taken.Number, dir = uint64(time.Now().Add(time.Hour).UnixMicro()), t.TempDir()
-	_, err = backup.Take(t.Context(), taken, dir)
+// A manifest has its generation from the cluster file, which people can edit. The rows know better.
+func TestRowsOfALaterGenerationAreRefused(t *testing.T) {
+	first := take(t, busy(t))
+	second := take(t, shardtest.Load(t, restore(t, first, adopt(t, first, 2))))
+	fill, err := backup.Filler(second, adopt(t, second, 1), 0)
 	check(t, err)
-	refuses(t, backup.Adopt(dir, newCluster(t, 2)), "set the clock")
+	refuses(t, fill(rows.Memory{}), "of generation 2")
+}
+
+func TestTokensStayWithinTheirGeneration(t *testing.T) {
+	disks, last := busy(t).Rows(), domain.MaxGeneration.LastToken()
+	for _, disk := range disks {
+		check(t, lease.Restore(maps.Clone(disk), disk, last-2))
+	}
+	c := shardtest.Load(t, disks)
+	door := call.OnResource{Resource: domain.Resource{Owner: 1, Name: "door"}}
+	var highest domain.Token
+	for ticket := range domain.Ticket(4) { // one holds, and the rest would wait
+		c.Call(call.Call{Caller: alice, Request: &call.Acquire{OnResource: door, Ticket: ticket + 1, WaitLimit: time.Hour}})
+	}
+	for ticket := range domain.Ticket(4) {
+		answer := c.Call(call.Call{Caller: alice, Request: &call.Acquire{OnResource: door, Ticket: ticket + 1, WaitLimit: time.Hour}})
+		if standing, ok := answer.(*domain.Standing); ok {
+			highest = standing.Lease.Token
+		}
+		c.Advance(domain.DefaultLease)
+	}
+	if highest != last || last >= 1<<53 {
+		t.Fatalf("the highest token was %d, and the last of the last generation is %d", highest, last)
+	}
 }

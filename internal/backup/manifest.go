@@ -35,6 +35,11 @@ type Manifest struct {
 	Cut        uint64    `json:"cut"`
 	Taken      time.Time `json:"taken"`
 	Shards     []File    `json:"shards"`
+
+	// The cluster's place among those that replace one another.
+	Origin     string            `json:"origin"`
+	Generation domain.Generation `json:"generation"`
+
 	// ID is the checksum of all the above, and so of the whole backup.
 	ID string `json:"id"`
 }

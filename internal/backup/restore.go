@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -16,33 +15,26 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/store"
 )
 
-// Adopt verifies a backup, and names it in the file of a new cluster.
-//
-// The cluster that is replaced must have stopped. Its tokens began at zero, or
-// at the microsecond when it adopted a backup itself, and no shard grants a lease
-// every microsecond. So they are all below the present time in microseconds.
-func Adopt(dir string, config *cluster.Config) error {
-	m, err := Verify(dir)
-	if err != nil {
-		return err
-	}
-	if err := m.fits(config); err != nil {
-		return err
-	}
-	now := uint64(time.Now().UnixMicro())
-	if now < m.Cut {
-		return fmt.Errorf("the backup was taken at %v, which by this machine's clock is yet to come: set the clock, since fencing tokens start from it",
-			time.UnixMicro(int64(m.Cut)).UTC())
-	}
-	config.Restore = &cluster.Restore{Backup: m.ID, TokenFloor: domain.Token(now)}
-	return nil
-}
+// GenerationAdvice names no number, since no file that is at hand can know a safe one.
+const GenerationAdvice = "--generation with a number above that of every cluster restored so far, from any backup (skipping some is harmless)"
 
-func (m *Manifest) fits(config *cluster.Config) error {
+// Fits checks that a cluster whose file has a Restore may start from the backup.
+func (m *Manifest) Fits(config *cluster.Config) error {
 	if shards := config.Topology().Shards(); shards != len(m.Shards) {
 		return fmt.Errorf("the backup has %d shards and the new cluster %d: make it with --shards %d", len(m.Shards), shards, len(m.Shards))
 	}
+	if !config.Restore.Rehearsal && config.Generation() <= m.Generation {
+		return fmt.Errorf("generation %d has been used already: give %s", config.Generation(), GenerationAdvice)
+	}
 	return nil
+}
+
+// tokenFloor returns the number that a restored shard's tokens come after.
+func tokenFloor(r *cluster.Restore) domain.Token {
+	if r.Rehearsal {
+		return r.Generation.LastToken() // which leaves it none
+	}
+	return r.Generation.Floor()
 }
 
 // Filler verifies one shard of a backup, and returns what store.Format needs to
@@ -57,7 +49,7 @@ func Filler(dir string, config *cluster.Config, shard domain.ShardID) (func(rows
 	case config.Restore.Backup != m.ID:
 		return nil, fmt.Errorf("%s is backup %s, and cluster %s is to start from backup %s: give every server that one", dir, m.ID, config.ID, config.Restore.Backup)
 	}
-	if err := m.fits(config); err != nil {
+	if err := m.Fits(config); err != nil {
 		return nil, err
 	}
 	if err := m.verify(dir, shard); err != nil {
@@ -71,8 +63,10 @@ func Filler(dir string, config *cluster.Config, shard domain.ShardID) (func(rows
 			}
 			w.Set(key, value) // the old log position is among them, and Format replaces it
 		})
-		lease.Restore(leases, w, config.Restore.TokenFloor)
-		return err
+		if err != nil {
+			return err
+		}
+		return lease.Restore(leases, w, tokenFloor(config.Restore))
 	}, nil
 }
 

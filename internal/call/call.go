@@ -33,14 +33,14 @@ var requests = codec.NewUnion[Request](
 	&GetAccount{}, &SetDelegates{}, &Statement{}, &Feed{},
 	&Acquire{}, &Await{}, &Renew{}, &Release{}, &Inspect{}, &DeclarePool{}, &Put{}, &Get{}, &CheckToken{},
 	&OpenAccounts{}, &Revoke{}, &EndLease{}, &Survey{}, &Cut{},
-	&ListActs{}, &Drain{}, &HandOver{}, &Vouch{},
+	&ListActs{}, &Drain{}, &HandOver{}, &Vouch{}, &LastCut{},
 )
 
 // Answers codes any answer.
 var Answers = codec.NewUnion[Answer](
 	&domain.Problem{}, &domain.Payment{}, &domain.Account{}, &domain.Postings{}, &domain.Standing{},
 	&domain.Lease{}, &domain.Released{}, &domain.ResourceState{}, &domain.Value{}, &domain.Survey{}, &domain.Done{},
-	&Acts{},
+	&Acts{}, &domain.CutNumber{},
 )
 
 func (k *Call) Code(c *codec.Coder) {
@@ -52,7 +52,7 @@ func (k *Call) Code(c *codec.Coder) {
 // Reads reports whether a request changes nothing, and so need not be logged.
 func Reads(r Request) bool {
 	switch r := r.(type) {
-	case *Status, *GetAccount, *Statement, *Feed, *Await, *Inspect, *Get, *CheckToken, *Survey, *ListActs:
+	case *Status, *GetAccount, *Statement, *Feed, *Await, *Inspect, *Get, *CheckToken, *Survey, *ListActs, *LastCut:
 		return true
 	case *OpenAccounts:
 		return r.CheckOnly

@@ -42,10 +42,13 @@ type (
 	}
 	// Cut asks for a picture of the cluster that is consistent across shards.
 	// It goes to every shard, and is answered with a *domain.Done.
+	// A shard that has reached Number does nothing, so a late or repeated call is harmless.
 	Cut struct {
 		OnShard
-		Number uint64 // greater than any before
+		Number uint64 // one more than any shard's LastCut
 	}
+	// LastCut is answered with a *domain.CutNumber.
+	LastCut struct{ OnShard }
 )
 
 func (r *OpenAccounts) Check(caller domain.TerminalID) *domain.Problem {
@@ -114,6 +117,8 @@ func (r *Survey) Check(caller domain.TerminalID) *domain.Problem {
 
 func (r *Cut) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
 
+func (r *LastCut) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
+
 func (r *OpenAccounts) Code(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Slice(c, &r.Runs)
@@ -134,6 +139,8 @@ func (r *Survey) Code(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Int(c, &r.Limit)
 }
+
+func (r *LastCut) Code(c *codec.Coder) { codec.Uint(c, &r.To) }
 
 func (r *Cut) Code(c *codec.Coder) {
 	codec.Uint(c, &r.To)

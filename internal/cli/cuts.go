@@ -53,7 +53,7 @@ func backupCommand() *cobra.Command {
 		Long: `Copy one consistent picture of the whole cluster to a new folder, while payments go on.
 It has every payment that was known to be committed when the command began.
 
-To start a new cluster from it, use tollgate init --restore or tollgate up --restore.`,
+To start a new cluster from it, use tollgate init --restore. To rehearse that, use tollgate up --restore.`,
 		Example: "  tollgate backup /backups/monday\n  tollgate backup verify /backups/monday",
 		Args:    cobra.ExactArgs(1),
 	}, func(r *run, c *cut.Cut) error {

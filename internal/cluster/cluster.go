@@ -34,8 +34,27 @@ type Config struct {
 // because replicas that started from different rows would differ in silence.
 type Restore struct {
 	Backup string `yaml:"backup"`
-	// TokenFloor is above every token that the lost cluster issued.
-	TokenFloor domain.Token `yaml:"token_floor"`
+	// Origin is the id of the cluster of generation 0 from which this one descends.
+	Origin     string            `yaml:"origin"`
+	Generation domain.Generation `yaml:"generation"`
+	// A Rehearsal replaces no cluster. It has its backup's generation, and grants no leases.
+	Rehearsal bool `yaml:"rehearsal,omitempty"`
+}
+
+// Origin returns the id that a cluster shares with all that it replaced, and all that replace it.
+func (c *Config) Origin() string {
+	if c.Restore == nil {
+		return c.ID
+	}
+	return c.Restore.Origin
+}
+
+// Generation returns the generation whose tokens the cluster issues.
+func (c *Config) Generation() domain.Generation {
+	if c.Restore == nil {
+		return 0
+	}
+	return c.Restore.Generation
 }
 
 // A Server is one process: a replica of one shard, and a door.

@@ -23,6 +23,8 @@ import (
 type Cut struct {
 	Number     uint64
 	Cluster    string
+	Origin     string
+	Generation domain.Generation
 	DataFormat int
 	Topology   *domain.Topology
 	// Server returns the line to a server.
@@ -63,6 +65,7 @@ func takeThrough(ctx context.Context, address string, operator *tls.Config) (*pb
 
 func open(taken *pb.Cut, operator *tls.Config) (*Cut, error) {
 	c := &Cut{Number: taken.Number, Cluster: taken.Cluster, DataFormat: int(taken.DataFormat)}
+	c.Origin, c.Generation = taken.Origin, domain.Generation(taken.Generation)
 	c.Server = func(id domain.ServerID) pb.OperatorClient { return pb.NewOperatorClient(c.conns[id-1]) }
 	var shardOf []domain.ShardID
 	for _, server := range taken.Servers {

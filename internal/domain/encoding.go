@@ -178,6 +178,8 @@ func (s *Survey) Code(c *codec.Coder) {
 	codec.Slice(c, &s.Evidence)
 }
 
+func (n *CutNumber) Code(c *codec.Coder) { codec.Uint(c, &n.Number) }
+
 func (*Done) Code(*codec.Coder) {}
 
 func (l *ShardLimits) Code(c *codec.Coder) {

@@ -154,5 +154,8 @@ type Survey struct {
 	Evidence  []Evidence
 }
 
+// A CutNumber is that of the last cut of which a shard has taken its part, or 0.
+type CutNumber struct{ Number uint64 }
+
 // Done is the answer to a request that has nothing to report.
 type Done struct{}

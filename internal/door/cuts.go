@@ -12,8 +12,8 @@ import (
 
 // Cuts is the part of a Backend that audits and backups use.
 type Cuts interface {
-	// NextCut describes a cut that has yet to be taken.
-	NextCut(context.Context) (*pb.Cut, error)
+	// DescribeCut says whose a cut is, and where it can be read.
+	DescribeCut(number uint64) *pb.Cut
 
 	// These serve the operator's calls of the same names.
 	ReadCut(context.Context, *pb.ReadCutRequest) (*pb.CutChunk, error)
@@ -22,13 +22,21 @@ type Cuts interface {
 	SiftCut(context.Context, *pb.SiftCutRequest) (*pb.CutSieve, error)
 }
 
-func (d *Door) takeCut(ctx context.Context, c *caller) (proto.Message, *domain.Problem) {
-	cut, err := d.Backend.NextCut(ctx)
-	if err != nil {
-		return nil, problemOf(err)
+// takeCut numbers a cut only after every shard has said that it has not reached that
+// number. So each part is taken after the operator asked, and has all that anyone had
+// been told by then. This server's own replica may lag, and would name an old cut.
+// Two operators who choose the same number share a cut that is new to both.
+func (d *Door) takeCut(c *caller) (proto.Message, *domain.Problem) {
+	answers := d.askAll(c, func(s call.OnShard) call.Request { return &call.LastCut{OnShard: s} })
+	if p := firstProblem(answers); p != nil {
+		return nil, p
 	}
-	d.Log.Info("taking a cut", "operator", c.id, "number", cut.Number)
-	return cut, d.changeAll(c, func(s call.OnShard) call.Request { return &call.Cut{OnShard: s, Number: cut.Number} })
+	var number uint64
+	for _, answer := range answers {
+		number = max(number, answer.(*domain.CutNumber).Number+1)
+	}
+	d.Log.Info("taking a cut", "operator", c.id, "number", number)
+	return d.Backend.DescribeCut(number), d.changeAll(c, func(s call.OnShard) call.Request { return &call.Cut{OnShard: s, Number: number} })
 }
 
 func served(out proto.Message, err error) (proto.Message, *domain.Problem) {

@@ -46,7 +46,7 @@ func (d *Door) operate(ctx context.Context, c *caller, in proto.Message) (proto.
 		d.Log.Info("draining", "operator", c.id, "undo", in.Undo)
 		return done, d.drain(ctx, !in.Undo)
 	case *pb.TakeCutRequest:
-		return d.takeCut(ctx, c)
+		return d.takeCut(c)
 	case *pb.ReadCutRequest:
 		return served(d.Backend.ReadCut(ctx, in))
 	case *pb.OutlineCutRequest:

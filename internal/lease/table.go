@@ -6,6 +6,7 @@
 package lease
 
 import (
+	"fmt"
 	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/quota"
@@ -52,6 +53,7 @@ type Table struct {
 	payments Payments
 
 	// Invariant (exclusion): every token ever granted here is at most lastToken.
+	// It stays within its generation, even if every waiter is granted.
 	lastToken domain.Token
 	// Invariant (fairness): every claim is numbered in the order of the log, and this is the last number.
 	arrivals uint64
@@ -103,16 +105,20 @@ func (t *Table) Checkpoint(w rows.Writer) { t.journal.Write(w, countersKey, t) }
 // Restore gives w the changes that a backup's rows need, since the lost cluster
 // went on granting after the backup was taken. Every lease and wait is over, and
 // every later token exceeds floor. It reads only the claims and the globals.
-func Restore(backup rows.Disk, w rows.Writer, floor domain.Token) {
+func Restore(backup rows.Disk, w rows.Writer, floor domain.Token) error {
 	journal := rows.NewJournal(backup)
 	t := Load(journal, nil, nil, nil, nil)
-	t.lastToken = max(t.lastToken, floor)
+	if t.lastToken > floor {
+		return fmt.Errorf("the backup has issued token %d, of generation %d: make the new cluster again, with a later generation than any so far", t.lastToken, t.lastToken.Generation())
+	}
+	t.lastToken = floor
 	for c := range t.timers.All() {
 		c.Due = 0
 		journal.Touch(c)
 	}
 	t.Checkpoint(w)
 	journal.Checkpoint(w)
+	return nil
 }
 
 // pool returns a resource's pool, which is a new one if the resource is idle.

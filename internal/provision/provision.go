@@ -5,6 +5,7 @@
 //	operator/        the first operator's credentials
 //	servers/N/       server N's bundle: the cluster file and its credentials
 //	terminals/M.N/   the credentials of whoever was enrolled
+//	REPLACED         present once a restored cluster has taken this one's place
 //
 // The folder stays with the operator. Only a bundle goes to a server.
 package provision
@@ -43,12 +44,8 @@ func Exists(dir string) bool {
 // Init fills a new or empty folder. It never overwrites, since an authority
 // that is lost cannot be made again.
 func Init(dir string, config *cluster.Config) (*Folder, error) {
-	entries, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := checkEmpty(dir); err != nil {
 		return nil, err
-	}
-	if len(entries) > 0 {
-		return nil, fmt.Errorf("%s is not empty: name a new folder", dir)
 	}
 	authority, err := identity.NewAuthority(config.ID)
 	if err != nil {
@@ -67,8 +64,22 @@ func Init(dir string, config *cluster.Config) (*Folder, error) {
 	return f, f.Publish()
 }
 
-// Open reads a folder that Init filled.
+func checkEmpty(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("%s is not empty: name a new folder", dir)
+	}
+	return nil
+}
+
+// Open reads a folder that Init filled, unless its cluster has been replaced.
 func Open(dir string) (*Folder, error) {
+	if err := checkNotReplaced(dir); err != nil {
+		return nil, err
+	}
 	config, err := cluster.LoadAsWritten(filepath.Join(dir, cluster.FileName))
 	if err != nil {
 		return nil, err

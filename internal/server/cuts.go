@@ -21,15 +21,14 @@ const (
 	restRatio = 4
 )
 
-// NextCut numbers a cut by the wall clock, so that doors need not agree on a
-// counter. If another door's clock was ahead, it goes on from that door's number.
-func (s *server) NextCut(ctx context.Context) (*pb.Cut, error) {
-	last, err := onReplica(ctx, s, func() uint64 { return s.node.Shard.Cut })
-	cut := &pb.Cut{Number: max(last+1, uint64(time.Now().UnixMicro())), Cluster: s.keeper.Cluster(), DataFormat: store.Version}
-	for _, server := range s.current().Servers {
+func (s *server) DescribeCut(number uint64) *pb.Cut {
+	config := s.current()
+	cut := &pb.Cut{Number: number, Cluster: s.keeper.Cluster(), DataFormat: store.Version}
+	cut.Origin, cut.Generation = config.Origin(), uint32(config.Generation())
+	for _, server := range config.Servers {
 		cut.Servers = append(cut.Servers, &pb.CutHolder{Shard: uint32(server.Shard), Address: server.Door})
 	}
-	return cut, err
+	return cut
 }
 
 func (s *server) ReadCut(ctx context.Context, in *pb.ReadCutRequest) (*pb.CutChunk, error) {

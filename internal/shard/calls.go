@@ -97,7 +97,7 @@ func (s *Shard) carryOut(c call.Call) Result {
 		return Result{Answer: &domain.Done{}}
 	case *call.Cut:
 		if s.Cut != r.Number { // the leader has put it in the entry, unless there was a higher one
-			return Result{Answer: domain.Refuse(domain.Busy, "cut %d has been overtaken by cut %d: take a higher one", r.Number, s.Cut)}
+			return Result{Answer: domain.Refuse(domain.Busy, "cut %d has been overtaken by cut %d: take another", r.Number, s.Cut)}
 		}
 		return Result{Answer: &domain.Done{}}
 	}

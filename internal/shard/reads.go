@@ -42,6 +42,8 @@ func (s *Shard) Read(c call.Call) Result {
 
 	case *call.ListActs:
 		return Result{Answer: s.acts.page(r.List, r.After)}
+	case *call.LastCut:
+		return Result{Answer: &domain.CutNumber{Number: s.Cut}}
 	case *call.Survey:
 		survey := &domain.Survey{Contended: s.Leases.Contended(r.Limit), Evidence: s.Coordinator.Evidence(r.Limit)}
 		for _, p := range s.Coordinator.Urgent(r.Limit) {

@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/provision"
 )
 
 // A past is what the lost cluster told the prober about one shard.
@@ -48,7 +49,7 @@ func backupRestore(r *run) {
 	r.cluster.Kill(r.cluster.Servers()...)
 	r.inject("lost the whole cluster")
 
-	began, options := time.Now(), local.Options{Shards: len(pasts), Backup: dir}
+	began, options := time.Now(), local.Options{Shards: len(pasts), Restore: provision.Restore{Backup: dir, Replaces: r.cluster.Dir}}
 	r.refuseDamaged(options)
 	if r.Dir != "" {
 		r.Dir = filepath.Join(r.Dir, "restored")
@@ -104,7 +105,7 @@ func (r *run) leaseOn(p *prober, shard domain.ShardID) *client.Lease {
 
 // refuseDamaged flips a bit of the backup for one attempt to restore it.
 func (r *run) refuseDamaged(options local.Options) {
-	files, err := filepath.Glob(filepath.Join(options.Backup, "shard-*"))
+	files, err := filepath.Glob(filepath.Join(options.Restore.Backup, "shard-*"))
 	r.must(err)
 	content, err := os.ReadFile(files[0])
 	r.must(err)

@@ -16,7 +16,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tollgate-clearing/tollgate/internal/backup"
 	"github.com/tollgate-clearing/tollgate/internal/cluster"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
@@ -33,8 +32,8 @@ type Options struct {
 	// Dir is a lasting folder. If it holds a cluster already, that one restarts,
 	// whatever the size asked for. If empty, the folder is temporary.
 	Dir string
-	// Backup is a backup's folder, from which a new cluster starts.
-	Backup string
+	// Restore, if set, has a new cluster start from a backup.
+	Restore provision.Restore
 	// Port is the first of the servers' ports; zero for any that are free.
 	Port int
 	// Binary is the tollgate program; empty for the one that is running.
@@ -134,11 +133,6 @@ func (c *Cluster) create() error {
 	if c.options.Limits != nil {
 		config.Limits = *c.options.Limits
 	}
-	if c.options.Backup != "" {
-		if err := backup.Adopt(c.options.Backup, config); err != nil {
-			return err
-		}
-	}
 	if c.options.Port != 0 {
 		err = checkPorts(config)
 	} else {
@@ -156,7 +150,14 @@ func (c *Cluster) create() error {
 	if dir, err = filepath.Abs(dir); err != nil {
 		return err
 	}
-	c.Folder, err = provision.Init(dir, config)
+	if c.options.Restore == (provision.Restore{}) {
+		c.Folder, err = provision.Init(dir, config)
+	} else {
+		c.Folder, err = provision.InitFromBackup(dir, config, c.options.Restore)
+	}
+	if err != nil && c.options.Dir == "" {
+		os.RemoveAll(dir)
+	}
 	return err
 }
 

@@ -117,12 +117,17 @@ func (*TakeCutRequest) Descriptor() ([]byte, []int) {
 // another has yet to send. Every replica holds its shard's part until it
 // restarts, three later cuts are taken, or ten minutes pass without a read.
 type Cut struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Number     uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Cluster    string                 `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	DataFormat uint32                 `protobuf:"varint,3,opt,name=data_format,json=dataFormat,proto3" json:"data_format,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Cuts are counted from 1.
+	Number     uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Cluster    string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	DataFormat uint32 `protobuf:"varint,3,opt,name=data_format,json=dataFormat,proto3" json:"data_format,omitempty"`
 	// Every server, in order.
-	Servers       []*CutHolder `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`
+	Servers []*CutHolder `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`
+	// The id of the cluster of generation 0 from which this one descends.
+	Origin string `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
+	// It rises with each restore, and is a fencing token's digits before the last 13.
+	Generation    uint32 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +188,20 @@ func (x *Cut) GetServers() []*CutHolder {
 		return x.Servers
 	}
 	return nil
+}
+
+func (x *Cut) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Cut) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 type CutHolder struct {
@@ -1065,13 +1084,18 @@ var File_tollgate_v1_cut_proto protoreflect.FileDescriptor
 const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\n" +
 	"\x15tollgate/v1/cut.proto\x12\vtollgate.v1\"\x10\n" +
-	"\x0eTakeCutRequest\"\x8a\x01\n" +
+	"\x0eTakeCutRequest\"\xc2\x01\n" +
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1f\n" +
 	"\vdata_format\x18\x03 \x01(\rR\n" +
 	"dataFormat\x120\n" +
-	"\aservers\x18\x04 \x03(\v2\x16.tollgate.v1.CutHolderR\aservers\";\n" +
+	"\aservers\x18\x04 \x03(\v2\x16.tollgate.v1.CutHolderR\aservers\x12\x16\n" +
+	"\x06origin\x18\n" +
+	" \x01(\tR\x06origin\x12\x1e\n" +
+	"\n" +
+	"generation\x18\v \x01(\rR\n" +
+	"generation\";\n" +
 	"\tCutHolder\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"8\n" +
