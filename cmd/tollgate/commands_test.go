@@ -14,10 +14,11 @@ import (
 // TestCommands plays each transcript in testdata against a cluster of its own.
 func TestCommands(t *testing.T) {
 	for name, size := range map[string]local.Options{
-		"payments":  {Shards: 2, Replicas: 1},
-		"leases":    {Shards: 2, Replicas: 1},
-		"bad-input": {Shards: 2, Replicas: 1},
-		"operating": {Shards: 1, Replicas: 3},
+		"payments":     {Shards: 2, Replicas: 1},
+		"leases":       {Shards: 2, Replicas: 1},
+		"bad-input":    {Shards: 2, Replicas: 1},
+		"hostile-text": {Shards: 1, Replicas: 1},
+		"operating":    {Shards: 1, Replicas: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

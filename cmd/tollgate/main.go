@@ -11,14 +11,19 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/internal/cli"
+	"github.com/tollgate-clearing/tollgate/internal/printable"
 )
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := rootCommand().ExecuteContext(ctx)
+	// Results, errors and logs may all hold text that a terminal wrote.
+	root := rootCommand()
+	root.SetOut(printable.Writer(os.Stdout))
+	root.SetErr(printable.Writer(os.Stderr))
+	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "tollgate:", err)
+		fmt.Fprintln(root.ErrOrStderr(), "tollgate:", err)
 		os.Exit(cli.ExitCode(err))
 	}
 }

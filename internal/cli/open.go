@@ -81,7 +81,7 @@ func (r *run) open(runs []client.AccountRun) error {
 	stalled := time.AfterFunc(r.timeout, func() { cancel(fmt.Errorf("no progress for %v", r.timeout)) })
 	defer stalled.Stop()
 
-	began, draw := time.Now(), progressBar(r.cmd.ErrOrStderr(), total)
+	began, draw := time.Now(), progressBar(os.Stderr, total)
 	err := r.OpenInBulk(ctx, slices.Values(runs), func(opened uint64) {
 		stalled.Reset(r.timeout)
 		draw(opened)
@@ -98,8 +98,8 @@ func (r *run) open(runs []client.AccountRun) error {
 }
 
 // progressBar returns a function that draws a bar, if a person is watching. A full bar is erased.
-func progressBar(w io.Writer, total uint64) func(done uint64) {
-	if !isTerminal(w) {
+func progressBar(w *os.File, total uint64) func(done uint64) {
+	if !term.IsTerminal(int(w.Fd())) {
 		return func(uint64) {}
 	}
 	const width = 30
@@ -112,11 +112,6 @@ func progressBar(w io.Writer, total uint64) func(done uint64) {
 			fmt.Fprintf(w, "[%-*s] %d of %d, %v left", width, strings.Repeat("=", int(share*width)), done, total, left.Round(time.Second))
 		}
 	}
-}
-
-func isTerminal(stream any) bool {
-	f, ok := stream.(*os.File)
-	return ok && term.IsTerminal(int(f.Fd()))
 }
 
 // readRuns reads the whole file first, so that a bad line opens nothing.

@@ -178,7 +178,7 @@ func writeTerms(w io.Writer, t client.Terms) {
 		fmt.Fprintf(w, "  voters\t%s\n", list(t.Voters))
 	}
 	for _, f := range t.Fences {
-		fmt.Fprintf(w, "  fence\t%s, token %d, holder %s\n", f.Resource, f.Token, f.Holder)
+		fmt.Fprintf(w, "  fence\t%q, token %d, holder %s\n", f.Resource, f.Token, f.Holder)
 	}
 	if t.Memo != "" {
 		fmt.Fprintf(w, "  memo\t%q\n", t.Memo) // quoted, because a stranger wrote it

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/printable"
 )
 
 // onResource is like connected, for a command whose first argument is a resource.
@@ -153,19 +154,29 @@ func putCommand() *cobra.Command {
 }
 
 func getCommand() *cobra.Command {
-	return onResource(&cobra.Command{
+	var raw bool
+	cmd := onResource(&cobra.Command{
 		Use: "get RESOURCE", Short: "Read a resource's value", Example: "  tollgate get settings", Args: cobra.ExactArgs(1),
 	}, func(r *run, resource client.Resource) error {
 		value, err := r.Get(r.ctx, resource)
 		if err != nil {
 			return err
 		}
-		if r.json {
-			return r.print(value, nil)
+		switch {
+		case r.json:
+			err = r.print(value, nil)
+		case raw:
+			_, err = os.Stdout.Write(value.Data)
+		case !printable.Text(string(value.Data)): // a script could take its escaped form for the value
+			err = fmt.Errorf("the value %q has bytes that cannot be printed: give --raw or --json", value.Data)
+		default:
+			_, err = fmt.Fprintf(r.cmd.OutOrStdout(), "%s\n", value.Data) // with its tabs as they are
 		}
-		_, err = fmt.Fprintf(r.cmd.OutOrStdout(), "%s\n", value.Data) // with its tabs as they are
 		return err
 	})
+	cmd.Flags().BoolVar(&raw, "raw", false, "write exactly the value's bytes, even those that could steer a screen")
+	cmd.MarkFlagsMutuallyExclusive("raw", "json")
+	return cmd
 }
 
 func checkTokenCommand() *cobra.Command {

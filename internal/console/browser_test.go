@@ -88,7 +88,7 @@ func TestInABrowser(t *testing.T) {
 	alice, bob := dial(identity.Terminal(domain.Terminal(1, 1))), dial(identity.Terminal(domain.Terminal(1, 2)))
 	const markup = "<b>bold</b>"
 	terms := client.Transfer(1, 2, 1250, "EUR")
-	terms.Voters, terms.VoteTimeout, terms.Memo = []client.Terminal{{Member: 9, Number: 9}}, 5*time.Minute, markup
+	terms.Voters, terms.VoteTimeout, terms.Memo = []client.Terminal{{Member: 9, Number: 9}}, 5*time.Minute, markup+"\u202e\u009b\n"
 	id := alice.NewID(terms)
 	must(alice.Propose(ctx, id, terms))
 	alice.Propose(ctx, id, client.Transfer(1, 2, 1, "EUR")) // the same id with other terms
@@ -112,7 +112,7 @@ func TestInABrowser(t *testing.T) {
 	b.shows("evidence", `1\.1\s+0\s+1`)
 	b.shows("open", `1,250 EUR.*vote of 9\.9`)
 	b.click(`#open [data-find$="` + hex.EncodeToString(id.Key[:]) + `"]`)
-	b.shows("found", `pending.*<b>bold</b>.*-1,250 EUR`)
+	b.shows("found", `pending.*"<b>bold</b>\\u\{202e\}\\u\{9b\}\\n".*-1,250 EUR`)
 	b.click("#found form button")
 	b.do(chromedp.SendKeys("#find input", "1\r"))
 	b.shows("found", `Account 1.*Held\s+1,250 EUR`)

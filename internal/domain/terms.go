@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/codec"
+	"github.com/tollgate-clearing/tollgate/internal/printable"
 )
 
 // Terms are what a payment does and who must agree. They never change.
@@ -165,6 +166,8 @@ func (r *Resource) Check(caller TerminalID) *Problem {
 		return Refuse(Malformed, "a resource is an account, or a name with its owner: give exactly one")
 	case len(r.Name) > MaxName:
 		return Refuse(TooLarge, "a name of %d bytes: shorten it to %d", len(r.Name), MaxName)
+	case !printable.Line(r.Name): // so names are safe in any message, log or screen
+		return Refuse(Malformed, "the name %q has a character that cannot be printed: use letters, digits, marks, symbols and plain spaces", r.Name)
 	case r.Name != "" && r.Owner == 0 && caller.Operator():
 		return Refuse(Malformed, "operators own no names: say which member owns %q", r.Name)
 	case r.Name != "" && r.Owner == 0:

@@ -1,6 +1,6 @@
 // What a look-up shows.
 
-import {amount, awaited, clock, html, link, paymentId, paymentLink, pill, resource, table, terminal, words} from './parts.js';
+import {amount, awaited, clock, html, link, paymentId, paymentLink, pill, quoted, resource, table, terminal, words} from './parts.js';
 
 const facts = pairs => html('dl', {}, pairs.filter(([, value]) => value && value.length !== 0)
   .flatMap(([name, value]) => [html('dt', {}, name), html('dd', {}, value)]));
@@ -17,9 +17,9 @@ function payment(p) {
       ['Id', paymentId(p.id)],
       ['Reason', state === 'aborted' && words(p.reason) + about],
       ['Waits for', state === 'pending' && awaited(detail)],
-      ['Memo', terms?.memo],
+      ['Memo', terms?.memo && quoted(terms.memo)],
       ['Further voters', terms?.voters.map(terminal).join(', ')],
-      ['Fences', terms?.fences.map(f => `${resource(f.resource)} with token ${f.token}`).join(', ')],
+      ['Fences', terms?.fences.map(f => html('div', {}, quoted(resource(f.resource)), ` with token ${f.token}`))],
       ['Proposed', time(detail.proposed_at_us)],
       ['Deadline', time(detail.deadline_us)],
       ['Decided', time(detail.decided_at_us)],

@@ -1,8 +1,12 @@
-// Elements and words. Terminals choose memos and names, so text never becomes HTML.
+// Elements and words. Terminals choose memos and names, so text never becomes HTML,
+// and characters that hide or reorder it are shown by number.
+
+const printable = text => text.replace(/(?! )[\p{C}\p{Z}]/gu, c => `\\u{${c.codePointAt(0).toString(16)}}`);
 
 function fill(node, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);
-  node.append(...children.flat().filter(child => child !== null && child !== false));
+  const present = children.flat().filter(child => child !== null && child !== false);
+  node.append(...present.map(child => typeof child === 'string' ? printable(child) : child));
   return node;
 }
 
@@ -11,6 +15,8 @@ export const svg = (tag, attributes = {}, ...children) => fill(document.createEl
 
 export const pill = (tone, text) => html('span', {class: `pill ${tone}`}, text);
 export const soft = text => html('span', {class: 'soft'}, text);
+// quoted marks where a terminal's text ends, and keeps right-to-left letters and stacked accents inside.
+export const quoted = text => html('bdi', {class: 'quoted'}, JSON.stringify(text));
 export const link = (query, text = query) => html('button', {class: 'link', 'data-find': query}, text);
 
 export function table(headings, rows, ifEmpty) {

@@ -1,0 +1,56 @@
+// Package printable keeps text that a terminal wrote from steering the screen of
+// whoever reads it. A character is printable if strconv.IsPrint says so. That leaves out
+// control characters, direction overrides, characters of no width and every space but " ".
+package printable
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
+)
+
+// Line reports whether s is valid UTF-8 and all printable.
+func Line(s string) bool {
+	return utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool { return !strconv.IsPrint(r) })
+}
+
+// Text is like Line, but allows newlines and tabs. Such text passes a Writer unchanged.
+func Text(s string) bool {
+	return utf8.ValidString(s) && !strings.ContainsFunc(s, needsEscape)
+}
+
+func needsEscape(r rune) bool { return r != '\n' && r != '\t' && !strconv.IsPrint(r) }
+
+// Writer returns a writer that escapes whatever is not Text. Characters are
+// escaped as JSON does it, so JSON that passes through keeps its meaning. Bytes that
+// are not UTF-8 become \xff, as do the halves of a character split between writes.
+//
+// It cannot tell a stranger's newline from ours, so free text must be quoted as well.
+func Writer(w io.Writer) io.Writer { return writer{w} }
+
+type writer struct{ to io.Writer }
+
+func (w writer) Write(p []byte) (int, error) {
+	escaped := make([]byte, 0, len(p))
+	for rest := p; len(rest) > 0; {
+		r, size := utf8.DecodeRune(rest)
+		switch {
+		case r == utf8.RuneError && size == 1:
+			escaped = fmt.Appendf(escaped, `\x%02x`, rest[0])
+		case needsEscape(r):
+			for _, unit := range utf16.AppendRune(nil, r) {
+				escaped = fmt.Appendf(escaped, `\u%04x`, unit)
+			}
+		default:
+			escaped = append(escaped, rest[:size]...)
+		}
+		rest = rest[size:]
+	}
+	if _, err := w.to.Write(escaped); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
