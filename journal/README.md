@@ -1,6 +1,7 @@
 # Decisions
 
 One file for each: the problem, what was tried with its numbers, what was chosen, and what we guessed wrong. Hashes name commits on main.
+The numbers are those on which each decision was made. [docs/performance.md](../docs/performance.md) has the current ones.
 
 **The protocol**
 
@@ -11,7 +12,7 @@ One file for each: the problem, what was tried with its numbers, what was chosen
 | [Lease time](lease-time.md) | A clock in the log that can only run slow | Wall clocks; timers that restart at elections |
 | [Leases and payments](leases-and-payments.md) | Credits pass, and debits wait for the next handover | Blocking, refusing or queueing them |
 | [A lock's command](lock-supervisor.md) | A supervisor that adopts orphans and knows the lease's end | Process groups; signal handlers; cgroups |
-| [Rejoining](rejoining.md) | A witness in memory, or else ask every other replica | Believing the disk |
+| [Rejoining](rejoining.md) | A sync marker in memory, or else ask every other replica | Believing the disk |
 | [Consistent cuts](consistent-cuts.md) | A number on every link packet | Pausing the cluster |
 | [Tokens after a restore](token-generations.md) | A generation, handed on from the last cluster's folder | The clock; a counter in the backup |
 
@@ -22,23 +23,46 @@ One file for each: the problem, what was tried with its numbers, what was chosen
 | [The baseline](baseline.md) | What later versions are measured against | |
 | [Skipping prepares](skipping-prepares.md) | Not asking about a credit that cannot be refused | Always asking |
 | [Early invitations](early-invitations.md) | Inviting once the terms are logged | 3 ms, which broke a promise |
-| [Wake-ups, pacing and packets](wake-ups.md) | A 2 ms pace; doors straight to leaders | Other paces; sharing the links' packets; gateways that route by shard |
-| [Reading on a beat](beats.md) | One goroutine reads every connection | A goroutine for each; rationed threads |
-| [The worst ten seconds](stalls.md) | Dark paths and starved hosts, found by watching each machine | Three wrong guesses about the servers |
+| [Wake-ups, batching and packets](wake-ups.md) | A batch interval of 2 ms; doors straight to leaders | Other intervals; sharing the links' packets; gateways that route by shard |
+| [Reading at a poll interval](beats.md) | One goroutine reads every connection | A goroutine for each; rationed threads |
+| [The worst ten seconds](stalls.md) | Silent paths and CPU steal, found by watching each machine | Three wrong guesses about the servers |
 | [Which payer anchors](anchors.md) | The one who signs later | The first |
-| [Starved leaders](starved-leaders.md) | Handing over by the host's steal time; serving before terminals are filed | Measuring lateness; moving terminals; hedging packets |
+| [Leaders short of CPU](starved-leaders.md) | Handing over by the host's steal time; serving before terminals are filed | Measuring lateness; moving terminals; hedging packets |
 | [From 4 shards to 64](scale.md) | What limits a large cluster | A grid of leaders |
-| [Storage](storage.md) | Segment files for the log; accounts in sheets | Pebble for the log; a row for each account |
+| [Storage](storage.md) | Segment files for the log; accounts in pages | Pebble for the log; a row for each account |
 | [The terminals' transport](terminal-transport.md) | Plain frames beside gRPC | gRPC alone |
 | [The servers' transport](peer-transport.md) | Plain frames | gRPC, at twice the processor time |
-| [Handshakes](handshakes.md) | Cheap keys; clients that expect a queue after an outage | Mending the load instead |
-| [Standbys](standby.md) | An idle second connection, whose server says when to move | Keepalives; pings; listening twice |
-| [Handoffs](handoffs.md) | Releases skip the pace while a queue moves | |
-| [Overload](overload.md) | A window for each shard at each door, and clients that hold back | A fixed limit |
-| [Who refuses, and what](who-refuses.md) | Full entries skip the pace | Doors that heed a leader's refusals; compacting later; a pass for a lease's payment |
+| [Handshakes](handshakes.md) | X25519 or P-256, without session tickets | A post-quantum key exchange |
+| [Handoffs](handoffs.md) | Releases skip the batch interval while a queue moves | |
+| [Full entries](full-entries.md) | A full entry skips the batch interval | A cap of 51,200 calls a second |
+| [300,000 deadlines at once](pile-up.md) | Slices that skip the batch interval, with their cache misses overlapped | Longer slices; a side table for timers |
+
+**Overload**
+
+| | Chosen | Over |
+|---|---|---|
+| [Shedding at the door](overload.md) | A window for each shard at each door | A fixed limit; one limit for a whole door |
+| [Clients hold back](holding-back.md) | Credit for each shard that has refused | Pausing the client; a budget for retries; a window like TCP's |
+| [The length of the queue](queue-length.md) | 300 ms | 30, 100, 150 and 200 ms |
+| [Making an overload cheaper](overload-costs.md) | Fewer and larger reads and writes | Other priorities for polls and fenced payments |
+| [Compaction](late-compaction.md) | Leaving it as it is | Putting it off |
+| [A leader's refusals](who-refuses.md) | Doors do not act on them | Narrowing everyone's window, which was unfair |
+| [A lease holder's payment](lease-pass.md) | It is shed like any other | A pass, which could be abused |
+| [Measuring goodput](measuring-overload.md) | A share of the best 2 s of two rising loads | One rising load; a steady one |
+
+**Clients and outages**
+
+| | Chosen | Over |
+|---|---|---|
+| [Noticing a dead server](client.md) | Pinging only while an answer is owed | Heartbeats; a deadline for each request |
+| [Standby connections](standby.md) | An idle second connection, whose server says when to move | Keepalives; pings; listening twice |
+| [A voter that has moved](returning-sites.md) | Inviting it at every door that reports it | Only the newest door |
+| [An idle client that no standby can warn](idle-clients.md) | Keepalives 10 s apart, and probes at random times | Keepalives 30 s apart; a new standby at once |
+| [Everyone reconnects at once](reconnecting.md) | Clients that expect a queue, and doors that finish their handshakes | A fix at one end only |
 | [A shard that is down](outages.md) | Retry hints that grow; clients that stay with their server | Holding back as for overload |
-| [300,000 deadlines at once](pile-up.md) | Slices that skip the pace, with their cache misses overlapped | Longer slices; a side table for timers |
+| [The Go client's errors](client-errors.md) | An abort is a result | An abort is an error |
 
 **Evidence and tools**
 
-[The simulator](simulator.md), [the history checker](history-checker.md), [the drills](drills.md), [changing the rig under a drill](drill-changes.md), [the load generator](load-generator.md) and [the client](client.md).
+[The simulator](simulator.md), [the history checker](history-checker.md), [the drills](drills.md), [changing the rig under a drill](drill-changes.md),
+[the load generator](load-generator.md) and [how it reconnects](connecting-the-load.md).

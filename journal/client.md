@@ -1,59 +1,42 @@
-# The client
+# How a client notices a dead server
 
 ## The problem
 
-A terminal must get an answer within 1.5 s of its server failing. A killed server closes its sockets, but a frozen
-one closes nothing, and its kernel even answers TCP keepalives. Yet 250,000 idle terminals must cost the servers nothing.
+A terminal must get an answer within 1.5 s of its server failing. A killed server closes its sockets, but a frozen one closes nothing, and its kernel even answers TCP keepalives.
+Yet 250,000 idle terminals must cost the servers almost nothing.
 
-## How a dead server is noticed
+## The options
 
-These were weighed by arithmetic. Only the last was built.
+These were judged by arithmetic, and only the last was built.
 
 | Option | Why not |
 |---|---|
-| gRPC's keepalive | grpc-go pings at most every 10 s. |
-| A heartbeat on every stream | One a second is 250,000 messages a second, six times the payments at peak. |
-| A deadline for each request | A request may rightly take 2 s, which is over the limit, and each needs a timer. |
-| **Ping only while an answer is owed** | Chosen. Ping after 300 ms of silence, and move after 1 s. One timer for each stream. |
+| Use gRPC's keepalive. | grpc-go pings at most every 10 s. |
+| Send a heartbeat on every stream. | One a second is 250,000 messages a second, which is six times the payments at the peak. |
+| Give each request a deadline. | A request may rightly take 2 s, which is over the limit, and each would need a timer. |
+| **Ping only while an answer is owed.** | Chosen. |
 
-The verdict counts from the ping. So a client that was itself frozen pings first, and does not blame its server.
+## The choice
 
-`go test -run xxx -bench Failover -benchtime 10x ./client` times one payment sent just after the client's own server has failed.
-One shard of three, on a 32-core machine that was busy with other work; the worst of ten:
+A client that is owed an answer pings after 300 ms of silence, and moves to another server after 1 s. That takes one timer for each stream. The verdict is counted from the ping,
+so a client that was itself frozen pings first, and does not blame its server.
 
-| Its server was | a follower | the leader |
+A server that answers only "unavailable" may be isolated, or a shard may be down. If the refusal says that [it came from the shard](outages.md), the client stays. Otherwise it moves after 1.5 s,
+and waits twice as long before each further move, so that an outage does not become a rush of handshakes.
+
+`go test -run xxx -bench Failover -benchtime 10x ./client` times one payment that is sent just after the client's own server has failed. The table has the worst of ten, on one shard of three and a busy machine.
+The first number is from when this was built, over gRPC, and the second from `819c541`, over frames.
+
+| The server was | A follower | The leader |
 |---|---|---|
-| stopped | 21 ms | 14 ms |
-| killed | 19 ms | 495 ms |
-| frozen | 1,024 ms | 1,023 ms |
+| Stopped gracefully | 21 ms; 5 ms | 14 ms; 5 ms |
+| Killed | 19 ms; 4 ms | 495 ms; 510 ms |
+| Frozen | 1,024 ms; 1,016 ms | 1,023 ms; 1,019 ms |
 
-The price: **an idle Go listener does not notice a frozen server.** (One that is only cut off says `leave`.) Payments that
-invite it time out until it next makes a request, or that server is restarted. That can abort a payment, never split one.
-That was later mended with [standbys](standby.md), in both clients. The Node client has no TCP keepalives to lean on, so it also pings every 10 s.
+An idle Go client takes 14 KiB and about one goroutine, its reader (`-bench IdleClient -benchtime 2000x`, at `819c541`). Its writer exists only while there is something to write.
 
-A server that answers only "unavailable" may be cut off, or a shard may be down, and a client cannot tell which. It moves
-after 1.5 s, and waits twice as long before each further move, so that an outage does not become a storm of handshakes.
+## What we got wrong
 
-## What an idle client costs
-
-55 KiB and 7 goroutines (`-bench IdleClient -benchtime 2000x`). One goroutine is the client's reader, and six are gRPC's.
-The writer exists only while there is something to write. Going lower means giving up gRPC's channel, which suits a
-load generator but not a library that others must trust.
-
-## Mistakes
-
-- The first `Error` unwrapped to its context's cause. Under an `errgroup`, one refused payment cancels the others with its own
-  error, so a payment of unknown fate also matched `ErrRefused`: an invitation to pay twice. Found by reading, and now a test.
-  A fate and a code never come from a cause.
-- I took `vote_later` to hold the proposer's own debit. The first run against a real cluster showed nothing held: a debit is held
-  only once its signer has said yes. The test and the guide were wrong, and the server was right.
-
-## Each request is encoded alone
-
-A memo that is not UTF-8 fails protobuf's encoder, and gRPC then ends the
-stream, so one bad memo would make every other open payment of a gateway unknown, again at each retry. Encoded requests are joined by appending their bytes.
-
-## An abort is not an error
-
-`Pay` returns an aborted payment with a nil error. The danger is a caller that checks only the error. The other way, "aborted"
-shares a path with "unknown", and the natural reply to an error, a retry under a new id, is right for one and charges twice for the other.
+- This rule alone leaves an idle listener on a frozen server, and payments that invite it time out. We accepted that at first, since it can abort a payment but never split one. It cost too much when a site was lost,
+  so clients now keep [a standby connection](standby.md), and [probe while they have none](idle-clients.md). The Node client cannot rely on TCP keepalives, so it also pings every 10 s.
+- Over gRPC an idle client took 55 KiB and 7 goroutines, six of them gRPC's. We thought that a library which others must trust could not give up gRPC. It now uses [plain frames](terminal-transport.md) by default.

@@ -19,7 +19,7 @@ crash or a shard that never recovers fails it, and a late generator is reported 
 One small `failover` in eight, at 15 times its rate, failed 50 clean payments. On one core the run was merely overloaded, and on two it passed.
 Pausing servers at random showed a voter that was never invited again. It had moved from a stopping door to a new one, and seemed to be at both. The new
 door stalled for 0.7 s, so a leader forgot that place; then the old door went. Then a leader that forgot a door's places asked it to report afresh.
-Now it forgets none, and [invites at every place](standby.md).
+Now it forgets none, and [invites at every place](returning-sites.md).
 
 To reproduce it: `failover --rate 1500` on two cores, with one server paused for 0.8 s just after the last site begins to stop. Twenty seeds each:
 

@@ -26,7 +26,7 @@ Each proposal is looked up among all settled payments. In the first profile that
 ours was too small to keep the Bloom filters. A high-water mark of keys was the obvious fix, and one terminal with a key of all ones would have defeated it. Instead memory keeps fingerprints for each
 256 ms range of keys near the present, filled from the disk on first use. It is only a cache. Keys that are not UUIDv7 still work, at the old price; our own load generator's were not, at first.
 
-Retries, polls and late votes do match, and in [an overload](overload.md#counting-since-timing-could-not-tell) reading them from Pebble took 3% to 6% of a leader. So each range now keeps its records too, up to half a megabyte.
+Retries, polls and late votes do match, and in [an overload](overload-costs.md) reading them from Pebble took 3% to 6% of a leader. So each range now keeps its records too, up to half a megabyte.
 
 ## Not writing accounts
 

@@ -3,7 +3,7 @@
 // that would have served them. Once a shard has shed one of its calls, a client
 // holds new work for that shard back, and sends it about as fast as it is served.
 //
-// Doors do not depend on this. journal/overload.md has the figures.
+// Doors do not depend on this. journal/holding-back.md has the figures.
 package throttle
 
 import (

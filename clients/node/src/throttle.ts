@@ -4,7 +4,7 @@ import { unlessAborted } from "./signals.js";
 import type { RequestBody } from "./stream.js";
 
 // Sending takes credit, and any answer but a refusal gives it back. Asking earns a little, and
-// so does a result. So refusals are as frequent as credit is earned. journal/overload.md has the reasons.
+// so does a result. So refusals are as frequent as credit is earned. journal/holding-back.md has the reasons.
 const callCost = 16;
 const earned = 1;
 // A gate that has let nothing through for this long lets one call try.
