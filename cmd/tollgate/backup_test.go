@@ -24,8 +24,8 @@ account 8 is open
 $ tollgate pay --as 1.1 --from 7 --to 8 --amount 250 --currency EUR >/dev/null
 $ tollgate audit
 Cut 1: 2 shards, 6 replicas, 2 accounts, 1 payments (1 committed), 3 postings.
-EUR: opened with 1000; 1000 in accounts and 0 on its way.
-  operator 0.1 created 1000 in 2 accounts, and allowed overdrafts of 0.
+EUR: opened with 10.00; 10.00 in accounts and 0.00 on its way.
+  operator 0.1 created 10.00 in 2 accounts, and allowed overdrafts of 0.00.
 Money is conserved, ...
 $ tollgate audit --json
 {"cut":2,...,"money":{"EUR":{"opening":1000,"balances":1000,"on_its_way":0,"created_by":{"0.1":{"accounts":2,"opening":1000,"overdraft":0}}}},"differences":[],"unchecked":[]}

@@ -3,12 +3,15 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
+	"strconv"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tollgate-clearing/tollgate/internal/cli"
 	"github.com/tollgate-clearing/tollgate/internal/printable"
@@ -36,6 +39,7 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.SetFlagErrorFunc(explainFlag)
 	group := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
 		for _, c := range commands {
@@ -50,4 +54,24 @@ func rootCommand() *cobra.Command {
 	group("Operating", cli.OperatorCommands()...)
 	group("Testing", benchCommand(), drillCommand(), terminalCommand(), checkCommand(), puppetCommand())
 	return root
+}
+
+// explainFlag puts plain words in place of strconv's, for a flag that is not a number.
+func explainFlag(_ *cobra.Command, err error) error {
+	invalid, isValue := errors.AsType[*pflag.InvalidValueError](err)
+	_, isStrconv := errors.AsType[*strconv.NumError](err)
+	if !isValue || !isStrconv {
+		return err
+	}
+	flag := invalid.GetFlag()
+	wanted := "a whole number"
+	switch kind := flag.Value.Type(); kind {
+	case "bool":
+		wanted = "true or false"
+	case "float64":
+		wanted = "a number"
+	case "uint16", "uint32", "uint64":
+		wanted += " from 0 to 2^" + kind[len("uint"):] + "-1"
+	}
+	return fmt.Errorf("--%s takes %s, and not %q", flag.Name, wanted, invalid.GetValue())
 }

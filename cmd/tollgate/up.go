@@ -48,9 +48,9 @@ With --restore alone it is a rehearsal, which grants no leases.`,
 		defer suggest(out, "local", c.Dir, []string{
 			"status",
 			"enrol 1.1 --dir " + c.Dir,
-			"account open 7 --owner 1 --currency EUR --balance 1000",
+			"account open 7 --owner 1 --currency EUR --balance 10.00",
 			"account open 8 --owner 2 --currency EUR",
-			"pay --as 1.1 --from 7 --to 8 --amount 250 --currency EUR",
+			"pay --as 1.1 --from 7 --to 8 --amount 2.50 --currency EUR",
 		})()
 		fmt.Fprintln(out, "Ctrl-C stops the servers and keeps their data.")
 		<-cmd.Context().Done()

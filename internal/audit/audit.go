@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tollgate-clearing/tollgate/internal/amount"
 	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/cut"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
@@ -202,7 +203,8 @@ func (a *auditor) addUp() {
 	}
 	for currency, m := range r.Money {
 		if now := new(big.Int).Add(m.Balances, m.OnItsWay); now.Cmp(m.Opening) != 0 {
-			a.differ("%s is not conserved: accounts were opened with %s, and there is now %s", currency, m.Opening, now)
+			a.differ("%s is not conserved: accounts were opened with %s, and there is now %s",
+				currency, amount.Format(m.Opening, currency), amount.Format(now, currency))
 		}
 	}
 }

@@ -113,9 +113,9 @@ func TestAuditSaysWhoCreatedMoney(t *testing.T) {
 
 	r := cuttest.Audit(s.Rows())
 	expect(t, r)
-	if !strings.Contains(r.String(), `EUR: opened with 1000000001000000; 1000000001000000 in accounts and 0 on its way.
-  operator 0.1 created 1000000 in 2 accounts, and allowed overdrafts of 0.
-  operator 0.2 created 1000000000000000 in 2 accounts, and allowed overdrafts of 500.
+	if !strings.Contains(r.String(), `EUR: opened with 10000000010000.00; 10000000010000.00 in accounts and 0.00 on its way.
+  operator 0.1 created 10000.00 in 2 accounts, and allowed overdrafts of 0.00.
+  operator 0.2 created 10000000000000.00 in 2 accounts, and allowed overdrafts of 5.00.
 Money is`) {
 		t.Fatal(r)
 	}
@@ -124,43 +124,43 @@ Money is`) {
 func TestPlantedDifferences(t *testing.T) {
 	s := newScene(t)
 	settled := s.id(123).AppendKey(rows.Settled.Key())
-	credit := fmt.Sprintf("+7 EUR on account %d for payment %s", s.to, s.id(123))
+	credit := fmt.Sprintf("+0.07 EUR on account %d for payment %s", s.to, s.id(123))
 
 	t.Run("a balance", func(t *testing.T) {
 		disks := s.Rows()
 		enrich(disks[1])
 		expect(t, cuttest.Audit(disks),
-			fmt.Sprintf("shard 1: account %d has a balance of 4201, but its opening balance and postings make 4200", s.to),
-			"EUR is not conserved: accounts were opened with 1000000, and there is now 1000001")
+			fmt.Sprintf("shard 1: account %d has a balance of 42.01, but its opening balance and postings make 42.00", s.to),
+			"EUR is not conserved: accounts were opened with 10000.00, and there is now 10000.01")
 	})
 	t.Run("an abort that was posted", func(t *testing.T) {
 		disks := s.Rows()
 		edit(disks[0], settled, func(r *commit.Record) { r.State = domain.Aborted })
-		expect(t, cuttest.Audit(disks), "shard 1's postings are not what shard 0 committed: only the ledger has "+credit, "only the ledger has -7 EUR")
+		expect(t, cuttest.Audit(disks), "shard 1's postings are not what shard 0 committed: only the ledger has "+credit, "only the ledger has -0.07 EUR")
 	})
 	t.Run("a commit that was not posted", func(t *testing.T) {
 		disks := s.Rows()
 		disks[0].Set(s.id(9999).AppendKey(rows.Settled.Key()), disks[0].Get(settled))
-		expect(t, cuttest.Audit(disks), "only the coordinator has "+credit, "only the coordinator has -7 EUR")
+		expect(t, cuttest.Audit(disks), "only the coordinator has "+credit, "only the coordinator has -0.07 EUR")
 	})
 	t.Run("a posting", func(t *testing.T) {
 		disks := s.Rows()
 		edit(disks[1], rows.Postings.Key(3), func(page *ledger.Page) { (*page)[5].Balance = domain.SumOf(1) })
-		expect(t, cuttest.Audit(disks), fmt.Sprintf("posting 102 shows account %d at 1, and should at 714", s.to))
+		expect(t, cuttest.Audit(disks), fmt.Sprintf("posting 102 shows account %d at 0.01, and should at 7.14", s.to))
 	})
 	t.Run("money that no act created", func(t *testing.T) {
 		disks := s.Rows()
 		disks[0].Delete(rows.Acts.Key(0, 1))
 		expect(t, cuttest.Audit(disks), "the record has 0 of the operators' 1 acts",
-			fmt.Sprintf("posting 1 opens account %d with 1000000 in the name of act 1, which did not", s.from),
+			fmt.Sprintf("posting 1 opens account %d with 10000.00 in the name of act 1, which did not", s.from),
 			fmt.Sprintf("account %d was opened by no act on record", s.from),
-			"EUR is not conserved: accounts were opened with 0, and there is now 1000000")
+			"EUR is not conserved: accounts were opened with 0.00, and there is now 10000.00")
 	})
 	t.Run("an opening balance that was not posted", func(t *testing.T) {
 		disks := s.Rows()
 		edit(disks[1], rows.Acts.Key(0, 1), func(act *call.Act) { act.Request.(*call.OpenAccounts).Runs[0].Opening = 5 })
-		expect(t, cuttest.Audit(disks), "has other settings than act 1 opened it with", "has no posting of the 5 that act 1 opened it with",
-			"EUR is not conserved: accounts were opened with 1000005")
+		expect(t, cuttest.Audit(disks), "has other settings than act 1 opened it with", "has no posting of the 0.05 that act 1 opened it with",
+			"EUR is not conserved: accounts were opened with 10000.05")
 	})
 	t.Run("an account that is gone", func(t *testing.T) {
 		disks := s.Rows()

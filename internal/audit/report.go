@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tollgate-clearing/tollgate/internal/amount"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -79,10 +80,11 @@ func (r *Report) String() string {
 		r.Cut, r.Shards, r.Replicas, r.Accounts, r.Payments, r.Committed, r.Postings)
 	for _, currency := range slices.Sorted(maps.Keys(r.Money)) {
 		m := r.Money[currency]
-		fmt.Fprintf(&b, "%s: opened with %s; %s in accounts and %s on its way.\n", currency, m.Opening, m.Balances, m.OnItsWay)
+		money := func(number *big.Int) string { return amount.Format(number, currency) }
+		fmt.Fprintf(&b, "%s: opened with %s; %s in accounts and %s on its way.\n", currency, money(m.Opening), money(m.Balances), money(m.OnItsWay))
 		for _, operator := range slices.Sorted(maps.Keys(m.CreatedBy)) {
 			c := m.CreatedBy[operator]
-			fmt.Fprintf(&b, "  operator %s created %s in %d accounts, and allowed overdrafts of %s.\n", operator, c.Opening, c.Accounts, c.Overdraft)
+			fmt.Fprintf(&b, "  operator %s created %s in %d accounts, and allowed overdrafts of %s.\n", operator, money(c.Opening), c.Accounts, money(c.Overdraft))
 		}
 	}
 	for _, difference := range r.Differences {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tollgate-clearing/tollgate/internal/amount"
 	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/ledger"
@@ -40,7 +41,7 @@ func (l leg) hash() uint64 {
 }
 
 func (l leg) String() string {
-	return fmt.Sprintf("%+d %s on account %d for payment %s", l.amount, l.currency, l.account, l.payment)
+	return fmt.Sprintf("%s on account %d for payment %s", amount.Change(l.amount, l.currency.String()), l.account, l.payment)
 }
 
 type sieve struct {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/amount"
 )
 
 func accountCommand() *cobra.Command {
@@ -60,8 +61,9 @@ func delegatesCommand() *cobra.Command {
 
 func (r *run) printAccounts(accounts ...client.Account) error {
 	return printRows(r, accounts, "ACCOUNT\tOWNER\tCURRENCY\tBALANCE\tHELD\tAVAILABLE\tINCOMING\tFLOOR\tDELEGATES", func(a client.Account) string {
-		return fmt.Sprintf("%d\t%d\t%s\t%d\t%d\t%d\t%d\t%d\t%s",
-			a.ID, a.Owner, a.Currency, a.Balance, a.Held, a.Available, a.Incoming, a.Floor, list(a.Delegates))
+		money := func(number any) string { return amount.Format(number, a.Currency) }
+		return fmt.Sprintf("%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s",
+			a.ID, a.Owner, a.Currency, money(a.Balance), money(a.Held), money(a.Available), money(a.Incoming), money(a.Floor), list(a.Delegates))
 	})
 }
 
@@ -151,7 +153,8 @@ func (r *run) printPage(page client.Page) error {
 			if p.Act != 0 {
 				cause = "opening balance"
 			}
-			fmt.Fprintf(w, "%s\t%d\t%+d %s\t%d\t%s\n", timestamp(p.Posted), p.Account, p.Amount, p.Currency, p.Balance, cause)
+			fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n",
+				timestamp(p.Posted), p.Account, amount.Change(p.Amount, p.Currency), amount.Format(p.Balance, p.Currency), cause)
 		}
 	})
 }

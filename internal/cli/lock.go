@@ -40,7 +40,7 @@ suspended. SIGINT, SIGTERM, SIGHUP and SIGQUIT send it SIGTERM, and the lease is
 A frozen machine can kill nothing, so pass the token with every write that matters.`,
 		Example: `  tollgate lock end-of-day -- ./settle.sh
   tollgate lock --try settings -- tollgate put settings "fee=5"
-  tollgate lock account:7 -- sh -c 'tollgate pay --from 7 --to 8 --amount 1 --currency EUR \
+  tollgate lock account:7 -- sh -c 'tollgate pay --from 7 --to 8 --amount 1.00 --currency EUR \
       --fence $TOLLGATE_RESOURCE=$TOLLGATE_TOKEN'`,
 		Args: func(cmd *cobra.Command, args []string) error {
 			if cmd.ArgsLenAtDash() != 1 || len(args) < 2 {

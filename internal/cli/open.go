@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -16,13 +15,15 @@ import (
 	"golang.org/x/term"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/amount"
 )
 
 func openCommand() *cobra.Command {
 	var (
-		one       client.AccountRun
-		delegates []string
-		file      string
+		one            client.AccountRun
+		delegates      []string
+		file           string
+		balance, floor string
 	)
 	cmd := connected(&cobra.Command{
 		Use:   "open [FIRST]",
@@ -31,8 +32,9 @@ func openCommand() *cobra.Command {
 alone, so a command that was interrupted can be repeated.
 
 A file has a line for each run of consecutive accounts with the same settings:
-FIRST,COUNT,OWNER,CURRENCY,BALANCE[,FLOOR[,DELEGATE...]]. Lines that start with # are skipped.`,
-		Example: `  tollgate account open 7 --owner 1 --currency EUR --balance 1000
+FIRST,COUNT,OWNER,CURRENCY,BALANCE[,FLOOR[,DELEGATE...]]. Lines that start with # are skipped.
+` + amountHelp,
+		Example: `  tollgate account open 7 --owner 1 --currency EUR --balance 10.00
   tollgate account open 1000 --count 20000000 --owner 2 --currency EUR
   tollgate account open --file accounts.csv`,
 		Args: cobra.MaximumNArgs(1),
@@ -42,9 +44,12 @@ FIRST,COUNT,OWNER,CURRENCY,BALANCE[,FLOOR[,DELEGATE...]]. Lines that start with 
 		case file != "" && len(r.args) == 0:
 			runs, err = readRuns(file)
 		case file == "" && len(r.args) == 1:
-			if one.First, err = parseAccount(r.args[0]); err == nil {
-				one.Delegates, err = parseAll(delegates, parseMember)
-			}
+			var errs [4]error
+			one.First, errs[0] = parseAccount(r.args[0])
+			one.OpeningBalance, errs[1] = amount.Parse(balance, one.Currency)
+			one.Floor, errs[2] = amount.Parse(floor, one.Currency)
+			one.Delegates, errs[3] = parseAll(delegates, parseMember)
+			err = errors.Join(errs[:]...)
 			runs = append(runs, one)
 		default:
 			err = errors.New("give either the first account's number or --file")
@@ -58,8 +63,8 @@ FIRST,COUNT,OWNER,CURRENCY,BALANCE[,FLOOR[,DELEGATE...]]. Lines that start with 
 	f.Uint64Var(&one.Count, "count", 1, "how many consecutive accounts")
 	f.Uint32Var(&one.Owner, "owner", 0, "the `member` that owns them")
 	f.StringVar(&one.Currency, "currency", "", "three capital letters")
-	f.Int64Var(&one.OpeningBalance, "balance", 0, "the opening balance")
-	f.Int64Var(&one.Floor, "floor", 0, "the least that may be available; negative for a settlement account")
+	f.StringVar(&balance, "balance", "0", "the opening balance, an `amount`")
+	f.StringVar(&floor, "floor", "0", "the least `amount` that may be available; negative for a settlement account")
 	f.StringSliceVar(&delegates, "delegate", nil, "a further `member` that may debit, lease and read them")
 	f.StringVar(&file, "file", "", "a CSV file of accounts")
 	cmd.MarkFlagsRequiredTogether("owner", "currency")
@@ -150,9 +155,9 @@ func parseRun(fields []string) (run client.AccountRun, err error) {
 	run.Count, errs[1] = parseNumber[uint64]("a count", fields[1])
 	run.Owner, errs[2] = parseMember(fields[2])
 	run.Currency = fields[3]
-	run.OpeningBalance, errs[3] = strconv.ParseInt(fields[4], 10, 64)
+	run.OpeningBalance, errs[3] = amount.Parse(fields[4], run.Currency)
 	if len(fields) > 5 {
-		run.Floor, errs[4] = strconv.ParseInt(fields[5], 10, 64)
+		run.Floor, errs[4] = amount.Parse(fields[5], run.Currency)
 		run.Delegates, errs[5] = parseAll(fields[6:], parseMember)
 	}
 	return run, errors.Join(errs[:]...)

@@ -3,19 +3,21 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/amount"
 )
+
+const amountHelp = `Write an amount with a point and all its decimals (2.50), or in the smallest unit (250).`
 
 // termFlags describe a payment.
 type termFlags struct {
 	terms                client.Terms
 	from, to             uint64
-	amount               int64
+	amount               string
 	currency, signer     string
 	legs, voters, fences []string
 }
@@ -29,18 +31,19 @@ func payCommand() *cobra.Command {
 	cmd := connected(&cobra.Command{
 		Use:   "pay",
 		Short: "Propose a payment and wait for its outcome",
-		Long: `Propose a payment and wait for its outcome. Amounts are in the currency's smallest unit.
+		Long: `Propose a payment and wait for its outcome.
+` + amountHelp + `
 
 The exit code is 0 if the payment committed (or, with --no-wait, is pending), 3 if
 it aborted, 1 if it was refused, and 4 if its outcome is unknown. After 4, repeat
 the command with --id; without it, the command makes a second payment.`,
-		Example: `  tollgate pay --from 7 --to 8 --amount 250 --currency EUR
+		Example: `  tollgate pay --from 7 --to 8 --amount 2.50 --currency EUR
 
   # The merchant asks, the customer's terminal 1.1 must agree, and a fee is taken.
-  tollgate pay --currency EUR --leg 7:-250,signer=1.1 --leg 8:245 --leg 9:5
+  tollgate pay --currency EUR --leg 7:-2.50,signer=1.1 --leg 8:2.45 --leg 9:0.05
 
   # Have the customer authorise it now, and capture it later with "tollgate vote ID yes".
-  tollgate pay --from 7 --signer 1.1 --to 8 --amount 250 --currency EUR --vote-later --vote-timeout 2m`,
+  tollgate pay --from 7 --signer 1.1 --to 8 --amount 2.50 --currency EUR --vote-later --vote-timeout 2m`,
 		Args: cobra.NoArgs,
 	}, func(r *run) error {
 		terms, err := t.parse()
@@ -70,7 +73,7 @@ the command with --id; without it, the command makes a second payment.`,
 	f := cmd.Flags()
 	f.Uint64Var(&t.from, "from", 0, "the `account` that pays")
 	f.Uint64Var(&t.to, "to", 0, "the `account` that is paid")
-	f.Int64Var(&t.amount, "amount", 0, "how much")
+	f.StringVar(&t.amount, "amount", "", "the `amount`: 2.50, or 250 of the smallest unit")
 	f.StringVar(&t.currency, "currency", "", "three capital letters")
 	f.StringVar(&t.signer, "signer", "", "the `terminal` that authorises --from, if not the caller")
 	f.StringArrayVar(&t.legs, "leg", nil, "a `leg`: ACCOUNT:AMOUNT[,currency=CODE][,signer=TERMINAL]; debits are negative")
@@ -100,10 +103,14 @@ func (t *termFlags) parse() (terms client.Terms, err error) {
 		return terms, err
 	}
 	if len(t.legs) == 0 {
-		if t.amount < 0 {
+		number, err := amount.Parse(t.amount, t.currency)
+		if err != nil {
+			return terms, fmt.Errorf("--amount: %w", err)
+		}
+		if number < 0 {
 			return terms, errors.New("--amount is negative: swap --from and --to")
 		}
-		terms.Legs = client.Transfer(t.from, t.to, t.amount, t.currency).Legs
+		terms.Legs = client.Transfer(t.from, t.to, number, t.currency).Legs
 		if t.signer != "" {
 			if terms.Legs[0].Signer, err = client.ParseTerminal(t.signer); err != nil {
 				return terms, err
@@ -118,13 +125,11 @@ func (t *termFlags) parse() (terms client.Terms, err error) {
 }
 
 func (t *termFlags) parseLeg(s string) (leg client.Leg, err error) {
-	bad := fmt.Errorf("%q is not a leg: write ACCOUNT:AMOUNT[,currency=CODE][,signer=TERMINAL], with an amount of 64 bits", s)
+	bad := fmt.Errorf("%q is not a leg: write ACCOUNT:AMOUNT[,currency=CODE][,signer=TERMINAL]", s)
 	parts := strings.Split(s, ",")
-	account, amount, _ := strings.Cut(parts[0], ":")
-	if leg.Account, err = parseAccount(account); err != nil {
-		return leg, bad
-	}
-	if leg.Amount, err = strconv.ParseInt(amount, 10, 64); err != nil {
+	account, number, hasAmount := strings.Cut(parts[0], ":")
+	leg.Account, err = parseAccount(account)
+	if err != nil || !hasAmount {
 		return leg, bad
 	}
 	leg.Currency = t.currency
@@ -139,6 +144,10 @@ func (t *termFlags) parseLeg(s string) (leg client.Leg, err error) {
 		default:
 			return leg, bad
 		}
+	}
+	leg.Amount, err = amount.Parse(number, leg.Currency)
+	if err != nil {
+		return leg, fmt.Errorf("%q is not a leg: %w", s, err)
 	}
 	return leg, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/amount"
 )
 
 func paymentCommand() *cobra.Command {
@@ -91,7 +92,7 @@ func newIDCommand() *cobra.Command {
 		Use:   "new-id ACCOUNT",
 		Short: "Make an id for a payment from an account, to store before paying",
 		Example: `  id=$(tollgate payment new-id 7)
-  tollgate pay --id $id --from 7 --to 8 --amount 250 --currency EUR`,
+  tollgate pay --id $id --from 7 --to 8 --amount 2.50 --currency EUR`,
 		Args: cobra.ExactArgs(1),
 	}, func(r *run) error {
 		anchor, err := parseAccount(r.args[0])
@@ -158,7 +159,7 @@ func reason(p client.Payment) string {
 func summary(t client.Terms) string {
 	var parts []string
 	for _, leg := range t.Legs {
-		parts = append(parts, fmt.Sprintf("account %d %+d %s", leg.Account, leg.Amount, leg.Currency))
+		parts = append(parts, fmt.Sprintf("account %d %s", leg.Account, amount.Change(leg.Amount, leg.Currency)))
 	}
 	if t.Memo != "" {
 		parts = append(parts, fmt.Sprintf("%q", t.Memo))
@@ -168,7 +169,7 @@ func summary(t client.Terms) string {
 
 func writeTerms(w io.Writer, t client.Terms) {
 	for _, leg := range t.Legs {
-		fmt.Fprintf(w, "  account %d\t%+d %s", leg.Account, leg.Amount, leg.Currency)
+		fmt.Fprintf(w, "  account %d\t%s", leg.Account, amount.Change(leg.Amount, leg.Currency))
 		if leg.Amount < 0 {
 			fmt.Fprintf(w, ", signer %s", leg.Signer)
 		}

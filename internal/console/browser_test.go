@@ -110,12 +110,12 @@ func TestInABrowser(t *testing.T) {
 	b.shows("shards", `^(?!.*Kill).*Shard 1.*leader`)
 	b.shows("locks", `1/<b>bold</b>\s+1\.1\s+1\.2`)
 	b.shows("evidence", `1\.1\s+0\s+1`)
-	b.shows("open", `1,250 EUR.*vote of 9\.9`)
+	b.shows("open", `12\.50 EUR.*vote of 9\.9`)
 	b.click(`#open [data-find$="` + hex.EncodeToString(id.Key[:]) + `"]`)
-	b.shows("found", `pending.*"<b>bold</b>\\u\{202e\}\\u\{9b\}\\n".*-1,250 EUR`)
+	b.shows("found", `pending.*"<b>bold</b>\\u\{202e\}\\u\{9b\}\\n".*-12\.50 EUR`)
 	b.click("#found form button")
 	b.do(chromedp.SendKeys("#find input", "1\r"))
-	b.shows("found", `Account 1.*Held\s+1,250 EUR`)
+	b.shows("found", `Account 1.*Balance\s+10000\.00 EUR.*Held\s+12\.50 EUR.*Floor\s+0\.00 EUR`)
 
 	lies := make(chan bool, 1)
 	_, server = serve(&console.Demo{

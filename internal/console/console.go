@@ -16,6 +16,8 @@ import (
 	"net/netip"
 	"strconv"
 	"sync/atomic"
+
+	"github.com/tollgate-clearing/tollgate/internal/amount"
 )
 
 //go:embed page
@@ -67,6 +69,7 @@ func New(config Config) (*Console, error) {
 	files, _ := fs.Sub(page, "page")
 	mux := http.NewServeMux()
 	mux.Handle("/", http.FileServerFS(files))
+	mux.HandleFunc("GET /decimals.json", func(w http.ResponseWriter, _ *http.Request) { reply(w, amount.Decimals(), nil) })
 	mux.Handle("/api/", c.needToken(api))
 	c.handler = http.NewCrossOriginProtection().Handler(mux)
 	return c, nil

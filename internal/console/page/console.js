@@ -81,7 +81,7 @@ function drawShards(shards, last) {
 function moves(terms) {
   const {currency} = terms.legs[0];
   const credits = terms.legs.filter(leg => leg.currency === currency && leg.amount > 0);
-  return [`${amount(credits.reduce((total, leg) => total + BigInt(leg.amount), 0n))} ${currency} `, soft(`${terms.legs.length} legs`)];
+  return [`${amount(credits.reduce((total, leg) => total + BigInt(leg.amount), 0n), currency)} `, soft(`${terms.legs.length} legs`)];
 }
 
 function drawSurveys(leaders) {

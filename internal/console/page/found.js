@@ -26,13 +26,13 @@ function payment(p) {
       ['Applied everywhere', time(detail.settled_at_us)],
     ]),
     table(['Account', 'Signer', 'Amount'],
-      (terms?.legs ?? []).map(leg => [link(leg.account), leg.signer ? terminal(leg.signer) : '', `${amount(leg.amount)} ${leg.currency}`]),
+      (terms?.legs ?? []).map(leg => [link(leg.account), leg.signer ? terminal(leg.signer) : '', amount(leg.amount, leg.currency)]),
       'It was cancelled before it was proposed.'),
   ];
 }
 
 function account(a, statement) {
-  const money = digits => `${amount(digits)} ${a.currency}`;
+  const money = digits => amount(digits, a.currency);
   return [
     html('h3', {}, `Account ${a.id}`),
     facts([
@@ -45,7 +45,7 @@ function account(a, statement) {
       ['Floor', money(a.floor)],
     ]),
     table(['Posted', 'Payment', 'Amount', 'Balance'],
-      statement.postings.map(p => [clock(p.posted_at_us), p.payment ? paymentLink(p.payment) : 'opening balance', amount(p.amount), amount(p.balance)]),
+      statement.postings.map(p => [clock(p.posted_at_us), p.payment ? paymentLink(p.payment) : 'opening balance', money(p.amount), money(p.balance)]),
       'No postings yet.'),
   ];
 }

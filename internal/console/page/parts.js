@@ -32,11 +32,21 @@ export function meter(tone, part) {
 }
 
 export const count = n => Math.round(n).toLocaleString('en');
-export const amount = digits => BigInt(digits).toLocaleString('en');
 export const words = constant => constant.replace(/^[A-Z]+_/, '').replaceAll('_', ' ').toLowerCase();
 export const clock = us => new Date(us / 1000).toISOString().replace('T', ' ').replace('Z', ' UTC');
 export const terminal = t => `${t.member}.${t.number}`;
 export const resource = r => r.name ? `${r.owner}/${r.name}` : `account:${r.account}`;
+
+const decimals = await (await fetch('decimals.json')).json();
+
+// amount writes a number of a currency's smallest unit as the command line does: 8050 is "80.50 EUR".
+export function amount(number, currency) {
+  const places = decimals[currency];
+  if (!places) return `${number} ${currency}`;
+  const sign = number < 0 ? '-' : '';
+  const digits = `${number}`.slice(sign.length).padStart(places + 1, '0');
+  return `${sign}${digits.slice(0, -places)}.${digits.slice(-places)} ${currency}`;
+}
 
 export function duration(ms) {
   if (Number.isNaN(ms)) return '–';

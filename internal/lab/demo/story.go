@@ -23,7 +23,7 @@ func (d *Demo) Tell(ctx context.Context) (suggestions []string, err error) {
 	}
 	return []string{
 		"status",
-		fmt.Sprintf("pay --as %s --from %d --to %d --amount 250 --currency %s", c.alice.Self(), c.alice.account, c.shop.account, currency),
+		fmt.Sprintf("pay --as %s --from %d --to %d --amount 2.50 --currency %s", c.alice.Self(), c.alice.account, c.shop.account, currency),
 		fmt.Sprintf("account statement %d", c.alice.account),
 		fmt.Sprintf("payment why %s", c.abandoned),
 		fmt.Sprintf("lock --as %s stocktake -- echo I hold the lock", c.shop.Self()),
