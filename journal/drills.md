@@ -14,7 +14,7 @@ crash or a shard that never recovers fails it, and a late generator is reported 
   loses every shard's leader now tells its terminals to leave, once, and the p99 was 1.7 s.
 - In `storm`, goodput was 0.02 to 0.05 of the best. See [overload.md](overload.md).
 
-### A rolling restart on a starved machine
+### A rolling restart on an overloaded machine
 
 One small `failover` in eight, at 15 times its rate, failed 50 clean payments. On one core the run was merely overloaded, and on two it passed.
 Pausing servers at random showed a voter that was never invited again. It had moved from a stopping door to a new one, and seemed to be at both. The new
@@ -37,7 +37,7 @@ invited, and their votes were shed or came late: the small drill's vote timeout 
 
 ## Wrong in the drills
 
-- `empty-disk` expected two wiped replicas to rejoin once the third was back. Refusing until someone vouches is right.
+- `empty-disk` expected two wiped replicas to rejoin once the third was back. Refusing until an operator forces a rejoin is right.
 - `chaos` took a server that stopped at a bad checksum for a crash. It is now restarted, once for each corruption.
 - `storm` retried for ever, so its backlog alone would take 53 s to drain. Terminals now give up after 5 s.
 - One load process could not carry `liars --full`, and fell 81 s behind. Full drills then had eight.

@@ -13,4 +13,4 @@
 
 **Why it lost** (removed in `83cc11a`). A proposer that sends two sets of terms under one id had both shown to voters, though one was then refused. "Refused" must mean no effect, and the history
 checker said so. That could be patched, but the deeper fault cannot: if the leader dies in that round and the proposer vanishes, a voter has said yes, and perhaps prepared its own database, for a payment
-that no shard has heard of. "Not found" is not final, and only the proposer may make it so. That is a party stranded in doubt, which is the one thing that Tollgate is for preventing. Under 3 ms does not buy it.
+that no shard has heard of. "Not found" is not final, and only the proposer may make it so. That is a party left in doubt, which is the one thing that Tollgate is for preventing. Under 3 ms does not buy it.

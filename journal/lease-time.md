@@ -13,8 +13,8 @@ Only the last was built. The leader logs a tick every 100 ms while any timer run
 **What the holder is told** is the expiry less the lease time at which *this attempt* arrived, to add to the time at which it sent that attempt. Telling it
 "you waited 60 s and have 10" fails when the request that is answered is a resend: the holder adds 70 s to the wrong moment.
 
-**Waiters do not use the log to say that they are alive.** 5,000 of them asking each second would set the pace of entries, and the handoffs would queue behind
-that pace. The leader holds their calls and remembers when it last heard from each. It may answer only from an entry stamped after the call arrived. We first
+**Waiters do not use the log to say that they are alive.** 5,000 of them asking each second would set the rate of entries, and the handoffs would queue behind
+those entries. The leader holds their calls and remembers when it last heard from each. It may answer only from an entry stamped after the call arrived. We first
 required that only of grants, for a leader suspended with its clock. The history checker's author pointed out that "still queued" is a read too.
 
 **Vote deadlines** must not run slow, or an election would use up the 5 s in which a payment has to be decided. The first plan was two queues, one on each clock. One is

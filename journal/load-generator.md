@@ -28,15 +28,15 @@ lease when the median wait was 100 ms, and 3.0% when it was 2 s. So the count is
 
 ## A client of its own
 
-The first version used the Go client, with a goroutine for each payment and vote. It was measured against a throwaway server that
-said yes to everything, with one process carrying a sixteenth of `peak.yaml` (15,000 terminals, 50 gateways, 2,500 payments/s), or
+The first version used the Go client, with a goroutine for each payment and vote. It was measured against a server that
+said yes to everything (it was not kept, so the table only records why we decided), with one process carrying a sixteenth of `peak.yaml` (15,000 terminals, 50 gateways, 2,500 payments/s), or
 50 gateways at 20,000 to 25,000 payments/s.
 
 | Generator's CPU a commit | Peak mix | Gateways |
 |---|---|---|
-| Go client, 2 threads, gateways paced at 2 ms | 383 µs | 103 µs, and it fell behind at 25,000/s |
-| `internal/lab/line`, 2 threads | 277 µs | 48 µs, paced at 5 ms |
-| `internal/lab/line`, 1 thread | 191 µs | 34 µs, paced at 5 ms |
+| Go client, 2 threads, gateways batching for 2 ms | 383 µs | 103 µs, and it fell behind at 25,000/s |
+| `internal/lab/line`, 2 threads | 277 µs | 48 µs, batching for 5 ms |
+| `internal/lab/line`, 1 thread | 191 µs | 34 µs, batching for 5 ms |
 
 At 383 µs the generator would take 15 of the 32 cores. No one thing was to blame: gRPC's reader and writer goroutines took 35%,
 the scheduler 15%, and growing the stacks of new goroutines 9%. Each message was also decoded, and encoded again for the history.

@@ -3,7 +3,7 @@
 **Problem.** `no-majority --full` had answers later than 2 s, which I had put down to a slow machine. But it runs at a quarter of the peak, and the machine was full. The doors' counters, read each second, said why.
 
 - The fee account's shard is in half of all payments. Each was refused with "ask again in 100 ms", and callers never gave up. So refusals grew for as long as the outage lasted, and a healthy coordinator logged most of them.
-- A client leaves a server that says only "unavailable", in case that server is cut off. Here no server was. So terminals moved, for nothing, and spent their standbys doing it.
+- A client leaves a server that says only "unavailable", in case that server is isolated. Here no server was. So terminals moved, for nothing, and spent their standbys doing it.
 
 **Chosen** (`c3e3885`).
 

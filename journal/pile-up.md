@@ -8,18 +8,18 @@ machine and missed on slower ones. After [the second round](#the-second-round) i
 | One thread a server, quiet machine, 10,000 payments/s besides | 15.6 s | 33 s |
 | Up to three threads, and a cheaper heap; busy machine, 1,000/s besides | 6.6 s | 0.2 s |
 | The same on a quiet machine, 10,000/s besides (`0369a03`) | **3.7 s** | 0.2 s |
-| On the busy one, with overdue slices skipping the pace. Not kept | 8.0 s | 0.6 s |
+| On the busy one, with overdue slices skipping the batch interval. Not kept | 8.0 s | 0.6 s |
 
 Slices of 4,096 in place of 1,024 were no faster, and cost an election.
 
 **Where the time goes.** `BenchmarkExpiry` puts the state machine's part at 9 to 18 µs a payment on a busy machine, which alone is 3 to 5 s. In a profile of the three replicas, applying was a quarter of their time, and Pebble half:
 each payment's open row and part are deleted and its outcome written, and the flushes and compactions that follow fall in the same seconds.
 
-**Wrong guesses.** That the pace was the cap, since 1,024 each 20 ms is 51,000 a second: lifting it did not help. That touching a slice's payments together first would help as it does for accounts: the runs were inconclusive, and it was dropped.
+**Wrong guesses.** That the batch interval was the cap, since 1,024 each 20 ms is 51,000 a second: lifting it did not help. That touching a slice's payments together first would help as it does for accounts: the runs were inconclusive, and it was dropped.
 
 ## The second round
 
-On a slower machine the overrun was 5.3 to 5.8 s, and an open payment had grown from 903 bytes to over 1,000. The leader's thread was 70% busy, at one entry for each 20 ms. So the pace and the work were both the cap,
+On a slower machine the overrun was 5.3 to 5.8 s, and an open payment had grown from 903 bytes to over 1,000. The leader's thread was 70% busy, at one entry for each 20 ms. So the batch interval and the work were both the cap,
 and lifting either alone showed nothing. That is why both of the guesses above had looked wrong.
 
 | Change, each on top of the last | Result |

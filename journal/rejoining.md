@@ -8,20 +8,20 @@ library panics if that happens under the same leader, and says nothing under a n
 | Give a wiped replica a new id, by a membership change | Does nothing for an *old* disk, which looks true; needs a leader and an operator |
 | Treat every start as forgetful | Killing two processes of three and starting one would need the third |
 | Ask a majority what was forgotten | The one not asked may be a candidate that holds the forgotten vote (`spec/`) |
-| **A witness in memory for the same boot; otherwise ask all the others** | Chosen. A reboot while another replica is down waits, and says so |
+| **A sync marker in memory for the same boot; otherwise ask all the others** | Chosen. A reboot while another replica is down waits, and says so |
 
 **Changes from the first design.**
 
 - It had the leader start a new term when a follower rejoined, because the library never lowers `Match`. Removing the follower and adding it again, in the leader's memory only,
   lowers it with no election. The model holds with this.
-- The replica decides when to campaign, not the library. That keeps a replica below its floor out of elections, lets rivals take turns, and removes the library's only use of global randomness from the simulator's way.
+- The replica decides when to campaign, not the library. That keeps a replica below its recovery point out of elections, lets rivals take turns, and removes the library's only use of global randomness from the simulator's way.
 
 **Wrong guesses,** each found before or by the first tests.
 
-- The model showed that a rejoiner must report the number that it is *asking* for, and that a late request from a dead attempt can make a replica shun the live one for ever.
+- The model showed that a rejoiner must report the number that it is *asking* for, and that a late request from a dead attempt can make a replica ignore the live one for ever.
   A replica that sees a higher number for itself now rejoins above it.
-- "Rejoining" must be on disk before the first answer is given, or that answer's fsync writes a witness which the old disk has then reached.
-- The simulator found that a replica killed just after rejoining never looked at its floor again, and that one below its floor never forgot a dead leader, so it ignored `vouch`.
+- "Rejoining" must be on disk before the first answer is given, or that answer's fsync writes a sync marker which the old disk has then reached.
+- The simulator found that a replica killed just after rejoining never looked at its recovery point again, and that one below its recovery point never forgot a dead leader, so it ignored an operator who forced it to rejoin.
 
-**What is left.** A floor can be an entry that was never committed and whose only holder then loses its disk. The shard then waits for an operator after losing one disk and rebooting
-another machine. The others cannot know that the entry did not matter. A virtual machine restored with its memory, witness and all, cannot be detected.
+**What is left.** A recovery point can be an entry that was never committed and whose only holder then loses its disk. The shard then waits for an operator after losing one disk and rebooting
+another machine. The others cannot know that the entry did not matter. A virtual machine restored with its memory, sync marker and all, cannot be detected.

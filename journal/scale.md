@@ -2,7 +2,7 @@
 
 **Question.** Does a shard carry as much among 64 as among 16? The target allows a fall of a quarter.
 
-`workloads/scale-*.yaml` give each shard the same accounts and gateways, and raise the load in steps of 6 s. Every server had a VM of 2 cores, with `share_packets` and a pace of 10 ms.
+`workloads/scale-*.yaml` give each shard the same accounts and gateways, and raise the load in steps of 6 s. Every server had a VM of 2 cores, with `share_packets` and a batch interval of 10 ms.
 The best rate is the highest step whose median second had a p99 under 250 ms.
 
 | Shards | Best a shard | In all | p50 there | µs a commit there | Most committed a shard, at any wait |
@@ -21,11 +21,11 @@ The best rate is the highest step whose median second had a p99 under 250 ms.
 - **The fee account's shard comes next.** It takes half of all payments' credits, so its work grows with the cluster. Among 64 its leader was the busiest process, at 0.6 of a core against 0.2 to 0.56, and it took about 220,000 credits a second at the most.
   Even on quiet hosts 64 shards at 11,000 each would ask 350,000 of it. A network of that size should open a fee account on each of several shards.
 
-**Tried.** Shared packets and a longer pace, which with [the beat](beats.md) took 16 shards from 2,500 a shard to 15,000, though that was also on quieter hosts. Flushing a leader's links once a round and not twice (`7abb553`): no gain that showed through the noise.
+**Tried.** Shared packets and a longer batch interval, which with [the poll interval](beats.md) took 16 shards from 2,500 a shard to 15,000, though that was also on quieter hosts. Flushing a leader's links once a round and not twice (`7abb553`): no gain that showed through the noise.
 
 **A grid** (`5171502`, since removed) gave a leader 14 neighbours and not 63, at the price of a hop. It could be tried only on one slow machine, with all 192 servers: `scale-64.yaml --share-packets --followers`, with fewer accounts and gateways.
 
-| Offered, and pace | Committed a second: without; with | µs a commit | p50, ms |
+| Offered, and batch interval | Committed a second: without; with | µs a commit | p50, ms |
 |---|---|---|---|
 | Light, 20 ms | 3,301; 3,277 | 7,678; 7,876 | 123; 191 |
 | More than it carries, 10 ms, twice | 14,234 and 12,223; 14,749 and 13,159 | 1,846 and 2,149; 1,801 and 2,004 | over 1,300 |

@@ -1,4 +1,4 @@
-# Wake-ups, pacing and packets
+# Wake-ups, batching and packets
 
 **Problem.** The baseline spent 3.5 cores on 400 payments a second, and collapsed under 20,000 on 32 cores. We suspected a spinning loop. There was none: a system-wide profile had 23% of the servers'
 time in the kernel's task switch and 14% in Go's monitor thread. Sleeping and waking is the cost, not payments.
@@ -10,7 +10,7 @@ Figures marked *48 machines* are in `docs/results/machines.jsonl`.
 
 - A packet is written by the goroutine that has it, without blocking, instead of being handed to a writer.
 - Socket calls bypass the scheduler (`internal/socket`). Go wakes its monitor thread for any call that might block, and these cannot.
-- A busy leader is not woken by calls or link messages that it could not log before its next beat anyway.
+- A busy leader is not woken by calls or link messages that it could not log before its next entry is due anyway.
 - No packet is sent just to announce a commit index, and reads ride on entries.
 
 That left `fdatasync`, which must go through the scheduler. During each one the monitor thread polls every 20 µs, and it made 38% of all context switches. Asynchronous I/O would avoid it, at the price of Linux-only
@@ -21,14 +21,14 @@ A fixed single thread was a mistake: a coordinator with 300,000 deadlines due sh
 |---|---|---|
 | Two threads a server (gRPC to terminals) | 974, and it fell behind | 4,408 / 7,286 |
 | One thread | 609 | 379 / 999 |
-| One thread, frames to terminals, shared packets, pace 8 ms | 470 | 69 / 226 |
+| One thread, frames to terminals, shared packets, batch interval 8 ms | 470 | 69 / 226 |
 | The same with lazy timers | 410 | 51 / 139 |
 
 On machines of their own, one or two threads were worse than four: a few slow machines then could not keep up, and the p99 was seconds. `SCHED_BATCH` made no clear difference.
 
-## Pace
+## The batch interval
 
-A leader may log four entries at once, so a lone payment waits for nothing. Beyond that it logs one each `pace`, or less often if rounds are taking longer, since more entries would then only queue for the disk or the processor.
+A leader may log four entries at once, so a lone payment waits for nothing. Beyond that it logs one in each batch interval, or less often if rounds are taking longer, since more entries would then only queue for the disk or the processor.
 
 | 48 machines | p50 / p99 ms | Server cores |
 |---|---|---|
@@ -45,7 +45,7 @@ A leader may log four entries at once, so a lone payment waits for nothing. Beyo
 | 48 machines | 23.9 / 46, 21.4 cores; 26.1 / 47, 22.8 | 33 / 52, 21.5; 35 / 78, 21.7 |
 | One machine | 34 / 110, 500 µs | 58 / 152, 461 µs |
 | 48 machines of 8 cores, `gateways.yaml` at 400,000/s | 49 / 93, 58 cores | 46 / 79, 45 cores |
-| One machine, `gateways.yaml` at 80,000/s, pace 8 ms | 78 / 225, 282 µs | 63 / 170, 236 µs |
+| One machine, `gateways.yaml` at 80,000/s, batch interval 8 ms | 78 / 225, 282 µs | 63 / 170, 236 µs |
 
 We expected it to save a third of the processor time and on `peak.yaml` it saves under a tenth: the terminals' own packets, which it cannot touch, are more of the cost than we had counted. Direct is the default. Shared stays as a setting because
 it wins on both counts when the traffic is heavy and comes through gateways.
@@ -58,7 +58,7 @@ The load generator does the same with `--followers`.
 On one machine a third of the servers' time is the kernel's TCP and epoll, and a tenth is syncs. On separate virtual machines the tail follows the hosts: on one cluster, where machines lost up to 60% of their time to other tenants,
 the p99 was 84 ms at a twentieth of the load.
 
-The next step was to [read on a beat](beats.md), which replaced the rationed threads and lazy timers above. The brief stalls of a long run have [an entry of their own](stalls.md).
+The next step was to [read at a poll interval](beats.md), which replaced the rationed threads and lazy timers above. The brief stalls of a long run have [an entry of their own](stalls.md).
 
 ## Gateways that route by shard
 
