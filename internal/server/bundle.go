@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/cluster"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
+	"github.com/tollgate-clearing/tollgate/internal/rows"
 	"github.com/tollgate-clearing/tollgate/internal/store"
 )
 
@@ -99,7 +100,7 @@ func Format(o Options) error {
 	if restore := b.config.Restore; restore != nil {
 		return fmt.Errorf("cluster %s is to start from backup %s: use tollgate restore", b.config.ID, restore.Backup)
 	}
-	return store.Format(b.storeOptions(), nil)
+	return b.format(nil)
 }
 
 // Restore creates a server's replica of a new shard from the backup in a folder.
@@ -112,5 +113,9 @@ func Restore(o Options, from string) error {
 	if err != nil {
 		return err
 	}
-	return store.Format(b.storeOptions(), fill)
+	return b.format(fill)
+}
+
+func (b *bundle) format(fill func(rows.Writer) error) error {
+	return store.Supervise(b.storeOptions(), func(disk store.Options) error { return store.Format(disk, fill) })
 }

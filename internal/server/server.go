@@ -19,6 +19,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/peer"
 	"github.com/tollgate-clearing/tollgate/internal/socket"
+	"github.com/tollgate-clearing/tollgate/internal/store"
 )
 
 const (
@@ -46,7 +47,6 @@ type server struct {
 
 	bell   *socket.Bell // wakes the replica's side
 	errand chan func()  // to run on the replica's side
-	failed chan error
 
 	readingCut sync.Mutex
 	starved    atomic.Int64 // percent
@@ -59,20 +59,24 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	return store.Supervise(b.storeOptions(), func(disk store.Options) error { return run(ctx, b, disk) })
+}
+
+func run(ctx context.Context, b *bundle, disk store.Options) error {
 	useHugePages()
 	witness, err := openWitness(b.Witness, b.keeper.Cluster(), b.self.ID)
 	if err != nil {
 		return err
 	}
 	defer witness.Close()
-	s := &server{bundle: b, errand: make(chan func(), maxErrands), failed: make(chan error, 1)}
+	s := &server{bundle: b, errand: make(chan func(), maxErrands)}
 	if s.bell, err = socket.NewBell(); err != nil {
 		return err
 	}
 	if s.poller, err = socket.NewPoller(s.current().Pace / beatsPerPace); err != nil {
 		return err
 	}
-	if err := s.assemble(witness); err != nil {
+	if err := s.assemble(disk, witness); err != nil {
 		return err
 	}
 
@@ -88,17 +92,24 @@ func Run(ctx context.Context, o Options) error {
 	s.Log.Info("serving", "door", s.self.Door, "data", s.Data)
 
 	select {
-	case err = <-s.failed:
-	case err = <-stopped:
+	case err := <-stopped:
+		return explainStop(err)
 	case <-ctx.Done():
 		s.leave()
 		stop()
 		return errors.Join(<-stopped, s.node.Close())
 	}
+}
+
+// explainStop leaves a full disk to store.Supervise: emptying it would be the wrong remedy.
+func explainStop(err error) error {
+	if store.IsFull(err) {
+		return err
+	}
 	return fmt.Errorf("this replica has stopped, and the others carry on; mend or empty its disk and start it again: %w", err)
 }
 
-func (s *server) assemble(witness *witnessFile) (err error) {
+func (s *server) assemble(disk store.Options, witness *witnessFile) (err error) {
 	s.transport = peer.NewTransport(peer.TransportConfig{
 		Self: s.self.ID, Servers: s.topology.Servers(), Log: s.Log, Poller: s.poller, Mates: s.topology.Replicas(s.self.Shard),
 		Address:   func(id domain.ServerID) string { return s.current().Server(id).Peer },
@@ -118,21 +129,14 @@ func (s *server) assemble(witness *witnessFile) (err error) {
 		}
 	})
 
-	disk := s.storeOptions()
-	disk.Failed = s.fail
+	exit := disk.Failed
+	disk.Failed = func(err error) { exit(explainStop(err)) }
 	s.node, err = node.Open(node.Config{Self: s.self.ID, Topology: s.topology, Limits: limits.Shard,
 		Pace: s.current().Pace, SharePackets: s.current().SharePackets,
 		Store: disk, Witness: witness, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries,
 		Wake: s.bell.Ring})
 	return err
-}
-
-func (s *server) fail(err error) {
-	select {
-	case s.failed <- err:
-	default:
-	}
 }
 
 func (s *server) serve(ctx context.Context) error {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -74,9 +75,24 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 	l.store.Options.Log.Error("pebble: " + fmt.Sprintf(format, args...))
 }
 
-// Fatalf must not return. Pebble calls it when a write to its own log or manifest fails.
+// Fatalf must not return. Pebble calls it when a write to its manifest fails, or it finds a bug.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
+	for _, arg := range args {
+		if cause, ok := arg.(error); ok && errors.As(cause, new(syscall.Errno)) {
+			l.store.halt(cause)
+		}
+	}
 	err := fmt.Errorf("pebble: "+format, args...)
 	l.store.failInBackground(err)
 	l.store.check("write", err)
+}
+
+// halt reports a failed write that Pebble cannot go on from, and never returns. It may be
+// on one of Pebble's goroutines, where a panic would end the process before it could say why.
+func (s *Store) halt(err error) {
+	if s.Failed == nil {
+		s.check("write rows", err)
+	}
+	s.Failed(fmt.Errorf("write rows in %s: %w", s.Dir, err))
+	select {}
 }

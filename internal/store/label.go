@@ -49,7 +49,7 @@ func (l Label) checksum() uint32 {
 
 func (s *Store) writeLabel() {
 	text, _ := json.Marshal(labelOnDisk{Version, s.Label, s.Label.checksum()})
-	draft := s.path(labelFile + ".new")
+	draft := s.path(draftLabel)
 	f, err := s.FS.Create(draft, vfs.WriteCategoryUnspecified)
 	s.check("write the label", err)
 	_, err = f.Write(append(text, '\n'))

@@ -10,7 +10,31 @@ import (
 // orderedFS is the disk as Pebble sees it. Pebble creates a manifest and then a
 // marker that names it, and syncs their folder only afterwards. A power failure
 // in between could keep the marker alone, and the rows would be taken for damaged.
-type orderedFS struct{ vfs.FS }
+type orderedFS struct {
+	vfs.FS
+	halt func(error)
+}
+
+func (fs orderedFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return haltingDir{dir, fs.halt}, nil
+}
+
+// A haltingDir never tells Pebble that a sync has failed, since Pebble would panic.
+type haltingDir struct {
+	vfs.File
+	halt func(error)
+}
+
+func (d haltingDir) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		d.halt(err)
+	}
+	return nil
+}
 
 func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasPrefix(fs.PathBase(name), "marker.manifest.") {

@@ -70,6 +70,10 @@ func (g *segments) replay(visit func(s *segment, offset int64, body []byte)) {
 		data = slices.Grow(data[:0], int(info.Size()))[:info.Size()]
 		g.read(s, data, 0)
 		st.check("read "+name, s.records(data, visit))
+		if i == len(names)-1 && s.unframe(data) == nil { // each start on a full disk would leave one more
+			g.list = g.list[:len(g.list)-1]
+			st.check("remove an empty log file", errors.Join(s.file.Close(), st.FS.Remove(g.path(s))))
+		}
 	}
 }
 

@@ -31,6 +31,7 @@ import (
 // What a data folder holds.
 const (
 	labelFile   = "label.json"
+	draftLabel  = "label.json.new" // is there from the start of a format until its end
 	lockFile    = "LOCK"
 	damagedFile = "DAMAGED" // left by a replica that met a bad checksum
 	logDir      = "log"
@@ -54,7 +55,7 @@ type Options struct {
 	Label Label
 	Log   *slog.Logger
 	// Failed is told of a failure in the background, from any goroutine. The
-	// replica may be stuck in a write by then, so the process should exit.
+	// replica may be stuck in a write by then, so the process should exit. See Supervise.
 	Failed func(error)
 	// Inline makes the caller wait for what would go on in the background, so
 	// that a simulation repeats exactly.
@@ -88,6 +89,9 @@ func Format(o Options, fill func(rows.Writer) error) (err error) {
 		return fmt.Errorf("%s already holds a replica: format only a new cluster's folders. A lost replica needs no format; start it on an empty folder", o.Dir)
 	}
 	s.setAside()
+	draft, err := s.FS.Create(s.path(draftLabel), vfs.WriteCategoryUnspecified)
+	s.check("begin the label", err)
+	s.check("begin the label", draft.Close())
 	s.openDatabases()
 	if fill != nil {
 		if err := s.State.fill(fill); err != nil {
@@ -193,6 +197,9 @@ func closeDB(db *pebble.DB) (err error) {
 
 // setAside empties the folder. It keeps the old contents, once, for people to look at.
 func (s *Store) setAside() {
+	if s.exists(draftLabel) && !s.exists(labelFile) { // a format never finished, and keeping that would only take room
+		s.check("remove half a format", errors.Join(s.FS.RemoveAll(s.path(logDir)), s.FS.RemoveAll(s.path(stateDir))))
+	}
 	if s.exists(logDir) {
 		s.check("remove older damage", s.FS.RemoveAll(s.path(damagedDir)))
 	}
@@ -219,7 +226,7 @@ func (s *Store) openRows(dir string) *pebble.DB {
 	o.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, prefixEnd(key[:min(1, len(key))]), nil
 	}
-	o.FS, o.Cache, o.Logger = orderedFS{s.FS}, s.cache, pebbleLogger{s}
+	o.FS, o.Cache, o.Logger = orderedFS{s.FS, s.halt}, s.cache, pebbleLogger{s}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6
 	o.MaxOpenFiles = 500 // most of the process's files are terminals' sockets
 	if s.Inline {

@@ -190,7 +190,7 @@ func (p *process) useDisk(op errorfs.Op) error {
 	w := p.world
 	p.inDisk = true
 	p.sleep(w.between(w.syncTime, 2*w.syncTime) + p.slowness + max(0, p.stalledTo-w.now))
-	// If its manifest fails, Pebble panics on a goroutine of its own, which would end the simulator too.
+	// If its manifest fails, Pebble's goroutine never returns, which would stop the simulator too. The store's own tests fail every write.
 	if !p.dead && p.diskError != nil && (strings.HasSuffix(op.Path, ".log") || strings.HasSuffix(op.Path, ".sst")) {
 		p.metError = true
 		return p.diskError
