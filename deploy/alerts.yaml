@@ -11,6 +11,16 @@ groups:
           summary: "Shard {{ $labels.shard }} has no leader, so its payments are refused."
           runbook: docs/runbook.md#shardhasnoleader
 
+      # One replica that is out of service may only be behind. If all of them see it, no leader is getting anything done.
+      - alert: LogStandsStill
+        expr: max by (shard) (tollgate_log_stalled_seconds and tollgate_in_service == 1) > 0
+          or min by (shard) (tollgate_log_stalled_seconds) > 0
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has applied no entry for {{ $value | humanizeDuration }}, though work waits."
+          runbook: docs/runbook.md#logstandsstill
+
       - alert: ServerDown
         expr: up{job="tollgate"} == 0
         for: 2m

@@ -11,6 +11,24 @@ tests:
         eval_time: 5m
         exp_samples: [{labels: '{shard="0"}', value: 1}, {labels: '{shard="2"}', value: 1}]
 
+  # Shard 0's leader is stuck. Shard 1 has one replica cut off. Shard 2 has no replica in service.
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_log_stalled_seconds{server="1",shard="0"}', values: 0+60x5}
+      - {series: 'tollgate_log_stalled_seconds{server="2",shard="0"}', values: 0x5}
+      - {series: 'tollgate_log_stalled_seconds{server="4",shard="1"}', values: 0x5}
+      - {series: 'tollgate_log_stalled_seconds{server="5",shard="1"}', values: 0+60x5}
+      - {series: 'tollgate_log_stalled_seconds{server="7",shard="2"}', values: 0+60x5}
+      - {series: 'tollgate_in_service{server="1",shard="0"}', values: 1x5}
+      - {series: 'tollgate_in_service{server="2",shard="0"}', values: 1x5}
+      - {series: 'tollgate_in_service{server="4",shard="1"}', values: 1x5}
+      - {series: 'tollgate_in_service{server="5",shard="1"}', values: 0x5}
+      - {series: 'tollgate_in_service{server="7",shard="2"}', values: 0x5}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="LogStandsStill", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{shard="0"}', value: 1}, {labels: '{shard="2"}', value: 1}]
+
   - interval: 1m
     input_series:
       - {series: 'up{job="tollgate",instance="a"}', values: 1 0x5}

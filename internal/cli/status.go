@@ -26,11 +26,12 @@ type report struct {
 }
 
 type clusterStatus struct {
-	// Serving means that every shard that was heard from has a leader.
+	// Serving means that every shard that was heard from has a leader, and a log that moves when there is work.
 	Serving    bool     `json:"serving"`
 	Shards     int      `json:"shards"`
 	Up         int      `json:"up"`
 	Leaderless []int    `json:"leaderless,omitempty"`
+	Stalled    []int    `json:"stalled,omitempty"`
 	Servers    []report `json:"servers"`
 }
 
@@ -38,7 +39,7 @@ func statusCommand() *cobra.Command {
 	return configured(&cobra.Command{
 		Use:     "status",
 		Short:   "Show every server's role, lag and troubles",
-		Long:    "Show every server's role, lag and troubles. The exit code is 1 if a shard has no leader.",
+		Long:    "Show every server's role, lag and troubles. The exit code is 1 if a shard has no leader, or its log stands still while work waits.",
 		Example: "  tollgate status",
 		Args:    cobra.NoArgs,
 	}, func(r *run) error {
@@ -51,6 +52,9 @@ func statusCommand() *cobra.Command {
 		}
 		if s.Up == 0 {
 			return exit{exitFailed, errors.New("no server answered: see that the cluster is running")}
+		}
+		if len(s.Leaderless) == 0 {
+			return exit{exitFailed, fmt.Errorf("the log of shard %s stands still, so its payments are not decided: see its leader's trouble", list(s.Stalled))}
 		}
 		return exit{exitFailed, fmt.Errorf("shard %s has no leader, so its payments are refused: start its servers that are down", list(s.Leaderless))}
 	})
@@ -156,11 +160,13 @@ func (s *clusterStatus) summarise(shards int) {
 		}
 	}
 	for shard := range s.Shards {
-		if _, ok := leaders[uint32(shard)]; !ok {
+		if leader, ok := leaders[uint32(shard)]; !ok {
 			s.Leaderless = append(s.Leaderless, shard)
+		} else if leader.Figures["log_stalled_ms"] > 0 {
+			s.Stalled = append(s.Stalled, shard)
 		}
 	}
-	s.Serving = s.Up > 0 && len(s.Leaderless) == 0
+	s.Serving = s.Up > 0 && len(s.Leaderless) == 0 && len(s.Stalled) == 0
 }
 
 func (s *clusterStatus) write(w io.Writer) {

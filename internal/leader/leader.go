@@ -177,6 +177,9 @@ func (l *Leader) Due() time.Duration {
 	return max(wanted, l.pace.wait(now), 0)
 }
 
+// HasWork reports whether anything waits to be logged or applied.
+func (l *Leader) HasWork() bool { return l.urgent || l.queues.len() > 0 || len(l.inFlight) > 0 }
+
 // Propose returns the next entry, if one is due. The caller must append it to
 // the log, or else drop this Leader.
 func (l *Leader) Propose() *shard.Entry {

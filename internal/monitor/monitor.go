@@ -84,7 +84,7 @@ func (m *monitor) probe(whyNot func(*pb.ServerState) string) http.HandlerFunc {
 	}
 }
 
-// whyNotReady is empty if the replica counts towards its shard's majority, and the door wants terminals.
+// whyNotReady is empty if the replica is up to date with its shard, as its role says, and the door wants terminals.
 func whyNotReady(s *pb.ServerState) string {
 	switch {
 	case s.Figures["draining"] != 0:

@@ -1,12 +1,23 @@
 package node
 
-import "github.com/tollgate-clearing/tollgate/internal/replica"
+import (
+	"fmt"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/replica"
+)
 
 // Describe returns the replica's status and the shard's figures. It belongs to the replica's side.
 func (n *Node) Describe() (replica.Status, map[string]int64) {
 	status := n.Replica.Status()
 	if n.leader != nil {
 		status.Troubles = append(status.Troubles, n.leader.Troubles()...)
+	}
+	stalled := n.stalledFor()
+	// Any other replica may only be behind, and its role says so.
+	if stalled > 0 && (n.leader != nil || status.Role == "follower") {
+		status.Troubles = append(status.Troubles, fmt.Sprintf(
+			"its shard's log has stood still for %v while work waits: read the leader's log, and hand over or restart it", stalled.Round(time.Second)))
 	}
 	leases, waiters := n.Shard.Leases.Count()
 	return status, map[string]int64{
@@ -16,6 +27,7 @@ func (n *Node) Describe() (replica.Status, map[string]int64) {
 		"leases":          int64(leases),
 		"waiters":         int64(waiters),
 		"outbox_messages": int64(n.Shard.Ends.Backlog()),
+		"log_stalled_ms":  stalled.Milliseconds(),
 		"disk_free_bytes": n.store.FreeBytes(),
 
 		"committed_total":         n.tally.Committed,

@@ -30,6 +30,7 @@ func (n machine) Apply(data []byte) {
 		n.keepCut(entry.Cut)
 	}
 	results := n.Shard.Apply(entry)
+	n.stall.waiting = false
 	for _, terminal := range n.Shard.NewlyRevoked {
 		n.revoke(terminal)
 	}

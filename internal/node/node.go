@@ -76,6 +76,7 @@ type Node struct {
 	store   *store.Store
 	leader  *leader.Leader // nil unless it leads
 	tally   leader.Tally
+	stall   stallWatch
 	encoded []byte
 	applied bool // an entry, since the mesh was flushed
 }
@@ -194,6 +195,7 @@ func (n *Node) work() time.Duration {
 		}
 	}
 	n.expireCuts()
+	n.watchForStall()
 	return wait
 }
 

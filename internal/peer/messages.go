@@ -31,7 +31,9 @@ type (
 		From, To uint64 // incarnation numbers, as the sender knows them
 		// Unfitness is how poor a leader the sender would make, from 0 to 100.
 		Unfitness uint8
-		Message   *raftpb.Message
+		// Willing says that the sender would take leadership if it were handed it.
+		Willing bool
+		Message *raftpb.Message
 	}
 	// Rejoin asks a replica to stop listening to the sender's earlier incarnations.
 	Rejoin struct{ Incarnation }
@@ -144,6 +146,7 @@ func (m *Raft) Code(c *codec.Coder) {
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.To)
 	codec.Uint(c, &m.Unfitness)
+	c.Bool(&m.Willing)
 	var body []byte
 	if !c.Reading() {
 		body, _ = proto.Marshal(m.Message) // fails only on bad UTF-8, and there are no strings

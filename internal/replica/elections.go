@@ -19,8 +19,6 @@ const (
 	// a leader checks that a majority still answers.
 	electionTimeout = 8 * tick
 	turn            = 3 * tick
-
-	shunningDelay = 2 * time.Second
 )
 
 type elections struct {
@@ -45,12 +43,12 @@ func (r *Replica) startElections() {
 func (r *Replica) postponeCampaign() {
 	e, n := &r.elections, len(r.Replicas)
 	place := (r.rank(r.Self) - r.rank(e.lastLeader) + n - 1) % n
+	if e.shunning {
+		place += n // after all the others have had their turns
+	}
 	wait := electionTimeout + tick + time.Duration(place)*turn + time.Duration(r.Rand.Int64N(int64(tick)))
 	if e.attempts > 1 { // the votes are split, or disks are too slow for them to come in time
 		wait += time.Duration(r.Rand.Int64N(int64(min(e.attempts, 8)) * int64(electionTimeout)))
-	}
-	if e.shunning {
-		wait += shunningDelay
 	}
 	e.campaignAt = r.Clock.Now() + wait
 }
@@ -76,11 +74,6 @@ func (r *Replica) tickElections(now time.Duration) {
 		r.raft.Tick()
 		e.lastLeader, e.attempts = r.Self, 0
 		r.postponeCampaign()
-		if e.shunning {
-			r.HandOver(0) // if none can take over now, the next tick tries again
-		} else {
-			r.giveWayIfUnfit(now)
-		}
 		return
 	}
 	r.fitness.settledAt = now
@@ -101,38 +94,6 @@ func (r *Replica) tickElections(now time.Duration) {
 	}
 }
 
-// HandOver starts passing leadership to a replica or, given 0, to the most up to date.
-func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
-	if r.raft == nil || r.raft.BasicStatus().RaftState != raft.StateLeader {
-		return domain.Refuse(domain.NotFound, "server %d does not lead its shard: ask the one that does", r.Self)
-	}
-	if to == 0 && r.raft.BasicStatus().LeadTransferee != raft.None {
-		return nil
-	}
-	var best domain.ServerID
-	for _, i := range r.Rand.Perm(len(r.Replicas)) { // at random among equals, since one may be shunning too
-		id := r.Replicas[i]
-		if (to == 0 || id == to) && r.mayInherit(id) && (best == 0 || r.progress(id).Match > r.progress(best).Match+maxInOneGo) {
-			best = id
-		}
-	}
-	if best == 0 {
-		return domain.Refuse(domain.Unavailable, "no such replica of this shard is answering and up to date: see tollgate status")
-	}
-	r.raft.TransferLeader(uint64(best))
-	return nil
-}
-
-// nearlyThere is how many entries an heir may lack. Proposals stop while it catches up.
-const nearlyThere = 100
-
-func (r *Replica) mayInherit(id domain.ServerID) bool {
-	return r.answers(id) && r.progress(id).Match+nearlyThere >= r.applied.Index
-}
-
 func (r *Replica) answers(id domain.ServerID) bool {
 	return r.others[id] != nil && r.Clock.Now()-r.others[id].heardAt < electionTimeout
 }
-
-// Shun makes the replica give leadership up, and take it only if nobody else will.
-func (r *Replica) Shun(shun bool) { r.elections.shunning = shun }

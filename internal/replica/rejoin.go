@@ -223,7 +223,7 @@ func (r *Replica) mayConsider(m *raftpb.Message) bool {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		return !(domain.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}).Behind(r.memory.Floor)
 	case raftpb.MsgTimeoutNow:
-		return r.caughtUp() && !r.lagging() && !r.elections.shunning
+		return r.willing()
 	}
 	return true
 }

@@ -71,6 +71,8 @@ type Replica struct {
 	memory    memory
 	rejoining rejoining
 	elections elections
+	handovers handovers
+	readiness readiness
 	fitness   fitness
 	snapshots snapshots
 	saving    saving
@@ -81,6 +83,7 @@ type Replica struct {
 type other struct {
 	heardAt   time.Duration
 	unfitness uint8
+	willing   bool
 	// probed is set when it has answered a heartbeat, after which even an empty append matters.
 	probed bool
 }
@@ -94,6 +97,7 @@ func Start(cfg Config) *Replica {
 		}
 	}
 	r.snapshots.sending = map[domain.ServerID]*sending{}
+	r.readiness.life = r.Rand.Uint64()
 	if r.recall() {
 		r.startRaft()
 	}
@@ -174,6 +178,7 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	}
 	o := r.others[from]
 	o.heardAt, o.unfitness = r.Clock.Now(), envelope.Unfitness
+	r.noteWilling(from, envelope.Willing)
 	switch m.GetType() {
 	case raftpb.MsgHeartbeatResp:
 		o.probed = true
@@ -222,7 +227,9 @@ func (r *Replica) Work() time.Duration {
 	ticked := now >= r.elections.tickAt
 	if ticked {
 		r.tickElections(now)
+		r.tickHandovers(now)
 		r.tickSnapshots(now)
+		r.askForCommit(now)
 	}
 	if ticked || r.unapplied.overdue {
 		r.applyStint(r.raft.BasicStatus())
@@ -232,6 +239,7 @@ func (r *Replica) Work() time.Duration {
 	for r.raft.HasReady() && r.raft.BasicStatus().GetCommit() <= r.raft.BasicStatus().Applied+maxInOneGo {
 		r.step()
 	}
+	r.checkReadiness()
 	r.save(now)
 	if r.raft.HasReady() || r.unapplied.overdue {
 		return 0
@@ -277,6 +285,7 @@ func (r *Replica) step() {
 		r.Network.Flush()
 		r.apply(ready.CommittedEntries, status)
 	}
+	r.noteCommits(ready.ReadStates)
 	r.raft.Advance(ready)
 	r.checkFloor()
 }
@@ -301,7 +310,7 @@ func (r *Replica) send(messages []*raftpb.Message) {
 		case m.GetType() == raftpb.MsgVoteResp && !m.GetReject():
 			r.postponeCampaign()
 		}
-		r.Network.Send(to, &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to), Unfitness: r.unfitness(), Message: m})
+		r.Network.Send(to, &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to), Unfitness: r.unfitness(), Willing: r.willing(), Message: m})
 	}
 	for _, o := range r.others {
 		o.probed = false

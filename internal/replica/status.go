@@ -11,6 +11,7 @@ import (
 
 // A Status is a replica's account of itself.
 type Status struct {
+	// Role is "leader" or "follower" only while the replica is up to date.
 	Role                    string
 	Term                    uint64
 	Leader                  domain.ServerID
@@ -30,9 +31,13 @@ func (r *Replica) Status() Status {
 	status := r.raft.BasicStatus()
 	s.Leader = domain.ServerID(status.Lead)
 	switch {
-	case r.leading != 0:
+	case r.leading != 0 && r.upToDate():
 		s.Role = "leader"
-	case !r.caughtUp() || r.snapshots.fetching != nil || r.lagging():
+		if r.elections.shunning {
+			s.Troubles = append(s.Troubles, "it is drained, and leads because no other replica has taken over: "+
+				"start another of its shard, or undo that one's drain")
+		}
+	case !r.caughtUp() || r.snapshots.fetching != nil || s.Leader != 0 && !r.upToDate():
 		s.Role = "catching up"
 	case status.RaftState == raft.StateFollower && s.Leader != 0:
 		s.Role = "follower"
@@ -41,13 +46,6 @@ func (r *Replica) Status() Status {
 		s.Troubles = append(s.Troubles, fmt.Sprintf("its shard has no leader: most of servers %v must be up and reach each other", r.Replicas))
 	}
 	return s
-}
-
-// lagging reports whether much has been committed that this replica has yet to
-// fetch or replay. Until it has, it could not take over, and no other should be stopped.
-func (r *Replica) lagging() bool {
-	status := r.raft.BasicStatus()
-	return status.Lead != raft.None && max(r.announced, status.GetCommit()) > r.applied.Index+nearlyThere
 }
 
 // raftLogger passes on what the library says. Its ordinary news is debugging detail here.

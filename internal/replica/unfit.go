@@ -41,13 +41,13 @@ func (r *Replica) NoteStarved(percent uint8) { r.fitness.starved = percent }
 
 // unfitness is what the replica tells the others. None should choose one that would only give way again.
 func (r *Replica) unfitness() uint8 {
-	if r.elections.shunning || r.fitness.slowSyncs > 0 {
+	if r.fitness.slowSyncs > 0 {
 		return 100
 	}
 	return r.fitness.starved
 }
 
-// giveWayIfUnfit is called on each of a leader's ticks.
+// giveWayIfUnfit is called on a leader's ticks, unless it is resting from a handover.
 func (r *Replica) giveWayIfUnfit(now time.Duration) {
 	f, why, limit := &r.fitness, "", uint8(0)
 	switch {

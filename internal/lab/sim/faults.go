@@ -51,7 +51,7 @@ var faults = append([]fault{
 	{"corrupt disk", (*nemesis).corruptDisk},
 	{"stalled disk", (*nemesis).stalledDisk},
 	{"clock jump", (*nemesis).clockJump},
-	{"shunning", (*nemesis).shun},
+	{"drain", (*nemesis).drain},
 	{"handover", (*nemesis).handOver},
 }, lasting...)
 
@@ -162,9 +162,21 @@ func (n *nemesis) clockJump(s *server) func() {
 	return func() {}
 }
 
-func (n *nemesis) shun(s *server) func() {
-	s.errand(func(n *node.Node) { n.Replica.Shun(true) })
-	return func() { s.errand(func(n *node.Node) { n.Replica.Shun(false) }) }
+func (n *nemesis) drain(s *server) func() {
+	s.setDrained(true)
+	return func() { s.setDrained(false) }
+}
+
+// leaveDrained drains none, some or all of the servers, and never undoes it.
+func (n *nemesis) leaveDrained() {
+	share := pick(n.world, 0, 0, 0.5, 1)
+	for _, s := range n.servers {
+		if n.chance(share) {
+			n.note("%v is left drained", s)
+			n.counts["replicas left drained"]++
+			s.setDrained(true)
+		}
+	}
 }
 
 func (n *nemesis) handOver(s *server) func() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/fnv"
 	"slices"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/codec"
@@ -38,7 +39,8 @@ type truth struct {
 type logged struct {
 	term  uint64
 	entry []byte
-	sum   uint64 // of the rows after it
+	sum   uint64        // of the rows after it
+	when  time.Duration // it was first applied
 }
 
 func newOracle(w *world) *oracle {
@@ -76,6 +78,20 @@ func (o *oracle) reported(s *server, status replica.Status) {
 		o.world.fail("one leader a term", "servers %d and %d both lead in term %d", other, status.Leader, status.Term)
 	}
 	leaders[status.Term] = status.Leader
+	o.checkReadiness(s, status)
+}
+
+// checkReadiness fails if a replica that says it is ready lacks an entry that was applied elsewhere long ago.
+func (o *oracle) checkReadiness(s *server, status replica.Status) {
+	t := o.truths[s.shard]
+	if !s.takesPart() || status.AppliedIndex >= t.last() {
+		return
+	}
+	// No process can know of time during which its clock stood still.
+	since := max(t.at(status.AppliedIndex+1).when, s.process.clockResumedAt)
+	if behind := o.world.now - since; behind > readyWithin {
+		o.world.fail("readiness", "%v says that it is a %s, while %d entries and %v behind", s, status.Role, t.last()-status.AppliedIndex, behind)
+	}
 }
 
 // applying is told of every entry that any replica applies.
@@ -91,7 +107,7 @@ func (o *oracle) applying(s *server, at domain.Position, data []byte) {
 		if len(data) > 0 {
 			o.apply(t, data)
 		}
-		t.log = append(t.log, logged{at.Term, data, t.rows.sum})
+		t.log = append(t.log, logged{at.Term, data, t.rows.sum, o.world.now})
 	case t.at(at.Index).term != at.Term || !bytes.Equal(t.at(at.Index).entry, data):
 		o.world.fail("durability", "%v applies an entry %d of term %d, where one of term %d was applied before",
 			s, at.Index, at.Term, t.at(at.Index).term)

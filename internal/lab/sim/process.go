@@ -39,10 +39,11 @@ type process struct {
 	inDisk, woken bool
 	metError      bool // from its disk
 
-	startedAt time.Duration // by which its monotonic clock lags the world's
-	paused    bool
-	pauses    int
-	missed    []func()
+	startedAt      time.Duration // by which its monotonic clock lags the world's
+	clockResumedAt time.Duration // when it was last woken from a suspension
+	paused         bool
+	pauses         int
+	missed         []func()
 
 	// A dead process runs on to its end, unseen, on a disk that nobody else has.
 	dead bool
@@ -230,6 +231,7 @@ func (p *process) pause(stopClock bool) (resume func()) {
 	return func() {
 		if stopClock {
 			p.startedAt += p.world.now - since
+			p.clockResumedAt = p.world.now
 		}
 		missed := p.missed
 		p.paused, p.missed = false, nil

@@ -16,6 +16,8 @@ const (
 	recoverWithin = 10 * time.Second
 	// clearWithin is how long a cluster that has at most one fault may take to commit a payment.
 	clearWithin = 5 * time.Second
+	// readyWithin is how far behind its shard a replica may be while it says that it is ready.
+	readyWithin = time.Second
 	// decideWithin is what termination allows after a vote deadline.
 	decideWithin = 5 * time.Second
 )
@@ -82,6 +84,7 @@ func (w *world) play() {
 	w.awaitRecovery()
 
 	// Faults that come and go can hide a cluster that works only once all are gone.
+	n.leaveDrained()
 	if w.replicas > 1 {
 		f, s := pick(w, lasting...), n.victim()
 		for _, r := range w.replicasOf(s.shard) {

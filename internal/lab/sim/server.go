@@ -140,6 +140,11 @@ func (s *server) errand(f func(*node.Node)) {
 	}
 }
 
+// setDrained is the operator's drain, or its undoing. A restart undoes it too.
+func (s *server) setDrained(drained bool) {
+	s.errand(func(n *node.Node) { n.Replica.Shun(drained) })
+}
+
 func (s *server) receive(via domain.ServerID, packet []byte) {
 	if n := s.node(); n != nil {
 		s.process.whenAwake(func() {

@@ -1,0 +1,21 @@
+package cli
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/client"
+)
+
+func TestAShardWhoseLeadersLogStandsStillIsNotServing(t *testing.T) {
+	stalled := map[string]int64{"log_stalled_ms": 2500}
+	s := clusterStatus{Servers: []report{
+		{ServerState: client.ServerState{Shard: 0, Role: "leader"}},
+		{ServerState: client.ServerState{Shard: 0, Role: "catching up", Figures: stalled}},
+		{ServerState: client.ServerState{Shard: 1, Role: "leader", Figures: stalled}},
+	}}
+	s.summarise(2)
+	if s.Serving || !slices.Equal(s.Stalled, []int{1}) {
+		t.Errorf("serving is %v, and shards %v are stalled", s.Serving, s.Stalled)
+	}
+}

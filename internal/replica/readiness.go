@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"encoding/binary"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// Operators stop the next replica when this one says that it is ready, so it must be sure.
+// What a leader sends unasked cannot make it sure: a heartbeat's commit index is capped at what
+// the follower has, any message may be old, and the leader may have been deposed. So every
+// replica keeps asking for the commit index with Raft's ReadIndex, which a majority confirms.
+const (
+	askCommitEvery = 4 * tick
+	readyFor       = time.Second
+)
+
+type readiness struct {
+	askAt time.Duration
+	// life marks this process's questions, since another's were timed by another clock.
+	life uint64
+	// next is the oldest answer that the replica has yet to catch up with, or has index 0.
+	next commitAnswer
+	// Invariant (readiness): the replica has applied all that was committed before readyUntil - readyFor.
+	readyUntil time.Duration
+}
+
+// A commitAnswer says that nothing beyond index had been committed at askedAt.
+type commitAnswer struct {
+	index   uint64
+	askedAt time.Duration
+}
+
+func (r *Replica) askForCommit(now time.Duration) {
+	if now < r.readiness.askAt || r.raft.BasicStatus().Lead == raft.None {
+		return
+	}
+	r.readiness.askAt = now + askCommitEvery
+	question := binary.BigEndian.AppendUint64(nil, r.readiness.life)
+	r.raft.ReadIndex(binary.BigEndian.AppendUint64(question, uint64(now)))
+}
+
+func (r *Replica) noteCommits(answers []raft.ReadState) {
+	for _, a := range answers {
+		if binary.BigEndian.Uint64(a.RequestCtx) != r.readiness.life {
+			continue
+		}
+		r.announced = max(r.announced, a.Index)
+		if r.readiness.next.index == 0 {
+			r.readiness.next = commitAnswer{a.Index, time.Duration(binary.BigEndian.Uint64(a.RequestCtx[8:]))}
+		}
+		r.checkReadiness()
+	}
+}
+
+func (r *Replica) checkReadiness() {
+	if d := &r.readiness; d.next.index != 0 && d.next.index <= r.applied.Index {
+		d.readyUntil = max(d.readyUntil, d.next.askedAt+readyFor)
+		d.next = commitAnswer{}
+	}
+}
+
+// upToDate reports whether the replica has applied all that its shard had committed a moment ago.
+func (r *Replica) upToDate() bool { return r.Clock.Now() < r.readiness.readyUntil && !r.lagging() }
+
+// lagging reports whether much is known to be committed that this replica has yet to
+// fetch or replay. Until it has, it could not take over, and no other should be stopped.
+func (r *Replica) lagging() bool {
+	status := r.raft.BasicStatus()
+	return status.Lead != raft.None && max(r.announced, status.GetCommit()) > r.applied.Index+nearlyThere
+}
