@@ -28,6 +28,7 @@ type Drill struct {
 var All = []Drill{
 	{"liars", "a third of the terminals lie in four ways while leaders are killed", liars},
 	{"failover", "the busiest leader is killed, frozen and cut off; then comes a rolling restart", failover},
+	{"drained", "leaders are killed while some or all of their replicas are drained", drained},
 	{"lost-site", "a whole site freezes, with and without standbys", lostSite},
 	{"blackout", "every server is killed at once, and every terminal connects again", blackout},
 	{"no-majority", "a shard loses its majority in three ways", noMajority},
