@@ -14,7 +14,9 @@ type Account struct {
 	Owner uint32 `json:"owner"`
 	// Delegates are further members that may debit, lease and read it.
 	Delegates []uint32 `json:"delegates,omitempty"`
-	Currency  string   `json:"currency"`
+	// DelegatesVersion counts the times that they have been set.
+	DelegatesVersion uint32 `json:"delegates_version,omitempty"`
+	Currency         string `json:"currency"`
 	// Floor is the least that Available may be.
 	Floor   int64    `json:"floor"`
 	Balance *big.Int `json:"balance"`
@@ -54,9 +56,13 @@ func (c *Client) Account(ctx context.Context, account uint64) (Account, error) {
 }
 
 // SetDelegates replaces the members that may use an account besides its owner.
+// Once it has succeeded, no attempt of an earlier call can take effect.
 func (c *Client) SetDelegates(ctx context.Context, account uint64, delegates ...uint32) (Account, error) {
-	return c.account(ctx, &pb.Request{Body: &pb.Request_SetDelegates{
-		SetDelegates: &pb.SetDelegatesRequest{Account: account, Delegates: delegates}}})
+	read := func() (Account, error) { return c.Account(ctx, account) }
+	return replace(read, func(present Account) (Account, error) {
+		return c.account(ctx, &pb.Request{Body: &pb.Request_SetDelegates{
+			SetDelegates: &pb.SetDelegatesRequest{Account: account, Delegates: delegates, Replaces: present.DelegatesVersion}}})
+	})
 }
 
 // Statement reads a page of an account's postings, newest first. The first
@@ -79,15 +85,16 @@ func (c *Client) account(ctx context.Context, request *pb.Request) (Account, err
 	}
 	a := response.GetAccount()
 	return Account{
-		ID:        a.GetId(),
-		Owner:     a.GetOwner(),
-		Delegates: a.GetDelegates(),
-		Currency:  a.GetCurrency(),
-		Floor:     a.GetFloor(),
-		Balance:   decimal(a.GetBalance()),
-		Held:      decimal(a.GetHeld()),
-		Incoming:  decimal(a.GetIncoming()),
-		Available: decimal(a.GetAvailable()),
+		ID:               a.GetId(),
+		Owner:            a.GetOwner(),
+		Delegates:        a.GetDelegates(),
+		DelegatesVersion: a.GetDelegatesVersion(),
+		Currency:         a.GetCurrency(),
+		Floor:            a.GetFloor(),
+		Balance:          decimal(a.GetBalance()),
+		Held:             decimal(a.GetHeld()),
+		Incoming:         decimal(a.GetIncoming()),
+		Available:        decimal(a.GetAvailable()),
 	}, nil
 }
 

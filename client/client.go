@@ -33,6 +33,7 @@ type Client struct {
 	throttle  throttle.Throttle
 	followers followers
 	ballots   ballots
+	serials   serials
 }
 
 // A search for a server ends with a Conn, or with an error that trying on would not cure.

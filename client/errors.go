@@ -56,6 +56,7 @@ const (
 	QueueFull       = Code(pb.Code_CODE_QUEUE_FULL)
 	NotWaiting      = Code(pb.Code_CODE_NOT_WAITING)
 	VersionConflict = Code(pb.Code_CODE_VERSION_CONFLICT)
+	StaleSerial     = Code(pb.Code_CODE_STALE_SERIAL)
 )
 
 // String returns the code's name, such as "stale_token".
@@ -87,6 +88,7 @@ type Error struct {
 	retryAfter time.Duration
 	shedBy     *pb.Shard
 	fromShard  bool
+	current    uint64
 	cause      error
 }
 
@@ -150,6 +152,7 @@ func problemError(p *pb.Problem) *Error {
 		retryAfter: time.Duration(p.RetryAfterMs) * time.Millisecond,
 		shedBy:     p.ShedBy,
 		fromShard:  p.FromShard,
+		current:    p.Current,
 	}
 }
 

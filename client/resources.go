@@ -18,7 +18,9 @@ type Holding struct {
 
 // A ResourceState shows who holds a resource and who waits for it.
 type ResourceState struct {
-	Resource   Resource `json:"resource"`
+	Resource Resource `json:"resource"`
+	// Version counts the times that it has been declared.
+	Version    uint32   `json:"version,omitempty"`
 	Slots      int      `json:"slots"`
 	SharedWith []uint32 `json:"shared_with,omitempty"`
 	// Holders and Waiters list the first 1,000 of each, waiters in order.
@@ -48,10 +50,14 @@ func (c *Client) Inspect(ctx context.Context, resource Resource) (ResourceState,
 }
 
 // DeclarePool creates, resizes or shares a named resource of the caller's member.
+// Once it has succeeded, no attempt of an earlier call can take effect.
 func (c *Client) DeclarePool(ctx context.Context, resource Resource, slots uint32, sharedWith ...uint32) (ResourceState, error) {
-	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_DeclarePool{
-		DeclarePool: &pb.DeclarePoolRequest{Resource: resource.Proto(), Slots: slots, SharedWith: sharedWith}}})
-	return resourceStateFrom(response.GetResource()), err
+	read := func() (ResourceState, error) { return c.Inspect(ctx, resource) }
+	return replace(read, func(present ResourceState) (ResourceState, error) {
+		response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_DeclarePool{
+			DeclarePool: &pb.DeclarePoolRequest{Resource: resource.Proto(), Slots: slots, SharedWith: sharedWith, Replaces: present.Version}}})
+		return resourceStateFrom(response.GetResource()), err
+	})
 }
 
 // Put writes a resource's value if the fence's token is the caller's current
@@ -88,6 +94,7 @@ func holdingFrom(l *pb.Lease) Holding {
 func resourceStateFrom(r *pb.ResourceState) ResourceState {
 	return ResourceState{
 		Resource:      resourceFrom(r.GetResource()),
+		Version:       r.GetVersion(),
 		Slots:         int(r.GetSlots()),
 		SharedWith:    r.GetSharedWith(),
 		Holders:       each(r.GetHolders(), holdingFrom),

@@ -9,7 +9,8 @@ import (
 )
 
 // Do sends a raw request until it has a result, is refused for a lasting
-// reason, or the context ends.
+// reason, or the context ends. If the request has a place for a serial and leaves it
+// empty, each attempt is given one.
 func (c *Client) Do(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	a, err := c.call(ctx, request)
 	if err != nil {
@@ -24,7 +25,7 @@ func (c *Client) Conn(ctx context.Context) (*Conn, error) { return c.connection(
 // call is Do, but returns the attempt that succeeded.
 func (c *Client) call(ctx context.Context, request *pb.Request) (a *Attempt, err error) {
 	err = c.retry(ctx, asNewWork(ctx, request), func(conn *Conn) (err error) {
-		a, err = conn.attempt(ctx, request)
+		a, err = c.numberedAttempt(ctx, conn, request)
 		return err
 	})
 	return a, err

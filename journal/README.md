@@ -10,6 +10,8 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [The commit protocol](commit-protocol.md) | Terminals are leaves, and one shard's log orders their votes | Client coordination; Byzantine agreement |
 | [Links](links.md) | A numbered stream between each two shards | Retries and inquiries for each payment |
 | [Lease time](lease-time.md) | A clock in the log that can only run slow | Wall clocks; timers that restart at elections |
+| [Wall clocks](wall-clocks.md) | The replicas' median, and only across a change of leader | The leader's clock, in every entry |
+| [Late attempts](late-attempts.md) | Versions on settings, and one serial for each terminal | Remembering tickets; attempts that expire |
 | [Leases and payments](leases-and-payments.md) | Credits pass, and debits wait for the next handover | Blocking, refusing or queueing them |
 | [A lock's command](lock-supervisor.md) | A supervisor that adopts orphans and knows the lease's end | Process groups; signal handlers; cgroups |
 | [Rejoining](rejoining.md) | A sync marker in memory, or else ask every other replica | Believing the disk |

@@ -148,7 +148,7 @@ func TestWithoutAMajorityEveryRequestIsAnswered(t *testing.T) {
 		{Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Terms: client.Transfer(1, 2, 1, "EUR").Proto(), Wait: true}}},
 		{Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id, Wait: true}}},
 		{Body: &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: 1}}},
-		{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{Resource: &pb.Resource{Account: 1}, Ticket: 1, WaitLimitMs: 60_000}}},
+		{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{Resource: &pb.Resource{Account: 1}, Ticket: 1, Serial: 1, WaitLimitMs: 60_000}}},
 	}
 	answered := make(chan *client.Attempt, len(requests))
 	connect := func() *client.Conn {

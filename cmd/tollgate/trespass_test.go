@@ -34,25 +34,25 @@ var trespasses = map[string]client.Code{
 	`pay {id {anchor: 1 key: "steal-from-them!"} terms {LEGS} wait: true}`: client.NotPermitted,
 	`pay {id {anchor: 3 key: "use-their-token!"} wait: true terms {fences {LOCK token: 1}
 		legs {account: 3 amount: -1 currency: "EUR"} legs {account: 1 amount: 1 currency: "EUR"}}}`: client.StaleToken,
-	`vote {THEIRS yes: true}`:                        client.NotFound,
-	`vote {THEIRS}`:                                  client.NotFound,
-	`cancel {THEIRS}`:                                client.NotPermitted,
-	`status {THEIRS detail: true}`:                   client.NotFound,
-	`get_account {account: 1}`:                       client.NotPermitted,
-	`set_delegates {account: 1 delegates: 1}`:        client.NotPermitted,
-	`statement {account: 1}`:                         client.NotPermitted,
-	`statement {account: 3 cursor: "1"}`:             client.Malformed,
-	`acquire {resource {account: 1} ticket: 1}`:      client.NotPermitted,
-	`acquire {LOCK ticket: 1 wait_limit_ms: 1000}`:   client.NotPermitted,
-	`await {LOCK ticket: 1}`:                         client.NotWaiting,
-	`renew {LOCK token: 1}`:                          client.StaleToken,
-	`release {LOCK token: 1}`:                        0, // there is nothing of its own to end
-	`put {LOCK token: 1 version: 1 data: "mine"}`:    client.StaleToken,
-	`put {resource {name: "x"} token: 1 version: 1}`: client.StaleToken,
-	`get {LOCK}`:                                     client.NotPermitted,
-	`inspect {LOCK}`:                                 client.NotPermitted,
-	`check_token {LOCK token: 1}`:                    client.NotPermitted,
-	`declare_pool {LOCK slots: 2 shared_with: 1}`:    client.NotPermitted,
+	`vote {THEIRS yes: true}`:                                client.NotFound,
+	`vote {THEIRS}`:                                          client.NotFound,
+	`cancel {THEIRS}`:                                        client.NotPermitted,
+	`status {THEIRS detail: true}`:                           client.NotFound,
+	`get_account {account: 1}`:                               client.NotPermitted,
+	`set_delegates {account: 1 delegates: 1}`:                client.NotPermitted,
+	`statement {account: 1}`:                                 client.NotPermitted,
+	`statement {account: 3 cursor: "1"}`:                     client.Malformed,
+	`acquire {resource {account: 1} ticket: 1 serial: 1}`:    client.NotPermitted,
+	`acquire {LOCK ticket: 1 serial: 1 wait_limit_ms: 1000}`: client.NotPermitted,
+	`await {LOCK ticket: 1}`:                                 client.NotWaiting,
+	`renew {LOCK token: 1}`:                                  client.StaleToken,
+	`release {LOCK token: 1}`:                                0, // there is nothing of its own to end
+	`put {LOCK token: 1 version: 1 data: "mine"}`:            client.StaleToken,
+	`put {resource {name: "x"} token: 1 version: 1}`:         client.StaleToken,
+	`get {LOCK}`:                  client.NotPermitted,
+	`inspect {LOCK}`:              client.NotPermitted,
+	`check_token {LOCK token: 1}`: client.NotPermitted,
+	`declare_pool {LOCK slots: 2 shared_with: 1}`: client.NotPermitted,
 }
 
 func TestAGatewayCanNeitherActForAnotherMemberNorReadIt(t *testing.T) {
@@ -70,7 +70,7 @@ func TestAGatewayCanNeitherActForAnotherMemberNorReadIt(t *testing.T) {
 	for _, text := range []string{
 		`pay {id {anchor: 1 key: "make-a-posting!!"} terms {` + own + `} wait: true}`,
 		`pay {THEIRS terms {` + own + ` vote_later: true vote_timeout_ms: 300000}}`,
-		`acquire {LOCK ticket: 1 ttl_ms: 60000}`,
+		`acquire {LOCK ticket: 1 serial: 1 ttl_ms: 60000}`,
 	} {
 		_, err := victim.Do(ctx, parse(text))
 		noError(t, err)

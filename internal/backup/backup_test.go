@@ -95,8 +95,10 @@ func TestRestoredClusterFinishesWhatWasOpen(t *testing.T) {
 
 func TestNoTokenIsIssuedTwice(t *testing.T) {
 	door := call.OnResource{Resource: domain.Resource{Owner: 1, Name: "door"}}
+	var serial domain.Serial
 	acquire := func(c *shardtest.Cluster, who domain.TerminalID) *domain.Lease {
-		return c.Call(call.Call{Caller: who, Request: &call.Acquire{OnResource: door, Ticket: 1, WaitLimit: time.Hour}}).(*domain.Standing).Lease
+		serial++
+		return c.Call(call.Call{Caller: who, Request: &call.Acquire{OnResource: door, Ticket: 1, Serial: serial, WaitLimit: time.Hour}}).(*domain.Standing).Lease
 	}
 	lost := busy(t)
 	held := acquire(lost, alice)

@@ -26,6 +26,7 @@ type (
 	SetDelegates struct {
 		OnAccount
 		Delegates []domain.MemberID
+		Replaces  domain.Revision
 	}
 	// Statement is answered with *domain.Postings, newest first.
 	Statement struct {
@@ -70,6 +71,7 @@ func (r *GetAccount) Code(c *codec.Coder) { codec.Uint(c, &r.Account) }
 func (r *SetDelegates) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Account)
 	codec.Uints(c, &r.Delegates)
+	codec.Uint(c, &r.Replaces)
 }
 
 func (r *Statement) Code(c *codec.Coder) {

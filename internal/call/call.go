@@ -15,7 +15,9 @@ type Call struct {
 	Request Request
 }
 
-// A Request is one of the pointer types in this package. Each may be repeated safely.
+// A Request is one of the pointer types in this package. Each may be repeated safely,
+// however late: one that changes anything has an id that is remembered, names the
+// version that it replaces, or cannot be undone. docs/protocol.md lists which.
 type Request interface {
 	codec.Value
 	// Check fills in defaults, and refuses what is wrong whatever the state.

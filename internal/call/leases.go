@@ -2,6 +2,7 @@ package call
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/codec"
@@ -20,6 +21,7 @@ type (
 	Acquire struct {
 		OnResource
 		Ticket         domain.Ticket
+		Serial         domain.Serial
 		TTL, WaitLimit time.Duration
 	}
 	// Await is answered with a *domain.Standing.
@@ -39,6 +41,7 @@ type (
 		OnResource
 		Token  domain.Token
 		Ticket domain.Ticket
+		Serial domain.Serial // with a ticket
 	}
 	// Inspect is answered with a *domain.ResourceState.
 	Inspect struct{ OnResource }
@@ -47,6 +50,7 @@ type (
 		OnResource
 		Slots      uint32
 		SharedWith []domain.MemberID
+		Replaces   domain.Revision
 	}
 	// Put is answered with a *domain.Value.
 	Put struct {
@@ -66,7 +70,13 @@ type (
 func (r *Acquire) Check(caller domain.TerminalID) *domain.Problem {
 	r.TTL = cmp.Or(max(r.TTL, 0), domain.DefaultLease)
 	return cmp.Or(terminalsOnly(caller), r.Resource.Check(caller),
-		refuseIf(r.Ticket == 0, domain.Malformed, "no ticket: choose a new number other than 0 for each acquisition"))
+		refuseIf(r.Ticket == 0, domain.Malformed, "no ticket: choose a new number other than 0 for each acquisition"),
+		refuseIf(r.Serial == 0, domain.Malformed, "no serial: give each attempt a higher one, such as the time in microseconds"),
+		checkSerial(r.Serial))
+}
+
+func checkSerial(serial domain.Serial) *domain.Problem {
+	return refuseIf(serial > math.MaxInt64, domain.Malformed, "the serial is over 2^63-1: use the time in microseconds")
 }
 
 func (r *Renew) Check(caller domain.TerminalID) *domain.Problem {
@@ -76,7 +86,8 @@ func (r *Renew) Check(caller domain.TerminalID) *domain.Problem {
 
 func (r *Release) Check(caller domain.TerminalID) *domain.Problem {
 	return cmp.Or(r.Resource.Check(caller),
-		refuseIf((r.Token == 0) == (r.Ticket == 0), domain.Malformed, "release a token or a ticket: give exactly one"))
+		refuseIf((r.Token == 0) == (r.Ticket == 0), domain.Malformed, "release a token or a ticket: give exactly one"),
+		checkSerial(r.Serial))
 }
 
 func (r *DeclarePool) Check(caller domain.TerminalID) *domain.Problem {
@@ -101,6 +112,7 @@ func (r *Put) Check(caller domain.TerminalID) *domain.Problem {
 func (r *Acquire) Code(c *codec.Coder) {
 	r.Resource.Code(c)
 	codec.Uint(c, &r.Ticket)
+	codec.Uint(c, &r.Serial)
 	codec.Int(c, &r.TTL)
 	codec.Int(c, &r.WaitLimit)
 }
@@ -121,6 +133,7 @@ func (r *Release) Code(c *codec.Coder) {
 	r.Resource.Code(c)
 	codec.Uint(c, &r.Token)
 	codec.Uint(c, &r.Ticket)
+	codec.Uint(c, &r.Serial)
 }
 
 func (r *Inspect) Code(c *codec.Coder) { r.Resource.Code(c) }
@@ -129,6 +142,7 @@ func (r *DeclarePool) Code(c *codec.Coder) {
 	r.Resource.Code(c)
 	codec.Uint(c, &r.Slots)
 	codec.Uints(c, &r.SharedWith)
+	codec.Uint(c, &r.Replaces)
 }
 
 func (r *Put) Code(c *codec.Coder) {

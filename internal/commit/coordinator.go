@@ -20,9 +20,7 @@ type Coordinator struct {
 	*Env
 	journal *rows.Journal
 
-	// Vote deadlines run on this clock, which with each entry advances by
-	// whichever of lease time and the wall clock advanced more. Lease time alone
-	// would stand still during elections, and aborting early is safe.
+	// Vote deadlines run on this clock. It is lease time, plus the time between leaders.
 	clock    domain.LeaseTime
 	arrivals uint64
 

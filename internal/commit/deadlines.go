@@ -10,10 +10,20 @@ import (
 )
 
 // Advance moves the deadline clock. The shard calls it before it changes Now.
-// A jump of the wall clock counts for no more than it takes to expire everything.
-func (c *Coordinator) Advance(to domain.Stamp) {
-	byWall := min(time.Duration(to.Wall-c.Now.Wall), c.Limits.MaxVoteTimeout)
-	c.clock = c.clock.Add(max(to.Lease.Sub(c.Now.Lease), byWall))
+// Lease time leaves out the time between leaders, so a new leader's first entry goes
+// by the wall clock. That counts for at most a day beyond the last deadline, so that
+// the clock cannot overflow.
+func (c *Coordinator) Advance(to domain.Stamp, newLeader bool) {
+	passed := to.Lease.Sub(c.Now.Lease)
+	if newLeader {
+		passed = max(passed, min(time.Duration(to.Wall-c.Now.Wall), c.Limits.MaxVoteTimeout+24*time.Hour))
+	}
+	c.clock = c.clock.Add(passed)
+}
+
+// Overdue returns how long before a lease time a payment's deadline passed.
+func (c *Coordinator) Overdue(p *Payment, now domain.LeaseTime) time.Duration {
+	return c.clock.Sub(p.Due) + now.Sub(c.Now.Lease)
 }
 
 // Expire aborts at most limit overdue payments, so that a great many falling

@@ -113,6 +113,7 @@ func (a *Account) Code(c *codec.Coder) {
 	codec.Uint(c, &a.ID)
 	a.AccountSettings.Code(c)
 	codec.Uints(c, &a.Delegates)
+	codec.Uint(c, &a.DelegatesVersion)
 	a.Balance.Code(c)
 	a.Held.Code(c)
 	a.Incoming.Code(c)
@@ -156,6 +157,7 @@ func (r *Released) Code(c *codec.Coder) { c.Bool(&r.Ended) }
 
 func (s *ResourceState) Code(c *codec.Coder) {
 	s.Resource.Code(c)
+	codec.Uint(c, &s.Version)
 	codec.Uint(c, &s.Slots)
 	codec.Uints(c, &s.SharedWith)
 	codec.Slice(c, &s.Holders)

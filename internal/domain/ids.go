@@ -23,6 +23,11 @@ type (
 	Token uint64
 	// A Ticket names one acquisition among its terminal's.
 	Ticket uint64
+	// A Serial numbers one terminal's attempts to acquire, roughly in the order of sending.
+	Serial uint64
+	// A Revision counts the changes to a setting. A change names the revision that
+	// it replaces, so one that arrives late cannot undo a later one.
+	Revision uint32
 )
 
 // A TerminalID is a member and a number within it, so that knowing who spoke
@@ -100,7 +105,7 @@ func (t LeaseTime) Add(d time.Duration) LeaseTime { return t + LeaseTime(d) }
 // Sub returns the lease time from u to t.
 func (t LeaseTime) Sub(u LeaseTime) time.Duration { return time.Duration(t - u) }
 
-// WallTime is a leader's wall clock, in nanoseconds since 1970. It may jump, so
+// WallTime is a wall clock's reading, in nanoseconds since 1970. It may jump, so
 // nothing relies on it for safety.
 type WallTime int64
 

@@ -40,6 +40,7 @@ const (
 	QueueFull
 	NotWaiting
 	VersionConflict
+	StaleSerial
 )
 
 var codeNames = [...]string{
@@ -47,6 +48,7 @@ var codeNames = [...]string{
 	"not_permitted", "revoked", "id_reused", "not_found", "wrong_digest", "account_exists",
 	"unknown_account", "wrong_currency", "insufficient_funds", "declined", "timed_out", "cancelled",
 	"recalled", "stale_token", "not_holder", "busy", "queue_full", "not_waiting", "version_conflict",
+	"stale_serial",
 }
 
 func (c Code) String() string { return codeNames[c] }
@@ -63,6 +65,8 @@ type Problem struct {
 	Shards int
 	// FromShard is set at the door, on an Unavailable that a shard's leader gave.
 	FromShard bool
+	// Current is the present version, or the highest serial that is refused.
+	Current uint64
 }
 
 // OutageRetry is how long new work should stay away from a shard that has been out for a time.
@@ -86,6 +90,12 @@ func (p *Problem) After(d time.Duration) *Problem {
 	return p
 }
 
+// At says which version or serial the caller should go on from.
+func (p *Problem) At(current uint64) *Problem {
+	p.Current = current
+	return p
+}
+
 // InDoubt returns the same problem for an attempt that may have had effect.
 func (p Problem) InDoubt() *Problem {
 	p.Unknown = true
@@ -101,6 +111,7 @@ func (p *Problem) Code(c *codec.Coder) {
 	codec.Int(c, &p.RetryAfter)
 	codec.Uint(c, &p.ShedBy)
 	codec.Int(c, &p.Shards)
+	codec.Uint(c, &p.Current)
 }
 
 // NotYourAccount is the answer to a member that may not use an account, whether or not it exists.

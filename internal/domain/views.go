@@ -82,6 +82,7 @@ type Account struct {
 	ID AccountID
 	AccountSettings
 	Delegates               []MemberID
+	DelegatesVersion        Revision
 	Balance, Held, Incoming Sum
 }
 
@@ -132,6 +133,7 @@ type Released struct{ Ended bool }
 // A ResourceState is a resource's holders and queue.
 type ResourceState struct {
 	Resource                 Resource
+	Version                  Revision // of the slots and the sharing
 	Slots                    uint32
 	SharedWith               []MemberID
 	Holders                  []Lease

@@ -22,10 +22,10 @@ func parse[M proto.Message](m M, text string) M {
 }
 
 func TestCodesAndStatesMatchTheAPI(t *testing.T) {
-	if len(pb.Code_name) != int(domain.VersionConflict)+1 {
-		t.Errorf("the API has %d codes, and the domain %d", len(pb.Code_name), domain.VersionConflict+1)
+	if len(pb.Code_name) != int(domain.StaleSerial)+1 {
+		t.Errorf("the API has %d codes, and the domain %d", len(pb.Code_name), domain.StaleSerial+1)
 	}
-	for code := domain.Unavailable; code <= domain.VersionConflict; code++ {
+	for code := domain.Unavailable; code <= domain.StaleSerial; code++ {
 		if want := "CODE_" + strings.ToUpper(strings.ReplaceAll(code.String(), "-", "_")); pb.Code(code).String() != want {
 			t.Errorf("%s is %s in the API", code, pb.Code(code))
 		}

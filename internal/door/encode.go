@@ -69,6 +69,7 @@ func (e *encoder) problem(field byte, p *domain.Problem) {
 	if p.FromShard {
 		e.uint(6, 1)
 	}
+	e.uint(7, p.Current)
 }
 
 func (e *encoder) payment(field byte, p *domain.Payment) {

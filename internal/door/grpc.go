@@ -245,7 +245,7 @@ func grpcCode(p *domain.Problem) codes.Code {
 		return codes.AlreadyExists
 	case domain.NotFound, domain.UnknownAccount:
 		return codes.NotFound
-	case domain.Busy, domain.VersionConflict:
+	case domain.Busy, domain.VersionConflict, domain.StaleSerial:
 		return codes.Aborted
 	}
 	return codes.FailedPrecondition

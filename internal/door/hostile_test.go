@@ -97,8 +97,8 @@ func TestOverloadSparesOnlyWhatTheDoorHasSeen(t *testing.T) {
 		onLock := func(call, fields string) *pb.Request {
 			return parse(new(pb.Request), call+` {resource {name: "a"} `+fields+`}`)
 		}
-		s.do(onLock("acquire", "ticket: 1"))
-		s.do(onLock("acquire", "ticket: 2"))
+		s.do(onLock("acquire", "ticket: 1 serial: 1"))
+		s.do(onLock("acquire", "ticket: 2 serial: 2"))
 		r.door.Invite(alice.Terminal, invitation(paymentID(bob, 1)))
 		r.overload()
 

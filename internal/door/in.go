@@ -86,7 +86,7 @@ func (d *Door) requestIn(caller domain.TerminalID, m proto.Message) (call.Reques
 	case *pb.GetAccountRequest:
 		return &call.GetAccount{OnAccount: account(m.Account)}, nil
 	case *pb.SetDelegatesRequest:
-		return &call.SetDelegates{OnAccount: account(m.Account), Delegates: numbers[domain.MemberID](m.Delegates)}, nil
+		return &call.SetDelegates{OnAccount: account(m.Account), Delegates: numbers[domain.MemberID](m.Delegates), Replaces: domain.Revision(m.Replaces)}, nil
 	case *pb.StatementRequest:
 		cursor, err := strconv.ParseUint(cmp.Or(m.Cursor, "0"), 10, 64)
 		if err != nil {
@@ -97,17 +97,18 @@ func (d *Door) requestIn(caller domain.TerminalID, m proto.Message) (call.Reques
 		return feedIn(m, d.Topology.Shards())
 
 	case *pb.AcquireRequest:
-		return &call.Acquire{OnResource: on(m.Resource), Ticket: domain.Ticket(m.Ticket), TTL: millisIn(m.TtlMs), WaitLimit: millisIn(m.WaitLimitMs)}, nil
+		return &call.Acquire{OnResource: on(m.Resource), Ticket: domain.Ticket(m.Ticket), Serial: domain.Serial(m.Serial),
+			TTL: millisIn(m.TtlMs), WaitLimit: millisIn(m.WaitLimitMs)}, nil
 	case *pb.AwaitRequest:
 		return &call.Await{OnResource: on(m.Resource), Ticket: domain.Ticket(m.Ticket), Wait: m.Wait}, nil
 	case *pb.RenewRequest:
 		return &call.Renew{OnResource: on(m.Resource), Token: domain.Token(m.Token), TTL: millisIn(m.TtlMs)}, nil
 	case *pb.ReleaseRequest:
-		return &call.Release{OnResource: on(m.Resource), Token: domain.Token(m.Token), Ticket: domain.Ticket(m.Ticket)}, nil
+		return &call.Release{OnResource: on(m.Resource), Token: domain.Token(m.Token), Ticket: domain.Ticket(m.Ticket), Serial: domain.Serial(m.Serial)}, nil
 	case *pb.InspectRequest:
 		return &call.Inspect{OnResource: on(m.Resource)}, nil
 	case *pb.DeclarePoolRequest:
-		return &call.DeclarePool{OnResource: on(m.Resource), Slots: m.Slots, SharedWith: numbers[domain.MemberID](m.SharedWith)}, nil
+		return &call.DeclarePool{OnResource: on(m.Resource), Slots: m.Slots, SharedWith: numbers[domain.MemberID](m.SharedWith), Replaces: domain.Revision(m.Replaces)}, nil
 	case *pb.PutRequest:
 		return &call.Put{OnResource: on(m.Resource), Value: domain.Value{Version: m.Version, Token: domain.Token(m.Token), Data: m.Data}}, nil
 	case *pb.GetRequest:

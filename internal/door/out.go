@@ -80,8 +80,9 @@ func answerOut(answer call.Answer) proto.Message {
 }
 
 func problemOut(p *domain.Problem) *pb.Problem {
-	out := &pb.Problem{Fate: fateOut(p), Code: pb.Code(p.Reason), Message: strings.ToValidUTF8(p.Message, "?"), RetryAfterMs: millisOut(p.RetryAfter)}
-	if out.FromShard = p.FromShard; p.Shards > 0 {
+	out := &pb.Problem{Fate: fateOut(p), Code: pb.Code(p.Reason), Message: strings.ToValidUTF8(p.Message, "?"), RetryAfterMs: millisOut(p.RetryAfter),
+		FromShard: p.FromShard, Current: p.Current}
+	if p.Shards > 0 {
 		out.ShedBy = &pb.Shard{Number: uint32(p.ShedBy), Of: uint32(p.Shards)}
 	}
 	return out
@@ -134,6 +135,7 @@ func accountOut(a *domain.Account) *pb.Account {
 	return &pb.Account{
 		Id: uint64(a.ID), Owner: uint32(a.Owner), Delegates: numbers[uint32](a.Delegates), Currency: a.Currency.String(), Floor: a.Floor,
 		Balance: a.Balance.String(), Held: a.Held.String(), Available: a.Available().String(), Incoming: a.Incoming.String(),
+		DelegatesVersion: uint32(a.DelegatesVersion),
 	}
 }
 
@@ -157,7 +159,7 @@ func leaseOut(l domain.Lease) *pb.Lease {
 
 func resourceStateOut(s domain.ResourceState) *pb.ResourceState {
 	return &pb.ResourceState{
-		Resource: resourceOut(s.Resource), Slots: s.Slots, SharedWith: numbers[uint32](s.SharedWith),
+		Resource: resourceOut(s.Resource), Version: uint32(s.Version), Slots: s.Slots, SharedWith: numbers[uint32](s.SharedWith),
 		Holders: each(s.Holders, leaseOut), Waiters: each(s.Waiters, terminalOut),
 		HolderCount: s.HolderCount, WaiterCount: s.WaiterCount, Draining: s.Draining, BlockedDebits: s.BlockedDebits,
 	}

@@ -45,8 +45,8 @@ func FuzzShards(f *testing.F) {
 		return fmt.Sprintf(`pay {%s terms {legs {account: %d amount: -60 currency: "EUR"} legs {account: %d amount: 60 currency: "EUR"} %s}}`, id(from), from, to, more)
 	}
 	const account, pool, bob = `resource {account: 1}`, `resource {owner: 1 name: "p"}`, `{member: 2 number: 1}`
-	leases := batch(`acquire {`+account+` ticket: 1 wait_limit_ms: 60000}`, `declare_pool {`+pool+` slots: 2 shared_with: 2}`,
-		`acquire {`+pool+` ticket: 2 ttl_ms: 5000 wait_limit_ms: 9000}`, `put {`+account+` token: 1 version: 1 data: "x"}`, `renew {`+account+` token: 1}`)
+	leases := batch(`acquire {`+account+` ticket: 1 serial: 1 wait_limit_ms: 60000}`, `declare_pool {`+pool+` slots: 2 shared_with: 2}`,
+		`acquire {`+pool+` ticket: 2 serial: 2 ttl_ms: 5000 wait_limit_ms: 9000}`, `put {`+account+` token: 1 version: 1 data: "x"}`, `renew {`+account+` token: 1}`)
 	payments := batch(pay(1, 2, `fences {`+account+` token: 1} voters `+bob), pay(3, 1, `vote_later: true fences {`+pool+` token: 1}`), pay(5, 4, ``),
 		pay(2, 3, `legs {account: 1 amount: -1 currency: "EUR" signer `+bob+`} legs {account: 6 amount: 1 currency: "EUR"}`))
 	endings := batch(`release {`+account+` token: 1}`, `release {`+pool+` ticket: 2}`, `cancel {`+id(3)+`}`, `vote {`+id(3)+` yes: true}`, `set_delegates {account: 1}`)

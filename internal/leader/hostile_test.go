@@ -52,7 +52,7 @@ func newRig() *rig {
 	s := shard.Load(0, domain.NewTopology([]domain.ShardID{0, 0, 0}), rows.Memory{})
 	s.Ledger.Open(1, shardtest.Euros(1, 1e6), nil, 1, 0)
 	s.Ledger.Open(2, shardtest.Euros(2, 1e6), nil, 1, 0)
-	r.Leader = New(Config{Clock: r, Network: rigNetwork{r}, Limits: domain.DefaultLimits().Shard, Tally: new(Tally)}, s, 1)
+	r.Leader = New(Config{Clock: r, OtherClocks: noOtherClocks, Network: rigNetwork{r}, Limits: domain.DefaultLimits().Shard, Tally: new(Tally)}, s, 1)
 	return r
 }
 
@@ -171,3 +171,5 @@ func TestAVoterAtEveryDoorIsInvitedAtFewWhileTheReportsAreUnfiled(t *testing.T) 
 		t.Errorf("after its rest it was invited at %d doors", len(r.invitations))
 	}
 }
+
+func noOtherClocks(clocks []domain.WallTime) []domain.WallTime { return clocks }

@@ -42,12 +42,14 @@ type Network interface {
 
 // Config is what outlasts a term.
 type Config struct {
-	Clock   domain.Clock
-	Network Network
-	Limits  domain.ShardLimits
-	Pace    time.Duration // the least between entries, when busy
-	Tally   *Tally
-	Log     *slog.Logger
+	Clock domain.Clock
+	// OtherClocks appends the wall clocks of the other replicas that have been heard.
+	OtherClocks func([]domain.WallTime) []domain.WallTime
+	Network     Network
+	Limits      domain.ShardLimits
+	Pace        time.Duration // the least between entries, when busy
+	Tally       *Tally
+	Log         *slog.Logger
 }
 
 // A Tally counts what a server has done while leading.
@@ -83,7 +85,7 @@ type Leader struct {
 	links     []linkState     // by shard
 	presence  presence
 	known     knowledge
-	wall      wallWatch
+	clocks    [5]domain.WallTime // scratch space
 	held      timers.Queue[*ask]
 	arrivals  uint64
 	onPayment map[domain.PaymentID]*ask // held asks, chained
@@ -113,13 +115,12 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 		voting: map[ballot]bool{}, onPayment: map[domain.PaymentID]*ask{},
 		onLease: map[lease.Key]*ask{}, waiters: map[lease.Key]domain.LeaseTime{},
 		readingPaidAt: map[domain.MemberID]domain.LeaseTime{}}
-	l.next.entry.Cut = s.Cut
+	l.next.entry = shard.Entry{NewLeader: true, Cut: s.Cut}
 	if s.Limits != cfg.Limits {
 		l.next.entry.Limits, l.urgent = &l.Limits, true
 	}
 	l.presence.init(s.Topology.Servers())
 	l.initLinks()
-	l.wall.ahead = l.wallAhead()
 	for waiter := range s.Leases.Waiters() {
 		l.waiters[waiter] = s.Now.Lease
 	}
@@ -191,7 +192,7 @@ func (l *Leader) Propose() *shard.Entry {
 	l.stamped = l.now()
 	l.pace.spend(l.stamped)
 	l.handover = false
-	r.entry.Stamp = domain.Stamp{Lease: l.stamped, Wall: l.Clock.Wall()}
+	r.entry.Stamp = domain.Stamp{Lease: l.stamped, Wall: l.wall(l.stamped)}
 	r.entry.Acks = l.takeAcks()
 	for _, a := range l.queues.take(maxCalls) {
 		if a.read {
@@ -254,5 +255,4 @@ func (l *Leader) Tend() {
 	l.dropSilentWaiters(now)
 	l.endRests(now)
 	l.presence.fileSome()
-	l.watchWall()
 }

@@ -152,7 +152,7 @@ func (l *Leader) delivered(p *commit.Payment) {
 		// A lease may be waiting to hear that this is settled.
 		l.urgent = l.urgent || len(p.Terms.Fences) > 0 && p.Settled == 0
 	} else if p.Reason == domain.TimedOut {
-		l.Tally.Overrun = max(l.Tally.Overrun, l.overrun(p.Deadline))
+		l.Tally.Overrun = max(l.Tally.Overrun, l.shard.Coordinator.Overdue(p, l.now()))
 	}
 }
 

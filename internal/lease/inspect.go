@@ -28,7 +28,7 @@ func (t *Table) Outline(r domain.Resource) *domain.ResourceState {
 }
 
 func (t *Table) describe(p *pool, listed int) *domain.ResourceState {
-	s := &domain.ResourceState{Resource: p.resource, Slots: p.slots, SharedWith: p.sharedWith,
+	s := &domain.ResourceState{Resource: p.resource, Version: p.version, Slots: p.slots, SharedWith: p.sharedWith,
 		WaiterCount: uint32(len(p.waiters)), BlockedDebits: uint32(t.payments.Blocked(p.resource.Account))}
 	for _, c := range p.leases {
 		if c.draining || c.Due <= t.now.Lease {

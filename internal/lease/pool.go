@@ -34,6 +34,7 @@ type claim struct {
 	// Due is when a waiter gives up or a lease expires.
 	timers.Timer
 	claimKey
+	serial  domain.Serial // the highest of its attempts
 	ttl     time.Duration
 	token   domain.Token // zero while waiting
 	granted domain.LeaseTime
@@ -63,6 +64,7 @@ func (c *claim) Code(d *codec.Coder) {
 	c.pool.resource.Code(d)
 	c.terminal.Code(d)
 	codec.Uint(d, &c.ticket)
+	codec.Uint(d, &c.serial)
 	c.Timer.Code(d)
 	codec.Int(d, &c.ttl)
 	codec.Uint(d, &c.token)
@@ -72,6 +74,12 @@ func (c *claim) Code(d *codec.Coder) {
 }
 
 func (p *pool) hasRoom() bool { return len(p.leases) < int(p.slots) }
+
+// wanted reports whether a lease must end for those who wait to be served: one for
+// each waiter, and any by which the pool has shrunk. The oldest go first.
+func (p *pool) wanted(c *claim) bool {
+	return len(p.waiters) > 0 && indexOf(p.leases, c) < len(p.waiters)+len(p.leases)-int(p.slots)
+}
 
 func (p *pool) lowestFreeSlot() uint32 {
 	for i, word := range p.taken {

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
@@ -15,13 +16,15 @@ const (
 )
 
 // Acquire grants a lease or queues for one. Asking again with the same key
-// changes nothing, so a waiter keeps its place across retries.
-func (t *Table) Acquire(k Key, ttl, waitLimit time.Duration, gateway bool) (*domain.Standing, *domain.Problem) {
+// finds the same claim, so a waiter keeps its place across retries.
+func (t *Table) Acquire(k Key, serial domain.Serial, ttl, waitLimit time.Duration, gateway bool) (*domain.Standing, *domain.Problem) {
 	p, member := t.pool(k.Resource), k.Terminal.Member()
-	if t.claims[claimKey{p, k.Terminal, k.Ticket}] != nil {
+	if c := t.claims[claimKey{p, k.Terminal, k.Ticket}]; c != nil {
+		c.serial = max(c.serial, serial)
+		t.journal.Touch(c)
 		return t.Standing(k, t.now.Lease)
 	}
-	if problem := t.permit(p, k.Terminal); problem != nil {
+	if problem := cmp.Or(t.permit(p, k.Terminal), t.serials.check(k.Terminal, serial)); problem != nil {
 		return nil, problem
 	}
 	most := t.limits.ClaimsPerTerminal
@@ -43,7 +46,8 @@ func (t *Table) Acquire(k Key, ttl, waitLimit time.Duration, gateway bool) (*dom
 	}
 
 	t.arrivals++
-	c := &claim{Timer: timers.Timer{Arrival: t.arrivals}, claimKey: claimKey{p, k.Terminal, k.Ticket}, ttl: min(ttl, t.limits.MaxLease)}
+	c := &claim{Timer: timers.Timer{Arrival: t.arrivals}, claimKey: claimKey{p, k.Terminal, k.Ticket},
+		serial: serial, ttl: min(ttl, t.limits.MaxLease)}
 	t.admit(c)
 	if p.hasRoom() {
 		t.grant(c)
@@ -74,7 +78,7 @@ func (t *Table) Renew(f domain.Fence, ttl time.Duration) (*domain.Lease, *domain
 		return nil, problem
 	}
 	expiry := t.now.Lease.Add(min(ttl, t.limits.MaxLease))
-	if len(c.pool.waiters) > 0 || t.payments.Blocked(f.Resource.Account) > 0 {
+	if c.pool.wanted(c) || t.payments.Blocked(f.Resource.Account) > 0 {
 		expiry = min(expiry, c.granted.Add(t.limits.MaxHold))
 	}
 	t.timers.Set(c, max(c.Due, expiry))
@@ -97,7 +101,9 @@ func (t *Table) Release(f domain.Fence) (bool, *domain.Problem) {
 }
 
 // Withdraw ends an acquisition's wait or its lease, and reports whether there was one.
-func (t *Table) Withdraw(k Key) bool {
+// If none of its attempts has arrived yet, none will be accepted.
+func (t *Table) Withdraw(k Key, serial domain.Serial) bool {
+	t.serials.retire(k.Terminal, serial)
 	c := t.claim(k)
 	if c == nil {
 		return false

@@ -13,11 +13,13 @@ import (
 
 // A declaration is what a name's owner has said of it. Callers never bring their own.
 type declaration struct {
+	version    domain.Revision
 	slots      uint32
 	sharedWith []domain.MemberID
 }
 
 func (d *declaration) Code(c *codec.Coder) {
+	codec.Uint(c, &d.version)
 	codec.Uint(c, &d.slots)
 	codec.Uints(c, &d.sharedWith)
 }
@@ -31,9 +33,17 @@ func (t *Table) declaration(r domain.Resource) declaration {
 }
 
 // Declare sets a named resource's size and who else may use it.
-func (t *Table) Declare(r domain.Resource, slots uint32, sharedWith []domain.MemberID) *domain.Problem {
-	key, d := r.AppendKey(rows.Pools.Key()), declaration{slots, sharedWith}
-	if !t.journal.Get(key, new(declaration)) {
+func (t *Table) Declare(r domain.Resource, replaces domain.Revision, slots uint32, sharedWith []domain.MemberID) *domain.Problem {
+	key, d := r.AppendKey(rows.Pools.Key()), declaration{replaces + 1, slots, sharedWith}
+	var old declaration
+	declared := t.journal.Get(key, &old)
+	switch {
+	case old.version == d.version && old.slots == slots && slices.Equal(old.sharedWith, sharedWith):
+		return nil // a retry
+	case old.version != replaces:
+		return domain.Refuse(domain.VersionConflict, "%s is declared at version %d, not %d: inspect it, and name the version that you replace",
+			r, old.version, replaces).At(uint64(old.version))
+	case !declared:
 		if problem := t.chargeRow(r.Owner); problem != nil {
 			return problem
 		}
@@ -81,7 +91,7 @@ func (t *Table) Put(r domain.Resource, writer domain.TerminalID, v domain.Value)
 	case old.Version == v.Version && old.Token == v.Token && bytes.Equal(old.Data, v.Data):
 		return nil // a retry
 	case old.Version+1 != v.Version:
-		return domain.Refuse(domain.VersionConflict, "%s is at version %d: read it, and write version %d", r, old.Version, old.Version+1)
+		return domain.Refuse(domain.VersionConflict, "%s is at version %d: read it, and write version %d", r, old.Version, old.Version+1).At(old.Version)
 	case old.Version == 0 && r.Account == 0:
 		if problem := t.chargeRow(r.Owner); problem != nil {
 			return problem

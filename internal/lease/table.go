@@ -62,6 +62,7 @@ type Table struct {
 	claims     map[claimKey]*claim
 	leases     map[domain.Token]*claim // current or draining
 	timers     timers.Queue[*claim]
+	serials    serials
 	byTerminal quota.Tally[domain.TerminalID]
 	byMember   quota.Tally[domain.MemberID]
 
@@ -83,6 +84,7 @@ func Load(journal *rows.Journal, now *domain.Stamp, limits *domain.ShardLimits, 
 	t := &Table{journal: journal, now: now, limits: limits, accounts: accounts, payments: payments,
 		active: map[domain.Resource]*pool{}, claims: map[claimKey]*claim{}, leases: map[domain.Token]*claim{}}
 	journal.Get(countersKey, t)
+	t.serials = loadSerials(journal)
 	// Claims load in order of arrival, which within a pool is also the order of tokens.
 	rows.Load(journal.Disk(), rows.Claims, func(c *claim) {
 		c.pool = t.pool(c.pool.resource)
@@ -139,6 +141,7 @@ func (t *Table) admit(c *claim) {
 
 func (t *Table) forget(c *claim) {
 	delete(t.claims, c.claimKey)
+	t.serials.retire(c.terminal, c.serial)
 	t.byTerminal.Add(c.terminal, -1)
 	t.byMember.Add(c.terminal.Member(), -1)
 	t.timers.Stop(c)

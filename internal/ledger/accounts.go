@@ -17,8 +17,9 @@ type account struct {
 	// Held and incoming are not stored. They are rebuilt from the prepared parts.
 	held, incoming domain.Sum
 
-	lastPosting uint64
-	delegates   setID
+	lastPosting      uint64
+	delegates        setID
+	delegatesVersion domain.Revision
 }
 
 const blockSize = 1024

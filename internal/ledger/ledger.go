@@ -58,7 +58,7 @@ func (l *Ledger) Account(id domain.AccountID) *domain.Account {
 		return nil
 	}
 	return &domain.Account{ID: id, AccountSettings: a.AccountSettings, Delegates: l.delegates.members(a.delegates),
-		Balance: a.balance, Held: a.held, Incoming: a.incoming}
+		DelegatesVersion: a.delegatesVersion, Balance: a.balance, Held: a.held, Incoming: a.incoming}
 }
 
 // SetDelegates replaces an existing account's delegates.
@@ -69,6 +69,7 @@ func (l *Ledger) SetDelegates(id domain.AccountID, delegates []domain.MemberID) 
 	}
 	l.delegates.release(a.delegates)
 	a.delegates = l.delegates.retain(delegates)
+	a.delegatesVersion++
 	l.noteChanged(l.placeOf(id))
 }
 

@@ -24,15 +24,17 @@ func (s *Sheet) Code(c *codec.Coder) { codec.Slice(c, (*[]AccountRow)(s)) }
 type AccountRow struct {
 	ID domain.AccountID
 	domain.AccountSettings
-	Delegates   []domain.MemberID
-	Balance     domain.Sum
-	LastPosting uint64
+	Delegates        []domain.MemberID
+	DelegatesVersion domain.Revision
+	Balance          domain.Sum
+	LastPosting      uint64
 }
 
 func (r *AccountRow) Code(c *codec.Coder) {
 	codec.Uint(c, &r.ID)
 	r.AccountSettings.Code(c)
 	codec.Uints(c, &r.Delegates)
+	codec.Uint(c, &r.DelegatesVersion)
 	r.Balance.Code(c)
 	codec.Uint(c, &r.LastPosting)
 }
@@ -50,7 +52,7 @@ func (s *sheets) Code(c *codec.Coder) { codec.Int(c, &s.next) }
 func (l *Ledger) sheetCount() int { return (l.count + sheetSize - 1) / sheetSize }
 
 func (l *Ledger) row(a *account) AccountRow {
-	return AccountRow{a.id, a.AccountSettings, l.delegates.members(a.delegates), a.balance, a.lastPosting}
+	return AccountRow{a.id, a.AccountSettings, l.delegates.members(a.delegates), a.delegatesVersion, a.balance, a.lastPosting}
 }
 
 func (l *Ledger) writeSheet(number int) {
@@ -88,7 +90,7 @@ func Load(journal *rows.Journal) *Ledger {
 	rows.Load(journal.Disk(), rows.Accounts, func(sheet *Sheet) {
 		for _, row := range *sheet {
 			l.add(account{id: row.ID, AccountSettings: row.AccountSettings, balance: row.Balance,
-				lastPosting: row.LastPosting, delegates: l.delegates.retain(row.Delegates)})
+				lastPosting: row.LastPosting, delegates: l.delegates.retain(row.Delegates), delegatesVersion: row.DelegatesVersion})
 		}
 	})
 	l.postings.load(journal)

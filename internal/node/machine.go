@@ -49,7 +49,8 @@ func (n machine) Checkpoint(w rows.Writer) { n.Shard.Checkpoint(w) }
 func (n machine) Pending() int             { return n.Shard.Pending() }
 
 func (n machine) Lead(term uint64) {
-	n.leader = leader.New(leader.Config{Clock: n.Clock, Network: n.Mesh, Limits: n.Limits, Pace: n.Pace, Tally: &n.tally, Log: n.Log}, n.Shard, term)
+	n.leader = leader.New(leader.Config{Clock: n.Clock, OtherClocks: n.Replica.OtherClocks, Network: n.Mesh,
+		Limits: n.Limits, Pace: n.Pace, Tally: &n.tally, Log: n.Log}, n.Shard, term)
 	n.Mesh.Lead(term)
 }
 

@@ -33,6 +33,7 @@ type (
 		Unfitness uint8
 		// Willing says that the sender would take leadership if it were handed it.
 		Willing bool
+		Wall    domain.WallTime // the sender's clock
 		Message *raftpb.Message
 	}
 	// Rejoin asks a replica to stop listening to the sender's earlier incarnations.
@@ -147,6 +148,7 @@ func (m *Raft) Code(c *codec.Coder) {
 	codec.Uint(c, &m.To)
 	codec.Uint(c, &m.Unfitness)
 	c.Bool(&m.Willing)
+	codec.Int(c, &m.Wall)
 	var body []byte
 	if !c.Reading() {
 		body, _ = proto.Marshal(m.Message) // fails only on bad UTF-8, and there are no strings

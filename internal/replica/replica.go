@@ -82,6 +82,7 @@ type Replica struct {
 // other is soft state about another replica.
 type other struct {
 	heardAt   time.Duration
+	wall      domain.WallTime // its clock at heardAt, or zero
 	unfitness uint8
 	willing   bool
 	// probed is set when it has answered a heartbeat, after which even an empty append matters.
@@ -178,6 +179,7 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	}
 	o := r.others[from]
 	o.heardAt, o.unfitness = r.Clock.Now(), envelope.Unfitness
+	o.wall = envelope.Wall
 	r.noteWilling(from, envelope.Willing)
 	switch m.GetType() {
 	case raftpb.MsgHeartbeatResp:
@@ -191,6 +193,18 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	}
 	r.raft.Step(m) // an error means that it ignored the message
 	r.noteForElections(m)
+}
+
+// OtherClocks appends what the other replicas' wall clocks show now, going by what each
+// last said, however long ago. It leaves out those that it has never heard.
+func (r *Replica) OtherClocks(clocks []domain.WallTime) []domain.WallTime {
+	now := r.Clock.Now()
+	for _, id := range r.Replicas {
+		if o := r.others[id]; o != nil && o.wall != 0 {
+			clocks = append(clocks, o.wall+domain.WallTime(now-o.heardAt))
+		}
+	}
+	return clocks
 }
 
 // CanPropose reports whether Propose will append.
@@ -310,7 +324,8 @@ func (r *Replica) send(messages []*raftpb.Message) {
 		case m.GetType() == raftpb.MsgVoteResp && !m.GetReject():
 			r.postponeCampaign()
 		}
-		r.Network.Send(to, &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to), Unfitness: r.unfitness(), Willing: r.willing(), Message: m})
+		r.Network.Send(to, &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to),
+			Unfitness: r.unfitness(), Willing: r.willing(), Wall: r.Clock.Wall(), Message: m})
 	}
 	for _, o := range r.others {
 		o.probed = false

@@ -27,6 +27,7 @@ const (
 	Postings   Table = 'j'
 	Acts       Table = 'k' // what operators did, and changes of delegates, for ever
 	Outboxes   Table = 'l'
+	Serials    Table = 'n' // for each terminal, the attempts to acquire that come too late
 	Open       Table = 'o' // payments that this shard coordinates and has not settled
 	Parts      Table = 'p' // what this shard has prepared
 	Revoked    Table = 'r'

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/commit"
@@ -70,18 +71,18 @@ func (s *Shard) carryOut(c call.Call) Result {
 		return Result{Payment: s.Coordinator.Cancel(r.ID)}
 
 	case *call.Acquire:
-		return answer(s.Leases.Acquire(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, r.TTL, r.WaitLimit, c.Gateway))
+		return answer(s.Leases.Acquire(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, r.Serial, r.TTL, r.WaitLimit, c.Gateway))
 	case *call.Renew:
 		return answer(s.Leases.Renew(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: c.Caller}, r.TTL))
 	case *call.Release:
 		if r.Ticket != 0 {
-			return Result{Answer: &domain.Released{Ended: s.Leases.Withdraw(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket})}}
+			return Result{Answer: &domain.Released{Ended: s.Leases.Withdraw(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, r.Serial)}}
 		}
 		return s.release(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: c.Caller})
 	case *call.EndLease:
 		return s.release(domain.Fence{Resource: r.Resource, Token: r.Token})
 	case *call.DeclarePool:
-		problem := s.Leases.Declare(r.Resource, r.Slots, r.SharedWith)
+		problem := s.Leases.Declare(r.Resource, r.Replaces, r.Slots, r.SharedWith)
 		return answer(s.Leases.Outline(r.Resource), problem)
 	case *call.Put:
 		return answer(&r.Value, s.Leases.Put(r.Resource, c.Caller, r.Value))
@@ -122,8 +123,14 @@ func (s *Shard) setDelegates(caller domain.TerminalID, r *call.SetDelegates) (*d
 	if problem := s.mayRead(caller, r.Account); problem != nil {
 		return nil, problem
 	}
-	if owner := s.Ledger.Account(r.Account).Owner; owner != caller.Member() && !caller.Operator() {
-		return nil, domain.Refuse(domain.NotPermitted, "delegates cannot name delegates: ask member %d, who owns account %d", owner, r.Account)
+	switch old := s.Ledger.Account(r.Account); {
+	case old.Owner != caller.Member() && !caller.Operator():
+		return nil, domain.Refuse(domain.NotPermitted, "delegates cannot name delegates: ask member %d, who owns account %d", old.Owner, r.Account)
+	case old.DelegatesVersion == r.Replaces+1 && slices.Equal(old.Delegates, r.Delegates):
+		return old, nil // a retry
+	case old.DelegatesVersion != r.Replaces:
+		return nil, domain.Refuse(domain.VersionConflict, "account %d's delegates are at version %d, not %d: read the account, and name the version that you replace",
+			r.Account, old.DelegatesVersion, r.Replaces).At(uint64(old.DelegatesVersion))
 	}
 	s.Ledger.SetDelegates(r.Account, r.Delegates)
 	return s.Ledger.Account(r.Account), nil

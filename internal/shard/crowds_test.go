@@ -58,7 +58,7 @@ func TestAnExpiredTokenIsStaleThoughItsSliceHasNotCome(t *testing.T) {
 		return call.OnResource{Resource: domain.Resource{Owner: 1, Name: fmt.Sprint(n)}}
 	}
 	c := crowded(t, func(n uint64) call.Call {
-		return call.Call{Caller: payer, Gateway: true, Request: &call.Acquire{OnResource: lock(n), Ticket: 1, TTL: time.Second}}
+		return call.Call{Caller: payer, Gateway: true, Request: &call.Acquire{OnResource: lock(n), Ticket: 1, Serial: 1, TTL: time.Second}}
 	})
 	c.Advance(time.Second)
 	p, refused := c.Call(call.Call{Caller: payer, Request: &call.Renew{OnResource: lock(crowd - 1), Token: crowd}}).(*domain.Problem)

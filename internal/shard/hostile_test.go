@@ -58,7 +58,7 @@ func TestAMemberCanTieOnlyItsShareOfPaymentsToLeases(t *testing.T) {
 		s.Ledger.WriteChanged()
 		var key uint64
 		tie := func(ticket domain.Ticket) {
-			calls := []call.Call{{Caller: payer, Request: &call.Acquire{OnResource: call.OnResource{Resource: account}, Ticket: ticket, TTL: time.Minute}}}
+			calls := []call.Call{{Caller: payer, Request: &call.Acquire{OnResource: call.OnResource{Resource: account}, Ticket: ticket, Serial: domain.Serial(ticket), TTL: time.Minute}}}
 			for range tries {
 				key++
 				calls = append(calls, shardtest.Transfer(payer, key, 1, 2, 1, voter))

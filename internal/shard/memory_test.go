@@ -22,7 +22,7 @@ var costs = []struct {
 	{"IdleLock", 1, func(n int) []call.Call {
 		lock := call.OnResource{Resource: domain.Resource{Owner: 1, Name: fmt.Sprint("lock-", n)}}
 		return []call.Call{
-			{Caller: domain.Terminal(1, 1), Request: &call.Acquire{OnResource: lock, Ticket: 1, TTL: time.Minute}},
+			{Caller: domain.Terminal(1, 1), Request: &call.Acquire{OnResource: lock, Ticket: 1, Serial: domain.Serial(n + 1), TTL: time.Minute}},
 			{Caller: domain.Terminal(1, 1), Request: &call.Release{OnResource: lock, Ticket: 1}},
 		}
 	}},

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -43,6 +44,7 @@ type story struct {
 	t        *testing.T
 	limits   domain.ShardLimits
 	payments map[string]domain.PaymentID
+	serials  domain.Serial
 
 	line   *datadriven.TestData
 	events []string
@@ -64,6 +66,11 @@ func (s *story) run() string {
 	case "advance": // DURATION
 		s.Advance(s.duration(s.word(0)))
 	case "election": // DURATION, for which only the wall clock moves
+		s.Now.Wall += domain.WallTime(s.duration(s.word(0)))
+		for id := range domain.ShardID(s.Topology.Shards()) {
+			s.Apply(id, shard.Entry{NewLeader: true})
+		}
+	case "jump": // DURATION, of the wall clock under one leader
 		s.Now.Wall += domain.WallTime(s.duration(s.word(0)))
 		s.Advance(0)
 	case "delay", "resume": // FROM TO
@@ -108,7 +115,7 @@ func (s *story) request(caller domain.TerminalID, subject string) call.Request {
 	case "account":
 		return &call.GetAccount{OnAccount: account()}
 	case "delegate":
-		return &call.SetDelegates{OnAccount: account(), Delegates: s.members("to")}
+		return &call.SetDelegates{OnAccount: account(), Delegates: s.members("to"), Replaces: number[domain.Revision](s, "replaces")}
 	case "statement":
 		return &call.Statement{OnAccount: account(), Cursor: cursor, Limit: limit}
 	case "feed":
@@ -125,19 +132,20 @@ func (s *story) request(caller domain.TerminalID, subject string) call.Request {
 		return &call.Drain{OnServer: call.OnServer{OnShard: call.OnShard{To: shardNamed(subject)}, Server: 1, Version: number[uint64](s, "version")}}
 
 	case "acquire":
-		return &call.Acquire{OnResource: resource(), Ticket: s.ticket(), TTL: ttl, WaitLimit: s.duration(s.value("wait"))}
+		return &call.Acquire{OnResource: resource(), Ticket: s.ticket(), Serial: s.serial(), TTL: ttl, WaitLimit: s.duration(s.value("wait"))}
 	case "await":
 		return &call.Await{OnResource: resource(), Ticket: s.ticket()}
 	case "renew":
 		return &call.Renew{OnResource: resource(), Token: token, TTL: ttl}
 	case "release":
-		return &call.Release{OnResource: resource(), Token: token, Ticket: number[domain.Ticket](s, "ticket")}
+		return &call.Release{OnResource: resource(), Token: token, Ticket: number[domain.Ticket](s, "ticket"), Serial: s.serial()}
 	case "end-lease":
 		return &call.EndLease{OnResource: resource(), Token: token}
 	case "inspect":
 		return &call.Inspect{OnResource: resource()}
 	case "declare":
-		return &call.DeclarePool{OnResource: resource(), Slots: number[uint32](s, "slots"), SharedWith: s.members("share")}
+		return &call.DeclarePool{OnResource: resource(), Slots: number[uint32](s, "slots"), SharedWith: s.members("share"),
+			Replaces: number[domain.Revision](s, "replaces")}
 	case "put":
 		return &call.Put{OnResource: resource(), Value: domain.Value{Version: number[uint64](s, "version"), Token: token, Data: []byte(s.value("data"))}}
 	case "get":
@@ -235,6 +243,13 @@ func (s *story) duration(text string) time.Duration {
 }
 
 func (s *story) ticket() domain.Ticket { return max(1, number[domain.Ticket](s, "ticket")) }
+
+// serial returns the one that the line gives, or else one that is higher than any before.
+func (s *story) serial() domain.Serial {
+	serial := cmp.Or(number[domain.Serial](s, "serial"), s.serials+1)
+	s.serials = max(s.serials, serial)
+	return serial
+}
 
 func (s *story) currency() domain.Currency {
 	if s.line.HasArg("currency") {

@@ -25,6 +25,8 @@ const expirySlice = 1024
 // since the one before.
 type Entry struct {
 	domain.Stamp
+	// NewLeader is set on the first entry of each leader.
+	NewLeader bool
 	// Cut is the highest cut that the leader has heard of. If it is a new one,
 	// the state just before this entry is this shard's part of that cut.
 	Cut     uint64
@@ -37,6 +39,7 @@ type Entry struct {
 
 func (e *Entry) Code(c *codec.Coder) {
 	e.Stamp.Code(c)
+	c.Bool(&e.NewLeader)
 	codec.Uint(c, &e.Cut)
 	codec.Optional(c, &e.Limits)
 	codec.Slice(c, &e.Acks)
@@ -122,7 +125,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	s.results, s.NewlyRevoked, s.Leases.Moved = reset(s.results), reset(s.NewlyRevoked), reset(s.Leases.Moved)
 	s.Coordinator.Proposed, s.Coordinator.Decided = reset(s.Coordinator.Proposed), reset(s.Coordinator.Decided)
 
-	s.Coordinator.Advance(e.Stamp)
+	s.Coordinator.Advance(e.Stamp, e.NewLeader)
 	s.Now, s.Cut = e.Stamp, max(s.Cut, e.Cut)
 	if e.Limits != nil {
 		s.Limits = *e.Limits

@@ -18,22 +18,24 @@ export class TollgateError extends Error {
     readonly shedBy?: Shard,
     /** Whether "unavailable" was a shard's own answer, which any server would pass on. */
     readonly fromShard = false,
+    /** With STALE_SERIAL, the highest serial that is refused. With VERSION_CONFLICT, the present version. */
+    readonly current = 0n,
   ) {
     super(`${unknown ? "outcome unknown" : "refused"} (${Code[code]?.toLowerCase() ?? code}): ${detail}`);
   }
 
   /** Whether asking again may get another answer. */
   get passing(): boolean {
-    return this.code === Code.UNAVAILABLE || this.code === Code.OVERLOADED || this.code === Code.QUOTA;
+    return [Code.UNAVAILABLE, Code.OVERLOADED, Code.QUOTA, Code.STALE_SERIAL].includes(this.code);
   }
 
   withFate(unknown: boolean): TollgateError {
-    return new TollgateError(this.code, unknown, this.detail);
+    return new TollgateError(this.code, unknown, this.detail, 0, undefined, false, this.current);
   }
 }
 
 export function problemError(p: Problem): TollgateError {
-  return new TollgateError(p.code, p.fate !== Fate.REFUSED, p.message, p.retryAfterMs, p.shedBy, p.fromShard);
+  return new TollgateError(p.code, p.fate !== Fate.REFUSED, p.message, p.retryAfterMs, p.shedBy, p.fromShard, p.current);
 }
 
 /** Explains why a stream ended. */

@@ -28,6 +28,7 @@ export class Session {
   #failure = "not sent";
   #failingSince?: number;
   #moves = 0;
+  #serial = 0n; // of the last attempt to acquire
 
   constructor(
     private readonly servers: string[],
@@ -55,7 +56,7 @@ export class Session {
       let stream: Stream | undefined;
       const attempt = async () => {
         stream = await this.connection(signal);
-        const answer = await unlessAborted(stream.send(body), signal, this.closed);
+        const answer = await unlessAborted(stream.send(this.#numbered(body)), signal, this.closed);
         if (!answer) throw new TollgateError(Code.UNAVAILABLE, true, `gave up waiting for ${stream.address}`);
         return answer;
       };
@@ -67,6 +68,8 @@ export class Session {
       } catch (error) {
         if (!(error instanceof TollgateError)) throw error;
         unknown ||= error.unknown;
+        // The step grows, since another process with this identity and a faster clock may keep raising the mark.
+        if (error.code === Code.STALE_SERIAL) this.#raiseSerial(error.current + BigInt(Math.round(2000 * backoff(failures))));
         let moved = false; // and then the outage may be that server's alone
         if (error.fromShard) [this.#failingSince, this.#moves] = [undefined, 0];
         else if (stream && error.code === Code.UNAVAILABLE && !signal?.aborted) moved = this.#doubt(stream);
@@ -75,6 +78,18 @@ export class Session {
         }
       }
     }
+  }
+
+  /** Gives an attempt to acquire, or to withdraw, its serial. So one that was abandoned is refused if it arrives late. */
+  #numbered(body: RequestBody): RequestBody {
+    if (body?.case !== "acquire" && !(body?.case === "release" && body.value.ticket)) return body;
+    this.#serial++;
+    this.#raiseSerial(BigInt(Date.now()) * 1000n);
+    return { case: body.case, value: { ...body.value, serial: this.#serial } } as RequestBody;
+  }
+
+  #raiseSerial(least: bigint): void {
+    if (least > this.#serial) this.#serial = least;
   }
 
   /** Returns the stream in use, waiting for one if need be. */

@@ -46,6 +46,7 @@ func (a *arena) newFighter(number uint32) *fighter {
 // try makes one attempt, and does not wait long for it. Now and then it replays
 // the request later, as a slow network might.
 func (f *fighter) try(request *pb.Request) (*pb.Response, error) {
+	request = numbered(request)
 	if oneIn(30) {
 		f.loose.Go(func() { f.pause(time.Second); f.try(request) })
 	}

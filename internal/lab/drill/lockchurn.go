@@ -108,7 +108,7 @@ func (r *run) spamQueues() (stop func()) {
 		stops = append(stops, r.repeat(100*time.Millisecond, func() {
 			conn, err := c.Conn(r.ctx)
 			for i := 0; i < burst && err == nil; i++ {
-				if err = conn.Send(spam()); err == nil {
+				if err = conn.Send(numbered(spam())); err == nil {
 					r.count(1)
 				}
 			}

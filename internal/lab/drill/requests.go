@@ -3,6 +3,8 @@ package drill
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tollgate-clearing/tollgate/client"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -23,6 +25,15 @@ func acquireRequest(resource client.Resource, ticket uint64, ttl, waitLimit time
 	return &pb.Request{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{
 		Resource: resource.Proto(), Ticket: ticket, TtlMs: uint32(ttl.Milliseconds()), WaitLimitMs: uint32(waitLimit.Milliseconds()),
 	}}}
+}
+
+// numbered gives an Acquire its serial, as a client does for each attempt, unless it has one.
+func numbered(request *pb.Request) *pb.Request {
+	if acquire := request.GetAcquire(); acquire != nil && acquire.Serial == 0 {
+		request = proto.CloneOf(request)
+		request.GetAcquire().Serial = uint64(time.Now().UnixMicro())
+	}
+	return request
 }
 
 func awaitRequest(resource client.Resource, ticket uint64) *pb.Request {

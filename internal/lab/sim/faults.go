@@ -159,6 +159,7 @@ func (n *nemesis) blackout(servers []*server) func() {
 
 func (n *nemesis) clockJump(s *server) func() {
 	s.skew += pick(n.world, -time.Hour, -time.Second, time.Second, time.Hour)
+	s.clockJumped = true
 	return func() {}
 }
 

@@ -102,6 +102,7 @@ func (l *load) start(gap time.Duration) {
 	l.repeat(pick(l.world, 60*time.Millisecond, 300*time.Millisecond), func() { l.acquire(l.anyone()) })
 	l.repeat(gap, l.lie)
 	l.repeat(time.Second, l.operate)
+	l.changeSettings()
 }
 
 func (l *load) repeat(gap time.Duration, do func()) {

@@ -25,15 +25,17 @@ type oracle struct {
 	truths   []*truth // by shard
 	payments paymentRules
 	leases   leaseRules
+	late     lateRules
 }
 
 // A truth is one shard's log and state.
 type truth struct {
 	*shard.Shard
-	rows    summedRows
-	log     []logged // from the origin
-	cuts    map[uint64]cutPart
-	leaders map[uint64]domain.ServerID // by term
+	rows     summedRows
+	log      []logged // from the origin
+	cuts     map[uint64]cutPart
+	leaders  map[uint64]domain.ServerID // by term
+	ledSince domain.LeaseTime           // the present leader's first entry
 }
 
 type logged struct {
@@ -46,6 +48,7 @@ type logged struct {
 func newOracle(w *world) *oracle {
 	o := &oracle{world: w}
 	o.payments, o.leases = newPaymentRules(o), newLeaseRules(o)
+	o.late = newLateRules(o)
 	for id := range domain.ShardID(w.shards) {
 		t := &truth{rows: summedRows{Memory: rows.Memory{}}, log: []logged{{term: store.Origin.Term}},
 			cuts: map[uint64]cutPart{}, leaders: map[uint64]domain.ServerID{}}
@@ -125,6 +128,8 @@ func (o *oracle) apply(t *truth, data []byte) {
 	o.world.counts["entries"]++
 	o.payments.applied(t)
 	o.leases.applied(t, &entry, results)
+	o.late.applied(t, &entry, results)
+	o.checkClocks(t, &entry)
 }
 
 // checkRows compares a replica's rows, and those of the cut that it keeps, with the truth at the same index.

@@ -79,8 +79,10 @@ func (w *world) play() {
 		n.faults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return !w.chance(share) })
 	}
 	n.start(pick(w, 150*time.Millisecond, 400*time.Millisecond, time.Second))
+	w.holding.chance = pick(w, 0, 0, 0.02, 0.2)
 	w.runFor(faultsFor)
 	n.stop()
+	w.holding.chance = 0
 	w.awaitRecovery()
 
 	// Faults that come and go can hide a cluster that works only once all are gone.
@@ -98,6 +100,10 @@ func (w *world) play() {
 		l.probe(fmt.Sprintf("the one fault is %s at %v", f.name, s))
 		undo()
 		w.awaitRecovery()
+	}
+	if len(w.holding.held) > 0 {
+		l.stopped = true
+		w.deliverHeld(pick(w, 0, 0, 0, 0, 0, 0, 0, 3*time.Minute))
 	}
 	l.finish()
 }

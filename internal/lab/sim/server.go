@@ -20,10 +20,11 @@ type server struct {
 	id    domain.ServerID
 	shard domain.ShardID
 
-	process *process // nil while it is down
-	disk    disk
-	witness witness
-	skew    time.Duration // of its wall clock
+	process     *process // nil while it is down
+	disk        disk
+	witness     witness
+	skew        time.Duration // of its wall clock
+	clockJumped bool
 
 	// What is wrong with the disk.
 	slowness  time.Duration // added to each sync

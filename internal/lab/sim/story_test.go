@@ -86,6 +86,13 @@ func (s *story) awaitSuccessor(limit time.Duration, old *server) *server {
 	return s.leaderOf(old.shard)
 }
 
+func (s *story) handTo(leader, next *server) {
+	s.t.Helper()
+	s.runFor(time.Second)
+	leader.errand(func(n *node.Node) { n.Replica.HandOver(next.id) })
+	s.within(2*time.Second, "the other leads", func() bool { return s.leaderOf(leader.shard) == next })
+}
+
 // once makes one attempt at one door.
 func (s *story) once(t *terminal, door *server, request call.Request) (answer call.Answer) {
 	t.send(door, request, func(a call.Answer) { answer = a })

@@ -23,6 +23,7 @@ type terminal struct {
 	listensAt *process
 	invited   func(*domain.Invitation)
 	notices   []domain.Payment
+	serial    domain.Serial
 }
 
 func (w *world) addTerminal(id domain.TerminalID) *terminal {
@@ -62,6 +63,7 @@ type attempt struct {
 // send makes one attempt. then is called once: with the door's answer, or with "unknown" if none comes.
 func (t *terminal) send(door *server, request call.Request, then func(call.Answer)) {
 	w := t.world
+	request = t.numbered(request)
 	a := &attempt{Call: call.Call{Caller: t.id, Request: request}, sentAt: w.now}
 	if problem := request.Check(t.id); problem != nil { // which fills in the defaults, for the oracle to see
 		panic(fmt.Sprintf("sim: %s: %v", describe(request), problem))
@@ -83,10 +85,31 @@ func (t *terminal) send(door *server, request call.Request, then func(call.Answe
 		return
 	}
 	w.after(patience, func() { hear(silence) })
+	if w.holding.chance > 0 && w.chance(w.holding.chance) {
+		w.holdBack(door, a)
+		w.after(w.between(0, patience), func() { hear(silence) })
+		return
+	}
 	p := door.process
 	p.after(w.between(w.latency, 2*w.latency), func() {
 		p.submit(a, func(answer call.Answer) { w.after(w.latency, func() { hear(answer) }) })
 	})
+}
+
+// numbered gives an attempt to acquire, or to withdraw, the next serial.
+func (t *terminal) numbered(request call.Request) call.Request {
+	t.serial++
+	switch r := request.(type) {
+	case *call.Acquire:
+		attempt := *r
+		attempt.Serial = t.serial
+		return &attempt
+	case *call.Release:
+		attempt := *r
+		attempt.Serial = t.serial
+		return &attempt
+	}
+	return request
 }
 
 func (p *process) submit(a *attempt, done func(call.Answer)) {
@@ -129,7 +152,7 @@ func ignore(call.Answer) {}
 func unsettled(answer call.Answer) bool {
 	switch a := answer.(type) {
 	case *domain.Problem:
-		return a.Unknown || a.Reason == domain.Unavailable || a.Reason == domain.Overloaded || a.Reason == domain.Quota
+		return a.Unknown || a.Reason == domain.Unavailable || a.Reason == domain.Overloaded || a.Reason == domain.Quota || a.Reason == domain.StaleSerial
 	case *domain.Payment:
 		return a.State == domain.Pending
 	}

@@ -40,6 +40,7 @@ type world struct {
 
 	servers   []*server // by id - 1
 	network   network
+	holding   holding
 	terminals []*terminal
 	oracle    *oracle
 

@@ -14,8 +14,7 @@ import (
 // after which it neither held nor queued for the resource.
 func (t *terminal) underLease(op *operation, resource *pb.Resource, use func(*pb.Fence)) time.Duration {
 	h, terms, ticket := t.host, t.host.plan.Leases, rand.Uint64()|1
-	response := op.line.Do(line.Encode(&pb.Request{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{
-		Resource: resource, Ticket: ticket, TtlMs: millis(terms.TTL), WaitLimitMs: millis(terms.WaitLimit)}}}))
+	response := acquire(op.line, &pb.AcquireRequest{Resource: resource, Ticket: ticket, TtlMs: millis(terms.TTL), WaitLimitMs: millis(terms.WaitLimit)})
 	if op.lie == workload.DieWaiting {
 		t.vanish(op.lie)
 		response = nil
@@ -53,6 +52,18 @@ func (t *terminal) underLease(op *operation, resource *pb.Resource, use func(*pb
 		t.replay(releaseRequest(fence))
 	}
 	return h.now()
+}
+
+// acquire asks until its serial is high enough. A line's own retries keep the serial, so they can be overtaken.
+func acquire(l *line.Line, request *pb.AcquireRequest) *pb.Response {
+	for stale := uint64(0); ; {
+		request.Serial = max(uint64(time.Now().UnixMicro()), stale+1)
+		response := l.Do(line.Encode(&pb.Request{Body: &pb.Request_Acquire{Acquire: request}}))
+		if response.GetProblem().GetCode() != pb.Code_CODE_STALE_SERIAL {
+			return response
+		}
+		stale = response.GetProblem().Current
+	}
 }
 
 func (h *Host) keepRenewing(l *line.Line, fence *pb.Fence, done *atomic.Bool) {

@@ -65,6 +65,8 @@ func (t *terminal) enrol(ctx context.Context, authority *identity.Authority) err
 	defer context.AfterFunc(ctx, l.Close)()
 	for i := int(t.party); i < h.plan.Pools.Count; i += h.plan.Size.Members {
 		declare := &pb.DeclarePoolRequest{Resource: h.pool(i), Slots: uint32(h.plan.Pools.Slots)}
+		inspected := l.Do(line.Encode(&pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{Resource: declare.Resource}}}))
+		declare.Replaces = inspected.GetResource().GetVersion()
 		if response := l.Do(line.Encode(&pb.Request{Body: &pb.Request_DeclarePool{DeclarePool: declare}})); response.GetResource() == nil {
 			return fmt.Errorf("declare pool %s: got %v", declare.Resource.Name, response)
 		}

@@ -303,7 +303,10 @@ type SetDelegatesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	// Up to 16 members. They replace the present ones.
-	Delegates     []uint32 `protobuf:"varint,2,rep,packed,name=delegates,proto3" json:"delegates,omitempty"`
+	Delegates []uint32 `protobuf:"varint,2,rep,packed,name=delegates,proto3" json:"delegates,omitempty"`
+	// The delegates_version that GetAccount gave. If it has changed since, the
+	// request is refused, so an abandoned attempt can never undo a later one.
+	Replaces      uint32 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +353,13 @@ func (x *SetDelegatesRequest) GetDelegates() []uint32 {
 		return x.Delegates
 	}
 	return nil
+}
+
+func (x *SetDelegatesRequest) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
 }
 
 type StatementRequest struct {
@@ -537,7 +547,12 @@ type AcquireRequest struct {
 	// The lease's length. Zero means 10 s. Cut to the cluster's cap.
 	TtlMs uint32 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// How long to stay in the queue. Zero is a try: granted now, or refused as busy.
-	WaitLimitMs   uint32 `protobuf:"varint,4,opt,name=wait_limit_ms,json=waitLimitMs,proto3" json:"wait_limit_ms,omitempty"`
+	WaitLimitMs uint32 `protobuf:"varint,4,opt,name=wait_limit_ms,json=waitLimitMs,proto3" json:"wait_limit_ms,omitempty"`
+	// Numbers this attempt, from 1 to 2^63-1. Give each a higher serial than the
+	// last: the time in microseconds will do. Once an acquisition has ended, its
+	// shard refuses that terminal's attempts up to its serial, so an abandoned
+	// attempt that arrives late cannot take the lease again.
+	Serial        uint64 `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +611,13 @@ func (x *AcquireRequest) GetTtlMs() uint32 {
 func (x *AcquireRequest) GetWaitLimitMs() uint32 {
 	if x != nil {
 		return x.WaitLimitMs
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
 	}
 	return 0
 }
@@ -779,10 +801,13 @@ func (x *RenewRequest) GetTtlMs() uint32 {
 // Set token, or ticket. A ticket cancels a wait, and releases its lease if the
 // grant came first.
 type ReleaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Resource      *Resource              `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
-	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
-	Ticket        uint64                 `protobuf:"varint,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Resource *Resource              `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	Token    uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Ticket   uint64                 `protobuf:"varint,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// With a ticket: a serial, as in Acquire. Attempts to acquire up to this one are
+	// refused from now on, in case one is still on its way.
+	Serial        uint64 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,6 +859,13 @@ func (x *ReleaseRequest) GetToken() uint64 {
 func (x *ReleaseRequest) GetTicket() uint64 {
 	if x != nil {
 		return x.Ticket
+	}
+	return 0
+}
+
+func (x *ReleaseRequest) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
 	}
 	return 0
 }
@@ -941,6 +973,8 @@ type ResourceState struct {
 	Draining uint32 `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Debits without the token that wait for the next handover.
 	BlockedDebits uint32 `protobuf:"varint,9,opt,name=blocked_debits,json=blockedDebits,proto3" json:"blocked_debits,omitempty"`
+	// Counts the times that it has been declared.
+	Version       uint32 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,13 +1072,23 @@ func (x *ResourceState) GetBlockedDebits() uint32 {
 	return 0
 }
 
+func (x *ResourceState) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type DeclarePoolRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Resource *Resource              `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
 	// 1 to 10,000. Shrinking ends no lease; it only delays grants.
 	Slots uint32 `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
 	// Up to 256 further members that may lease and read it.
-	SharedWith    []uint32 `protobuf:"varint,3,rep,packed,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"`
+	SharedWith []uint32 `protobuf:"varint,3,rep,packed,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"`
+	// The version that Inspect gave: zero for a new name. If it has changed since,
+	// the request is refused, so an abandoned attempt can never undo a later one.
+	Replaces      uint32 `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1098,6 +1142,13 @@ func (x *DeclarePoolRequest) GetSharedWith() []uint32 {
 		return x.SharedWith
 	}
 	return nil
+}
+
+func (x *DeclarePoolRequest) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
 }
 
 type PutRequest struct {
@@ -2248,10 +2299,11 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\bR\x06detail\"-\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\x04R\aaccount\"M\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\"i\n" +
 	"\x13SetDelegatesRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1c\n" +
-	"\tdelegates\x18\x02 \x03(\rR\tdelegates\"Z\n" +
+	"\tdelegates\x18\x02 \x03(\rR\tdelegates\x12\x1a\n" +
+	"\breplaces\x18\x03 \x01(\rR\breplaces\"Z\n" +
 	"\x10StatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -2262,12 +2314,13 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\vPostingPage\x120\n" +
 	"\bpostings\x18\x01 \x03(\v2\x14.tollgate.v1.PostingR\bpostings\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\x96\x01\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xae\x01\n" +
 	"\x0eAcquireRequest\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\x12\"\n" +
-	"\rwait_limit_ms\x18\x04 \x01(\rR\vwaitLimitMs\"m\n" +
+	"\rwait_limit_ms\x18\x04 \x01(\rR\vwaitLimitMs\x12\x16\n" +
+	"\x06serial\x18\x05 \x01(\x04R\x06serial\"m\n" +
 	"\fAwaitRequest\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x12\n" +
@@ -2278,15 +2331,16 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\fRenewRequest\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x15\n" +
-	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\"q\n" +
+	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\"\x89\x01\n" +
 	"\x0eReleaseRequest\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\x04R\x06ticket\" \n" +
+	"\x06ticket\x18\x03 \x01(\x04R\x06ticket\x12\x16\n" +
+	"\x06serial\x18\x04 \x01(\x04R\x06serial\" \n" +
 	"\bReleased\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\"C\n" +
 	"\x0eInspectRequest\x121\n" +
-	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\"\xe1\x02\n" +
+	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\"\xfb\x02\n" +
 	"\rResourceState\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x1f\n" +
@@ -2297,12 +2351,15 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\fholder_count\x18\x06 \x01(\rR\vholderCount\x12!\n" +
 	"\fwaiter_count\x18\a \x01(\rR\vwaiterCount\x12\x1a\n" +
 	"\bdraining\x18\b \x01(\rR\bdraining\x12%\n" +
-	"\x0eblocked_debits\x18\t \x01(\rR\rblockedDebits\"~\n" +
+	"\x0eblocked_debits\x18\t \x01(\rR\rblockedDebits\x12\x18\n" +
+	"\aversion\x18\n" +
+	" \x01(\rR\aversion\"\x9a\x01\n" +
 	"\x12DeclarePoolRequest\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x1f\n" +
 	"\vshared_with\x18\x03 \x03(\rR\n" +
-	"sharedWith\"\x83\x01\n" +
+	"sharedWith\x12\x1a\n" +
+	"\breplaces\x18\x04 \x01(\rR\breplaces\"\x83\x01\n" +
 	"\n" +
 	"PutRequest\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +

@@ -161,7 +161,8 @@ const (
 	Code_CODE_BUSY             Code = 23 // a try found the resource taken
 	Code_CODE_QUEUE_FULL       Code = 24
 	Code_CODE_NOT_WAITING      Code = 25 // the ticket is neither queued nor holding
-	Code_CODE_VERSION_CONFLICT Code = 26
+	Code_CODE_VERSION_CONFLICT Code = 26 // somebody has changed it since the version that was named
+	Code_CODE_STALE_SERIAL     Code = 27 // a later acquisition has ended: ask again with a higher serial
 )
 
 // Enum value maps for Code.
@@ -194,6 +195,7 @@ var (
 		24: "CODE_QUEUE_FULL",
 		25: "CODE_NOT_WAITING",
 		26: "CODE_VERSION_CONFLICT",
+		27: "CODE_STALE_SERIAL",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":        0,
@@ -223,6 +225,7 @@ var (
 		"CODE_QUEUE_FULL":         24,
 		"CODE_NOT_WAITING":        25,
 		"CODE_VERSION_CONFLICT":   26,
+		"CODE_STALE_SERIAL":       27,
 	}
 )
 
@@ -875,9 +878,11 @@ type Account struct {
 	Available string `protobuf:"bytes,8,opt,name=available,proto3" json:"available,omitempty"`
 	// Credits that are prepared and not yet decided. Those of an authorisation
 	// (vote_later) always are. Others may not be, and then simply arrive.
-	Incoming      string `protobuf:"bytes,9,opt,name=incoming,proto3" json:"incoming,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incoming string `protobuf:"bytes,9,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	// Counts the times that the delegates have been set.
+	DelegatesVersion uint32 `protobuf:"varint,10,opt,name=delegates_version,json=delegatesVersion,proto3" json:"delegates_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -971,6 +976,13 @@ func (x *Account) GetIncoming() string {
 		return x.Incoming
 	}
 	return ""
+}
+
+func (x *Account) GetDelegatesVersion() uint32 {
+	if x != nil {
+		return x.DelegatesVersion
+	}
+	return 0
 }
 
 // A Posting is one committed leg.
@@ -1182,7 +1194,10 @@ type Problem struct {
 	ShedBy *Shard `protobuf:"bytes,5,opt,name=shed_by,json=shedBy,proto3" json:"shed_by,omitempty"`
 	// Set if "unavailable" is a shard's own answer. Then the server that passed it
 	// on is not at fault, and another would say the same.
-	FromShard     bool `protobuf:"varint,6,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
+	FromShard bool `protobuf:"varint,6,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
+	// With stale_serial, the highest serial that is refused. With version_conflict,
+	// the present version.
+	Current       uint64 `protobuf:"varint,7,opt,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1257,6 +1272,13 @@ func (x *Problem) GetFromShard() bool {
 		return x.FromShard
 	}
 	return false
+}
+
+func (x *Problem) GetCurrent() uint64 {
+	if x != nil {
+		return x.Current
+	}
+	return 0
 }
 
 // A Shard is one of the cluster's, which are numbered from 0.
@@ -1362,7 +1384,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\vdeadline_us\x18\x06 \x01(\x03R\n" +
 	"deadlineUs\x12\"\n" +
 	"\rdecided_at_us\x18\a \x01(\x03R\vdecidedAtUs\x12\"\n" +
-	"\rsettled_at_us\x18\b \x01(\x03R\vsettledAtUs\"\xe7\x01\n" +
+	"\rsettled_at_us\x18\b \x01(\x03R\vsettledAtUs\"\x94\x02\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12\x1c\n" +
@@ -1372,7 +1394,9 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\abalance\x18\x06 \x01(\tR\abalance\x12\x12\n" +
 	"\x04held\x18\a \x01(\tR\x04held\x12\x1c\n" +
 	"\tavailable\x18\b \x01(\tR\tavailable\x12\x1a\n" +
-	"\bincoming\x18\t \x01(\tR\bincoming\"\x85\x02\n" +
+	"\bincoming\x18\t \x01(\tR\bincoming\x12+\n" +
+	"\x11delegates_version\x18\n" +
+	" \x01(\rR\x10delegatesVersion\"\x85\x02\n" +
 	"\aPosting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x120\n" +
@@ -1390,7 +1414,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12 \n" +
 	"\fvalid_for_us\x18\x05 \x01(\x03R\n" +
-	"validForUs\"\xe3\x01\n" +
+	"validForUs\"\xfd\x01\n" +
 	"\aProblem\x12%\n" +
 	"\x04fate\x18\x01 \x01(\x0e2\x11.tollgate.v1.FateR\x04fate\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tollgate.v1.CodeR\x04code\x12\x18\n" +
@@ -1398,7 +1422,8 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12+\n" +
 	"\ashed_by\x18\x05 \x01(\v2\x12.tollgate.v1.ShardR\x06shedBy\x12\x1d\n" +
 	"\n" +
-	"from_shard\x18\x06 \x01(\bR\tfromShard\"/\n" +
+	"from_shard\x18\x06 \x01(\bR\tfromShard\x12\x18\n" +
+	"\acurrent\x18\a \x01(\x04R\acurrent\"/\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02of\x18\x02 \x01(\rR\x02of*Y\n" +
@@ -1410,7 +1435,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x04Fate\x12\x14\n" +
 	"\x10FATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x01\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x02*\xc9\x04\n" +
+	"\fFATE_UNKNOWN\x10\x02*\xe0\x04\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CODE_UNAVAILABLE\x10\x01\x12\x13\n" +
@@ -1440,7 +1465,8 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\tCODE_BUSY\x10\x17\x12\x13\n" +
 	"\x0fCODE_QUEUE_FULL\x10\x18\x12\x14\n" +
 	"\x10CODE_NOT_WAITING\x10\x19\x12\x19\n" +
-	"\x15CODE_VERSION_CONFLICT\x10\x1aBDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
+	"\x15CODE_VERSION_CONFLICT\x10\x1a\x12\x15\n" +
+	"\x11CODE_STALE_SERIAL\x10\x1bBDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
 
 var (
 	file_tollgate_v1_types_proto_rawDescOnce sync.Once
