@@ -31,8 +31,8 @@ func TestAStrangerCannotTellWhatExists(t *testing.T) {
 			c.Open(theirOther, shardtest.Euros(1, 100))
 			for _, r := range []call.Request{
 				payment.Request,
-				&call.Acquire{OnResource: lock, Ticket: 1}, // token 1
-				&call.Acquire{OnResource: pool, Ticket: 1}, // token 2
+				&call.Acquire{OnResource: lock, Ticket: 1, Serial: 1}, // token 1
+				&call.Acquire{OnResource: pool, Ticket: 1, Serial: 1}, // token 2
 			} {
 				if problem, refused := c.Call(call.Call{Caller: payer, Request: r}).(*domain.Problem); refused {
 					t.Fatal(problem)
@@ -63,7 +63,7 @@ func TestAStrangerCannotTellWhatExists(t *testing.T) {
 	for i, on := range []call.OnResource{lock, pool} {
 		token := domain.Token(i + 1)
 		requests = append(requests,
-			&call.Acquire{OnResource: on, Ticket: 1},
+			&call.Acquire{OnResource: on, Ticket: 1, Serial: 1},
 			&call.Await{OnResource: on, Ticket: 1},
 			&call.Renew{OnResource: on, Token: token},
 			&call.Release{OnResource: on, Token: token},
