@@ -30,6 +30,44 @@ type Evidence struct {
 	Last        time.Time `json:"last"`
 }
 
+// An Act is an operator's call that was carried out, or a member's change of delegates.
+type Act struct {
+	// Number counts from 1, in each list of each shard.
+	Number uint64    `json:"number"`
+	At     time.Time `json:"at"`
+	Caller Terminal  `json:"caller"`
+	// Kind is such as "open_accounts", "set_delegates" or "drain".
+	Kind string `json:"kind"`
+	// Details are the call's fields, in printable ASCII. Numbers that are zero are left out.
+	Details map[string]string `json:"details"`
+}
+
+// An ActList is one of each shard's two lists of acts.
+type ActList int
+
+// The lists.
+const (
+	ByOperators ActList = iota
+	ByMembers
+)
+
+// An ActPage is part of a list of acts, oldest first.
+type ActPage struct {
+	Acts []Act `json:"acts"`
+	// Count is how many the whole list has.
+	Count uint64 `json:"count"`
+}
+
+// Acts reads the page that follows the act numbered after. A call that went to
+// every shard is in the list of each. It is for operators.
+func (c *Client) Acts(ctx context.Context, shard uint32, list ActList, after uint64) (ActPage, error) {
+	page, err := operate(ctx, c, pb.OperatorClient.ListActs, &pb.ListActsRequest{Shard: shard, ByMembers: list == ByMembers, After: after})
+	acts := each(page.GetActs(), func(a *pb.Act) Act {
+		return Act{a.Number, timeFrom(a.AtUs), terminalFrom(a.Caller), a.Kind, a.Details}
+	})
+	return ActPage{acts, page.GetCount()}, err
+}
+
 // Revoke bars a terminal or an operator for ever. It is for operators.
 func (c *Client) Revoke(ctx context.Context, terminal Terminal) error {
 	_, err := operate(ctx, c, pb.OperatorClient.Revoke, &pb.RevokeRequest{Terminal: terminal.Proto()})

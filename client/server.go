@@ -2,14 +2,16 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"google.golang.org/grpc"
 
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// A Server is an operator's line to one server. Its calls are made once, and
-// work while the server is draining or its shard has no leader.
+// A Server is an operator's line to one server. Its calls are not repeated after a failure.
+// They work while the server is draining or its shard has no leader, but all except
+// Describe need most replicas of some shard to be within its reach.
 type Server struct {
 	address string
 	channel *grpc.ClientConn
@@ -55,22 +57,47 @@ func (s *Server) Describe(ctx context.Context) (ServerState, error) {
 // Vouch tells a replica that waits to rejoin that its disk is the true one.
 // Vouching for an old copy of a disk can lose confirmed payments.
 func (s *Server) Vouch(ctx context.Context) error {
-	_, err := pb.NewOperatorClient(s.channel).Vouch(ctx, &pb.VouchRequest{})
-	return s.explain(err)
+	return s.act(ctx, func(server pb.OperatorClient, version uint64) (*pb.Done, error) {
+		return server.Vouch(ctx, &pb.VouchRequest{StateVersion: version})
+	})
 }
 
 // HandOver asks a leader to pass leadership to another server of its shard, or
 // to the most up to date if to is 0.
 func (s *Server) HandOver(ctx context.Context, to uint32) error {
-	_, err := pb.NewOperatorClient(s.channel).HandOver(ctx, &pb.HandOverRequest{To: to})
-	return s.explain(err)
+	return s.act(ctx, func(server pb.OperatorClient, version uint64) (*pb.Done, error) {
+		return server.HandOver(ctx, &pb.HandOverRequest{To: to, StateVersion: version})
+	})
 }
 
 // Drain makes the server give up leadership and send its terminals elsewhere,
 // or, if drain is false, serve again.
 func (s *Server) Drain(ctx context.Context, drain bool) error {
-	_, err := pb.NewOperatorClient(s.channel).Drain(ctx, &pb.DrainRequest{Undo: !drain})
-	return s.explain(err)
+	return s.act(ctx, func(server pb.OperatorClient, version uint64) (*pb.Done, error) {
+		return server.Drain(ctx, &pb.DrainRequest{Undo: !drain, StateVersion: version})
+	})
+}
+
+// maxConflicts is how often a call starts again because an election changed the server's state under it.
+const maxConflicts = 4
+
+// act makes a call that names the present version of the server's state. So if
+// the call is abandoned, it cannot take effect after a later one.
+func (s *Server) act(ctx context.Context, call func(server pb.OperatorClient, version uint64) (*pb.Done, error)) error {
+	server := pb.NewOperatorClient(s.channel)
+	for conflicts := 0; ; conflicts++ {
+		state, err := server.Describe(ctx, &pb.DescribeRequest{})
+		if err != nil {
+			refusal := asError(s.explain(err))
+			refusal.Unknown = false // nothing has been sent
+			return refusal
+		}
+		_, err = call(server, state.StateVersion)
+		err = s.explain(err)
+		if !errors.Is(err, VersionConflict) || conflicts == maxConflicts {
+			return err
+		}
+	}
 }
 
 func (s *Server) explain(err error) error {

@@ -26,11 +26,11 @@ type Backend interface {
 	// Revoked reports whether this server's replica has applied the revocation.
 	Revoked(domain.TerminalID) bool
 
-	// These serve the operator's calls of the same names. Errors are *domain.Problem.
+	// The errors of these are *domain.Problem.
 	Describe(context.Context) (*pb.ServerState, error)
-	Vouch(context.Context) error
-	HandOver(ctx context.Context, to domain.ServerID) error
-	// ShunLeadership gives leadership up and keeps from taking it, or ends that.
-	ShunLeadership(ctx context.Context, shun bool) error
+	// ConfirmOperator fails unless the cluster, and not only this server's replica, knows of no revocation.
+	ConfirmOperator(context.Context, domain.TerminalID) error
+	// Operate confirms the operator, does the act to this server if the version is current, and has it recorded.
+	Operate(context.Context, domain.TerminalID, call.ServerAct) error
 	Cuts
 }

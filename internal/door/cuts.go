@@ -39,6 +39,11 @@ func (d *Door) takeCut(c *caller) (proto.Message, *domain.Problem) {
 	return d.Backend.DescribeCut(number), d.changeAll(c, func(s call.OnShard) call.Request { return &call.Cut{OnShard: s, Number: number} })
 }
 
-func served(out proto.Message, err error) (proto.Message, *domain.Problem) {
+// readCut serves a call that no shard sees, and so none would refuse to a revoked operator.
+func readCut[In, Out proto.Message](ctx context.Context, d *Door, c *caller, read func(context.Context, In) (Out, error), in In) (proto.Message, *domain.Problem) {
+	if err := d.Backend.ConfirmOperator(ctx, c.id); err != nil {
+		return nil, problemOf(err)
+	}
+	out, err := read(ctx, in)
 	return out, problemOf(err)
 }

@@ -40,7 +40,6 @@ type fakeBackend struct {
 	held     []func(call.Answer)
 	presence []string
 	revoked  domain.TerminalID
-	shunned  bool
 }
 
 func (b *fakeBackend) Submit(c call.Call, done func(call.Answer)) {
@@ -101,13 +100,8 @@ func (b *fakeBackend) Revoked(id domain.TerminalID) (revoked bool) {
 func (b *fakeBackend) Describe(context.Context) (*pb.ServerState, error) {
 	return &pb.ServerState{Server: 1}, nil
 }
-func (b *fakeBackend) Vouch(context.Context) error                     { return nil }
-func (b *fakeBackend) HandOver(context.Context, domain.ServerID) error { return nil }
-
-func (b *fakeBackend) ShunLeadership(_ context.Context, shun bool) error {
-	b.with(func() { b.shunned = shun })
-	return nil
-}
+func (b *fakeBackend) ConfirmOperator(context.Context, domain.TerminalID) error         { return nil }
+func (b *fakeBackend) Operate(context.Context, domain.TerminalID, call.ServerAct) error { return nil }
 
 func hold(call.Call) call.Answer { return nil }
 

@@ -119,12 +119,24 @@ func (d *Door) requestIn(caller domain.TerminalID, m proto.Message) (call.Reques
 	case *pb.EndLeaseRequest:
 		return &call.EndLease{OnResource: on(m.Resource), Token: domain.Token(m.Token)}, nil
 	case *pb.SurveyRequest:
-		if shards := d.Topology.Shards(); m.Shard >= uint32(shards) {
-			return nil, domain.Refuse(domain.Malformed, "there is no shard %d: they are numbered from 0 to %d", m.Shard, shards-1)
+		on, p := d.shardIn(m.Shard)
+		return &call.Survey{OnShard: on, Limit: int(m.Limit)}, p
+	case *pb.ListActsRequest:
+		on, p := d.shardIn(m.Shard)
+		acts := &call.ListActs{OnShard: on, After: m.After}
+		if m.ByMembers {
+			acts.List = call.ByMembers
 		}
-		return &call.Survey{OnShard: call.OnShard{To: domain.ShardID(m.Shard)}, Limit: int(m.Limit)}, nil
+		return acts, p
 	}
 	return nil, domain.Refuse(domain.Malformed, "the request has no body that this server knows: set one, or upgrade the server")
+}
+
+func (d *Door) shardIn(number uint32) (call.OnShard, *domain.Problem) {
+	if shards := d.Topology.Shards(); number >= uint32(shards) {
+		return call.OnShard{}, domain.Refuse(domain.Malformed, "there is no shard %d: they are numbered from 0 to %d", number, shards-1)
+	}
+	return call.OnShard{To: domain.ShardID(number)}, nil
 }
 
 func idIn(caller domain.TerminalID, in *pb.PaymentId) (id domain.PaymentID, _ *domain.Problem) {

@@ -34,27 +34,24 @@ func (d *Door) operate(ctx context.Context, c *caller, in proto.Message) (proto.
 		state, err := d.Backend.Describe(ctx)
 		return state, problemOf(err)
 	case *pb.VouchRequest:
-		d.Log.Info("vouching", "operator", c.id)
-		return done, problemOf(d.Backend.Vouch(ctx))
+		return done, problemOf(d.Backend.Operate(ctx, c.id, &call.Vouch{OnServer: call.OnServer{Version: in.StateVersion}}))
 	case *pb.HandOverRequest:
 		if in.To > uint32(d.Topology.Servers()) {
 			return nil, domain.Refuse(domain.Malformed, "there is no server %d: they are numbered from 1 to %d", in.To, d.Topology.Servers())
 		}
-		d.Log.Info("handing leadership over", "operator", c.id, "to", in.To)
-		return done, problemOf(d.Backend.HandOver(ctx, domain.ServerID(in.To)))
+		return done, problemOf(d.Backend.Operate(ctx, c.id, &call.HandOver{OnServer: call.OnServer{Version: in.StateVersion}, Successor: domain.ServerID(in.To)}))
 	case *pb.DrainRequest:
-		d.Log.Info("draining", "operator", c.id, "undo", in.Undo)
-		return done, d.drain(ctx, !in.Undo)
+		return done, problemOf(d.Backend.Operate(ctx, c.id, &call.Drain{OnServer: call.OnServer{Version: in.StateVersion}, Undo: in.Undo}))
 	case *pb.TakeCutRequest:
 		return d.takeCut(c)
 	case *pb.ReadCutRequest:
-		return served(d.Backend.ReadCut(ctx, in))
+		return readCut(ctx, d, c, d.Backend.ReadCut, in)
 	case *pb.OutlineCutRequest:
-		return served(d.Backend.OutlineCut(ctx, in))
+		return readCut(ctx, d, c, d.Backend.OutlineCut, in)
 	case *pb.SumCutRequest:
-		return served(d.Backend.SumCut(ctx, in))
+		return readCut(ctx, d, c, d.Backend.SumCut, in)
 	case *pb.SiftCutRequest:
-		return served(d.Backend.SiftCut(ctx, in))
+		return readCut(ctx, d, c, d.Backend.SiftCut, in)
 	}
 	return d.forward(ctx, c, in)
 }
@@ -97,8 +94,8 @@ func firstProblem(answers []call.Answer) (first *domain.Problem) {
 	return first
 }
 
-// drain asks terminals to leave. Those that stay are still served.
-func (d *Door) drain(ctx context.Context, on bool) *domain.Problem {
+// SetDraining asks terminals to leave, or ends that. Those that stay are still served.
+func (d *Door) SetDraining(on bool) {
 	d.draining.Store(on)
 	serving := healthpb.HealthCheckResponse_SERVING
 	if on {
@@ -106,10 +103,6 @@ func (d *Door) drain(ctx context.Context, on bool) *domain.Problem {
 		d.SayLeave()
 	}
 	d.health.SetServingStatus("", serving)
-	if p := problemOf(d.Backend.ShunLeadership(ctx, on)); p != nil {
-		return p.InDoubt() // the door has done its half
-	}
-	return nil
 }
 
 func problemOf(err error) *domain.Problem {

@@ -69,6 +69,8 @@ func answerOut(answer call.Answer) proto.Message {
 		return resourceStateOut(*a)
 	case *domain.Value:
 		return &pb.Value{Version: a.Version, Token: uint64(a.Token), Data: a.Data}
+	case *call.Acts:
+		return &pb.ActPage{Acts: each(a.Acts, actOut), Count: a.Count}
 	case *domain.Survey:
 		return &pb.ShardSurvey{
 			OpenPayments: each(a.Open, func(p domain.Payment) *pb.Payment { return paymentOut(&p) }),
@@ -163,6 +165,11 @@ func resourceStateOut(s domain.ResourceState) *pb.ResourceState {
 		Holders: each(s.Holders, leaseOut), Waiters: each(s.Waiters, terminalOut),
 		HolderCount: s.HolderCount, WaiterCount: s.WaiterCount, Draining: s.Draining, BlockedDebits: s.BlockedDebits,
 	}
+}
+
+func actOut(a call.Act) *pb.Act {
+	kind, details := call.Describe(a.Request)
+	return &pb.Act{Number: a.Number, AtUs: microsOut(a.At), Caller: terminalOut(a.Caller), Kind: kind, Details: details}
 }
 
 func evidenceOut(e domain.Evidence) *pb.Evidence {

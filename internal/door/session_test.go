@@ -104,15 +104,13 @@ func TestDrain(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
 		s, conn := r.connect(alice, true), r.dial(operator)
 		for _, on := range []bool{true, false} {
-			must(pb.NewOperatorClient(conn).Drain(t.Context(), &pb.DrainRequest{Undo: !on}))
+			r.door.SetDraining(on)
 			if on && !must(s.Recv()).Leave {
 				t.Error("a terminal was not asked to leave")
 			}
 			serving := must(healthpb.NewHealthClient(conn).Check(t.Context(), &healthpb.HealthCheckRequest{})).Status == healthpb.HealthCheckResponse_SERVING
-			var shunned bool
-			r.backend.with(func() { shunned = r.backend.shunned })
-			if leave := r.connect(bob, false).welcome.Leave; leave != on || serving == on || shunned != on {
-				t.Errorf("draining %v: leave %v, serving %v, shuns leadership %v", on, leave, serving, shunned)
+			if leave := r.connect(bob, false).welcome.Leave; leave != on || serving == on {
+				t.Errorf("draining %v: leave %v, serving %v", on, leave, serving)
 			}
 		}
 	})

@@ -62,10 +62,11 @@ type Node struct {
 	Config
 
 	// The door's side.
-	Mesh    *peer.Mesh
-	Router  *router.Router
-	revoked sync.Map
-	inbox   inbox
+	Mesh      *peer.Mesh
+	Router    *router.Router
+	revoked   sync.Map
+	inquiries sync.Map // of *Inquiry, by nonce
+	inbox     inbox
 	// While resting is set, Work is due soon anyway, and a leader's messages do not wake it.
 	resting atomic.Bool
 	cuts    cuts
@@ -77,6 +78,7 @@ type Node struct {
 	leader  *leader.Leader // nil unless it leads
 	tally   leader.Tally
 	stall   stallWatch
+	logged  loggedRevocations
 	encoded []byte
 	applied bool // an entry, since the mesh was flushed
 }
@@ -123,7 +125,7 @@ func (n *Node) deliver(d peer.Delivery) {
 	}
 	rest := d.Messages[:0]
 	for _, m := range d.Messages {
-		if !n.Router.Receive(d.From, m) {
+		if !n.Router.Receive(d.From, m) && !n.hear(d.From, m) {
 			rest = append(rest, m)
 		}
 	}
@@ -169,7 +171,9 @@ func (n *Node) work() time.Duration {
 	n.resting.Store(false)
 	for _, d := range n.inbox.take() {
 		for _, m := range d.Messages {
-			if !n.Replica.Receive(d.From, m) && n.leader != nil {
+			if query, ok := m.(*peer.RevocationQuery); ok {
+				n.answerInquiry(d.From, query)
+			} else if !n.Replica.Receive(d.From, m) && n.leader != nil {
 				n.leader.Receive(d.From, m)
 			}
 		}

@@ -22,6 +22,7 @@ var messages = codec.NewUnion[Message](
 	&Link{}, &LinkQuery{}, &LinkReport{},
 	&Ask{}, &Presence{}, &Reply{}, &Invite{}, &Notice{}, &Resync{},
 	&Enquiry{}, &Assurance{},
+	&RevocationQuery{}, &RevocationReport{},
 )
 
 // Between the replicas of a shard.
@@ -102,6 +103,21 @@ type (
 		Enquiry
 		Block bool   // so do all the sender's accounts in the same block
 		Cut   uint64 // the sender's latest
+	}
+)
+
+// Between a door and any replica.
+type (
+	// RevocationQuery asks whether an operator has been revoked.
+	RevocationQuery struct {
+		Nonce    uint64
+		Operator domain.TerminalID
+	}
+	// RevocationReport is the answer.
+	RevocationReport struct {
+		Nonce   uint64
+		Revoked bool // by an entry that the replica has, whether or not it is applied
+		Sound   bool // the replica knows that it has forgotten nothing
 	}
 )
 
@@ -205,6 +221,17 @@ func (m *LinkQuery) Code(c *codec.Coder) { codec.Uint(c, &m.Nonce) }
 func (m *LinkReport) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Uint(c, &m.Applied)
+}
+
+func (m *RevocationQuery) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Nonce)
+	m.Operator.Code(c)
+}
+
+func (m *RevocationReport) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Nonce)
+	c.Bool(&m.Revoked)
+	c.Bool(&m.Sound)
 }
 
 func (m *Ask) Code(c *codec.Coder) {

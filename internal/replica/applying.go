@@ -53,6 +53,17 @@ func (r *Replica) applyStint(status raft.BasicStatus) {
 	}
 }
 
+// ScanUnapplied visits the entries of the log that have yet to be applied. Some may never be.
+func (r *Replica) ScanUnapplied(visit func(data []byte)) {
+	log := r.Store.Log
+	for index := r.applied.Index + 1; index <= log.End().Index; index++ {
+		entries, err := log.Entries(index, index+1, 0)
+		if err == nil && len(entries[0].Data) > 0 { // otherwise a snapshot has replaced it, or it is empty
+			visit(entries[0].Data)
+		}
+	}
+}
+
 func (r *Replica) applyAll() { r.applyWhile(func(int) bool { return true }) }
 
 func (r *Replica) applyWhile(more func(done int) bool) {

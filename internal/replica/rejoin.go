@@ -217,6 +217,9 @@ func (r *Replica) current(from domain.ServerID, m *peer.Raft) bool {
 
 func (r *Replica) caughtUp() bool { return r.memory.Floor == domain.Position{} }
 
+// Sound reports whether the replica has every entry that it ever helped to replicate.
+func (r *Replica) Sound() bool { return r.raft != nil && r.caughtUp() }
+
 // mayConsider keeps from Raft the messages that the floor forbids it to agree to.
 func (r *Replica) mayConsider(m *raftpb.Message) bool {
 	switch m.GetType() {

@@ -16,12 +16,14 @@ type Status struct {
 	Term                    uint64
 	Leader                  domain.ServerID
 	LastIndex, AppliedIndex uint64
+	Incarnation             uint64
 	Troubles                []string
 }
 
 // Status returns the replica's account of itself.
 func (r *Replica) Status() Status {
 	s := Status{Role: "rejoining", Term: r.Store.Log.Head.Term, LastIndex: r.Store.Log.End().Index, AppliedIndex: r.applied.Index}
+	s.Incarnation = r.incarnation().Number
 	if trouble := r.waitingFor(); trouble != "" {
 		s.Troubles = append(s.Troubles, trouble)
 	}

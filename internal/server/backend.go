@@ -60,20 +60,12 @@ func onReplica[T any](ctx context.Context, s *server, f func() T) (none T, _ err
 	}
 }
 
-func (s *server) ask(ctx context.Context, f func() *domain.Problem) error {
-	problem, err := onReplica(ctx, s, f)
-	if problem != nil {
-		return problem
-	}
-	return err
-}
-
 func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
 	state, err := onReplica(ctx, s, func() *pb.ServerState {
 		status, figures := s.node.Describe()
 		return &pb.ServerState{Server: uint32(s.self.ID), Shard: uint32(s.self.Shard), Role: status.Role, Term: status.Term,
 			Leader: uint32(status.Leader), LastIndex: status.LastIndex, AppliedIndex: status.AppliedIndex,
-			Troubles: status.Troubles, Figures: figures}
+			Troubles: status.Troubles, Figures: figures, StateVersion: s.stateVersion(status)}
 	})
 	if err != nil {
 		return nil, err
@@ -100,28 +92,19 @@ func processUsage() (cpuMicros, residentBytes int64) {
 	return processorTime().Microseconds(), resident * int64(os.Getpagesize())
 }
 
-func (s *server) Vouch(ctx context.Context) error { return s.ask(ctx, s.node.Replica.Vouch) }
-
-func (s *server) HandOver(ctx context.Context, to domain.ServerID) error {
-	if to == s.self.ID {
-		return nil
-	}
-	if err := s.ask(ctx, func() *domain.Problem { return s.node.Replica.HandOver(to) }); err != nil {
+// shunLeadership gives leadership up for good.
+func (s *server) shunLeadership(ctx context.Context) error {
+	handing, err := onReplica(ctx, s, func() bool { return s.shun(true) })
+	if !handing {
 		return err
 	}
 	return s.awaitSuccessor(ctx)
 }
 
-func (s *server) ShunLeadership(ctx context.Context, shun bool) error {
-	// With nobody to take over there is nothing to wait for.
-	handing, err := onReplica(ctx, s, func() bool {
-		s.node.Replica.Shun(shun)
-		return shun && s.node.Replica.HandOver(0) == nil
-	})
-	if !handing {
-		return err
-	}
-	return s.awaitSuccessor(ctx)
+// shun reports whether a hand-over has started. With nobody to take over there is nothing to wait for.
+func (s *server) shun(on bool) (handing bool) {
+	s.node.Replica.Shun(on)
+	return on && s.node.Replica.HandOver(0) == nil
 }
 
 func (s *server) awaitSuccessor(ctx context.Context) error {

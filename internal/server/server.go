@@ -48,6 +48,9 @@ type server struct {
 	bell   *socket.Bell // wakes the replica's side
 	errand chan func()  // to run on the replica's side
 
+	acts       uint64       // that operators have done to this process; it belongs to the replica's side
+	unrecorded atomic.Int64 // of those
+
 	readingCut sync.Mutex
 	starved    atomic.Int64 // percent
 }
@@ -209,7 +212,7 @@ func (s *server) leave() {
 	s.Log.Info("stopping")
 	ctx, cancel := context.WithTimeout(context.Background(), stopWithin)
 	defer cancel()
-	if err := s.ShunLeadership(ctx, true); err != nil {
+	if err := s.shunLeadership(ctx); err != nil {
 		s.Log.Warn("could not hand leadership over", "error", err)
 	}
 	ctx, cancel = context.WithTimeout(context.Background(), stopWithin)

@@ -9,7 +9,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/local"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
-	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // chaos deals every fault at random, under the reference mix with more liars and leases.
@@ -135,10 +134,7 @@ func (r *run) shardFaults(replicas ...domain.ServerID) []fault {
 	restart := func(domain.ServerID) error { return c.Restart(replicas...) }
 	drain := func(undo bool) func(domain.ServerID) error {
 		return func(id domain.ServerID) error {
-			return local.Poll(r.ctx, func() error {
-				_, err := c.Operate(id).Drain(r.ctx, &pb.DrainRequest{Undo: undo})
-				return err
-			})
+			return local.Poll(r.ctx, func() error { return c.Drain(r.ctx, id, !undo) })
 		}
 	}
 	return []fault{

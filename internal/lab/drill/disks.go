@@ -162,8 +162,7 @@ func (r *run) loseTwoDisks(shard domain.ShardID) {
 
 func (r *run) vouch(id domain.ServerID) {
 	r.must(local.Poll(r.ctx, func() error {
-		_, err := r.cluster.Operate(id).Vouch(r.ctx, &pb.VouchRequest{})
-		return err
+		return r.cluster.Vouch(r.ctx, id)
 	}))
 	r.say("an operator vouches for server %d", id)
 }

@@ -40,6 +40,24 @@ func (c *Cluster) Operate(id domain.ServerID) pb.OperatorClient {
 	return pb.NewOperatorClient(c.Conn(id))
 }
 
+// Drain drains a server, or undoes that, in one attempt.
+func (c *Cluster) Drain(ctx context.Context, id domain.ServerID, on bool) error {
+	state, err := c.Describe(ctx, id)
+	if err == nil {
+		_, err = c.Operate(id).Drain(ctx, &pb.DrainRequest{Undo: !on, StateVersion: state.StateVersion})
+	}
+	return err
+}
+
+// Vouch vouches for a server's disk, in one attempt.
+func (c *Cluster) Vouch(ctx context.Context, id domain.ServerID) error {
+	state, err := c.Describe(ctx, id)
+	if err == nil {
+		_, err = c.Operate(id).Vouch(ctx, &pb.VouchRequest{StateVersion: state.StateVersion})
+	}
+	return err
+}
+
 // Clearing returns the terminals' calls on each server, made as an operator.
 func (c *Cluster) Clearing() []pb.ClearingClient {
 	clients := make([]pb.ClearingClient, len(c.servers))

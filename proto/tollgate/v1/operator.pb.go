@@ -494,6 +494,203 @@ func (x *Evidence) GetLastAtUs() int64 {
 	return 0
 }
 
+type ListActsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Read the members' list, and not the operators'.
+	ByMembers bool `protobuf:"varint,2,opt,name=by_members,json=byMembers,proto3" json:"by_members,omitempty"`
+	// The number of the last act that the caller has, or 0.
+	After         uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListActsRequest) Reset() {
+	*x = ListActsRequest{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListActsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListActsRequest) ProtoMessage() {}
+
+func (x *ListActsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListActsRequest.ProtoReflect.Descriptor instead.
+func (*ListActsRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListActsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ListActsRequest) GetByMembers() bool {
+	if x != nil {
+		return x.ByMembers
+	}
+	return false
+}
+
+func (x *ListActsRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+type ActPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first, and at least one if any follow.
+	Acts []*Act `protobuf:"bytes,1,rep,name=acts,proto3" json:"acts,omitempty"`
+	// How many the whole list has.
+	Count         uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActPage) Reset() {
+	*x = ActPage{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActPage) ProtoMessage() {}
+
+func (x *ActPage) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActPage.ProtoReflect.Descriptor instead.
+func (*ActPage) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ActPage) GetActs() []*Act {
+	if x != nil {
+		return x.Acts
+	}
+	return nil
+}
+
+func (x *ActPage) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+// An Act is a call that a shard carried out. One that went to every shard is in
+// every shard's record, with the same caller, kind and details.
+type Act struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1, in each list of each shard.
+	Number uint64    `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	AtUs   int64     `protobuf:"varint,2,opt,name=at_us,json=atUs,proto3" json:"at_us,omitempty"`
+	Caller *Terminal `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Such as "open_accounts", "set_delegates" or "drain".
+	Kind string `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The call's fields, in printable ASCII. Numbers that are zero are left out.
+	Details       map[string]string `protobuf:"bytes,5,rep,name=details,proto3" json:"details,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Act) Reset() {
+	*x = Act{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Act) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Act) ProtoMessage() {}
+
+func (x *Act) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Act.ProtoReflect.Descriptor instead.
+func (*Act) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Act) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Act) GetAtUs() int64 {
+	if x != nil {
+		return x.AtUs
+	}
+	return 0
+}
+
+func (x *Act) GetCaller() *Terminal {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *Act) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Act) GetDetails() map[string]string {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
 type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -502,7 +699,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +711,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +724,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 type ServerState struct {
@@ -555,14 +752,17 @@ type ServerState struct {
 	// and for what it did while leading:
 	//
 	//	committed_total, aborted_total, protocol_messages_total, decide_overrun_max_ms
-	Figures       map[string]int64 `protobuf:"bytes,9,rep,name=figures,proto3" json:"figures,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Figures map[string]int64 `protobuf:"bytes,9,rep,name=figures,proto3" json:"figures,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Changes with every Vouch, HandOver and Drain, with a restart, and with the
+	// term or the leader. It has no order.
+	StateVersion  uint64 `protobuf:"varint,15,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerState) Reset() {
 	*x = ServerState{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +774,7 @@ func (x *ServerState) String() string {
 func (*ServerState) ProtoMessage() {}
 
 func (x *ServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +787,7 @@ func (x *ServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerState.ProtoReflect.Descriptor instead.
 func (*ServerState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ServerState) GetServer() uint32 {
@@ -653,15 +853,23 @@ func (x *ServerState) GetFigures() map[string]int64 {
 	return nil
 }
 
+func (x *ServerState) GetStateVersion() uint64 {
+	if x != nil {
+		return x.StateVersion
+	}
+	return 0
+}
+
 type VouchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	StateVersion  uint64                 `protobuf:"varint,1,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +881,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,20 +894,28 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *VouchRequest) GetStateVersion() uint64 {
+	if x != nil {
+		return x.StateVersion
+	}
+	return 0
 }
 
 type HandOverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A server of the same shard, or 0 for the most up to date.
 	To            uint32 `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
+	StateVersion  uint64 `protobuf:"varint,2,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +927,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +940,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HandOverRequest) GetTo() uint32 {
@@ -734,16 +950,24 @@ func (x *HandOverRequest) GetTo() uint32 {
 	return 0
 }
 
+func (x *HandOverRequest) GetStateVersion() uint64 {
+	if x != nil {
+		return x.StateVersion
+	}
+	return 0
+}
+
 type DrainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Undo          bool                   `protobuf:"varint,1,opt,name=undo,proto3" json:"undo,omitempty"`
+	StateVersion  uint64                 `protobuf:"varint,2,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +979,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +992,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrainRequest) GetUndo() bool {
@@ -776,6 +1000,13 @@ func (x *DrainRequest) GetUndo() bool {
 		return x.Undo
 	}
 	return false
+}
+
+func (x *DrainRequest) GetStateVersion() uint64 {
+	if x != nil {
+		return x.StateVersion
+	}
+	return 0
 }
 
 var File_tollgate_v1_operator_proto protoreflect.FileDescriptor
@@ -814,8 +1045,25 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\fdouble_terms\x18\x03 \x01(\x04R\vdoubleTerms\x129\n" +
 	"\flast_payment\x18\x04 \x01(\v2\x16.tollgate.v1.PaymentIdR\vlastPayment\x12\x1c\n" +
 	"\n" +
-	"last_at_us\x18\x05 \x01(\x03R\blastAtUs\"\x11\n" +
-	"\x0fDescribeRequest\"\xd8\x02\n" +
+	"last_at_us\x18\x05 \x01(\x03R\blastAtUs\"\\\n" +
+	"\x0fListActsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"by_members\x18\x02 \x01(\bR\tbyMembers\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"E\n" +
+	"\aActPage\x12$\n" +
+	"\x04acts\x18\x01 \x03(\v2\x10.tollgate.v1.ActR\x04acts\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xea\x01\n" +
+	"\x03Act\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x13\n" +
+	"\x05at_us\x18\x02 \x01(\x03R\x04atUs\x12-\n" +
+	"\x06caller\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06caller\x12\x12\n" +
+	"\x04kind\x18\x04 \x01(\tR\x04kind\x127\n" +
+	"\adetails\x18\x05 \x03(\v2\x1d.tollgate.v1.Act.DetailsEntryR\adetails\x1a:\n" +
+	"\fDetailsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x11\n" +
+	"\x0fDescribeRequest\"\xfd\x02\n" +
 	"\vServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
@@ -826,20 +1074,25 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12#\n" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x1a\n" +
 	"\btroubles\x18\b \x03(\tR\btroubles\x12?\n" +
-	"\afigures\x18\t \x03(\v2%.tollgate.v1.ServerState.FiguresEntryR\afigures\x1a:\n" +
+	"\afigures\x18\t \x03(\v2%.tollgate.v1.ServerState.FiguresEntryR\afigures\x12#\n" +
+	"\rstate_version\x18\x0f \x01(\x04R\fstateVersion\x1a:\n" +
 	"\fFiguresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x0e\n" +
-	"\fVouchRequest\"!\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"3\n" +
+	"\fVouchRequest\x12#\n" +
+	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\"F\n" +
 	"\x0fHandOverRequest\x12\x0e\n" +
-	"\x02to\x18\x01 \x01(\rR\x02to\"\"\n" +
+	"\x02to\x18\x01 \x01(\rR\x02to\x12#\n" +
+	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\"G\n" +
 	"\fDrainRequest\x12\x12\n" +
-	"\x04undo\x18\x01 \x01(\bR\x04undo2\xb3\x06\n" +
+	"\x04undo\x18\x01 \x01(\bR\x04undo\x12#\n" +
+	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\xf3\x06\n" +
 	"\bOperator\x12C\n" +
 	"\fOpenAccounts\x12 .tollgate.v1.OpenAccountsRequest\x1a\x11.tollgate.v1.Done\x127\n" +
 	"\x06Revoke\x12\x1a.tollgate.v1.RevokeRequest\x1a\x11.tollgate.v1.Done\x12?\n" +
 	"\bEndLease\x12\x1c.tollgate.v1.EndLeaseRequest\x1a\x15.tollgate.v1.Released\x12>\n" +
-	"\x06Survey\x12\x1a.tollgate.v1.SurveyRequest\x1a\x18.tollgate.v1.ShardSurvey\x128\n" +
+	"\x06Survey\x12\x1a.tollgate.v1.SurveyRequest\x1a\x18.tollgate.v1.ShardSurvey\x12>\n" +
+	"\bListActs\x12\x1c.tollgate.v1.ListActsRequest\x1a\x14.tollgate.v1.ActPage\x128\n" +
 	"\aTakeCut\x12\x1b.tollgate.v1.TakeCutRequest\x1a\x10.tollgate.v1.Cut\x12B\n" +
 	"\bDescribe\x12\x1c.tollgate.v1.DescribeRequest\x1a\x18.tollgate.v1.ServerState\x125\n" +
 	"\x05Vouch\x12\x19.tollgate.v1.VouchRequest\x1a\x11.tollgate.v1.Done\x12;\n" +
@@ -863,7 +1116,7 @@ func file_tollgate_v1_operator_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_operator_proto_rawDescData
 }
 
-var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*Done)(nil),                // 0: tollgate.v1.Done
 	(*AccountRun)(nil),          // 1: tollgate.v1.AccountRun
@@ -873,70 +1126,79 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*SurveyRequest)(nil),       // 5: tollgate.v1.SurveyRequest
 	(*ShardSurvey)(nil),         // 6: tollgate.v1.ShardSurvey
 	(*Evidence)(nil),            // 7: tollgate.v1.Evidence
-	(*DescribeRequest)(nil),     // 8: tollgate.v1.DescribeRequest
-	(*ServerState)(nil),         // 9: tollgate.v1.ServerState
-	(*VouchRequest)(nil),        // 10: tollgate.v1.VouchRequest
-	(*HandOverRequest)(nil),     // 11: tollgate.v1.HandOverRequest
-	(*DrainRequest)(nil),        // 12: tollgate.v1.DrainRequest
-	nil,                         // 13: tollgate.v1.ServerState.FiguresEntry
-	(*Terminal)(nil),            // 14: tollgate.v1.Terminal
-	(*Resource)(nil),            // 15: tollgate.v1.Resource
-	(*Payment)(nil),             // 16: tollgate.v1.Payment
-	(*ResourceState)(nil),       // 17: tollgate.v1.ResourceState
-	(*PaymentId)(nil),           // 18: tollgate.v1.PaymentId
-	(*TakeCutRequest)(nil),      // 19: tollgate.v1.TakeCutRequest
-	(*ReadCutRequest)(nil),      // 20: tollgate.v1.ReadCutRequest
-	(*OutlineCutRequest)(nil),   // 21: tollgate.v1.OutlineCutRequest
-	(*SumCutRequest)(nil),       // 22: tollgate.v1.SumCutRequest
-	(*SiftCutRequest)(nil),      // 23: tollgate.v1.SiftCutRequest
-	(*Released)(nil),            // 24: tollgate.v1.Released
-	(*Cut)(nil),                 // 25: tollgate.v1.Cut
-	(*CutChunk)(nil),            // 26: tollgate.v1.CutChunk
-	(*CutOutline)(nil),          // 27: tollgate.v1.CutOutline
-	(*CutSums)(nil),             // 28: tollgate.v1.CutSums
-	(*CutSieve)(nil),            // 29: tollgate.v1.CutSieve
+	(*ListActsRequest)(nil),     // 8: tollgate.v1.ListActsRequest
+	(*ActPage)(nil),             // 9: tollgate.v1.ActPage
+	(*Act)(nil),                 // 10: tollgate.v1.Act
+	(*DescribeRequest)(nil),     // 11: tollgate.v1.DescribeRequest
+	(*ServerState)(nil),         // 12: tollgate.v1.ServerState
+	(*VouchRequest)(nil),        // 13: tollgate.v1.VouchRequest
+	(*HandOverRequest)(nil),     // 14: tollgate.v1.HandOverRequest
+	(*DrainRequest)(nil),        // 15: tollgate.v1.DrainRequest
+	nil,                         // 16: tollgate.v1.Act.DetailsEntry
+	nil,                         // 17: tollgate.v1.ServerState.FiguresEntry
+	(*Terminal)(nil),            // 18: tollgate.v1.Terminal
+	(*Resource)(nil),            // 19: tollgate.v1.Resource
+	(*Payment)(nil),             // 20: tollgate.v1.Payment
+	(*ResourceState)(nil),       // 21: tollgate.v1.ResourceState
+	(*PaymentId)(nil),           // 22: tollgate.v1.PaymentId
+	(*TakeCutRequest)(nil),      // 23: tollgate.v1.TakeCutRequest
+	(*ReadCutRequest)(nil),      // 24: tollgate.v1.ReadCutRequest
+	(*OutlineCutRequest)(nil),   // 25: tollgate.v1.OutlineCutRequest
+	(*SumCutRequest)(nil),       // 26: tollgate.v1.SumCutRequest
+	(*SiftCutRequest)(nil),      // 27: tollgate.v1.SiftCutRequest
+	(*Released)(nil),            // 28: tollgate.v1.Released
+	(*Cut)(nil),                 // 29: tollgate.v1.Cut
+	(*CutChunk)(nil),            // 30: tollgate.v1.CutChunk
+	(*CutOutline)(nil),          // 31: tollgate.v1.CutOutline
+	(*CutSums)(nil),             // 32: tollgate.v1.CutSums
+	(*CutSieve)(nil),            // 33: tollgate.v1.CutSieve
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
-	14, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
-	15, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
-	16, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
-	17, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
+	18, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
+	19, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
+	20, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
+	21, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
 	7,  // 5: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
-	14, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
-	18, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
-	13, // 8: tollgate.v1.ServerState.figures:type_name -> tollgate.v1.ServerState.FiguresEntry
-	2,  // 9: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
-	3,  // 10: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
-	4,  // 11: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
-	5,  // 12: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
-	19, // 13: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
-	8,  // 14: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	10, // 15: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	11, // 16: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	12, // 17: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	20, // 18: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	21, // 19: tollgate.v1.Operator.OutlineCut:input_type -> tollgate.v1.OutlineCutRequest
-	22, // 20: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	23, // 21: tollgate.v1.Operator.SiftCut:input_type -> tollgate.v1.SiftCutRequest
-	0,  // 22: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
-	0,  // 23: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	24, // 24: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	6,  // 25: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	25, // 26: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	9,  // 27: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	0,  // 28: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 29: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 30: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	26, // 31: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	27, // 32: tollgate.v1.Operator.OutlineCut:output_type -> tollgate.v1.CutOutline
-	28, // 33: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	29, // 34: tollgate.v1.Operator.SiftCut:output_type -> tollgate.v1.CutSieve
-	22, // [22:35] is the sub-list for method output_type
-	9,  // [9:22] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	18, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
+	22, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
+	10, // 8: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
+	18, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
+	16, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
+	17, // 11: tollgate.v1.ServerState.figures:type_name -> tollgate.v1.ServerState.FiguresEntry
+	2,  // 12: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
+	3,  // 13: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
+	4,  // 14: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
+	5,  // 15: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
+	8,  // 16: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
+	23, // 17: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	11, // 18: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	13, // 19: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	14, // 20: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	15, // 21: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	24, // 22: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	25, // 23: tollgate.v1.Operator.OutlineCut:input_type -> tollgate.v1.OutlineCutRequest
+	26, // 24: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	27, // 25: tollgate.v1.Operator.SiftCut:input_type -> tollgate.v1.SiftCutRequest
+	0,  // 26: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
+	0,  // 27: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	28, // 28: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	6,  // 29: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	9,  // 30: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	29, // 31: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	12, // 32: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	0,  // 33: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 34: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 35: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	30, // 36: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	31, // 37: tollgate.v1.Operator.OutlineCut:output_type -> tollgate.v1.CutOutline
+	32, // 38: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	33, // 39: tollgate.v1.Operator.SiftCut:output_type -> tollgate.v1.CutSieve
+	26, // [26:40] is the sub-list for method output_type
+	12, // [12:26] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_operator_proto_init() }
@@ -953,7 +1215,7 @@ func file_tollgate_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_operator_proto_rawDesc), len(file_tollgate_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

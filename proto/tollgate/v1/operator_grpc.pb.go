@@ -23,6 +23,7 @@ const (
 	Operator_Revoke_FullMethodName       = "/tollgate.v1.Operator/Revoke"
 	Operator_EndLease_FullMethodName     = "/tollgate.v1.Operator/EndLease"
 	Operator_Survey_FullMethodName       = "/tollgate.v1.Operator/Survey"
+	Operator_ListActs_FullMethodName     = "/tollgate.v1.Operator/ListActs"
 	Operator_TakeCut_FullMethodName      = "/tollgate.v1.Operator/TakeCut"
 	Operator_Describe_FullMethodName     = "/tollgate.v1.Operator/Describe"
 	Operator_Vouch_FullMethodName        = "/tollgate.v1.Operator/Vouch"
@@ -50,8 +51,12 @@ type OperatorClient interface {
 	EndLease(ctx context.Context, in *EndLeaseRequest, opts ...grpc.CallOption) (*Released, error)
 	// Survey reads what a shard is working on.
 	Survey(ctx context.Context, in *SurveyRequest, opts ...grpc.CallOption) (*ShardSurvey, error)
+	// ListActs reads a shard's record of what operators did, or of the changes
+	// that members made to delegates.
+	ListActs(ctx context.Context, in *ListActsRequest, opts ...grpc.CallOption) (*ActPage, error)
 	// TakeCut has every replica keep a picture that is consistent across shards.
 	TakeCut(ctx context.Context, in *TakeCutRequest, opts ...grpc.CallOption) (*Cut, error)
+	// Describe asks the server that is called how it is.
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*ServerState, error)
 	// Vouch tells a waiting replica that its disk is the true one.
 	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*Done, error)
@@ -110,6 +115,16 @@ func (c *operatorClient) Survey(ctx context.Context, in *SurveyRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ShardSurvey)
 	err := c.cc.Invoke(ctx, Operator_Survey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) ListActs(ctx context.Context, in *ListActsRequest, opts ...grpc.CallOption) (*ActPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ActPage)
+	err := c.cc.Invoke(ctx, Operator_ListActs_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -222,8 +237,12 @@ type OperatorServer interface {
 	EndLease(context.Context, *EndLeaseRequest) (*Released, error)
 	// Survey reads what a shard is working on.
 	Survey(context.Context, *SurveyRequest) (*ShardSurvey, error)
+	// ListActs reads a shard's record of what operators did, or of the changes
+	// that members made to delegates.
+	ListActs(context.Context, *ListActsRequest) (*ActPage, error)
 	// TakeCut has every replica keep a picture that is consistent across shards.
 	TakeCut(context.Context, *TakeCutRequest) (*Cut, error)
+	// Describe asks the server that is called how it is.
 	Describe(context.Context, *DescribeRequest) (*ServerState, error)
 	// Vouch tells a waiting replica that its disk is the true one.
 	Vouch(context.Context, *VouchRequest) (*Done, error)
@@ -259,6 +278,9 @@ func (UnimplementedOperatorServer) EndLease(context.Context, *EndLeaseRequest) (
 }
 func (UnimplementedOperatorServer) Survey(context.Context, *SurveyRequest) (*ShardSurvey, error) {
 	return nil, status.Error(codes.Unimplemented, "method Survey not implemented")
+}
+func (UnimplementedOperatorServer) ListActs(context.Context, *ListActsRequest) (*ActPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListActs not implemented")
 }
 func (UnimplementedOperatorServer) TakeCut(context.Context, *TakeCutRequest) (*Cut, error) {
 	return nil, status.Error(codes.Unimplemented, "method TakeCut not implemented")
@@ -376,6 +398,24 @@ func _Operator_Survey_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServer).Survey(ctx, req.(*SurveyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_ListActs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListActsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).ListActs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_ListActs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).ListActs(ctx, req.(*ListActsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -564,6 +604,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Survey",
 			Handler:    _Operator_Survey_Handler,
+		},
+		{
+			MethodName: "ListActs",
+			Handler:    _Operator_ListActs_Handler,
 		},
 		{
 			MethodName: "TakeCut",
