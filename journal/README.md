@@ -16,6 +16,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [A lock's command](lock-supervisor.md) | A supervisor that adopts orphans and knows the lease's end | Process groups; signal handlers; cgroups |
 | [Rejoining](rejoining.md) | A sync marker in memory, or else ask every other replica | Believing the disk |
 | [Handovers and readiness](handovers-and-readiness.md) | Asking first, and resting between attempts; ReadIndex for readiness | Trusting peers; the commit index in heartbeats |
+| [The record of acts](acts.md) | Keeping the calls themselves; asking a majority about an operator | An event for each kind; trusting the local replica |
 | [Consistent cuts](consistent-cuts.md) | A number on every link packet | Pausing the cluster |
 | [Tokens after a restore](token-generations.md) | A generation, handed on from the last cluster's folder | The clock; a counter in the backup |
 

@@ -74,6 +74,8 @@ $ tollgate lock --as 1.1 door -- printenv TOLLGATE_TOKEN 2>/dev/null
 20000000000001
 $ tollgate backup "$BACKUP-2" --json | grep -o '"generation":[0-9]*'
 "generation":2
+$ tollgate acts | grep -o '0.1 .*opening=1000'
+0.1 open_accounts runs=[{first=7 count=1 owner=1 currency=EUR opening=1000
 $ tollgate audit
 Cut ...: 2 shards, 2 replicas, 2 accounts, 1 payments (1 committed), 3 postings.
 ...
