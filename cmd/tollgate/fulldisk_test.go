@@ -36,7 +36,7 @@ $ unshare -Urm sh -c "$SCRIPT"
 account 1 is open
 tollgate: the disk is full (... no space left on device). Nothing is lost: ...
 tollgate: the disk is full (... no space left on device). Nothing is lost: ...
-EUR: opened with 1000; 1000 in accounts and 0 on its way.
+EUR: opened with 10.00; 10.00 in accounts and 0.00 on its way.
 LOCK
 label.json
 log
