@@ -53,6 +53,8 @@ type Config struct {
 	Wake func()
 	// KeepEntries is how far behind a replica may fall and still catch up from the log.
 	KeepEntries uint64
+	// EnoughPending is how many changed rows call for an early checkpoint, if not the usual number.
+	EnoughPending int
 	// Observe, if set, is shown each log entry just before it is applied.
 	Observe func(at domain.Position, entry []byte)
 }
@@ -96,7 +98,7 @@ func Open(cfg Config) (*Node, error) {
 		machine{n}.Load(s.State)
 		n.Replica = replica.Start(replica.Config{Self: n.Self, Replicas: n.Topology.Replicas(n.Topology.ShardOfServer(n.Self)),
 			Store: s, Witness: n.Witness, Machine: machine{n}, Network: network{n},
-			Clock: n.Clock, Rand: n.Rand, Log: n.Log, KeepEntries: n.KeepEntries, Observe: n.Observe})
+			Clock: n.Clock, Rand: n.Rand, Log: n.Log, KeepEntries: n.KeepEntries, EnoughPending: n.EnoughPending, Observe: n.Observe})
 	})
 	if err != nil {
 		return nil, err

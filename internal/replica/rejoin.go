@@ -65,7 +65,7 @@ func (r *Replica) recall() bool {
 	if len(log.Rejoin) > 0 {
 		rows.Decode([]byte("rejoin"), log.Rejoin, &r.memory)
 	}
-	seen, witnessed := r.Witness.Read()
+	seen, witnessed := r.Witness.read()
 	if witnessed && seen.Nonce == r.incarnation().Nonce && seen.Serial <= log.Serial && !r.memory.Rejoining {
 		return true
 	}

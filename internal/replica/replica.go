@@ -55,6 +55,8 @@ type Config struct {
 	Log      *slog.Logger
 	// KeepEntries is how far behind a replica may fall and still catch up from the log.
 	KeepEntries uint64
+	// EnoughPending is how many changed rows call for an early checkpoint, if not the usual number.
+	EnoughPending int
 	// Observe, if set, is shown each entry just before it is applied.
 	Observe func(at domain.Position, entry []byte)
 }

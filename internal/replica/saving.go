@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/store"
@@ -10,9 +11,11 @@ import (
 // durable, and the log is cut behind the flushes. None of it is waited for by any answer.
 const (
 	checkpointEvery = time.Second
-	enoughPending   = 16_384
-	maxPending      = 8 * enoughPending
-	// In an overload entries are few and large, and open work alone is over enoughPending.
+	// A checkpoint is due early after Config.EnoughPending changes. At maxPendingFactor
+	// times as many, the replica stops until the last one is written.
+	defaultEnoughPending = 16_384
+	maxPendingFactor     = 8
+	// In an overload entries are few and large, and open work alone is over EnoughPending.
 	// Each checkpoint would write all of it, and the next delete it. So one waits for
 	// minEntries, which take far longer than it does, but at most for maxDelay.
 	minEntries = 48
@@ -29,6 +32,8 @@ type saving struct {
 
 func (r *Replica) save(now time.Duration) {
 	state, pending := r.Store.State, r.Machine.Pending()
+	enoughPending := cmp.Or(r.EnoughPending, defaultEnoughPending)
+	maxPending := maxPendingFactor * enoughPending
 	if state.Saving() && pending < maxPending {
 		return // beyond that, waiting for the disk is what slows the shard down
 	}

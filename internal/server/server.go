@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/monitor"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/peer"
+	"github.com/tollgate-clearing/tollgate/internal/replica"
 	"github.com/tollgate-clearing/tollgate/internal/socket"
 	"github.com/tollgate-clearing/tollgate/internal/store"
 )
@@ -112,7 +114,7 @@ func explainStop(err error) error {
 	return fmt.Errorf("this replica has stopped, and the others carry on; mend or empty its disk and start it again: %w", err)
 }
 
-func (s *server) assemble(disk store.Options, witness *witnessFile) (err error) {
+func (s *server) assemble(disk store.Options, witness *os.File) (err error) {
 	s.transport = peer.NewTransport(peer.TransportConfig{
 		Self: s.self.ID, Servers: s.topology.Servers(), Log: s.Log, Poller: s.poller, Mates: s.topology.Replicas(s.self.Shard),
 		Address:   func(id domain.ServerID) string { return s.current().Server(id).Peer },
@@ -136,7 +138,7 @@ func (s *server) assemble(disk store.Options, witness *witnessFile) (err error) 
 	disk.Failed = func(err error) { exit(explainStop(err)) }
 	s.node, err = node.Open(node.Config{Self: s.self.ID, Topology: s.topology, Limits: limits.Shard,
 		Pace: s.current().Pace, SharePackets: s.current().SharePackets,
-		Store: disk, Witness: witness, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
+		Store: disk, Witness: replica.Witness{File: witness, Boot: bootID()}, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries,
 		Wake: s.bell.Ring})
 	return err

@@ -85,7 +85,7 @@ func successor(key []byte) []byte { return append(slices.Clip(key), 0) }
 
 func (v *View) read(lower, upper []byte) (chunk []byte, last bool) {
 	c, full := codec.Writer(nil), chunkSize
-	if v.state.store.Inline {
+	if v.state.store.Simulated {
 		full /= 64 // so that a simulation's few rows take many chunks too
 	}
 	v.reading(func(s *Store) {

@@ -24,10 +24,15 @@ type State struct {
 	// The last Save's memory serves the next, but is not kept for it: a burst needs many megabytes.
 	spare weak.Pointer[changes]
 
-	applied  domain.Position
-	saving   chan error      // of the last Save, until it is known to be done
-	durable  uint64          // the applied index that a crash would leave, at least
-	flushed  <-chan struct{} // of the flush that is running, if any
+	applied domain.Position
+	saving  chan error // of the last Save, until it is known to be done
+
+	// Invariant (durability): a crash would leave the rows at this index or a later
+	// one. The log is cut behind it, so nothing else could rebuild them.
+	durable uint64
+	// The flush that is running, if any, and the index that it makes durable. That
+	// Save was written before the flush began: one still on its way would miss it.
+	flushed  <-chan struct{}
 	flushing uint64
 }
 
@@ -41,6 +46,7 @@ func openState(s *Store) *State {
 }
 
 func (s *State) close() error {
+	s.store.Scheduler.Yield(func() bool { return !s.Saving() && !s.flushRuns() }) // Pebble's Close waits for the flush
 	if s.saving != nil {
 		<-s.saving
 	}
@@ -108,18 +114,14 @@ func (s *State) Save(applied domain.Position, gather func(rows.Writer)) {
 	gathered.reset()
 	gather(gathered)
 	gathered.Set(appliedKey, codec.Append(nil, &applied))
-	s.applied, s.saving = applied, make(chan error, 1)
-	write := func(done chan<- error) {
+	done := make(chan error, 1)
+	s.applied, s.saving = applied, done
+	s.store.Scheduler.Go(func() {
 		var err error
 		defer func() { done <- err }()
 		defer Recover(&err)
 		err = gathered.commit(s.db)
-	}
-	if s.store.Inline {
-		write(s.saving)
-	} else {
-		go write(s.saving)
-	}
+	})
 }
 
 // Saving reports whether the last Save is still being written, so that another would wait.
@@ -127,6 +129,7 @@ func (s *State) Saving() bool { return s.saving != nil && len(s.saving) == 0 }
 
 // settle waits until the last Save is readable.
 func (s *State) settle() {
+	s.store.Scheduler.Yield(func() bool { return !s.Saving() })
 	if saving := s.saving; saving != nil {
 		s.saving = nil
 		s.store.check("write rows", <-saving)
@@ -151,20 +154,28 @@ func (s *State) Flush() {
 		return
 	}
 	s.settle()
-	flushed, err := s.db.AsyncFlush()
-	s.store.check("flush rows", err)
-	s.flushed, s.flushing = flushed, s.applied.Index
-	if s.store.Inline {
-		<-flushed
+	s.flushing = s.applied.Index
+	s.store.Scheduler.Begin(func() <-chan struct{} {
+		flushed, err := s.db.AsyncFlush()
+		s.store.check("flush rows", err)
+		s.flushed = flushed
+		return flushed
+	})
+}
+
+func (s *State) flushRuns() bool {
+	select {
+	case <-s.flushed:
+		return false
+	default:
+		return s.flushed != nil
 	}
 }
 
 // Durable returns an index through which the log is no longer needed here.
 func (s *State) Durable() uint64 {
-	select {
-	case <-s.flushed:
+	if s.flushed != nil && !s.flushRuns() {
 		s.durable, s.flushed = s.flushing, nil
-	default:
 	}
 	return s.durable
 }

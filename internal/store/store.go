@@ -57,9 +57,11 @@ type Options struct {
 	// Failed is told of a failure in the background, from any goroutine. The
 	// replica may be stuck in a write by then, so the process should exit. See Supervise.
 	Failed func(error)
-	// Inline makes the caller wait for what would go on in the background, so
-	// that a simulation repeats exactly.
-	Inline bool
+	// Scheduler runs saves and flushes. If it is nil, they start at once on other goroutines.
+	Scheduler Scheduler
+	// Simulated keeps Pebble from starting work by itself, which no Scheduler
+	// would see, and makes buffers and snapshot chunks small.
+	Simulated bool
 	// SegmentSize is that of the log's files, if not the usual.
 	SegmentSize int64
 }
@@ -135,6 +137,9 @@ func lockStore(o Options) (*Store, error) {
 	lock, err := o.FS.Lock(o.FS.PathJoin(o.Dir, lockFile))
 	if err != nil {
 		return nil, fmt.Errorf("lock %s (is another server using it?): %w", o.Dir, err)
+	}
+	if o.Scheduler == nil {
+		o.Scheduler = goScheduler{}
 	}
 	return &Store{Options: o, lock: lock, cache: pebble.NewCache(cacheSize)}, nil
 }
@@ -229,7 +234,7 @@ func (s *Store) openRows(dir string) *pebble.DB {
 	o.FS, o.Cache, o.Logger = orderedFS{s.FS, s.halt}, s.cache, pebbleLogger{s}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6
 	o.MaxOpenFiles = 500 // most of the process's files are terminals' sockets
-	if s.Inline {
+	if s.Simulated {
 		o.DisableAutomaticCompactions, o.DisableTableStats, o.L0StopWritesThreshold = true, true, math.MaxInt32
 		o.MemTableSize = 2 << 20 // a simulation opens thousands
 	}

@@ -24,7 +24,7 @@ import (
 var topology = domain.NewTopology([]domain.ShardID{0, 0, 0})
 
 func on(fs vfs.FS) store.Options {
-	return store.Options{FS: fs, Dir: "/data", Label: store.LabelOf("test", topology, 1), Log: slog.New(slog.DiscardHandler), Inline: true}
+	return store.Options{FS: fs, Dir: "/data", Label: store.LabelOf("test", topology, 1), Log: slog.New(slog.DiscardHandler), Simulated: true}
 }
 
 func check(t *testing.T, err error) {

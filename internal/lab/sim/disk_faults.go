@@ -42,7 +42,17 @@ func (n *nemesis) oldDisk(s *server) func() {
 	if len(n.backups[s]) == 0 {
 		return nil
 	}
-	return n.loseDisk(s, func() image { return pick(n.world, n.backups[s]...) })
+	return n.rollBack(s, pick(n.world, n.backups[s]...))
+}
+
+// rollBack is loseDisk with an old disk. If the machine reboots for it, its witness goes back too.
+func (n *nemesis) rollBack(s *server, old backup) func() {
+	boot := s.boot
+	start := n.loseDisk(s, func() image { return old.files })
+	if s.boot != boot {
+		s.witness = old.witness
+	}
+	return start
 }
 
 // forgetfulMajority lets a bare majority, s among them, replicate entries. Then s is
@@ -50,9 +60,9 @@ func (n *nemesis) oldDisk(s *server) func() {
 func (n *nemesis) forgetfulMajority(s *server) func() {
 	others := except(n.replicasOf(s.shard), s)
 	n.rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	old, heal := s.disk.synced().image(), n.network.isolate(others[:n.replicas/2]...)
+	old, heal := s.backUp(), n.network.isolate(others[:n.replicas/2]...)
 	return func() {
-		if heal(); !n.stopped && n.loseDisk(s, func() image { return old }) != nil {
+		if heal(); !n.stopped && n.rollBack(s, old) != nil {
 			s.start()
 			n.briefly(n.network.isolate(others[n.replicas/2:]...))
 		}
@@ -65,14 +75,14 @@ func (n *nemesis) forgottenVote(s *server) func() {
 	if leader == nil || leader == s {
 		return nil
 	}
-	old, term := s.disk.synced().image(), s.status().Term
+	old, term := s.backUp(), s.status().Term
 	var watch func()
 	watch = func() {
 		if n.stopped {
 			return
 		} else if s.status().Term <= term {
 			n.after(2*n.latency, watch)
-		} else if n.loseDisk(s, func() image { return old }) != nil {
+		} else if n.rollBack(s, old) != nil {
 			s.start()
 			n.briefly(n.network.isolate(pick(n.world, except(n.replicasOf(s.shard), s)...)))
 		}
@@ -124,6 +134,11 @@ func (n *nemesis) failingDisk(s *server) func() {
 func (n *nemesis) slowDisk(s *server) func() {
 	s.slowness = n.between(10*time.Millisecond, 150*time.Millisecond)
 	return func() { s.slowness = 0 }
+}
+
+func (n *nemesis) slowRows(s *server) func() {
+	s.rowsSlowness = n.between(50*time.Millisecond, time.Second)
+	return func() { s.rowsSlowness = 0 }
 }
 
 func (n *nemesis) stalledDisk(s *server) func() {

@@ -50,6 +50,7 @@ var faults = append([]fault{
 	{"vouching", (*nemesis).vouching},
 	{"corrupt disk", (*nemesis).corruptDisk},
 	{"stalled disk", (*nemesis).stalledDisk},
+	{"slow saves and flushes", (*nemesis).slowRows},
 	{"clock jump", (*nemesis).clockJump},
 	{"drain", (*nemesis).drain},
 	{"handover", (*nemesis).handOver},
@@ -60,7 +61,7 @@ type nemesis struct {
 	*world
 	faults  []fault
 	undo    []func()
-	backups map[*server][]image
+	backups map[*server][]backup
 	stopped bool
 }
 
@@ -81,7 +82,7 @@ func (n *nemesis) start(gap time.Duration) {
 		}
 		s = n.victim()
 		s.errand(n.oracle.checkRows)
-		n.backups[s] = append(n.backups[s], s.disk.synced().image())
+		n.backups[s] = append(n.backups[s], s.backUp())
 		n.start(gap)
 	})
 }

@@ -1,11 +1,12 @@
 package sim
 
 import (
+	"bytes"
+	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -25,7 +26,8 @@ const (
 // A process is one life of a node. The door's side runs in the world's events.
 // The replica's side has a goroutine, which takes turns with the world's: it
 // stops between two calls of Work, and inside each sync. So time passes while a
-// disk syncs, the door goes on answering, and the power can fail.
+// disk syncs, the door goes on answering, and the power can fail. Saves and
+// flushes take turns likewise, so the replica's side goes on while they do.
 type process struct {
 	*server
 	node      *node.Node // nil until it has opened
@@ -33,10 +35,8 @@ type process struct {
 	errands   []func(*node.Node)
 	unflushed map[domain.ServerID][][]byte // packets
 
-	resume, yield chan struct{}
-	asleep        atomic.Bool
-	alarm         uint64 // only the latest one counts
-	inDisk, woken bool
+	threads
+	inDisk, woken bool // of the replica's side
 	metError      bool // from its disk
 
 	startedAt      time.Duration // by which its monotonic clock lags the world's
@@ -51,16 +51,12 @@ type process struct {
 
 func newProcess(s *server) *process {
 	p := &process{server: s, status: replica.Status{Role: "opening"}, startedAt: s.world.now, inDisk: true,
-		unflushed: map[domain.ServerID][][]byte{}, resume: make(chan struct{}), yield: make(chan struct{})}
+		unflushed: map[domain.ServerID][][]byte{}}
 	cfg := p.config()
-	go func() {
-		defer close(p.yield)
-		defer s.world.survive()
+	p.main = p.spawn(0, func() {
 		defer p.exit(nil)
-		<-p.resume
 		p.exit(p.live(cfg))
-	}()
-	p.setAlarm(0)
+	})
 	return p
 }
 
@@ -70,9 +66,9 @@ func (p *process) config() node.Config {
 		log = slog.New(slog.NewTextHandler(logWriter{p}, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
 	}
 	disk := p.storeOptions(errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.useDisk)), log)
-	disk.Failed = p.exit
+	disk.Failed, disk.Scheduler = p.exit, scheduler{p}
 	return node.Config{Self: p.id, Topology: w.topology, Limits: w.limits, Pace: w.pace, SharePackets: w.sharePackets, Store: disk, KeepEntries: w.keepEntries,
-		Witness: testifier{p}, Wire: p, Terminals: p, Clock: p, Wake: p.wake, Log: log,
+		EnoughPending: w.enoughPending, Witness: p.openWitness(), Wire: p, Terminals: p, Clock: p, Wake: p.wake, Log: log,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Observe: func(at domain.Position, entry []byte) {
 			if !p.dead {
@@ -139,38 +135,16 @@ func (p *process) exit(err error) {
 	w.after(300*time.Millisecond, p.server.start)
 }
 
-func (p *process) die(leaving disk) { p.dead, p.server.disk, p.server.process = true, leaving, nil }
-
-// run gives the replica's side its turn.
-func (p *process) run() {
-	p.resume <- struct{}{}
-	<-p.yield
-}
-
-// sleep gives the turn back. Pebble's goroutines call it too, while the replica's waits for them.
-func (p *process) sleep(d time.Duration) {
-	if p.asleep.Swap(true) {
-		panic("sim: Pebble uses the disk in the background, so the run cannot repeat")
+func (p *process) die(leaving disk) {
+	if len(p.all) > 1 {
+		p.world.counts["crashes during a save or a flush"]++
 	}
-	p.setAlarm(d)
-	p.yield <- struct{}{}
-	<-p.resume
-	p.asleep.Store(false)
-}
-
-func (p *process) setAlarm(d time.Duration) {
-	p.alarm++
-	alarm := p.alarm
-	p.after(d, func() {
-		if alarm == p.alarm {
-			p.run()
-		}
-	})
+	p.dead, p.server.disk, p.server.process = true, leaving, nil
 }
 
 func (p *process) wake() {
 	if !p.inDisk && !p.woken {
-		p.setAlarm(workTime)
+		p.setAlarm(p.main, workTime)
 	}
 	p.woken = true
 }
@@ -189,8 +163,14 @@ func (p *process) useDisk(op errorfs.Op) error {
 		p.trip(op.Path)
 	}
 	w := p.world
-	p.inDisk = true
-	p.sleep(w.between(w.syncTime, 2*w.syncTime) + p.slowness + max(0, p.stalledTo-w.now))
+	if p.running == p.main {
+		p.inDisk = true
+	} else if strings.Contains(op.Path, "MANIFEST") {
+		p.inManifest = p.running
+	}
+	lag := p.running.lag
+	p.running.lag = 0
+	p.sleep(w.between(w.syncTime, 2*w.syncTime) + lag + p.slowness + max(0, p.stalledTo-w.now))
 	// If its manifest fails, Pebble's goroutine never returns, which would stop the simulator too. The store's own tests fail every write.
 	if !p.dead && p.diskError != nil && (strings.HasSuffix(op.Path, ".log") || strings.HasSuffix(op.Path, ".sst")) {
 		p.metError = true
@@ -276,17 +256,25 @@ func (p *process) Notify(to domain.TerminalID, outcome *domain.Payment) {
 
 func (p *process) Evict(domain.TerminalID) {}
 
-// A testifier is the witness as one process sees it.
-type testifier struct{ *process }
+func (p *process) openWitness() replica.Witness {
+	w := replica.Witness{File: witnessFile{p}}
+	binary.BigEndian.PutUint64(w.Boot[:], p.boot)
+	return w
+}
 
-func (t testifier) Read() (replica.Testimony, bool) { return t.witness.testimony, t.witness.written }
+// A witnessFile is the witness as one process sees it.
+type witnessFile struct{ *process }
 
-func (t testifier) Write(testimony replica.Testimony) error {
-	if !t.dead {
-		t.witness = witness{testimony, true}
-		t.noteSynced()
+func (f witnessFile) ReadAt(into []byte, at int64) (int, error) {
+	return bytes.NewReader(f.witness).ReadAt(into, at)
+}
+
+func (f witnessFile) WriteAt(record []byte, _ int64) (int, error) {
+	if !f.dead {
+		f.witness = slices.Clone(record)
+		f.noteSynced()
 	}
-	return nil
+	return len(record), nil
 }
 
 type logWriter struct{ *process }

@@ -74,10 +74,12 @@ func (l *load) finish() {
 	l.probe("the faults are over")
 	l.awaitQuiet()
 	payments.checkBooks(l.accounts)
+	unchecked := len(l.servers)
 	for _, s := range l.servers {
 		s.errand(l.oracle.checkRows)
+		s.errand(func(*node.Node) { unchecked-- })
 	}
-	l.runFor(100 * time.Millisecond)
+	l.poll(time.Second, func() bool { return unchecked == 0 })
 }
 
 // probe checks that every shard soon commits a payment to an account on the next shard.

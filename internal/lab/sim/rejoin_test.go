@@ -135,6 +135,27 @@ func TestAMajorityThatForgotRefuses(t *testing.T) {
 	}
 }
 
+// The same, but B's whole machine is restored, so its old witness agrees with its old disk.
+func TestAWitnessFromAnotherBootIsNotBelieved(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	a, followers := s.cast(0)
+	b, c := followers[0], followers[1]
+	old := b.backUp()
+	heal := s.network.isolate(c)
+	pay := s.transfer(s.alice, s.account(0, 0), s.account(0, 1))
+	s.expect("committed", s.once(s.alice, a, pay))
+	heal()
+	heal = s.network.isolate(a)
+	b.powerOff()
+	b.witness = old.witness
+	s.restartOn(b, old.files)
+
+	s.throughout(5*time.Second, "B stays out", rejoins(b))
+	heal()
+	s.expect("committed", s.alice.await(&call.Status{ID: pay.ID}))
+	s.end()
+}
+
 func TestARestartWaitsForNobodyButARebootDoes(t *testing.T) {
 	s := newStory(t, calm(1, 3))
 	a, followers := s.cast(0)

@@ -51,6 +51,9 @@ func randomShape(rng *rand.Rand) shape {
 		pace:     time.Duration(choose(0, 1, 2, 5)) * time.Millisecond,
 		latency:  time.Duration(choose(100, 1000, 8000)) * time.Microsecond,
 		syncTime: time.Duration(choose(100, 1000, 4000)) * time.Microsecond, limits: domain.DefaultLimits().Shard}
+	s.saveTime = time.Duration(choose(1, 10, 40)) * time.Millisecond
+	s.flushTime = time.Duration(choose(10, 200, 1000)) * time.Millisecond
+	s.enoughPending = choose(1, 4, 32, 1<<14)
 	s.limits.MaxVoteTimeout, s.limits.MaxLease, s.limits.MaxHold = maxVoteTimeout, maxLease, maxLease
 	if choose(0, 0, 0, 1) == 1 {
 		s.limits.OpenPayments, s.limits.InvitationsPerVoter, s.limits.WaitersPerResource = 16, 4, 4
@@ -74,7 +77,7 @@ func (w *world) play() {
 	l.start(pick(w, 20*time.Millisecond, 50*time.Millisecond, 150*time.Millisecond))
 
 	// A run that has only a few kinds of fault goes deeper into each.
-	n, share := &nemesis{world: w, backups: map[*server][]image{}}, pick(w, 0.1, 0.3, 1)
+	n, share := &nemesis{world: w, backups: map[*server][]backup{}}, pick(w, 0.1, 0.3, 1)
 	for len(n.faults) == 0 {
 		n.faults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return !w.chance(share) })
 	}

@@ -20,9 +20,11 @@ type server struct {
 	id    domain.ServerID
 	shard domain.ShardID
 
-	process     *process // nil while it is down
-	disk        disk
-	witness     witness
+	process *process // nil while it is down
+	disk    disk
+	boot    uint64 // how often it has lost power
+	// witness is its file's contents. They outlast a reboot, as they would in a folder that is not in memory.
+	witness     []byte
 	skew        time.Duration // of its wall clock
 	clockJumped bool
 
@@ -31,6 +33,8 @@ type server struct {
 	stalledTo time.Duration
 	diskError error // that writes return
 	corrupted bool  // so it may stop at any time, when it reads the bad place
+	// rowsSlowness is added to the longest that a save or a flush takes, as when compactions are behind.
+	rowsSlowness time.Duration
 	// trip, if set, is told of each sync and rename before it happens.
 	trip func(path string)
 
@@ -45,7 +49,7 @@ func (s *server) String() string { return fmt.Sprint("server ", s.id) }
 
 func (s *server) storeOptions(fs vfs.FS, log *slog.Logger) store.Options {
 	return store.Options{FS: fs, Dir: dataDir, Label: store.LabelOf("sim", s.world.topology, s.id), Log: log,
-		Inline: true, SegmentSize: 8 << 10}
+		Simulated: true, SegmentSize: 8 << 10}
 }
 
 func (s *server) format() {
@@ -65,23 +69,24 @@ func (s *server) kill() {
 	if p := s.process; p != nil {
 		s.world.note("%v is killed", s)
 		p.die(s.disk.cached())
-		p.run()
+		p.runOutIfDead()
 	}
 }
 
-// powerOff also loses the witness, and all or part of what was not synced.
+// powerOff also loses all or part of what was not synced, and begins another boot.
 func (s *server) powerOff() {
 	w := s.world
 	w.note("%v loses power", s)
 	part := w.rand.Float64()
 	written := pick(w, [2]float64{0, 0}, [2]float64{0, 0}, [2]float64{0, part}, [2]float64{part, 1}, [2]float64{0, 1})
-	s.disk, s.witness = s.disk.torn(written[0], written[1]), witness{}
+	s.disk = s.disk.torn(written[0], written[1])
+	s.boot++
 	if p := s.process; p != nil {
 		if p.inDisk {
 			w.counts["power losses during a sync"]++
 		}
 		p.die(s.disk)
-		p.run()
+		p.runOutIfDead()
 	}
 }
 
@@ -102,6 +107,14 @@ func (s *server) tripAt(part string, n int, f func()) {
 
 // swapDisk gives a server that is down another disk.
 func (s *server) swapDisk(files image) { s.disk, s.forgot = files.disk(), true }
+
+// A backup is a copy of a whole machine.
+type backup struct {
+	files   image
+	witness []byte
+}
+
+func (s *server) backUp() backup { return backup{s.disk.synced().image(), s.witness} }
 
 // node returns the running node, or nil.
 func (s *server) node() *node.Node {
@@ -154,9 +167,4 @@ func (s *server) receive(via domain.ServerID, packet []byte) {
 			}
 		})
 	}
-}
-
-type witness struct {
-	testimony replica.Testimony
-	written   bool
 }

@@ -27,7 +27,7 @@ type story struct {
 
 func calm(shards, replicas int) shape {
 	return shape{shards: shards, replicas: replicas, keepEntries: 1000, latency: time.Millisecond,
-		syncTime: time.Millisecond, pace: 2 * time.Millisecond, limits: domain.DefaultLimits().Shard}
+		syncTime: time.Millisecond, saveTime: time.Millisecond, pace: 2 * time.Millisecond, limits: domain.DefaultLimits().Shard}
 }
 
 func emptyWorld(t *testing.T, s shape) *world {

@@ -24,6 +24,9 @@ type shape struct {
 	keepEntries      uint64
 	latency          time.Duration // of a packet, at least
 	syncTime         time.Duration // of an fsync, at least
+	saveTime         time.Duration // of writing a checkpoint's rows, at most
+	flushTime        time.Duration // of a flush besides its syncs, at most
+	enoughPending    int           // changed rows for an early checkpoint
 	pace             time.Duration
 	sharePackets     bool
 	limits           domain.ShardLimits

@@ -1,0 +1,21 @@
+package store
+
+// A Scheduler decides when a store's background work runs. A simulation supplies
+// one, so that saves and flushes overlap the replica's work and still repeat exactly.
+type Scheduler interface {
+	// Go runs work on another goroutine.
+	Go(work func())
+	// Begin calls start before it returns. The work that this starts runs on
+	// Pebble's goroutines, and has ended when the channel is closed.
+	Begin(start func() <-chan struct{})
+	// Yield comes before the store blocks on background work. A scheduler that
+	// holds work back must let it run until done reports true.
+	Yield(done func() bool)
+}
+
+// goScheduler leaves everything to the Go runtime.
+type goScheduler struct{}
+
+func (goScheduler) Go(work func())                     { go work() }
+func (goScheduler) Begin(start func() <-chan struct{}) { start() }
+func (goScheduler) Yield(func() bool)                  {}
