@@ -30,7 +30,8 @@ type Request interface {
 // An Answer is a *domain.Problem, or the type that its request names.
 type Answer interface{ codec.Value }
 
-var requests = codec.NewUnion[Request](
+// Requests codes any request.
+var Requests = codec.NewUnion[Request](
 	&Pay{}, &Vote{}, &Cancel{}, &Status{},
 	&GetAccount{}, &SetDelegates{}, &Statement{}, &Feed{},
 	&Acquire{}, &Await{}, &Renew{}, &Release{}, &Inspect{}, &DeclarePool{}, &Put{}, &Get{}, &CheckToken{},
@@ -48,7 +49,7 @@ var Answers = codec.NewUnion[Answer](
 func (k *Call) Code(c *codec.Coder) {
 	k.Caller.Code(c)
 	c.Bool(&k.Gateway)
-	requests.Code(c, &k.Request)
+	Requests.Code(c, &k.Request)
 }
 
 // Reads reports whether a request changes nothing, and so need not be logged.

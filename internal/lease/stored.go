@@ -101,14 +101,15 @@ func (t *Table) Put(r domain.Resource, writer domain.TerminalID, v domain.Value)
 	return nil
 }
 
-type rowCount struct{ n int }
+// A RowCount is how many pools and values a member keeps.
+type RowCount struct{ n int }
 
-func (r *rowCount) Code(c *codec.Coder) { codec.Int(c, &r.n) }
+func (r *RowCount) Code(c *codec.Coder) { codec.Int(c, &r.n) }
 
 // chargeRow counts a new row against a member, since names cost nothing to invent.
 func (t *Table) chargeRow(owner domain.MemberID) *domain.Problem {
 	key := rows.StoredFor.Key(uint64(owner))
-	var count rowCount
+	var count RowCount
 	t.journal.Get(key, &count)
 	if count.n >= t.limits.StoredPerMember {
 		return domain.Refuse(domain.Quota, "member %d keeps %d pools and values on this shard: reuse names, or ask an operator to raise stored_per_member", owner, count.n)

@@ -32,8 +32,8 @@ type Wire interface {
 	Flush(to domain.ServerID)
 }
 
-// A header starts each packet.
-type header struct {
+// A Header starts each packet.
+type Header struct {
 	From, To domain.ServerID
 	// Packets from one boot of a server to another server are numbered from 1.
 	// A probe of a broken path has number 0 and no messages.
@@ -43,7 +43,7 @@ type header struct {
 	Hears  bool   // packets from To have lately reached From directly
 }
 
-func (h *header) Code(c *codec.Coder) {
+func (h *Header) Code(c *codec.Coder) {
 	codec.Uint(c, &h.From)
 	codec.Uint(c, &h.To)
 	codec.Uint(c, &h.Boot)
@@ -134,7 +134,7 @@ func (m *Mesh) path(id domain.ServerID) *path { return &m.paths[id-1] }
 
 func (m *Mesh) header(to domain.ServerID, number uint64, now time.Duration) []byte {
 	p := m.path(to)
-	h := header{m.self, to, m.boot, number, m.leads.Load(), counts(&p.heard, now)}
+	h := Header{m.self, to, m.boot, number, m.leads.Load(), counts(&p.heard, now)}
 	p.head.Reset(p.head.Buffer()[:0])
 	h.Code(&p.head)
 	return p.head.Buffer()
@@ -145,7 +145,7 @@ func counts(until *atomic.Int64, now time.Duration) bool { return int64(now) < u
 // Receive takes a packet that came from the server via, and passes what is for
 // this server to deliver. Messages keep pointing into the packet.
 func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery)) error {
-	var h header
+	var h Header
 	c, now := codec.Reader(packet), m.clock.Now()
 	h.Code(c)
 	if c.Err() != nil || min(h.From, h.To) == 0 || int(max(h.From, h.To)) > len(m.paths) {
@@ -175,7 +175,7 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	d := Delivery{From: h.From, Lost: lost, NewLeader: m.noteLeader(h)}
 	for len(c.Buffer()) > 0 {
 		d.Messages = append(d.Messages, nil)
-		messages.Code(c, &d.Messages[len(d.Messages)-1])
+		Messages.Code(c, &d.Messages[len(d.Messages)-1])
 	}
 	if c.Err() != nil {
 		return fmt.Errorf("a packet from server %d: %w", h.From, c.Err())
@@ -197,7 +197,7 @@ func (m *Mesh) heardDirectly(p *path, hearsUs bool, now time.Duration) {
 }
 
 // admit reports whether a packet is newer than all before it, and whether any were skipped.
-func (p *path) admit(h header) (fresh, lost bool) {
+func (p *path) admit(h Header) (fresh, lost bool) {
 	if h.Number == 0 {
 		return false, false
 	}
@@ -211,7 +211,7 @@ func (p *path) admit(h header) (fresh, lost bool) {
 	return h.Number > last, h.Number > last+1
 }
 
-func (m *Mesh) noteLeader(h header) (isNew bool) {
+func (m *Mesh) noteLeader(h Header) (isNew bool) {
 	known := &m.leaders[m.topology.ShardOfServer(h.From)]
 	for {
 		old := known.Load()

@@ -17,7 +17,8 @@ const Version = 3
 // A Message is one of the pointer types below.
 type Message interface{ codec.Value }
 
-var messages = codec.NewUnion[Message](
+// Messages codes any message.
+var Messages = codec.NewUnion[Message](
 	&Raft{}, &Rejoin{}, &RejoinAnswer{}, &ChunkWanted{}, &Chunk{},
 	&Link{}, &LinkQuery{}, &LinkReport{},
 	&Ask{}, &Presence{}, &Reply{}, &Invite{}, &Notice{}, &Resync{},

@@ -15,7 +15,7 @@ func (m *Mesh) Send(to domain.ServerID, message Message) {
 	p := m.path(to)
 	p.sending.Lock()
 	defer p.sending.Unlock()
-	messages.Code(&p.body, &message)
+	Messages.Code(&p.body, &message)
 	if len(p.body.Buffer()) >= fullPacket {
 		now := m.clock.Now()
 		m.pack(to, m.route(to, now), now)

@@ -54,15 +54,16 @@ func (a *acts) record(c call.Call, changedRows bool, at domain.WallTime) {
 	}
 	digest := sha256.Sum256(codec.Append(nil, &c))
 	key := append(rows.ActDigests.Key(), digest[:]...)
-	if changedRows || !a.journal.Get(key, new(actNumber)) {
-		number := actNumber(a.append(call.ByOperators, c, at))
+	if changedRows || !a.journal.Get(key, new(ActNumber)) {
+		number := ActNumber(a.append(call.ByOperators, c, at))
 		a.journal.Put(key, &number)
 	}
 }
 
-type actNumber uint64
+// An ActNumber is the row that finds an act by its digest.
+type ActNumber uint64
 
-func (n *actNumber) Code(c *codec.Coder) { codec.Uint(c, n) }
+func (n *ActNumber) Code(c *codec.Coder) { codec.Uint(c, n) }
 
 func (a *acts) append(list call.ActList, c call.Call, at domain.WallTime) (number uint64) {
 	a.count[list]++
