@@ -23,7 +23,16 @@ type Config struct {
 	// Vote makes the client a participant. It is called once for each invitation,
 	// on a goroutine of its own, with a context that ends at the vote's deadline.
 	// An error casts no vote; if the invitation comes again, Vote is asked again.
+	//
+	// Its yes alone signs no debit and lends no lease. If the terms ask that of this
+	// terminal, the client votes no instead, unless Consent covers them.
 	Vote func(context.Context, Invitation) (yes bool, err error)
+	// Consent, if set, is called after each yes from Vote, and names what that yes may give
+	// away. Take its accounts and amounts from your own records, and never from the
+	// invitation: anyone may invite you, as often as they like. An error is as for Vote.
+	Consent func(context.Context, Invitation) (Consent, error)
+	// Overruled is told why a yes from Vote has become a no. By default that goes to slog.
+	Overruled func(Invitation, error)
 	// Outcome, if set, is told how each payment that Vote answered has ended.
 	Outcome func(Invitation, Payment)
 	// Listen has invitations and outcomes pushed here even though Vote is not set.

@@ -13,6 +13,9 @@
 //
 // Every error also has a [Code]. Test for all of these with [errors.Is].
 //
+// A yes to another's payment signs only the debits that a [Consent] names. Raw
+// requests, through [Client.Do] or a [Conn], are sent unchecked.
+//
 // A [Conn] is the layer below: one stream to one chosen server, raw messages,
 // and no retries.
 package client

@@ -8,7 +8,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 )
 
-// A participant agrees to small payments.
+// A customer's terminal lets one shop take up to 50 EUR at a time from account 7.
 func ExampleConfig_participant() {
 	tls, err := client.LoadCredentials("terminals/12.3")
 	if err != nil {
@@ -18,12 +18,11 @@ func ExampleConfig_participant() {
 		Servers: []string{"pay1.example:7100"},
 		TLS:     tls,
 		Vote: func(_ context.Context, i client.Invitation) (bool, error) {
-			for _, leg := range i.Terms.Legs {
-				if leg.Amount < -5000 {
-					return false, nil
-				}
-			}
-			return true, nil
+			const shop = 2
+			return i.ID.Proposer.Member == shop, nil
+		},
+		Consent: func(context.Context, client.Invitation) (client.Consent, error) {
+			return client.Consent{Debits: []client.Debit{{Account: 7, Currency: "EUR", AtMost: 50_00}}}, nil
 		},
 		Outcome: func(_ client.Invitation, p client.Payment) { log.Println(p.ID, p.State) },
 	})

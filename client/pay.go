@@ -26,6 +26,9 @@ func (c *Client) NewID(terms Terms) PaymentID {
 // Pay proposes a payment and waits for its outcome. An abort is an outcome and
 // not an error, so check [Payment.Committed].
 //
+// Proposing signs each debit in the terms that has no other signer. If someone
+// else supplied an account or a signer, see [Consent.Check].
+//
 // After ErrUnknown, call Pay again with the same id and terms, or Cancel. Never
 // pay again under a new id until this one has aborted.
 func (c *Client) Pay(ctx context.Context, id PaymentID, terms Terms) (Payment, error) {
@@ -34,25 +37,60 @@ func (c *Client) Pay(ctx context.Context, id PaymentID, terms Terms) (Payment, e
 
 // Propose is Pay without the wait: it returns once the payment is logged. With
 // [Terms.VoteLater] it starts an authorisation, which Capture or Cancel ends. A
-// debit is held once its signer has said yes, so the proposer's own are not held.
+// debit is held once its signer has said yes, and the proposer's own at once.
 func (c *Client) Propose(ctx context.Context, id PaymentID, terms Terms) (Payment, error) {
 	return c.payment(ctx, payRequest(id, terms, false))
 }
 
 // Capture casts the proposer's own yes, and waits for the outcome.
 func (c *Client) Capture(ctx context.Context, id PaymentID) (Payment, error) {
-	return c.Vote(ctx, id, nil, true)
+	return c.decide(ctx, id, voteRequest(id, nil, true, true))
 }
 
 // Vote answers an invitation by hand, and waits for the outcome. The digest is
 // the invitation's, or the one that Explain gives. See also [Config.Vote].
+//
+// A yes that would sign a debit or lend a lease is refused as NotPermitted: use Sign.
 func (c *Client) Vote(ctx context.Context, id PaymentID, digest []byte, yes bool) (Payment, error) {
+	if yes {
+		if err := c.checkYes(ctx, id, Consent{}); err != nil {
+			return Payment{ID: id}, err
+		}
+	}
 	return c.decide(ctx, id, voteRequest(id, digest, yes, true))
 }
 
 // Cast is Vote without the wait: it returns once the vote is logged or no longer matters.
 func (c *Client) Cast(ctx context.Context, id PaymentID, digest []byte, yes bool) (Payment, error) {
-	return c.payment(ctx, voteRequest(id, digest, yes, false))
+	if yes {
+		return c.Sign(ctx, id, digest, Consent{})
+	}
+	return c.payment(ctx, voteRequest(id, digest, false, false))
+}
+
+// Sign casts a yes that may give away what the consent names. If the terms ask for more,
+// it is refused as NotPermitted, and no vote is cast. Wait then gives the outcome.
+func (c *Client) Sign(ctx context.Context, id PaymentID, digest []byte, consent Consent) (Payment, error) {
+	if err := c.checkYes(ctx, id, consent); err != nil {
+		return Payment{ID: id}, err
+	}
+	return c.payment(ctx, voteRequest(id, digest, true, false))
+}
+
+// checkYes reads a payment's terms, which never change, and holds them to a consent.
+func (c *Client) checkYes(ctx context.Context, id PaymentID, consent Consent) error {
+	self := c.Self()
+	if id.Proposer == self || id.Proposer == (Terminal{}) {
+		return nil // it named its debits when it proposed
+	}
+	p, err := c.Explain(ctx, id)
+	if err != nil {
+		return err
+	}
+	if p.Decided() || !slices.Contains(p.Detail.AwaitedVoters, self) {
+		return nil // a yes would give nothing more
+	}
+	return consent.Check(self, p.Detail.Terms)
 }
 
 // Cancel aborts the caller's own payment unless it is decided, and returns the

@@ -43,7 +43,14 @@ func TestLongWaitPollsLittleAndEndsAtAPush(t *testing.T) {
 	})
 }
 
+// invite asks for a vote on terms that take nothing from the voter.
 func (f *fake) invite() {
+	signed := client.Transfer(7, 8, 250, "EUR")
+	signed.Legs[0].Signer = chargeID.Proposer
+	f.inviteTo(id, signed)
+}
+
+func (f *fake) inviteTo(id client.PaymentID, terms client.Terms) {
 	f.newest().send(&pb.ServerBatch{Invitations: []*pb.Invitation{
 		{Id: id.Proto(), Terms: terms.Proto(), Digest: []byte("digest"), RemainingMs: 10_000}}})
 }

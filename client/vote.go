@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -82,17 +83,17 @@ func (c *Client) invited(m *pb.Invitation) {
 	switch b := c.ballots.take(id, now); b {
 	case thinking:
 	case votedYes, votedNo:
-		go c.Cast(c.ctx, id, m.Digest, b == votedYes)
+		go c.Do(c.ctx, voteRequest(id, m.Digest, b == votedYes, false))
 	default:
 		deadline := now.Add(time.Duration(m.RemainingMs) * time.Millisecond)
-		go c.participate(Invitation{ID: id, Terms: termsFrom(m.Terms), Digest: m.Digest, Deadline: deadline})
+		go c.participate(Invitation{ID: id, Terms: termsFrom(m.Terms), Digest: m.Digest, Deadline: deadline}, m.Terms)
 	}
 }
 
-func (c *Client) participate(invitation Invitation) {
+func (c *Client) participate(invitation Invitation, terms *pb.Terms) {
 	id := invitation.ID
 	ctx, cancel := context.WithDeadline(c.ctx, invitation.Deadline)
-	yes, err := c.cfg.Vote(ctx, invitation)
+	yes, err := c.chooseVote(ctx, invitation, terms)
 	cancel()
 	if err != nil {
 		c.ballots.abandon(id)
@@ -104,7 +105,32 @@ func (c *Client) participate(invitation Invitation) {
 	// A late vote is still sent: its answer is how the voter learns the outcome.
 	if c.cfg.Outcome == nil {
 		c.Do(c.ctx, voteRequest(id, invitation.Digest, yes, true))
-	} else if p, err := c.Vote(c.ctx, id, invitation.Digest, yes); err == nil {
+	} else if p, err := c.decide(c.ctx, id, voteRequest(id, invitation.Digest, yes, true)); err == nil {
 		c.cfg.Outcome(invitation, p)
 	}
+}
+
+// chooseVote asks the application, and turns a yes that would give away too much into a no.
+// It judges the terms as they arrived, since the application may change its copy.
+func (c *Client) chooseVote(ctx context.Context, invitation Invitation, terms *pb.Terms) (yes bool, err error) {
+	yes, err = c.cfg.Vote(ctx, invitation)
+	if !yes || err != nil {
+		return false, err
+	}
+	var consent Consent
+	if c.cfg.Consent != nil {
+		consent, err = c.cfg.Consent(ctx, invitation)
+		if err != nil {
+			return false, err
+		}
+	}
+	why := consent.Check(c.Self(), termsFrom(terms))
+	switch {
+	case why == nil:
+	case c.cfg.Overruled != nil:
+		c.cfg.Overruled(invitation, why)
+	default:
+		slog.Warn("tollgate: voting no in place of yes; see Config.Consent", "payment", invitation.ID, "why", why)
+	}
+	return why == nil, nil
 }

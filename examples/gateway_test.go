@@ -83,3 +83,30 @@ func TestGatewayKilledInDoubtAgreesWithEveryOutcome(t *testing.T) {
 		t.Fatalf("the theatre has %d for three seats", paid)
 	}
 }
+
+// The buyer pays for its seat in full, and adds a debit of another of the theatre's accounts for the gateway to sign.
+func TestABuyerCannotHaveTheGatewaySignTheTheatresMoneyAway(t *testing.T) {
+	const takings = 4
+	ctx, c := t.Context(), start(t)
+	localtest.Open(t, c, client.AccountRun{First: takings, Count: 1, Owner: 2, Currency: "EUR", OpeningBalance: 2_000_000})
+	db := startPostgres(t, "gateway/schema.sql")
+	must(db.Exec(ctx, "INSERT INTO seats (name, price) VALUES ('A1', 50)"))
+	theatre := client.Terminal{Member: 2, Number: 1}
+	gateway := build(t, c, "gateway")(theatre.String(), "-database", db.address, "-account", "2")
+	if err := gateway.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { gateway.Wait() })
+
+	buyer := localtest.Dial(t, c, "1.1", client.Config{})
+	terms := client.Terms{Memo: "A1", VoteTimeout: 2 * time.Minute, Legs: []client.Leg{
+		{Account: 1, Amount: 2_000_000 - 50, Currency: "EUR"},
+		{Account: 2, Amount: 50, Currency: "EUR"},
+		{Account: takings, Amount: -2_000_000, Currency: "EUR", Signer: theatre},
+	}}
+	if p := must(buyer.Pay(ctx, buyer.NewID(terms), terms)); p.Reason != client.Declined {
+		t.Fatalf("the payment is %v, and the theatre has %v left", p.State, must(localtest.Operator(t, c).Account(ctx, takings)).Balance)
+	}
+	db.await("SELECT count(*) FROM pg_prepared_xacts", "[0]")
+	db.await("SELECT name FROM seats WHERE payment IS NULL", "[A1]")
+}

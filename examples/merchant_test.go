@@ -44,9 +44,12 @@ func must[T any](v T, err error) T {
 
 func TestMerchantChargesOncePerOrder(t *testing.T) {
 	c := start(t)
-	localtest.Dial(t, c, "1.1", client.Config{Vote: func(_ context.Context, i client.Invitation) (bool, error) {
-		return i.Terms.Legs[0].Amount >= -1000, nil
-	}})
+	localtest.Dial(t, c, "1.1", client.Config{
+		Vote: func(context.Context, client.Invitation) (bool, error) { return true, nil },
+		Consent: func(context.Context, client.Invitation) (client.Consent, error) {
+			return client.Consent{Debits: []client.Debit{{Account: 1, Currency: "EUR", AtMost: 1000}}}, nil
+		},
+	})
 	merchant := build(t, c, "merchant")
 	for _, step := range []struct{ order, amount, want string }{
 		{"order-1", "500", "order-1 is paid"},
@@ -65,5 +68,16 @@ func TestMerchantChargesOncePerOrder(t *testing.T) {
 		if got := must(operator.Account(t.Context(), account)).Balance.Int64(); got != want {
 			t.Errorf("account %d has %d, want %d", account, got, want)
 		}
+	}
+}
+
+// The customer gives the shop's own savings as its account, and the till as its terminal.
+func TestACustomerCannotPayWithTheShopsMoney(t *testing.T) {
+	c := start(t)
+	localtest.Open(t, c, client.AccountRun{First: 4, Count: 1, Owner: 2, Currency: "EUR", OpeningBalance: 10_000})
+	out, _ := build(t, c, "merchant")("2.1", "-payer", "4", "-signer", "2.1", "-shop", "2", "-fees", "3",
+		"-order", "order-1", "-amount", "500").CombinedOutput()
+	if !strings.Contains(string(out), "charged nothing") {
+		t.Fatalf("got %q", out)
 	}
 }

@@ -4,6 +4,9 @@
 // A buyer names the gateway as a voter, and the seat in the memo. The gateway
 // sells the seat in a prepared transaction, and only then votes yes. The
 // payment's outcome says whether to commit that transaction or roll it back.
+//
+// It sets no Config.Consent, so its yes can never sign a debit. If a buyer slips
+// one in, the client votes no, and the sale is rolled back like any that aborts.
 package main
 
 import (

@@ -29,15 +29,9 @@ func quotedName(id client.PaymentID) string { return "'" + prefix + id.String() 
 func (o boxOffice) prepare(ctx context.Context, i client.Invitation) (bool, error) {
 	var offered int64
 	for _, leg := range i.Terms.Legs {
-		if leg.Amount < 0 && leg.Account == o.account {
-			return false, nil // a yes would sign the theatre's money away
-		}
 		if leg.Account == o.account {
 			offered = leg.Amount
 		}
-	}
-	if len(i.Terms.Fences) > 0 {
-		return false, nil // and it would lend the gateway's leases
 	}
 
 	conn, err := o.db.Acquire(ctx)

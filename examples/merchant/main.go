@@ -57,6 +57,11 @@ func main() {
 		},
 		Memo: *order,
 	}
+	// The customer supplied the payer and the signer. If it named the shop's savings
+	// and this till, proposing would sign that debit.
+	if err := (client.Consent{}).Check(till.Self(), terms); err != nil {
+		log.Fatalf("this attempt charged nothing: %v", err)
+	}
 	// The anchor is part of the id. It is the shop's own account, so that the
 	// order stays one payment even if it is tried again with another payer.
 	digest := sha256.Sum256([]byte(*order))

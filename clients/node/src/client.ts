@@ -1,4 +1,5 @@
-import { create } from "@bufbuild/protobuf";
+import { clone, create } from "@bufbuild/protobuf";
+import { checkConsent, type Consent } from "./consent.js";
 import type { Credentials } from "./credentials.js";
 import { TollgateError } from "./errors.js";
 import type { Invitation, Value } from "./gen/tollgate/v1/clearing_pb.js";
@@ -10,6 +11,7 @@ import {
   PaymentIdSchema,
   State,
   type Terminal,
+  TermsSchema,
 } from "./gen/tollgate/v1/types_pb.js";
 import { formatId, newKey, type ResourceInit, type TermsInit } from "./ids.js";
 import { acquire, type Lease, type LeaseOptions } from "./lease.js";
@@ -24,11 +26,19 @@ export interface Config {
   /**
    * Makes the client a participant. It is called once for each invitation, with a signal that aborts
    * at the vote's deadline. If it throws, no vote is cast, and a repeated invitation asks it again.
+   *
+   * Its yes alone signs no debit and lends no lease. If the terms ask that of this terminal, the client
+   * votes no instead, unless `consent` covers them.
    */
   vote?(invitation: Invitation, signal: AbortSignal): boolean | Promise<boolean>;
+  /**
+   * Called after each yes from `vote`, to name what that yes may give away. Take its accounts and amounts
+   * from your own records, and never from the invitation: anyone may invite you, as often as they like.
+   */
+  consent?(invitation: Invitation, signal: AbortSignal): Consent | Promise<Consent>;
   /** Told how each payment that `vote` answered has ended. */
   outcome?(invitation: Invitation, payment: Payment): void | Promise<void>;
-  /** Told what `vote` and `outcome` throw. By default that becomes a process warning. */
+  /** Told what the handlers throw, and why a yes has become a no. By default that becomes a process warning. */
   error?(error: unknown): void;
 }
 
@@ -90,6 +100,8 @@ export class Client {
   /**
    * Proposes a payment and waits for its outcome. An abort is an outcome and not an error, so check
    * the state. After an error whose `unknown` is true, pay again with the same id and terms, or cancel.
+   *
+   * Proposing signs each debit that has no other signer. If someone else supplied an account or a signer, see checkConsent.
    */
   pay(id: PaymentId, terms: TermsInit, signal?: AbortSignal): Promise<Payment> {
     return this.#decide({ case: "pay", value: { id, terms, wait: true } }, signal);
@@ -152,13 +164,13 @@ export class Client {
   // The handler is never asked twice, for a terminal that votes both ways is recorded as a liar.
   // A repeat needs no answer of its own: the first vote is sent until it is logged.
   async #participate(invitation: Invitation): Promise<void> {
-    const { id, digest, remainingMs } = invitation;
+    const { id, digest } = invitation;
     const ballot = formatId(id!);
     if (this.#ballots.has(ballot)) return;
     this.#ballots.add(ballot);
     let yes: boolean | undefined;
     try {
-      yes = (await this.config.vote!(invitation, AbortSignal.timeout(remainingMs))) === true;
+      yes = await this.#chooseVote(invitation);
       const payment = await this.#decide({ case: "vote", value: { id, digest, yes, wait: true } });
       await this.config.outcome?.(invitation, payment);
     } catch (error) {
@@ -166,6 +178,18 @@ export class Client {
     }
     if (yes === undefined) this.#ballots.delete(ballot);
     else setTimeout(() => this.#ballots.delete(ballot), ballotMemoryMs).unref();
+  }
+
+  /** Asks the application, and turns a yes that would give away too much into a no. */
+  async #chooseVote(invitation: Invitation): Promise<boolean> {
+    const terms = clone(TermsSchema, invitation.terms!); // the application may change its own copy
+    const signal = AbortSignal.timeout(invitation.remainingMs);
+    if ((await this.config.vote!(invitation, signal)) !== true) return false;
+    const consent = (await this.config.consent?.(invitation, signal)) ?? {};
+    if (!this.#session.welcome) await this.#session.connection(); // an invitation can come in the first batch
+    const refusal = checkConsent(consent, this.self, terms);
+    if (refusal) (this.config.error ?? warn)(refusal);
+    return !refusal;
   }
 }
 

@@ -1,4 +1,5 @@
 export { Client, type Config } from "./client.js";
+export { checkConsent, type Consent } from "./consent.js";
 export { loadCredentials, type Credentials } from "./credentials.js";
 export { TollgateError } from "./errors.js";
 export { formatId, parseId, transfer, type ResourceInit, type TermsInit } from "./ids.js";

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
-import { Client, Code, type Config, formatId, loadCredentials, parseId, type Payment, State, type TermsInit, transfer } from "../src/index.js";
+import { Client, Code, type Config, type Consent, formatId, loadCredentials, parseId, type Payment, State, type TermsInit, transfer } from "../src/index.js";
 import { type RequestBody, Stream } from "../src/stream.js";
 
 const cluster: { dir: string; foreign: string; servers: string[]; pids: number[]; byShard: number[][] } = JSON.parse(
@@ -17,6 +17,8 @@ const cluster: { dir: string; foreign: string; servers: string[]; pids: number[]
 // Member 3, whose terminal is a gateway, owns the accounts in byShard.
 const customer = { member: 1, number: 1 };
 const ownPayment = transfer(1n, 2n, 1n, "EUR");
+
+const upTo = (atMost: bigint) => ({ debits: [{ account: 1n, currency: "EUR", atMost }] });
 
 function charge(amount: bigint) {
   const { legs } = transfer(1n, 2n, amount, "EUR");
@@ -80,12 +82,43 @@ test("a participant votes, however slowly, and hears the outcome", async (t) => 
   const heard = deferred<Payment>();
   await connect(t, "1.1", {
     vote: async ({ terms }) => terms!.legs[0].amount >= -100n && sleep(2500, true),
+    consent: () => upTo(1000n),
     outcome: (_, payment) => heard.resolve(payment),
   });
   const shop = await connect(t, "2.1");
   assert.equal((await shop.pay(shop.newId(charge(100n)), charge(100n))).state, State.COMMITTED);
   assert.equal((await heard.promise).state, State.COMMITTED);
   assert.equal((await shop.pay(shop.newId(charge(101n)), charge(101n))).reason, Code.DECLINED);
+});
+
+test("a yes signs only the debits, and lends only the leases, that its consent names", async (t) => {
+  let consent: Consent = {};
+  const errors: unknown[] = [];
+  const voter = await connect(t, "1.1", {
+    vote: ({ terms }) => terms!.legs.splice(0).length > 0, // what it does to its copy must not matter
+    consent: () => consent,
+    error: (error) => errors.push(error),
+  });
+  const shop = await connect(t, "2.1");
+  const lease = await voter.acquire({ name: "lent" });
+  const fenced = { ...charge(50n), fences: [{ resource: { owner: 1, name: "lent" }, token: lease.token, holder: customer }] };
+  const cases: [Consent, TermsInit, State][] = [
+    [{}, charge(50n), State.ABORTED],
+    [upTo(49n), charge(50n), State.ABORTED],
+    [{ debits: [{ account: 3n, currency: "EUR", atMost: 50n }] }, charge(50n), State.ABORTED],
+    [{ debits: [{ account: 1n, currency: "USD", atMost: 50n }] }, charge(50n), State.ABORTED],
+    [upTo(50n), charge(50n), State.COMMITTED],
+    [upTo(50n), fenced, State.ABORTED],
+    [{ ...upTo(50n), fences: [{ ...lease.fence, token: lease.token + 1n }] }, fenced, State.ABORTED],
+    [{ ...upTo(50n), fences: [{ ...lease.fence, resource: { name: "other" } }] }, fenced, State.ABORTED],
+    [{ ...upTo(50n), fences: [lease.fence] }, fenced, State.COMMITTED],
+  ];
+  for (const [i, [named, terms, want]] of cases.entries()) {
+    consent = named;
+    assert.equal((await shop.pay(shop.newId(terms), terms)).state, want, `case ${i}`);
+  }
+  assert.equal(errors.length, 7);
+  await lease.release();
 });
 
 test("giving up on a pending payment is unknown, and cancel settles it", async (t) => {
@@ -193,7 +226,7 @@ test("a frozen server is left for one that the client was never given", async (t
 });
 
 test("an idle voter whose server is frozen is invited at its standby, and gets another", { timeout: 30_000 }, async (t) => {
-  const voter = await connect(t, "1.2", { vote: () => true });
+  const voter = await connect(t, "1.2", { vote: () => true, consent: () => upTo(1n) });
   const standby = await awaitStandby(t);
   const shop = await connect(t, "2.1", { servers: [cluster.servers[standby - 1]] });
   t.mock.method(Math, "random", () => 0); // the shortest pause before the next standby

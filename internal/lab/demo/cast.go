@@ -90,10 +90,16 @@ func (c *cast) dial(ctx context.Context, config client.Config) (*client.Client, 
 	return dialled, err
 }
 
-// agree connects the actor again as a voter that says yes, until the result is closed.
-func (c *cast) agree(ctx context.Context, a actor) (*client.Client, error) {
+// agree connects the actor again as a voter that says yes to paying up to an amount, until the result is closed.
+func (c *cast) agree(ctx context.Context, a actor, most int64) (*client.Client, error) {
 	a.config.Vote = func(context.Context, client.Invitation) (bool, error) { return true, nil }
+	a.config.Consent = func(context.Context, client.Invitation) (client.Consent, error) { return a.upTo(most), nil }
 	return c.dial(ctx, a.config)
+}
+
+// upTo lets a payment take so much from the actor's account.
+func (a actor) upTo(most int64) client.Consent {
+	return client.Consent{Debits: []client.Debit{{Account: a.account, Currency: currency, AtMost: most}}}
 }
 
 func (c *cast) leave() error {

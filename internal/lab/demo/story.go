@@ -65,7 +65,7 @@ func pay(ctx context.Context, by actor, terms client.Terms) (client.PaymentID, e
 
 func (c *cast) threeParties(ctx context.Context) error {
 	for _, voter := range []actor{c.alice, c.courier} {
-		listener, err := c.agree(ctx, voter)
+		listener, err := c.agree(ctx, voter, 25_00)
 		if err != nil {
 			return err
 		}
@@ -113,7 +113,14 @@ func (c *cast) liar(ctx context.Context) error {
 			return err
 		}
 		votes.Go(func() (err error) {
-			told[i], err = face.Vote(ctx, id, payment.Detail.Digest, door == yesDoor)
+			if door == yesDoor {
+				_, err = face.Sign(ctx, id, payment.Detail.Digest, c.eve.upTo(30_00))
+			} else {
+				_, err = face.Cast(ctx, id, payment.Detail.Digest, false)
+			}
+			if err == nil {
+				told[i], err = face.Wait(ctx, id)
+			}
 			return err
 		})
 	}

@@ -1,0 +1,42 @@
+import { TollgateError } from "./errors.js";
+import { Code } from "./gen/tollgate/v1/types_pb.js";
+import type { ResourceInit, TermsInit } from "./ids.js";
+
+/**
+ * What a yes may give away. To the cluster, a yes signs every debit that names the voter as its signer,
+ * and lends every lease that names it as holder. Anyone may write such terms and invite it.
+ */
+export interface Consent {
+  /** Each lets one payment take at most so much, in the currency's smallest unit, out of one account. */
+  debits?: { account: bigint; currency: string; atMost: bigint }[];
+  /** The leases that the payment may rely on, as `lease.fence` gives them. */
+  fences?: { resource: ResourceInit; token: bigint }[];
+}
+
+interface Party {
+  member?: number;
+  number?: number;
+}
+
+/**
+ * Returns a refusal if a yes from `self` would give away more than the consent names.
+ *
+ * The client calls this before it says yes to another's payment. Proposing is not checked, because the
+ * caller wrote the terms. If part of them came from someone else, such as a customer's account and
+ * terminal, call this first. A debit with no signer counts as `self`'s.
+ */
+export function checkConsent({ debits = [], fences = [] }: Consent, self: Party, terms: TermsInit): TollgateError | undefined {
+  const own = (party?: Party) => !party?.member || (party.member === self.member && party.number === self.number);
+  const nameOf = ({ account, owner, name }: ResourceInit = {}) => (account ? `account:${account}` : `${owner || self.member}/${name}`);
+  const refusal = (what: string) => new TollgateError(Code.NOT_PERMITTED, false, `a yes would ${what}, and no consent names that`);
+
+  for (const { account, amount = 0n, currency, signer } of terms.legs ?? []) {
+    const covered = debits.some((debit) => debit.account === account && debit.currency === currency && -amount <= debit.atMost);
+    if (amount < 0n && own(signer) && !covered) return refusal(`sign a debit of account ${account} (${-amount} of ${currency}'s smallest unit)`);
+  }
+  for (const { resource, token, holder } of terms.fences ?? []) {
+    const covered = fences.some((fence) => fence.token === token && nameOf(fence.resource) === nameOf(resource));
+    if (own(holder) && !covered) return refusal(`lend token ${token} on ${JSON.stringify(nameOf(resource))}`);
+  }
+  return undefined;
+}
