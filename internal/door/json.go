@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // httpTimeout is how long a caller has to send a request, and to read its answer.
@@ -62,7 +63,7 @@ func (d *Door) serveJSON(m method, w http.ResponseWriter, r *http.Request) (prot
 	}
 	c, in := r.Context().Value(connKey{}).(*conn).caller(), m.input.New().Interface()
 	if began := d.now(); err == nil && len(body) > 0 {
-		err = protojson.Unmarshal(body, in)
+		err = readJSON(body, in)
 		c.chargeDecoding(len(body), 1, began, d.now())
 	}
 	if err != nil {
@@ -70,6 +71,16 @@ func (d *Door) serveJSON(m method, w http.ResponseWriter, r *http.Request) (prot
 	}
 	control.SetReadDeadline(time.Time{})
 	return d.plain(r.Context(), c, m, in)
+}
+
+func readJSON(body []byte, in proto.Message) (err error) {
+	if _, aboutPayment := in.(interface{ GetId() *pb.PaymentId }); aboutPayment {
+		body, err = expandID(body)
+		if err != nil {
+			return err
+		}
+	}
+	return protojson.Unmarshal(body, in)
 }
 
 var httpStatus = map[codes.Code]int{
