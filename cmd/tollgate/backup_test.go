@@ -53,7 +53,7 @@ tollgate: the new cluster's fencing tokens must be above all earlier ones, ...
 $ tollgate init --dir "$NEW" --shards 3 --restore "$BACKUP" --replaces "$TOLLGATE_CLUSTER"
 tollgate: the backup has 2 shards and the new cluster 3: make it with --shards 2
 [exit 1]
-$ tollgate init --dir "$NEW" --shards 2 --restore "$BACKUP" --replaces "$TOLLGATE_CLUSTER" | grep -o 'This is generation [0-9]*'
+$ tollgate init --dir "$NEW" --shards 2 --restore "$BACKUP" --replaces "$TOLLGATE_CLUSTER" 2>&1 | grep -o 'This is generation [0-9]*'
 This is generation 1
 $ tollgate init --dir "$NEW-2" --shards 2 --restore "$BACKUP" --replaces "$TOLLGATE_CLUSTER"
 tollgate: --replaces: the cluster in ... has been replaced by cluster ..., of generation 1, in ...

@@ -88,9 +88,16 @@ Copy each bundle to its host, and there run:
   tollgate server --bundle BUNDLE
 An operator's credentials are in %s. Keep the authority folder secret, and backed up.
 `, first, folder.OperatorDir())
+		warnOfWeakSpot(cmd, config)
 		return nil
 	}
 	return cmd
+}
+
+func warnOfWeakSpot(cmd *cobra.Command, config *cluster.Config) {
+	if spot := config.WeakSpot(); spot != "" {
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s.\nThat will do for a trial. For real money, spread each shard over at least three hosts, in three sites.\n", spot)
+	}
 }
 
 func parseHost(text string) cluster.Host {
@@ -208,6 +215,7 @@ the server catches up from the rest of its shard.`,
   2. Copy %s to every other server's bundle. They need no restart.
   3. Copy %s to the new host and run "tollgate server" there. Do not format.
 `, id, folder.Config.Server(id).Door, cluster.FileName, folder.Bundle(id))
+		warnOfWeakSpot(cmd, folder.Config)
 		return nil
 	}
 	return cmd

@@ -90,3 +90,47 @@ func (s *Server) SetAddresses(host string, port int) {
 		*address = net.JoinHostPort(host, strconv.Itoa(port+i))
 	}
 }
+
+// WeakSpot describes a host or a site whose failure alone would stop a replicated shard.
+// It is empty if there is none.
+func (c *Config) WeakSpot() string {
+	var spots []string
+	topology := c.Topology()
+	for shard := range domain.ShardID(topology.Shards()) {
+		if spot := c.weakSpotOf(shard, topology.Replicas(shard)); spot != "" {
+			spots = append(spots, spot)
+		}
+	}
+	switch len(spots) {
+	case 0:
+		return ""
+	case 1:
+		return spots[0]
+	}
+	return fmt.Sprintf("%s (%d of the %d shards are placed like that)", spots[0], len(spots), topology.Shards())
+}
+
+func (c *Config) weakSpotOf(shard domain.ShardID, replicas []domain.ServerID) string {
+	if len(replicas) == 1 {
+		return "" // no placing would help, and whoever chose one replica knows it
+	}
+	var hosts, sites []string
+	for _, id := range replicas {
+		s := c.Server(id)
+		hosts = append(hosts, "host "+host(s.Peer))
+		if s.Site != "" {
+			sites = append(sites, "site "+s.Site)
+		}
+	}
+	places := slices.Concat(hosts, sites)
+	servers := map[string]int{}
+	for _, place := range places {
+		servers[place]++
+	}
+	for _, place := range places {
+		if servers[place] > len(replicas)/2 {
+			return fmt.Sprintf("%s has %d of shard %d's %d servers, so the shard stops if it fails", place, servers[place], shard, len(replicas))
+		}
+	}
+	return ""
+}
