@@ -7,8 +7,8 @@ away when it was revoked.
 **What to keep.** A typed event for each kind of call reads well, but the next kind of call is recorded only if someone remembers to. So a shard keeps the call
 itself, for any operator's call that it does not refuse, and the door puts it into words by reflection. The price is that field names in `call` are seen by users.
 
-A repeated attempt must not be recorded again. Leaving out every call whose bytes are already in the record would hide the second of "lend, take back, lend", unless
-every present and future call carries a version. So a call is left out only if it is in the record *and* changed no row.
+A repeated attempt must not be recorded again. Leaving out every call whose bytes are already in the record would let an operator end a lease unseen, by making the call
+once before its token was granted. So a call is left out only if it is in the record *and* changed no row.
 
 Members can change their delegates as often as their quota allows. In one list, they could push an operator's act out of anyone's sight. They have a list of their own.
 

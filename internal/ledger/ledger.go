@@ -61,12 +61,10 @@ func (l *Ledger) Account(id domain.AccountID) *domain.Account {
 		DelegatesVersion: a.delegatesVersion, Balance: a.balance, Held: a.held, Incoming: a.incoming}
 }
 
-// SetDelegates replaces an existing account's delegates.
+// SetDelegates replaces an existing account's delegates. Their version rises even if they
+// are the same, since the caller may mean to shut out an attempt that it has abandoned.
 func (l *Ledger) SetDelegates(id domain.AccountID, delegates []domain.MemberID) {
 	a := l.find(id)
-	if slices.Equal(delegates, l.delegates.members(a.delegates)) {
-		return
-	}
 	l.delegates.release(a.delegates)
 	a.delegates = l.delegates.retain(delegates)
 	a.delegatesVersion++
