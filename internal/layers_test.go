@@ -16,7 +16,7 @@ import (
 var layers = [][]string{
 	{"codec", "printable", "amount", "domain", "call", "quota", "timers", "rows"},
 	{"ledger", "link", "lease", "commit", "shard"},
-	{"socket", "store", "peer", "replica", "leader", "router", "node"},
+	{"socket", "accept", "store", "peer", "replica", "leader", "router", "node"},
 	{"atomicfile", "frame", "throttle", "identity", "cluster", "door", "monitor", "cut", "audit", "backup", "server"},
 	{"job", "provision", "console", "cli"},
 	{"lab"},

@@ -14,6 +14,8 @@ const (
 	// A caller may send this many bytes for each request of its rate, and in
 	// any case a full batch a second.
 	bytesPerRequest = 256
+	// revokedRate is the bytes a second of a revoked caller, whatever its role.
+	revokedRate = 64 << 10
 	// readCost is the least that one read is charged, since dribbled bytes cost a system call each.
 	readCost = 256
 	// Decoding a request is free up to freeDecoding. Beyond that a caller may take a
@@ -48,6 +50,7 @@ type caller struct {
 	aside     sync.Mutex // held while a long batch of frames is taken, so that they keep one thread at most
 
 	mu        sync.Mutex
+	revoked   bool       // as far as its connections have found
 	conns     []*conn    // oldest first; beyond the limit, the oldest is closed
 	sessions  []*session // oldest first
 	listeners []*session // those that listen, oldest first
@@ -82,11 +85,24 @@ func (b *bucket) try(n, perSecond int, now time.Duration) time.Duration {
 	return debt
 }
 
-// chargeRead returns how long a connection must wait before it reads again.
-func (c *caller) chargeRead(bytes int, now time.Duration) time.Duration {
+// chargeBytes returns how long a connection must wait before it moves more.
+func (c *caller) chargeBytes(bytes int, now time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.bytes.take(max(bytes, readCost), max(c.limits.RequestsPerSecond*bytesPerRequest, maxMessage), now)
+	rate := max(c.limits.RequestsPerSecond*bytesPerRequest, maxMessage)
+	if c.revoked {
+		rate = revokedRate
+	}
+	return c.bytes.take(max(bytes, readCost), rate, now)
+}
+
+// restrict slows a revoked caller, and makes its connection expire. No call of its is served in
+// any case. This bounds what is answered without being a call, such as HTTP/2's pings.
+func (c *caller) restrict(conn *conn, expires time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.revoked = true
+	conn.expires = expires
 }
 
 // chargeDecoding adds to the debt that the next read meets, since some bytes cost a hundred times what others do.

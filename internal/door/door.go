@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 
+	"github.com/tollgate-clearing/tollgate/internal/accept"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/frame"
 	"github.com/tollgate-clearing/tollgate/internal/socket"
@@ -40,6 +41,7 @@ type Config struct {
 	Limits domain.Limits
 	Pace   time.Duration // between two batches to a busy session
 	TLS    *tls.Config
+	Gate   *accept.Gate
 	// Poller reads the connections that carry frames. It must run until Stop has returned.
 	Poller  *socket.Poller
 	Backend Backend
@@ -51,17 +53,17 @@ type Door struct {
 	Config
 	started time.Time
 
-	handshakes *handshakes
-	shedder    *shedder
-	counts     counts
-	sender     sender
-	standbys   standbys
+	port     *accept.Port
+	shedder  *shedder
+	counts   counts
+	sender   sender
+	standbys standbys
 
 	grpc      *grpc.Server
 	http      *http.Server
 	health    *health.Server
-	grpcConns *handover
-	httpConns *handover
+	grpcConns *accept.Handover
+	httpConns *accept.Handover
 	draining  atomic.Bool
 	stopping  context.Context
 	beginStop context.CancelFunc
@@ -84,14 +86,14 @@ func New(config Config) *Door {
 	config.TLS.DynamicRecordSizingDisabled = true // one record, and so one write, for a batch
 
 	d := &Door{
-		Config:     config,
-		started:    time.Now(),
-		handshakes: newHandshakes(),
-		shedder:    newShedder(config.Topology.Shards()),
-		health:     health.NewServer(),
-		grpcConns:  newHandover(),
-		httpConns:  newHandover(),
-		callers:    make(map[domain.TerminalID]*caller),
+		Config:    config,
+		started:   time.Now(),
+		port:      config.Gate.Port(accept.Door),
+		shedder:   newShedder(config.Topology.Shards()),
+		health:    health.NewServer(),
+		grpcConns: accept.NewHandover(),
+		httpConns: accept.NewHandover(),
+		callers:   make(map[domain.TerminalID]*caller),
 	}
 	d.stopping, d.beginStop = context.WithCancel(context.Background())
 	d.sender = sender{pace: config.Pace, work: make(chan *outbox), stop: d.stopping.Done()}
@@ -106,11 +108,10 @@ func (d *Door) now() time.Duration { return time.Since(d.started) }
 // Serve admits connections until Stop, and then returns nil. Call it once,
 // with a TCP listener.
 func (d *Door) Serve(l net.Listener) error {
-	defer context.AfterFunc(d.stopping, func() { l.Close() })()
 	go d.grpc.Serve(d.grpcConns)
 	go d.http.Serve(d.httpConns)
 	go d.sweep()
-	return d.accept(l.(*net.TCPListener))
+	return d.port.Serve(d.stopping, l, d.greet)
 }
 
 // Stop sends terminals elsewhere, answers what the door has taken, and closes
@@ -130,7 +131,6 @@ func (d *Door) Stop(ctx context.Context) {
 	defer time.AfterFunc(linger, cancel).Stop()
 	pollUntil(ctx, func() bool { return d.counts.connections.Load() == 0 })
 
-	d.handshakes.closeAll()
 	for _, c := range d.allCallers() {
 		c.hangUp()
 	}
@@ -223,7 +223,7 @@ func (d *Door) sweep() {
 		now := d.now()
 		for _, c := range d.allCallers() {
 			for _, conn := range c.sweep(now) {
-				d.Log.Info("closing a connection that does not read, or whose certificate has expired", "terminal", c.id)
+				d.Log.Info("closing a connection that does not read, or whose certificate has expired or is revoked", "terminal", c.id)
 				d.counts.cut.Add(1)
 				conn.cut()
 			}

@@ -27,11 +27,11 @@ func WaitBucket(bound time.Duration) string {
 }
 
 type counts struct {
-	connections, sessions, inFlight             atomic.Int64
-	requests, shed, overQuota, unavailable      atomic.Int64
-	invitations, dropped, cut, failedHandshakes atomic.Int64
-	standbys, takeOvers                         atomic.Int64
-	waits                                       histogram
+	connections, sessions, inFlight        atomic.Int64
+	requests, shed, overQuota, unavailable atomic.Int64
+	invitations, dropped, cut              atomic.Int64
+	standbys, takeOvers                    atomic.Int64
+	waits                                  histogram
 }
 
 type histogram struct {
@@ -44,6 +44,9 @@ func (h *histogram) add(d time.Duration) {
 	h.buckets[i].Add(1)
 	h.sum.Add(d.Microseconds())
 }
+
+// Connections returns how many connections the door has admitted and not yet closed.
+func (d *Door) Connections() int { return int(d.counts.connections.Load()) }
 
 // Figures returns the door's figures by name. Those that end in _total count up.
 func (d *Door) Figures() map[string]int64 {
@@ -61,7 +64,7 @@ func (d *Door) Figures() map[string]int64 {
 		"invitations_total":       c.invitations.Load(),
 		"notices_dropped_total":   c.dropped.Load(),
 		"connections_cut_total":   c.cut.Load(),
-		"handshakes_failed_total": c.failedHandshakes.Load(),
+		"handshakes_failed_total": d.port.Refused(),
 		"narrowest_window":        int64(d.shedder.narrowest()),
 		"draining":                0,
 		WaitSum:                   c.waits.sum.Load(),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -21,6 +22,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/internal/accept"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 )
 
@@ -34,8 +36,8 @@ func (d *Door) newGRPC() *grpc.Server {
 	server := grpc.NewServer(
 		grpc.Creds(greeted{insecure.NewCredentials()}),
 		grpc.ForceServerCodecV2(doorCodec{encoding.GetCodecV2(protocodec.Name)}),
-		grpc.StreamInterceptor(d.countStream),
-		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.UnknownServiceHandler(d.admitted(grpc.StreamDesc{Handler: unknownCall})),
+		grpc.ConnectionTimeout(accept.Timeout),
 		grpc.MaxRecvMsgSize(maxMessage),
 		grpc.MaxConcurrentStreams(maxOpenCalls),
 		grpc.MaxHeaderListSize(8<<10),
@@ -54,43 +56,89 @@ func (d *Door) newGRPC() *grpc.Server {
 			if m.IsStreamingClient() {
 				handler = d.serveStream
 			}
-			desc.Streams = append(desc.Streams, grpc.StreamDesc{StreamName: string(m.Name()), Handler: handler,
-				ClientStreams: m.IsStreamingClient(), ServerStreams: m.IsStreamingServer()})
+			stream := grpc.StreamDesc{StreamName: string(m.Name()), Handler: handler,
+				ClientStreams: m.IsStreamingClient(), ServerStreams: m.IsStreamingServer()}
+			stream.Handler = d.admitted(stream)
+			desc.Streams = append(desc.Streams, stream)
 		}
 		server.RegisterService(&desc, nil)
 	}
-	server.RegisterService(asStreams(healthpb.Health_ServiceDesc), d.health)
-	reflection.Register(server)
+	healthpb.RegisterHealthServer(libraries{server, d}, d.health)
+	reflection.Register(libraries{server, d})
 	return server
 }
 
-func asStreams(desc grpc.ServiceDesc) *grpc.ServiceDesc {
-	desc.Streams = append([]grpc.StreamDesc(nil), desc.Streams...)
-	for _, m := range desc.Methods {
-		desc.Streams = append(desc.Streams, grpc.StreamDesc{StreamName: m.MethodName, Handler: func(impl any, s grpc.ServerStream) error {
-			out, err := m.Handler(impl, s.Context(), s.RecvMsg, nil)
-			if err != nil {
-				return err
-			}
-			return s.SendMsg(out)
-		}})
-	}
-	desc.Methods = nil
-	return &desc
+// libraries registers services that the door did not write, and that know nothing of quotas or revocation.
+type libraries struct {
+	*grpc.Server
+	door *Door
 }
 
-func (d *Door) countStream(impl any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	c := connOf(stream.Context()).caller()
-	done, p := c.open(info.IsClientStream)
-	if p != nil {
-		d.counts.overQuota.Add(1)
-		return statusOf(p)
+func (l libraries) RegisterService(original *grpc.ServiceDesc, impl any) {
+	desc := *original
+	desc.Methods, desc.Streams = nil, slices.Clone(original.Streams)
+	for _, m := range original.Methods {
+		desc.Streams = append(desc.Streams, asStream(m))
 	}
-	defer done()
-	if !info.IsClientStream {
-		stream = gatedStream{stream, c.receiving}
+	for i := range desc.Streams {
+		stream := &desc.Streams[i]
+		stream.Handler = l.door.charged(stream.Handler)
+		stream.Handler = l.door.admitted(*stream)
 	}
-	return handler(impl, stream)
+	l.Server.RegisterService(&desc, impl)
+}
+
+func asStream(m grpc.MethodDesc) grpc.StreamDesc {
+	return grpc.StreamDesc{StreamName: m.MethodName, Handler: func(impl any, s grpc.ServerStream) error {
+		out, err := m.Handler(impl, s.Context(), s.RecvMsg, nil)
+		if err != nil {
+			return err
+		}
+		return s.SendMsg(out)
+	}}
+}
+
+func unknownCall(any, grpc.ServerStream) error {
+	return status.Error(codes.Unimplemented, "there is no such call: see the proto files")
+}
+
+// admitted returns a call's handler, behind revocation and the limits on open calls. Every handler
+// is registered through it. An interceptor would not do: gRPC skips a stream's for plain calls.
+func (d *Door) admitted(call grpc.StreamDesc) grpc.StreamHandler {
+	return func(impl any, stream grpc.ServerStream) error {
+		c := connOf(stream.Context()).caller()
+		if p := d.checkRevoked(c); p != nil {
+			return statusOf(p)
+		}
+		done, p := c.open(call.ClientStreams)
+		if p != nil {
+			d.counts.overQuota.Add(1)
+			return statusOf(p)
+		}
+		defer done()
+		if !call.ClientStreams {
+			stream = gatedStream{stream, c.receiving}
+		}
+		return call.Handler(impl, stream)
+	}
+}
+
+// charged makes a caller pay for a handler's answers as if it had sent those bytes itself.
+func (d *Door) charged(handler grpc.StreamHandler) grpc.StreamHandler {
+	return func(impl any, stream grpc.ServerStream) error { return handler(impl, chargedStream{stream, d}) }
+}
+
+type chargedStream struct {
+	grpc.ServerStream
+	door *Door
+}
+
+func (s chargedStream) SendMsg(m any) error {
+	debt := connOf(s.Context()).caller().chargeBytes(proto.Size(m.(proto.Message)), s.door.now())
+	if !sleep(s.Context(), debt) {
+		return status.FromContextError(s.Context().Err()).Err()
+	}
+	return s.ServerStream.SendMsg(m)
 }
 
 // A gatedStream takes its turn to be read, which bounds what half-sent messages can hold.

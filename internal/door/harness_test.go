@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/internal/accept"
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/frame"
@@ -147,6 +148,7 @@ func newRig(t testing.TB, change ...func(*Config)) *rig {
 		f(&config)
 	}
 	config.Poller = must(socket.NewPoller(config.Pace / 4))
+	config.Gate = accept.NewGate(socket.MaxFiles, config.Log)
 	r.door = New(config)
 	var polling sync.WaitGroup
 	ctx, stop := context.WithCancel(context.Background())

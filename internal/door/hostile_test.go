@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
+	"github.com/tollgate-clearing/tollgate/internal/accept"
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
@@ -207,9 +210,27 @@ func TestConnectionsAndStreamsAreBounded(t *testing.T) {
 	}, func(c *Config) { c.Limits.Terminal.Connections = 1 })
 }
 
+// These calls never send their requests, so none of them counts as in flight.
+func TestOpenPlainCallsAreBounded(t *testing.T) {
+	r := newRig(t, func(c *Config) { c.Limits.Terminal.InFlight = 4 })
+	conn := r.dial(alice)
+	for range 4 {
+		must(conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, pb.Clearing_Pay_FullMethodName))
+	}
+	r.eventually("they are counted", func() bool {
+		c := r.door.caller(alice.Terminal)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.calls == 4
+	})
+	_, err := pb.NewClearingClient(conn).Pay(t.Context(), pay(1))
+	wantRefusal(t, problemIn(err), pb.Code_CODE_QUOTA)
+	r.wantServed(bob)
+}
+
 func TestStalledHandshakesHoldNoTurn(t *testing.T) {
 	r := newRig(t)
-	for range 2 * handshakeThreads() {
+	for range 2 * accept.Threads() {
 		c := must(net.Dial("tcp", r.address))
 		defer c.Close()
 		c.Write([]byte{0x16, 3, 1, 1})
@@ -217,27 +238,6 @@ func TestStalledHandshakesHoldNoTurn(t *testing.T) {
 	r.wantServed(alice)
 	if n := r.door.Figures()["handshakes_failed_total"]; n != 0 {
 		t.Errorf("the terminal was served only once %d stallers had timed out", n)
-	}
-}
-
-func TestStallersMakeRoomAndTheBusyDoNot(t *testing.T) {
-	h := newHandshakes()
-	var last *metered
-	for range maxHandshakes {
-		c, _ := net.Pipe()
-		last = &metered{Conn: c}
-		h.begin(last, 0)
-	}
-	if h.begin(&metered{}, time.Hour) {
-		t.Error("a handshake that waits for its turn was evicted")
-	}
-	last.awaited.Store(true)
-	if last.queued.Store(int64(stalledAfter)); h.begin(&metered{}, stalledAfter*3/2) {
-		t.Error("a caller was evicted for the time that the door kept it waiting")
-	}
-	last.queued.Store(0)
-	if h.begin(&metered{}, stalledAfter/2) || !h.begin(&metered{}, stalledAfter) || h.pending.Len() != maxHandshakes {
-		t.Error("a staller must make room after stalledAfter, and no sooner")
 	}
 }
 

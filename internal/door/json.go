@@ -41,12 +41,24 @@ func (d *Door) newHTTP() *http.Server {
 		writeJSON(w, nil, domain.Refuse(domain.NotFound, "there is no such call: POST to a path like /tollgate.v1.Clearing/Pay"))
 	})
 	return &http.Server{
-		Handler:           mux,
+		Handler:           d.unlessRevoked(mux),
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ReadHeaderTimeout: httpTimeout,
 		IdleTimeout:       probeAfter,
 		MaxHeaderBytes:    8 << 10,
 		ErrorLog:          slog.NewLogLogger(d.Log.Handler(), slog.LevelDebug),
+	}
+}
+
+func callerOf(r *http.Request) *caller { return r.Context().Value(connKey{}).(*conn).caller() }
+
+func (d *Door) unlessRevoked(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if p := d.checkRevoked(callerOf(r)); p != nil {
+			writeJSON(w, nil, p)
+			return
+		}
+		next.ServeHTTP(w, r)
 	}
 }
 
@@ -61,7 +73,7 @@ func (d *Door) serveJSON(m method, w http.ResponseWriter, r *http.Request) (prot
 	if _, large := errors.AsType[*http.MaxBytesError](err); large {
 		return nil, domain.Refuse(domain.TooLarge, "the body is over 1 MiB: split the request")
 	}
-	c, in := r.Context().Value(connKey{}).(*conn).caller(), m.input.New().Interface()
+	c, in := callerOf(r), m.input.New().Interface()
 	if began := d.now(); err == nil && len(body) > 0 {
 		err = readJSON(body, in)
 		c.chargeDecoding(len(body), 1, began, d.now())

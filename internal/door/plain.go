@@ -50,9 +50,6 @@ func methodsOf(service protoreflect.ServiceDescriptor) iter.Seq[method] {
 
 // plain serves any call but Connect.
 func (d *Door) plain(ctx context.Context, c *caller, m method, in proto.Message) (proto.Message, *domain.Problem) {
-	if p := d.checkRevoked(c); p != nil {
-		return nil, p
-	}
 	if m.Parent() != operatorService {
 		return d.forward(ctx, c, in)
 	}

@@ -59,10 +59,10 @@ func (id Identity) String() string {
 // Of returns who is at the other end of a connection that was made with one of
 // this package's TLS settings.
 func Of(state tls.ConnectionState) (Identity, error) {
-	if len(state.VerifiedChains) == 0 {
+	if !state.HandshakeComplete || len(state.PeerCertificates) == 0 {
 		return Identity{}, errors.New("the connection has no verified certificate")
 	}
-	return named(state.VerifiedChains[0][0])
+	return named(state.PeerCertificates[0])
 }
 
 // check keeps roles and numbers in step, so that member 0 always means an operator.

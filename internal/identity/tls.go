@@ -2,6 +2,7 @@ package identity
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"slices"
 
@@ -49,8 +50,10 @@ func (k *Keeper) DialTLS(peer domain.ServerID) *tls.Config {
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return &k.Current().pair, nil
 	}
+	config.InsecureSkipVerify = true // in favour of trust.verify
+	trust := k.Current().trust
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		id, err := Of(state)
+		id, err := trust.verify(state, x509.ExtKeyUsageServerAuth)
 		if err == nil && id != Server(peer) {
 			return fmt.Errorf("%s answered in place of server %d: check the addresses in the cluster file", id, peer)
 		}
@@ -62,14 +65,29 @@ func (k *Keeper) DialTLS(peer domain.ServerID) *tls.Config {
 func (k *Keeper) listenTLS(port string, admitted ...Role) *tls.Config {
 	config := baseTLS()
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &k.Current().pair, nil }
-	config.ClientAuth = tls.RequireAndVerifyClientCert
-	config.ClientCAs = k.Current().trust.pool
+	config.ClientAuth = tls.RequireAnyClientCert // which trust.verify checks
+	trust := k.Current().trust
+	config.ClientCAs = trust.pool // tells a browser which certificate to offer
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		id, err := Of(state)
+		id, err := trust.verify(state, x509.ExtKeyUsageClientAuth)
 		if err == nil && !slices.Contains(admitted, id.Role) {
 			return fmt.Errorf("%s does not admit %s", port, id)
 		}
 		return err
 	}
 	return config
+}
+
+// verify returns whom the other end's certificate names, if the authority itself signed it.
+//
+// It takes the place of the check in crypto/tls, which looks for a path through whatever
+// further certificates were sent, and computes with up to 100 keys of the sender's choice.
+// Here an outsider costs at most one signature check, with the authority's key. Further certificates
+// are ignored and not refused, because curl and Node send the authority's along.
+func (t *trust) verify(state tls.ConnectionState, usage x509.ExtKeyUsage) (Identity, error) {
+	leaf := state.PeerCertificates[0] // TLS has refused a handshake without one
+	if _, err := leaf.Verify(x509.VerifyOptions{Roots: t.pool, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+		return Identity{}, err
+	}
+	return named(leaf)
 }

@@ -7,7 +7,6 @@ package monitor
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -15,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/accept"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -32,12 +32,14 @@ type monitor struct {
 	subject  Subject
 	keeper   *identity.Keeper
 	loopback bool
+	state    func() (*pb.ServerState, error) // for probes
 }
 
 // Serve speaks HTTP and HTTPS on l until ctx ends, and then returns nil.
-func Serve(ctx context.Context, l net.Listener, subject Subject, keeper *identity.Keeper) error {
+func Serve(ctx context.Context, l net.Listener, gate *accept.Gate, subject Subject, keeper *identity.Keeper) error {
 	address, _ := l.Addr().(*net.TCPAddr)
 	m := &monitor{subject: subject, keeper: keeper, loopback: address != nil && address.IP.IsLoopback()}
+	m.state = shared(func() (*pb.ServerState, error) { return m.describe(ctx) })
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", m.metrics())
@@ -51,17 +53,24 @@ func Serve(ctx context.Context, l net.Listener, subject Subject, keeper *identit
 	})
 
 	server := &http.Server{
-		Handler:           mux,
-		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    8 << 10,
+		// A request's own context ends at once, when the server finds nothing more to read.
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			mux.ServeHTTP(w, r.WithContext(context.WithoutCancel(r.Context())))
+		}),
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, requestKey{}, c) },
 	}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listenForBoth(l, keeper.MonitorTLS())); !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("serve the monitor port: %w", err)
-	}
-	return nil
+	server.SetKeepAlivesEnabled(false)
+	requests, config := accept.NewHandover(), keeper.MonitorTLS()
+	go server.Serve(requests)
+	defer requests.Close()
+	return gate.Port(accept.Monitor).Serve(ctx, l, func(s *accept.Stranger) {
+		r, err := readRequest(s, config)
+		if err != nil {
+			s.Refuse(err)
+			return
+		}
+		requests.Give(r)
+	})
 }
 
 func (m *monitor) describe(ctx context.Context) (*pb.ServerState, error) {
@@ -72,8 +81,8 @@ func (m *monitor) describe(ctx context.Context) (*pb.ServerState, error) {
 
 // probe answers 200, or 503 with the reason.
 func (m *monitor) probe(whyNot func(*pb.ServerState) string) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		state, err := m.describe(r.Context())
+	return func(w http.ResponseWriter, _ *http.Request) {
+		state, err := m.state()
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		} else if why := whyNot(state); why != "" {
@@ -99,10 +108,13 @@ func whyNotReady(s *pb.ServerState) string {
 
 func (m *monitor) operatorsOnly(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if who, known := callerOf(r); known && m.subject.Revoked(who.Terminal) || !known && !m.loopback {
+		who := requestOf(r).operator
+		known := who.Role == identity.RoleOperator
+		if known && m.subject.Revoked(who.Terminal) || !known && !m.loopback {
 			http.Error(w, "profiles are for operators: use https with an operator's certificate", http.StatusForbidden)
 			return
 		}
+		requestOf(r).SetDeadline(time.Time{}) // a profile may take longer than a stranger is given
 		next(w, r)
 	}
 }

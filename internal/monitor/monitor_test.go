@@ -3,13 +3,18 @@ package monitor
 import (
 	"context"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 
+	"github.com/tollgate-clearing/tollgate/internal/accept"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
+	"github.com/tollgate-clearing/tollgate/internal/socket"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -41,7 +46,8 @@ func serve(t *testing.T, state *pb.ServerState, isPublic bool) string {
 	if isPublic {
 		l = public{l}
 	}
-	go Serve(t.Context(), l, fixed{state}, must(authority.Issue(identity.Server(1))).Keeper())
+	gate := accept.NewGate(socket.MaxFiles, slog.New(slog.DiscardHandler))
+	go Serve(t.Context(), l, gate, fixed{state}, must(authority.Issue(identity.Server(1))).Keeper())
 	return address
 }
 
@@ -112,4 +118,34 @@ func TestWhoMayProfile(t *testing.T) {
 			t.Errorf("%+v: got %d %.100q", c, code, body)
 		}
 	}
+}
+
+func TestARequestWithABodyIsRefused(t *testing.T) {
+	c := must(net.Dial("tcp", serve(t, &pb.ServerState{}, true)))
+	defer c.Close()
+	io.WriteString(c, "GET /healthz HTTP/1.1\r\nHost: a\r\nContent-Length: 99999999\r\n\r\n")
+	if answer, _ := io.ReadAll(c); len(answer) > 0 {
+		t.Errorf("got %s", answer)
+	}
+}
+
+func TestAFloodOfCallersSharesFewAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		made := 0
+		ask := shared(func() (int, error) {
+			made++
+			return made, nil
+		})
+		var callers sync.WaitGroup
+		for range 100 {
+			callers.Go(func() {
+				for want := 1; want <= 3; want++ {
+					if got := must(ask()); got != want {
+						t.Errorf("got answer %d, want %d", got, want)
+					}
+				}
+			})
+		}
+		callers.Wait()
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/accept"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/socket"
 )
@@ -36,6 +37,7 @@ type TransportConfig struct {
 	Self    domain.ServerID
 	Servers int
 	Address func(domain.ServerID) string
+	Gate    *accept.Gate
 	// AcceptTLS and DialTLS must admit only this cluster's servers, and Identify says which one it is.
 	AcceptTLS *tls.Config
 	DialTLS   func(domain.ServerID) *tls.Config
@@ -99,20 +101,20 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func
 	t.running.Store(true)
 	var running sync.WaitGroup
 	defer running.Wait()
-	defer listener.Close()
 	for id := t.Self + 1; int(id) <= t.Servers; id++ {
 		running.Go(func() { t.keepDialling(ctx, id) })
 	}
-	running.Go(func() {
-		for ctx.Err() == nil {
-			if raw, err := listener.Accept(); err == nil {
-				running.Go(func() { t.report(ctx, raw.RemoteAddr().String(), t.serve(ctx, raw, 0)) })
-			} else {
-				sleep(ctx, redialIn)
-			}
-		}
-	})
+	err := t.Gate.Port(accept.Peer).Serve(ctx, listener, func(s *accept.Stranger) { t.answer(ctx, s) })
+	t.report(ctx, "any server that calls", err)
 	<-ctx.Done()
+}
+
+func (t *Transport) answer(ctx context.Context, s *accept.Stranger) {
+	queue := socket.NewQueue(s.Conn)
+	secure, err := s.Handshake(t.AcceptTLS, queue)
+	if err == nil {
+		t.report(ctx, s.RemoteAddr().String(), t.serve(ctx, &conn{Queue: queue, secure: secure}))
+	}
 }
 
 func (t *Transport) keepDialling(ctx context.Context, id domain.ServerID) {
@@ -121,7 +123,8 @@ func (t *Transport) keepDialling(ctx context.Context, id domain.ServerID) {
 	for ; ctx.Err() == nil; sleep(ctx, redialIn) {
 		raw, err := dialer.DialContext(ctx, "tcp", t.Address(id))
 		if err == nil {
-			err = t.serve(ctx, raw, id)
+			queue := socket.NewQueue(socket.Wrap(raw.(*net.TCPConn)))
+			err = t.serve(ctx, &conn{Queue: queue, secure: tls.Client(queue, t.DialTLS(id))})
 		}
 		var passing *net.OpError // whose text names a new port each time
 		if errors.As(err, &passing) {
@@ -147,21 +150,16 @@ func sleep(ctx context.Context, d time.Duration) {
 	}
 }
 
-// serve runs a connection until it fails. dialled is 0 if it was accepted.
-func (t *Transport) serve(ctx context.Context, raw net.Conn, dialled domain.ServerID) error {
-	c := &conn{Queue: socket.NewQueue(socket.Wrap(raw.(*net.TCPConn)))}
+// serve runs a connection until it fails.
+func (t *Transport) serve(ctx context.Context, c *conn) error {
 	defer c.Close()
 	defer context.AfterFunc(ctx, func() { c.Close() })()
-	c.secure = tls.Server(c, t.AcceptTLS)
-	if dialled != 0 {
-		c.secure = tls.Client(c, t.DialTLS(dialled))
-	}
-	raw.SetDeadline(time.Now().Add(deadAfter))
+	c.SetDeadline(time.Now().Add(deadAfter))
 	id, err := t.greet(c.secure)
 	if err != nil {
 		return err
 	}
-	raw.SetDeadline(time.Time{})
+	c.SetDeadline(time.Time{})
 
 	if old := t.conns[id-1].Swap(c); old != nil {
 		old.Close()

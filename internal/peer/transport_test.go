@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/accept"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
 	"github.com/tollgate-clearing/tollgate/internal/socket"
@@ -58,6 +59,7 @@ func (p *pair) run(id domain.ServerID) *Transport {
 	poller := must(socket.NewPoller(time.Millisecond))
 	transport := NewTransport(TransportConfig{Poller: poller, Self: id, Servers: 2, Log: slog.New(slog.NewTextHandler(p, nil)),
 		Address:   func(id domain.ServerID) string { return p.listeners[id-1].Addr().String() },
+		Gate:      accept.NewGate(socket.MaxFiles, slog.New(slog.DiscardHandler)),
 		AcceptTLS: keeper.PeerTLS(), DialTLS: keeper.DialTLS,
 		Identify: func(state tls.ConnectionState) (domain.ServerID, error) {
 			who, err := identity.Of(state)

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/accept"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/door"
 	"github.com/tollgate-clearing/tollgate/internal/identity"
@@ -43,6 +44,7 @@ type server struct {
 	node      *node.Node
 	door      *door.Door
 	transport *peer.Transport
+	gate      *accept.Gate
 
 	poller *socket.Poller // is the door's side
 	flush  *socket.Task
@@ -115,10 +117,12 @@ func explainStop(err error) error {
 }
 
 func (s *server) assemble(disk store.Options, witness *os.File) (err error) {
+	files := socket.MaxFiles()
+	s.gate = accept.NewGate(func() int { return files - s.door.Connections() }, s.Log)
 	s.transport = peer.NewTransport(peer.TransportConfig{
 		Self: s.self.ID, Servers: s.topology.Servers(), Log: s.Log, Poller: s.poller, Mates: s.topology.Replicas(s.self.Shard),
 		Address:   func(id domain.ServerID) string { return s.current().Server(id).Peer },
-		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS,
+		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS, Gate: s.gate,
 		Identify: func(state tls.ConnectionState) (domain.ServerID, error) {
 			who, err := identity.Of(state)
 			return who.Server, err
@@ -127,7 +131,7 @@ func (s *server) assemble(disk store.Options, witness *os.File) (err error) {
 	limits := s.current().Limits
 	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, TLS: s.keeper.DoorTLS(),
 		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders,
-		Standbys: s.current().Standbys(s.self.ID), Files: socket.MaxFiles(), Poller: s.poller, Backend: s, Log: s.Log})
+		Standbys: s.current().Standbys(s.self.ID), Files: files, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log})
 	s.flush = s.poller.Chore(func() {
 		if s.node.Mesh.FlushPaced() {
 			s.flush.Wake()
@@ -157,7 +161,7 @@ func (s *server) serve(ctx context.Context) error {
 	go s.poller.Run(ctx, s.door.Hold, s.door.Release)
 	go s.transport.Run(ctx, listeners[0], s.node.Receive)
 	go s.door.Serve(listeners[1])
-	go monitor.Serve(ctx, listeners[2], s, s.keeper)
+	go monitor.Serve(ctx, listeners[2], s.gate, s, s.keeper)
 	return nil
 }
 

@@ -30,6 +30,11 @@ func NewTurns(n int) *Turns {
 	return t
 }
 
+// NewEntrance returns the same turns, with another queue for new handshakes. The queues take turns.
+func (t *Turns) NewEntrance() *Turns {
+	return &Turns{free: t.free, entrance: make(chan struct{}, 1)}
+}
+
 // Busy reports whether a new handshake is waiting for its first turn.
 func (t *Turns) Busy() bool { return len(t.entrance) > 0 }
 

@@ -34,3 +34,31 @@ func TestBegunHandshakeOvertakesAllButOneNewOne(t *testing.T) {
 		}
 	})
 }
+
+func TestEntrancesTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		flooded := NewTurns(1)
+		holder := Turn{Of: flooded}
+		holder.Take()
+
+		var order []string
+		queue := func(name string, turns *Turns) {
+			go func() {
+				turn := Turn{Of: turns}
+				turn.Take()
+				order = append(order, name)
+				turn.Give()
+			}()
+			synctest.Wait()
+		}
+		for range 3 {
+			queue("flood", flooded)
+		}
+		queue("other", flooded.NewEntrance())
+		holder.Give()
+		synctest.Wait()
+		if want := []string{"flood", "other", "flood", "flood"}; !slices.Equal(order, want) {
+			t.Errorf("got %v, want %v", order, want)
+		}
+	})
+}
