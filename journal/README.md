@@ -38,6 +38,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [The terminals' transport](terminal-transport.md) | Plain frames beside gRPC | gRPC alone |
 | [The servers' transport](peer-transport.md) | Plain frames | gRPC, at twice the processor time |
 | [Handshakes](handshakes.md) | X25519 or P-256, without session tickets | A post-quantum key exchange |
+| [Strangers](strangers.md) | One way in for all three ports; checking only the first certificate | Only limiting the bytes; closing stallers at once |
 | [Handoffs](handoffs.md) | Releases skip the batch interval while a queue moves | |
 | [Full entries](full-entries.md) | A full entry skips the batch interval | A cap of 51,200 calls a second |
 | [300,000 deadlines at once](pile-up.md) | Slices that skip the batch interval, with their cache misses overlapped | Longer slices; a side table for timers |
