@@ -15,10 +15,10 @@ A node's `Work` sends, syncs and sends again in one call. The crashes that matte
 | **Give the replica's side a goroutine that takes turns with the world, and hand the turn back inside every sync and rename** | Chosen |
 
 The door's side goes on while the replica's is stuck in a sync, as it does for real. A killed process is not unwound: the server takes a copy of the disk, and the
-old process runs to its end on the original, with nobody listening. The servers needed one hook, which shows each entry as it is applied, and `Inline`, which keeps Pebble out of the background.
+old process runs to its end on the original, with nobody listening. The servers needed two hooks: one shows each entry as it is applied, and one lets [saves and flushes](simulated-storage.md) take turns too.
 
 **A wrong guess.** I made Pebble's memtable tiny, to save memory. A snapshot then overflowed it, Pebble flushed by itself, and one seed in sixty hung. The simulator now
-panics if two goroutines of a process are in the disk at once, and a test runs seeds twice and compares every packet.
+panics if Pebble uses the disk out of turn, and a test runs seeds twice and compares every packet.
 
 ## An oracle, not a history
 
