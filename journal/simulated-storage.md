@@ -1,14 +1,14 @@
 # Saves and flushes in the simulator
 
 **Problem.** A server writes each checkpoint's rows on another goroutine (a *save*), and Pebble makes them durable on its own (a *flush*). The log is cut behind the flushes, so
-their order decides whether a crash loses data. [The simulator](simulator.md) waited for both, to keep its runs repeatable, and had a sync marker of its own. Outside testers planted three
-bugs at once, and every test passed: calling rows durable before their flush ends, flushing without waiting for the last save, and believing a sync marker from another boot.
+their order decides whether a crash loses data. [The simulator](simulator.md) waited for both, to keep its runs repeatable, and had a sync marker of its own. Three
+bugs were planted at once, and every test passed: calling rows durable before their flush ends, flushing without waiting for the last save, and believing a sync marker from another boot.
 
 | Option | |
 |---|---|
 | Test the store by itself, with a flush that is held up | Exact and quick, and `TestACrashKeepsWhatIsCalledDurable` does it. It cannot see what the replica and the shard assume about a save |
-| Give the simulator a model of the store | The bugs are in the code that the model would replace |
-| Call Pebble's blocking `Flush` from a goroutine of our own | Easy to schedule, but it never returns on a full disk, so closing the store would hang |
+| Give the simulator a model of the store | The bugs are in the code that the model would replace. Not tried |
+| Call Pebble's blocking `Flush` from a goroutine of our own | Easy to schedule, but it never returns on a full disk, so closing the store would hang. Not tried |
 | **Make each save and flush a goroutine that takes turns with the replica's** | Chosen |
 
 The store starts and awaits its background work through a `store.Scheduler`, whose three methods do next to nothing on a real server. The simulator's holds a save back for a seeded time, and stops a flush
@@ -16,21 +16,14 @@ inside each of its syncs while the replica goes on. The sync marker's record is 
 
 A replica flushes while a save is under way only when 131,072 changes are waiting, which no simulated load reaches. So a seed also chooses that threshold.
 
-| Bug | First seed that caught it |
-|---|---|
-| Rows are durable when their flush begins | 36 |
-| A flush does not wait for the last save | 57 |
-| Another boot's sync marker is believed | 9 |
-| A snapshot does not wait for the last save | 1 |
-| A save does not wait for the last save | 1 |
-| A read skips the rows that are being saved | 3 |
-
-The numbers change with the code. The first three are [planted bugs](../docs/testing.md#planted-bugs), and each also has a scripted test, since `go test` runs only 48 seeds.
-In the real code 2,000 seeds, with 6,697 crashes during a save or a flush, found no bug.
+The three are now [planted bugs](../docs/testing.md#planted-bugs). Seeds catch each, and so does a scripted test, since `go test` runs only 48 seeds. I tried three more, and one of the first three seeds caught each:
+a snapshot or a save that does not wait for the last save, and a read that skips the rows being saved. In the real code 2,000 seeds, with 8,022 crashes during a save or a flush, found no bug.
 
 ## Wrong guesses
 
-- I let a flush's syncs take as long as the log's. A flush was then nearly always over before the log was next cut, and half a minute of seeds missed the first bug. A flush now takes up to a second.
+- I let a flush's syncs take as long as the log's, so a flush was nearly always over before the log was next cut. Calling rows durable too early failed 4 seeds of 300. With flushes of up to a second, it failed 62.
+- I expected random crashes to be enough. A flush that misses a save loses data only if the process dies after the next cut of the log and before the next flush ends: 1 seed of 300.
+  A fault that aims there made it 9 of 400, and slower saves with lower thresholds, 16.
 - I thought that Pebble held no lock while it synced. It holds one while it writes its manifest, and closing a snapshot takes the same one, so runs hung. The replica now gets no turn during that last step of a flush.
   A crash can still fall there.
 - A flush could reach its first sync, and give its turn back, before the call that started it had returned. One seed in 600 hung.

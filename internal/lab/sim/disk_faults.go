@@ -141,6 +141,16 @@ func (n *nemesis) slowRows(s *server) func() {
 	return func() { s.rowsSlowness = 0 }
 }
 
+// crashInFlush lets saves and flushes fall behind, and then ends the process in the next
+// flush. That is just after the log was cut behind the one before.
+func (n *nemesis) crashInFlush(s *server) func() {
+	speedUp := n.slowRows(s)
+	return func() {
+		speedUp()
+		n.crashAt(s, ".sst", 3)
+	}
+}
+
 func (n *nemesis) stalledDisk(s *server) func() {
 	s.stalledTo = n.now + n.between(0, 3*time.Second)
 	return func() {}

@@ -43,6 +43,7 @@ var faults = append([]fault{
 	{"crash in a sync", func(n *nemesis, s *server) func() { return n.crashAt(s, "", 3) }},
 	{"crash in a start", func(n *nemesis, s *server) func() { s.kill(); s.start(); return n.crashAt(s, "", 40) }},
 	{"crash in a snapshot", (*nemesis).crashInSnapshot},
+	{"crash in a flush", (*nemesis).crashInFlush},
 	{"old disk", (*nemesis).oldDisk},
 	{"empty disk", func(n *nemesis, s *server) func() { return n.loseDisk(s, func() image { return nil }) }},
 	{"forgetful majority", (*nemesis).forgetfulMajority},

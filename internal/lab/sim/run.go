@@ -51,9 +51,9 @@ func randomShape(rng *rand.Rand) shape {
 		pace:     time.Duration(choose(0, 1, 2, 5)) * time.Millisecond,
 		latency:  time.Duration(choose(100, 1000, 8000)) * time.Microsecond,
 		syncTime: time.Duration(choose(100, 1000, 4000)) * time.Microsecond, limits: domain.DefaultLimits().Shard}
-	s.saveTime = time.Duration(choose(1, 10, 40)) * time.Millisecond
+	s.saveTime = time.Duration(choose(1, 20, 80)) * time.Millisecond
 	s.flushTime = time.Duration(choose(10, 200, 1000)) * time.Millisecond
-	s.enoughPending = choose(1, 4, 32, 1<<14)
+	s.enoughPending = choose(1, 1, 8, 1<<14)
 	s.limits.MaxVoteTimeout, s.limits.MaxLease, s.limits.MaxHold = maxVoteTimeout, maxLease, maxLease
 	if choose(0, 0, 0, 1) == 1 {
 		s.limits.OpenPayments, s.limits.InvitationsPerVoter, s.limits.WaitersPerResource = 16, 4, 4
