@@ -80,6 +80,13 @@ func (c *Client) EndLease(ctx context.Context, resource Resource, token uint64) 
 	return released.GetEnded(), err
 }
 
+// Upgrade raises the cluster to a version, after which the release before cannot run again. It is
+// refused with Busy unless every server is up, on a release whose newest version that is. It is for operators.
+func (c *Client) Upgrade(ctx context.Context, version uint32) error {
+	_, err := operate(ctx, c, pb.OperatorClient.Upgrade, &pb.UpgradeRequest{Version: version})
+	return err
+}
+
 // Survey reads up to limit entries, at most 200, of each of a shard's lists. It is for operators.
 func (c *Client) Survey(ctx context.Context, shard, limit uint32) (Survey, error) {
 	s, err := operate(ctx, c, pb.OperatorClient.Survey, &pb.SurveyRequest{Shard: shard, Limit: limit})

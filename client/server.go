@@ -31,6 +31,18 @@ type ServerState struct {
 	// Troubles say what is wrong or awaited, and what to do.
 	Troubles []string         `json:"troubles,omitempty"`
 	Figures  map[string]int64 `json:"figures,omitempty"`
+	Versions Versions         `json:"versions"`
+}
+
+// Versions say where a server stands in an upgrade.
+type Versions struct {
+	// Release names the server's build, and Newest is the newest version that it has.
+	Release string `json:"release"`
+	Newest  uint32 `json:"newest"`
+	// Current is the version that its replica is at.
+	Current uint32 `json:"current"`
+	// OldestNeeded is the oldest that it may still need. An upgrade is finished when that is Newest on every server.
+	OldestNeeded uint32 `json:"oldest_needed"`
 }
 
 // OpenServer returns a line to the server at address. It connects when first used.
@@ -51,7 +63,8 @@ func (s *Server) Describe(ctx context.Context) (ServerState, error) {
 	if err != nil {
 		return ServerState{}, s.explain(err)
 	}
-	return ServerState{m.Server, m.Shard, m.Role, m.Term, m.Leader, m.LastIndex, m.AppliedIndex, m.Troubles, m.Figures}, nil
+	versions := Versions{m.Versions.GetRelease(), m.Versions.GetNewest(), m.Versions.GetCurrent(), m.Versions.GetOldestNeeded()}
+	return ServerState{m.Server, m.Shard, m.Role, m.Term, m.Leader, m.LastIndex, m.AppliedIndex, m.Troubles, m.Figures, versions}, nil
 }
 
 // Vouch tells a replica that waits to rejoin that its disk is the true one.

@@ -14,7 +14,7 @@ import (
 
 // A package may import those on its own line or above, as ARCHITECTURE.md says.
 var layers = [][]string{
-	{"codec", "printable", "amount", "domain", "call", "quota", "timers", "rows"},
+	{"version", "codec", "printable", "amount", "domain", "call", "quota", "timers", "rows"},
 	{"ledger", "link", "lease", "commit", "shard"},
 	{"socket", "accept", "store", "peer", "replica", "leader", "router", "node"},
 	{"atomicfile", "frame", "throttle", "identity", "cluster", "door", "monitor", "cut", "audit", "backup", "server"},

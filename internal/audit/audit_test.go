@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 var payer, voter = domain.Terminal(1, 1), domain.Terminal(2, 1)
@@ -60,7 +61,7 @@ func edit[T any, P interface {
 	row := P(new(T))
 	rows.Decode(key, disk.Get(key), row)
 	change(row)
-	disk.Set(key, codec.Append(nil, row))
+	disk.Set(key, rows.Encode(version.This.Newest, row))
 }
 
 // enrich adds 1 to a shard's first account.

@@ -9,7 +9,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tollgate-clearing/tollgate/internal/amount"
-	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
@@ -98,7 +97,7 @@ func (s sieve) add(hash uint64, text func() string) {
 
 func describeRow(key, value []byte) string {
 	var sheet ledger.Sheet
-	if rows.Table(key[0]) == rows.Accounts && codec.Decode(value, &sheet) == nil {
+	if rows.Table(key[0]) == rows.Accounts && rows.Reader(value).All(&sheet) == nil {
 		var accounts []string
 		for _, a := range sheet {
 			accounts = append(accounts, fmt.Sprintf("account %d (member %d's, balance %s at posting %d)", a.ID, a.Owner, a.Balance, a.LastPosting))

@@ -18,23 +18,24 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/atomicfile"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/store"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 const (
-	// Version is that of the files. The rows in them have the data format's.
-	Version      = 1
+	// Layout is the version of the files. The rows in them carry their own.
+	Layout       = 2
 	manifestFile = "manifest.json"
 )
 
 // A Manifest says what a backup holds.
 type Manifest struct {
-	Version    int       `json:"version"`
-	DataFormat int       `json:"data_format"`
-	Cluster    string    `json:"cluster"`
-	Cut        uint64    `json:"cut"`
-	Taken      time.Time `json:"taken"`
-	Shards     []File    `json:"shards"`
+	Layout int `json:"layout"`
+	// Version is the highest that any shard had reached.
+	Version version.Number `json:"version"`
+	Cluster string         `json:"cluster"`
+	Cut     uint64         `json:"cut"`
+	Taken   time.Time      `json:"taken"`
+	Shards  []File         `json:"shards"`
 
 	// The cluster's place among those that replace one another.
 	Origin     string            `json:"origin"`
@@ -93,13 +94,12 @@ func readManifest(dir string) (*Manifest, error) {
 	}
 	m := new(Manifest)
 	switch err := json.Unmarshal(text, m); {
-	case err == nil && (m.Version != Version || m.DataFormat != store.Version):
-		return nil, fmt.Errorf("%s is in backup format %d and data format %d, and this release reads %d and %d: run the release that wrote it",
-			dir, m.Version, m.DataFormat, Version, store.Version)
+	case err == nil && m.Layout != Layout:
+		return nil, fmt.Errorf("%s has backup layout %d, and this release reads layout %d: run the release that wrote it", dir, m.Layout, Layout)
 	case err != nil || m.ID != m.checksum():
 		return nil, fmt.Errorf("%s is damaged: copy it again, or use another backup", path)
 	}
-	return m, nil
+	return m, version.This.Check("the backup in "+dir, m.Version)
 }
 
 // Verify reads a whole backup and checks it against its checksums.

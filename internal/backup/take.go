@@ -31,7 +31,7 @@ func Take(ctx context.Context, c *cut.Cut, dir string) (*Manifest, error) {
 	} else if len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty: give each backup a folder of its own", dir)
 	}
-	m := &Manifest{Version: Version, DataFormat: c.DataFormat, Cluster: c.Cluster, Cut: c.Number, Origin: c.Origin, Generation: c.Generation,
+	m := &Manifest{Layout: Layout, Version: c.Version, Cluster: c.Cluster, Cut: c.Number, Origin: c.Origin, Generation: c.Generation,
 		Taken: time.Now().UTC().Truncate(time.Second), Shards: make([]File, c.Topology.Shards())}
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range domain.ShardID(len(m.Shards)) {

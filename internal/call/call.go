@@ -37,6 +37,7 @@ var Requests = codec.NewUnion[Request](
 	&Acquire{}, &Await{}, &Renew{}, &Release{}, &Inspect{}, &DeclarePool{}, &Put{}, &Get{}, &CheckToken{},
 	&OpenAccounts{}, &Revoke{}, &EndLease{}, &Survey{}, &Cut{},
 	&ListActs{}, &Drain{}, &HandOver{}, &Vouch{}, &LastCut{},
+	&Upgrade{},
 )
 
 // Answers codes any answer.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // Bounds on one OpenAccounts.
@@ -39,6 +40,12 @@ type (
 	Survey struct {
 		OnShard
 		Limit int
+	}
+	// Upgrade raises the cluster's version, if every server has it. It goes to
+	// every shard, and is answered with a *domain.Done.
+	Upgrade struct {
+		OnShard
+		Version version.Number
 	}
 	// Cut asks for a picture of the cluster that is consistent across shards.
 	// It goes to every shard, and is answered with a *domain.Done.
@@ -115,6 +122,8 @@ func (r *Survey) Check(caller domain.TerminalID) *domain.Problem {
 	return operatorsOnly(caller)
 }
 
+func (r *Upgrade) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
+
 func (r *Cut) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
 
 func (r *LastCut) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
@@ -145,4 +154,9 @@ func (r *LastCut) Code(c *codec.Coder) { codec.Uint(c, &r.To) }
 func (r *Cut) Code(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Uint(c, &r.Number)
+}
+
+func (r *Upgrade) Code(c *codec.Coder) {
+	codec.Uint(c, &r.To)
+	codec.Uint(c, &r.Version)
 }

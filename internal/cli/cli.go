@@ -24,7 +24,7 @@ func LeaseCommands() []*cobra.Command {
 func OperatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		contextCommand(), statusCommand(), consoleCommand(), auditCommand(), backupCommand(), handOverCommand(),
-		drainCommand(), vouchCommand(), actsCommand(), evidenceCommand(), revokeCommand(), endLeaseCommand(),
+		drainCommand(), upgradeCommand(), vouchCommand(), actsCommand(), evidenceCommand(), revokeCommand(), endLeaseCommand(),
 	}
 }
 

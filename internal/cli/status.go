@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // describeTime is how long a server may take before it is shown as down.
@@ -170,17 +171,21 @@ func (s *clusterStatus) summarise(shards int) {
 }
 
 func (s *clusterStatus) write(w io.Writer) {
-	fmt.Fprintln(w, "SERVER\tADDRESS\tSHARD\tROLE\tTERM\tLAG\tSESSIONS\tPENDING\tLEASES\tWAITERS")
+	fmt.Fprintln(w, "SERVER\tADDRESS\tSHARD\tROLE\tTERM\tLAG\tSESSIONS\tPENDING\tLEASES\tWAITERS\tRELEASE\tVERSION")
 	for _, server := range s.Servers {
 		if server.Down != "" {
-			fmt.Fprintf(w, "%d\t%s\t\tdown\t\t\t\t\t\t\n", server.Server, server.Address)
+			fmt.Fprintf(w, "%d\t%s\t\tdown\t\t\t\t\t\t\t\t\n", server.Server, server.Address)
 			continue
 		}
 		f := server.Figures
-		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%d\t%d\t%d\t%d\t%d\t%d\n", server.Server, server.Address, server.Shard, server.Role,
-			server.Term, server.Lag, f["sessions"], f["open_payments"], f["leases"], f["waiters"])
+		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%v\n", server.Server, server.Address, server.Shard, server.Role,
+			server.Term, server.Lag, f["sessions"], f["open_payments"], f["leases"], f["waiters"],
+			server.Versions.Release, version.Number(server.Versions.Current))
 	}
 	fmt.Fprintf(w, "\n%d of %d servers are up, and %d of %d shards have a leader.\n", s.Up, len(s.Servers), s.Shards-len(s.Leaderless), s.Shards)
+	if advice := s.upgradeAdvice(); advice != "" {
+		fmt.Fprintln(w, advice)
+	}
 	for _, server := range s.Servers {
 		if server.Down != "" {
 			fmt.Fprintf(w, "server %d: %s\n", server.Server, server.Down)

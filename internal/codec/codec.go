@@ -7,6 +7,8 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // ErrMalformed means that bytes are not the encoding of what was asked for.
@@ -19,6 +21,9 @@ type Value interface {
 
 // A Coder writes values or reads them. The zero Coder writes.
 type Coder struct {
+	// Version is that of the format. A Code method skips any field that was added in a later one.
+	Version version.Number
+
 	buf     []byte // what has been written, or what is left to read
 	reading bool
 	failed  bool // once set, every read yields zero
@@ -38,13 +43,22 @@ func Append(b []byte, v Value) []byte {
 }
 
 // Decode reads all of b into v.
-func Decode(b []byte, v Value) error {
-	c := Reader(b)
+func Decode(b []byte, v Value) error { return Reader(b).All(v) }
+
+// All reads all that is left into v.
+func (c *Coder) All(v Value) error {
 	v.Code(c)
 	if c.failed || len(c.buf) != 0 {
 		return ErrMalformed
 	}
 	return nil
+}
+
+// Begin starts something that is kept or sent by itself: a row, a log entry, a packet or a
+// link's message. It codes the version, which then applies to all that follows.
+func (c *Coder) Begin(v *version.Number) {
+	Uint(c, v)
+	c.Version = *v
 }
 
 // Buffer returns what has been written, or what is left to read.

@@ -10,10 +10,14 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/quota"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
 	"github.com/tollgate-clearing/tollgate/internal/timers"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // retryAfter is the hint that comes with a refusal that will pass.
 const retryAfter = 100 * time.Millisecond
+
+// TrialMemo marks a payment that commits under every version's rules but version.Trial's.
+const TrialMemo = "abort this under the trial rules"
 
 // A Coordinator decides the payments whose anchor is on its shard.
 type Coordinator struct {
@@ -258,6 +262,8 @@ func (c *Coordinator) advance(p *Payment) {
 	// Otherwise a thief could leave payments open, for an accomplice to finish after the revocation.
 	if i := slices.IndexFunc(p.parties, c.IsRevoked); i >= 0 {
 		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.parties[i]})
+	} else if c.Version == version.Trial && p.Terms.Memo == TrialMemo {
+		c.abort(p, domain.Outcome{Reason: domain.NotPermitted})
 	} else {
 		c.decide(p, domain.Outcome{State: domain.Committed})
 	}

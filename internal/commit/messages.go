@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // Links carry messages between shards, in order and exactly once. A shard's
@@ -23,11 +24,12 @@ type Links interface {
 }
 
 // An Env is what a coordinator and a participant know of their shard. The shard
-// keeps Now and Limits up to date.
+// keeps Version, Now and Limits up to date.
 type Env struct {
 	Self     domain.ShardID
 	Topology *domain.Topology
 	Links    Links
+	Version  version.Number // of the rules
 	Now      domain.Stamp
 	Limits   domain.ShardLimits
 	// IsRevoked reports whether an operator has barred a terminal.

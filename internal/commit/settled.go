@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 
-	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
 )
@@ -88,7 +87,7 @@ func (s *settled) get(id domain.PaymentID, now domain.WallTime) *Record {
 			return nil
 		}
 		if record := new(Record); at != onDisk {
-			if record.Code(codec.Reader(r.records[at:])); record.ID == id {
+			if record.Code(rows.Reader(r.records[at:])); record.ID == id {
 				return record
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -25,7 +26,7 @@ type Cut struct {
 	Cluster    string
 	Origin     string
 	Generation domain.Generation
-	DataFormat int
+	Version    version.Number
 	Topology   *domain.Topology
 	// Server returns the line to a server.
 	Server func(domain.ServerID) pb.OperatorClient
@@ -64,7 +65,7 @@ func takeThrough(ctx context.Context, address string, operator *tls.Config) (*pb
 }
 
 func open(taken *pb.Cut, operator *tls.Config) (*Cut, error) {
-	c := &Cut{Number: taken.Number, Cluster: taken.Cluster, DataFormat: int(taken.DataFormat)}
+	c := &Cut{Number: taken.Number, Cluster: taken.Cluster, Version: version.Number(taken.Version)}
 	c.Origin, c.Generation = taken.Origin, domain.Generation(taken.Generation)
 	c.Server = func(id domain.ServerID) pb.OperatorClient { return pb.NewOperatorClient(c.conns[id-1]) }
 	var shardOf []domain.ShardID

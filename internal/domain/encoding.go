@@ -1,6 +1,9 @@
 package domain
 
-import "github.com/tollgate-clearing/tollgate/internal/codec"
+import (
+	"github.com/tollgate-clearing/tollgate/internal/codec"
+	"github.com/tollgate-clearing/tollgate/internal/version"
+)
 
 // The order of these fields is the data format.
 
@@ -17,6 +20,9 @@ func (id *PaymentID) Code(c *codec.Coder) {
 	id.Proposer.Code(c)
 	codec.Uint(c, &id.Anchor)
 	c.Fixed(id.Key[:])
+	if c.Version == version.Trial {
+		c.Bool(new(bool)) // ids are in nearly everything, so this shows wherever a version is mistaken
+	}
 }
 
 func (r *Resource) Code(c *codec.Coder) {

@@ -3,12 +3,14 @@ package door
 import (
 	"context"
 	"errors"
+	"math"
 
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -24,6 +26,13 @@ func (d *Door) operate(ctx context.Context, c *caller, in proto.Message) (proto.
 		return done, d.changeAll(c, func(s call.OnShard) call.Request { return &call.Revoke{OnShard: s, Terminal: target} })
 	case *pb.EndLeaseRequest:
 		d.Log.Info("ending a lease", "operator", c.id, "resource", resourceIn(c.id, in.Resource), "token", in.Token)
+	case *pb.UpgradeRequest:
+		if in.Version == 0 || in.Version > math.MaxUint8 {
+			return nil, domain.Refuse(domain.Malformed, "there is no version %d: see tollgate version", in.Version)
+		}
+		return done, d.changeAll(c, func(s call.OnShard) call.Request {
+			return &call.Upgrade{OnShard: s, Version: version.Number(in.Version)}
+		})
 	case *pb.SurveyRequest:
 		out, p := d.forward(ctx, c, in)
 		if p == nil {

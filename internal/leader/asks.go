@@ -95,9 +95,21 @@ func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 		l.handover = l.handover || holds && l.queueMoving()
 	case *call.Renew:
 		l.enqueue(a, l.holds(a.call.Caller, r.Resource, r.Token, 0))
+	case *call.Upgrade:
+		l.receiveUpgrade(a, r)
 	default:
 		l.enqueue(a, a.call.Caller.Operator() && !a.read)
 	}
+}
+
+// receiveUpgrade lets a new version into the log only if every server in the cluster can follow.
+func (l *Leader) receiveUpgrade(a *ask, r *call.Upgrade) {
+	lacking := l.Network.Lacking(r.Version)
+	if r.Version > max(l.version, l.Network.Version()) && len(lacking) > 0 {
+		l.reply(a, domain.Refuse(domain.Busy, "servers %v are down, or their newest version is not %v: start the new release on them first", lacking, r.Version))
+		return
+	}
+	l.enqueue(a, true)
 }
 
 // enqueue queues an ask for an entry. finishes must be earned: a liar can invent

@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 var hostile, honest = domain.Terminal(1, 1), domain.Terminal(2, 1)
@@ -173,3 +174,6 @@ func TestAVoterAtEveryDoorIsInvitedAtFewWhileTheReportsAreUnfiled(t *testing.T) 
 }
 
 func noOtherClocks(clocks []domain.WallTime) []domain.WallTime { return clocks }
+
+func (rigNetwork) Version() version.Number                  { return 0 }
+func (rigNetwork) Lacking(version.Number) []domain.ServerID { return nil }

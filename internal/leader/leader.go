@@ -8,6 +8,7 @@
 package leader
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/peer"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/timers"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 const (
@@ -38,6 +40,8 @@ type Network interface {
 	Send(to domain.ServerID, m peer.Message)
 	Leader(domain.ShardID) peer.Leader
 	Alive(domain.ServerID) bool
+	Version() version.Number
+	Lacking(version.Number) []domain.ServerID
 }
 
 // Config is what outlasts a term.
@@ -47,9 +51,11 @@ type Config struct {
 	OtherClocks func([]domain.WallTime) []domain.WallTime
 	Network     Network
 	Limits      domain.ShardLimits
-	Pace        time.Duration // the least between entries, when busy
-	Tally       *Tally
-	Log         *slog.Logger
+	// Newest is the release's newest version, at which a new cluster starts.
+	Newest version.Number
+	Pace   time.Duration // the least between entries, when busy
+	Tally  *Tally
+	Log    *slog.Logger
 }
 
 // A Tally counts what a server has done while leading.
@@ -68,8 +74,9 @@ type Tally struct {
 // A Leader leads one shard for one term.
 type Leader struct {
 	Config
-	shard *shard.Shard
-	term  uint64
+	shard   *shard.Shard
+	term    uint64
+	version version.Number // of the next entry, at least
 
 	// Lease time is the monotonic clock plus offset. It goes on from the last
 	// entry, so the time between leaders is lost: no election shortens a lease.
@@ -119,6 +126,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	if s.Limits != cfg.Limits {
 		l.next.entry.Limits, l.urgent = &l.Limits, true
 	}
+	l.version = cmp.Or(s.Version, cfg.Network.Version(), cfg.Newest)
 	l.presence.init(s.Topology.Servers())
 	l.initLinks()
 	for waiter := range s.Leases.Waiters() {
@@ -167,7 +175,7 @@ func (l *Leader) Due() time.Duration {
 		return 0
 	case len(l.inFlight) < fullInFlight && (l.queues.len() >= maxCalls || timing && due <= l.shard.Now.Lease):
 		return 0
-	case l.urgent || l.queues.len() > 0:
+	case l.urgent || l.queues.len() > 0 || l.Network.Version() > l.version:
 		wanted = 0
 	case len(l.inFlight) > 0: // which will move the time on
 	case timing:
@@ -203,8 +211,13 @@ func (l *Leader) Propose() *shard.Entry {
 			r.entry.Cut = max(r.entry.Cut, cut.Number)
 			l.next.entry.Cut = r.entry.Cut
 		}
+		if upgrade, ok := a.call.Request.(*call.Upgrade); ok {
+			l.version = max(l.version, upgrade.Version)
+		}
 		r.asks, r.entry.Calls = append(r.asks, a), append(r.entry.Calls, a.call)
 	}
+	l.version = max(l.version, l.Network.Version())
+	r.entry.Version, r.entry.Leader = l.version, l.shard.Progress
 	l.inFlight = append(l.inFlight, r)
 	l.Tally.Entries++
 	return &r.entry

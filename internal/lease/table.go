@@ -109,6 +109,7 @@ func (t *Table) Checkpoint(w rows.Writer) { t.journal.Write(w, countersKey, t) }
 // every later token exceeds floor. It reads only the claims and the globals.
 func Restore(backup rows.Disk, w rows.Writer, floor domain.Token) error {
 	journal := rows.NewJournal(backup)
+	journal.Version = rows.Reader(backup.Get(countersKey)).Version
 	t := Load(journal, nil, nil, nil, nil)
 	if t.lastToken > floor {
 		return fmt.Errorf("the backup has issued token %d, of generation %d: make the new cluster again, with a later generation than any so far", t.lastToken, t.lastToken.Generation())

@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // stallAfter is how long a message may go unacknowledged before its link counts
@@ -64,7 +65,12 @@ type end struct {
 
 type message struct {
 	queued domain.LeaseTime
-	body   []byte
+	body   []byte // which begins with its version
+}
+
+func (m *message) version() (v version.Number) {
+	codec.Reader(m.body).Begin(&v)
+	return v
 }
 
 func (e *end) Code(c *codec.Coder) {
@@ -114,7 +120,8 @@ func (l *Ends) Checkpoint(w rows.Writer) {
 			w.Delete(rows.Outboxes.Key(uint64(shard), n))
 		}
 		for n := max(e.trimmed, e.savedThrough) + 1; n <= e.last(); n++ {
-			l.journal.Write(w, rows.Outboxes.Key(uint64(shard), n), &e.outbox[n-e.trimmed-1])
+			m := &e.outbox[n-e.trimmed-1]
+			l.journal.WriteAt(m.version(), w, rows.Outboxes.Key(uint64(shard), n), m)
 		}
 		e.savedFrom, e.savedThrough = e.trimmed, e.last()
 	}
@@ -177,6 +184,16 @@ func (l *Ends) Stalled(to domain.ShardID, now domain.LeaseTime) time.Duration {
 		return now.Sub(outbox[0].queued)
 	}
 	return 0
+}
+
+// Oldest returns the oldest version of any message in the outboxes, or else the given one.
+func (l *Ends) Oldest(v version.Number) version.Number {
+	for i := range l.ends {
+		if outbox := l.ends[i].outbox; len(outbox) > 0 {
+			v = min(v, outbox[0].version())
+		}
+	}
+	return v
 }
 
 // Backlog returns the number of messages in all the outboxes.

@@ -76,6 +76,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	emit("term", "The Raft term.", float64(state.Term))
 	emit("last_index", "The last entry in this replica's log.", float64(state.LastIndex))
 	emit("applied_index", "The last entry that this replica has applied.", float64(state.AppliedIndex))
+	emit("version", "The version of the rules that this replica applies.", float64(state.Versions.GetCurrent()))
+	emit("newest_version", "The newest version that this server's release has.", float64(state.Versions.GetNewest()))
+	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("tollgate_build_info", "Always 1. Its label names this server's release.", []string{"release"}, labels),
+		prometheus.GaugeValue, 1, state.Versions.GetRelease())
 	emit("certificate_expiry_timestamp_seconds", "When this server's certificate expires.", float64(c.monitor.keeper.Current().Expires.Unix()))
 
 	buckets := make(map[float64]uint64)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/replica"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // Describe returns the replica's status and the shard's figures. It belongs to the replica's side.
@@ -19,6 +20,11 @@ func (n *Node) Describe() (replica.Status, map[string]int64) {
 		status.Troubles = append(status.Troubles, fmt.Sprintf(
 			"its shard's log has stood still for %v while work waits: read the leader's log, and hand over or restart it", stalled.Round(time.Second)))
 	}
+	diverged := int64(0)
+	if n.Shard.Diverged != 0 {
+		diverged = 1
+		status.Troubles = append(status.Troubles, n.divergence())
+	}
 	leases, waiters := n.Shard.Leases.Count()
 	return status, map[string]int64{
 		"accounts":        int64(n.Shard.Ledger.Len()),
@@ -28,6 +34,7 @@ func (n *Node) Describe() (replica.Status, map[string]int64) {
 		"waiters":         int64(waiters),
 		"outbox_messages": int64(n.Shard.Ends.Backlog()),
 		"log_stalled_ms":  stalled.Milliseconds(),
+		"diverged":        diverged,
 		"disk_free_bytes": n.store.FreeBytes(),
 
 		"committed_total":         n.tally.Committed,
@@ -37,4 +44,18 @@ func (n *Node) Describe() (replica.Status, map[string]int64) {
 		"leader_shed_total":       n.tally.Shed,
 		"decide_overrun_max_ms":   n.tally.Overrun.Milliseconds(),
 	}
+}
+
+func (n *Node) divergence() string {
+	return fmt.Sprintf("after %d entries, its checksum differed from the one that its leader logged, so one of them has applied the log wrongly: "+
+		"keep every replica's data folder, and run tollgate audit", n.Shard.Diverged)
+}
+
+// OldestVersion returns the oldest version whose rules this replica may still need: for
+// entries that a restart would apply again, or for messages that are not yet delivered.
+func (n *Node) OldestVersion() version.Number {
+	if !n.Replica.Saved() {
+		return n.formerVersion
+	}
+	return n.Shard.Ends.Oldest(n.Shard.Version)
 }

@@ -1,10 +1,13 @@
 package node
 
 import (
+	"fmt"
+	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/leader"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // machine is the node as its replica sees it.
@@ -12,7 +15,9 @@ type machine struct{ *Node }
 
 func (n machine) Load(disk rows.HaltingDisk) {
 	n.cuts.drop(func(*cut) bool { return true })
+	n.mustApply("this replica's data", shard.VersionOf(disk))
 	n.Shard = shard.Load(n.Topology.ShardOfServer(n.Self), n.Topology, disk)
+	n.Mesh.Raise(n.Shard.Version)
 	for _, terminal := range n.Shard.Revoked() {
 		n.revoke(terminal)
 	}
@@ -23,20 +28,53 @@ func (n machine) Apply(data []byte) {
 	if n.leader != nil {
 		entry = n.leader.Oldest()
 	} else {
-		entry = new(shard.Entry)
-		rows.Decode([]byte("log entry"), data, entry)
+		entry = n.decode(data)
+	}
+	if entry.Version > n.Shard.Version {
+		n.raise(entry.Version)
 	}
 	if entry.Cut > n.Shard.Cut {
 		n.keepCut(entry.Cut)
 	}
+	diverged := n.Shard.Diverged
 	results := n.Shard.Apply(entry)
 	n.stall.waiting = false
+	if n.Shard.Diverged != diverged {
+		n.Log.Error(n.divergence())
+	}
 	for _, terminal := range n.Shard.NewlyRevoked {
 		n.revoke(terminal)
 	}
 	if n.leader != nil {
 		n.leader.Applied(results)
 		n.applied = true
+	}
+}
+
+func (n machine) decode(data []byte) *shard.Entry {
+	entry := new(shard.Entry)
+	err := codec.Decode(data, entry)
+	n.mustApply("the log", entry.Version) // first, since an entry that is too new is not damaged
+	if err != nil {
+		panic(rows.Failure{Err: fmt.Errorf("a log entry: %w", err)})
+	}
+	return entry
+}
+
+// mustApply stops the replica unless its release has a version's rules.
+func (n *Node) mustApply(what string, v version.Number) {
+	if err := n.Release.Check(what, v); err != nil {
+		panic(rows.Failure{Err: err})
+	}
+}
+
+// raise is called just before the first entry of a version is applied.
+func (n machine) raise(to version.Number) {
+	n.Mesh.Raise(to)
+	if n.Shard.Version != 0 {
+		n.Log.Info("upgrading", "from", n.Shard.Version, "to", to)
+		n.formerVersion = n.Shard.Version
+		n.Replica.SaveSoon()
 	}
 }
 
@@ -50,7 +88,7 @@ func (n machine) Pending() int             { return n.Shard.Pending() }
 
 func (n machine) Lead(term uint64) {
 	n.leader = leader.New(leader.Config{Clock: n.Clock, OtherClocks: n.Replica.OtherClocks, Network: n.Mesh,
-		Limits: n.Limits, Pace: n.Pace, Tally: &n.tally, Log: n.Log}, n.Shard, term)
+		Newest: n.Release.Newest, Limits: n.Limits, Pace: n.Pace, Tally: &n.tally, Log: n.Log}, n.Shard, term)
 	n.Mesh.Lead(term)
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/router"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/store"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // DoorTick is how often TickDoor must be called.
@@ -37,6 +38,7 @@ type Terminals interface {
 // Config is what a node needs.
 type Config struct {
 	Self     domain.ServerID
+	Release  version.Release
 	Topology *domain.Topology
 	Limits   domain.ShardLimits
 	Pace     time.Duration // the least between a busy leader's entries
@@ -81,14 +83,17 @@ type Node struct {
 	tally   leader.Tally
 	stall   stallWatch
 	logged  loggedRevocations
-	encoded []byte
-	applied bool // an entry, since the mesh was flushed
+	// formerVersion is the one that the shard was last raised from, since this process started.
+	formerVersion version.Number
+	encoded       []byte
+	applied       bool // an entry, since the mesh was flushed
 }
 
 // Open loads a node from its data folder.
 func Open(cfg Config) (*Node, error) {
 	n := &Node{Config: cfg}
 	n.Mesh = peer.NewMesh(n.Self, n.Rand.Uint32(), n.Topology, n.Clock, n.Wire)
+	n.Mesh.Release = n.Release
 	n.Mesh.Shared, n.Mesh.Gap = n.SharePackets, n.Pace/2
 	if n.SharePackets {
 		n.Mesh.Gap = n.Pace * 5 / 4 // long enough for calls to leave with Raft's acknowledgements
@@ -183,6 +188,7 @@ func (n *Node) work() time.Duration {
 			n.leader.Lost(d.From)
 		}
 	}
+	n.mustApply("the cluster", n.Mesh.Version())
 	for n.leader != nil && n.Replica.CanPropose() {
 		entry := n.leader.Propose()
 		if entry == nil {

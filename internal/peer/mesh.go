@@ -13,6 +13,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 const (
@@ -34,6 +35,9 @@ type Wire interface {
 
 // A Header starts each packet.
 type Header struct {
+	// Version is the cluster's, as far as the sender knows. The packet is encoded in it.
+	Version  version.Number
+	Newest   version.Number // that the sender's release has
 	From, To domain.ServerID
 	// Packets from one boot of a server to another server are numbered from 1.
 	// A probe of a broken path has number 0 and no messages.
@@ -44,6 +48,8 @@ type Header struct {
 }
 
 func (h *Header) Code(c *codec.Coder) {
+	c.Begin(&h.Version)
+	codec.Uint(c, &h.Newest)
 	codec.Uint(c, &h.From)
 	codec.Uint(c, &h.To)
 	codec.Uint(c, &h.Boot)
@@ -73,11 +79,15 @@ type Leader struct {
 
 // A Mesh is one server's paths to all servers. It is safe for concurrent use.
 type Mesh struct {
+	// Set the exported fields before use.
+
 	// Shared makes followers reach other shards through their leader, in the
 	// packets that Raft and the links send anyway.
 	Shared bool
-	// Gap is how often FlushPaced lets a busy path send. Set both before use.
+	// Gap is how often FlushPaced lets a busy path send.
 	Gap time.Duration
+	// Release is this server's.
+	Release version.Release
 
 	self     domain.ServerID
 	boot     uint32
@@ -85,7 +95,8 @@ type Mesh struct {
 	clock    domain.Clock
 	wire     Wire
 
-	order   []domain.ServerID // this shard's first, since every answer waits for them
+	order []domain.ServerID // this shard's first, since every answer waits for them
+	versions
 	leads   atomic.Uint64
 	paths   []path                   // by server - 1
 	leaders []atomic.Pointer[Leader] // by shard; Server is 0 once it has stepped down
@@ -98,6 +109,8 @@ type path struct {
 	queued             atomic.Bool  // messages are in body
 	written            atomic.Bool  // packets are with the wire
 	fullAt             atomic.Int64 // a token bucket, for FlushPaced
+
+	newest atomic.Uint32 // the version that its release last said it has
 
 	sending  sync.Mutex
 	body     codec.Coder
@@ -117,7 +130,7 @@ type bootCursor struct {
 
 // NewMesh returns a mesh. boot must be random.
 func NewMesh(self domain.ServerID, boot uint32, topology *domain.Topology, clock domain.Clock, wire Wire) *Mesh {
-	m := &Mesh{self: self, boot: boot, topology: topology, clock: clock, wire: wire,
+	m := &Mesh{Release: version.This, self: self, boot: boot, topology: topology, clock: clock, wire: wire,
 		paths: make([]path, topology.Servers()), leaders: make([]atomic.Pointer[Leader], topology.Shards())}
 	for i := range m.leaders {
 		m.leaders[i].Store(&Leader{})
@@ -132,9 +145,9 @@ func NewMesh(self domain.ServerID, boot uint32, topology *domain.Topology, clock
 
 func (m *Mesh) path(id domain.ServerID) *path { return &m.paths[id-1] }
 
-func (m *Mesh) header(to domain.ServerID, number uint64, now time.Duration) []byte {
+func (m *Mesh) header(to domain.ServerID, v version.Number, number uint64, now time.Duration) []byte {
 	p := m.path(to)
-	h := Header{m.self, to, m.boot, number, m.leads.Load(), counts(&p.heard, now)}
+	h := Header{v, m.Release.Newest, m.self, to, m.boot, number, m.leads.Load(), counts(&p.heard, now)}
 	p.head.Reset(p.head.Buffer()[:0])
 	h.Code(&p.head)
 	return p.head.Buffer()
@@ -148,6 +161,10 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	var h Header
 	c, now := codec.Reader(packet), m.clock.Now()
 	h.Code(c)
+	m.Raise(h.Version)
+	if h.Version > m.Release.Newest {
+		return m.Release.Check("the cluster", h.Version)
+	}
 	if c.Err() != nil || min(h.From, h.To) == 0 || int(max(h.From, h.To)) > len(m.paths) {
 		return fmt.Errorf("a packet from server %d has header %+v: %w", via, h, codec.ErrMalformed)
 	}
@@ -171,6 +188,7 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	if !fresh {
 		return nil
 	}
+	p.newest.Store(uint32(h.Newest))
 	p.alive.Store(int64(now + silence))
 	d := Delivery{From: h.From, Lost: lost, NewLeader: m.noteLeader(h)}
 	for len(c.Buffer()) > 0 {

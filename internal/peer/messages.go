@@ -11,8 +11,9 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 )
 
-// Version is that of the servers' protocol. Servers that differ refuse each other.
-const Version = 3
+// Framing is the version of the connections between servers, below the packets, which carry
+// their own. Servers that differ in it refuse each other, so it cannot change in a rolling upgrade.
+const Framing = 4
 
 // A Message is one of the pointer types below.
 type Message interface{ codec.Value }

@@ -15,6 +15,13 @@ func (m *Mesh) Send(to domain.ServerID, message Message) {
 	p := m.path(to)
 	p.sending.Lock()
 	defer p.sending.Unlock()
+	if v := m.Version(); v != p.body.Version {
+		if len(p.body.Buffer()) > 0 { // a packet is all in one version
+			now := m.clock.Now()
+			m.pack(to, m.route(to, now), now)
+		}
+		p.body.Version = v
+	}
 	Messages.Code(&p.body, &message)
 	if len(p.body.Buffer()) >= fullPacket {
 		now := m.clock.Now()
@@ -82,7 +89,7 @@ func (m *Mesh) Tick() {
 		}
 		if now-p.probedAt >= pingEvery {
 			p.probedAt = now
-			m.write(to, m.header(to, 0, now), nil)
+			m.write(to, m.header(to, m.Version(), 0, now), nil)
 		}
 		p.sending.Unlock()
 	}
@@ -97,7 +104,10 @@ func (m *Mesh) pack(to, via domain.ServerID, now time.Duration) {
 	if via == to {
 		p.probedAt = now
 	}
-	m.write(via, m.header(to, p.sent, now), p.body.Buffer())
+	if len(p.body.Buffer()) == 0 {
+		p.body.Version = m.Version()
+	}
+	m.write(via, m.header(to, p.body.Version, p.sent, now), p.body.Buffer())
 	p.body.Reset(p.body.Buffer()[:0])
 	p.queued.Store(false)
 }

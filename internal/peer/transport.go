@@ -169,7 +169,7 @@ func (t *Transport) serve(ctx context.Context, c *conn) error {
 }
 
 func (t *Transport) greet(secure *tls.Conn) (domain.ServerID, error) {
-	version := []byte{Version}
+	version := []byte{Framing}
 	if _, err := secure.Write(version); err != nil {
 		return 0, err
 	}
@@ -182,8 +182,8 @@ func (t *Transport) greet(secure *tls.Conn) (domain.ServerID, error) {
 		return 0, err
 	case id == 0 || int(id) > t.Servers || id == t.Self:
 		return 0, fmt.Errorf("server %d is not a peer in this cluster file: give every server the same list", id)
-	case version[0] != Version:
-		return 0, fmt.Errorf("server %d speaks protocol version %d and this one %d: run the same release on both", id, version[0], Version)
+	case version[0] != Framing:
+		return 0, fmt.Errorf("server %d frames packets in version %d and this one in %d: run the same release on both", id, version[0], Framing)
 	}
 	return id, nil
 }

@@ -110,7 +110,7 @@ func TestAnotherProtocolVersionIsRefused(t *testing.T) {
 	p.run(2)
 	conn := must(tls.Dial("tcp", p.listeners[1].Addr().String(), p.keepers[0].DialTLS(2)))
 	defer conn.Close()
-	must(conn.Write([]byte{Version + 1, 0, 0, 0, 1, 'x'}))
+	must(conn.Write([]byte{Framing + 1, 0, 0, 0, 1, 'x'}))
 	p.await(p.logged, "run the same release on both", func() {})
 	if io.ReadAll(conn); len(p.packets) > 0 {
 		t.Fatalf("%s", <-p.packets)

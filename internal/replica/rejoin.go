@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/peer"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // A replica cannot tell an old copy of its disk from the true one, and Raft
@@ -54,7 +55,7 @@ func (r *Replica) incarnation() *peer.Incarnation { return &r.memory.Known[r.ran
 func (r *Replica) numberOf(id domain.ServerID) uint64 { return r.memory.Known[r.rank(id)].Number }
 
 func (r *Replica) remember() {
-	r.Store.Log.Rejoin = codec.Append(nil, &r.memory)
+	r.Store.Log.Rejoin = rows.Encode(version.First, &r.memory)
 	r.sync(nil)
 }
 

@@ -28,6 +28,7 @@ const (
 
 type saving struct {
 	checkpointAt, flushAt time.Duration
+	wanted                uint64 // an index that should be durable without delay
 }
 
 func (r *Replica) save(now time.Duration) {
@@ -36,6 +37,10 @@ func (r *Replica) save(now time.Duration) {
 	maxPending := maxPendingFactor * enoughPending
 	if state.Saving() && pending < maxPending {
 		return // beyond that, waiting for the disk is what slows the shard down
+	}
+	if !r.Saved() {
+		r.checkpoint()
+		state.Flush()
 	}
 	if durable := state.Durable(); now >= r.saving.flushAt || r.applied.Index > durable+r.KeepEntries {
 		// Replicas that started together drift apart, so they do not all flush at once.
@@ -54,6 +59,12 @@ func (r *Replica) save(now time.Duration) {
 		r.checkpoint()
 	}
 }
+
+// SaveSoon, called from Apply, asks for the rows to be made durable through that entry.
+func (r *Replica) SaveSoon() { r.saving.wanted = r.applied.Index + 1 }
+
+// Saved reports whether that is done, so that no restart will apply an earlier entry again.
+func (r *Replica) Saved() bool { return r.Store.State.Durable() >= r.saving.wanted }
 
 func (r *Replica) checkpoint() {
 	if r.applied != r.Store.State.Applied() {

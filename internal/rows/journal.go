@@ -3,7 +3,10 @@ package rows
 import (
 	"bytes"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tollgate-clearing/tollgate/internal/codec"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // A Live row is kept in memory by its owner. It embeds a Mark.
@@ -17,6 +20,9 @@ type Live interface {
 type Mark struct {
 	dirty       int32 // its place in the journal's list, from 1
 	saved, gone bool
+	// A row is written at the version of its last change, and not of the
+	// checkpoint, which replicas take at different times.
+	version version.Number
 }
 
 // JournalMark is for the journal alone.
@@ -25,6 +31,11 @@ func (m *Mark) JournalMark() *Mark { return m }
 // A Journal gathers the changes since the last checkpoint. Most open work comes
 // and goes between two checkpoints, and so never reaches the disk.
 type Journal struct {
+	// Version is the one that changes are made at. The shard keeps it up to date.
+	Version version.Number
+	// Checksum is a sum of the history that has been written. The shard takes it after each entry.
+	Checksum uint64
+
 	disk    Disk
 	dirty   []Live // nil where a row has come and gone
 	passed  int    // how many of those
@@ -49,7 +60,9 @@ func (j *Journal) Disk() Disk { return j.disk }
 // Touch notes that a live row is new or has changed.
 func (j *Journal) Touch(row Live) {
 	j.changes++
-	if m := row.JournalMark(); m.dirty == 0 {
+	m := row.JournalMark()
+	m.version = j.Version
+	if m.dirty == 0 {
 		j.dirty = append(j.dirty, row)
 		m.dirty = int32(len(j.dirty))
 	}
@@ -68,7 +81,8 @@ func (j *Journal) Drop(row Live) {
 // Put writes a row of history. It returns the value's bytes, which are only lent.
 func (j *Journal) Put(key []byte, v codec.Value) []byte {
 	j.changes++
-	value := j.encode(v)
+	value := j.encode(j.Version, v)
+	j.Checksum += xxhash.Sum64(key) ^ xxhash.Sum64(value)
 	j.fresh.put(key, value)
 	return value
 }
@@ -103,7 +117,12 @@ func (j *Journal) Keys(prefix []byte, visit func(key []byte) bool) {
 }
 
 // Write gives w one row, during a checkpoint.
-func (j *Journal) Write(w Writer, key []byte, v codec.Value) { w.Set(key, j.encode(v)) }
+func (j *Journal) Write(w Writer, key []byte, v codec.Value) { j.WriteAt(j.Version, w, key, v) }
+
+// WriteAt is Write, for a row that was made at an earlier version.
+func (j *Journal) WriteAt(at version.Number, w Writer, key []byte, v codec.Value) {
+	w.Set(key, j.encode(at, v))
+}
 
 // Checkpoint gives w every change since the last checkpoint, which must by now
 // be readable from the disk.
@@ -116,7 +135,7 @@ func (j *Journal) Checkpoint(w Writer) {
 		if j.key = row.AppendKey(j.key[:0]); m.gone {
 			w.Delete(j.key)
 		} else {
-			j.Write(w, j.key, row)
+			j.WriteAt(m.version, w, j.key, row)
 		}
 		m.dirty, m.saved = 0, true
 	}
@@ -135,8 +154,9 @@ func (j *Journal) Pending() int { return len(j.dirty) - j.passed + len(j.fresh.r
 // Changes returns a number that rises with every Touch, Drop and Put.
 func (j *Journal) Changes() uint64 { return j.changes }
 
-func (j *Journal) encode(v codec.Value) []byte {
+func (j *Journal) encode(at version.Number, v codec.Value) []byte {
 	j.coder.Reset(j.coder.Buffer()[:0])
+	j.coder.Begin(&at)
 	v.Code(&j.coder)
 	return j.coder.Buffer()
 }

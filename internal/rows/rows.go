@@ -11,6 +11,7 @@ import (
 	"fmt"
 
 	"github.com/tollgate-clearing/tollgate/internal/codec"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // A Table is the first byte of a key.
@@ -70,9 +71,24 @@ type Failure struct{ Err error }
 // ErrCorrupt means that a row does not decode.
 var ErrCorrupt = codec.ErrMalformed
 
+// Reader returns a reader of a row's value, which begins with the version that it was written at.
+func Reader(value []byte) *codec.Coder {
+	c := codec.Reader(value)
+	c.Begin(new(version.Number))
+	return c
+}
+
+// Encode returns the value of a row that is written at a version.
+func Encode(at version.Number, v codec.Value) []byte {
+	c := codec.Writer(nil)
+	c.Begin(&at)
+	v.Code(c)
+	return c.Buffer()
+}
+
 // Decode reads a row's value.
 func Decode(key, value []byte, v codec.Value) {
-	if err := codec.Decode(value, v); err != nil {
+	if err := Reader(value).All(v); err != nil {
 		panic(Failure{fmt.Errorf("row %q: %w", key, err)})
 	}
 }

@@ -65,7 +65,9 @@ func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
 		status, figures := s.node.Describe()
 		return &pb.ServerState{Server: uint32(s.self.ID), Shard: uint32(s.self.Shard), Role: status.Role, Term: status.Term,
 			Leader: uint32(status.Leader), LastIndex: status.LastIndex, AppliedIndex: status.AppliedIndex,
-			Troubles: status.Troubles, Figures: figures, StateVersion: s.stateVersion(status)}
+			Troubles: status.Troubles, Figures: figures, StateVersion: s.stateVersion(status),
+			Versions: &pb.Versions{Release: s.Release.Name, Newest: uint32(s.Release.Newest),
+				Current: uint32(s.node.Shard.Version), OldestNeeded: uint32(s.node.OldestVersion())}}
 	})
 	if err != nil {
 		return nil, err

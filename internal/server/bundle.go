@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/identity"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
 	"github.com/tollgate-clearing/tollgate/internal/store"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // Options say which server to be.
@@ -25,7 +26,9 @@ type Options struct {
 	Bundle string
 	// Data and Witness override the cluster file's folders.
 	Data, Witness string
-	Log           *slog.Logger
+	// Release is version.This, unless a drill says otherwise.
+	Release version.Release
+	Log     *slog.Logger
 }
 
 // A bundle is a server's settings.
@@ -54,6 +57,7 @@ func openBundle(o Options) (*bundle, error) {
 			o.Bundle, id, keeper.Cluster())
 	}
 	b := &bundle{Options: o, keeper: keeper, config: config, self: config.Server(keeper.Server()), topology: config.Topology()}
+	b.Release = cmp.Or(o.Release, version.This)
 	b.Data = cmp.Or(o.Data, b.self.Data)
 	b.Witness = cmp.Or(o.Witness, b.self.Witness, "/dev/shm")
 	b.Log = o.Log.With("server", b.self.ID, "shard", b.self.Shard)

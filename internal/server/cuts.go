@@ -23,7 +23,7 @@ const (
 
 func (s *server) DescribeCut(number uint64) *pb.Cut {
 	config := s.current()
-	cut := &pb.Cut{Number: number, Cluster: s.keeper.Cluster(), DataFormat: store.Version}
+	cut := &pb.Cut{Number: number, Cluster: s.keeper.Cluster(), Version: uint32(s.node.Mesh.Version())}
 	cut.Origin, cut.Generation = config.Origin(), uint32(config.Generation())
 	for _, server := range config.Servers {
 		cut.Servers = append(cut.Servers, &pb.CutHolder{Shard: uint32(server.Shard), Address: server.Door})

@@ -96,7 +96,7 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 	go func() { stopped <- s.runReplica(running) }()
 	go s.tickDoor(running)
 	go s.watchHost(running)
-	s.Log.Info("serving", "door", s.self.Door, "data", s.Data)
+	s.Log.Info("serving", "release", s.Release.Name, "door", s.self.Door, "data", s.Data)
 
 	select {
 	case err := <-stopped:
@@ -140,7 +140,7 @@ func (s *server) assemble(disk store.Options, witness *os.File) (err error) {
 
 	exit := disk.Failed
 	disk.Failed = func(err error) { exit(explainStop(err)) }
-	s.node, err = node.Open(node.Config{Self: s.self.ID, Topology: s.topology, Limits: limits.Shard,
+	s.node, err = node.Open(node.Config{Self: s.self.ID, Release: s.Release, Topology: s.topology, Limits: limits.Shard,
 		Pace: s.current().Pace, SharePackets: s.current().SharePackets,
 		Store: disk, Witness: replica.Witness{File: witness, Boot: bootID()}, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries,

@@ -94,7 +94,7 @@ func (s *Shard) carryOut(c call.Call) Result {
 	case *call.Revoke:
 		s.revoke(r.Terminal)
 		return Result{Answer: &domain.Done{}}
-	case call.ServerAct:
+	case call.ServerAct, *call.Upgrade: // the leader has raised the entry's version
 		return Result{Answer: &domain.Done{}}
 	case *call.Cut:
 		if s.Cut != r.Number { // the leader has put it in the entry, unless there was a higher one

@@ -3,6 +3,7 @@ package shard_test
 import (
 	"cmp"
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -36,6 +37,9 @@ func TestStories(t *testing.T) {
 			s.Flow()
 			return strings.TrimSpace(answer + "\n" + strings.Join(s.events, "\n"))
 		})
+		if *record {
+			saveRecording(t, "story-"+filepath.Base(path), s.Logs())
+		}
 	})
 }
 

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/commit"
@@ -16,14 +18,20 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/link"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
-// expirySlice is the most payments, and the most leases, that one entry expires.
+// expirySlice is the most payments, and the most leases, that one entry expires. Like every
+// constant that Apply uses, it is part of the rules: changing it needs a new version.
 const expirySlice = 1024
 
 // An Entry is one entry of a shard's log: everything that its leader gathered
 // since the one before.
 type Entry struct {
+	// Version is that of the rules for this entry, and of its encoding. It never falls.
+	Version version.Number
+	// Leader is how far its leader had come, for each replica to compare with its own past.
+	Leader Progress
 	domain.Stamp
 	// NewLeader is set on the first entry of each leader.
 	NewLeader bool
@@ -38,6 +46,8 @@ type Entry struct {
 }
 
 func (e *Entry) Code(c *codec.Coder) {
+	c.Begin(&e.Version)
+	e.Leader.Code(c)
 	e.Stamp.Code(c)
 	c.Bool(&e.NewLeader)
 	codec.Uint(c, &e.Cut)
@@ -53,6 +63,7 @@ func (e *Entry) Code(c *codec.Coder) {
 type Shard struct {
 	commit.Env
 	Cut uint64
+	progress
 
 	Ledger      *ledger.Ledger
 	Leases      *lease.Table
@@ -79,16 +90,23 @@ type Shard struct {
 var shardKey = rows.Globals.Key('s')
 
 func (s *Shard) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Version)
+	s.Progress.Code(c)
 	s.Now.Code(c)
 	s.Limits.Code(c)
 	codec.Uint(c, &s.Cut)
 }
+
+// VersionOf returns the version of the shard that is on a disk, even if it is too new to be loaded.
+func VersionOf(disk rows.Disk) version.Number { return rows.Reader(disk.Get(shardKey)).Version }
 
 // Load returns the shard that is on disk. An empty disk holds a new shard.
 func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk) *Shard {
 	s := &Shard{journal: rows.NewJournal(disk), revoked: map[domain.TerminalID]bool{}, reader: codec.Reader(nil)}
 	s.Env = commit.Env{Self: self, Topology: topology, Links: links{s}, IsRevoked: func(t domain.TerminalID) bool { return s.revoked[t] }}
 	s.journal.Get(shardKey, s)
+	s.journal.Version = s.Version
+	s.remember()
 	s.acts.load(s.journal)
 	s.Ledger = ledger.Load(s.journal)
 	s.Ends = link.Load(s.journal, topology.Shards())
@@ -122,6 +140,11 @@ func (s *Shard) Apply(e *Entry) []Result {
 	if e.Lease < s.Now.Lease {
 		panic(fmt.Sprintf("shard: lease time ran back from %d to %d", s.Now.Lease, e.Lease))
 	}
+	if e.Version < s.Version {
+		panic(fmt.Sprintf("shard: the version fell from %v to %v", s.Version, e.Version))
+	}
+	s.Version, s.journal.Version = e.Version, e.Version
+	s.compare(e.Leader)
 	s.results, s.NewlyRevoked, s.Leases.Moved = reset(s.results), reset(s.NewlyRevoked), reset(s.Leases.Moved)
 	s.Coordinator.Proposed, s.Coordinator.Decided = reset(s.Coordinator.Proposed), reset(s.Coordinator.Decided)
 
@@ -158,6 +181,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 		s.results = append(s.results, s.execute(c))
 		s.drainLocal()
 	}
+	s.advance(s.results)
 	return s.results
 }
 
@@ -226,6 +250,7 @@ func (s *Shard) warm(calls []call.Call) {
 
 func (s *Shard) decode(body []byte) (m commit.Message) {
 	s.reader.Reset(body)
+	s.reader.Begin(new(version.Number))
 	if commit.Messages.Code(s.reader, &m); s.reader.Err() != nil {
 		panic(fmt.Sprintf("shard: another shard sent %x", body))
 	}
@@ -241,7 +266,9 @@ func (s links) Send(to domain.ShardID, m commit.Message) uint64 {
 		return 0
 	}
 	s.coder.Reset(s.coder.Buffer()[:0])
+	s.coder.Begin(&s.Version)
 	commit.Messages.Code(&s.coder, &m)
+	s.sent += xxhash.Sum64(s.coder.Buffer())
 	return s.Ends.Send(to, append([]byte(nil), s.coder.Buffer()...), s.Now.Lease)
 }
 

@@ -12,8 +12,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 )
 
-// Version is that of the data format.
-const Version = 1
+// Layout is the version of the folder and its files. The entries and rows in them carry their own.
+const Layout = 2
 
 // A Label says whose a data folder is.
 type Label struct {
@@ -48,7 +48,7 @@ func (l Label) checksum() uint32 {
 }
 
 func (s *Store) writeLabel() {
-	text, _ := json.Marshal(labelOnDisk{Version, s.Label, s.Label.checksum()})
+	text, _ := json.Marshal(labelOnDisk{Layout, s.Label, s.Label.checksum()})
 	draft := s.path(draftLabel)
 	f, err := s.FS.Create(draft, vfs.WriteCategoryUnspecified)
 	s.check("write the label", err)
@@ -72,10 +72,10 @@ func (s *Store) checkLabel() error {
 	switch err := json.Unmarshal(text, &found); {
 	case err != nil:
 		return fmt.Errorf("%w: %s: %w", errDamaged, labelFile, err)
-	case found.Version == 0, found.Version == Version && found.Checksum != found.checksum():
+	case found.Version == 0, found.Version == Layout && found.Checksum != found.checksum():
 		return fmt.Errorf("%w: %s has a bad checksum", errDamaged, labelFile)
-	case found.Version != Version:
-		return fmt.Errorf("%s is in data format %d and this release reads format %d: run the release that wrote it", s.Dir, found.Version, Version)
+	case found.Version != Layout:
+		return fmt.Errorf("%s has folder layout %d and this release reads layout %d: run the release that wrote it", s.Dir, found.Version, Layout)
 	case found.Label.String() != s.Label.String():
 		return fmt.Errorf("%s belongs to %s, not to %s: give this server its own folder and the cluster file that it was formatted with", s.Dir, found.Label, s.Label)
 	}

@@ -6,9 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tollgate-clearing/tollgate/internal/codec"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // appliedKey holds the position of the last entry whose changes the rows have.
@@ -113,7 +113,7 @@ func (s *State) Save(applied domain.Position, gather func(rows.Writer)) {
 	}
 	gathered.reset()
 	gather(gathered)
-	gathered.Set(appliedKey, codec.Append(nil, &applied))
+	gathered.Set(appliedKey, rows.Encode(version.First, &applied))
 	done := make(chan error, 1)
 	s.applied, s.saving = applied, done
 	s.store.Scheduler.Go(func() {

@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
 	"github.com/tollgate-clearing/tollgate/internal/store"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -42,7 +43,7 @@ func New(shards []rows.Memory, replicas int) (*cut.Cut, []*Server) {
 		disk := maps.Clone(shards[shard])
 		servers = append(servers, &Server{Rows: disk, CallsLeft: -1, part: audit.Part{Shard: shard, Topology: topology, Disk: disk}})
 	}
-	return &cut.Cut{Number: 1, Cluster: "test", DataFormat: store.Version, Topology: topology,
+	return &cut.Cut{Number: 1, Cluster: "test", Version: version.This.Newest, Topology: topology,
 		Server: func(id domain.ServerID) pb.OperatorClient { return servers[id-1] }}, servers
 }
 

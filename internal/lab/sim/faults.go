@@ -54,6 +54,8 @@ var faults = append([]fault{
 	{"slow saves and flushes", (*nemesis).slowRows},
 	{"clock jump", (*nemesis).clockJump},
 	{"drain", (*nemesis).drain},
+	{"upgrade", (*nemesis).upgrade},
+	{"downgrade", (*nemesis).downgrade},
 	{"handover", (*nemesis).handOver},
 }, lasting...)
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/call"
+	"github.com/tollgate-clearing/tollgate/internal/commit"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 )
 
@@ -171,6 +172,9 @@ func (l *load) pay(t *terminal, fence *domain.Fence) {
 	}
 	if l.chance(0.3) {
 		terms.Voters = []domain.TerminalID{l.anyone().id}
+	}
+	if l.chance(0.1) {
+		terms.Memo = commit.TrialMemo
 	}
 	if l.chance(0.2) {
 		pay.ID.Anchor = pick(l.world, accounts...)

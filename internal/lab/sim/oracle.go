@@ -71,6 +71,18 @@ func (o *oracle) ofResource(r domain.Resource) *truth {
 	return o.truths[o.world.topology.ShardOfResource(r)]
 }
 
+func (o *oracle) logs() [][][]byte {
+	logs := make([][][]byte, len(o.truths))
+	for i, t := range o.truths {
+		for _, logged := range t.log {
+			if len(logged.entry) > 0 {
+				logs[i] = append(logs[i], logged.entry)
+			}
+		}
+	}
+	return logs
+}
+
 // reported is told each replica's status after each Work.
 func (o *oracle) reported(s *server, status replica.Status) {
 	if status.Leader == 0 {
@@ -122,6 +134,9 @@ func (o *oracle) apply(t *truth, data []byte) {
 	must(codec.Decode(data, &entry))
 	if entry.Cut > t.Cut {
 		o.takeCut(t, entry.Cut)
+	}
+	if t.Version != 0 && entry.Version > t.Version {
+		o.world.counts["shards upgraded"]++
 	}
 	results := t.Apply(&entry)
 	t.Checkpoint(&t.rows)

@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/replica"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 const (
@@ -67,7 +68,7 @@ func (p *process) config() node.Config {
 	}
 	disk := p.storeOptions(errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.useDisk)), log)
 	disk.Failed, disk.Scheduler = p.exit, scheduler{p}
-	return node.Config{Self: p.id, Topology: w.topology, Limits: w.limits, Pace: w.pace, SharePackets: w.sharePackets, Store: disk, KeepEntries: w.keepEntries,
+	return node.Config{Self: p.id, Release: p.release, Topology: w.topology, Limits: w.limits, Pace: w.pace, SharePackets: w.sharePackets, Store: disk, KeepEntries: w.keepEntries,
 		EnoughPending: w.enoughPending, Witness: p.openWitness(), Wire: p, Terminals: p, Clock: p, Wake: p.wake, Log: log,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Observe: func(at domain.Position, entry []byte) {
@@ -106,6 +107,9 @@ func (p *process) live(cfg node.Config) error {
 			break
 		}
 		p.status = n.Replica.Status()
+		if n.Shard.Diverged != 0 {
+			p.world.fail("replicas agree", "%v's checksum differed from its leader's after %d entries", p.server, n.Shard.Diverged)
+		}
 		p.world.oracle.reported(p.server, p.status)
 		p.forgot = p.forgot && !p.takesPart()
 		if p.woken {
@@ -128,6 +132,12 @@ func (p *process) exit(err error) {
 		return // it is panicking
 	}
 	w.note("%v stops: %v", p.server, err)
+	if p.outOfDate(err) {
+		w.counts["old releases that refused to run"]++
+		p.release = version.This.Next()
+		w.after(300*time.Millisecond, p.server.start)
+		return
+	}
 	w.counts["replicas stopped by their disks"]++
 	if !p.metError && !p.corrupted {
 		w.fail("a sound disk stopped its replica", "%v: %v", p.server, err)

@@ -30,6 +30,8 @@ type Result struct {
 	Digest uint64
 	// Counts say what the run exercised.
 	Counts map[string]int
+	// Logs has each shard's entries.
+	Logs [][][]byte
 }
 
 // Run simulates the cluster, the load and the faults that a seed stands for. It tells the story to trace, unless that is nil.
@@ -40,7 +42,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	w := newWorld(rng, shape, trace)
 	w.note("%+v", w.shape)
 	w.play()
-	result := Result{w.failure, w.digest.Sum64(), w.counts}
+	result := Result{w.failure, w.digest.Sum64(), w.counts, w.oracle.logs()}
 	w.close()
 	return result
 }

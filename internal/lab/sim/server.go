@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/replica"
 	"github.com/tollgate-clearing/tollgate/internal/store"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // A server is a machine: it outlasts its processes.
@@ -21,6 +22,7 @@ type server struct {
 	shard domain.ShardID
 
 	process *process // nil while it is down
+	release version.Release
 	disk    disk
 	boot    uint64 // how often it has lost power
 	// witness is its file's contents. They outlast a reboot, as they would in a folder that is not in memory.
@@ -162,7 +164,7 @@ func (s *server) setDrained(drained bool) {
 func (s *server) receive(via domain.ServerID, packet []byte) {
 	if n := s.node(); n != nil {
 		s.process.whenAwake(func() {
-			if err := n.Receive(via, packet); err != nil {
+			if err := n.Receive(via, packet); err != nil && !s.outOfDate(err) {
 				s.world.fail("packets", "%v: %v", s, err)
 			}
 		})

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // A shape is what stays the same through a run.
@@ -65,7 +66,7 @@ func newWorld(rng *rand.Rand, s shape, trace io.Writer) *world {
 	w.network = newNetwork(w)
 	w.oracle = newOracle(w)
 	for i, shard := range shardOf {
-		w.servers = append(w.servers, &server{world: w, id: domain.ServerID(i + 1), shard: shard, disk: newDisk(), synced: map[uint64]uint64{}})
+		w.servers = append(w.servers, &server{world: w, id: domain.ServerID(i + 1), shard: shard, release: version.This, disk: newDisk(), synced: map[uint64]uint64{}})
 	}
 	return w
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/link"
 	"github.com/tollgate-clearing/tollgate/internal/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // Operator may make any operator's call.
@@ -36,6 +37,7 @@ type Link struct{ From, To domain.ShardID }
 // they ever differ in an answer or a row.
 type Cluster struct {
 	Topology *domain.Topology
+	Version  version.Number
 	Now      domain.Stamp
 	// Delayed links deliver only when Deliver is called.
 	Delayed map[Link]bool
@@ -51,7 +53,7 @@ type Cluster struct {
 type replicas struct {
 	steady, restless         *shard.Shard
 	steadyDisk, restlessDisk rows.Memory
-	entries                  int
+	log                      [][]byte
 }
 
 // New returns a cluster of empty shards with the default limits.
@@ -71,7 +73,7 @@ func Load(t T, disks []rows.Memory) *Cluster {
 	for i := range ids {
 		ids[i] = domain.ShardID(i)
 	}
-	c := &Cluster{Topology: domain.NewTopology(ids), Delayed: map[Link]bool{}, t: t}
+	c := &Cluster{Version: version.This.Newest, Topology: domain.NewTopology(ids), Delayed: map[Link]bool{}, t: t}
 	for _, id := range ids {
 		r := &replicas{steadyDisk: maps.Clone(disks[id]), restlessDisk: maps.Clone(disks[id])}
 		r.steady, r.restless = shard.Load(id, c.Topology, r.steadyDisk), shard.Load(id, c.Topology, r.restlessDisk)
@@ -82,6 +84,14 @@ func Load(t T, disks []rows.Memory) *Cluster {
 
 // Shard returns a shard, for reading.
 func (c *Cluster) Shard(id domain.ShardID) *shard.Shard { return c.shards[id].steady }
+
+// Logs returns the entries that each shard has applied.
+func (c *Cluster) Logs() (logs [][][]byte) {
+	for _, r := range c.shards {
+		logs = append(logs, r.log)
+	}
+	return logs
+}
 
 // Rows returns a copy of every shard's rows. Together they are a consistent cut.
 func (c *Cluster) Rows() (disks []rows.Memory) {
@@ -143,16 +153,20 @@ func (c *Cluster) Call(k call.Call) call.Answer {
 func (c *Cluster) Apply(id domain.ShardID, e shard.Entry) (answers []call.Answer) {
 	c.t.Helper()
 	r := c.shards[id]
-	e.Stamp = c.Now
+	e.Version, e.Stamp, e.Leader = c.Version, c.Now, r.steady.Progress
+	r.log = append(r.log, codec.Append(nil, &e))
 	steady, restless := r.steady.Apply(c.logged(&e)), r.restless.Apply(c.logged(&e))
 	for i := range steady {
 		answers = append(answers, c.agreed(r, steady[i], restless[i]))
+	}
+	if r.restless.Diverged != 0 {
+		c.t.Fatalf("shard %d has another checksum for having restarted", id)
 	}
 	r.restless.Checkpoint(r.restlessDisk)
 	r.restless = shard.Load(id, c.Topology, r.restlessDisk)
 
 	// Not every time, so that some rows come and go between two checkpoints.
-	if r.entries++; r.entries%3 == 0 {
+	if len(r.log)%3 == 0 {
 		r.steady.Checkpoint(r.steadyDisk)
 		if !maps.EqualFunc(r.steadyDisk, r.restlessDisk, bytes.Equal) {
 			c.t.Fatalf("shard %d has other rows for having restarted:\n%s", id, differences(r.steadyDisk, r.restlessDisk))

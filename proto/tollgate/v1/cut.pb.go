@@ -119,9 +119,10 @@ func (*TakeCutRequest) Descriptor() ([]byte, []int) {
 type Cut struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Cuts are counted from 1.
-	Number     uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Cluster    string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	DataFormat uint32 `protobuf:"varint,3,opt,name=data_format,json=dataFormat,proto3" json:"data_format,omitempty"`
+	Number  uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Cluster string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The highest version that any shard had reached.
+	Version uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// Every server, in order.
 	Servers []*CutHolder `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`
 	// The id of the cluster of generation 0 from which this one descends.
@@ -176,9 +177,9 @@ func (x *Cut) GetCluster() string {
 	return ""
 }
 
-func (x *Cut) GetDataFormat() uint32 {
+func (x *Cut) GetVersion() uint32 {
 	if x != nil {
-		return x.DataFormat
+		return x.Version
 	}
 	return 0
 }
@@ -1084,12 +1085,11 @@ var File_tollgate_v1_cut_proto protoreflect.FileDescriptor
 const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\n" +
 	"\x15tollgate/v1/cut.proto\x12\vtollgate.v1\"\x10\n" +
-	"\x0eTakeCutRequest\"\xc2\x01\n" +
+	"\x0eTakeCutRequest\"\xbb\x01\n" +
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
-	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1f\n" +
-	"\vdata_format\x18\x03 \x01(\rR\n" +
-	"dataFormat\x120\n" +
+	"\acluster\x18\x02 \x01(\tR\acluster\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\x120\n" +
 	"\aservers\x18\x04 \x03(\v2\x16.tollgate.v1.CutHolderR\aservers\x12\x16\n" +
 	"\x06origin\x18\n" +
 	" \x01(\tR\x06origin\x12\x1e\n" +

@@ -691,6 +691,50 @@ func (x *Act) GetDetails() map[string]string {
 	return nil
 }
 
+type UpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeRequest) Reset() {
+	*x = UpgradeRequest{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeRequest) ProtoMessage() {}
+
+func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
+func (*UpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UpgradeRequest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -699,7 +743,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +755,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +768,80 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{12}
+}
+
+// Versions number the rules and the formats. docs/deployment.md explains upgrades.
+type Versions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the server's release, and the newest version that it has.
+	Release string `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	Newest  uint32 `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"`
+	// The version that its replica is at.
+	Current uint32 `protobuf:"varint,3,opt,name=current,proto3" json:"current,omitempty"`
+	// The oldest version that its replica may still need. An upgrade is finished
+	// when this is the newest on every server.
+	OldestNeeded  uint32 `protobuf:"varint,4,opt,name=oldest_needed,json=oldestNeeded,proto3" json:"oldest_needed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Versions) Reset() {
+	*x = Versions{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Versions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Versions) ProtoMessage() {}
+
+func (x *Versions) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Versions.ProtoReflect.Descriptor instead.
+func (*Versions) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Versions) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Versions) GetNewest() uint32 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+func (x *Versions) GetCurrent() uint32 {
+	if x != nil {
+		return x.Current
+	}
+	return 0
+}
+
+func (x *Versions) GetOldestNeeded() uint32 {
+	if x != nil {
+		return x.OldestNeeded
+	}
+	return 0
 }
 
 type ServerState struct {
@@ -755,14 +872,15 @@ type ServerState struct {
 	Figures map[string]int64 `protobuf:"bytes,9,rep,name=figures,proto3" json:"figures,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Changes with every Vouch, HandOver and Drain, with a restart, and with the
 	// term or the leader. It has no order.
-	StateVersion  uint64 `protobuf:"varint,15,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	StateVersion  uint64    `protobuf:"varint,10,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	Versions      *Versions `protobuf:"bytes,11,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerState) Reset() {
 	*x = ServerState{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +892,7 @@ func (x *ServerState) String() string {
 func (*ServerState) ProtoMessage() {}
 
 func (x *ServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +905,7 @@ func (x *ServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerState.ProtoReflect.Descriptor instead.
 func (*ServerState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ServerState) GetServer() uint32 {
@@ -860,6 +978,13 @@ func (x *ServerState) GetStateVersion() uint64 {
 	return 0
 }
 
+func (x *ServerState) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 type VouchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StateVersion  uint64                 `protobuf:"varint,1,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
@@ -869,7 +994,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1006,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1019,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VouchRequest) GetStateVersion() uint64 {
@@ -915,7 +1040,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1052,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1065,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HandOverRequest) GetTo() uint32 {
@@ -967,7 +1092,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1104,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1117,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainRequest) GetUndo() bool {
@@ -1062,8 +1187,15 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\adetails\x18\x05 \x03(\v2\x1d.tollgate.v1.Act.DetailsEntryR\adetails\x1a:\n" +
 	"\fDetailsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x11\n" +
-	"\x0fDescribeRequest\"\xfd\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"*\n" +
+	"\x0eUpgradeRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\x11\n" +
+	"\x0fDescribeRequest\"{\n" +
+	"\bVersions\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12\x16\n" +
+	"\x06newest\x18\x02 \x01(\rR\x06newest\x12\x18\n" +
+	"\acurrent\x18\x03 \x01(\rR\acurrent\x12#\n" +
+	"\roldest_needed\x18\x04 \x01(\rR\foldestNeeded\"\xb0\x03\n" +
 	"\vServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
@@ -1075,7 +1207,9 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x1a\n" +
 	"\btroubles\x18\b \x03(\tR\btroubles\x12?\n" +
 	"\afigures\x18\t \x03(\v2%.tollgate.v1.ServerState.FiguresEntryR\afigures\x12#\n" +
-	"\rstate_version\x18\x0f \x01(\x04R\fstateVersion\x1a:\n" +
+	"\rstate_version\x18\n" +
+	" \x01(\x04R\fstateVersion\x121\n" +
+	"\bversions\x18\v \x01(\v2\x15.tollgate.v1.VersionsR\bversions\x1a:\n" +
 	"\fFiguresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"3\n" +
@@ -1086,14 +1220,15 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\"G\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\bR\x04undo\x12#\n" +
-	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\xf3\x06\n" +
+	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\xae\a\n" +
 	"\bOperator\x12C\n" +
 	"\fOpenAccounts\x12 .tollgate.v1.OpenAccountsRequest\x1a\x11.tollgate.v1.Done\x127\n" +
 	"\x06Revoke\x12\x1a.tollgate.v1.RevokeRequest\x1a\x11.tollgate.v1.Done\x12?\n" +
 	"\bEndLease\x12\x1c.tollgate.v1.EndLeaseRequest\x1a\x15.tollgate.v1.Released\x12>\n" +
 	"\x06Survey\x12\x1a.tollgate.v1.SurveyRequest\x1a\x18.tollgate.v1.ShardSurvey\x12>\n" +
 	"\bListActs\x12\x1c.tollgate.v1.ListActsRequest\x1a\x14.tollgate.v1.ActPage\x128\n" +
-	"\aTakeCut\x12\x1b.tollgate.v1.TakeCutRequest\x1a\x10.tollgate.v1.Cut\x12B\n" +
+	"\aTakeCut\x12\x1b.tollgate.v1.TakeCutRequest\x1a\x10.tollgate.v1.Cut\x129\n" +
+	"\aUpgrade\x12\x1b.tollgate.v1.UpgradeRequest\x1a\x11.tollgate.v1.Done\x12B\n" +
 	"\bDescribe\x12\x1c.tollgate.v1.DescribeRequest\x1a\x18.tollgate.v1.ServerState\x125\n" +
 	"\x05Vouch\x12\x19.tollgate.v1.VouchRequest\x1a\x11.tollgate.v1.Done\x12;\n" +
 	"\bHandOver\x12\x1c.tollgate.v1.HandOverRequest\x1a\x11.tollgate.v1.Done\x125\n" +
@@ -1116,7 +1251,7 @@ func file_tollgate_v1_operator_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_operator_proto_rawDescData
 }
 
-var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*Done)(nil),                // 0: tollgate.v1.Done
 	(*AccountRun)(nil),          // 1: tollgate.v1.AccountRun
@@ -1129,76 +1264,81 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*ListActsRequest)(nil),     // 8: tollgate.v1.ListActsRequest
 	(*ActPage)(nil),             // 9: tollgate.v1.ActPage
 	(*Act)(nil),                 // 10: tollgate.v1.Act
-	(*DescribeRequest)(nil),     // 11: tollgate.v1.DescribeRequest
-	(*ServerState)(nil),         // 12: tollgate.v1.ServerState
-	(*VouchRequest)(nil),        // 13: tollgate.v1.VouchRequest
-	(*HandOverRequest)(nil),     // 14: tollgate.v1.HandOverRequest
-	(*DrainRequest)(nil),        // 15: tollgate.v1.DrainRequest
-	nil,                         // 16: tollgate.v1.Act.DetailsEntry
-	nil,                         // 17: tollgate.v1.ServerState.FiguresEntry
-	(*Terminal)(nil),            // 18: tollgate.v1.Terminal
-	(*Resource)(nil),            // 19: tollgate.v1.Resource
-	(*Payment)(nil),             // 20: tollgate.v1.Payment
-	(*ResourceState)(nil),       // 21: tollgate.v1.ResourceState
-	(*PaymentId)(nil),           // 22: tollgate.v1.PaymentId
-	(*TakeCutRequest)(nil),      // 23: tollgate.v1.TakeCutRequest
-	(*ReadCutRequest)(nil),      // 24: tollgate.v1.ReadCutRequest
-	(*OutlineCutRequest)(nil),   // 25: tollgate.v1.OutlineCutRequest
-	(*SumCutRequest)(nil),       // 26: tollgate.v1.SumCutRequest
-	(*SiftCutRequest)(nil),      // 27: tollgate.v1.SiftCutRequest
-	(*Released)(nil),            // 28: tollgate.v1.Released
-	(*Cut)(nil),                 // 29: tollgate.v1.Cut
-	(*CutChunk)(nil),            // 30: tollgate.v1.CutChunk
-	(*CutOutline)(nil),          // 31: tollgate.v1.CutOutline
-	(*CutSums)(nil),             // 32: tollgate.v1.CutSums
-	(*CutSieve)(nil),            // 33: tollgate.v1.CutSieve
+	(*UpgradeRequest)(nil),      // 11: tollgate.v1.UpgradeRequest
+	(*DescribeRequest)(nil),     // 12: tollgate.v1.DescribeRequest
+	(*Versions)(nil),            // 13: tollgate.v1.Versions
+	(*ServerState)(nil),         // 14: tollgate.v1.ServerState
+	(*VouchRequest)(nil),        // 15: tollgate.v1.VouchRequest
+	(*HandOverRequest)(nil),     // 16: tollgate.v1.HandOverRequest
+	(*DrainRequest)(nil),        // 17: tollgate.v1.DrainRequest
+	nil,                         // 18: tollgate.v1.Act.DetailsEntry
+	nil,                         // 19: tollgate.v1.ServerState.FiguresEntry
+	(*Terminal)(nil),            // 20: tollgate.v1.Terminal
+	(*Resource)(nil),            // 21: tollgate.v1.Resource
+	(*Payment)(nil),             // 22: tollgate.v1.Payment
+	(*ResourceState)(nil),       // 23: tollgate.v1.ResourceState
+	(*PaymentId)(nil),           // 24: tollgate.v1.PaymentId
+	(*TakeCutRequest)(nil),      // 25: tollgate.v1.TakeCutRequest
+	(*ReadCutRequest)(nil),      // 26: tollgate.v1.ReadCutRequest
+	(*OutlineCutRequest)(nil),   // 27: tollgate.v1.OutlineCutRequest
+	(*SumCutRequest)(nil),       // 28: tollgate.v1.SumCutRequest
+	(*SiftCutRequest)(nil),      // 29: tollgate.v1.SiftCutRequest
+	(*Released)(nil),            // 30: tollgate.v1.Released
+	(*Cut)(nil),                 // 31: tollgate.v1.Cut
+	(*CutChunk)(nil),            // 32: tollgate.v1.CutChunk
+	(*CutOutline)(nil),          // 33: tollgate.v1.CutOutline
+	(*CutSums)(nil),             // 34: tollgate.v1.CutSums
+	(*CutSieve)(nil),            // 35: tollgate.v1.CutSieve
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
-	18, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
-	19, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
-	20, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
-	21, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
+	20, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
+	21, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
+	22, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
+	23, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
 	7,  // 5: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
-	18, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
-	22, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
+	20, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
+	24, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
 	10, // 8: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
-	18, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
-	16, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
-	17, // 11: tollgate.v1.ServerState.figures:type_name -> tollgate.v1.ServerState.FiguresEntry
-	2,  // 12: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
-	3,  // 13: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
-	4,  // 14: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
-	5,  // 15: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
-	8,  // 16: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
-	23, // 17: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
-	11, // 18: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	13, // 19: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	14, // 20: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	15, // 21: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	24, // 22: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	25, // 23: tollgate.v1.Operator.OutlineCut:input_type -> tollgate.v1.OutlineCutRequest
-	26, // 24: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	27, // 25: tollgate.v1.Operator.SiftCut:input_type -> tollgate.v1.SiftCutRequest
-	0,  // 26: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
-	0,  // 27: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	28, // 28: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	6,  // 29: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	9,  // 30: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	29, // 31: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	12, // 32: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	0,  // 33: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 34: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 35: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	30, // 36: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	31, // 37: tollgate.v1.Operator.OutlineCut:output_type -> tollgate.v1.CutOutline
-	32, // 38: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	33, // 39: tollgate.v1.Operator.SiftCut:output_type -> tollgate.v1.CutSieve
-	26, // [26:40] is the sub-list for method output_type
-	12, // [12:26] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	20, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
+	18, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
+	19, // 11: tollgate.v1.ServerState.figures:type_name -> tollgate.v1.ServerState.FiguresEntry
+	13, // 12: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
+	2,  // 13: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
+	3,  // 14: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
+	4,  // 15: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
+	5,  // 16: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
+	8,  // 17: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
+	25, // 18: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	11, // 19: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
+	12, // 20: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	15, // 21: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	16, // 22: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	17, // 23: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	26, // 24: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	27, // 25: tollgate.v1.Operator.OutlineCut:input_type -> tollgate.v1.OutlineCutRequest
+	28, // 26: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	29, // 27: tollgate.v1.Operator.SiftCut:input_type -> tollgate.v1.SiftCutRequest
+	0,  // 28: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
+	0,  // 29: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	30, // 30: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	6,  // 31: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	9,  // 32: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	31, // 33: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	0,  // 34: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
+	14, // 35: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	0,  // 36: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 37: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 38: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	32, // 39: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	33, // 40: tollgate.v1.Operator.OutlineCut:output_type -> tollgate.v1.CutOutline
+	34, // 41: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	35, // 42: tollgate.v1.Operator.SiftCut:output_type -> tollgate.v1.CutSieve
+	28, // [28:43] is the sub-list for method output_type
+	13, // [13:28] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_operator_proto_init() }
@@ -1215,7 +1355,7 @@ func file_tollgate_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_operator_proto_rawDesc), len(file_tollgate_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

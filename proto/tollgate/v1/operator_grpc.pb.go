@@ -25,6 +25,7 @@ const (
 	Operator_Survey_FullMethodName       = "/tollgate.v1.Operator/Survey"
 	Operator_ListActs_FullMethodName     = "/tollgate.v1.Operator/ListActs"
 	Operator_TakeCut_FullMethodName      = "/tollgate.v1.Operator/TakeCut"
+	Operator_Upgrade_FullMethodName      = "/tollgate.v1.Operator/Upgrade"
 	Operator_Describe_FullMethodName     = "/tollgate.v1.Operator/Describe"
 	Operator_Vouch_FullMethodName        = "/tollgate.v1.Operator/Vouch"
 	Operator_HandOver_FullMethodName     = "/tollgate.v1.Operator/HandOver"
@@ -56,6 +57,9 @@ type OperatorClient interface {
 	ListActs(ctx context.Context, in *ListActsRequest, opts ...grpc.CallOption) (*ActPage, error)
 	// TakeCut has every replica keep a picture that is consistent across shards.
 	TakeCut(ctx context.Context, in *TakeCutRequest, opts ...grpc.CallOption) (*Cut, error)
+	// Upgrade raises the cluster's version, for good. It is refused unless every
+	// server is up, on a release whose newest version that is.
+	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*Done, error)
 	// Describe asks the server that is called how it is.
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*ServerState, error)
 	// Vouch tells a waiting replica that its disk is the true one.
@@ -135,6 +139,16 @@ func (c *operatorClient) TakeCut(ctx context.Context, in *TakeCutRequest, opts .
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Cut)
 	err := c.cc.Invoke(ctx, Operator_TakeCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Operator_Upgrade_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -242,6 +256,9 @@ type OperatorServer interface {
 	ListActs(context.Context, *ListActsRequest) (*ActPage, error)
 	// TakeCut has every replica keep a picture that is consistent across shards.
 	TakeCut(context.Context, *TakeCutRequest) (*Cut, error)
+	// Upgrade raises the cluster's version, for good. It is refused unless every
+	// server is up, on a release whose newest version that is.
+	Upgrade(context.Context, *UpgradeRequest) (*Done, error)
 	// Describe asks the server that is called how it is.
 	Describe(context.Context, *DescribeRequest) (*ServerState, error)
 	// Vouch tells a waiting replica that its disk is the true one.
@@ -284,6 +301,9 @@ func (UnimplementedOperatorServer) ListActs(context.Context, *ListActsRequest) (
 }
 func (UnimplementedOperatorServer) TakeCut(context.Context, *TakeCutRequest) (*Cut, error) {
 	return nil, status.Error(codes.Unimplemented, "method TakeCut not implemented")
+}
+func (UnimplementedOperatorServer) Upgrade(context.Context, *UpgradeRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method Upgrade not implemented")
 }
 func (UnimplementedOperatorServer) Describe(context.Context, *DescribeRequest) (*ServerState, error) {
 	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
@@ -434,6 +454,24 @@ func _Operator_TakeCut_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServer).TakeCut(ctx, req.(*TakeCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_Upgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).Upgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_Upgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).Upgrade(ctx, req.(*UpgradeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -612,6 +650,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TakeCut",
 			Handler:    _Operator_TakeCut_Handler,
+		},
+		{
+			MethodName: "Upgrade",
+			Handler:    _Operator_Upgrade_Handler,
 		},
 		{
 			MethodName: "Describe",

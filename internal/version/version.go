@@ -1,0 +1,82 @@
+// Package version says which rules and formats a release has.
+//
+// A replica applies its log's tail again after every restart, so what Apply does is part
+// of the data format. One number therefore covers both: the rules, tuning constants included,
+// and the encoding of entries, rows, packets and backups. Each entry names the version that
+// applies to it. A new release goes on applying the old version, exactly, until an operator
+// finishes the upgrade. CONTRIBUTING.md says how to make a new version.
+package version
+
+import (
+	"fmt"
+	"runtime/debug"
+	"strconv"
+)
+
+// A Number is a version of the rules and formats. Zero is none yet.
+type Number uint8
+
+const (
+	// First is the version of the first release.
+	First Number = 1
+	// Trial is a version that only tests and drills run, as a stand-in for the next.
+	// It has one other rule, in package commit, and one other encoding, in package domain.
+	Trial Number = 255
+)
+
+func (n Number) String() string {
+	if n == Trial {
+		return "trial"
+	}
+	return strconv.Itoa(int(n))
+}
+
+// A Release is a build of the program. It can apply its own version and the one before.
+// It can decode every earlier one, since history is never rewritten.
+type Release struct {
+	Name           string
+	Oldest, Newest Number
+}
+
+// name is set by the linker in a release build.
+var name string
+
+// This is the running release.
+var This = Release{Name: buildName(), Oldest: First, Newest: First}
+
+// Next returns a stand-in for the release after r, whose newest version is Trial.
+func (r Release) Next() Release {
+	return Release{Name: r.Name + "+trial", Oldest: r.Newest, Newest: Trial}
+}
+
+// Applies reports whether the release has a version's rules.
+func (r Release) Applies(n Number) bool { return n == r.Oldest || n == r.Newest }
+
+// Check returns an error that names both versions, unless the release can go on
+// from something that is at version n.
+func (r Release) Check(what string, n Number) error {
+	switch {
+	case n == 0 || r.Applies(n):
+		return nil
+	case n < r.Oldest:
+		return fmt.Errorf("%s is at version %v, and release %s begins at version %v: run the release before, and finish that upgrade first",
+			what, n, r.Name, r.Oldest)
+	}
+	return fmt.Errorf("%s is at version %v, and release %s ends at version %v: install the release that the cluster was upgraded to",
+		what, n, r.Name, r.Newest)
+}
+
+// buildName is the linker's name for the release, or else the commit that it was built from.
+func buildName() string {
+	if name != "" {
+		return name
+	}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("devel-%.7s", setting.Value)
+			}
+		}
+	}
+	return "devel"
+}
