@@ -162,7 +162,7 @@ func TestDamagedBackupsAreRefused(t *testing.T) {
 		{"manifest.json", nil, "never finished"},
 		{"manifest.json", func(b []byte) []byte { return b[:len(b)/2] }, "is damaged"},
 		{"manifest.json", replace(`"cut": 1`, `"cut": 2`), "is damaged"},
-		{"manifest.json", replace(`"version": 1`, `"version": 2`), "run the release that wrote it"},
+		{"manifest.json", replace(`"layout": 2`, `"layout": 3`), "run the release that wrote it"},
 		{"shard-1.rows.zst", nil, "not complete"},
 		{"shard-1.rows.zst", func(b []byte) []byte { return b[:len(b)-1] }, "bytes and should have"},
 		{"shard-1.rows.zst", func(b []byte) []byte { b[len(b)/2] ^= 1; return b }, "is damaged"},
@@ -217,10 +217,10 @@ func TestTokensStayWithinTheirGeneration(t *testing.T) {
 	door := call.OnResource{Resource: domain.Resource{Owner: 1, Name: "door"}}
 	var highest domain.Token
 	for ticket := range domain.Ticket(4) { // one holds, and the rest would wait
-		c.Call(call.Call{Caller: alice, Request: &call.Acquire{OnResource: door, Ticket: ticket + 1, WaitLimit: time.Hour}})
+		c.Call(call.Call{Caller: alice, Request: &call.Acquire{OnResource: door, Ticket: ticket + 1, Serial: 1, WaitLimit: time.Hour}})
 	}
 	for ticket := range domain.Ticket(4) {
-		answer := c.Call(call.Call{Caller: alice, Request: &call.Acquire{OnResource: door, Ticket: ticket + 1, WaitLimit: time.Hour}})
+		answer := c.Call(call.Call{Caller: alice, Request: &call.Acquire{OnResource: door, Ticket: ticket + 1, Serial: domain.Serial(ticket + 2), WaitLimit: time.Hour}})
 		if standing, ok := answer.(*domain.Standing); ok {
 			highest = standing.Lease.Token
 		}

@@ -51,7 +51,7 @@ func (n machine) Apply(data []byte) {
 	}
 }
 
-func (n machine) decode(data []byte) *shard.Entry {
+func (n *Node) decode(data []byte) *shard.Entry {
 	entry := new(shard.Entry)
 	err := codec.Decode(data, entry)
 	n.mustApply("the log", entry.Version) // first, since an entry that is too new is not damaged

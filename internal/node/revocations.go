@@ -6,7 +6,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/call"
 	"github.com/tollgate-clearing/tollgate/internal/domain"
 	"github.com/tollgate-clearing/tollgate/internal/peer"
-	"github.com/tollgate-clearing/tollgate/internal/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
@@ -126,7 +125,7 @@ func (n *Node) loggedRevocations() map[domain.TerminalID]bool {
 	applied, end := n.Replica.Status().AppliedIndex, n.store.Log.End()
 	if n.logged.revoked == nil || n.logged.applied != applied || n.logged.end != end {
 		n.logged = loggedRevocations{applied, end, map[domain.TerminalID]bool{}}
-		n.Replica.ScanUnapplied(n.logged.note)
+		n.Replica.ScanUnapplied(func(data []byte) { n.logged.note(n.decode(data)) })
 	}
 	return n.logged.revoked
 }
@@ -138,9 +137,7 @@ type loggedRevocations struct {
 	revoked map[domain.TerminalID]bool
 }
 
-func (l loggedRevocations) note(data []byte) {
-	var entry shard.Entry
-	rows.Decode([]byte("log entry"), data, &entry)
+func (l loggedRevocations) note(entry *shard.Entry) {
 	for _, c := range entry.Calls {
 		if r, ok := c.Request.(*call.Revoke); ok {
 			l.revoked[r.Terminal] = true

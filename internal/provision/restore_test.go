@@ -53,7 +53,7 @@ func (c *tiny) backUp(t *testing.T) (dir string) {
 // grant returns the token of a new lease, or 0 if it is refused.
 func (c *tiny) grant(ticket int) domain.Token {
 	c.shard.Advance(domain.DefaultLease)
-	acquire := &call.Acquire{OnResource: call.OnResource{Resource: domain.Resource{Owner: 1, Name: "door"}}, Ticket: domain.Ticket(ticket)}
+	acquire := &call.Acquire{OnResource: call.OnResource{Resource: domain.Resource{Owner: 1, Name: "door"}}, Ticket: domain.Ticket(ticket), Serial: domain.Serial(ticket)}
 	if standing, ok := c.shard.Call(call.Call{Caller: domain.Terminal(1, 1), Request: acquire}).(*domain.Standing); ok {
 		return standing.Lease.Token
 	}

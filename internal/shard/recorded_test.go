@@ -80,7 +80,7 @@ func replay(id domain.ShardID, shards int, entries [][]byte) (hashes []uint32) {
 	disk := &hashedRows{Memory: rows.Memory{}}
 	s := shard.Load(id, topologyOf(shards), disk)
 	for i, data := range entries {
-		if i%50 == 49 {
+		if i%5 == 4 {
 			s = shard.Load(id, s.Topology, disk)
 		}
 		var entry shard.Entry
@@ -196,6 +196,11 @@ func crowds() [][][]byte {
 		return call.Call{Caller: payer, Request: &call.Acquire{OnResource: call.OnResource{Resource: domain.Resource{Account: 1}}, Ticket: 2, Serial: 2, TTL: time.Minute}}
 	})
 	entry(0, 17_000, func(i uint32) call.Call { return shardtest.Transfer(payer, uint64(i), 1, 2, 1, voter) })
+	entry(0, 1, func(uint32) call.Call {
+		fenced := shardtest.Transfer(payer, 1<<20, 1, 2, 1, voter)
+		fenced.Request.(*call.Pay).Terms.Fences = []domain.Fence{{Resource: domain.Resource{Account: 1}, Token: 1101, Holder: payer}}
+		return fenced
+	})
 	entry(20*time.Second, 0, nil)
 	entry(0, 0, nil)
 	// An outage that is longer than the deadline clock counts.
