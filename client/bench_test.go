@@ -5,15 +5,15 @@ import (
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/identity"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 // BenchmarkIdleClient measures what a connected, listening client keeps. Run it with -benchtime 2000x.
 func BenchmarkIdleClient(b *testing.B) {
-	c := localtest.Start(b, local.Options{Shards: 1, Replicas: 1})
+	c := localtest.Start(b, localcluster.Options{Shards: 1, Replicas: 1})
 	var configs []client.Config
 	for n := range uint32(b.N) {
 		credentials := must(c.Authority.Issue(identity.Terminal(domain.Terminal(1, n+1))))

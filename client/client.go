@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/throttle"
+	"github.com/tollgate-clearing/tollgate/internal/clientcore/throttle"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 

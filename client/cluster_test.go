@@ -10,34 +10,34 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/identity"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 const opening = 1_000_000_000
 
 // realCluster is one shard, in which member 1 owns accounts 7 and 8.
-func realCluster(t testing.TB) *local.Cluster {
-	c := localtest.Start(t, local.Options{Shards: 1, Replicas: 3})
+func realCluster(t testing.TB) *localcluster.Cluster {
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
 	localtest.Open(t, c, client.AccountRun{First: 7, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: opening})
 	return c
 }
 
 // A fault takes a server away, and returns a function that brings it back.
-type fault func(*local.Cluster, domain.ServerID) (mend func() error)
+type fault func(*localcluster.Cluster, domain.ServerID) (mend func() error)
 
 var faults = map[string]fault{
-	"killed": func(c *local.Cluster, id domain.ServerID) func() error {
+	"killed": func(c *localcluster.Cluster, id domain.ServerID) func() error {
 		c.Kill(id)
 		return func() error { return c.Restart(id) }
 	},
-	"stopped": func(c *local.Cluster, id domain.ServerID) func() error {
+	"stopped": func(c *localcluster.Cluster, id domain.ServerID) func() error {
 		err := c.Stop(id)
 		return func() error { return errors.Join(err, c.Restart(id)) }
 	},
-	"frozen": func(c *local.Cluster, id domain.ServerID) func() error {
+	"frozen": func(c *localcluster.Cluster, id domain.ServerID) func() error {
 		c.Freeze(id)
 		return func() error { c.Thaw(id); return nil }
 	},

@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tollgate-clearing/tollgate/internal/throttle"
+	"github.com/tollgate-clearing/tollgate/internal/clientcore/throttle"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
 
 func read(t *testing.T, path string) string {
@@ -42,7 +42,7 @@ func TestEveryAlertHasARunbookEntryAndATest(t *testing.T) {
 }
 
 func TestServerExportsEveryMetricInUse(t *testing.T) {
-	cluster := localtest.Start(t, local.Options{Shards: 1, Replicas: 1})
+	cluster := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
 	response, err := http.Get("http://" + cluster.Config.Server(1).Monitor + "/metrics")
 	if err != nil {
 		t.Fatal(err)

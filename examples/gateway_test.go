@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
 
 func TestGatewayKilledInDoubtAgreesWithEveryOutcome(t *testing.T) {

@@ -9,13 +9,13 @@ import (
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
 
 // start returns a cluster in which member n owns account n, and account 1 has 10,000.
-func start(t *testing.T) *local.Cluster {
-	c := localtest.Start(t, local.Options{Shards: 2, Replicas: 1})
+func start(t *testing.T) *localcluster.Cluster {
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 1})
 	localtest.Open(t, c,
 		client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 10_000},
 		client.AccountRun{First: 2, Count: 1, Owner: 2, Currency: "EUR"},
@@ -24,7 +24,7 @@ func start(t *testing.T) *local.Cluster {
 }
 
 // build returns a function that makes a command for an example, as a terminal.
-func build(t *testing.T, c *local.Cluster, example string) func(terminal string, args ...string) *exec.Cmd {
+func build(t *testing.T, c *localcluster.Cluster, example string) func(terminal string, args ...string) *exec.Cmd {
 	program := filepath.Join(t.TempDir(), example)
 	if out, err := exec.Command("go", "build", "-o", program, "./"+example).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)

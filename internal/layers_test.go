@@ -12,18 +12,14 @@ import (
 	"testing"
 )
 
-// A package may import those on its own line or above, as ARCHITECTURE.md says.
-var layers = [][]string{
-	{"version", "codec", "printable", "amount", "domain", "call", "quota", "timers", "rows"},
-	{"ledger", "link", "lease", "commit", "shard"},
-	{"socket", "accept", "store", "peer", "replica", "leader", "router", "node"},
-	{"atomicfile", "frame", "throttle", "identity", "cluster", "door", "monitor", "cut", "audit", "backup", "server"},
-	{"job", "provision", "console", "cli"},
-	{"lab"},
-}
+// A package imports only from its own layer and those before it, as ARCHITECTURE.md says.
+var layers = []string{"base", "clientcore", "shard", "node", "server", "ops", "lab"}
 
-// The first two layers are the state machine, which must give the same result on every replica.
-const pureLayers = 2
+// The layers through the shard are the state machine, which must give the same result on every replica.
+var firstImpure = slices.Index(layers, "node")
+
+// The simulator runs the node, which is given its clock, its disk and its network.
+var system = []string{"net", "crypto/tls", "os/exec", "golang.org/x/sys/unix"}
 
 var impure = []string{"os", "net", "syscall", "math/rand", "math/rand/v2", "crypto/rand", "context", "log/slog"}
 
@@ -32,7 +28,7 @@ var clocks = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "T
 
 func layerOf(path string) int {
 	top, _, _ := strings.Cut(path, "/")
-	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, top) })
+	return slices.Index(layers, top)
 }
 
 func TestImportsPointInward(t *testing.T) {
@@ -45,18 +41,19 @@ func TestImportsPointInward(t *testing.T) {
 		if layer < 0 {
 			t.Errorf("%s is in no layer", dir)
 		}
-		if layer < pureLayers {
+		pure := layer < firstImpure && !strings.HasPrefix(dir, "clientcore")
+		if pure {
 			for _, file := range pkg.GoFiles {
 				checkPure(t, filepath.Join(dir, file))
 			}
 		}
 		for _, path := range pkg.Imports {
 			_, inner, ours := strings.Cut(path, "tollgate/internal/")
-			if ours && layerOf(inner) > layer || layer < pureLayers && slices.Contains(impure, path) {
+			if ours && layerOf(inner) > layer || pure && slices.Contains(impure, path) || layer == firstImpure && slices.Contains(system, path) {
 				t.Errorf("%s imports %s", dir, path)
 			}
 			// The history checker is evidence only if it shares nothing with the servers.
-			if ours && (dir == "lab/check" || dir == "lab/history") && layerOf(inner) < len(layers)-1 {
+			if ours && (dir == "lab/check" || dir == "lab/recording") && layerOf(inner) < len(layers)-1 {
 				t.Errorf("%s imports %s", dir, path)
 			}
 		}

@@ -3,7 +3,7 @@
 **Problem.** After [batching](wake-ups.md), a server on its own machine still spent 45 to 50% of its time going to sleep and waking up, and 7% applying payments. `perf stat` counted 14,000 context switches a second.
 With a goroutine for each connection, one packet wakes the thread that polls, then another to look for more work, and each `fdatasync` wakes Go's monitor, which then polls every 20 µs.
 
-**Chosen** (`e518b03`, `internal/socket`). One goroutine reads every server's and every framed terminal's connection, from epoll sets of its own.
+**Chosen** (`e518b03`, `internal/server/netpoll`). One goroutine reads every server's and every framed terminal's connection, from epoll sets of its own.
 
 - When it is quiet it reads a packet at once. When it is busy it reads four times in each batch interval, and sleeps between. The shard's other replicas wake it at any time, since every answer waits for them.
 - It and the replica's goroutine each keep a processor while they sleep, in a system call that the scheduler does not see. So a wake-up wakes one thread. The runtime's signal ends the sleep when a collection needs it to.

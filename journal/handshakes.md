@@ -6,7 +6,7 @@ Each of 250,000 terminals holds a connection, and they may [all reconnect at onc
 
 ## The options
 
-`go test ./internal/identity -bench . -cpu 1` ran once on a shared 32-core Xeon. Each time is that of both ends together, with P-256 certificates.
+`go test ./internal/server/identity -bench . -cpu 1` ran once on a shared 32-core Xeon. Each time is that of both ends together, with P-256 certificates.
 
 | Key exchange | One handshake |
 |---|---|

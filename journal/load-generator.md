@@ -35,8 +35,8 @@ said yes to everything (it was not kept, so the table only records why we decide
 | Generator's CPU a commit | Peak mix | Gateways |
 |---|---|---|
 | Go client, 2 threads, gateways batching for 2 ms | 383 µs | 103 µs, and it fell behind at 25,000/s |
-| `internal/lab/line`, 2 threads | 277 µs | 48 µs, batching for 5 ms |
-| `internal/lab/line`, 1 thread | 191 µs | 34 µs, batching for 5 ms |
+| `internal/lab/loadclient`, 2 threads | 277 µs | 48 µs, batching for 5 ms |
+| `internal/lab/loadclient`, 1 thread | 191 µs | 34 µs, batching for 5 ms |
 
 At 383 µs the generator would take 15 of the 32 cores. No one thing was to blame: gRPC's reader and writer goroutines took 35%,
 the scheduler 15%, and growing the stacks of new goroutines 9%. Each message was also decoded, and encoded again for the history.
@@ -51,7 +51,7 @@ changing server are the Go client's.
   are now 35% of the profile, and the rest is spread thin.
 - **One thread beats two** at the same p99 send lag (1.6 against 1.5 ms), since a second mostly looks for work. But a process with one
   thread does nothing else while it reconnects, at about 1 ms a terminal. So parts on machines of their own use two.
-- **Keeping the scheduler out of system calls** (`internal/socket`) made no difference that a busy machine could show: 187 against 191 µs,
+- **Keeping the scheduler out of system calls** (`internal/server/netpoll`) made no difference that a busy machine could show: 187 against 191 µs,
   and 40 against 37. It stays because it is less code.
 - **Go's timers** wake up to a millisecond late when a process is idle, and that is part of every wait. At up to 100 payments/s the
   generator spins through the last millisecond, which gave `lone.yaml` a p99 lag of 0.3 ms.

@@ -2,7 +2,7 @@
 
 **Question.** Servers speak framed TLS, which we must maintain ourselves. The mesh has already batched the messages into packets, so would gRPC carry those for about the same cost?
 
-**Built** (`a0da07d`, `internal/peer/grpc.go`, chosen by `TOLLGATE_PEER_GRPC=1`). One two-way stream for each pair of servers, with the same mutual TLS and the same packets.
+**Built** (`a0da07d`, `internal/node/peer/grpc.go`, chosen by `TOLLGATE_PEER_GRPC=1`). One two-way stream for each pair of servers, with the same mutual TLS and the same packets.
 A flush is one message, which a raw codec passes through from a pooled buffer. Windows are fixed at 16 MiB. gRPC's send may block, so each stream has a bounded queue and a goroutine that sends.
 
 One binary ran both sides in turn, on an otherwise idle machine of 32 AMD EPYC cores that held all 48 servers and the load:

@@ -44,7 +44,7 @@ door and in gRPC, less the router's. It leaves out the scheduler and the collect
 
 At 18,750 payments/s the busy machine overloaded both sides alike, at about 12,900.
 
-`BenchmarkStream` in `internal/door` counts both ends and no shard. A lone request took 35 µs over gRPC and 12 µs over
+`BenchmarkStream` in `internal/server/door` counts both ends and no shard. A lone request took 35 µs over gRPC and 12 µs over
 frames, and one in a batch of 128 took 5.9 and 3.2 µs.
 
 ## The choice

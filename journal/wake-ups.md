@@ -9,7 +9,7 @@ Figures marked *48 machines* are in `docs/results/machines.jsonl`.
 ## Fewer threads woken
 
 - A packet is written by the goroutine that has it, without blocking, instead of being handed to a writer.
-- Socket calls bypass the scheduler (`internal/socket`). Go wakes its monitor thread for any call that might block, and these cannot.
+- Socket calls bypass the scheduler (`internal/server/netpoll`). Go wakes its monitor thread for any call that might block, and these cannot.
 - A busy leader is not woken by calls or link messages that it could not log before its next entry is due anyway.
 - No packet is sent just to announce a commit index, and reads ride on entries.
 

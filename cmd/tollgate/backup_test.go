@@ -4,14 +4,14 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
-	"github.com/tollgate-clearing/tollgate/internal/provision"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 )
 
 func TestAuditBackupAndRestore(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, local.Options{Shards: 2, Replicas: 3})
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3})
 	localtest.Enrol(t, c, "1.1")
 	backup := filepath.Join(t.TempDir(), "backup")
 	next := filepath.Join(t.TempDir(), "new")
@@ -67,7 +67,7 @@ $ tollgate restore --bundle "$NEW/servers/1" --from "$BACKUP"
 tollgate: ... already holds a replica: ...
 [exit 1]
 `)
-	restored := localtest.Start(t, local.Options{Shards: 2, Replicas: 1, Restore: provision.Restore{Backup: backup, Replaces: next}})
+	restored := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 1, Restore: provision.Restore{Backup: backup, Replaces: next}})
 	localtest.Enrol(t, restored, "1.1")
 	newShell(t, "TOLLGATE_CLUSTER="+restored.Dir, "BACKUP="+backup).play(`
 $ tollgate lock --as 1.1 door -- printenv TOLLGATE_TOKEN 2>/dev/null

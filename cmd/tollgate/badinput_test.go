@@ -15,8 +15,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -24,7 +24,7 @@ import (
 
 func TestHostileBytesChangeNothingAndCrashNothing(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, local.Options{Shards: 2, Replicas: 1})
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 1})
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: 3, Owner: 7, Currency: "EUR", OpeningBalance: 100})
 	hostile, err := client.LoadCredentials(localtest.Enrol(t, c, "1.1"))
 	noError(t, err)
@@ -136,7 +136,7 @@ func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choic
 
 func TestWithoutAMajorityEveryRequestIsAnswered(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, local.Options{Shards: 2, Replicas: 3})
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3})
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 100})
 	credentials, err := client.LoadCredentials(localtest.Enrol(t, c, "1.1"))
 	noError(t, err)

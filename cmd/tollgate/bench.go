@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
-	"github.com/tollgate-clearing/tollgate/internal/lab/terminal"
+	"github.com/tollgate-clearing/tollgate/internal/lab/load"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
 
@@ -26,7 +26,7 @@ file and the figures.`,
 	}
 	var options bench.Options
 	flags := cmd.Flags()
-	load := workloadFlags(flags)
+	loadWorkload := workloadFlags(flags)
 	asJSON := flags.Bool("json", false, "end with the figures as one line of JSON")
 	results := flags.String("results", "", "write the figures, and those of each second, to this JSON file")
 	openOnly := flags.Bool("open-only", false, "only open the workload's accounts on --cluster")
@@ -42,7 +42,7 @@ file and the figures.`,
 	flags.BoolVar(&options.Followers, "followers", false, "connect terminals only to servers that do not lead")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if options.Workload, err = load(args[0]); err != nil {
+		if options.Workload, err = loadWorkload(args[0]); err != nil {
 			return err
 		}
 		if *openOnly {
@@ -73,7 +73,7 @@ func openWorkloadAccounts(cmd *cobra.Command, cluster string, w *workload.Worklo
 	if cluster == "" {
 		return errors.New("--open-only needs --cluster")
 	}
-	target, err := terminal.OpenTarget(cluster)
+	target, err := load.OpenTarget(cluster)
 	if err != nil {
 		return err
 	}

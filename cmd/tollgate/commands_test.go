@@ -7,13 +7,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
 
 // TestCommands plays each transcript in testdata against a cluster of its own.
 func TestCommands(t *testing.T) {
-	for name, size := range map[string]local.Options{
+	for name, size := range map[string]localcluster.Options{
 		"payments":     {Shards: 2, Replicas: 1},
 		"leases":       {Shards: 2, Replicas: 1},
 		"bad-input":    {Shards: 2, Replicas: 1},
@@ -57,7 +57,7 @@ func TestStepsAcceptOnlyWhatTheySay(t *testing.T) {
 // Status once tried the servers in turn, and a silent one took all of a short timeout.
 func TestStatusIsNotHeldUpBySilentServers(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, local.Options{Shards: 1, Replicas: 1})
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
 	servers := c.Config.Doors()
 	for range 100 {
 		silent, err := net.Listen("tcp", "127.0.0.1:0")
@@ -73,7 +73,7 @@ $ tollgate status | tail -n 1
 
 func TestVouchLetsARebootedServerRejoinWithoutItsDeadPeer(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, local.Options{Shards: 1, Replicas: 3})
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
 	c.Kill(3)
 	noError(t, c.DropWitness(2))
 	noError(t, c.Restart(2))

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tollgate-clearing/tollgate/internal/cli"
 	"github.com/tollgate-clearing/tollgate/internal/lab/demo"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cli"
 )
 
 func demoCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tollgate-clearing/tollgate/internal/cluster"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -59,7 +59,7 @@ func playDocument(t *testing.T, path string) {
 		case staysUp.MatchString(s.command) && !strings.Contains(s.command, "--exit"):
 			stop()
 			stop = sh.leaveRunning(s)
-			if config, err := cluster.Load(filepath.Join(sh.dir, "tollgate-cluster", cluster.FileName)); err == nil {
+			if config, err := clusterfile.Load(filepath.Join(sh.dir, "tollgate-cluster", clusterfile.FileName)); err == nil {
 				door = config.Server(1).Door
 			}
 		default:

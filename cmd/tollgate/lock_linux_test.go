@@ -16,8 +16,8 @@ import (
 	"github.com/creack/pty"
 	"github.com/prometheus/procfs"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
 
 // stubbornJob writes down its processes: itself, a child, and a daemon that has
@@ -54,7 +54,7 @@ func signalGroup(s syscall.Signal) func(*holder) {
 
 func TestLockLeavesNothingRunningUnderTheNextHolder(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, local.Options{Shards: 1, Replicas: 1})
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
 	localtest.Enrol(t, c, "1.1-2")
 	const killed = -1
 	var cases sync.WaitGroup // they mostly sleep, so they need not take turns on a small machine
@@ -166,7 +166,7 @@ func awaitStopped(t *testing.T, pid int) {
 
 func TestLockUnderAnInteractiveShell(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, local.Options{Shards: 1, Replicas: 1})
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
 	localtest.Enrol(t, c, "1.1-2")
 	login := func(t *testing.T, lock string) (*shell, *exec.Cmd, *os.File) {
 		t.Parallel()
@@ -221,7 +221,7 @@ func TestLockUnderAnInteractiveShell(t *testing.T) {
 
 func TestLockTreatsItsJobAsAShellWould(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, local.Options{Shards: 1, Replicas: 1})
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
 	localtest.Enrol(t, c, "1.1-2")
 	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
 # The job has the caller's files, and no others.

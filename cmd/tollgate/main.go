@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/tollgate-clearing/tollgate/internal/cli"
-	"github.com/tollgate-clearing/tollgate/internal/printable"
+	"github.com/tollgate-clearing/tollgate/internal/base/printable"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cli"
 )
 
 func main() {

@@ -10,16 +10,16 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/identity"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 func TestActsShowWhoDidWhat(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, local.Options{Shards: 2, Replicas: 3})
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3})
 	localtest.Enrol(t, c, "1.1")
 	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
 $ tollgate account open 7 --owner 1 --currency EUR --balance 1000000000000000 >/dev/null
@@ -50,7 +50,7 @@ tollgate: refused (not_permitted): ...
 }
 
 // stateOf waits until a server says something of itself that suits.
-func stateOf(t *testing.T, c *local.Cluster, id domain.ServerID, suits func(*pb.ServerState) bool) (state *pb.ServerState) {
+func stateOf(t *testing.T, c *localcluster.Cluster, id domain.ServerID, suits func(*pb.ServerState) bool) (state *pb.ServerState) {
 	t.Helper()
 	localtest.Eventually(t, func(ctx context.Context) (err error) {
 		state, err = c.Describe(ctx, id)
@@ -65,14 +65,14 @@ func stateOf(t *testing.T, c *local.Cluster, id domain.ServerID, suits func(*pb.
 func led(s *pb.ServerState) bool       { return s.Leader != 0 }
 func rejoining(s *pb.ServerState) bool { return s.Role == "rejoining" }
 
-func operatorConfig(t *testing.T, c *local.Cluster, number uint32) client.Config {
+func operatorConfig(t *testing.T, c *localcluster.Cluster, number uint32) client.Config {
 	noError(t, c.Enrol(identity.Operator(number)))
 	tls, err := client.LoadCredentials(c.TerminalDir(domain.Terminal(0, number)))
 	noError(t, err)
 	return client.Config{TLS: tls, Servers: c.Config.Doors()}
 }
 
-func serverLine(t *testing.T, c *local.Cluster, id domain.ServerID, operator uint32) *client.Server {
+func serverLine(t *testing.T, c *localcluster.Cluster, id domain.ServerID, operator uint32) *client.Server {
 	line, err := client.OpenServer(c.Config.Server(id).Door, operatorConfig(t, c, operator))
 	noError(t, err)
 	t.Cleanup(line.Close)
@@ -82,7 +82,7 @@ func serverLine(t *testing.T, c *local.Cluster, id domain.ServerID, operator uin
 // Each late call is the request that the client would have sent at the time, delivered afterwards.
 func TestALateCallToAServerIsRefused(t *testing.T) {
 	t.Parallel()
-	c, ctx := localtest.Start(t, local.Options{Shards: 1, Replicas: 3}), t.Context()
+	c, ctx := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3}), t.Context()
 	wantConflict := func(what string, err error) {
 		t.Helper()
 		if status.Code(err) != codes.Aborted {
@@ -124,7 +124,7 @@ func TestALateCallToAServerIsRefused(t *testing.T) {
 
 func TestARevokedOperatorCannotUseAServerThatMissedIt(t *testing.T) {
 	t.Parallel()
-	c, ctx := localtest.Start(t, local.Options{Shards: 1, Replicas: 3}), t.Context()
+	c, ctx := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3}), t.Context()
 	revoked, honest := serverLine(t, c, 3, 2), serverLine(t, c, 3, 3)
 	wantRefused := func(when string, code client.Code) {
 		t.Helper()
@@ -163,7 +163,7 @@ $ tollgate acts | awk '/vouch|drain/ { print $2, $3, $5 }' | sort
 
 func TestARevokedOperatorCannotReadACutFromAServerThatMissedIt(t *testing.T) {
 	t.Parallel()
-	c, ctx := localtest.Start(t, local.Options{Shards: 1, Replicas: 3, Cuttable: true}), t.Context()
+	c, ctx := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3, Cuttable: true}), t.Context()
 	config := operatorConfig(t, c, 2)
 	config.Servers = config.Servers[:2]
 	other, err := client.Dial(ctx, config)

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tollgate-clearing/tollgate/internal/cluster"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/identity"
-	"github.com/tollgate-clearing/tollgate/internal/provision"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 // defaultFolder is where init and up put a cluster, and where enrol looks for one.
@@ -47,12 +47,12 @@ no server needs the authority's key.`,
 		Example: `  tollgate init --shards 16 --hosts db1=east,db2=west,db3=north --data /var/lib/tollgate`,
 		Args:    cobra.NoArgs,
 	}
-	var layout cluster.Layout
+	var layout clusterfile.Layout
 	dir := folderFlag(cmd)
 	hosts := cmd.Flags().StringSlice("hosts", []string{"127.0.0.1"}, "the machines, each as HOST or HOST=SITE")
 	cmd.Flags().IntVar(&layout.Shards, "shards", 4, "how many shards; this cannot change later")
 	cmd.Flags().IntVar(&layout.Replicas, "replicas", 3, "servers for each shard: 1, 3 or 5")
-	cmd.Flags().IntVar(&layout.Port, "port", cluster.DefaultPort, "the first port on each host")
+	cmd.Flags().IntVar(&layout.Port, "port", clusterfile.DefaultPort, "the first port on each host")
 	cmd.Flags().StringVar(&layout.Data, "data", "", "a folder under which each server keeps its data (default: in its bundle)")
 	cmd.Flags().StringVar(&layout.Witness, "witness", "", "a memory-backed folder on each host (default /dev/shm)")
 	var restore provision.Restore
@@ -61,7 +61,7 @@ no server needs the authority's key.`,
 		for _, host := range *hosts {
 			layout.Hosts = append(layout.Hosts, parseHost(host))
 		}
-		config, err := cluster.New(layout)
+		config, err := clusterfile.New(layout)
 		if err != nil {
 			return err
 		}
@@ -94,15 +94,15 @@ An operator's credentials are in %s. Keep the authority folder secret, and backe
 	return cmd
 }
 
-func warnOfWeakSpot(cmd *cobra.Command, config *cluster.Config) {
+func warnOfWeakSpot(cmd *cobra.Command, config *clusterfile.Config) {
 	if spot := config.WeakSpot(); spot != "" {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s.\nThat will do for a trial. For real money, spread each shard over at least three hosts, in three sites.\n", spot)
 	}
 }
 
-func parseHost(text string) cluster.Host {
+func parseHost(text string) clusterfile.Host {
 	name, site, _ := strings.Cut(text, "=")
-	return cluster.Host{Name: name, Site: site}
+	return clusterfile.Host{Name: name, Site: site}
 }
 
 func enrolCommand() *cobra.Command {
@@ -197,7 +197,7 @@ the server catches up from the rest of its shard.`,
 		Args:    cobra.ExactArgs(2),
 	}
 	open := authorityFlags(cmd)
-	port := cmd.Flags().Int("port", cluster.DefaultPort, "the first of its three ports")
+	port := cmd.Flags().Int("port", clusterfile.DefaultPort, "the first of its three ports")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		id, err := parseServerID(args[0])
 		if err != nil {
@@ -214,7 +214,7 @@ the server catches up from the rest of its shard.`,
   1. Stop it on the old host, if it still runs.
   2. Copy %s to every other server's bundle. They need no restart.
   3. Copy %s to the new host and run "tollgate server" there. Do not format.
-`, id, folder.Config.Server(id).Door, cluster.FileName, folder.Bundle(id))
+`, id, folder.Config.Server(id).Door, clusterfile.FileName, folder.Bundle(id))
 		warnOfWeakSpot(cmd, folder.Config)
 		return nil
 	}

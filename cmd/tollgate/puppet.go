@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/puppet"
+	"github.com/tollgate-clearing/tollgate/internal/lab/scripted"
 )
 
 func puppetCommand() *cobra.Command {
@@ -15,7 +15,7 @@ func puppetCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return puppet.Serve(cmd.Context(), args[0], args[1], os.Stdin, os.Stdout)
+			return scripted.Serve(cmd.Context(), args[0], args[1], os.Stdin, os.Stdout)
 		},
 	}
 }

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tollgate-clearing/tollgate/internal/cluster"
-	"github.com/tollgate-clearing/tollgate/internal/provision"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/server"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
 // restoreFlags are those of the commands that make a cluster.
@@ -19,7 +19,7 @@ func restoreFlags(cmd *cobra.Command, r *provision.Restore) {
 	cmd.Flags().Uint32Var((*uint32)(&r.Generation), "generation", 0, "with --restore, if that folder is lost: a `number` above that of every cluster restored so far")
 }
 
-func sayGeneration(out io.Writer, config *cluster.Config) {
+func sayGeneration(out io.Writer, config *clusterfile.Config) {
 	switch r := config.Restore; {
 	case r == nil:
 	case r.Rehearsal:

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/server"
-	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 func formatCommand() *cobra.Command {

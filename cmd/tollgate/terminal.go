@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/terminal"
+	"github.com/tollgate-clearing/tollgate/internal/lab/load"
 )
 
 func terminalCommand() *cobra.Command {
@@ -22,9 +22,9 @@ While it runs, type an order and the terminals that it is for, as in
   tollgate terminal workloads/peak.yaml --cluster prod-test --part 3/16 --collector load0:7000`,
 		Args: cobra.ExactArgs(1),
 	}
-	process := terminal.Process{Options: terminal.Options{Part: terminal.Part{Index: 1, Count: 1}}}
+	process := load.Process{Options: load.Options{Part: load.Part{Index: 1, Count: 1}}}
 	flags := cmd.Flags()
-	load := workloadFlags(flags)
+	loadWorkload := workloadFlags(flags)
 	cluster := flags.String("cluster", "", "the folder with the cluster file and the authority")
 	flags.Var(&process.Part, "part", "which share of the terminals to host")
 	flags.BoolVar(&process.Followers, "followers", false, "connect only to servers that do not lead")
@@ -36,10 +36,10 @@ While it runs, type an order and the terminals that it is for, as in
 	cmd.MarkFlagsMutuallyExclusive("collector", "records")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if process.Workload, err = load(args[0]); err != nil {
+		if process.Workload, err = loadWorkload(args[0]); err != nil {
 			return err
 		}
-		if process.Target, err = terminal.OpenTarget(*cluster); err != nil {
+		if process.Target, err = load.OpenTarget(*cluster); err != nil {
 			return err
 		}
 		defer process.Target.Close()

@@ -15,10 +15,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/identity"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -57,7 +57,7 @@ var trespasses = map[string]client.Code{
 
 func TestAGatewayCanNeitherActForAnotherMemberNorReadIt(t *testing.T) {
 	t.Parallel()
-	ctx, c := t.Context(), localtest.Start(t, local.Options{Shards: 2, Replicas: 1})
+	ctx, c := t.Context(), localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 1})
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2, Owner: 7, Currency: "EUR", OpeningBalance: 100},
 		client.AccountRun{First: 3, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 100})
 	parse := func(text string) *pb.Request {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tollgate-clearing/tollgate/internal/cluster"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/provision"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
 func upCommand() *cobra.Command {
@@ -23,11 +23,11 @@ With --restore alone it is a rehearsal, which grants no leases.`,
 		Example: "  tollgate up\n  tollgate up --dir big --shards 16 --port 8100",
 		Args:    cobra.NoArgs,
 	}
-	var options local.Options
+	var options localcluster.Options
 	dir := folderFlag(cmd)
 	cmd.Flags().IntVar(&options.Shards, "shards", 4, "how many shards")
 	cmd.Flags().IntVar(&options.Replicas, "replicas", 3, "servers for each shard: 1, 3 or 5")
-	cmd.Flags().IntVar(&options.Port, "port", cluster.DefaultPort, "the first port, or 0 for any that are free")
+	cmd.Flags().IntVar(&options.Port, "port", clusterfile.DefaultPort, "the first port, or 0 for any that are free")
 	restoreFlags(cmd, &options.Restore)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options.Dir = *dir
@@ -38,7 +38,7 @@ With --restore alone it is a rehearsal, which grants no leases.`,
 		}
 		restore := &options.Restore
 		restore.Rehearsal = restore.Backup != "" && restore.Replaces == "" && restore.Generation == 0
-		c, err := local.Start(cmd.Context(), options)
+		c, err := localcluster.Start(cmd.Context(), options)
 		if err != nil {
 			return err
 		}

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/store"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/replica"
-	"github.com/tollgate-clearing/tollgate/internal/version"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 )
 
 // Describe returns the replica's status and the shard's figures. It belongs to the replica's side.

@@ -3,8 +3,8 @@ package node
 import (
 	"sync"
 
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/peer"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
 // maxInbox bounds the messages that wait for the replica's side. Beyond it they

@@ -2,12 +2,12 @@ package node
 
 import (
 	"fmt"
-	"github.com/tollgate-clearing/tollgate/internal/codec"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/leader"
-	"github.com/tollgate-clearing/tollgate/internal/rows"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/leader"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
-	"github.com/tollgate-clearing/tollgate/internal/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // machine is the node as its replica sees it.

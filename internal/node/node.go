@@ -15,15 +15,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/codec"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/leader"
-	"github.com/tollgate-clearing/tollgate/internal/peer"
-	"github.com/tollgate-clearing/tollgate/internal/replica"
-	"github.com/tollgate-clearing/tollgate/internal/router"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/leader"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/replica"
+	"github.com/tollgate-clearing/tollgate/internal/node/router"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
-	"github.com/tollgate-clearing/tollgate/internal/store"
-	"github.com/tollgate-clearing/tollgate/internal/version"
 )
 
 // DoorTick is how often TickDoor must be called.

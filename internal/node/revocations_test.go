@@ -3,8 +3,8 @@ package node
 import (
 	"testing"
 
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/peer"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
 func TestVerdicts(t *testing.T) {

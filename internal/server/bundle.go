@@ -11,13 +11,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tollgate-clearing/tollgate/internal/backup"
-	"github.com/tollgate-clearing/tollgate/internal/cluster"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/identity"
-	"github.com/tollgate-clearing/tollgate/internal/rows"
-	"github.com/tollgate-clearing/tollgate/internal/store"
-	"github.com/tollgate-clearing/tollgate/internal/version"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // Options say which server to be.
@@ -35,11 +35,11 @@ type Options struct {
 type bundle struct {
 	Options
 	keeper   *identity.Keeper
-	self     cluster.Server
+	self     clusterfile.Server
 	topology *domain.Topology
 
 	mu     sync.Mutex
-	config *cluster.Config
+	config *clusterfile.Config
 	readAt time.Time
 }
 
@@ -48,7 +48,7 @@ func openBundle(o Options) (*bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	config, err := cluster.Load(filepath.Join(o.Bundle, cluster.FileName))
+	config, err := clusterfile.Load(filepath.Join(o.Bundle, clusterfile.FileName))
 	if err != nil {
 		return nil, err
 	}
@@ -65,12 +65,12 @@ func openBundle(o Options) (*bundle, error) {
 }
 
 // current returns the cluster file as it is now, since servers may move.
-func (b *bundle) current() *cluster.Config {
+func (b *bundle) current() *clusterfile.Config {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if time.Since(b.readAt) > 2*time.Second {
 		b.readAt = time.Now()
-		config, err := cluster.Load(filepath.Join(b.Bundle, cluster.FileName))
+		config, err := clusterfile.Load(filepath.Join(b.Bundle, clusterfile.FileName))
 		if err == nil && config.ID == b.config.ID && len(config.Servers) == len(b.config.Servers) {
 			b.config = config
 		}

@@ -13,16 +13,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/accept"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/door"
-	"github.com/tollgate-clearing/tollgate/internal/identity"
-	"github.com/tollgate-clearing/tollgate/internal/monitor"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node"
-	"github.com/tollgate-clearing/tollgate/internal/peer"
-	"github.com/tollgate-clearing/tollgate/internal/replica"
-	"github.com/tollgate-clearing/tollgate/internal/socket"
-	"github.com/tollgate-clearing/tollgate/internal/store"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/replica"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/server/accept"
+	"github.com/tollgate-clearing/tollgate/internal/server/door"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/monitor"
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
+	"github.com/tollgate-clearing/tollgate/internal/server/transport"
 )
 
 const (
@@ -43,14 +44,14 @@ type server struct {
 	*bundle
 	node      *node.Node
 	door      *door.Door
-	transport *peer.Transport
+	transport *transport.Transport
 	gate      *accept.Gate
 
-	poller *socket.Poller // is the door's side
-	flush  *socket.Task
+	poller *netpoll.Poller // is the door's side
+	flush  *netpoll.Task
 
-	bell   *socket.Bell // wakes the replica's side
-	errand chan func()  // to run on the replica's side
+	bell   *netpoll.Bell // wakes the replica's side
+	errand chan func()   // to run on the replica's side
 
 	acts       uint64       // that operators have done to this process; it belongs to the replica's side
 	unrecorded atomic.Int64 // of those
@@ -77,10 +78,10 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 	}
 	defer witness.Close()
 	s := &server{bundle: b, errand: make(chan func(), maxErrands)}
-	if s.bell, err = socket.NewBell(); err != nil {
+	if s.bell, err = netpoll.NewBell(); err != nil {
 		return err
 	}
-	if s.poller, err = socket.NewPoller(s.current().Pace / beatsPerPace); err != nil {
+	if s.poller, err = netpoll.NewPoller(s.current().Pace / beatsPerPace); err != nil {
 		return err
 	}
 	if err := s.assemble(disk, witness); err != nil {
@@ -117,9 +118,9 @@ func explainStop(err error) error {
 }
 
 func (s *server) assemble(disk store.Options, witness *os.File) (err error) {
-	files := socket.MaxFiles()
+	files := netpoll.MaxFiles()
 	s.gate = accept.NewGate(func() int { return files - s.door.Connections() }, s.Log)
-	s.transport = peer.NewTransport(peer.TransportConfig{
+	s.transport = transport.New(transport.Config{
 		Self: s.self.ID, Servers: s.topology.Servers(), Log: s.Log, Poller: s.poller, Mates: s.topology.Replicas(s.self.Shard),
 		Address:   func(id domain.ServerID) string { return s.current().Server(id).Peer },
 		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS, Gate: s.gate,

@@ -3,9 +3,9 @@ package shard
 import (
 	"fmt"
 
-	"github.com/tollgate-clearing/tollgate/internal/call"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/lease"
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 )
 
 // Read answers a call that changes nothing. It is linearizable if the last

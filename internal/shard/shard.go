@@ -10,15 +10,15 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/tollgate-clearing/tollgate/internal/call"
-	"github.com/tollgate-clearing/tollgate/internal/codec"
-	"github.com/tollgate-clearing/tollgate/internal/commit"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/lease"
-	"github.com/tollgate-clearing/tollgate/internal/ledger"
-	"github.com/tollgate-clearing/tollgate/internal/link"
-	"github.com/tollgate-clearing/tollgate/internal/rows"
-	"github.com/tollgate-clearing/tollgate/internal/version"
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
+	"github.com/tollgate-clearing/tollgate/internal/shard/link"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // expirySlice is the most payments, and the most leases, that one entry expires. Like every

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/call"
-	"github.com/tollgate-clearing/tollgate/internal/codec"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/link"
-	"github.com/tollgate-clearing/tollgate/internal/rows"
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/link"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // BenchmarkPayment is what a follower of each shard does, between its log and its

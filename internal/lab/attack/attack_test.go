@@ -13,19 +13,19 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/cluster"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
 // start starts one shard of three servers, each with two threads and a limit on open files.
-func start(t testing.TB, files int) *local.Cluster {
+func start(t testing.TB, files int) *localcluster.Cluster {
 	limited := filepath.Join(t.TempDir(), "tollgate")
 	script := fmt.Sprintf("#!/bin/sh\nulimit -n %d\nexec '%s' \"$@\"\n", files, localtest.Binary(t))
 	if err := os.WriteFile(limited, []byte(script), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	c, err := local.Start(t.Context(), local.Options{Binary: limited, Env: []string{"GOMAXPROCS=2"}})
+	c, err := localcluster.Start(t.Context(), localcluster.Options{Binary: limited, Env: []string{"GOMAXPROCS=2"}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -100,38 +100,38 @@ func TestStrangersUseUpNeitherFilesNorPorts(t *testing.T) {
 // BenchmarkUnderAttack aims each attack at all three servers for 10 s, and counts what honest users get done
 // meanwhile, each one call after another. A call that takes over 3 s has failed. Run it with -benchtime 1x.
 func BenchmarkUnderAttack(b *testing.B) {
-	type attack func(context.Context, cluster.Server) int
-	run := func(name string, prepare func(*testing.B, *local.Cluster) attack) {
+	type attack func(context.Context, clusterfile.Server) int
+	run := func(name string, prepare func(*testing.B, *localcluster.Cluster) attack) {
 		b.Run(name, func(b *testing.B) {
 			c := start(b, 4096)
 			attack := prepare(b, c)
 			measure(b, c, attack)
 		})
 	}
-	outsider := func(name string, a attack) { run(name, func(*testing.B, *local.Cluster) attack { return a }) }
+	outsider := func(name string, a attack) { run(name, func(*testing.B, *localcluster.Cluster) attack { return a }) }
 
-	outsider("none", func(context.Context, cluster.Server) int { return 0 })
+	outsider("none", func(context.Context, clusterfile.Server) int { return 0 })
 	for i, port := range []string{"door", "peer", "monitor"} {
-		address := func(s cluster.Server) string { return []string{s.Door, s.Peer, s.Monitor}[i] }
-		outsider("chain/"+port, func(ctx context.Context, s cluster.Server) int { return Chain(ctx, address(s), 100, 10) })
-		outsider("short-chain/"+port, func(ctx context.Context, s cluster.Server) int { return Chain(ctx, address(s), 10, 100) })
-		outsider("silence/"+port, func(ctx context.Context, s cluster.Server) int { return Silence(ctx, address(s), 5000, "") })
+		address := func(s clusterfile.Server) string { return []string{s.Door, s.Peer, s.Monitor}[i] }
+		outsider("chain/"+port, func(ctx context.Context, s clusterfile.Server) int { return Chain(ctx, address(s), 100, 10) })
+		outsider("short-chain/"+port, func(ctx context.Context, s clusterfile.Server) int { return Chain(ctx, address(s), 10, 100) })
+		outsider("silence/"+port, func(ctx context.Context, s clusterfile.Server) int { return Silence(ctx, address(s), 5000, "") })
 	}
-	outsider("scrape", func(ctx context.Context, s cluster.Server) int {
+	outsider("scrape", func(ctx context.Context, s clusterfile.Server) int {
 		return Scrape(ctx, "http://"+s.Monitor+"/metrics", 60)
 	})
 	for _, who := range []string{"enrolled", "revoked"} {
-		run("reflection/"+who, func(b *testing.B, c *local.Cluster) attack {
+		run("reflection/"+who, func(b *testing.B, c *localcluster.Cluster) attack {
 			credentials := must(client.LoadCredentials(localtest.Enrol(b, c, "2.1")))
 			if who == "revoked" {
 				localtest.Revoke(b, c, "2.1")
 			}
-			return func(ctx context.Context, s cluster.Server) int { return Reflection(ctx, s.Door, credentials) }
+			return func(ctx context.Context, s clusterfile.Server) int { return Reflection(ctx, s.Door, credentials) }
 		})
 	}
 }
 
-func measure(b *testing.B, c *local.Cluster, attack func(context.Context, cluster.Server) int) {
+func measure(b *testing.B, c *localcluster.Cluster, attack func(context.Context, clusterfile.Server) int) {
 	const lasts, patience = 10 * time.Second, 3 * time.Second
 	payer := localtest.Dial(b, c, "1.1", client.Config{})
 	newcomer := must(client.LoadCredentials(localtest.Enrol(b, c, "1.2")))

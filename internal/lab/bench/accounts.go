@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/history"
-	"github.com/tollgate-clearing/tollgate/internal/lab/terminal"
+	"github.com/tollgate-clearing/tollgate/internal/lab/load"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -40,7 +40,7 @@ func (l *Load) openAccounts(ctx context.Context) error {
 	if err := OpenAccounts(ctx, l.target, l.plan.Workload); err != nil {
 		return err
 	}
-	opened, err := history.Create(l.History(), "accounts")
+	opened, err := recording.Create(l.History(), "accounts")
 	if err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func (l *Load) openAccounts(ctx context.Context) error {
 
 // OpenAccounts opens a workload's accounts. The checker must know what each held
 // at the start, so it refuses accounts that an earlier run has used.
-func OpenAccounts(ctx context.Context, target *terminal.Target, w *workload.Workload) error {
+func OpenAccounts(ctx context.Context, target *load.Target, w *workload.Workload) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(8)
 	for i, run := range accountRuns(w, accountsPerCall) {
@@ -85,7 +85,7 @@ func OpenAccounts(ctx context.Context, target *terminal.Target, w *workload.Work
 }
 
 // tryServers tries a call on one server after another, for up to a minute, while the failure is a passing one.
-func tryServers(ctx context.Context, target *terminal.Target, server int, call func(*grpc.ClientConn) error) error {
+func tryServers(ctx context.Context, target *load.Target, server int, call func(*grpc.ClientConn) error) error {
 	for start := time.Now(); ; server++ {
 		err := call(target.Conns[server%len(target.Conns)])
 		switch status.Code(err) {

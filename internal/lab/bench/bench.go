@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/check"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/terminal"
+	"github.com/tollgate-clearing/tollgate/internal/lab/load"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -34,7 +34,7 @@ type Options struct {
 	// Binary is the tollgate program; empty for the one that is running.
 	Binary string
 	// Fresh is for the cluster that Run starts if it is given none. Run fills in the size, the folder and the program.
-	Fresh local.Options
+	Fresh localcluster.Options
 	// Parts is how many processes share the terminals; zero for as few as will do.
 	Parts int
 	// Listen is an address at which to wait for parts on other machines. If set, none is started here.
@@ -56,7 +56,7 @@ type Load struct {
 	options   Options
 	temporary bool
 	plan      *workload.Plan
-	target    *terminal.Target
+	target    *load.Target
 	parts     []*part
 	meter     *meter
 	clocks    clocks
@@ -74,7 +74,7 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 		if options.Dir != "" {
 			fresh.Dir = filepath.Join(options.Dir, "cluster")
 		}
-		cluster, startErr := local.Start(ctx, fresh)
+		cluster, startErr := localcluster.Start(ctx, fresh)
 		if startErr != nil {
 			return nil, startErr
 		}
@@ -108,10 +108,10 @@ func (l *Load) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if old, _ := terminal.RecordFiles(l.History()); len(old) > 0 {
+	if old, _ := load.RecordFiles(l.History()); len(old) > 0 {
 		return fmt.Errorf("%s holds the records of another run: choose a new folder", l.options.Dir)
 	}
-	if l.target, err = terminal.OpenTarget(l.options.Cluster); err != nil {
+	if l.target, err = load.OpenTarget(l.options.Cluster); err != nil {
 		return err
 	}
 	if err := l.openAccounts(ctx); err != nil {
@@ -131,7 +131,7 @@ func (l *Load) start(ctx context.Context) (err error) {
 		l.profiling.Go(func() error { return l.profile(ctx) })
 	}
 	l.log("warming up for %v, then timing %v, with %d parts", l.plan.Warmup, l.plan.Duration, len(l.parts))
-	return l.sayToAll(terminal.StartOrder(l.origin))
+	return l.sayToAll(load.StartOrder(l.origin))
 }
 
 // Origin returns when the warm-up ends. A result's seconds count from it.
@@ -147,10 +147,10 @@ func (l *Load) Tell(lie workload.Lie, parties ...workload.Party) error {
 }
 
 // Crash drops the parties' connections. They stay away until Tell.
-func (l *Load) Crash(parties ...workload.Party) error { return l.order(terminal.CrashOrder, parties) }
+func (l *Load) Crash(parties ...workload.Party) error { return l.order(load.CrashOrder, parties) }
 
 // Reconnect makes every party drop its connection and dial again. That excuses no payment.
-func (l *Load) Reconnect() error { return l.sayToAll(terminal.ReconnectOrder + " all") }
+func (l *Load) Reconnect() error { return l.sayToAll(load.ReconnectOrder + " all") }
 
 func (l *Load) order(verb string, parties []workload.Party) (err error) {
 	for _, party := range parties {
@@ -162,7 +162,7 @@ func (l *Load) order(verb string, parties []workload.Party) (err error) {
 // Stop cuts the schedule short, within a second. Call Finish next.
 func (l *Load) Stop() error {
 	l.end = min(l.end, (time.Since(l.origin) + 1100*time.Millisecond).Truncate(time.Second))
-	return l.sayToAll(terminal.StopOrder(l.end))
+	return l.sayToAll(load.StopOrder(l.end))
 }
 
 // Finish waits for the schedule to end and for open payments to drain. Then it

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
 
@@ -32,7 +32,7 @@ func options(t *testing.T) bench.Options {
 	if err != nil {
 		t.Fatal(err)
 	}
-	cluster := localtest.Start(t, local.Options{Shards: 2, Replicas: 1})
+	cluster := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 1})
 	return bench.Options{Workload: w, Cluster: cluster.Dir, Binary: cluster.Binary}
 }
 
@@ -96,7 +96,7 @@ func TestACollectorMergesPartsFromElsewhere(t *testing.T) {
 	for _, part := range []string{"2/2", "1/2"} {
 		cmd := exec.Command(o.Binary, "terminal", file, "--cluster", o.Cluster, "--part", part, "--collector", o.Listen)
 		cmd.Stderr = os.Stderr
-		process, err := local.Spawn(cmd)
+		process, err := localcluster.Spawn(cmd)
 		if err != nil {
 			t.Fatal(err)
 		}

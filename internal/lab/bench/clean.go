@@ -6,8 +6,8 @@ import (
 	"sort"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/lab/terminal"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/load"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
 
@@ -20,8 +20,8 @@ const exposure = 100 * time.Millisecond
 // and never by whether a payment committed.
 type judge struct {
 	plan    *workload.Plan
-	leases  map[domain.AccountID][]lease         // in the order that they start
-	changes map[workload.Party][]terminal.Record // from honest to not, and back, in order
+	leases  map[domain.AccountID][]lease     // in the order that they start
+	changes map[workload.Party][]load.Record // from honest to not, and back, in order
 }
 
 // A lease is the time for which a payment held or queued for its payer.
@@ -33,18 +33,18 @@ type lease struct {
 }
 
 func newJudge(plan *workload.Plan, dir string) (*judge, error) {
-	j := &judge{plan: plan, leases: map[domain.AccountID][]lease{}, changes: map[workload.Party][]terminal.Record{}}
-	err := terminal.ReadRecords(dir, func(r terminal.Record) {
-		if r.Kind == terminal.Change {
+	j := &judge{plan: plan, leases: map[domain.AccountID][]lease{}, changes: map[workload.Party][]load.Record{}}
+	err := load.ReadRecords(dir, func(r load.Record) {
+		if r.Kind == load.Change {
 			party := workload.Party(r.Number)
 			j.changes[party] = append(j.changes[party], r)
-		} else if r.Kind == terminal.Payment && r.Leased > 0 {
+		} else if r.Kind == load.Payment && r.Leased > 0 {
 			pay := plan.Payment(r.Number)
 			j.leases[pay.Payer()] = append(j.leases[pay.Payer()], lease{payment: r.Number, from: r.Sent, to: r.Due + r.Leased})
 		}
 	})
 	for _, changes := range j.changes {
-		slices.SortStableFunc(changes, func(a, b terminal.Record) int { return cmp.Compare(a.Due, b.Due) })
+		slices.SortStableFunc(changes, func(a, b load.Record) int { return cmp.Compare(a.Due, b.Due) })
 	}
 	for _, leases := range j.leases {
 		slices.SortFunc(leases, func(a, b lease) int { return cmp.Compare(a.from, b.from) })
@@ -97,7 +97,7 @@ func (j *judge) misbehaved(party workload.Party, from, to time.Duration) bool {
 		if change.Due > to || bad && change.Due > from {
 			break
 		}
-		bad = change.Result != terminal.Succeeded
+		bad = change.Result != load.Succeeded
 	}
 	return bad
 }

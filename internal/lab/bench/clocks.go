@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/check"
-	"github.com/tollgate-clearing/tollgate/internal/lab/terminal"
+	"github.com/tollgate-clearing/tollgate/internal/lab/load"
 )
 
 // clocks is how far the parts' clocks have been seen from this machine's, at the least.
@@ -30,7 +30,7 @@ func (c *clocks) apart() time.Duration { return c.behind + c.ahead }
 func (l *Load) readClocks(ctx context.Context) error {
 	return l.eachPart(ctx, func(p *part) error {
 		asked := time.Now()
-		if err := p.say(terminal.ClockOrder); err != nil {
+		if err := p.say(load.ClockOrder); err != nil {
 			return err
 		}
 		line, err := p.hear()

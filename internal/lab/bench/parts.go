@@ -17,8 +17,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/terminal"
+	"github.com/tollgate-clearing/tollgate/internal/lab/load"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
 
@@ -30,11 +30,11 @@ const (
 
 // A part is the near end of the conversation with one `tollgate terminal`.
 type part struct {
-	terminal.Part
+	load.Part
 	orders  io.WriteCloser
 	reports *bufio.Reader
-	process *local.Process // nil if it is on another machine
-	log     string         // the process's file
+	process *localcluster.Process // nil if it is on another machine
+	log     string                // the process's file
 }
 
 func partsNeeded(w *workload.Workload) int {
@@ -62,14 +62,14 @@ func (l *Load) spawnParts(ctx context.Context) error {
 	}
 	count := cmp.Or(l.options.Parts, partsNeeded(l.plan.Workload))
 	for index := 1; index <= count; index++ {
-		if err := l.spawn(file, terminal.Part{Index: index, Count: count}); err != nil {
+		if err := l.spawn(file, load.Part{Index: index, Count: count}); err != nil {
 			return fmt.Errorf("start part %d: %w", index, err)
 		}
 	}
 	return l.eachPart(ctx, func(p *part) error { return p.awaitReady(l.plan.Workload) })
 }
 
-func (l *Load) spawn(file string, which terminal.Part) (err error) {
+func (l *Load) spawn(file string, which load.Part) (err error) {
 	binary := l.options.Binary
 	if binary == "" {
 		if binary, err = os.Executable(); err != nil {
@@ -96,7 +96,7 @@ func (l *Load) spawn(file string, which terminal.Part) (err error) {
 		return err
 	}
 	cmd.Stderr, p.reports = log, bufio.NewReader(reports)
-	if p.process, err = local.Spawn(cmd); err != nil {
+	if p.process, err = localcluster.Spawn(cmd); err != nil {
 		return err
 	}
 	l.parts = append(l.parts, p)
@@ -180,27 +180,27 @@ func (p *part) explain(err error) error {
 func (p *part) awaitReady(w *workload.Workload) error {
 	line, err := p.hear()
 	if err == nil {
-		p.Part, err = terminal.ParseReady(line, w)
+		p.Part, err = load.ParseReady(line, w)
 	}
 	return err
 }
 
 func (p *part) awaitFinished() error {
 	line, err := p.hear()
-	if err == nil && line != terminal.Finished {
-		return fmt.Errorf("said %q, not %q", line, terminal.Finished)
+	if err == nil && line != load.Finished {
+		return fmt.Errorf("said %q, not %q", line, load.Finished)
 	}
 	return err
 }
 
 // dismiss ends a part, and sees that its records are in dir.
 func (p *part) dismiss(dir string) error {
-	if err := p.say(terminal.ExitOrder); err != nil {
+	if err := p.say(load.ExitOrder); err != nil {
 		return err
 	}
 	if p.process == nil {
 		defer p.orders.Close()
-		return terminal.Receive(p.reports, dir, fmt.Sprintf("part%d-", p.Index))
+		return load.Receive(p.reports, dir, fmt.Sprintf("part%d-", p.Index))
 	}
 	if err := p.process.Wait(); err != nil {
 		return p.explain(err)

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/lab/terminal"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/load"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
 
@@ -53,23 +53,23 @@ func newTally(plan *workload.Plan, topology *domain.Topology, dir string, end ti
 		classes: map[string]*sample{}, unclean: map[string]int{}, lies: map[string]int{},
 	}
 	var recorded []bool
-	err = terminal.ReadRecords(dir, func(r terminal.Record) {
+	err = load.ReadRecords(dir, func(r load.Record) {
 		switch r.Kind {
-		case terminal.Payment:
+		case load.Payment:
 			for int(r.Number) >= len(recorded) {
 				recorded = append(recorded, false)
 			}
 			recorded[r.Number] = true
 			t.payment(r)
-		case terminal.PoolLease:
+		case load.PoolLease:
 			t.other("pool_lease", r)
-		case terminal.StatusRead:
+		case load.StatusRead:
 			t.other("status_read", r)
-		case terminal.BalanceRead:
+		case load.BalanceRead:
 			t.other("balance_read", r)
-		case terminal.Lied:
+		case load.Lied:
 			t.lies[workload.Lie(r.Number).String()]++
-		case terminal.Usage:
+		case load.Usage:
 			t.generatorCPU += time.Duration(r.Number) * time.Microsecond
 		}
 	})
@@ -79,7 +79,7 @@ func newTally(plan *workload.Plan, topology *domain.Topology, dir string, end ti
 			break
 		}
 		if int(n) >= len(recorded) || !recorded[n] {
-			t.payment(terminal.Record{Result: terminal.Unsent, Number: n, Due: due, Sent: due, Done: due})
+			t.payment(load.Record{Result: load.Unsent, Number: n, Due: due, Sent: due, Done: due})
 		}
 	}
 	t.sort()
@@ -88,10 +88,10 @@ func newTally(plan *workload.Plan, topology *domain.Topology, dir string, end ti
 
 func (t *tally) timed(at time.Duration) bool { return at >= 0 && at < t.end }
 
-func (t *tally) payment(r terminal.Record) {
+func (t *tally) payment(r load.Record) {
 	pay := t.plan.Payment(r.Number)
-	committed := r.Result == terminal.Succeeded
-	if r.Result != terminal.Unsent {
+	committed := r.Result == load.Succeeded
+	if r.Result != load.Unsent {
 		t.plainMessages += workload.Plain2PCMessages(&pay, t.topology)
 	}
 	// A backlog that clears after the end does not count as throughput.
@@ -146,11 +146,11 @@ func classOf(pay *workload.Payment) string {
 }
 
 // other times a request that is not a payment.
-func (t *tally) other(class string, r terminal.Record) {
+func (t *tally) other(class string, r load.Record) {
 	if !t.timed(r.Due) {
 		return
 	}
-	if r.Result == terminal.Succeeded {
+	if r.Result == load.Succeeded {
 		t.class(class).add(r.Done - r.Due)
 	} else {
 		t.class(class).add(never)

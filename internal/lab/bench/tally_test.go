@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/check"
-	"github.com/tollgate-clearing/tollgate/internal/lab/terminal"
+	"github.com/tollgate-clearing/tollgate/internal/lab/load"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
 
@@ -15,21 +15,21 @@ const milli = time.Millisecond
 
 // pretend returns the result of a made-up run, in which every payment commits 5 ms
 // after its last vote unless edit changes its record or returns false to lose it.
-func pretend(t *testing.T, file string, edit func(*terminal.Record) bool, more ...terminal.Record) *Result {
+func pretend(t *testing.T, file string, edit func(*load.Record) bool, more ...load.Record) *Result {
 	t.Helper()
 	w, err := workload.Parse([]byte(file))
 	if err != nil {
 		t.Fatal(err)
 	}
 	plan, dir := workload.NewPlan(w), t.TempDir()
-	records, err := terminal.NewRecorder(dir)
+	records, err := load.NewRecorder(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for n, due := range plan.PaymentTimes() {
 		pay := plan.Payment(n)
 		think, _ := plan.Think(&pay)
-		r := terminal.Record{Number: n, Due: due, Sent: due, Done: due + think.Truncate(time.Microsecond) + 5*milli + time.Microsecond}
+		r := load.Record{Number: n, Due: due, Sent: due, Done: due + think.Truncate(time.Microsecond) + 5*milli + time.Microsecond}
 		if edit == nil || edit(&r) {
 			records.Add(r)
 		}
@@ -49,10 +49,10 @@ func pretend(t *testing.T, file string, edit func(*terminal.Record) bool, more .
 
 const steady = "duration: 30s\npayments: {rate: 100, arrivals: even}\n"
 
-func within(r *terminal.Record, from, to time.Duration) bool { return r.Due >= from && r.Due < to }
+func within(r *load.Record, from, to time.Duration) bool { return r.Due >= from && r.Due < to }
 
 func TestOnlyTheLongestThinkTimeIsSubtracted(t *testing.T) {
-	r := pretend(t, steady+"voters: {shares: [0, 0, 1], think: {median: 50ms, sigma: 1, max: 2s}}", func(r *terminal.Record) bool {
+	r := pretend(t, steady+"voters: {shares: [0, 0, 1], think: {median: 50ms, sigma: 1, max: 2s}}", func(r *load.Record) bool {
 		r.Sent += 3 * milli // the generator's lateness is part of the wait
 		return true
 	})
@@ -63,7 +63,7 @@ func TestOnlyTheLongestThinkTimeIsSubtracted(t *testing.T) {
 
 func TestTheWorstTenSecondsCannotHideInTheRun(t *testing.T) {
 	// Twelve slow payments in 3,000, on either side of a multiple of ten seconds.
-	r := pretend(t, steady, func(r *terminal.Record) bool {
+	r := pretend(t, steady, func(r *load.Record) bool {
 		if within(r, 9940*milli, 10060*milli) || within(r, -time.Second, 0) {
 			r.Done = r.Due + 700*milli
 		}
@@ -75,12 +75,12 @@ func TestTheWorstTenSecondsCannotHideInTheRun(t *testing.T) {
 }
 
 func TestCleanPaymentsThatDoNotCommitWaitForEver(t *testing.T) {
-	for name, spoil := range map[string]func(*terminal.Record) bool{
-		"aborted":    func(r *terminal.Record) bool { r.Result = terminal.Failed; return true },
-		"unanswered": func(r *terminal.Record) bool { r.Result = terminal.Unknown; return true },
-		"unrecorded": func(*terminal.Record) bool { return false },
+	for name, spoil := range map[string]func(*load.Record) bool{
+		"aborted":    func(r *load.Record) bool { r.Result = load.Failed; return true },
+		"unanswered": func(r *load.Record) bool { r.Result = load.Unknown; return true },
+		"unrecorded": func(*load.Record) bool { return false },
 	} {
-		r := pretend(t, steady, func(r *terminal.Record) bool { return !within(r, time.Second, 1600*milli) || spoil(r) })
+		r := pretend(t, steady, func(r *load.Record) bool { return !within(r, time.Second, 1600*milli) || spoil(r) })
 		if r.CleanFailed != 60 || r.CleanCommitShare != 0.98 || r.P99MS != neverMS || r.OfferedPerS != 100 {
 			t.Errorf("%s: want 60 of 3,000 to wait for ever:\n%s", name, &r.Figures)
 		}
@@ -88,7 +88,7 @@ func TestCleanPaymentsThatDoNotCommitWaitForEver(t *testing.T) {
 }
 
 func TestABacklogIsNotThroughput(t *testing.T) {
-	r := pretend(t, steady+"warmup: 0s", func(r *terminal.Record) bool {
+	r := pretend(t, steady+"warmup: 0s", func(r *load.Record) bool {
 		r.Done = 2 * r.Due
 		return true
 	})
@@ -99,7 +99,7 @@ func TestABacklogIsNotThroughput(t *testing.T) {
 
 func TestALeaseExcusesOnlyThePaymentsThatItMeets(t *testing.T) {
 	// One payment leases the only payer from 1 s to 1.5 s. It meets those due from 0.9 s to 1.5 s.
-	r := pretend(t, "duration: 3s\nsize: {businesses: 1}\npayments: {rate: 100, arrivals: even, from_business: 1}", func(r *terminal.Record) bool {
+	r := pretend(t, "duration: 3s\nsize: {businesses: 1}\npayments: {rate: 100, arrivals: even, from_business: 1}", func(r *load.Record) bool {
 		if r.Due == time.Second {
 			r.Leased = 500 * milli
 		}
@@ -112,8 +112,8 @@ func TestALeaseExcusesOnlyThePaymentsThatItMeets(t *testing.T) {
 
 func TestALiarIsExcusedOnlyWhileItLies(t *testing.T) {
 	r := pretend(t, steady+"size: {members: 1, terminals: 1}", nil,
-		terminal.Record{Kind: terminal.Change, Due: 2 * time.Second, Result: terminal.Failed},
-		terminal.Record{Kind: terminal.Change, Due: 3 * time.Second, Result: terminal.Succeeded})
+		load.Record{Kind: load.Change, Due: 2 * time.Second, Result: load.Failed},
+		load.Record{Kind: load.Change, Due: 3 * time.Second, Result: load.Succeeded})
 	if want := map[string]int{"liar": 110}; !maps.Equal(r.Unclean, want) {
 		t.Errorf("not clean: %v, want %v", r.Unclean, want)
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -55,7 +55,7 @@ func (w *worker) checkReads(a *account) {
 			return amount
 		}
 		balance, held, available, incoming := parse(shown.Balance), parse(shown.Held), parse(shown.Available), parse(shown.Incoming)
-		final := e.Kind == history.KindFinal && i == len(a.reads)-1
+		final := e.Kind == recording.KindFinal && i == len(a.reads)-1
 		switch {
 		case !wellFormed || held.high < 0 || incoming.high < 0 || available != balance.minus(held):
 			w.report.breach(Balance, a.id, trace, "its amounts do not add up")

@@ -15,7 +15,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 )
 
 // What the API promises about time.
@@ -74,7 +74,7 @@ func Run(dir string, options Options) (*Report, error) {
 // events are decoded again when their subject's turn comes.
 type run struct {
 	Options
-	history *history.History
+	history *recording.History
 	workers []*worker
 	setup   setup
 
@@ -102,7 +102,7 @@ func (r *run) err() error {
 
 // read decodes an event, and widens it by the clock error. After that, if one
 // event's End is less than another's Start, it truly came first.
-func (w *worker) read(ref history.Ref) (event, bool) {
+func (w *worker) read(ref recording.Ref) (event, bool) {
 	e, err := w.history.Read(ref)
 	if err != nil {
 		w.failed = err

@@ -9,18 +9,18 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 type (
-	instant  = history.Time
-	terminal = history.Terminal
+	instant  = recording.Time
+	terminal = recording.Terminal
 )
 
-const never = history.Never
+const never = recording.Never
 
-type event struct{ history.Event }
+type event struct{ recording.Event }
 
 // refused reports whether the server said that the attempt had no effect.
 func (e *event) refused() bool { return e.Response.GetProblem().GetFate() == pb.Fate_FATE_REFUSED }
@@ -45,11 +45,11 @@ func (e *event) told() *pb.Payment { return cmp.Or(e.Outcome, e.Response.GetPaym
 
 func (e *event) String() string {
 	switch e.Kind {
-	case history.KindInvitation:
+	case recording.KindInvitation:
 		return fmt.Sprintf("%v %v was invited to %s", e.End, e.Terminal, brief(e.Invitation.GetTerms()))
-	case history.KindOutcome:
+	case recording.KindOutcome:
 		return fmt.Sprintf("%v %v was notified of %s", e.End, e.Terminal, brief(e.Outcome))
-	case history.KindForced:
+	case recording.KindForced:
 		return fmt.Sprintf("%v an operator ended %s", e.Start, brief(e.Forced))
 	}
 	answer := "no answer"
@@ -85,7 +85,7 @@ func brief(m proto.Message) string {
 
 // orCaller fills in a terminal that was left out.
 func orCaller(t *pb.Terminal, caller terminal) terminal {
-	return cmp.Or(history.TerminalOf(t), caller)
+	return cmp.Or(recording.TerminalOf(t), caller)
 }
 
 // orDefault reads a vote timeout or a lease's length. The cluster may cut a lease.

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 )
 
 // parts is how many pieces the subjects are dealt into. A worker holds one
@@ -38,7 +38,7 @@ func (s shelf[T]) take(part int) []T {
 // An entry files an event under its subject's hash, or under an account's number.
 type entry struct {
 	key uint64
-	ref history.Ref
+	ref recording.Ref
 }
 
 var seed = maphash.MakeSeed()
@@ -47,7 +47,7 @@ func hash[K comparable](subject K) uint64 { return maphash.Comparable(seed, subj
 
 // load opens a history and files every event under its subject.
 func load(dir string, options Options) (*run, error) {
-	h, err := history.Open(dir)
+	h, err := recording.Open(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +61,7 @@ func load(dir string, options Options) (*run, error) {
 		writes: make(shelf[paymentWrite], n), legs: make(shelf[leg], n),
 	}
 
-	batches := make(chan []history.Ref, n)
+	batches := make(chan []recording.Ref, n)
 	var filing, scanning sync.WaitGroup
 	for i := range n {
 		w := &worker{run: r, index: i}
@@ -89,28 +89,28 @@ func load(dir string, options Options) (*run, error) {
 	return r, nil
 }
 
-func scan(h *history.History, file int, batches chan<- []history.Ref) error {
-	var batch []history.Ref
+func scan(h *recording.History, file int, batches chan<- []recording.Ref) error {
+	var batch []recording.Ref
 	for ref, err := range h.Scan(file) {
 		if err != nil {
 			return err
 		}
 		if batch = append(batch, ref); len(batch) == 1024 {
 			batches <- batch
-			batch = make([]history.Ref, 0, 1024)
+			batch = make([]recording.Ref, 0, 1024)
 		}
 	}
 	batches <- batch
 	return nil
 }
 
-func (w *worker) file(ref history.Ref) {
+func (w *worker) file(ref recording.Ref) {
 	e, ok := w.read(ref)
 	if !ok {
 		return
 	}
 	w.setup.note(&e)
-	if e.Kind == history.KindAttempt {
+	if e.Kind == recording.KindAttempt {
 		w.timeAnswer(&e)
 	}
 	if id, ok := paymentOf(&e); ok {

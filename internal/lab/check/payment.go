@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -52,7 +52,7 @@ func newPayment(id paymentID, events []*event) *payment {
 				p.accept(t)
 			}
 		}
-		if e.Kind == history.KindFinal && (told != nil || e.refusedAs(pb.Code_CODE_NOT_FOUND)) {
+		if e.Kind == recording.KindFinal && (told != nil || e.refusedAs(pb.Code_CODE_NOT_FOUND)) {
 			p.final = e
 		}
 		if told == nil {

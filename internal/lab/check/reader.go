@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -22,7 +22,7 @@ const (
 // A reader asks many questions on streams, and records them as the final state.
 type reader struct {
 	doors    []pb.ClearingClient
-	record   *history.Writer
+	record   *recording.Writer
 	patience time.Duration // how long one batch is asked again
 	weary    atomic.Bool   // patience ran out once, so any definite answer will now do
 }

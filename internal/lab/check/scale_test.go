@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -21,7 +21,7 @@ func BenchmarkRun(b *testing.B) {
 	s.Opened(&pb.AccountRun{First: fees, Count: accounts, Owner: 1, Currency: "EUR", OpeningBalance: 1e9})
 	var writing sync.WaitGroup
 	for file := range uint64(files) {
-		w, err := history.Create(s.dir, "load")
+		w, err := recording.Create(s.dir, "load")
 		if err != nil {
 			b.Fatal(err)
 		}
@@ -45,7 +45,7 @@ func BenchmarkRun(b *testing.B) {
 		})
 	}
 	writing.Wait()
-	w, err := history.Create(s.dir, "final")
+	w, err := recording.Create(s.dir, "final")
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -36,7 +36,7 @@ func Settle(ctx context.Context, dir string, doors []pb.ClearingClient) error {
 	if err != nil {
 		return err
 	}
-	record, err := history.Create(dir, "final")
+	record, err := recording.Create(dir, "final")
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func readStatuses(ctx context.Context, r *reader, payments []statusQuestion) (mi
 	var mu sync.Mutex
 	err = r.readAll(ctx, requests(payments, statusRequest), func(request *pb.Request, response *pb.Response) bool {
 		if response.GetProblem().GetCode() == pb.Code_CODE_NOT_FOUND {
-			id, _ := paymentOf(&event{history.Event{Request: request}})
+			id, _ := paymentOf(&event{recording.Event{Request: request}})
 			mu.Lock()
 			defer mu.Unlock()
 			missing = append(missing, statusQuestion{id: id, detail: true})

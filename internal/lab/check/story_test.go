@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/history"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -21,7 +21,7 @@ var (
 // A story is a made-up history of one payment by alice and one resource.
 // Each attempt takes a millisecond, and the next follows a millisecond later.
 type story struct {
-	*history.Writer
+	*recording.Writer
 	t        testing.TB
 	dir      string
 	now      time.Time
@@ -46,7 +46,7 @@ func newStory(t testing.TB, planted bool) *story {
 
 // moveTo carries on in a new file on the named machine.
 func (s *story) moveTo(machine string) {
-	w, err := history.CreateOn(s.dir, "story", machine, func() time.Time { return s.now })
+	w, err := recording.CreateOn(s.dir, "story", machine, func() time.Time { return s.now })
 	if err != nil {
 		s.t.Fatal(err)
 	}

@@ -7,10 +7,10 @@ import (
 	"math/big"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/identity"
-	"github.com/tollgate-clearing/tollgate/internal/lab/history"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -29,7 +29,7 @@ type actor struct {
 // The cast's members come after the crowd's, and their accounts before.
 type cast struct {
 	*Demo
-	record                    *history.Writer
+	record                    *recording.Writer
 	alice, shop, courier, eve actor
 	till                      actor // the shop's second terminal
 	clients                   []*client.Client
@@ -37,7 +37,7 @@ type cast struct {
 }
 
 func (c *cast) enter(ctx context.Context) (err error) {
-	if c.record, err = history.Create(c.crowd.History(), "cast"); err != nil {
+	if c.record, err = recording.Create(c.crowd.History(), "cast"); err != nil {
 		return err
 	}
 	account := uint64(0)
@@ -61,7 +61,7 @@ func (c *cast) enter(ctx context.Context) (err error) {
 }
 
 func (c *cast) open(ctx context.Context, run *pb.AccountRun) error {
-	return local.Poll(ctx, func() error {
+	return localcluster.Poll(ctx, func() error {
 		_, err := c.Operate(1).OpenAccounts(ctx, &pb.OpenAccountsRequest{Runs: []*pb.AccountRun{run}})
 		return err
 	})
@@ -119,7 +119,7 @@ func (c *cast) shardOf(account uint64) domain.ShardID {
 // balances returns what each actor has, once none of it is held.
 func (c *cast) balances(ctx context.Context, actors ...actor) (balances []any, err error) {
 	for _, a := range actors {
-		err = errors.Join(err, local.Poll(ctx, func() error {
+		err = errors.Join(err, localcluster.Poll(ctx, func() error {
 			account, err := a.Account(ctx, a.account)
 			if err != nil {
 				return err

@@ -5,9 +5,9 @@ import (
 	"net"
 	"net/http"
 
-	"github.com/tollgate-clearing/tollgate/internal/console"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+	"github.com/tollgate-clearing/tollgate/internal/ops/console"
 )
 
 // ServeConsole serves the console on loopback until Close, and returns its address.

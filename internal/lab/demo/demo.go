@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 	"github.com/tollgate-clearing/tollgate/workloads"
 )
@@ -22,7 +22,7 @@ const (
 
 // A Demo is a running cluster, with a crowd of terminals paying in the background.
 type Demo struct {
-	*local.Cluster
+	*localcluster.Cluster
 	out io.Writer
 
 	traffic *workload.Workload
@@ -43,7 +43,7 @@ func Start(ctx context.Context, binary string, out io.Writer) (*Demo, error) {
 	traffic.SetRate(100)
 
 	d := &Demo{out: out, traffic: traffic}
-	if d.Cluster, err = local.Start(ctx, local.Options{Shards: shards, Replicas: replicas, Binary: binary}); err != nil {
+	if d.Cluster, err = localcluster.Start(ctx, localcluster.Options{Shards: shards, Replicas: replicas, Binary: binary}); err != nil {
 		return nil, err
 	}
 	d.say("Made certificates and started %d shards x %d replicas: %d processes, with their disks in %s.", shards, replicas, shards*replicas, d.Dir)

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
 
 // TestDemo does as a newcomer would: it reads the story, tries every command, and presses Ctrl-C.
@@ -25,7 +25,7 @@ func TestDemo(t *testing.T) {
 	defer reader.Close()
 	cmd := exec.Command(binary, "demo")
 	cmd.Args[0], cmd.Stdout, cmd.Stderr = "tollgate", writer, writer
-	demo, err := local.Spawn(cmd)
+	demo, err := localcluster.Spawn(cmd)
 	if err != nil {
 		t.Fatal(err)
 	}

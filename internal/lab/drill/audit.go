@@ -3,8 +3,8 @@ package drill
 import (
 	"context"
 
-	"github.com/tollgate-clearing/tollgate/internal/audit"
-	"github.com/tollgate-clearing/tollgate/internal/cut"
+	"github.com/tollgate-clearing/tollgate/internal/server/audit"
+	"github.com/tollgate-clearing/tollgate/internal/server/cut"
 )
 
 func (r *run) takeCut() *cut.Cut {

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/audit"
-	"github.com/tollgate-clearing/tollgate/internal/backup"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/identity"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/provision"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+	"github.com/tollgate-clearing/tollgate/internal/server/audit"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 // A past is what the lost cluster told the prober about one shard.
@@ -26,7 +26,7 @@ type past struct {
 // backupRestore backs a cluster up under load, loses it, and restores it as a new
 // one, which must know what had committed and issue no token twice.
 func backupRestore(r *run) {
-	r.start(r.workload(), local.Options{}, 5*time.Second)
+	r.start(r.workload(), localcluster.Options{}, 5*time.Second)
 	dir, err := os.MkdirTemp(r.Dir, "backup-")
 	r.must(err)
 	if r.Dir == "" {
@@ -49,7 +49,7 @@ func backupRestore(r *run) {
 	r.cluster.Kill(r.cluster.Servers()...)
 	r.inject("lost the whole cluster")
 
-	began, options := time.Now(), local.Options{Shards: len(pasts), Restore: provision.Restore{Backup: dir, Replaces: r.cluster.Dir}}
+	began, options := time.Now(), localcluster.Options{Shards: len(pasts), Restore: provision.Restore{Backup: dir, Replaces: r.cluster.Dir}}
 	r.refuseDamaged(options)
 	if r.Dir != "" {
 		r.Dir = filepath.Join(r.Dir, "restored")
@@ -104,7 +104,7 @@ func (r *run) leaseOn(p *prober, shard domain.ShardID) *client.Lease {
 }
 
 // refuseDamaged flips a bit of the backup for one attempt to restore it.
-func (r *run) refuseDamaged(options local.Options) {
+func (r *run) refuseDamaged(options localcluster.Options) {
 	files, err := filepath.Glob(filepath.Join(options.Restore.Backup, "shard-*"))
 	r.must(err)
 	content, err := os.ReadFile(files[0])
@@ -116,7 +116,7 @@ func (r *run) refuseDamaged(options local.Options) {
 	flip()
 	r.inject("flipped a bit of the backup")
 	options.Binary = r.Binary
-	if c, err := local.Start(r.ctx, options); err == nil {
+	if c, err := localcluster.Start(r.ctx, options); err == nil {
 		r.violate("a cluster started from a damaged backup")
 		r.must(c.Close())
 	}

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/socket"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
 // blackout kills every server at once, so that every terminal must connect again
@@ -17,7 +17,7 @@ func blackout(r *run) {
 	w := r.workload()
 	w.Size.Shards = sized(r, 2, 4) // so that each server has as many terminals as at the peak
 	w.Size.Terminals = sized(r, 600, 62_500)
-	r.start(w, local.Options{}, 10*time.Second)
+	r.start(w, localcluster.Options{}, 10*time.Second)
 	r.prober()
 	r.sleep(sized(r, time.Second, 3*time.Second))
 
@@ -49,7 +49,7 @@ func (r *run) stampede(callers int) {
 
 	doors := r.cluster.Config.Doors()
 	var greeted atomic.Int64
-	r.each(callers, min(callers, socket.MaxFiles()*3/4), func(i int) {
+	r.each(callers, min(callers, netpoll.MaxFiles()*3/4), func(i int) {
 		conn, err := net.DialTimeout("tcp", doors[i%len(doors)], patience)
 		for ; err != nil && r.ctx.Err() == nil; conn, err = net.DialTimeout("tcp", doors[i%len(doors)], patience) {
 			time.Sleep(200 * time.Millisecond)

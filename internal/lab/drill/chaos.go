@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
 
@@ -20,7 +20,7 @@ func chaos(r *run) {
 	w.Leases.Payments, w.Pools.Write = 0.1, 0.5
 	w.Pools.Count, w.Pools.Slots = sized(r, 4, 40), 2
 	w.Pools.Rate = workload.Steady(sized(r, 20.0, 400))
-	r.start(w, local.Options{Cuttable: true}, 0)
+	r.start(w, localcluster.Options{Cuttable: true}, 0)
 
 	r.strikeFor(sized(r, 20*time.Second, 75*time.Second), sized(r, 2, 4))
 	report := r.finish().Report
@@ -134,7 +134,7 @@ func (r *run) shardFaults(replicas ...domain.ServerID) []fault {
 	restart := func(domain.ServerID) error { return c.Restart(replicas...) }
 	drain := func(undo bool) func(domain.ServerID) error {
 		return func(id domain.ServerID) error {
-			return local.Poll(r.ctx, func() error { return c.Drain(r.ctx, id, !undo) })
+			return localcluster.Poll(r.ctx, func() error { return c.Drain(r.ctx, id, !undo) })
 		}
 	}
 	return []fault{

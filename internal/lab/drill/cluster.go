@@ -4,19 +4,19 @@ import (
 	"path/filepath"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
 
 // startCluster starts the run's cluster.
-func (r *run) startCluster(options local.Options) {
+func (r *run) startCluster(options localcluster.Options) {
 	options.Binary = r.Binary
 	if r.Dir != "" {
 		options.Dir = filepath.Join(r.Dir, "cluster")
 	}
 	var err error
-	r.cluster, err = local.Start(r.ctx, options)
+	r.cluster, err = localcluster.Start(r.ctx, options)
 	r.must(err)
 	r.cleanups = append(r.cleanups, r.cluster.Close)
 	r.figure("servers", float64(r.cluster.Topology.Servers()))

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/identity"
-	"github.com/tollgate-clearing/tollgate/internal/lab/puppet"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/scripted"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 const deadWaiterCount = 5000
@@ -55,7 +55,7 @@ func (r *run) outliveQueue(live *client.Client, resource client.Resource, meanwh
 	defer giveUp()
 	gone := r.crowd(deadWaiterCount, func(i int) {
 		who := sized(r, identity.Gateway(domain.Terminal(lessor, uint32(10+i%20))), identity.Terminal(domain.Terminal(lessor, uint32(10+i))))
-		takeTurn(ctx, []*puppet.Process{killed, frozen}[i%2].As(who), resource, domain.DefaultLease)
+		takeTurn(ctx, []*scripted.Process{killed, frozen}[i%2].As(who), resource, domain.DefaultLease)
 	})
 	r.awaitQueue(live, resource, deadWaiterCount)
 	var granted time.Time

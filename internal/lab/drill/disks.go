@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -39,7 +39,7 @@ func emptyDisk(r *run) {
 func (r *run) startDiskDrill() domain.ShardID {
 	w := r.workload()
 	w.Size.Shards = sized(r, 2, w.Size.Shards)
-	r.start(w, local.Options{Cuttable: true}, 0)
+	r.start(w, localcluster.Options{Cuttable: true}, 0)
 	r.prober()
 	return r.busiest(w)
 }
@@ -58,7 +58,7 @@ func (r *run) rebooted(fault diskFault) diskFault {
 func (r *run) copyDisk(id domain.ServerID) {
 	// A freeze takes a moment to reach every thread, so a file may yet vanish under the first try.
 	r.cluster.Freeze(id)
-	r.must(local.Poll(r.ctx, func() error { return r.cluster.CopyDisk(id) }))
+	r.must(localcluster.Poll(r.ctx, func() error { return r.cluster.CopyDisk(id) }))
 	r.cluster.Thaw(id)
 }
 
@@ -161,7 +161,7 @@ func (r *run) loseTwoDisks(shard domain.ShardID) {
 }
 
 func (r *run) vouch(id domain.ServerID) {
-	r.must(local.Poll(r.ctx, func() error {
+	r.must(localcluster.Poll(r.ctx, func() error {
 		return r.cluster.Vouch(r.ctx, id)
 	}))
 	r.say("an operator vouches for server %d", id)
@@ -170,7 +170,7 @@ func (r *run) vouch(id domain.ServerID) {
 // expectWaiting waits until a server says that it is rejoining, and what it waits for.
 func (r *run) expectWaiting(id domain.ServerID) {
 	var state *pb.ServerState
-	r.must(local.Poll(r.ctx, func() (err error) {
+	r.must(localcluster.Poll(r.ctx, func() (err error) {
 		if state, err = r.cluster.Describe(r.ctx, id); err == nil && state.Role == "rejoining" && len(state.Troubles) == 0 {
 			return fmt.Errorf("server %d does not say what it waits for", id)
 		}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 )
 
 // drained leaves a shard with no replica that wants to lead. One must lead all the
@@ -14,7 +14,7 @@ import (
 func drained(r *run) {
 	w := r.workload()
 	w.Liars.Terminals = 0.2
-	r.start(w, local.Options{}, 2*time.Second)
+	r.start(w, localcluster.Options{}, 2*time.Second)
 	shard := r.busiest(w)
 	r.commitOn(shard)
 	r.sleep(w.Voters.Timeout / 2)
@@ -57,7 +57,7 @@ func (r *run) setDrained(drain bool, ids ...domain.ServerID) {
 	for _, id := range ids {
 		server, err := client.OpenServer(r.cluster.Config.Server(id).Door, client.Config{TLS: r.cluster.Operator.ClientTLS()})
 		r.must(err)
-		err = local.Poll(r.ctx, func() error { return server.Drain(r.ctx, drain) })
+		err = localcluster.Poll(r.ctx, func() error { return server.Drain(r.ctx, drain) })
 		server.Close()
 		r.must(err)
 	}
@@ -74,7 +74,7 @@ func (r *run) comeBackBehind(shard domain.ShardID, absence time.Duration) {
 	r.must(r.cluster.Restart(follower))
 
 	var wanted, applied uint64
-	r.must(local.Poll(r.ctx, func() error {
+	r.must(localcluster.Poll(r.ctx, func() error {
 		wanted = leadersIndex()
 		state := r.cluster.States(r.ctx, follower)[0]
 		applied = state.GetAppliedIndex()

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 )
 
 // A blow is a way to take a leader out.
@@ -42,7 +42,7 @@ func (r *run) blows(shard domain.ShardID) []blow {
 func failover(r *run) {
 	w := r.workload()
 	w.SetRate(cmp.Or(r.Rate, sized(r, 200.0, 40_000)))
-	r.start(w, local.Options{Cuttable: true}, 10*time.Second)
+	r.start(w, localcluster.Options{Cuttable: true}, 10*time.Second)
 	shard := r.busiest(w)
 
 	spans := map[string]span{}

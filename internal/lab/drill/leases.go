@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -29,12 +29,12 @@ func (r *run) startForLeases(limits *domain.Limits) {
 	w.SetAccounts(sized(r, 20_000, 200_000))
 	w.SetRate(cmp.Or(r.Rate, sized(r, 50.0, 1000)))
 	w.Liars.Terminals, w.Pools.Rate = 0, workload.Steady(0)
-	r.start(w, local.Options{Limits: limits}, electionStall)
+	r.start(w, localcluster.Options{Limits: limits}, electionStall)
 }
 
 // awaitQueue waits until a resource has n waiters or more.
 func (r *run) awaitQueue(c caller, resource client.Resource, n int) {
-	r.must(local.Poll(r.ctx, func() error {
+	r.must(localcluster.Poll(r.ctx, func() error {
 		if int(r.do(c, inspectRequest(resource)).GetResource().GetWaiterCount()) < n {
 			return errors.New("the queue does not fill")
 		}

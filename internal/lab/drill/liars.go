@@ -5,14 +5,14 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 )
 
 // liars has a third of the terminals lie while one leader after another is killed.
 func liars(r *run) {
 	w := r.workload()
 	w.Liars.Terminals = 1.0 / 3
-	r.start(w, local.Options{}, 5*time.Second)
+	r.start(w, localcluster.Options{}, 5*time.Second)
 
 	// The kills go on well past the first vote deadlines, so that some fall due during an election.
 	random := rand.New(rand.NewPCG(r.Seed, 0))

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 	"github.com/tollgate-clearing/tollgate/workloads"
 )
@@ -39,7 +39,7 @@ func (r *run) workload() *workload.Workload {
 }
 
 // start starts a cluster and puts the workload on it. See startLoad for stall.
-func (r *run) start(w *workload.Workload, options local.Options, stall time.Duration) {
+func (r *run) start(w *workload.Workload, options localcluster.Options, stall time.Duration) {
 	options.Shards, options.Replicas = w.Size.Shards, w.Size.Replicas
 	r.startCluster(options)
 	r.startLoad(w, stall)

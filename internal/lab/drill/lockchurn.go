@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 )
 
 // lostSite freezes a third of the servers, which then neither speak nor reset a
@@ -14,7 +14,7 @@ func lostSite(r *run) {
 	w := r.workload()
 	w.Size.Terminals = sized(r, 600, 60_000) // so that most are idle
 	w.SetRate(cmp.Or(r.Rate, sized(r, 200.0, 10_000)))
-	r.startCluster(local.Options{Shards: w.Size.Shards, Replicas: w.Size.Replicas})
+	r.startCluster(localcluster.Options{Shards: w.Size.Shards, Replicas: w.Size.Replicas})
 	window := sized(r, 3*time.Second, 10*time.Second)
 
 	freeze := func(standby bool) (frozen, thawed timeline) {

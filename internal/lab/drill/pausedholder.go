@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/identity"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -132,7 +132,7 @@ func (l *pausedLease) succeed(rival *client.Client) {
 // awaitEnd stands in for the long pause of a full run, on a machine that may be too
 // busy to keep time. It waits until the lease has ended and its payment with it.
 func (l *pausedLease) awaitEnd(rival *client.Client) {
-	l.must(local.Poll(l.ctx, func() error {
+	l.must(localcluster.Poll(l.ctx, func() error {
 		if _, err := rival.CheckToken(l.ctx, client.Fence{Resource: l.account, Token: l.token, Holder: l.holderID}); !errors.Is(err, client.StaleToken) {
 			return fmt.Errorf("the lease on %v does not end: %v", l.account, err)
 		}

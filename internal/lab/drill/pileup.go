@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/identity"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 const (
@@ -42,7 +42,7 @@ type pass struct {
 // All must be decided in time, with no surge of traffic between servers.
 func pileUp(r *run) {
 	w := r.workload()
-	r.start(w, local.Options{}, 15*time.Second)
+	r.start(w, localcluster.Options{}, 15*time.Second)
 	p := &pile{shard: r.busiest(w), size: sized(r, 5000, 300_000)}
 	for member := ownMember + 1; member <= ownMember+pileGateways; member++ {
 		config := r.config(identity.Gateway(domain.Terminal(member, 1)))
@@ -99,7 +99,7 @@ func (r *run) pass(p *pile, told string, victims func() []domain.ServerID) (resu
 
 	r.sleep(time.Until(due))
 	result.restart.to, result.expiry.from = max(r.now(), result.restart.from+2*trafficWindow), r.now()
-	r.must(local.Poll(r.ctx, func() error {
+	r.must(localcluster.Poll(r.ctx, func() error {
 		state, err := c.Describe(r.ctx, r.leader(p.shard))
 		if open := state.GetFigures()["open_payments"]; open > int64(p.size/10) {
 			return fmt.Errorf("%d payments are still open", open)
@@ -149,7 +149,7 @@ func (r *run) traffic(event func() (restarted []domain.ServerID)) float64 {
 	sent := func() map[domain.ServerID]int64 {
 		sent := map[domain.ServerID]int64{}
 		for _, id := range r.cluster.Servers() {
-			r.must(local.Poll(r.ctx, func() error {
+			r.must(localcluster.Poll(r.ctx, func() error {
 				state, err := r.cluster.Describe(r.ctx, id)
 				sent[id] = state.GetFigures()["peer_bytes_sent_total"]
 				return err

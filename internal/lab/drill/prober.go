@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/identity"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -37,7 +37,7 @@ func (p *prober) transfer(from, to domain.ShardID) client.Terms {
 // commitOn commits a payment within a shard, however many tries that takes.
 func (r *run) commitOn(shard domain.ShardID) (id client.PaymentID) {
 	p := r.prober()
-	r.must(local.Poll(r.ctx, func() error {
+	r.must(localcluster.Poll(r.ctx, func() error {
 		ctx, cancel := context.WithTimeout(r.ctx, 5*time.Second)
 		defer cancel()
 		terms := p.transfer(shard, shard)

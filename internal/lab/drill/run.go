@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/history"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 )
 
 // A run is one drill in progress. As in a test, a step that cannot be done ends
@@ -22,16 +22,16 @@ type run struct {
 	abort context.CancelCauseFunc
 	began time.Time
 
-	cluster *local.Cluster
+	cluster *localcluster.Cluster
 	load    *load
 	parts   int // of the load, if not the usual number
 	probe   *prober
 
 	mu       sync.Mutex
 	result   Result
-	recorder *history.Writer // of the script's own terminals
-	clients  []func()        // each ends one of those terminals
-	opened   uint64          // how many accounts they have
+	recorder *recording.Writer // of the script's own terminals
+	clients  []func()          // each ends one of those terminals
+	opened   uint64            // how many accounts they have
 	cleanups []func() error
 }
 

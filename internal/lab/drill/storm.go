@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
 
 // storm gives each server one core. Otherwise the generator, which shares the
 // machine, could not offer three times what they can take.
 func storm(r *run) {
-	r.startCluster(local.Options{Shards: sized(r, 1, 2), OneCore: true, Env: []string{"GOMAXPROCS=1"}})
+	r.startCluster(localcluster.Options{Shards: sized(r, 1, 2), OneCore: true, Env: []string{"GOMAXPROCS=1"}})
 	r.parts = sized(r, max(1, min(runtime.NumCPU()/2, 4)), 8)
 	best := r.capacity()
 

@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/identity"
-	"github.com/tollgate-clearing/tollgate/internal/lab/history"
-	"github.com/tollgate-clearing/tollgate/internal/lab/local"
-	"github.com/tollgate-clearing/tollgate/internal/lab/puppet"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
+	"github.com/tollgate-clearing/tollgate/internal/lab/scripted"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -36,12 +36,12 @@ func name(id domain.TerminalID) client.Terminal {
 	return client.Terminal{Member: uint32(id.Member()), Number: id.Number()}
 }
 
-func (r *run) history() *history.Writer {
+func (r *run) history() *recording.Writer {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.recorder == nil {
 		var err error
-		r.recorder, err = history.Create(r.load.History(), "drill")
+		r.recorder, err = recording.Create(r.load.History(), "drill")
 		r.must(err)
 	}
 	return r.recorder
@@ -88,7 +88,7 @@ func (r *run) open(owner domain.MemberID, perShard int) [][]uint64 {
 
 	r.history().Opened(run)
 	var door domain.ServerID
-	r.must(local.Poll(r.ctx, func() error {
+	r.must(localcluster.Poll(r.ctx, func() error {
 		door = door%domain.ServerID(r.cluster.Topology.Servers()) + 1
 		ctx, cancel := context.WithTimeout(r.ctx, 5*time.Second)
 		defer cancel()
@@ -126,8 +126,8 @@ func (r *run) terminals(member domain.MemberID, first uint32, n int) []*client.C
 }
 
 // startPuppet starts a process to freeze or kill. It is killed by finish at the latest.
-func (r *run) startPuppet() *puppet.Process {
-	p, err := puppet.Start(r.cluster, r.load.History())
+func (r *run) startPuppet() *scripted.Process {
+	p, err := scripted.Start(r.cluster, r.load.History())
 	r.must(err)
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 

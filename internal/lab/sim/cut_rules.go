@@ -3,9 +3,9 @@ package sim
 import (
 	"maps"
 
-	"github.com/tollgate-clearing/tollgate/internal/cut/cuttest"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/rows"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/cut/cuttest"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // A cutPart is one shard's part of a cut.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/call"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 // paymentRules check atomicity, durability, honest answers, and that money is conserved.

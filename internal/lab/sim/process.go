@@ -11,10 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node"
-	"github.com/tollgate-clearing/tollgate/internal/replica"
-	"github.com/tollgate-clearing/tollgate/internal/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/call"
-	"github.com/tollgate-clearing/tollgate/internal/domain"
-	"github.com/tollgate-clearing/tollgate/internal/version"
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 // The next release is played by version.Trial, under which some payments end differently and ids have another encoding.

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 // A Plan draws the traffic of a valid workload. It is safe for concurrent use.

@@ -3,7 +3,7 @@ package workload
 import (
 	"math"
 
-	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 // Every account is opened alike, with more than any run can spend.

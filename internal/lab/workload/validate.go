@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 // Validate reports everything that is wrong with a workload, one setting a line.

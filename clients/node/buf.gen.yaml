@@ -1,9 +1,0 @@
-# Regenerate with: npm run generate
-version: v2
-inputs:
-  - directory: proto
-    paths: [proto/tollgate/v1/clearing.proto, proto/tollgate/v1/types.proto]
-plugins:
-  - local: clients/node/node_modules/.bin/protoc-gen-es
-    out: clients/node/src/gen
-    opt: [target=ts, import_extension=js]

@@ -1,0 +1,109 @@
+package call
+
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// An ActList is one of a shard's two lists of acts. They are kept apart so that
+// a member, however often it changes its delegates, cannot bury what operators did.
+type ActList uint8
+
+// The lists.
+const (
+	ByOperators ActList = iota // every call of an operator's that was carried out
+	ByMembers                  // every change that a member made to its delegates
+)
+
+// An Act is a call that a shard carried out and keeps for ever.
+type Act struct {
+	Number uint64 // in its list on its shard, from 1
+	At     domain.WallTime
+	Call
+}
+
+// Acts are a page of one list, oldest first.
+type Acts struct {
+	Acts  []Act
+	Count uint64 // of the whole list
+}
+
+// ListActs is answered with *Acts.
+type ListActs struct {
+	OnShard
+	List  ActList
+	After uint64 // the number of the last act that the caller has
+}
+
+func (r *ListActs) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
+
+// OnServer reports what an operator did to one server. The server has done it
+// already, perhaps while no shard had a leader, so a shard only keeps the record.
+// Such a request is answered with a *domain.Done.
+type OnServer struct {
+	OnShard
+	Server domain.ServerID
+	// Version is that of the server's state which the act replaced. No two acts share one.
+	Version uint64
+	DoneAt  domain.WallTime // by that server's clock
+}
+
+// A ServerAct is a request that embeds OnServer.
+type ServerAct interface {
+	Request
+	Where() *OnServer
+}
+
+// Where makes a request a ServerAct.
+func (r *OnServer) Where() *OnServer { return r }
+
+func (r *OnServer) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
+
+type (
+	// Drain sends a server's leadership and terminals elsewhere, or ends that.
+	Drain struct {
+		OnServer
+		Undo bool
+	}
+	// HandOver passes a server's leadership on.
+	HandOver struct {
+		OnServer
+		Successor domain.ServerID // or 0 for the most up to date
+	}
+	// Vouch says that a server's disk is the true one.
+	Vouch struct{ OnServer }
+)
+
+func (a *Act) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Number)
+	codec.Int(c, &a.At)
+	a.Call.Code(c)
+}
+
+func (a *Acts) Code(c *codec.Coder) {
+	codec.Slice(c, &a.Acts)
+	codec.Uint(c, &a.Count)
+}
+
+func (r *ListActs) Code(c *codec.Coder) {
+	codec.Uint(c, &r.To)
+	codec.Uint(c, &r.List)
+	codec.Uint(c, &r.After)
+}
+
+func (r *OnServer) Code(c *codec.Coder) {
+	codec.Uint(c, &r.To)
+	codec.Uint(c, &r.Server)
+	codec.Uint(c, &r.Version)
+	codec.Int(c, &r.DoneAt)
+}
+
+func (r *Drain) Code(c *codec.Coder) {
+	r.OnServer.Code(c)
+	c.Bool(&r.Undo)
+}
+
+func (r *HandOver) Code(c *codec.Coder) {
+	r.OnServer.Code(c)
+	codec.Uint(c, &r.Successor)
+}

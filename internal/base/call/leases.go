@@ -1,0 +1,159 @@
+package call
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// OnResource addresses a request to a resource.
+type OnResource struct{ Resource domain.Resource }
+
+func (r *OnResource) Shard(t *domain.Topology) domain.ShardID { return t.ShardOfResource(r.Resource) }
+
+func (r *OnResource) Check(caller domain.TerminalID) *domain.Problem { return r.Resource.Check(caller) }
+
+type (
+	// Acquire is answered with a *domain.Standing.
+	Acquire struct {
+		OnResource
+		Ticket         domain.Ticket
+		Serial         domain.Serial
+		TTL, WaitLimit time.Duration
+	}
+	// Await is answered with a *domain.Standing.
+	Await struct {
+		OnResource
+		Ticket domain.Ticket
+		Wait   bool
+	}
+	// Renew is answered with a *domain.Lease.
+	Renew struct {
+		OnResource
+		Token domain.Token
+		TTL   time.Duration
+	}
+	// Release is answered with a *domain.Released.
+	Release struct {
+		OnResource
+		Token  domain.Token
+		Ticket domain.Ticket
+		Serial domain.Serial // with a ticket
+	}
+	// Inspect is answered with a *domain.ResourceState.
+	Inspect struct{ OnResource }
+	// DeclarePool is answered with a *domain.ResourceState.
+	DeclarePool struct {
+		OnResource
+		Slots      uint32
+		SharedWith []domain.MemberID
+		Replaces   domain.Revision
+	}
+	// Put is answered with a *domain.Value.
+	Put struct {
+		OnResource
+		domain.Value
+	}
+	// Get is answered with a *domain.Value.
+	Get struct{ OnResource }
+	// CheckToken is answered with a *domain.Lease.
+	CheckToken struct {
+		OnResource
+		Token  domain.Token
+		Holder domain.TerminalID // or zero for any
+	}
+)
+
+func (r *Acquire) Check(caller domain.TerminalID) *domain.Problem {
+	r.TTL = cmp.Or(max(r.TTL, 0), domain.DefaultLease)
+	return cmp.Or(terminalsOnly(caller), r.Resource.Check(caller),
+		refuseIf(r.Ticket == 0, domain.Malformed, "no ticket: choose a new number other than 0 for each acquisition"),
+		refuseIf(r.Serial == 0, domain.Malformed, "no serial: give each attempt a higher one, such as the time in microseconds"),
+		checkSerial(r.Serial))
+}
+
+func checkSerial(serial domain.Serial) *domain.Problem {
+	return refuseIf(serial > math.MaxInt64, domain.Malformed, "the serial is over 2^63-1: use the time in microseconds")
+}
+
+func (r *Renew) Check(caller domain.TerminalID) *domain.Problem {
+	r.TTL = cmp.Or(max(r.TTL, 0), domain.DefaultLease)
+	return r.Resource.Check(caller)
+}
+
+func (r *Release) Check(caller domain.TerminalID) *domain.Problem {
+	return cmp.Or(r.Resource.Check(caller),
+		refuseIf((r.Token == 0) == (r.Ticket == 0), domain.Malformed, "release a token or a ticket: give exactly one"),
+		checkSerial(r.Serial))
+}
+
+func (r *DeclarePool) Check(caller domain.TerminalID) *domain.Problem {
+	if p := r.Resource.Check(caller); p != nil {
+		return p
+	}
+	return cmp.Or(
+		refuseIf(r.Resource.Account != 0, domain.Malformed, "an account is always a lock: declare a name instead"),
+		refuseIf(r.Resource.Owner != caller.Member() && !caller.Operator(), domain.NotPermitted,
+			"the name is another member's: ask its owner to declare it"),
+		refuseIf(r.Slots < 1, domain.Malformed, "a pool with no slots: give 1 to 10,000"),
+		refuseIf(r.Slots > domain.MaxSlots, domain.TooLarge, "too many slots: give 1 to 10,000"),
+		checkMembers(r.SharedWith, domain.MaxSharedWith))
+}
+
+func (r *Put) Check(caller domain.TerminalID) *domain.Problem {
+	return cmp.Or(r.Resource.Check(caller),
+		refuseIf(r.Version == 0, domain.Malformed, "no version: give one more than the present, so 1 for the first write"),
+		refuseIf(len(r.Data) > domain.MaxValue, domain.TooLarge, "the value is over 4 KiB: keep it elsewhere and put its name"))
+}
+
+func (r *Acquire) Code(c *codec.Coder) {
+	r.Resource.Code(c)
+	codec.Uint(c, &r.Ticket)
+	codec.Uint(c, &r.Serial)
+	codec.Int(c, &r.TTL)
+	codec.Int(c, &r.WaitLimit)
+}
+
+func (r *Await) Code(c *codec.Coder) {
+	r.Resource.Code(c)
+	codec.Uint(c, &r.Ticket)
+	c.Bool(&r.Wait)
+}
+
+func (r *Renew) Code(c *codec.Coder) {
+	r.Resource.Code(c)
+	codec.Uint(c, &r.Token)
+	codec.Int(c, &r.TTL)
+}
+
+func (r *Release) Code(c *codec.Coder) {
+	r.Resource.Code(c)
+	codec.Uint(c, &r.Token)
+	codec.Uint(c, &r.Ticket)
+	codec.Uint(c, &r.Serial)
+}
+
+func (r *Inspect) Code(c *codec.Coder) { r.Resource.Code(c) }
+
+func (r *DeclarePool) Code(c *codec.Coder) {
+	r.Resource.Code(c)
+	codec.Uint(c, &r.Slots)
+	codec.Uints(c, &r.SharedWith)
+	codec.Uint(c, &r.Replaces)
+}
+
+func (r *Put) Code(c *codec.Coder) {
+	r.Resource.Code(c)
+	r.Value.Code(c)
+}
+
+func (r *Get) Code(c *codec.Coder) { r.Resource.Code(c) }
+
+func (r *CheckToken) Code(c *codec.Coder) {
+	r.Resource.Code(c)
+	codec.Uint(c, &r.Token)
+	r.Holder.Code(c)
+}

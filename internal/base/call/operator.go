@@ -1,0 +1,162 @@
+package call
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+)
+
+// Bounds on one OpenAccounts.
+const (
+	maxRuns   = 4096
+	maxOpened = 65_536
+)
+
+type (
+	// OpenAccounts opens those of the accounts that are this shard's, and is
+	// answered with a *domain.Done. A door sends it to every shard with
+	// CheckOnly first, so that a conflict on one shard changes none.
+	OpenAccounts struct {
+		OnShard
+		Runs      []domain.AccountRun
+		CheckOnly bool
+	}
+	// Revoke goes to every shard, and is answered with a *domain.Done.
+	Revoke struct {
+		OnShard
+		Terminal domain.TerminalID
+	}
+	// EndLease is answered with a *domain.Released.
+	EndLease struct {
+		OnResource
+		Token domain.Token
+	}
+	// Survey is answered with a *domain.Survey.
+	Survey struct {
+		OnShard
+		Limit int
+	}
+	// Upgrade raises the cluster's version, if every server has it. It goes to
+	// every shard, and is answered with a *domain.Done.
+	Upgrade struct {
+		OnShard
+		Version version.Number
+	}
+	// Cut asks for a picture of the cluster that is consistent across shards.
+	// It goes to every shard, and is answered with a *domain.Done.
+	// A shard that has reached Number does nothing, so a late or repeated call is harmless.
+	Cut struct {
+		OnShard
+		Number uint64 // one more than any shard's LastCut
+	}
+	// LastCut is answered with a *domain.CutNumber.
+	LastCut struct{ OnShard }
+)
+
+func (r *OpenAccounts) Check(caller domain.TerminalID) *domain.Problem {
+	if p := operatorsOnly(caller); p != nil {
+		return p
+	}
+	var total uint64
+	for _, run := range r.Runs {
+		total += uint64(run.Count)
+		if p := checkRun(run); p != nil {
+			return p
+		}
+	}
+	if len(r.Runs) > maxRuns || total > maxOpened {
+		return domain.Refuse(domain.TooLarge, "%d accounts in %d runs: open at most %d in %d at a time", total, len(r.Runs), maxOpened, maxRuns)
+	}
+	// The runs may be shared with the requests to other shards, so sort a copy.
+	runs := slices.SortedFunc(slices.Values(r.Runs), func(a, b domain.AccountRun) int { return cmp.Compare(a.First, b.First) })
+	for i := 1; i < len(runs); i++ {
+		if runs[i].First < runs[i-1].First+domain.AccountID(runs[i-1].Count) {
+			return domain.Refuse(domain.Malformed, "account %d is in two runs: name each account once", runs[i].First)
+		}
+	}
+	return nil
+}
+
+// Accounts visits those of the accounts that are one shard's, each with its run.
+func (r *OpenAccounts) Accounts(t *domain.Topology, on domain.ShardID) iter.Seq2[domain.AccountID, *domain.AccountRun] {
+	return func(yield func(domain.AccountID, *domain.AccountRun) bool) {
+		for i := range r.Runs {
+			run := &r.Runs[i]
+			for id := run.First; id < run.First+domain.AccountID(run.Count); id++ {
+				if t.ShardOfAccount(id) == on && !yield(id, run) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func checkRun(run domain.AccountRun) *domain.Problem {
+	return cmp.Or(
+		refuseIf(run.First == 0 || run.Count == 0 || uint64(run.First) > math.MaxUint64-uint64(run.Count), domain.Malformed,
+			"a run of accounts is empty or out of range: number them from 1, with a count of at least 1"),
+		refuseIf(run.Owner == 0, domain.Malformed, "an account has no owner: members are numbered from 1"),
+		refuseIf(!run.Currency.Valid(), domain.Malformed, "an account has no valid currency: use three capital letters"),
+		refuseIf(run.Floor > 0, domain.BadAmount, "a floor is above zero: use zero, or a negative one for a settlement account"),
+		refuseIf(run.Opening < run.Floor, domain.BadAmount, "an opening balance is below its floor: raise it, or lower the floor"),
+		checkMembers(run.Delegates, domain.MaxDelegates))
+}
+
+func (r *Revoke) Check(caller domain.TerminalID) *domain.Problem {
+	return cmp.Or(operatorsOnly(caller),
+		refuseIf(r.Terminal.Number() == 0, domain.Malformed, "no terminal is named: give its member and number"),
+		refuseIf(r.Terminal == caller, domain.NotPermitted, "an operator cannot revoke itself: use another operator's credentials"))
+}
+
+func (r *EndLease) Check(caller domain.TerminalID) *domain.Problem {
+	return cmp.Or(operatorsOnly(caller), r.Resource.Check(caller))
+}
+
+func (r *Survey) Check(caller domain.TerminalID) *domain.Problem {
+	r.Limit = pageLimit(r.Limit)
+	return operatorsOnly(caller)
+}
+
+func (r *Upgrade) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
+
+func (r *Cut) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
+
+func (r *LastCut) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
+
+func (r *OpenAccounts) Code(c *codec.Coder) {
+	codec.Uint(c, &r.To)
+	codec.Slice(c, &r.Runs)
+	c.Bool(&r.CheckOnly)
+}
+
+func (r *Revoke) Code(c *codec.Coder) {
+	codec.Uint(c, &r.To)
+	r.Terminal.Code(c)
+}
+
+func (r *EndLease) Code(c *codec.Coder) {
+	r.Resource.Code(c)
+	codec.Uint(c, &r.Token)
+}
+
+func (r *Survey) Code(c *codec.Coder) {
+	codec.Uint(c, &r.To)
+	codec.Int(c, &r.Limit)
+}
+
+func (r *LastCut) Code(c *codec.Coder) { codec.Uint(c, &r.To) }
+
+func (r *Cut) Code(c *codec.Coder) {
+	codec.Uint(c, &r.To)
+	codec.Uint(c, &r.Number)
+}
+
+func (r *Upgrade) Code(c *codec.Coder) {
+	codec.Uint(c, &r.To)
+	codec.Uint(c, &r.Version)
+}

@@ -1,0 +1,86 @@
+package call
+
+import (
+	"cmp"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// Each of these is answered with a *domain.Payment.
+type (
+	// Pay proposes a payment.
+	Pay struct {
+		ID    domain.PaymentID
+		Terms domain.Terms
+		Wait  bool
+		// Certain has a bit for each credit that cannot be refused. Only the leader sets it.
+		Certain uint16
+	}
+	// Vote says yes or no. The proposer's digest may be zero.
+	Vote struct {
+		ID        domain.PaymentID
+		Digest    domain.Digest
+		Yes, Wait bool
+	}
+	// Cancel aborts a payment unless it is decided.
+	Cancel struct{ ID domain.PaymentID }
+	// Status reads a payment.
+	Status struct {
+		ID           domain.PaymentID
+		Wait, Detail bool
+	}
+)
+
+func (r *Pay) Check(caller domain.TerminalID) *domain.Problem {
+	if p := checkOwnID(&r.ID, caller); p != nil {
+		return p
+	}
+	return r.Terms.Check(caller)
+}
+
+func (r *Vote) Check(caller domain.TerminalID) *domain.Problem {
+	return cmp.Or(terminalsOnly(caller), checkID(&r.ID, caller))
+}
+
+func (r *Cancel) Check(caller domain.TerminalID) *domain.Problem { return checkOwnID(&r.ID, caller) }
+func (r *Status) Check(caller domain.TerminalID) *domain.Problem { return checkID(&r.ID, caller) }
+
+func checkID(id *domain.PaymentID, caller domain.TerminalID) *domain.Problem {
+	id.Proposer = cmp.Or(id.Proposer, caller)
+	return refuseIf(id.Anchor == 0, domain.Malformed, "the payment id has no anchor: use a payer's account")
+}
+
+func checkOwnID(id *domain.PaymentID, caller domain.TerminalID) *domain.Problem {
+	if p := cmp.Or(terminalsOnly(caller), checkID(id, caller)); p != nil {
+		return p
+	}
+	return refuseIf(id.Proposer != caller, domain.NotPermitted, "the payment id names another proposer: use an id of your own")
+}
+
+func (r *Pay) Shard(t *domain.Topology) domain.ShardID    { return t.ShardOfAccount(r.ID.Anchor) }
+func (r *Vote) Shard(t *domain.Topology) domain.ShardID   { return t.ShardOfAccount(r.ID.Anchor) }
+func (r *Cancel) Shard(t *domain.Topology) domain.ShardID { return t.ShardOfAccount(r.ID.Anchor) }
+func (r *Status) Shard(t *domain.Topology) domain.ShardID { return t.ShardOfAccount(r.ID.Anchor) }
+
+func (r *Pay) Code(c *codec.Coder) {
+	r.ID.Code(c)
+	r.Terms.Code(c)
+	codec.Uint(c, &r.Certain)
+	c.Bool(&r.Wait)
+}
+
+func (r *Vote) Code(c *codec.Coder) {
+	r.ID.Code(c)
+	c.Fixed(r.Digest[:])
+	c.Bool(&r.Yes)
+	c.Bool(&r.Wait)
+}
+
+func (r *Cancel) Code(c *codec.Coder) { r.ID.Code(c) }
+
+func (r *Status) Code(c *codec.Coder) {
+	r.ID.Code(c)
+	c.Bool(&r.Wait)
+	c.Bool(&r.Detail)
+}

@@ -1,0 +1,212 @@
+// Package codec is the compact binary form of log entries, rows and packets.
+//
+// A type lists its fields once, in a Code method that serves for writing and
+// for reading, so the two cannot drift apart. Terminals never speak this form.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+)
+
+// ErrMalformed means that bytes are not the encoding of what was asked for.
+var ErrMalformed = errors.New("malformed encoding")
+
+// A Value can be written and read.
+type Value interface {
+	Code(*Coder)
+}
+
+// A Coder writes values or reads them. The zero Coder writes.
+type Coder struct {
+	// Version is that of the format. A Code method skips any field that was added in a later one.
+	Version version.Number
+
+	buf     []byte // what has been written, or what is left to read
+	reading bool
+	failed  bool // once set, every read yields zero
+}
+
+// Writer returns a Coder that appends to b.
+func Writer(b []byte) *Coder { return &Coder{buf: b} }
+
+// Reader returns a Coder that reads b. Byte slices that it reads point into b.
+func Reader(b []byte) *Coder { return &Coder{buf: b, reading: true} }
+
+// Append appends v's encoding to b.
+func Append(b []byte, v Value) []byte {
+	c := Writer(b)
+	v.Code(c)
+	return c.buf
+}
+
+// Decode reads all of b into v.
+func Decode(b []byte, v Value) error { return Reader(b).All(v) }
+
+// All reads all that is left into v.
+func (c *Coder) All(v Value) error {
+	v.Code(c)
+	if c.failed || len(c.buf) != 0 {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Begin starts something that is kept or sent by itself: a row, a log entry, a packet or a
+// link's message. It codes the version, which then applies to all that follows.
+func (c *Coder) Begin(v *version.Number) {
+	Uint(c, v)
+	c.Version = *v
+}
+
+// Buffer returns what has been written, or what is left to read.
+func (c *Coder) Buffer() []byte { return c.buf }
+
+// Reset makes the Coder go on with b.
+func (c *Coder) Reset(b []byte) { c.buf, c.failed = b, false }
+
+// Reading reports whether the Coder reads.
+func (c *Coder) Reading() bool { return c.reading }
+
+// Err reports whether any read has failed.
+func (c *Coder) Err() error {
+	if c.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Fail marks what is being read as malformed.
+func (c *Coder) Fail() { c.buf, c.failed = nil, true }
+
+func (c *Coder) readUint() uint64 {
+	v, n := binary.Uvarint(c.buf)
+	if n <= 0 {
+		c.Fail()
+		return 0
+	}
+	c.buf = c.buf[n:]
+	return v
+}
+
+// length codes a count of things that each take at least a byte, so a corrupt
+// count cannot make a reader allocate much more than its input.
+func (c *Coder) length(n int) int {
+	u := uint64(n)
+	Uint(c, &u)
+	if c.reading && u > uint64(len(c.buf)) {
+		c.Fail()
+		return 0
+	}
+	return int(u)
+}
+
+type unsigned interface {
+	~uint8 | ~uint16 | ~uint32 | ~uint64
+}
+
+// Uint codes an unsigned integer in as few bytes as it needs.
+func Uint[T unsigned](c *Coder, v *T) {
+	if c.reading {
+		*v = T(c.readUint())
+	} else {
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+	}
+}
+
+// Int codes a signed integer in as few bytes as it needs.
+func Int[T ~int | ~int64](c *Coder, v *T) {
+	if c.reading {
+		u := c.readUint()
+		*v = T(int64(u>>1) ^ -int64(u&1))
+	} else {
+		c.buf = binary.AppendVarint(c.buf, int64(*v))
+	}
+}
+
+// Bool codes a boolean.
+func (c *Coder) Bool(v *bool) {
+	switch {
+	case c.reading:
+		*v = c.readUint() != 0
+	case *v:
+		c.buf = append(c.buf, 1)
+	default:
+		c.buf = append(c.buf, 0)
+	}
+}
+
+// Fixed codes bytes whose length both sides know.
+func (c *Coder) Fixed(v []byte) {
+	switch {
+	case !c.reading:
+		c.buf = append(c.buf, v...)
+	case len(c.buf) < len(v):
+		c.Fail()
+	default:
+		c.buf = c.buf[copy(v, c.buf):]
+	}
+}
+
+// Bytes codes a byte slice. Reading does not copy.
+func (c *Coder) Bytes(v *[]byte) {
+	n := c.length(len(*v))
+	if c.reading {
+		*v, c.buf = c.buf[:n:n], c.buf[n:]
+	} else {
+		c.buf = append(c.buf, *v...)
+	}
+}
+
+// String codes a string.
+func (c *Coder) String(v *string) {
+	n := c.length(len(*v))
+	if c.reading {
+		*v, c.buf = string(c.buf[:n]), c.buf[n:]
+	} else {
+		c.buf = append(c.buf, *v...)
+	}
+}
+
+// Each codes a slice, with the given function for its elements.
+func Each[T any](c *Coder, v *[]T, element func(*Coder, *T)) {
+	n := c.length(len(*v))
+	if c.reading {
+		*v = nil
+		if n > 0 {
+			*v = make([]T, n)
+		}
+	}
+	for i := range *v {
+		element(c, &(*v)[i])
+	}
+}
+
+// Uints codes a slice of unsigned integers.
+func Uints[T unsigned](c *Coder, v *[]T) { Each(c, v, Uint[T]) }
+
+type pointerTo[T any] interface {
+	*T
+	Value
+}
+
+// Slice codes a slice of values.
+func Slice[T any, P pointerTo[T]](c *Coder, v *[]T) {
+	Each(c, v, func(c *Coder, e *T) { P(e).Code(c) })
+}
+
+// Optional codes a pointer that may be nil.
+func Optional[T any, P pointerTo[T]](c *Coder, v **T) {
+	present := *v != nil
+	c.Bool(&present)
+	if c.reading {
+		if *v = nil; present {
+			*v = new(T)
+		}
+	}
+	if present {
+		P(*v).Code(c)
+	}
+}

@@ -1,0 +1,209 @@
+package domain
+
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+)
+
+// The order of these fields is the data format.
+
+func (t *TerminalID) Code(c *codec.Coder) {
+	member, number := t.Member(), t.Number()
+	codec.Uint(c, &member)
+	codec.Uint(c, &number)
+	if c.Reading() {
+		*t = Terminal(member, number)
+	}
+}
+
+func (id *PaymentID) Code(c *codec.Coder) {
+	id.Proposer.Code(c)
+	codec.Uint(c, &id.Anchor)
+	c.Fixed(id.Key[:])
+	if c.Version == version.Trial {
+		c.Bool(new(bool)) // ids are in nearly everything, so this shows wherever a version is mistaken
+	}
+}
+
+func (r *Resource) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Account)
+	codec.Uint(c, &r.Owner)
+	c.String(&r.Name)
+}
+
+func (s *Stamp) Code(c *codec.Coder) {
+	codec.Int(c, &s.Lease)
+	codec.Int(c, &s.Wall)
+}
+
+func (l *Leg) Code(c *codec.Coder) {
+	codec.Uint(c, &l.Account)
+	codec.Int(c, &l.Amount)
+	l.Signer.Code(c)
+	c.Fixed(l.Currency[:])
+}
+
+func (f *Fence) Code(c *codec.Coder) {
+	f.Resource.Code(c)
+	codec.Uint(c, &f.Token)
+	f.Holder.Code(c)
+}
+
+func (t *Terms) Code(c *codec.Coder) {
+	codec.Slice(c, &t.Legs)
+	codec.Slice(c, &t.Fences)
+	codec.Slice(c, &t.Voters)
+	codec.Int(c, &t.VoteTimeout)
+	c.String(&t.Memo)
+	c.Bool(&t.VoteLater)
+}
+
+func (o *Outcome) Code(c *codec.Coder) {
+	codec.Uint(c, &o.State)
+	codec.Uint(c, &o.Reason)
+	o.Culprit.Code(c)
+	codec.Uint(c, &o.Account)
+}
+
+func (p *Payment) Code(c *codec.Coder) {
+	p.ID.Code(c)
+	p.Outcome.Code(c)
+	codec.Optional(c, &p.Detail)
+}
+
+func (d *PaymentDetail) Code(c *codec.Coder) {
+	d.Terms.Code(c)
+	c.Fixed(d.Digest[:])
+	codec.Slice(c, &d.AwaitedVoters)
+	codec.Uints(c, &d.AwaitedShards)
+	d.PaymentTimes.Code(c)
+}
+
+func (t *PaymentTimes) Code(c *codec.Coder) {
+	codec.Int(c, &t.Proposed)
+	codec.Int(c, &t.Deadline)
+	codec.Int(c, &t.Decided)
+	codec.Int(c, &t.Settled)
+}
+
+func (i *Invitation) Code(c *codec.Coder) {
+	i.ID.Code(c)
+	i.Terms.Code(c)
+	c.Fixed(i.Digest[:])
+	codec.Int(c, &i.Remaining)
+}
+
+func (e *Evidence) Code(c *codec.Coder) {
+	e.Terminal.Code(c)
+	codec.Uint(c, &e.DoubleVotes)
+	codec.Uint(c, &e.DoubleTerms)
+	e.LastPayment.Code(c)
+	codec.Int(c, &e.LastAt)
+}
+
+func (s *AccountSettings) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Owner)
+	c.Fixed(s.Currency[:])
+	codec.Int(c, &s.Floor)
+	codec.Int(c, &s.Opening)
+}
+
+func (r *AccountRun) Code(c *codec.Coder) {
+	codec.Uint(c, &r.First)
+	codec.Uint(c, &r.Count)
+	r.AccountSettings.Code(c)
+	codec.Uints(c, &r.Delegates)
+}
+
+func (a *Account) Code(c *codec.Coder) {
+	codec.Uint(c, &a.ID)
+	a.AccountSettings.Code(c)
+	codec.Uints(c, &a.Delegates)
+	codec.Uint(c, &a.DelegatesVersion)
+	a.Balance.Code(c)
+	a.Held.Code(c)
+	a.Incoming.Code(c)
+}
+
+func (p *Posting) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Number)
+	codec.Uint(c, &p.Previous)
+	codec.Uint(c, &p.Act)
+	if p.Act == 0 {
+		p.Payment.Code(c)
+	}
+	codec.Uint(c, &p.Account)
+	codec.Int(c, &p.Amount)
+	c.Fixed(p.Currency[:])
+	p.Balance.Code(c)
+	codec.Int(c, &p.At)
+}
+
+func (p *Postings) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Shard)
+	codec.Slice(c, &p.Postings)
+	codec.Uint(c, &p.Cursor)
+	c.Bool(&p.More)
+}
+
+func (l *Lease) Code(c *codec.Coder) {
+	l.Resource.Code(c)
+	l.Holder.Code(c)
+	codec.Uint(c, &l.Token)
+	codec.Uint(c, &l.Slot)
+	codec.Int(c, &l.ValidFor)
+}
+
+func (s *Standing) Code(c *codec.Coder) {
+	codec.Optional(c, &s.Lease)
+	codec.Uint(c, &s.Position)
+}
+
+func (r *Released) Code(c *codec.Coder) { c.Bool(&r.Ended) }
+
+func (s *ResourceState) Code(c *codec.Coder) {
+	s.Resource.Code(c)
+	codec.Uint(c, &s.Version)
+	codec.Uint(c, &s.Slots)
+	codec.Uints(c, &s.SharedWith)
+	codec.Slice(c, &s.Holders)
+	codec.Slice(c, &s.Waiters)
+	codec.Uint(c, &s.HolderCount)
+	codec.Uint(c, &s.WaiterCount)
+	codec.Uint(c, &s.Draining)
+	codec.Uint(c, &s.BlockedDebits)
+}
+
+func (v *Value) Code(c *codec.Coder) {
+	codec.Uint(c, &v.Version)
+	codec.Uint(c, &v.Token)
+	c.Bytes(&v.Data)
+}
+
+func (s *Survey) Code(c *codec.Coder) {
+	codec.Slice(c, &s.Open)
+	codec.Slice(c, &s.Contended)
+	codec.Slice(c, &s.Evidence)
+}
+
+func (n *CutNumber) Code(c *codec.Coder) { codec.Uint(c, &n.Number) }
+
+func (*Done) Code(*codec.Coder) {}
+
+func (l *ShardLimits) Code(c *codec.Coder) {
+	codec.Int(c, &l.MaxVoteTimeout)
+	codec.Int(c, &l.MaxLease)
+	codec.Int(c, &l.MaxHold)
+	codec.Int(c, &l.OpenPayments)
+	codec.Int(c, &l.InvitationsPerVoter)
+	codec.Int(c, &l.Claims)
+	codec.Int(c, &l.WaitersPerResource)
+	codec.Int(c, &l.ClaimsPerTerminal)
+	codec.Int(c, &l.ClaimsPerGateway)
+	codec.Int(c, &l.StoredPerMember)
+}
+
+func (p *Position) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Term)
+	codec.Uint(c, &p.Index)
+}

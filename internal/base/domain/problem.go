@@ -1,0 +1,120 @@
+package domain
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+)
+
+// A Code says why a request had no result or a payment aborted. The numbers are
+// those of the public API, which explains them.
+type Code uint8
+
+// The codes.
+const (
+	OK Code = iota
+	Unavailable
+	Overloaded
+	Quota
+	Malformed
+	Unbalanced
+	BadAmount
+	TooLarge
+	NotPermitted
+	Revoked
+	IDReused
+	NotFound
+	WrongDigest
+	AccountExists
+	UnknownAccount
+	WrongCurrency
+	InsufficientFunds
+	Declined
+	TimedOut
+	Cancelled
+	Recalled
+	StaleToken
+	NotHolder
+	Busy
+	QueueFull
+	NotWaiting
+	VersionConflict
+	StaleSerial
+)
+
+var codeNames = [...]string{
+	"ok", "unavailable", "overloaded", "quota", "malformed", "unbalanced", "bad_amount", "too_large",
+	"not_permitted", "revoked", "id_reused", "not_found", "wrong_digest", "account_exists",
+	"unknown_account", "wrong_currency", "insufficient_funds", "declined", "timed_out", "cancelled",
+	"recalled", "stale_token", "not_holder", "busy", "queue_full", "not_waiting", "version_conflict",
+	"stale_serial",
+}
+
+func (c Code) String() string { return codeNames[c] }
+
+// A Problem is the answer to a request that has no result.
+type Problem struct {
+	// Unknown means that the attempt may have had effect. Otherwise it certainly had none.
+	Unknown    bool
+	Reason     Code
+	Message    string // the facts, and what to do
+	RetryAfter time.Duration
+	// If Shards is not zero, the attempt was shed because ShedBy, one of so many, is overloaded.
+	ShedBy ShardID
+	Shards int
+	// FromShard is set at the door, on an Unavailable that a shard's leader gave.
+	FromShard bool
+	// Current is the present version, or the highest serial that is refused.
+	Current uint64
+}
+
+// OutageRetry is how long new work should stay away from a shard that has been out for a time.
+// Callers gather all through an outage, and at a steady pace their retries would swamp the healthy shards.
+func OutageRetry(out time.Duration) time.Duration { return min(out/4, 3*time.Second) }
+
+// Shed returns the problem of an attempt for which a shard has no room.
+func Shed(t *Topology, shard ShardID, retryAfter time.Duration) *Problem {
+	return &Problem{Reason: Overloaded, RetryAfter: retryAfter, ShedBy: shard, Shards: t.Shards(),
+		Message: "a shard is overloaded, and your member has its share of it: wait, then ask again"}
+}
+
+// Refuse returns the problem of an attempt that had no effect.
+func Refuse(code Code, format string, args ...any) *Problem {
+	return &Problem{Reason: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// After sets how long the caller should wait before it asks again.
+func (p *Problem) After(d time.Duration) *Problem {
+	p.RetryAfter = d
+	return p
+}
+
+// At says which version or serial the caller should go on from.
+func (p *Problem) At(current uint64) *Problem {
+	p.Current = current
+	return p
+}
+
+// InDoubt returns the same problem for an attempt that may have had effect.
+func (p Problem) InDoubt() *Problem {
+	p.Unknown = true
+	return &p
+}
+
+func (p *Problem) Error() string { return p.Reason.String() + ": " + p.Message }
+
+func (p *Problem) Code(c *codec.Coder) {
+	c.Bool(&p.Unknown)
+	codec.Uint(c, &p.Reason)
+	c.String(&p.Message)
+	codec.Int(c, &p.RetryAfter)
+	codec.Uint(c, &p.ShedBy)
+	codec.Int(c, &p.Shards)
+	codec.Uint(c, &p.Current)
+}
+
+// NotYourAccount is the answer to a member that may not use an account, whether or not it exists.
+func NotYourAccount(account AccountID, member MemberID) *Problem {
+	return Refuse(NotPermitted, "account %d is not member %d's, or does not exist: check the number, or ask its owner to add you as a delegate", account, member)
+}

@@ -1,0 +1,242 @@
+package loadclient
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A script is a real gRPC server that answers each request with the batch that
+// it returns. After a nil batch it is frozen, and reads no more.
+type script func(*pb.Request) *pb.ServerBatch
+
+type scripted struct {
+	pb.UnimplementedClearingServer
+	script    script
+	welcome   *pb.Welcome
+	greetings chan<- greeting // may be nil
+}
+
+// A greeting is a hello, and where it was said.
+type greeting struct {
+	*pb.Hello
+	server uint32
+	stream pb.Clearing_ConnectServer
+}
+
+func (s scripted) Connect(stream pb.Clearing_ConnectServer) error {
+	for first := true; ; first = false {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if first {
+			stream.Send(&pb.ServerBatch{Welcome: s.welcome})
+		} else if batch.Hello == nil && len(batch.Requests) == 0 {
+			stream.Send(&pb.ServerBatch{})
+		}
+		if batch.Hello != nil && s.greetings != nil {
+			s.greetings <- greeting{batch.Hello, s.welcome.Server, stream}
+		}
+		for _, request := range batch.Requests {
+			reply := s.script(request)
+			if reply == nil {
+				<-stream.Context().Done()
+				return nil
+			}
+			stream.Send(reply)
+		}
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// dial connects to the first of some scripted servers.
+func dial(t *testing.T, config Config, scripts ...script) *Line {
+	return dialGreeted(t, config, nil, scripts...)
+}
+
+func dialGreeted(t *testing.T, config Config, greetings chan<- greeting, scripts ...script) *Line {
+	authority := must(identity.NewAuthority("test"))
+	serverTLS := must(authority.Issue(identity.Server(1))).Keeper().DoorTLS()
+	config.Doors = make([]string, len(scripts))
+	for i, script := range scripts {
+		welcome := &pb.Welcome{Server: uint32(i + 1), Servers: config.Doors, Standbys: []uint32{uint32((i+1)%len(scripts) + 1)}}
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		server := grpc.NewServer(grpc.Creds(credentials.NewTLS(serverTLS)), grpc.MaxRecvMsgSize(64<<20))
+		pb.RegisterClearingServer(server, scripted{script: script, welcome: welcome, greetings: greetings})
+		go server.Serve(listener)
+		t.Cleanup(server.Stop)
+		config.Doors[i] = listener.Addr().String()
+	}
+	config.TLS = must(authority.Issue(identity.Terminal(domain.Terminal(1, 1)))).ClientTLS()
+	config.History, config.Agenda = must(recording.Create(t.TempDir(), "test")), NewAgenda()
+	l := must(Dial(context.Background(), config))
+	t.Cleanup(func() {
+		l.Close()
+		config.Agenda.Close()
+		if err := config.History.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return l
+}
+
+func put(version uint64, data []byte) Request {
+	return Encode(&pb.Request{Body: &pb.Request_Put{Put: &pb.PutRequest{Version: version, Data: data}}})
+}
+
+func echo(r *pb.Request) *pb.ServerBatch {
+	value := &pb.Value{Version: r.GetPut().GetVersion(), Data: r.GetPut().GetData()}
+	return &pb.ServerBatch{Responses: []*pb.Response{{Tag: r.Tag, Body: &pb.Response_Value{Value: value}}}}
+}
+
+func refuse(code pb.Code) script {
+	return func(r *pb.Request) *pb.ServerBatch {
+		return &pb.ServerBatch{Responses: []*pb.Response{{Tag: r.Tag, Body: &pb.Response_Problem{Problem: &pb.Problem{Code: code}}}}}
+	}
+}
+
+// The burst is far more than a window, a frame or a batch holds.
+func TestEveryCallOfABurstGetsItsOwnAnswer(t *testing.T) {
+	for _, pace := range []time.Duration{0, 5 * time.Millisecond} {
+		const calls = 3000
+		l, right := dial(t, Config{Pace: pace}, echo), make(chan bool, calls)
+		for i := range uint64(calls) {
+			data := bytes.Repeat([]byte{byte(i)}, int(i))
+			l.Call(put(i, data), func(a Answer) {
+				value := a.Decode().GetValue()
+				right <- value.GetVersion() == i && bytes.Equal(value.GetData(), data)
+			})
+		}
+		for range calls {
+			if !<-right {
+				t.Fatalf("pace %v: a call got another's answer, or none", pace)
+			}
+		}
+	}
+}
+
+func TestALineLeavesAServerThatIsNoUse(t *testing.T) {
+	for name, bad := range map[string]script{
+		"frozen":   func(*pb.Request) *pb.ServerBatch { return nil },
+		"cut off":  refuse(pb.Code_CODE_UNAVAILABLE),
+		"draining": func(r *pb.Request) *pb.ServerBatch { b := refuse(pb.Code_CODE_OVERLOADED)(r); b.Leave = true; return b },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := dial(t, Config{}, bad, echo)
+			if got := l.Do(put(7, nil)); got.GetValue().GetVersion() != 7 || l.Door() != 1 {
+				t.Errorf("got %v at door %d, want version 7 at door 1", got, l.Door())
+			}
+		})
+	}
+}
+
+func TestAnIdleLineListensAtItsStandby(t *testing.T) {
+	for name, told := range map[string]bool{"told to take over": true, "told to leave": false} {
+		t.Run(name, func(t *testing.T) {
+			greetings := make(chan greeting, 3)
+			l := dialGreeted(t, Config{Standby: true, Invited: func(Invitation) {}}, greetings, echo, echo)
+			l.AwaitStandby(t.Context())
+			main, standby := <-greetings, <-greetings
+			if main.server == 2 { // each server reports by itself
+				main, standby = standby, main
+			}
+			if standby.StandbyFor != 1 || standby.Listen {
+				t.Fatalf("the standby said %v", standby.Hello)
+			}
+			if told {
+				standby.stream.Send(&pb.ServerBatch{TakeOver: true})
+			} else {
+				main.stream.Send(&pb.ServerBatch{Leave: true})
+			}
+			if next := <-greetings; !next.Listen || next.stream != standby.stream {
+				t.Fatalf("it said %v at server %d, and not on its standby", next.Hello, next.server)
+			}
+			<-main.stream.Context().Done()
+			if got := l.Do(put(7, nil)); got.GetValue().GetVersion() != 7 || l.Door() != 1 {
+				t.Errorf("got %v at door %d, want version 7 at door 1", got, l.Door())
+			}
+		})
+	}
+}
+
+func TestALastingProblemIsAnAnswer(t *testing.T) {
+	l := dial(t, Config{}, refuse(pb.Code_CODE_STALE_TOKEN))
+	if got := l.Do(put(1, nil)); got.GetProblem().GetCode() != pb.Code_CODE_STALE_TOKEN {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestCloseEndsEveryCall(t *testing.T) {
+	l, answers := dial(t, Config{}, func(*pb.Request) *pb.ServerBatch { return nil }), make(chan Answer, 1)
+	l.Call(put(1, nil), func(a Answer) { answers <- a })
+	l.Close()
+	if a, late := <-answers, l.Do(put(2, nil)); a != nil || late != nil {
+		t.Errorf("got %v and %v from a closed line", a, late)
+	}
+}
+
+func TestAnInvitationIsReadAndAnsweredInPlace(t *testing.T) {
+	key := [16]byte{1, 2, 15: 3}
+	id := &pb.PaymentId{Proposer: &pb.Terminal{Member: 4, Number: 5}, Anchor: 6, Key: key[:]}
+	invitations, votes := make(chan Invitation, 1), make(chan *pb.VoteRequest, 1)
+	l := dial(t, Config{Invited: func(i Invitation) { invitations <- bytes.Clone(i) }}, func(r *pb.Request) *pb.ServerBatch {
+		if r.GetVote() == nil {
+			b := echo(r)
+			b.Invitations = []*pb.Invitation{{Id: id, Terms: &pb.Terms{Memo: "x"}, Digest: []byte("digest"), RemainingMs: 900}}
+			return b
+		}
+		votes <- r.GetVote()
+		payment := &pb.Payment{Id: id, State: pb.State_STATE_ABORTED, Reason: pb.Code_CODE_DECLINED}
+		return &pb.ServerBatch{Responses: []*pb.Response{{Tag: r.Tag, Body: &pb.Response_Payment{Payment: payment}}}}
+	})
+	l.Do(put(1, nil))
+	invitation, states := <-invitations, make(chan pb.State)
+	if invitation.Key() != key || invitation.RemainingMS() != 900 {
+		t.Errorf("read key %x with %d ms left", invitation.Key(), invitation.RemainingMS())
+	}
+	for _, yes := range []bool{true, false} {
+		l.Call(invitation.Vote(yes), func(a Answer) { states <- a.State() })
+		want := &pb.VoteRequest{Id: id, Digest: []byte("digest"), Yes: yes, Wait: true}
+		if got, state := <-votes, <-states; !proto.Equal(got, want) || state != pb.State_STATE_ABORTED {
+			t.Errorf("sent %v and heard %v, want %v and aborted", got, state, want)
+		}
+	}
+}
+
+func TestThrottleReadsRequestsAsTheProtoFilesSay(t *testing.T) {
+	id, legs := &pb.PaymentId{Anchor: 7}, []*pb.Leg{{Account: 6, Amount: -1}, {Account: 8, Amount: 1}}
+	for want, request := range map[string]*pb.Request{
+		"true [7 6 8]":  {Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Terms: &pb.Terms{Legs: legs}}}},
+		"false [7 6 8]": {Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Terms: &pb.Terms{Legs: legs, Fences: []*pb.Fence{{Token: 1}}}}}},
+		"true [7]":      {Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id}}},
+		"false [7]":     {Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id, Wait: true}}},
+		"true [9]":      {Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{Resource: &pb.Resource{Account: 9}}}},
+		"false []":      {Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: id}}},
+	} {
+		c := &call{request: Encode(request)}
+		if got := fmt.Sprint(c.request.newWork(), slices.Collect(c.Accounts())); got != want {
+			t.Errorf("%v: got %s, want %s", request, got, want)
+		}
+	}
+}

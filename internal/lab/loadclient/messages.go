@@ -1,0 +1,132 @@
+package loadclient
+
+import (
+	"iter"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// The history keeps messages as they crossed the wire, and a load needs only a
+// few fields of each. So this file reads those fields in place. The tests hold
+// these numbers to the proto files.
+const (
+	clientRequests = 2
+
+	serverWelcome, serverResponses, serverInvitations, serverOutcomes, serverLeave, serverTakeOver = 1, 2, 3, 4, 5, 6
+
+	requestTag, requestVote                       = 1, 3
+	responseTag, responseProblem, responsePayment = 1, 2, 3
+	paymentState                                  = 2
+	idKey                                         = 3
+
+	requestPay, requestStatus                        = 2, 5
+	requestAcquire, acquireResource, resourceAccount = 10, 1, 1
+	payID, payTerms, statusID, statusWait            = 1, 2, 1, 2
+	termsLegs, termsFences                           = 1, 3
+	legAccount, idAnchor                             = 1, 2
+
+	invitationID, invitationDigest, invitationRemaining = 1, 3, 4
+	voteID, voteDigest, voteYes, voteWait               = 1, 2, 3, 4
+)
+
+// A value is a field's number or its bytes.
+type value struct {
+	number uint64
+	bytes  []byte
+}
+
+// fields yields a message's fields. It stops at anything that the API does not use.
+func fields(b []byte) iter.Seq2[protowire.Number, value] {
+	return func(yield func(protowire.Number, value) bool) {
+		for len(b) > 0 {
+			field, kind, n := protowire.ConsumeTag(b)
+			v, size := value{}, -1
+			if n > 0 && kind == protowire.VarintType {
+				v.number, size = protowire.ConsumeVarint(b[n:])
+			} else if n > 0 && kind == protowire.BytesType {
+				v.bytes, size = protowire.ConsumeBytes(b[n:])
+			}
+			if size < 0 || !yield(field, v) {
+				return
+			}
+			b = b[n+size:]
+		}
+	}
+}
+
+func find(message []byte, want protowire.Number) value {
+	for field, v := range fields(message) {
+		if field == want {
+			return v
+		}
+	}
+	return value{}
+}
+
+func appendBytes(b []byte, field protowire.Number, v []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(b, field, protowire.BytesType), v)
+}
+
+func appendNumber(b []byte, field protowire.Number, v uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.VarintType), v)
+}
+
+// A Request is an encoded request without a tag.
+type Request []byte
+
+// Encode encodes a request, which must be valid and have no tag.
+func Encode(request *pb.Request) Request {
+	b, err := proto.Marshal(request)
+	if err != nil {
+		panic(err)
+	}
+	return b
+}
+
+// An Answer is an encoded response. It is nil if the line was closed first.
+type Answer []byte
+
+// State returns the state of the payment in the answer, if there is one.
+func (a Answer) State() pb.State {
+	return pb.State(find(find(a, responsePayment).bytes, paymentState).number)
+}
+
+// Problem returns the problem in the answer, or nil.
+func (a Answer) Problem() *pb.Problem {
+	if find(a, responseProblem).bytes == nil {
+		return nil
+	}
+	return a.Decode().GetProblem()
+}
+
+// Decode returns the whole response, or nil if there is none that makes sense.
+func (a Answer) Decode() *pb.Response {
+	response := new(pb.Response)
+	if a == nil || proto.Unmarshal(a, response) != nil {
+		return nil
+	}
+	return response
+}
+
+// An Invitation is an encoded invitation.
+type Invitation []byte
+
+// Key returns the key in the payment's id.
+func (i Invitation) Key() (key [16]byte) {
+	copy(key[:], find(find(i, invitationID).bytes, idKey).bytes)
+	return key
+}
+
+// RemainingMS returns how long was left to vote.
+func (i Invitation) RemainingMS() uint64 { return find(i, invitationRemaining).number }
+
+// Vote returns a vote that waits for the outcome.
+func (i Invitation) Vote(yes bool) Request {
+	vote := appendBytes(make([]byte, 0, 128), voteID, find(i, invitationID).bytes)
+	vote = appendBytes(vote, voteDigest, find(i, invitationDigest).bytes)
+	vote = appendNumber(appendNumber(vote, voteYes, protowire.EncodeBool(yes)), voteWait, 1)
+	return appendBytes(make([]byte, 0, len(vote)+3), requestVote, vote)
+}

@@ -1,0 +1,84 @@
+package loadclient
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
+	"github.com/tollgate-clearing/tollgate/proto/frame"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A stream carries batches. It has no goroutine: senders write to the socket
+// themselves, and the receiver reads it.
+type stream interface {
+	// send never blocks, so a frozen server cannot hold up the goroutine that serves
+	// every other. It keeps no reference to the message. One may send at a time.
+	send(message []byte)
+	// receive returns the next message, which is good until the next call.
+	receive() ([]byte, error)
+	// close drops the connection without a goodbye, as a crash would. It ends a receive.
+	close()
+	// keepAlive sets the time between TCP keepalives.
+	keepAlive(time.Duration)
+}
+
+// A secured connection is what both kinds of stream run over.
+type secured struct {
+	tls *tls.Conn
+	tcp *net.TCPConn
+}
+
+func (s secured) close()                       { s.tcp.Close() }
+func (s secured) keepAlive(idle time.Duration) { s.tcp.SetKeepAlivePeriod(idle) }
+
+// dialStream uses frames if the server offers them, unless told to use gRPC.
+func dialStream(ctx context.Context, address string, config *Config) (stream, error) {
+	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: config.KeepAlive, Interval: time.Second, Count: 3}}
+	tcp, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	settings := config.TLS.Clone()
+	settings.DynamicRecordSizingDisabled = true // one record, and so one write, for a batch
+	if settings.NextProtos = []string{frame.Protocol, "h2"}; config.GRPC {
+		settings.NextProtos = []string{"h2"}
+	}
+	secure := tls.Client(netpoll.NewQueue(netpoll.Wrap(tcp.(*net.TCPConn))), settings)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		tcp.Close()
+		return nil, err
+	}
+	if secure.ConnectionState().NegotiatedProtocol != frame.Protocol {
+		return newGRPCStream(secured{secure, tcp.(*net.TCPConn)}, settings.ServerName), nil
+	}
+	return &frameStream{secured: secured{secure, tcp.(*net.TCPConn)}, in: frame.Reader{From: secure, Limit: frame.MaxSize}}, nil
+}
+
+// A frameStream has no window. What it queues is bounded by the time for which a line bears silence.
+type frameStream struct {
+	secured
+	in  frame.Reader
+	out []byte
+}
+
+// send leaves it to the receiver to find that the socket has failed.
+func (s *frameStream) send(message []byte) {
+	s.out = frame.Append(s.out[:0], frame.Batch, message)
+	s.tls.Write(s.out)
+}
+
+func (s *frameStream) receive() ([]byte, error) {
+	kind, message, err := s.in.Next()
+	if kind != frame.Batch {
+		problem := new(pb.Problem)
+		proto.Unmarshal(message, problem) // if it makes no sense, the stream has still ended
+		return nil, fmt.Errorf("the server ended the stream: %v", problem)
+	}
+	return message, err
+}

@@ -1,0 +1,214 @@
+// Package localcluster runs a cluster of real processes on this machine, and injects
+// faults into it. It needs no root, and its children never outlive it.
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+)
+
+// Options say what cluster to start. The zero value is one shard of three replicas.
+type Options struct {
+	Shards, Replicas int
+	SharePackets     bool
+	Pace             time.Duration  // 0 for one that suits the machine
+	Limits           *domain.Limits // nil for the defaults
+
+	// Dir is a lasting folder. If it holds a cluster already, that one restarts,
+	// whatever the size asked for. If empty, the folder is temporary.
+	Dir string
+	// Restore, if set, has a new cluster start from a backup.
+	Restore provision.Restore
+	// Port is the first of the servers' ports; zero for any that are free.
+	Port int
+	// Binary is the tollgate program; empty for the one that is running.
+	Binary string
+	// Env is added to each server's environment.
+	Env []string
+	// OneCore keeps each server to one core.
+	OneCore bool
+	// Cuttable sends traffic between servers through proxies, which Cut needs.
+	Cuttable bool
+}
+
+// A Cluster is a running local cluster. Its methods may be called concurrently.
+type Cluster struct {
+	*provision.Folder
+	Topology *domain.Topology
+	Operator *identity.Credentials
+	Binary   string
+
+	options   Options
+	witnesses string
+	servers   []*server
+	crashes   sync.Map                      // by id, the last crash of each server that has been ended or restarted since
+	proxies   map[[2]domain.ServerID]*proxy // by lower and higher id
+	held      []io.Closer                   // ports, proxies and connections
+	close     func() error
+}
+
+// Start starts a cluster and waits until it is ready. The context bounds only that.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	c := &Cluster{options: options, Binary: options.Binary}
+	c.close = sync.OnceValue(c.shutDown)
+	if err := c.start(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("start a local cluster: %w", err), c.Close())
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(ctx context.Context) (err error) {
+	if c.Binary == "" {
+		if c.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	restarting := c.options.Dir != "" && provision.Exists(c.options.Dir)
+	if restarting {
+		err = c.reopen()
+	} else {
+		err = c.create()
+	}
+	if err != nil {
+		return err
+	}
+	c.Topology = c.Config.Topology()
+	if c.Operator, err = c.Authority.Issue(identity.Operator(1)); err != nil {
+		return err
+	}
+	if c.witnesses, err = newWitnessFolder(); err != nil {
+		return err
+	}
+	if err := c.addServers(); err != nil {
+		return err
+	}
+	if c.options.Cuttable {
+		if err := c.addProxies(); err != nil {
+			return err
+		}
+	}
+	if !restarting {
+		if err := each(c.Servers(), c.format); err != nil {
+			return err
+		}
+	}
+	if err := c.Restart(c.Servers()...); err != nil {
+		return err
+	}
+	return c.WaitReady(ctx)
+}
+
+func (c *Cluster) create() error {
+	config, err := clusterfile.New(clusterfile.Layout{
+		Shards:   cmp.Or(c.options.Shards, 1),
+		Replicas: cmp.Or(c.options.Replicas, 3),
+		Hosts:    []clusterfile.Host{{Name: loopback}},
+		Port:     cmp.Or(c.options.Port, clusterfile.DefaultPort),
+	})
+	if err != nil {
+		return err
+	}
+	for i := range config.Servers { // a site is one replica of every shard
+		config.Servers[i].Site = fmt.Sprint("site", i%cmp.Or(c.options.Replicas, 3)+1)
+	}
+	// Servers that share processors gain more from fewer wake-ups than they lose by waiting.
+	crowded := 5 * time.Millisecond * time.Duration(len(config.Servers)) / time.Duration(runtime.GOMAXPROCS(0))
+	config.Pace = cmp.Or(c.options.Pace, min(max(config.Pace, crowded), 8*time.Millisecond))
+	config.SharePackets = c.options.SharePackets
+	if c.options.Limits != nil {
+		config.Limits = *c.options.Limits
+	}
+	if c.options.Port != 0 {
+		err = checkPorts(config)
+	} else {
+		err = c.reservePorts(config)
+	}
+	if err != nil {
+		return err
+	}
+	dir := c.options.Dir
+	if dir == "" {
+		if dir, err = os.MkdirTemp("", "tollgate-"); err != nil {
+			return err
+		}
+	}
+	if dir, err = filepath.Abs(dir); err != nil {
+		return err
+	}
+	if c.options.Restore == (provision.Restore{}) {
+		c.Folder, err = provision.Init(dir, config)
+	} else {
+		c.Folder, err = provision.InitFromBackup(dir, config, c.options.Restore)
+	}
+	if err != nil && c.options.Dir == "" {
+		os.RemoveAll(dir)
+	}
+	return err
+}
+
+func (c *Cluster) reopen() error {
+	dir, err := filepath.Abs(c.options.Dir)
+	if err != nil {
+		return err
+	}
+	if c.Folder, err = provision.Open(dir); err != nil {
+		return err
+	}
+	if err := checkPorts(c.Config); err != nil {
+		return err
+	}
+	return c.Publish()
+}
+
+// Servers returns every server's id.
+func (c *Cluster) Servers() []domain.ServerID {
+	ids := make([]domain.ServerID, len(c.Config.Servers))
+	for i, s := range c.Config.Servers {
+		ids[i] = s.ID
+	}
+	return ids
+}
+
+// Close ends every server. It stops a lasting cluster gracefully, and removes a
+// temporary one. It may be called more than once.
+func (c *Cluster) Close() error { return c.close() }
+
+func (c *Cluster) shutDown() (err error) {
+	if len(c.servers) > 0 {
+		if c.options.Dir != "" {
+			err = c.Stop(c.Servers()...)
+		}
+		c.Kill(c.Servers()...)
+	}
+	for _, closer := range c.held {
+		closer.Close()
+	}
+	if c.Folder != nil && c.options.Dir == "" {
+		err = errors.Join(err, os.RemoveAll(c.Dir))
+	}
+	return errors.Join(err, os.RemoveAll(c.witnesses))
+}
+
+// each acts on the servers at once.
+func each(ids []domain.ServerID, do func(domain.ServerID) error) error {
+	var group errgroup.Group
+	for _, id := range ids {
+		group.Go(func() error { return do(id) })
+	}
+	return group.Wait()
+}

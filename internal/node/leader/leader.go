@@ -1,0 +1,271 @@
+// Package leader is what a replica does only while it leads: it gathers calls
+// and link messages into log entries, stamps them with the time, and tells
+// doors and other shards what came of them.
+//
+// All of its state is soft. A Leader lives for one term, and the next is rebuilt
+// from the shard and from what doors and other leaders send again. It has no
+// socket or goroutine.
+package leader
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/timers"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
+)
+
+const (
+	// tickEvery is the longest between entries while a timer runs, and so the
+	// most lease time that a leader takes with it when it dies.
+	tickEvery = 100 * time.Millisecond
+	// maxInFlight bounds the entries that are proposed and not yet applied.
+	// Beyond it, work gathers in the queues, which shed.
+	maxInFlight = 16
+	// An entry that is full, of calls or of what is overdue, gains nothing by waiting.
+	// So many of those skip the pace, and share their packets and syncs.
+	fullInFlight = 4
+	// maxCalls bounds the calls in one entry, and so how long it takes to apply.
+	maxCalls = 1024
+)
+
+// Network is the mesh as a leader uses it.
+type Network interface {
+	Send(to domain.ServerID, m peer.Message)
+	Leader(domain.ShardID) peer.Leader
+	Alive(domain.ServerID) bool
+	Version() version.Number
+	Lacking(version.Number) []domain.ServerID
+}
+
+// Config is what outlasts a term.
+type Config struct {
+	Clock domain.Clock
+	// OtherClocks appends the wall clocks of the other replicas that have been heard.
+	OtherClocks func([]domain.WallTime) []domain.WallTime
+	Network     Network
+	Limits      domain.ShardLimits
+	// Newest is the release's newest version, at which a new cluster starts.
+	Newest version.Number
+	Pace   time.Duration // the least between entries, when busy
+	Tally  *Tally
+	Log    *slog.Logger
+}
+
+// A Tally counts what a server has done while leading.
+type Tally struct {
+	Committed, Aborted int64
+	// Messages counts, before batching: link messages sent or sent again, the
+	// acknowledgement of each decision, enquiries and assurances,
+	// invitations, votes, and what voters are told.
+	Messages int64
+	Entries  int64
+	Shed     int64
+	// Overrun is the longest from a vote deadline until every shard had applied the abort.
+	Overrun time.Duration
+}
+
+// A Leader leads one shard for one term.
+type Leader struct {
+	Config
+	shard   *shard.Shard
+	term    uint64
+	version version.Number // of the next entry, at least
+
+	// Lease time is the monotonic clock plus offset. It goes on from the last
+	// entry, so the time between leaders is lost: no election shortens a lease.
+	offset    time.Duration
+	stamped   domain.LeaseTime // of the last entry proposed
+	pace      pacer
+	next      round
+	urgent    bool     // next has something that should not wait for a tick
+	handover  bool     // a release is queued that a waiter may be waiting for
+	inFlight  []*round // oldest first
+	queues    queues
+	voting    map[ballot]bool // votes that are queued or in flight
+	links     []linkState     // by shard
+	presence  presence
+	known     knowledge
+	clocks    [5]domain.WallTime // scratch space
+	held      timers.Queue[*ask]
+	arrivals  uint64
+	onPayment map[domain.PaymentID]*ask // held asks, chained
+	onLease   map[lease.Key]*ask
+	waiters   map[lease.Key]domain.LeaseTime // when each was last heard from
+	sweptAt   domain.LeaseTime
+	briskTill domain.LeaseTime // see queueMoving
+
+	readingPaidAt map[domain.MemberID]domain.LeaseTime // see readDear
+}
+
+// A round is an entry and what waits for it to be applied.
+type round struct {
+	entry shard.Entry
+	asks  []*ask // one for each of the entry's calls
+	// Reads are answered once an entry that was stamped after they arrived has
+	// been applied. That proves that this leader still led, and under load it
+	// costs no packet.
+	reads []*ask
+	after []func()
+}
+
+// New returns the leader of a shard that has applied every entry of earlier terms.
+func New(cfg Config, s *shard.Shard, term uint64) *Leader {
+	l := &Leader{Config: cfg, shard: s, term: term,
+		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
+		voting: map[ballot]bool{}, onPayment: map[domain.PaymentID]*ask{},
+		onLease: map[lease.Key]*ask{}, waiters: map[lease.Key]domain.LeaseTime{},
+		readingPaidAt: map[domain.MemberID]domain.LeaseTime{}}
+	l.next.entry = shard.Entry{NewLeader: true, Cut: s.Cut}
+	if s.Limits != cfg.Limits {
+		l.next.entry.Limits, l.urgent = &l.Limits, true
+	}
+	l.version = cmp.Or(s.Version, cfg.Network.Version(), cfg.Newest)
+	l.presence.init(s.Topology.Servers())
+	l.initLinks()
+	for waiter := range s.Leases.Waiters() {
+		l.waiters[waiter] = s.Now.Lease
+	}
+	return l
+}
+
+func (l *Leader) now() domain.LeaseTime { return domain.LeaseTime(l.Clock.Now() + l.offset) }
+
+// Receive takes a message from a door or from another shard's leader.
+func (l *Leader) Receive(from domain.ServerID, message peer.Message) {
+	switch m := message.(type) {
+	case *peer.Ask:
+		if m.Term == l.term {
+			l.receiveAsk(from, m)
+		}
+	case *peer.Presence:
+		if m.Term == l.term {
+			l.receivePresence(from, m)
+		}
+	case *peer.Link:
+		l.receiveLink(l.shard.Topology.ShardOfServer(from), m)
+	case *peer.Enquiry:
+		l.answerEnquiry(from, m)
+	case *peer.Assurance:
+		l.receiveAssurance(l.shard.Topology.ShardOfServer(from), m)
+	case *peer.LinkQuery:
+		l.answerQuery(from, m)
+	case *peer.LinkReport:
+		l.receiveReport(l.shard.Topology.ShardOfServer(from), m)
+	}
+}
+
+// Lost says that packets from a server went missing.
+func (l *Leader) Lost(from domain.ServerID) { l.Network.Send(from, &peer.Resync{}) }
+
+// Due returns how long it is until Propose has an entry, at most tickEvery.
+func (l *Leader) Due() time.Duration {
+	now := l.now()
+	wanted := tickEvery
+	switch due, timing := l.shard.NextDue(); {
+	case len(l.inFlight) >= maxInFlight:
+		return tickEvery
+	case l.handover && len(l.inFlight) <= 1:
+		return 0
+	case len(l.inFlight) < fullInFlight && (l.queues.len() >= maxCalls || timing && due <= l.shard.Now.Lease):
+		return 0
+	case l.urgent || l.queues.len() > 0 || l.Network.Version() > l.version:
+		wanted = 0
+	case len(l.inFlight) > 0: // which will move the time on
+	case timing:
+		wanted = min(due, l.stamped.Add(tickEvery)).Sub(now)
+	case l.acksToLog():
+		wanted = l.stamped.Add(tickEvery).Sub(now)
+	}
+	return max(wanted, l.pace.wait(now), 0)
+}
+
+// HasWork reports whether anything waits to be logged or applied.
+func (l *Leader) HasWork() bool { return l.urgent || l.queues.len() > 0 || len(l.inFlight) > 0 }
+
+// Propose returns the next entry, if one is due. The caller must append it to
+// the log, or else drop this Leader.
+func (l *Leader) Propose() *shard.Entry {
+	if l.Due() > 0 {
+		return nil
+	}
+	r := new(round)
+	*r, l.next, l.urgent = l.next, round{entry: shard.Entry{Cut: l.next.entry.Cut}}, false
+	l.stamped = l.now()
+	l.pace.spend(l.stamped)
+	l.handover = false
+	r.entry.Stamp = domain.Stamp{Lease: l.stamped, Wall: l.wall(l.stamped)}
+	r.entry.Acks = l.takeAcks()
+	for _, a := range l.queues.take(maxCalls) {
+		if a.read {
+			r.reads = append(r.reads, a)
+			continue
+		}
+		if cut, ok := a.call.Request.(*call.Cut); ok {
+			r.entry.Cut = max(r.entry.Cut, cut.Number)
+			l.next.entry.Cut = r.entry.Cut
+		}
+		if upgrade, ok := a.call.Request.(*call.Upgrade); ok {
+			l.version = max(l.version, upgrade.Version)
+		}
+		r.asks, r.entry.Calls = append(r.asks, a), append(r.entry.Calls, a.call)
+	}
+	l.version = max(l.version, l.Network.Version())
+	r.entry.Version, r.entry.Leader = l.version, l.shard.Progress
+	l.inFlight = append(l.inFlight, r)
+	l.Tally.Entries++
+	return &r.entry
+}
+
+// Oldest returns the oldest entry in flight, which is the next to be applied.
+func (l *Leader) Oldest() *shard.Entry { return &l.inFlight[0].entry }
+
+// Applied says that the oldest entry in flight has been applied, with these results.
+func (l *Leader) Applied(results []shard.Result) {
+	r := l.inFlight[0]
+	l.inFlight[0], l.inFlight = nil, l.inFlight[1:]
+	l.pace.observe(l.now().Sub(r.entry.Lease))
+
+	// Calls about payments are held first, so that a party whose call decided
+	// its payment is not also sent a notice.
+	for i, a := range r.asks {
+		l.takeResult(a, results[i])
+	}
+	for _, p := range l.shard.Coordinator.Proposed {
+		l.inviteAll(p)
+	}
+	for _, p := range l.shard.Coordinator.Decided {
+		l.decided(p)
+	}
+	for _, a := range r.asks {
+		l.answerIfReady(a)
+	}
+	for _, waiter := range l.shard.Leases.Moved {
+		l.waiterMoved(waiter)
+	}
+	for _, a := range r.reads {
+		l.read(a)
+	}
+	for _, f := range r.after {
+		f()
+	}
+}
+
+// Tend sends what the links have, and sees to whatever has waited long enough.
+// Call it after each burst of work, and at least every tickEvery.
+func (l *Leader) Tend() {
+	now := l.now()
+	l.tendLinks(now)
+	for a, ok := l.held.First(); ok && a.Due <= now; a, ok = l.held.First() {
+		l.holdEnded(a)
+	}
+	l.dropSilentWaiters(now)
+	l.endRests(now)
+	l.presence.fileSome()
+}

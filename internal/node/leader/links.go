@@ -1,0 +1,185 @@
+package leader
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/shard/link"
+)
+
+const (
+	// window bounds a link's messages that are sent and not acknowledged, and so
+	// what the receiver can have queued.
+	window = 4096
+	// resendAfter is how long a link may make no progress before it starts again
+	// from the last acknowledgement.
+	resendAfter = 400 * time.Millisecond
+)
+
+// linkState is this term's progress on the two links with another shard.
+type linkState struct {
+	peer peer.Leader // that the cursors below are about
+
+	// Outgoing: ackLogged <= acked <= sent.
+	sent, acked, ackLogged uint64
+	movedAt                domain.LeaseTime
+
+	// Incoming.
+	logged uint64 // is in an entry, applied or not
+	told   uint64 // has been acknowledged
+	retell bool
+
+	query  *query
+	broken string
+}
+
+// A query checks a cursor that looked impossible.
+type query struct {
+	nonce   uint64
+	trimmed uint64 // when it was sent
+	sentAt  domain.LeaseTime
+}
+
+func (l *Leader) initLinks() {
+	l.links = make([]linkState, l.shard.Topology.Shards())
+	for i := range l.links {
+		trimmed := l.shard.Ends.Trimmed(domain.ShardID(i))
+		l.links[i] = linkState{sent: trimmed, acked: trimmed, ackLogged: trimmed, logged: l.shard.Ends.Applied(domain.ShardID(i))}
+	}
+}
+
+func (l *Leader) acknowledged(shard domain.ShardID) uint64 { return l.links[shard].acked }
+
+func (l *Leader) receiveLink(from domain.ShardID, m *peer.Link) {
+	k := &l.links[from]
+	if k.broken != "" {
+		return
+	}
+	// Whatever this packet puts in the log comes after the sender's cut, so it
+	// must come after ours too.
+	l.next.entry.Cut = max(l.next.entry.Cut, m.Cut)
+
+	if m.Applied < l.shard.Ends.Trimmed(from) || m.Applied > l.shard.Ends.Last(from) {
+		l.doubt(from)
+	} else if m.Applied > k.acked {
+		l.acknowledge(from, m.Applied)
+	}
+
+	batch := link.Batch{From: from, First: m.First, Messages: m.Messages}
+	if fresh := batch.After(k.logged); len(fresh) > 0 {
+		l.next.entry.Batches = append(l.next.entry.Batches, link.Batch{From: from, First: k.logged + 1, Messages: fresh})
+		k.logged += uint64(len(fresh))
+		l.urgent = true
+	} else if len(m.Messages) > 0 {
+		k.retell = true // the sender does not know where we are
+	}
+}
+
+func (l *Leader) acknowledge(from domain.ShardID, through uint64) {
+	k := &l.links[from]
+	before := k.acked
+	k.acked, k.sent, k.movedAt = through, max(k.sent, through), l.now()
+	for p := range l.shard.Coordinator.Owed(from, before, through) {
+		l.Tally.Messages++
+		if p.Delivered(l.acknowledged) {
+			l.delivered(p)
+		}
+	}
+}
+
+func (l *Leader) acksToLog() bool {
+	for i := range l.links {
+		if l.links[i].acked > l.links[i].ackLogged {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *Leader) takeAcks() (acks []link.Ack) {
+	for i := range l.links {
+		if k := &l.links[i]; k.acked > k.ackLogged {
+			acks, k.ackLogged = append(acks, link.Ack{From: domain.ShardID(i), Through: k.acked}), k.acked
+		}
+	}
+	return acks
+}
+
+func (l *Leader) tendLinks(now domain.LeaseTime) {
+	for i := range l.links {
+		k, to := &l.links[i], domain.ShardID(i)
+		leader := l.Network.Leader(to)
+		if to == l.shard.Self || leader.Server == 0 || k.broken != "" {
+			continue
+		}
+		if leader != k.peer {
+			k.peer, k.sent, k.retell = leader, k.acked, true
+		} else if k.sent > k.acked && now.Sub(k.movedAt) > resendAfter && l.Network.Alive(leader.Server) {
+			k.sent = k.acked
+		}
+
+		m := peer.Link{Cut: l.shard.Cut, Applied: l.shard.Ends.Applied(to), First: k.sent + 1}
+		if last := min(l.shard.Ends.Last(to), k.acked+window); last > k.sent {
+			if k.sent == k.acked {
+				k.movedAt = now
+			}
+			m.Messages, k.sent = l.shard.Ends.Unacknowledged(to, m.First, last), last
+			l.Tally.Messages += int64(len(m.Messages))
+		} else if m.Applied == k.told && !k.retell {
+			continue
+		}
+		k.told, k.retell = m.Applied, false
+		l.Network.Send(leader.Server, new(m))
+	}
+}
+
+// doubt looks into a cursor that seems too old or too new. That is normal around
+// an election, when either leader may be a deposed one. Data was lost only if it
+// is still wrong once both have proved that they lead.
+func (l *Leader) doubt(shard domain.ShardID) {
+	k, now := &l.links[shard], l.now()
+	if k.peer.Server == 0 || k.query != nil && now.Sub(k.query.sentAt) < time.Second {
+		return
+	}
+	k.query = &query{nonce: l.term<<40 ^ uint64(now), trimmed: l.shard.Ends.Trimmed(shard), sentAt: now}
+	l.Network.Send(k.peer.Server, &peer.LinkQuery{Nonce: k.query.nonce})
+}
+
+// whenProved runs f once an entry stamped from now on has been applied.
+func (l *Leader) whenProved(f func()) { l.next.after, l.urgent = append(l.next.after, f), true }
+
+func (l *Leader) answerQuery(from domain.ServerID, m *peer.LinkQuery) {
+	l.whenProved(func() {
+		applied := l.shard.Ends.Applied(l.shard.Topology.ShardOfServer(from))
+		l.Network.Send(from, &peer.LinkReport{Nonce: m.Nonce, Applied: applied})
+	})
+}
+
+func (l *Leader) receiveReport(from domain.ShardID, m *peer.LinkReport) {
+	k := &l.links[from]
+	q := k.query
+	if q == nil || q.nonce != m.Nonce {
+		return
+	}
+	l.whenProved(func() {
+		if last := l.shard.Ends.Last(from); m.Applied < q.trimmed || m.Applied > last {
+			k.broken = fmt.Sprintf("the link to shard %d is stopped: it has applied %d messages, but %d to %d is all that is possible. "+
+				"One of the two shards has lost confirmed data: restore the cluster from a backup", from, m.Applied, q.trimmed, last)
+			l.Log.Error(k.broken)
+		}
+	})
+}
+
+// Troubles says which links are stopped or stalled.
+func (l *Leader) Troubles() (troubles []string) {
+	for i := range l.links {
+		if broken := l.links[i].broken; broken != "" {
+			troubles = append(troubles, broken)
+		} else if l.shard.Ends.Stalled(domain.ShardID(i), l.now()) > 0 {
+			troubles = append(troubles, fmt.Sprintf("shard %d is not taking messages, so payments that need it are refused: check its servers", i))
+		}
+	}
+	return troubles
+}

@@ -1,0 +1,56 @@
+package leader
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
+)
+
+func TestAJumpOfTheWallClockAbortsNothingAndHidesNoOverrun(t *testing.T) {
+	r := newRig()
+	propose := func(key uint64) {
+		r.ask(shardtest.Transfer(hostile, key, 1, 2, 1, honest), time.Second)
+		r.pass(0)
+	}
+	propose(1)
+	r.jump = time.Hour
+	if r.pass(tickEvery); r.Tally.Aborted != 0 || r.Tally.Overrun != 0 {
+		t.Errorf("after a jump, the tally is %+v, want no abort and no overrun", *r.Tally)
+	}
+	if r.pass(17*time.Second - tickEvery); r.Tally.Overrun != 7*time.Second {
+		t.Errorf("a payment was aborted 7 s late, and the overrun is %v", r.Tally.Overrun)
+	}
+}
+
+func TestABacklogOfOverduePaymentsSkipsThePace(t *testing.T) {
+	r := newRig()
+	const pile = 10_000
+	for key := range uint64(pile) {
+		r.ask(shardtest.Transfer(hostile, key, 1, 2, 1, domain.Terminal(2, 1+uint32(key%1000))), time.Second)
+		r.pass(0)
+	}
+	r.pace.least = time.Millisecond
+	before := r.Tally.Entries
+	r.pass(time.Minute) // and no more time passes
+	if entries := r.Tally.Entries - before; r.Tally.Aborted != pile || entries != 10 {
+		t.Errorf("%d of %d were aborted, in %d entries", r.Tally.Aborted, pile, entries)
+	}
+}
+
+func TestOnlyFullEntriesOfCallsSkipThePace(t *testing.T) {
+	r := newRig()
+	r.pace.least = time.Millisecond
+	const full = 2 * paceBurst
+	for key := range uint64(full*maxCalls + 1) {
+		r.ask(call.Call{Caller: domain.Terminal(domain.MemberID(1+key%50), 1), Request: &call.GetAccount{OnAccount: call.OnAccount{Account: 1}}}, time.Second)
+		if key%maxCalls == maxCalls-1 {
+			r.pass(0)
+		}
+	}
+	if r.pass(0); r.Tally.Entries != full || r.queues.len() != 1 {
+		t.Errorf("with the clock stopped there were %d entries and %d calls left, want %d and 1", r.Tally.Entries, r.queues.len(), full)
+	}
+}

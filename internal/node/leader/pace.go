@@ -1,0 +1,51 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// Packets and wake-ups cost more than payments do, so a busy leader lets work
+// gather between entries. An idle one may log a short burst at once, so that a
+// lone payment's rounds wait for nothing.
+const (
+	paceBurst = 4
+	maxPace   = 20 * time.Millisecond
+	briskFor  = 10 * time.Millisecond
+)
+
+// A pacer is a token bucket, kept as the time at which it will be full.
+type pacer struct {
+	least  time.Duration
+	round  time.Duration // the recent time from proposing an entry to applying it
+	fullAt domain.LeaseTime
+}
+
+// every is the time between a busy leader's entries. It stretches when rounds
+// do: if processors or disks are short, more entries would only queue for them.
+func (p *pacer) every() time.Duration { return max(p.least, min(p.round*3/4, maxPace)) }
+
+func (p *pacer) wait(now domain.LeaseTime) time.Duration {
+	return p.fullAt.Sub(now) - (paceBurst-1)*p.least
+}
+
+func (p *pacer) spend(now domain.LeaseTime) {
+	// An entry that skipped the pace runs up no debt.
+	p.fullAt = min(max(p.fullAt, now), now.Add((paceBurst-1)*p.least)).Add(p.every())
+}
+
+func (p *pacer) observe(round time.Duration) { p.round += (min(round, 2*maxPace) - p.round) / 16 }
+
+// Resting returns how long it is until the pace allows another entry. What
+// arrives in that time need not be looked at sooner.
+func (l *Leader) Resting() time.Duration {
+	if l.queueMoving() {
+		return 0
+	}
+	return l.pace.wait(l.now())
+}
+
+// queueMoving reports whether a lease was handed over just now. A queue moves one
+// place for each entry, however much is batched, so its releases skip the pace.
+func (l *Leader) queueMoving() bool { return l.now() < l.briskTill }

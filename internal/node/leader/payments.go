@@ -1,0 +1,186 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+)
+
+// A ballot is one voter's yes, or its no, on one payment.
+type ballot struct {
+	payment domain.PaymentID
+	voter   domain.TerminalID
+	yes     bool
+}
+
+// receiveVote lets only an invited voter's first yes and first no into the log.
+// Any other vote is answered as a read.
+func (l *Leader) receiveVote(a *ask, r *call.Vote) {
+	p, news, _ := l.shard.Coordinator.Weigh(a.call.Caller, r.ID, r.Digest, r.Yes)
+	switch {
+	case news && l.logVote(a, r):
+	case p != nil && l.tellable(p):
+		l.reply(a, l.view(p, false))
+	default:
+		a.read = true
+		l.enqueue(a, false)
+	}
+}
+
+func (l *Leader) logVote(a *ask, r *call.Vote) bool {
+	b := ballot{r.ID, a.call.Caller, r.Yes}
+	if l.voting[b] {
+		return false
+	}
+	l.voting[b], a.read = true, false
+	l.enqueue(a, true)
+	return true
+}
+
+func (l *Leader) rereadVote(a *ask, r *call.Vote) {
+	switch p, news, problem := l.shard.Coordinator.Weigh(a.call.Caller, r.ID, r.Digest, r.Yes); {
+	case problem != nil:
+		l.reply(a, problem)
+	case !news:
+		l.holdForPayment(a, p)
+		l.answerIfReady(a)
+	case !l.logVote(a, r): // it overtook its payment, and another copy is on its way to the log
+		l.enqueue(a, false)
+	}
+}
+
+func (l *Leader) forgetBallot(a *ask) {
+	if r, ok := a.call.Request.(*call.Vote); ok && !a.read {
+		delete(l.voting, ballot{r.ID, a.call.Caller, r.Yes})
+	}
+}
+
+// tellable is the rule for when an outcome may be told, by reply, notice or
+// status read. An abort may be at once. A commit may be only when every involved
+// shard has applied it, which their acknowledgements prove without being logged.
+func (l *Leader) tellable(p *commit.Payment) bool {
+	return p.State == domain.Aborted || p.Delivered(l.acknowledged)
+}
+
+func (l *Leader) view(p *commit.Payment, detail bool) *domain.Payment {
+	v := &domain.Payment{ID: p.ID, Outcome: p.Outcome}
+	if detail {
+		v.Detail = p.Detail(l.acknowledged)
+	}
+	return v
+}
+
+func (l *Leader) holdForPayment(a *ask, p *commit.Payment) {
+	if a.payment, a.next = p, l.onPayment[p.ID]; a.next != nil {
+		a.next.prev = a
+	}
+	l.onPayment[p.ID] = a
+}
+
+func (l *Leader) stopHolding(a *ask) {
+	if a.next != nil {
+		a.next.prev = a.prev
+	}
+	switch {
+	case a.prev != nil:
+		a.prev.next = a.next
+	case a.next != nil:
+		l.onPayment[a.payment.ID] = a.next
+	default:
+		delete(l.onPayment, a.payment.ID)
+	}
+}
+
+// answerIfReady answers an ask that has just been held, or starts its timer.
+func (l *Leader) answerIfReady(a *ask) {
+	switch {
+	case a.answered:
+	case l.tellable(a.payment), !a.payment.Final() && !waits(a.call.Request):
+		l.answerAboutPayment(a)
+	default:
+		l.held.Set(a, a.Due)
+	}
+}
+
+func waits(request call.Request) bool {
+	switch r := request.(type) {
+	case *call.Pay:
+		return r.Wait
+	case *call.Vote:
+		return r.Wait
+	case *call.Status:
+		return r.Wait
+	}
+	return false
+}
+
+func wantsDetail(a *ask) bool {
+	status, ok := a.call.Request.(*call.Status)
+	return ok && status.Detail
+}
+
+// answerAboutPayment says what can be said now to one held ask.
+func (l *Leader) answerAboutPayment(a *ask) {
+	p := a.payment
+	l.stopHolding(a)
+	if p.Final() && !l.tellable(p) { // it is not pending, and "committed" would be too early
+		l.reply(a, domain.Refuse(domain.Unavailable, "payment %s waits for shards %v to answer: ask again with the same id",
+			p.ID, p.Detail(l.acknowledged).AwaitedShards).InDoubt())
+		return
+	}
+	l.reply(a, l.view(p, wantsDetail(a)))
+}
+
+func (l *Leader) decided(p *commit.Payment) {
+	if p.State == domain.Aborted {
+		l.Tally.Aborted++
+		l.announce(p)
+	}
+	if p.Delivered(l.acknowledged) {
+		l.delivered(p)
+	}
+}
+
+// delivered is called once, when every shard has applied a payment's outcome.
+func (l *Leader) delivered(p *commit.Payment) {
+	if p.State == domain.Committed {
+		l.Tally.Committed++
+		l.announce(p)
+		// A lease may be waiting to hear that this is settled.
+		l.urgent = l.urgent || len(p.Terms.Fences) > 0 && p.Settled == 0
+	} else if p.Reason == domain.TimedOut {
+		l.Tally.Overrun = max(l.Tally.Overrun, l.shard.Coordinator.Overdue(p, l.now()))
+	}
+}
+
+// announce tells an outcome to whoever waits for it, and sends a notice to the
+// parties that do not.
+func (l *Leader) announce(p *commit.Payment) {
+	outcome, parties := l.view(p, false), p.Parties()
+	var told uint32
+	for a := l.onPayment[p.ID]; a != nil; a = a.next {
+		if i := slices.Index(parties, a.call.Caller); i >= 0 {
+			told |= 1 << i
+		}
+		if wantsDetail(a) {
+			l.reply(a, l.view(p, true))
+		} else {
+			l.reply(a, outcome)
+		}
+	}
+	delete(l.onPayment, p.ID)
+	for i, party := range parties {
+		if told&(1<<i) != 0 {
+			continue
+		}
+		for door := range l.presence.doors(party) {
+			l.Network.Send(door, &peer.Notice{To: party, Payment: *outcome})
+			if i > 0 {
+				l.Tally.Messages++
+			}
+		}
+	}
+}

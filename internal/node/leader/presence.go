@@ -1,0 +1,206 @@
+package leader
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/timers"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+)
+
+const (
+	// maxReinvited bounds the invitations that one arrival brings, newest first.
+	maxReinvited = 8192
+	// restEach is how long each of them puts off the next that an arrival brings.
+	// Otherwise a voter could keep a leader busy by connecting again and again.
+	restEach = 100 * time.Microsecond
+	// fileAtOnce is how many terminals are filed between two bursts of work.
+	fileAtOnce = 256
+	// maxPlaces bounds the copies of what a terminal is sent, at however many doors it listens.
+	maxPlaces = 3
+)
+
+// presence is where terminals listen. A terminal that is nowhere is sent
+// nothing, so dead ones cost no traffic. Being wrong can only delay a payment or abort it.
+type presence struct {
+	// A terminal's latest places. It is sent everything at each, since a leader
+	// cannot tell which is true. Otherwise: door A is cut off; a voter moves to B;
+	// A comes back, and reports a connection that it does not know to be dead.
+	places map[domain.TerminalID][maxPlaces]place
+	// A door's era ends when it reports afresh. That voids its places without a search.
+	eras []uint16 // by server
+	// A new leader hears of every terminal at once, and filing them all would stop it
+	// for a fifth of a second. So a door's report is searched as it came until it is filed.
+	unfiled []report
+
+	resting map[domain.TerminalID]*rest
+	rests   timers.Queue[*rest]
+}
+
+// A rest is the time after a voter has been invited again, during which its arrivals bring no invitations.
+type rest struct {
+	timers.Timer
+	voter domain.TerminalID
+	moved bool // it arrived somewhere during the rest, so it is invited again at the end
+}
+
+// A report is terminals that are at a door, in order.
+type report struct {
+	door      domain.ServerID
+	terminals []domain.TerminalID
+}
+
+// strike removes some terminals, which are in order too.
+func (r *report) strike(some []domain.TerminalID) {
+	if len(some) > 0 {
+		r.terminals = slices.DeleteFunc(r.terminals, func(t domain.TerminalID) bool {
+			_, found := slices.BinarySearch(some, t)
+			return found
+		})
+	}
+}
+
+type place struct {
+	door domain.ServerID
+	era  uint16
+}
+
+func (p *presence) init(servers int) {
+	p.places, p.eras = map[domain.TerminalID][maxPlaces]place{}, make([]uint16, servers+1)
+	p.resting = map[domain.TerminalID]*rest{}
+}
+
+// move records that a terminal is now at a door, or is not.
+func (p *presence) move(terminal domain.TerminalID, door domain.ServerID, here bool) {
+	var places [maxPlaces]place
+	kept := places[:0]
+	if here {
+		kept = append(kept, place{door, p.eras[door]})
+	}
+	for _, old := range p.places[terminal] {
+		if old.door != 0 && old.door != door && old.era == p.eras[old.door] && len(kept) < len(places) {
+			kept = append(kept, old)
+		}
+	}
+	if len(kept) == 0 {
+		delete(p.places, terminal)
+	} else {
+		p.places[terminal] = places
+	}
+}
+
+// doors visits the doors at which a terminal seems to be, even silent ones: they may only be slow.
+func (p *presence) doors(terminal domain.TerminalID) iter.Seq[domain.ServerID] {
+	return func(yield func(domain.ServerID) bool) {
+		left := maxPlaces
+		visit := func(door domain.ServerID) (more bool) {
+			left--
+			return yield(door) && left > 0
+		}
+		for _, at := range p.places[terminal] {
+			if at.door != 0 && at.era == p.eras[at.door] && !visit(at.door) {
+				return
+			}
+		}
+		for _, r := range p.unfiled {
+			if _, here := slices.BinarySearch(r.terminals, terminal); here && !visit(r.door) {
+				return
+			}
+		}
+	}
+}
+
+// fileSome moves a few terminals from a report to their places.
+func (p *presence) fileSome() {
+	if len(p.unfiled) == 0 {
+		return
+	}
+	r := &p.unfiled[0]
+	n := min(fileAtOnce, len(r.terminals))
+	for _, terminal := range r.terminals[:n] {
+		p.move(terminal, r.door, true)
+	}
+	if r.terminals = r.terminals[n:]; len(r.terminals) == 0 {
+		p.unfiled = slices.Delete(p.unfiled, 0, 1)
+	}
+}
+
+// note takes in what a door says.
+func (p *presence) note(door domain.ServerID, m *peer.Presence) {
+	i := slices.IndexFunc(p.unfiled, func(r report) bool { return r.door == door })
+	if m.Afresh {
+		if p.eras[door]++; i >= 0 {
+			p.unfiled = slices.Delete(p.unfiled, i, i+1)
+		}
+		p.unfiled = append(p.unfiled, report{door, m.Arrived})
+		return
+	}
+	if i >= 0 { // or filing it would undo the news
+		p.unfiled[i].strike(m.Departed)
+		p.unfiled[i].strike(m.Arrived)
+	}
+	for _, terminal := range m.Departed {
+		p.move(terminal, door, false)
+	}
+	for _, terminal := range m.Arrived {
+		p.move(terminal, door, true)
+	}
+}
+
+func (l *Leader) receivePresence(door domain.ServerID, m *peer.Presence) {
+	l.presence.note(door, m)
+	for _, terminal := range m.Arrived {
+		l.inviteAgain(terminal, door)
+	}
+}
+
+// inviteAgain sends a voter's open invitations to some doors, now or after its rest.
+func (l *Leader) inviteAgain(voter domain.TerminalID, doors ...domain.ServerID) {
+	if r := l.presence.resting[voter]; r != nil {
+		r.moved = true
+		return
+	}
+	sent := 0
+	for p := range l.shard.Coordinator.Awaiting(voter) {
+		for _, door := range doors {
+			l.invite(p, voter, door)
+		}
+		if sent += len(doors); sent == maxReinvited*len(doors) {
+			break
+		}
+	}
+	if sent > 0 {
+		r := &rest{Timer: timers.Timer{Arrival: uint64(voter)}, voter: voter}
+		l.presence.resting[voter] = r
+		l.presence.rests.Set(r, l.now().Add(time.Duration(sent)*restEach))
+	}
+}
+
+func (l *Leader) endRests(now domain.LeaseTime) {
+	for r, ok := l.presence.rests.First(); ok && r.Due <= now; r, ok = l.presence.rests.First() {
+		l.presence.rests.Stop(r)
+		delete(l.presence.resting, r.voter)
+		if r.moved {
+			l.inviteAgain(r.voter, slices.Collect(l.presence.doors(r.voter))...)
+		}
+	}
+}
+
+func (l *Leader) inviteAll(p *commit.Payment) {
+	if p.Final() {
+		return
+	}
+	for _, voter := range p.Parties()[1:] {
+		for door := range l.presence.doors(voter) {
+			l.invite(p, voter, door)
+		}
+	}
+}
+
+func (l *Leader) invite(p *commit.Payment, voter domain.TerminalID, door domain.ServerID) {
+	l.Tally.Messages++
+	l.Network.Send(door, &peer.Invite{To: voter, Invitation: l.shard.Coordinator.Invitation(p)})
+}

@@ -1,0 +1,83 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
+)
+
+// A rolling restart lost invitations this way.
+func TestWhatWasSentToADoorThatWentIsSentToTheVotersOther(t *testing.T) {
+	for how, goes := range map[string]func(*rig){
+		"falls silent": func(r *rig) { r.silent = 2 },
+		"restarts":     func(r *rig) { r.Receive(2, &peer.Presence{Term: 1, Afresh: true}) },
+	} {
+		r := newRig()
+		// The voter has moved from door 2 to door 3, but door 2's report comes last.
+		for _, door := range []domain.ServerID{3, 2} {
+			r.Receive(door, &peer.Presence{Term: 1, Arrived: []domain.TerminalID{honest}})
+		}
+		r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
+		r.pass(0)
+		goes(r)
+		r.pass(tickEvery)
+		if r.invitations[2] != 1 || r.invitations[3] != 1 {
+			t.Errorf("when door 2 %s, invitations by door are %v, want one at each", how, r.invitations)
+		}
+	}
+}
+
+// And on a starved machine it lost them this way.
+func TestAVoterAtADoorThatWasOnlySlowIsNotForgotten(t *testing.T) {
+	r, here := newRig(), []domain.TerminalID{honest}
+	r.Receive(2, &peer.Presence{Term: 1, Arrived: here})
+	r.Receive(3, &peer.Presence{Term: 1, Arrived: here}) // it has moved, and door 2 is stopping
+	r.silent = 3
+	r.pass(tickEvery)
+	r.silent = 2
+	r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
+	r.pass(tickEvery)
+	if r.invitations[3] != 1 {
+		t.Errorf("invitations by door are %v, want one at door 3", r.invitations)
+	}
+}
+
+// A site that came back after a cut lost them this way.
+func TestADoorThatComesBackDoesNotTakeAVoterThatHasLeftIt(t *testing.T) {
+	r, here := newRig(), []domain.TerminalID{honest}
+	r.Receive(2, &peer.Presence{Term: 1, Arrived: here})
+	r.Receive(3, &peer.Presence{Term: 1, Arrived: here})
+	r.Receive(2, &peer.Presence{Term: 1, Afresh: true, Arrived: here})
+	r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
+	r.pass(tickEvery)
+	if r.invitations[3] != 1 {
+		t.Errorf("invitations by door are %v, want one at door 3", r.invitations)
+	}
+}
+
+func TestAVoterIsFoundAndLostAlikeBeforeAndAfterItsReportIsFiled(t *testing.T) {
+	const stays, leaves = 3*fileAtOnce - 1, 3*fileAtOnce - 2
+	var p presence
+	p.init(3)
+	crowd := make([]domain.TerminalID, 3*fileAtOnce)
+	for i := range crowd {
+		crowd[i] = domain.TerminalID(i)
+	}
+	p.note(2, &peer.Presence{Afresh: true, Arrived: crowd})
+	p.note(2, &peer.Presence{Arrived: []domain.TerminalID{0}, Departed: []domain.TerminalID{leaves}})
+	for round := range 5 {
+		got := fmt.Sprint(slices.Collect(p.doors(0)), slices.Collect(p.doors(stays)), slices.Collect(p.doors(leaves)))
+		if got != "[2] [2] []" {
+			t.Errorf("after %d rounds of filing, the doors are %s", round, got)
+		}
+		p.fileSome()
+	}
+	if len(p.unfiled) > 0 {
+		t.Error("the report is still searched")
+	}
+}

@@ -1,0 +1,123 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
+)
+
+// A waiter's place is replicated, but whether it still waits is known only here.
+// Those silent for the grace period are dropped together, so that 5,000 dead
+// waiters do not cost 5,000 leases. A new leader gives everyone a new period.
+const (
+	grace      = 6 * time.Second
+	sweepEvery = 500 * time.Millisecond
+	maxDropped = 8192 // in one sweep
+)
+
+func keyOf(a *ask, r domain.Resource, ticket domain.Ticket) lease.Key {
+	return lease.Key{Resource: r, Terminal: a.call.Caller, Ticket: ticket}
+}
+
+// holds reports whether a terminal has the lease or the place that it names.
+func (l *Leader) holds(terminal domain.TerminalID, r domain.Resource, token domain.Token, ticket domain.Ticket) bool {
+	var problem *domain.Problem
+	if ticket != 0 {
+		_, problem = l.shard.Leases.Standing(lease.Key{Resource: r, Terminal: terminal, Ticket: ticket}, 0)
+	} else {
+		_, problem = l.shard.Leases.Check(domain.Fence{Resource: r, Token: token, Holder: terminal})
+	}
+	return problem == nil
+}
+
+// heardFrom notes that a waiter is alive, and reports whether it is one.
+func (l *Leader) heardFrom(k lease.Key) bool {
+	waits := l.shard.Leases.Waits(k)
+	if waits {
+		l.waiters[k] = l.now()
+	}
+	return waits
+}
+
+// receiveAwait holds a waiter's call without asking for an entry. Thousands of
+// waiters call every second, and a tick will come before the answer is due.
+func (l *Leader) receiveAwait(a *ask, r *call.Await) {
+	if k := keyOf(a, r.Resource, r.Ticket); l.heardFrom(k) && r.Wait {
+		l.holdForLease(a, k)
+	} else {
+		l.enqueue(a, l.holds(k.Terminal, k.Resource, 0, k.Ticket))
+	}
+}
+
+func (l *Leader) rereadAwait(a *ask, r *call.Await) {
+	if k := keyOf(a, r.Resource, r.Ticket); l.heardFrom(k) && r.Wait {
+		l.holdForLease(a, k)
+	} else {
+		l.answerAwait(a, k)
+	}
+}
+
+func (l *Leader) holdForLease(a *ask, k lease.Key) {
+	if earlier := l.onLease[k]; earlier != nil {
+		l.answerAwait(earlier, k)
+	}
+	l.onLease[k] = a
+	l.held.Set(a, a.Due)
+}
+
+func (l *Leader) waiterMoved(k lease.Key) {
+	if !l.shard.Leases.Waits(k) { // it may have queued again in the same entry
+		delete(l.waiters, k)
+	}
+	if a := l.onLease[k]; a != nil {
+		l.briskTill = l.now().Add(briskFor)
+		l.answerAwait(a, k)
+	}
+}
+
+func (l *Leader) answerAwait(a *ask, k lease.Key) {
+	if l.onLease[k] == a {
+		delete(l.onLease, k)
+	}
+	// The answer must come from an entry stamped after the call arrived.
+	// Otherwise this server could have been suspended, clock and all, and deposed
+	// between the stamp and the call, and the lease be long over.
+	if l.shard.Now.Lease < a.arrived {
+		l.held.Stop(a)
+		l.enqueue(a, true)
+	} else if standing, problem := l.shard.Leases.Standing(k, a.arrived); problem != nil {
+		l.reply(a, problem)
+	} else {
+		l.reply(a, standing)
+	}
+}
+
+func (l *Leader) dropSilentWaiters(now domain.LeaseTime) {
+	if now.Sub(l.sweptAt) < sweepEvery {
+		return
+	}
+	l.sweptAt = now
+	var silent []lease.Key
+	for k, heard := range l.waiters {
+		if now.Sub(heard) > grace {
+			silent = append(silent, k)
+		}
+	}
+	slices.SortFunc(silent, compareKeys)
+	for _, k := range silent[:min(len(silent), maxDropped)] {
+		delete(l.waiters, k)
+		l.next.entry.Silent, l.urgent = append(l.next.entry.Silent, k), true
+	}
+}
+
+func compareKeys(a, b lease.Key) int {
+	if order := cmp.Or(cmp.Compare(a.Terminal, b.Terminal), cmp.Compare(a.Ticket, b.Ticket)); order != 0 {
+		return order
+	}
+	p, q := a.Resource, b.Resource
+	return cmp.Or(cmp.Compare(p.Account, q.Account), cmp.Compare(p.Owner, q.Owner), cmp.Compare(p.Name, q.Name))
+}

@@ -1,0 +1,276 @@
+// Package peer is how servers talk to each other. The Mesh packs messages into
+// packets, finds a way round a broken path and learns who leads; it has no
+// socket or goroutine, so the simulator runs it too. Package transport carries the
+// packets over TLS.
+package peer
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+)
+
+const (
+	// pingEvery is the longest that a server leaves another without a packet.
+	pingEvery = 250 * time.Millisecond
+	// silence is how long without a packet makes a path, or a server, suspect.
+	silence = 700 * time.Millisecond
+	// fullPacket is the size at which a packet leaves without waiting for Flush.
+	fullPacket = 256 << 10
+)
+
+// A Wire carries packets. It may lose, delay, reorder or repeat them.
+type Wire interface {
+	// Write queues a packet, which is head followed by body, without keeping them.
+	Write(to domain.ServerID, head, body []byte)
+	// Flush sends the queued packets together, without blocking.
+	Flush(to domain.ServerID)
+}
+
+// A Header starts each packet.
+type Header struct {
+	// Version is the cluster's, as far as the sender knows. The packet is encoded in it.
+	Version  version.Number
+	Newest   version.Number // that the sender's release has
+	From, To domain.ServerID
+	// Packets from one boot of a server to another server are numbered from 1.
+	// A probe of a broken path has number 0 and no messages.
+	Boot   uint32
+	Number uint64
+	Leads  uint64 // the term in which the sender serves as leader, or 0
+	Hears  bool   // packets from To have lately reached From directly
+}
+
+func (h *Header) Code(c *codec.Coder) {
+	c.Begin(&h.Version)
+	codec.Uint(c, &h.Newest)
+	codec.Uint(c, &h.From)
+	codec.Uint(c, &h.To)
+	codec.Uint(c, &h.Boot)
+	codec.Uint(c, &h.Number)
+	codec.Uint(c, &h.Leads)
+	c.Bool(&h.Hears)
+}
+
+// A Delivery is a packet's contents. Between two servers, messages arrive in
+// order and at most once, and a loss is always reported.
+type Delivery struct {
+	From     domain.ServerID
+	Messages []Message
+	// Lost means that something sent before these, or by an earlier boot, may not have arrived.
+	Lost bool
+	// NewLeader means that the sender has just become known as its shard's leader.
+	NewLeader bool
+	// Relayed means that the packet was for another server, and leaves with the next flush.
+	Relayed bool
+}
+
+// A Leader is a server and the term in which it leads.
+type Leader struct {
+	Server domain.ServerID
+	Term   uint64
+}
+
+// A Mesh is one server's paths to all servers. It is safe for concurrent use.
+type Mesh struct {
+	// Set the exported fields before use.
+
+	// Shared makes followers reach other shards through their leader, in the
+	// packets that Raft and the links send anyway.
+	Shared bool
+	// Gap is how often FlushPaced lets a busy path send.
+	Gap time.Duration
+	// Release is this server's.
+	Release version.Release
+
+	self     domain.ServerID
+	boot     uint32
+	topology *domain.Topology
+	clock    domain.Clock
+	wire     Wire
+
+	order []domain.ServerID // this shard's first, since every answer waits for them
+	versions
+	leads   atomic.Uint64
+	paths   []path                   // by server - 1
+	leaders []atomic.Pointer[Leader] // by shard; Server is 0 once it has stepped down
+}
+
+type path struct {
+	// When packets last arrived: by any way, directly, and directly from a
+	// server that hears us too. Each holds the time until which that counts.
+	alive, heard, good atomic.Int64
+	queued             atomic.Bool  // messages are in body
+	written            atomic.Bool  // packets are with the wire
+	fullAt             atomic.Int64 // a token bucket, for FlushPaced
+
+	newest atomic.Uint32 // the version that its release last said it has
+
+	sending  sync.Mutex
+	body     codec.Coder
+	head     codec.Coder
+	sent     uint64
+	sentAt   time.Duration
+	probedAt time.Duration
+
+	receiving sync.Mutex
+	boots     []bootCursor // the last few, since a late packet may come from an earlier one
+}
+
+type bootCursor struct {
+	boot   uint32
+	number uint64
+}
+
+// NewMesh returns a mesh. boot must be random.
+func NewMesh(self domain.ServerID, boot uint32, topology *domain.Topology, clock domain.Clock, wire Wire) *Mesh {
+	m := &Mesh{Release: version.This, self: self, boot: boot, topology: topology, clock: clock, wire: wire,
+		paths: make([]path, topology.Servers()), leaders: make([]atomic.Pointer[Leader], topology.Shards())}
+	for i := range m.leaders {
+		m.leaders[i].Store(&Leader{})
+	}
+	for i := range topology.Shards() {
+		shard := (int(topology.ShardOfServer(self)) + i) % topology.Shards()
+		m.order = append(m.order, topology.Replicas(domain.ShardID(shard))...)
+	}
+	m.greetAll()
+	return m
+}
+
+func (m *Mesh) path(id domain.ServerID) *path { return &m.paths[id-1] }
+
+func (m *Mesh) header(to domain.ServerID, v version.Number, number uint64, now time.Duration) []byte {
+	p := m.path(to)
+	h := Header{v, m.Release.Newest, m.self, to, m.boot, number, m.leads.Load(), counts(&p.heard, now)}
+	p.head.Reset(p.head.Buffer()[:0])
+	h.Code(&p.head)
+	return p.head.Buffer()
+}
+
+func counts(until *atomic.Int64, now time.Duration) bool { return int64(now) < until.Load() }
+
+// Receive takes a packet that came from the server via, and passes what is for
+// this server to deliver. Messages keep pointing into the packet.
+func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery)) error {
+	var h Header
+	c, now := codec.Reader(packet), m.clock.Now()
+	h.Code(c)
+	m.Raise(h.Version)
+	if h.Version > m.Release.Newest {
+		return m.Release.Check("the cluster", h.Version)
+	}
+	if c.Err() != nil || min(h.From, h.To) == 0 || int(max(h.From, h.To)) > len(m.paths) {
+		return fmt.Errorf("a packet from server %d has header %+v: %w", via, h, codec.ErrMalformed)
+	}
+	if h.To != m.self {
+		next := h.To // a packet is relayed at most twice
+		if via == h.From {
+			next = m.detour(h.To, now)
+		}
+		m.write(next, nil, packet)
+		deliver(Delivery{From: h.From, Relayed: true})
+		return nil
+	}
+
+	p := m.path(h.From)
+	p.receiving.Lock()
+	defer p.receiving.Unlock()
+	if via == h.From {
+		m.heardDirectly(p, h.Hears, now)
+	}
+	fresh, lost := p.admit(h)
+	if !fresh {
+		return nil
+	}
+	p.newest.Store(uint32(h.Newest))
+	p.alive.Store(int64(now + silence))
+	d := Delivery{From: h.From, Lost: lost, NewLeader: m.noteLeader(h)}
+	for len(c.Buffer()) > 0 {
+		d.Messages = append(d.Messages, nil)
+		Messages.Code(c, &d.Messages[len(d.Messages)-1])
+	}
+	if c.Err() != nil {
+		return fmt.Errorf("a packet from server %d: %w", h.From, c.Err())
+	}
+	deliver(d)
+	return nil
+}
+
+func (m *Mesh) heardDirectly(p *path, hearsUs bool, now time.Duration) {
+	if !counts(&p.heard, now) {
+		p.greet() // it has just come back, and should learn at once that we hear it and whether we lead
+	}
+	p.heard.Store(int64(now + silence))
+	if hearsUs {
+		p.good.Store(int64(now + silence))
+	} else {
+		p.good.Store(0)
+	}
+}
+
+// admit reports whether a packet is newer than all before it, and whether any were skipped.
+func (p *path) admit(h Header) (fresh, lost bool) {
+	if h.Number == 0 {
+		return false, false
+	}
+	i := slices.IndexFunc(p.boots, func(b bootCursor) bool { return b.boot == h.Boot })
+	if i < 0 {
+		p.boots = append(p.boots[max(0, len(p.boots)-7):], bootCursor{h.Boot, h.Number})
+		return true, true
+	}
+	last := p.boots[i].number
+	p.boots[i].number = max(last, h.Number)
+	return h.Number > last, h.Number > last+1
+}
+
+func (m *Mesh) noteLeader(h Header) (isNew bool) {
+	known := &m.leaders[m.topology.ShardOfServer(h.From)]
+	for {
+		old := known.Load()
+		var next Leader
+		switch {
+		case h.Leads > old.Term, h.Leads != 0 && h.Leads == old.Term && old.Server == 0:
+			next = Leader{h.From, h.Leads}
+		case h.Leads == 0 && old.Server == h.From:
+			next = Leader{0, old.Term}
+		default:
+			return false
+		}
+		if known.CompareAndSwap(old, &Leader{next.Server, next.Term}) {
+			return next.Server != 0
+		}
+	}
+}
+
+// Lead tells every server that this one now serves as leader in a term or, with 0, no longer does.
+func (m *Mesh) Lead(term uint64) {
+	m.leads.Store(term)
+	for i := range m.paths {
+		m.paths[i].queued.Store(true)
+	}
+}
+
+func (m *Mesh) greetAll() {
+	for i := range m.paths {
+		m.paths[i].greet()
+	}
+}
+
+// greet makes the next Tick send on the path.
+func (p *path) greet() {
+	p.sending.Lock()
+	defer p.sending.Unlock()
+	p.sentAt, p.probedAt = -pingEvery, -pingEvery
+}
+
+// Leader returns who last claimed to lead a shard. Server is 0 if nobody does.
+func (m *Mesh) Leader(shard domain.ShardID) Leader { return *m.leaders[shard].Load() }
+
+// Alive reports whether a server has been heard from lately.
+func (m *Mesh) Alive(id domain.ServerID) bool { return counts(&m.path(id).alive, m.clock.Now()) }

@@ -1,0 +1,199 @@
+package peer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// A network is two shards of three meshes, with a wire that the test controls.
+type network struct {
+	t        *testing.T
+	now      time.Duration
+	meshes   map[domain.ServerID]*Mesh
+	inFlight []flight
+	cut      map[[2]domain.ServerID]bool // one way
+	heard    []string                    // by server 4, from server 1
+}
+
+type flight struct {
+	from, to domain.ServerID
+	packet   []byte
+}
+
+type port struct {
+	*network
+	self domain.ServerID
+}
+
+func (port) Flush(domain.ServerID) {}
+
+func (s port) Write(to domain.ServerID, head, body []byte) {
+	if !s.cut[[2]domain.ServerID{s.self, to}] {
+		s.inFlight = append(s.inFlight, flight{s.self, to, slices.Concat(head, body)})
+	}
+}
+
+func (n *network) Now() time.Duration  { return n.now }
+func (*network) Wall() domain.WallTime { return 0 }
+
+func newNetwork(t *testing.T) *network {
+	n := &network{t: t, meshes: map[domain.ServerID]*Mesh{}, cut: map[[2]domain.ServerID]bool{}}
+	for id := range domain.ServerID(6) {
+		n.boot(id+1, 1)
+	}
+	n.run(time.Second)
+	n.heard = nil
+	return n
+}
+
+func (n *network) boot(id domain.ServerID, boot uint32) {
+	n.meshes[id] = NewMesh(id, boot, domain.NewTopology([]domain.ShardID{0, 0, 0, 1, 1, 1}), n, port{n, id})
+}
+
+func (n *network) arrive(flights ...flight) {
+	for _, f := range flights {
+		err := n.meshes[f.to].Receive(f.from, f.packet, func(d Delivery) {
+			if f.to != 4 || d.From != 1 {
+				return
+			}
+			if d.Lost {
+				n.heard = append(n.heard, "lost")
+			}
+			if d.NewLeader {
+				n.heard = append(n.heard, "leader")
+			}
+			for _, m := range d.Messages {
+				n.heard = append(n.heard, fmt.Sprint(m.(*LinkQuery).Nonce))
+			}
+		})
+		if err != nil {
+			n.t.Fatal(err)
+		}
+	}
+}
+
+func (n *network) take() (flights []flight) {
+	flights, n.inFlight = n.inFlight, nil
+	return flights
+}
+
+func (n *network) run(d time.Duration) {
+	for end := n.now + d; n.now < end; n.now += 25 * time.Millisecond {
+		for id := range domain.ServerID(6) {
+			n.meshes[id+1].Tick()
+		}
+		for len(n.inFlight) > 0 {
+			n.arrive(n.take()...)
+		}
+	}
+}
+
+// send puts a packet from server 1 to server 4 on the wire.
+func (n *network) send(number uint64) {
+	n.meshes[1].Send(4, &LinkQuery{Nonce: number})
+	n.meshes[1].Flush()
+}
+
+func (n *network) expect(want string) {
+	n.t.Helper()
+	if got := strings.Join(n.heard, " "); got != want {
+		n.t.Fatalf("heard %q, want %q", got, want)
+	}
+	n.heard = nil
+}
+
+func TestMessagesArriveInOrderOnceOrAreReportedLost(t *testing.T) {
+	n := newNetwork(t)
+	for number := range uint64(5) {
+		n.send(number)
+	}
+	p := n.take()
+	n.arrive(p[0], p[0], p[2], p[1], p[3], p[2])
+	n.expect("0 lost 2 3")
+
+	// The last packet's loss shows with the next ping.
+	n.run(pingEvery + 50*time.Millisecond)
+	n.expect("lost")
+}
+
+func TestARestartIsALossAndOldPacketsStayOld(t *testing.T) {
+	n := newNetwork(t)
+	n.send(1)
+	old := n.take()
+	n.arrive(old...)
+	n.boot(1, 2)
+	n.send(2)
+	n.arrive(n.take()...)
+	n.arrive(old...)
+	n.expect("1 lost 2")
+}
+
+func TestAnotherReplicaRelaysRoundABrokenPath(t *testing.T) {
+	for name, cuts := range map[string][][2]domain.ServerID{
+		"both ways":           {{1, 4}, {4, 1}},
+		"one way":             {{1, 4}},
+		"and from every peer": {{1, 4}, {1, 5}, {1, 6}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			for _, path := range cuts {
+				n.cut[path] = true
+			}
+			n.run(3 * silence)
+			n.heard = nil
+			n.send(1)
+			n.run(time.Millisecond)
+			n.expect("1")
+			if !n.meshes[4].Alive(1) || !n.meshes[1].Alive(4) {
+				t.Error("they take each other for dead")
+			}
+
+			clear(n.cut)
+			n.run(3 * pingEvery)
+			if n.send(2); n.inFlight[0].to != 4 {
+				t.Errorf("once the path is mended, packets still go by server %d", n.inFlight[0].to)
+			}
+		})
+	}
+}
+
+func TestASilentServerIsNotAlive(t *testing.T) {
+	n := newNetwork(t)
+	for id := range domain.ServerID(6) {
+		n.cut[[2]domain.ServerID{1, id + 1}] = true
+	}
+	if n.run(silence + pingEvery); n.meshes[4].Alive(1) || !n.meshes[4].Alive(2) {
+		t.Fatal("server 1 should be dead to server 4, and server 2 alive")
+	}
+}
+
+func TestTheHighestTermLeads(t *testing.T) {
+	n := newNetwork(t)
+	for _, step := range []struct {
+		server domain.ServerID
+		term   uint64
+		want   Leader
+	}{{1, 5, Leader{1, 5}}, {2, 6, Leader{2, 6}}, {2, 0, Leader{0, 6}}, {1, 0, Leader{0, 6}}, {1, 7, Leader{1, 7}}} {
+		n.meshes[step.server].Lead(step.term)
+		if n.run(time.Second); n.meshes[4].Leader(0) != step.want {
+			t.Fatalf("after %+v the leader is %+v", step, n.meshes[4].Leader(0))
+		}
+	}
+	n.expect("leader leader")
+}
+
+func TestABadPacketIsAnError(t *testing.T) {
+	n := newNetwork(t)
+	n.send(1 << 20)
+	good := n.take()[0].packet
+	for _, bad := range [][]byte{nil, {9, 4, 1, 1, 0, 0}, good[:len(good)-1]} {
+		if n.meshes[4].Receive(1, bad, func(d Delivery) { t.Errorf("delivered %+v", d) }) == nil {
+			t.Errorf("packet %x was taken", bad)
+		}
+	}
+}

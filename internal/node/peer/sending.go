@@ -1,0 +1,149 @@
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// burst is how many flushes a quiet path may make before FlushPaced holds it back.
+const burst = 4
+
+// Send queues a message until the next flush.
+func (m *Mesh) Send(to domain.ServerID, message Message) {
+	p := m.path(to)
+	p.sending.Lock()
+	defer p.sending.Unlock()
+	if v := m.Version(); v != p.body.Version {
+		if len(p.body.Buffer()) > 0 { // a packet is all in one version
+			now := m.clock.Now()
+			m.pack(to, m.route(to, now), now)
+		}
+		p.body.Version = v
+	}
+	Messages.Code(&p.body, &message)
+	if len(p.body.Buffer()) >= fullPacket {
+		now := m.clock.Now()
+		m.pack(to, m.route(to, now), now)
+	} else {
+		p.queued.Store(true)
+	}
+}
+
+// Flush sends everything that is queued.
+func (m *Mesh) Flush() { m.flush(m.order, false) }
+
+// FlushShard sends what is queued for this shard's replicas.
+func (m *Mesh) FlushShard() { m.flush(m.topology.Replicas(m.topology.ShardOfServer(m.self)), false) }
+
+// Hurry sends what is queued for one server, however busy the path.
+func (m *Mesh) Hurry(to domain.ServerID) {
+	m.flush([]domain.ServerID{to, m.route(to, m.clock.Now())}, false)
+}
+
+// FlushPaced is Flush, except on paths that have lately been flushed more often
+// than once a Gap. It reports whether anything was left to gather there.
+func (m *Mesh) FlushPaced() (left bool) { return m.flush(m.order, true) }
+
+func (m *Mesh) flush(servers []domain.ServerID, paced bool) (left bool) {
+	now := m.clock.Now()
+	busy := func(id domain.ServerID) bool {
+		return paced && time.Duration(m.path(id).fullAt.Load())-now > (burst-1)*m.Gap
+	}
+	for _, to := range servers {
+		if p := m.path(to); p.queued.Load() {
+			via := m.route(to, now)
+			if busy(via) {
+				left = true
+				continue
+			}
+			p.sending.Lock()
+			if p.queued.Load() {
+				m.pack(to, via, now)
+			}
+			p.sending.Unlock()
+		}
+	}
+	for _, to := range servers {
+		if p := m.path(to); p.written.Load() {
+			if busy(to) {
+				left = true
+			} else if p.written.Swap(false) {
+				m.wire.Flush(to)
+				p.fullAt.Store(int64(min(max(time.Duration(p.fullAt.Load()), now)+m.Gap, now+burst*m.Gap)))
+			}
+		}
+	}
+	return left
+}
+
+// Tick pings quiet paths, probes broken ones, and flushes. Call it many times a second.
+func (m *Mesh) Tick() {
+	now := m.clock.Now()
+	for i := range m.paths {
+		p, to := &m.paths[i], domain.ServerID(i+1)
+		p.sending.Lock()
+		if now-p.sentAt >= pingEvery {
+			m.pack(to, m.route(to, now), now)
+		}
+		if now-p.probedAt >= pingEvery {
+			p.probedAt = now
+			m.write(to, m.header(to, m.Version(), 0, now), nil)
+		}
+		p.sending.Unlock()
+	}
+	m.Flush()
+}
+
+// pack makes a packet of the messages for a server, whose path the caller has locked.
+func (m *Mesh) pack(to, via domain.ServerID, now time.Duration) {
+	p := m.path(to)
+	p.sent++
+	p.sentAt = now
+	if via == to {
+		p.probedAt = now
+	}
+	if len(p.body.Buffer()) == 0 {
+		p.body.Version = m.Version()
+	}
+	m.write(via, m.header(to, p.body.Version, p.sent, now), p.body.Buffer())
+	p.body.Reset(p.body.Buffer()[:0])
+	p.queued.Store(false)
+}
+
+func (m *Mesh) write(via domain.ServerID, head, body []byte) {
+	m.wire.Write(via, head, body)
+	m.path(via).written.Store(true)
+}
+
+// route returns the server to hand a packet to.
+func (m *Mesh) route(to domain.ServerID, now time.Duration) domain.ServerID {
+	if m.Shared {
+		ours, theirs := m.Leader(m.topology.ShardOfServer(m.self)).Server, m.Leader(m.topology.ShardOfServer(to)).Server
+		switch {
+		case ours == theirs || ours == 0 || theirs == 0:
+		case to == theirs && m.self != ours && counts(&m.path(ours).good, now):
+			return ours
+		case to != theirs && m.self == ours && counts(&m.path(theirs).good, now):
+			return theirs
+		}
+	}
+	return m.detour(to, now)
+}
+
+// detour returns the server itself if the path to it works. If two leaders cannot
+// reach each other but each reaches its followers, no election will help, and
+// their holds would freeze. So another replica of either shard relays.
+func (m *Mesh) detour(to domain.ServerID, now time.Duration) domain.ServerID {
+	if to == m.self || counts(&m.path(to).good, now) {
+		return to
+	}
+	relays := slices.Concat(m.topology.Replicas(m.topology.ShardOfServer(to)), m.topology.Replicas(m.topology.ShardOfServer(m.self)))
+	relays = slices.DeleteFunc(relays, func(id domain.ServerID) bool { return id == m.self || !counts(&m.path(id).good, now) })
+	if len(relays) == 0 {
+		return to
+	}
+	// Whether a relay reaches the other side is not known, so each has its turn.
+	return relays[int(now/silence)%len(relays)]
+}

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+const (
+	// No answer waits for a follower to apply an entry. So it lets them gather until
+	// its next tick: after the first, the rest find the processor's caches warm. But
+	// it acknowledges nothing while it applies, so that must take only about a millisecond.
+	maxGathered = 32 << 10
+	// After a restart there may be seconds of entries to apply, and their size does not
+	// say how many: a short one can open thousands of accounts. They go in stints,
+	// with heartbeats and votes in between, unless they take up over maxUnapplied.
+	stintTime, stintEntries = tick / 2, 64
+	maxUnapplied            = 8 << 20
+)
+
+// unapplied are replicated entries, which follow the last one applied.
+type unapplied struct {
+	// Invariant: a replica that is leading has none.
+	entries []*raftpb.Entry
+	bytes   int
+	overdue bool // a stint left them
+}
+
+// apply takes replicated entries.
+func (r *Replica) apply(entries []*raftpb.Entry, status raft.BasicStatus) {
+	u := &r.unapplied
+	for _, e := range entries {
+		u.entries, u.bytes = append(u.entries, e), u.bytes+len(e.Data)
+	}
+	if status.RaftState != raft.StateFollower || u.bytes >= maxGathered {
+		r.applyStint(status)
+	}
+}
+
+// applyStint applies some entries, and starts leading if they end with this leader's first.
+func (r *Replica) applyStint(status raft.BasicStatus) {
+	until := r.Clock.Now() + stintTime
+	r.applyWhile(func(done int) bool {
+		return r.leading != 0 || r.unapplied.bytes > maxUnapplied || done < stintEntries && r.Clock.Now() < until
+	})
+	if r.leading == 0 && status.RaftState == raft.StateLeader && r.applied.Term == status.GetTerm() {
+		r.leading = status.GetTerm()
+		r.Log.Info("leading", "term", r.leading)
+		r.Machine.Lead(r.leading)
+	}
+}
+
+// ScanUnapplied visits the entries of the log that have yet to be applied. Some may never be.
+func (r *Replica) ScanUnapplied(visit func(data []byte)) {
+	log := r.Store.Log
+	for index := r.applied.Index + 1; index <= log.End().Index; index++ {
+		entries, err := log.Entries(index, index+1, 0)
+		if err == nil && len(entries[0].Data) > 0 { // otherwise a snapshot has replaced it, or it is empty
+			visit(entries[0].Data)
+		}
+	}
+}
+
+func (r *Replica) applyAll() { r.applyWhile(func(int) bool { return true }) }
+
+func (r *Replica) applyWhile(more func(done int) bool) {
+	u, done := &r.unapplied, 0
+	for ; done < len(u.entries) && more(done); done++ {
+		e := u.entries[done]
+		at := domain.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		if r.Observe != nil {
+			r.Observe(at, e.Data)
+		}
+		if len(e.Data) > 0 {
+			r.Machine.Apply(e.Data)
+		}
+		r.applied, u.bytes = at, u.bytes-len(e.Data)
+	}
+	u.entries = slices.Delete(u.entries, 0, done)
+	u.overdue = len(u.entries) > 0
+}

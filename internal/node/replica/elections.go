@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// The replica, not the library, decides when to campaign. So a replica that is
+// catching up can stay out, rivals take turns instead of splitting the vote, and
+// a simulation needs no global randomness. None of these times affects safety.
+const (
+	tick           = 50 * time.Millisecond
+	heartbeatEvery = 2 * tick
+	// electionTimeout is how long a follower stands by a silent leader, and how often
+	// a leader checks that a majority still answers.
+	electionTimeout = 8 * tick
+	turn            = 3 * tick
+)
+
+type elections struct {
+	tickAt     time.Duration
+	campaignAt time.Duration
+	lastLeader domain.ServerID
+	attempts   int // real elections since there was a leader
+	shunning   bool
+}
+
+func (r *Replica) startElections() {
+	// Shards take different replicas first, which spreads leaders over sites.
+	n := len(r.Replicas)
+	r.elections.lastLeader = r.Replicas[(int(r.Store.Label.Shard)+n-1)%n]
+	r.elections.tickAt = r.Clock.Now()
+	r.postponeCampaign()
+	if n == 1 {
+		r.elections.campaignAt = 0
+	}
+}
+
+func (r *Replica) postponeCampaign() {
+	e, n := &r.elections, len(r.Replicas)
+	place := (r.rank(r.Self) - r.rank(e.lastLeader) + n - 1) % n
+	if e.shunning {
+		place += n // after all the others have had their turns
+	}
+	wait := electionTimeout + tick + time.Duration(place)*turn + time.Duration(r.Rand.Int64N(int64(tick)))
+	if e.attempts > 1 { // the votes are split, or disks are too slow for them to come in time
+		wait += time.Duration(r.Rand.Int64N(int64(min(e.attempts, 8)) * int64(electionTimeout)))
+	}
+	e.campaignAt = r.Clock.Now() + wait
+}
+
+func (r *Replica) noteForElections(m *raftpb.Message) {
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if r.raft.BasicStatus().Lead == m.GetFrom() {
+			r.elections.lastLeader, r.elections.attempts = domain.ServerID(m.GetFrom()), 0
+			r.postponeCampaign()
+		}
+	case raftpb.MsgTimeoutNow:
+		r.postponeCampaign()
+	}
+}
+
+func (r *Replica) tickElections(now time.Duration) {
+	e, status := &r.elections, r.raft.BasicStatus()
+	missed := (now - e.tickAt) / tick
+	e.tickAt += (missed + 1) * tick
+	if status.RaftState == raft.StateLeader {
+		// One tick however many were missed: followers must have time to answer.
+		r.raft.Tick()
+		e.lastLeader, e.attempts = r.Self, 0
+		r.postponeCampaign()
+		return
+	}
+	r.fitness.settledAt = now
+	for range min(missed+1, electionTimeout/tick) {
+		// This is the one way to let the election timeout pass without campaigning.
+		r.raft.TickQuiesced()
+	}
+	switch {
+	case now < e.campaignAt:
+	case !r.caughtUp():
+		r.raft.ForgetLeader() // as campaigning would, so that it says what it waits for and can be vouched for
+	default:
+		if status.RaftState == raft.StateCandidate {
+			e.attempts++
+		}
+		r.raft.Campaign()
+		r.postponeCampaign()
+	}
+}
+
+func (r *Replica) answers(id domain.ServerID) bool {
+	return r.others[id] != nil && r.Clock.Now()-r.others[id].heardAt < electionTimeout
+}

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// A leader proposes nothing while it hands over, and Raft gives an attempt a whole
+// electionTimeout. So a leader tries only a replica that says it is willing. Since that
+// may be out of date or untrue, it also lets the shard work between two attempts.
+const (
+	// The first rest is minRest, and each is restGrowth times the last.
+	minRest    = 500 * time.Millisecond
+	restGrowth = 4
+	maxRest    = 32 * time.Second
+	// nearlyThere is how many entries the next leader may lack. Proposals stop while it catches up.
+	nearlyThere = 100
+)
+
+// handovers are this replica's attempts to pass leadership on. They outlast a term, because
+// an attempt can also fail by deposing this leader, which is then elected again.
+type handovers struct {
+	term uint64 // of the last attempt
+	// worked is how long the shard has had a leader, and no handover by this replica, since the last attempt.
+	worked time.Duration
+	// Invariant (termination): a replica makes no attempt of its own accord while worked < rest.
+	rest time.Duration
+}
+
+// Shun makes the replica give leadership up, and take it only if nobody else will.
+func (r *Replica) Shun(shun bool) {
+	r.elections.shunning = shun
+	if r.raft == nil {
+		return
+	}
+	// The operator's next call may be to the leader, so tell it now. This message promises nothing.
+	status := r.raft.BasicStatus()
+	if status.RaftState == raft.StateFollower && status.Lead != raft.None {
+		r.send([]*raftpb.Message{{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(status.ID), To: new(status.Lead), Term: new(status.GetTerm())}})
+	}
+}
+
+// willing reports whether this replica would take leadership if it were handed it.
+func (r *Replica) willing() bool { return r.caughtUp() && !r.lagging() && !r.elections.shunning }
+
+// noteWilling takes another replica's word. A handover to one that has just said no ends at once.
+func (r *Replica) noteWilling(id domain.ServerID, willing bool) {
+	r.others[id].willing = willing
+	if !willing && r.raft.BasicStatus().LeadTransferee == uint64(id) {
+		r.raft.TransferLeader(uint64(r.Self)) // the library's way to call one off
+	}
+}
+
+// HandOver starts passing leadership to a replica or, given 0, to the most up to date that is willing.
+func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
+	if r.raft == nil || r.raft.BasicStatus().RaftState != raft.StateLeader {
+		return domain.Refuse(domain.NotFound, "server %d does not lead its shard: ask the one that does", r.Self)
+	}
+	h, status := &r.handovers, r.raft.BasicStatus()
+	if status.LeadTransferee != raft.None && (to == 0 || uint64(to) == status.LeadTransferee) {
+		return nil
+	}
+	if h.term == status.GetTerm() && h.worked < minRest {
+		return domain.Refuse(domain.Unavailable, "server %d has just tried to hand over: ask again in a second", r.Self)
+	}
+	var best domain.ServerID
+	for _, i := range r.Rand.Perm(len(r.Replicas)) { // at random among equals, since one may fail every time
+		id := r.Replicas[i]
+		if (to == 0 || id == to) && r.mayInherit(id) && (best == 0 || r.progress(id).Match > r.progress(best).Match+maxInOneGo) {
+			best = id
+		}
+	}
+	if best == 0 {
+		return domain.Refuse(domain.Unavailable, "no such replica of this shard is answering, up to date and not drained: see tollgate status")
+	}
+	*h = handovers{term: status.GetTerm(), rest: min(max(minRest, restGrowth*h.rest), maxRest)}
+	r.raft.TransferLeader(uint64(best))
+	return nil
+}
+
+func (r *Replica) mayInherit(id domain.ServerID) bool {
+	return r.answers(id) && r.others[id].willing && r.progress(id).Match+nearlyThere >= r.applied.Index
+}
+
+// tickHandovers counts the rest, and then has a leader give way if it should.
+func (r *Replica) tickHandovers(now time.Duration) {
+	h, status := &r.handovers, r.raft.BasicStatus()
+	if status.Lead == raft.None || status.LeadTransferee != raft.None {
+		return
+	}
+	h.worked += tick
+	switch {
+	case status.RaftState != raft.StateLeader:
+		if h.worked >= maxRest {
+			h.rest = 0 // another has taken over, and stayed
+		}
+	case h.worked < h.rest:
+	case r.elections.shunning:
+		r.HandOver(0) // if none is willing now, the next tick looks again
+	default:
+		r.giveWayIfUnfit(now)
+	}
+}

@@ -1,0 +1,365 @@
+// Package replica replicates one state machine with etcd's Raft, and adds what
+// Raft leaves out: knowing, at each start, whether the disk can be believed.
+//
+// It has no socket, goroutine or global randomness. Its owner feeds it messages
+// and calls Work; a disk failure panics with a rows.Failure.
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// A Machine is what is replicated.
+type Machine interface {
+	// Load rebuilds the machine from rows, at the start and after a snapshot.
+	Load(rows.HaltingDisk)
+	Apply(entry []byte)
+	// Checkpoint gives w the changes since the last one. Pending says roughly how many there are.
+	Checkpoint(w rows.Writer)
+	Pending() int
+	// Lead says that this replica leads and has applied all earlier terms. Until
+	// Follow, every entry applied is one that it proposed, in order.
+	Lead(term uint64)
+	Follow()
+}
+
+// Network is the mesh as a replica uses it.
+type Network interface {
+	Send(to domain.ServerID, m peer.Message)
+	Flush()
+}
+
+// Config is what a replica needs.
+type Config struct {
+	Self     domain.ServerID
+	Replicas []domain.ServerID // with Self
+	Store    *store.Store
+	Witness  Witness
+	Machine  Machine
+	Network  Network
+	Clock    domain.Clock
+	Rand     *rand.Rand
+	Log      *slog.Logger
+	// KeepEntries is how far behind a replica may fall and still catch up from the log.
+	KeepEntries uint64
+	// EnoughPending is how many changed rows call for an early checkpoint, if not the usual number.
+	EnoughPending int
+	// Observe, if set, is shown each entry just before it is applied.
+	Observe func(at domain.Position, entry []byte)
+}
+
+// A Replica belongs to one goroutine.
+type Replica struct {
+	Config
+	raft      *raft.RawNode // nil while rejoining
+	applied   domain.Position
+	announced uint64 // the highest commit index that a leader has sent
+	leading   uint64 // the term that the machine was told to Lead, or 0
+
+	unapplied unapplied
+	memory    memory
+	rejoining rejoining
+	elections elections
+	handovers handovers
+	readiness readiness
+	fitness   fitness
+	snapshots snapshots
+	saving    saving
+	others    map[domain.ServerID]*other
+}
+
+// other is soft state about another replica.
+type other struct {
+	heardAt   time.Duration
+	wall      domain.WallTime // its clock at heardAt, or zero
+	unfitness uint8
+	willing   bool
+	// probed is set when it has answered a heartbeat, after which even an empty append matters.
+	probed bool
+}
+
+// Start returns a replica whose machine has been loaded from cfg.Store.
+func Start(cfg Config) *Replica {
+	r := &Replica{Config: cfg, applied: cfg.Store.State.Applied(), others: map[domain.ServerID]*other{}}
+	for _, id := range r.Replicas {
+		if id != r.Self {
+			r.others[id] = &other{heardAt: -time.Hour}
+		}
+	}
+	r.snapshots.sending = map[domain.ServerID]*sending{}
+	r.readiness.life = r.Rand.Uint64()
+	if r.recall() {
+		r.startRaft()
+	}
+	return r
+}
+
+func (r *Replica) startRaft() {
+	var err error
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(r.Self),
+		Storage:                   storage{r.Store.Log, r},
+		Applied:                   r.applied.Index,
+		ElectionTick:              int(electionTimeout / tick),
+		HeartbeatTick:             int(heartbeatEvery / tick),
+		PreVote:                   true,
+		CheckQuorum:               true,
+		DisableProposalForwarding: true,
+		MaxSizePerMsg:             512 << 10,
+		MaxCommittedSizePerReady:  512 << 10,
+		MaxInflightMsgs:           256,
+		MaxInflightBytes:          8 << 20,
+		Logger:                    raftLogger{r.Log},
+	})
+	if err != nil {
+		panic(fmt.Sprintf("replica: %v", err))
+	}
+	r.startElections()
+	r.checkFloor() // it may have reached it already, and with no leader nothing else would look
+}
+
+// storage completes raft.Storage.
+type storage struct {
+	*store.Log
+	r *Replica
+}
+
+// InitialState gives the applied index as the commit index, which is never saved.
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return &raftpb.HardState{Term: new(s.Head.Term), Vote: new(s.Vote), Commit: new(s.r.applied.Index)}, s.r.voters(), nil
+}
+
+func (s storage) Snapshot() (*raftpb.Snapshot, error) { return s.r.describeSnapshot(), nil }
+
+func (r *Replica) voters() *raftpb.ConfState {
+	voters := &raftpb.ConfState{AutoLeave: new(false)}
+	for _, id := range r.Replicas {
+		voters.Voters = append(voters.Voters, uint64(id))
+	}
+	return voters
+}
+
+// Receive takes a message from another replica, and reports whether it was one for a replica.
+func (r *Replica) Receive(from domain.ServerID, message peer.Message) bool {
+	if r.others[from] == nil {
+		return false
+	}
+	switch m := message.(type) {
+	case *peer.Raft:
+		r.receiveRaft(from, m)
+	case *peer.Rejoin:
+		r.receiveRejoin(from, m)
+	case *peer.RejoinAnswer:
+		r.receiveAnswer(from, m)
+	case *peer.ChunkWanted:
+		r.sendChunk(from, m)
+	case *peer.Chunk:
+		r.receiveChunk(from, m)
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
+	m := envelope.Message
+	if !r.current(from, envelope) || !r.mayConsider(m) {
+		return
+	}
+	o := r.others[from]
+	o.heardAt, o.unfitness = r.Clock.Now(), envelope.Unfitness
+	o.wall = envelope.Wall
+	r.noteWilling(from, envelope.Willing)
+	switch m.GetType() {
+	case raftpb.MsgHeartbeatResp:
+		o.probed = true
+	case raftpb.MsgApp:
+		r.announced = max(r.announced, m.GetCommit())
+	case raftpb.MsgSnap:
+		if r.fetchSnapshot(from, envelope) {
+			return
+		}
+	}
+	r.raft.Step(m) // an error means that it ignored the message
+	r.noteForElections(m)
+}
+
+// OtherClocks appends what the other replicas' wall clocks show now, going by what each
+// last said, however long ago. It leaves out those that it has never heard.
+func (r *Replica) OtherClocks(clocks []domain.WallTime) []domain.WallTime {
+	now := r.Clock.Now()
+	for _, id := range r.Replicas {
+		if o := r.others[id]; o != nil && o.wall != 0 {
+			clocks = append(clocks, o.wall+domain.WallTime(now-o.heardAt))
+		}
+	}
+	return clocks
+}
+
+// CanPropose reports whether Propose will append.
+func (r *Replica) CanPropose() bool {
+	if r.leading == 0 {
+		return false
+	}
+	status := r.raft.BasicStatus()
+	return r.stillLeads(status) && status.LeadTransferee == raft.None
+}
+
+func (r *Replica) stillLeads(status raft.BasicStatus) bool {
+	return status.RaftState == raft.StateLeader && status.GetTerm() == r.leading
+}
+
+// Propose appends an entry. CanPropose must have said yes.
+func (r *Replica) Propose(entry []byte) {
+	if err := r.raft.Propose(entry); err != nil {
+		panic(fmt.Sprintf("replica: propose: %v", err))
+	}
+}
+
+// Work does what time and the messages received call for. It returns how soon
+// it must be called again.
+func (r *Replica) Work() time.Duration {
+	r.Store.Check()
+	now := r.Clock.Now()
+	if r.raft == nil {
+		r.keepRejoining(now)
+	}
+	if r.raft == nil {
+		return tick
+	}
+	ticked := now >= r.elections.tickAt
+	if ticked {
+		r.tickElections(now)
+		r.tickHandovers(now)
+		r.tickSnapshots(now)
+		r.askForCommit(now)
+	}
+	if ticked || r.unapplied.overdue {
+		r.applyStint(r.raft.BasicStatus())
+	}
+	// One batch of replicated entries at a time, so that heartbeats get in between.
+	r.step()
+	for r.raft.HasReady() && r.raft.BasicStatus().GetCommit() <= r.raft.BasicStatus().Applied+maxInOneGo {
+		r.step()
+	}
+	r.checkReadiness()
+	r.save(now)
+	if r.raft.HasReady() || r.unapplied.overdue {
+		return 0
+	}
+	return r.elections.tickAt - r.Clock.Now()
+}
+
+// maxInOneGo is how many more replicated entries Work may take before it returns to its caller.
+const maxInOneGo = 16
+
+// step saves, sends and applies what Raft has ready.
+func (r *Replica) step() {
+	if r.raft == nil || !r.raft.HasReady() {
+		return
+	}
+	ready, status := r.raft.Ready(), r.raft.BasicStatus()
+	if !r.stillLeads(status) {
+		r.follow()
+	}
+	log := r.Store.Log
+	newVote := status.GetTerm() != log.Head.Term || status.GetVote() != log.Vote
+	log.Head.Term, log.Vote = status.GetTerm(), status.GetVote()
+	mustSync := newVote || len(ready.Entries) > 0
+
+	// A leader's messages promise nothing about its own disk, so its fsync can
+	// overlap its followers'. What they have acknowledged it synced in an earlier step.
+	early := status.RaftState == raft.StateLeader && !newVote
+	if early {
+		r.send(ready.Messages)
+		r.apply(ready.CommittedEntries, status)
+	}
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		r.applyAll()
+		r.sync(nil)
+		r.installSnapshot(ready.Snapshot)
+	}
+	if mustSync {
+		r.Network.Flush()
+		r.sync(ready.Entries)
+	}
+	if !early {
+		r.send(ready.Messages)
+		r.Network.Flush()
+		r.apply(ready.CommittedEntries, status)
+	}
+	r.noteCommits(ready.ReadStates)
+	r.raft.Advance(ready)
+	r.checkFloor()
+}
+
+// sync writes the head and any entries, and then tells the witness. Nothing
+// that depends on them is sent before both are done.
+func (r *Replica) sync(entries []*raftpb.Entry) {
+	began := r.Clock.Now()
+	r.Store.Log.Append(entries)
+	r.testify()
+	r.noteSync(r.Clock.Now() - began)
+}
+
+func (r *Replica) send(messages []*raftpb.Message) {
+	for _, m := range messages {
+		to := domain.ServerID(m.GetTo())
+		switch {
+		case r.onlyAnnouncesCommit(m):
+			continue
+		case m.GetType() == raftpb.MsgSnap:
+			m.Snapshot = r.offerSnapshot(to)
+		case m.GetType() == raftpb.MsgVoteResp && !m.GetReject():
+			r.postponeCampaign()
+		}
+		r.Network.Send(to, &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to),
+			Unfitness: r.unfitness(), Willing: r.willing(), Wall: r.Clock.Wall(), Message: m})
+	}
+	for _, o := range r.others {
+		o.probed = false
+	}
+}
+
+// onlyAnnouncesCommit reports whether a message is not worth a packet. The next
+// append or heartbeat will carry the commit index, and followers answer no reads.
+func (r *Replica) onlyAnnouncesCommit(m *raftpb.Message) bool {
+	to := domain.ServerID(m.GetTo())
+	return m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 && !r.others[to].probed &&
+		r.progress(to).State == tracker.StateReplicate
+}
+
+func (r *Replica) progress(of domain.ServerID) (found tracker.Progress) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == uint64(of) {
+			found = p
+		}
+	})
+	return found
+}
+
+func (r *Replica) follow() {
+	if r.leading != 0 {
+		r.Log.Info("no longer leading", "term", r.leading)
+		r.leading = 0
+		r.Machine.Follow()
+	}
+}
+
+// Stop lets go of what the replica holds in its store.
+func (r *Replica) Stop() { r.dropSnapshots() }
+
+func (r *Replica) rank(id domain.ServerID) int { return slices.Index(r.Replicas, id) }

@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+)
+
+// Checkpoints copy the machine's changes into the store, flushes make them
+// durable, and the log is cut behind the flushes. None of it is waited for by any answer.
+const (
+	checkpointEvery = time.Second
+	// A checkpoint is due early after Config.EnoughPending changes. At maxPendingFactor
+	// times as many, the replica stops until the last one is written.
+	defaultEnoughPending = 16_384
+	maxPendingFactor     = 8
+	// In an overload entries are few and large, and open work alone is over EnoughPending.
+	// Each checkpoint would write all of it, and the next delete it. So one waits for
+	// minEntries, which take far longer than it does, but at most for maxDelay.
+	minEntries = 48
+	maxDelay   = time.Second
+	// flushEvery bounds how much of the log a restart applies again.
+	flushEvery = 30 * time.Second
+	// A follower that is catching up holds the log back, up to this many times KeepEntries.
+	maxHoldBack = 20
+)
+
+type saving struct {
+	checkpointAt, flushAt time.Duration
+	wanted                uint64 // an index that should be durable without delay
+}
+
+func (r *Replica) save(now time.Duration) {
+	state, pending := r.Store.State, r.Machine.Pending()
+	enoughPending := cmp.Or(r.EnoughPending, defaultEnoughPending)
+	maxPending := maxPendingFactor * enoughPending
+	if state.Saving() && pending < maxPending {
+		return // beyond that, waiting for the disk is what slows the shard down
+	}
+	if !r.Saved() {
+		r.checkpoint()
+		state.Flush()
+	}
+	if durable := state.Durable(); now >= r.saving.flushAt || r.applied.Index > durable+r.KeepEntries {
+		// Replicas that started together drift apart, so they do not all flush at once.
+		r.saving.flushAt = now + flushEvery/2 + time.Duration(r.Rand.Int64N(int64(flushEvery/2)))
+		r.cutLog(durable)
+		if state.Applied().Index > durable {
+			state.Flush()
+		}
+	}
+	due := now >= r.saving.checkpointAt
+	if pending >= enoughPending {
+		due = r.applied.Index >= state.Applied().Index+minEntries || now >= r.saving.checkpointAt+maxDelay || pending >= maxPending
+	}
+	if due {
+		r.saving.checkpointAt = now + checkpointEvery
+		r.checkpoint()
+	}
+}
+
+// SaveSoon, called from Apply, asks for the rows to be made durable through that entry.
+func (r *Replica) SaveSoon() { r.saving.wanted = r.applied.Index + 1 }
+
+// Saved reports whether that is done, so that no restart will apply an earlier entry again.
+func (r *Replica) Saved() bool { return r.Store.State.Durable() >= r.saving.wanted }
+
+func (r *Replica) checkpoint() {
+	if r.applied != r.Store.State.Applied() {
+		r.Store.State.Save(r.applied, r.Machine.Checkpoint)
+	}
+}
+
+// View returns the rows as of the last entry applied. The caller must close it.
+func (r *Replica) View() *store.View {
+	r.checkpoint()
+	return r.Store.State.View()
+}
+
+func (r *Replica) cutLog(durable uint64) {
+	through := min(durable, r.applied.Index-min(r.applied.Index, r.KeepEntries))
+	for _, id := range r.Replicas {
+		needs := through
+		if s := r.snapshots.sending[id]; s != nil {
+			needs = s.view.Applied.Index
+		} else if r.leading != 0 && r.answers(id) {
+			needs = r.progress(id).Match
+		}
+		if needs+maxHoldBack*r.KeepEntries > r.applied.Index {
+			through = min(through, needs)
+		}
+	}
+	r.Store.Log.Cut(through)
+}

@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// A Status is a replica's account of itself.
+type Status struct {
+	// Role is "leader" or "follower" only while the replica is up to date.
+	Role                    string
+	Term                    uint64
+	Leader                  domain.ServerID
+	LastIndex, AppliedIndex uint64
+	Incarnation             uint64
+	Troubles                []string
+}
+
+// Status returns the replica's account of itself.
+func (r *Replica) Status() Status {
+	s := Status{Role: "rejoining", Term: r.Store.Log.Head.Term, LastIndex: r.Store.Log.End().Index, AppliedIndex: r.applied.Index}
+	s.Incarnation = r.incarnation().Number
+	if trouble := r.waitingFor(); trouble != "" {
+		s.Troubles = append(s.Troubles, trouble)
+	}
+	if r.raft == nil {
+		return s
+	}
+	status := r.raft.BasicStatus()
+	s.Leader = domain.ServerID(status.Lead)
+	switch {
+	case r.leading != 0 && r.upToDate():
+		s.Role = "leader"
+		if r.elections.shunning {
+			s.Troubles = append(s.Troubles, "it is drained, and leads because no other replica has taken over: "+
+				"start another of its shard, or undo that one's drain")
+		}
+	case !r.caughtUp() || r.snapshots.fetching != nil || s.Leader != 0 && !r.upToDate():
+		s.Role = "catching up"
+	case status.RaftState == raft.StateFollower && s.Leader != 0:
+		s.Role = "follower"
+	default:
+		s.Role = "candidate"
+		s.Troubles = append(s.Troubles, fmt.Sprintf("its shard has no leader: most of servers %v must be up and reach each other", r.Replicas))
+	}
+	return s
+}
+
+// raftLogger passes on what the library says. Its ordinary news is debugging detail here.
+type raftLogger struct{ log *slog.Logger }
+
+func (raftLogger) Debug(...any)                  {}
+func (raftLogger) Debugf(string, ...any)         {}
+func (l raftLogger) Info(v ...any)               { l.log.Debug(fmt.Sprint(v...)) }
+func (l raftLogger) Infof(f string, v ...any)    { l.log.Debug(fmt.Sprintf(f, v...)) }
+func (l raftLogger) Warning(v ...any)            { l.log.Warn(fmt.Sprint(v...)) }
+func (l raftLogger) Warningf(f string, v ...any) { l.log.Warn(fmt.Sprintf(f, v...)) }
+func (l raftLogger) Error(v ...any)              { l.log.Error(fmt.Sprint(v...)) }
+func (l raftLogger) Errorf(f string, v ...any)   { l.log.Error(fmt.Sprintf(f, v...)) }
+func (raftLogger) Fatal(v ...any)                { panic(fmt.Sprint(v...)) }
+func (raftLogger) Fatalf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }
+func (raftLogger) Panic(v ...any)                { panic(fmt.Sprint(v...)) }
+func (raftLogger) Panicf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }

@@ -1,0 +1,274 @@
+// Package router takes a door's calls to the leaders, and sees that each is
+// answered in time and honestly: "refused" only if it certainly had no effect.
+// It has no socket or goroutine.
+package router
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+)
+
+const (
+	// answerWithin leaves room, under the promised 2 s, for ticks and the way back.
+	answerWithin = 1500 * time.Millisecond
+	// A leader may hold a call for maxHold, and must leave holdMargin for its reply to arrive.
+	maxHold    = 1200 * time.Millisecond
+	holdMargin = 300 * time.Millisecond
+	retryAfter = 100 * time.Millisecond
+	// strandedAfter counts from when the mesh has given the last leader up.
+	strandedAfter = 300 * time.Millisecond
+)
+
+// Terminals is the door, as the router pushes to it. Neither method may block.
+type Terminals interface {
+	Invite(to domain.TerminalID, invitation *domain.Invitation)
+	Notify(to domain.TerminalID, outcome *domain.Payment)
+}
+
+// A Router is safe for concurrent use.
+type Router struct {
+	topology  *domain.Topology
+	clock     domain.Clock
+	mesh      *peer.Mesh
+	terminals Terminals
+
+	mu sync.Mutex
+	// The calls of the last answerWithin, in order; answered ones are nil. The
+	// door bounds how many there are. calls[i] has tag firstTag+i.
+	calls    []*pending
+	firstTag uint64
+	shards   []shardState
+	everLed  bool // some shard has had a leader within reach
+
+	present map[domain.TerminalID]struct{}
+	moved   []domain.TerminalID // since the leaders were last told
+}
+
+type pending struct {
+	call     call.Call
+	done     func(call.Answer)
+	shard    domain.ShardID
+	deadline time.Duration
+	sends    int
+}
+
+type shardState struct {
+	leader peer.Leader   // that has been told our presence and calls
+	ledAt  time.Duration // when it last had a live leader
+	lapsed bool          // there may be calls that have not been sent
+}
+
+// New returns a router. firstTag must be random, so that a reply to an earlier
+// boot is not taken for one to this.
+func New(topology *domain.Topology, clock domain.Clock, mesh *peer.Mesh, terminals Terminals, firstTag uint64) *Router {
+	r := &Router{topology: topology, clock: clock, mesh: mesh, terminals: terminals, firstTag: firstTag,
+		shards: make([]shardState, topology.Shards()), present: map[domain.TerminalID]struct{}{}}
+	for i := range r.shards {
+		r.shards[i].ledAt = clock.Now()
+	}
+	return r
+}
+
+// Submit checks a call and queues it for its leader until the mesh is flushed.
+// done is called exactly once, and must not block.
+func (r *Router) Submit(c call.Call, done func(call.Answer)) {
+	if problem := r.submit(c, done); problem != nil {
+		done(problem)
+	} else if _, release := c.Request.(*call.Release); release {
+		// A queue moves one place for each release, so a moment's gathering would slow all of it.
+		if leader := r.mesh.Leader(c.Request.Shard(r.topology)).Server; leader != 0 {
+			r.mesh.Hurry(leader)
+		}
+	}
+}
+
+func (r *Router) submit(c call.Call, done func(call.Answer)) *domain.Problem {
+	if problem := c.Request.Check(c.Caller); problem != nil {
+		return problem
+	}
+	shard, now := c.Request.Shard(r.topology), r.clock.Now()
+	if int(shard) >= len(r.shards) {
+		return domain.Refuse(domain.Malformed, "there is no shard %d: they are numbered 0 to %d", shard, len(r.shards)-1)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if out := now - r.shards[shard].ledAt; out > answerWithin && !r.led(shard) {
+		// This is no mere election, so waiting would only tie up the door.
+		switch c.Request.(type) {
+		case *call.Pay, *call.Acquire, *call.Status:
+			return leaderless(shard).After(domain.OutageRetry(out))
+		}
+		return leaderless(shard) // votes, renewals and waiters must be back as soon as the shard is
+	}
+	r.calls = append(r.calls, &pending{call: c, done: done, shard: shard, deadline: now + answerWithin})
+	if r.led(shard) {
+		r.send(len(r.calls)-1, now)
+	} else {
+		r.shards[shard].lapsed = true
+	}
+	return nil
+}
+
+func leaderless(shard domain.ShardID) *domain.Problem {
+	return domain.Refuse(domain.Unavailable, "shard %d has no leader within reach: ask again, here or at another server", shard).After(retryAfter)
+}
+
+func (r *Router) led(shard domain.ShardID) bool {
+	leader := r.shards[shard].leader
+	return leader.Server != 0 && leader == r.mesh.Leader(shard) && r.mesh.Alive(leader.Server)
+}
+
+// Stranded reports whether every shard's leader has gone out of reach, for
+// longer than an election explains. Then the fault is most likely here. With
+// only one shard there is no telling.
+func (r *Router) Stranded() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := r.clock.Now()
+	return r.everLed && len(r.shards) > 1 &&
+		!slices.ContainsFunc(r.shards, func(s shardState) bool { return now-s.ledAt < strandedAfter })
+}
+
+func (r *Router) send(i int, now time.Duration) {
+	p := r.calls[i]
+	p.sends++
+	leader := r.shards[p.shard].leader
+	r.mesh.Send(leader.Server, &peer.Ask{Term: leader.Term, Tag: r.firstTag + uint64(i),
+		Hold: min(maxHold, p.deadline-now-holdMargin), Call: p.call})
+}
+
+// Receive takes a leader's message, and reports whether it was one for a door.
+func (r *Router) Receive(from domain.ServerID, message peer.Message) bool {
+	switch m := message.(type) {
+	case *peer.Reply:
+		r.reply(m)
+	case *peer.Invite:
+		r.terminals.Invite(m.To, &m.Invitation)
+	case *peer.Notice:
+		r.terminals.Notify(m.To, &m.Payment)
+	case *peer.Resync:
+		r.Resync(from)
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *Router) reply(m *peer.Reply) {
+	var p *pending
+	r.mu.Lock()
+	if i := m.Tag - r.firstTag; i < uint64(len(r.calls)) {
+		p, r.calls[i] = r.calls[i], nil
+	}
+	r.mu.Unlock()
+	if p == nil {
+		return
+	}
+	if problem, ok := m.Answer.(*domain.Problem); ok {
+		problem.FromShard = problem.Reason == domain.Unavailable
+		// One copy may be refused while another takes effect. A caller that heard
+		// "refused" would pay again under a new key.
+		if p.sends > 1 && !call.Reads(p.call.Request) {
+			m.Answer = problem.InDoubt()
+		}
+	}
+	p.done(m.Answer)
+}
+
+// Resync tells a server afresh who is here and what is unanswered, if it leads.
+// It is for a new leader, and for one with which packets were lost either way.
+func (r *Router) Resync(server domain.ServerID) {
+	shard := r.topology.ShardOfServer(server)
+	r.mu.Lock()
+	leader := r.mesh.Leader(shard)
+	if leader.Server == server {
+		r.shards[shard].leader = leader
+		r.sendCalls(shard, true)
+		r.mesh.Send(server, &peer.Presence{Term: leader.Term, Afresh: true, Arrived: slices.Sorted(maps.Keys(r.present))})
+	}
+	r.mu.Unlock()
+	r.mesh.Flush()
+}
+
+func (r *Router) sendCalls(shard domain.ShardID, again bool) {
+	now := r.clock.Now()
+	for i, p := range r.calls {
+		if p != nil && p.shard == shard && (again || p.sends == 0) {
+			r.send(i, now)
+		}
+	}
+}
+
+// Tick answers the calls that are out of time, and tells the leaders who has come and gone.
+func (r *Router) Tick() {
+	for _, p := range r.tick() {
+		if p.sends == 0 {
+			p.done(leaderless(p.shard))
+		} else {
+			p.done(domain.Refuse(domain.Unavailable, "shard %d did not answer in time: ask again with the same id", p.shard).InDoubt())
+		}
+	}
+}
+
+func (r *Router) tick() (overdue []*pending) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := r.clock.Now()
+	for len(r.calls) > 0 && (r.calls[0] == nil || r.calls[0].deadline <= now) {
+		if r.calls[0] != nil {
+			overdue, r.calls[0] = append(overdue, r.calls[0]), nil
+		}
+		r.calls, r.firstTag = r.calls[1:], r.firstTag+1
+	}
+	for i := range r.shards {
+		s, shard := &r.shards[i], domain.ShardID(i)
+		if !r.led(shard) {
+			continue
+		}
+		if s.lapsed { // its leader was only quiet, and calls have gathered
+			r.sendCalls(shard, false)
+		}
+		s.ledAt, s.lapsed, r.everLed = now, false, true
+	}
+	r.tellPresence()
+	return overdue
+}
+
+// SetPresent says whether a terminal listens at this door.
+func (r *Router) SetPresent(terminal domain.TerminalID, present bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if present {
+		r.present[terminal] = struct{}{}
+	} else {
+		delete(r.present, terminal)
+	}
+	r.moved = append(r.moved, terminal)
+}
+
+func (r *Router) tellPresence() {
+	if len(r.moved) == 0 {
+		return
+	}
+	var m peer.Presence
+	slices.Sort(r.moved)
+	for _, terminal := range slices.Compact(r.moved) {
+		if _, here := r.present[terminal]; here {
+			m.Arrived = append(m.Arrived, terminal)
+		} else {
+			m.Departed = append(m.Departed, terminal)
+		}
+	}
+	r.moved = r.moved[:0]
+	for _, s := range r.shards {
+		if m.Term = s.leader.Term; s.leader.Server != 0 {
+			r.mesh.Send(s.leader.Server, &m)
+		}
+	}
+}

@@ -1,0 +1,247 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+)
+
+const tick = 25 * time.Millisecond
+
+var alice, bob = domain.Terminal(1, 1), domain.Terminal(2, 1)
+
+// A rig is a router on server 1, and two other replicas that the test plays.
+type rig struct {
+	*Router
+	t        *testing.T
+	now      time.Duration
+	meshes   [4]*peer.Mesh // by server
+	inFlight []func()
+	dead     domain.ServerID // sends nothing
+
+	asks     []*peer.Ask
+	presence []*peer.Presence
+	answers  []string
+}
+
+type port struct {
+	*rig
+	self domain.ServerID
+}
+
+func (port) Flush(domain.ServerID) {}
+
+func (s port) Write(to domain.ServerID, head, body []byte) {
+	if packet := slices.Concat(head, body); s.self != s.dead {
+		s.inFlight = append(s.inFlight, func() { s.meshes[to].Receive(s.self, packet, func(d peer.Delivery) { s.deliver(to, d) }) })
+	}
+}
+
+func (r *rig) Now() time.Duration  { return r.now }
+func (*rig) Wall() domain.WallTime { return 0 }
+
+func newRig(t *testing.T) *rig {
+	r, topology := &rig{t: t}, domain.NewTopology([]domain.ShardID{0, 0, 0})
+	for _, id := range topology.Replicas(0) {
+		r.meshes[id] = peer.NewMesh(id, 1, topology, r, port{r, id})
+	}
+	r.Router = New(topology, r, r.meshes[1], nil, 1000)
+	return r
+}
+
+func (r *rig) deliver(to domain.ServerID, d peer.Delivery) {
+	for _, message := range d.Messages {
+		switch m := message.(type) {
+		case *peer.Ask:
+			r.asks = append(r.asks, m)
+		case *peer.Presence:
+			r.presence = append(r.presence, m)
+		default:
+			r.Receive(d.From, m)
+		}
+	}
+	if to == 1 && (d.Lost || d.NewLeader) {
+		r.Resync(d.From)
+	}
+}
+
+func (r *rig) run(d time.Duration) {
+	for end := r.now + d; r.now < end; r.now += tick {
+		r.Tick()
+		for _, mesh := range r.meshes[1:] {
+			mesh.Tick()
+		}
+		for ; len(r.inFlight) > 0; r.inFlight = r.inFlight[1:] {
+			r.inFlight[0]()
+		}
+	}
+}
+
+func (r *rig) elect(server domain.ServerID, term uint64) {
+	r.meshes[server].Lead(term)
+	r.run(tick)
+}
+
+func (r *rig) submit(request call.Request) {
+	r.Submit(call.Call{Caller: alice, Request: request}, func(answer call.Answer) {
+		text := "done"
+		if p, ok := answer.(*domain.Problem); ok {
+			text = map[bool]string{false: "refused ", true: "unknown "}[p.Unknown] + p.Reason.String()
+		}
+		r.answers = append(r.answers, text)
+	})
+	r.run(tick)
+}
+
+func (r *rig) answer(from domain.ServerID, ask int, answer call.Answer) {
+	r.meshes[from].Send(1, &peer.Reply{Tag: r.asks[ask].Tag, Answer: answer})
+	r.run(tick)
+}
+
+func (r *rig) expect(asks int, answers string) {
+	r.t.Helper()
+	if got := strings.Join(r.answers, ", "); got != answers || len(r.asks) != asks {
+		r.t.Fatalf("after %d asks the answers are %q; want %d and %q", len(r.asks), got, asks, answers)
+	}
+	r.answers = nil
+}
+
+func change() call.Request { return &call.Cancel{ID: domain.PaymentID{Anchor: 1}} }
+func read() call.Request   { return &call.Status{ID: domain.PaymentID{Anchor: 1}} }
+
+var overloaded = domain.Refuse(domain.Overloaded, "later")
+
+func TestEachCallIsAnsweredOnce(t *testing.T) {
+	r := newRig(t)
+	r.elect(2, 5)
+	r.submit(change())
+	r.submit(change())
+	r.answer(2, 1, overloaded)
+	r.answer(2, 0, &domain.Done{})
+	r.answer(2, 0, overloaded)
+	r.run(3 * time.Second)
+	r.answer(2, 1, overloaded)
+	r.expect(2, "refused overloaded, done")
+}
+
+func TestABadCallGoesNowhere(t *testing.T) {
+	r := newRig(t)
+	r.elect(2, 5)
+	r.submit(&call.Cancel{})
+	r.submit(&call.Feed{OnShard: call.OnShard{To: 1}})
+	r.expect(0, "refused malformed, refused malformed")
+}
+
+func TestWithoutALeaderCallsAreRefusedInTime(t *testing.T) {
+	r := newRig(t)
+	r.submit(change())
+	r.run(2*time.Second - 2*tick)
+	r.expect(0, "refused unavailable")
+
+	// By now this is no mere election, so there is no wait. Nor is a refused call sent later.
+	r.submit(change())
+	r.expect(0, "refused unavailable")
+	r.elect(2, 5)
+	r.expect(0, "")
+}
+
+func TestACallWaitsOutAnElection(t *testing.T) {
+	r := newRig(t)
+	r.submit(change())
+	r.run(time.Second)
+	r.elect(2, 5)
+	r.answer(2, 0, overloaded)
+	r.expect(1, "refused overloaded")
+	if hold := r.asks[0].Hold; r.now+hold > 2*time.Second {
+		t.Errorf("after %v, the leader may hold it for %v", r.now, hold)
+	}
+}
+
+func TestACallThatWasSentIsNeverRefusedByDefault(t *testing.T) {
+	r := newRig(t)
+	r.elect(2, 5)
+	r.submit(change())
+	r.run(2*time.Second - 2*tick)
+	r.expect(1, "unknown unavailable")
+}
+
+// The first copy may commit, and a caller that heard "refused" would pay again under a new key.
+func TestARefusalOfASecondCopyIsUnknown(t *testing.T) {
+	r := newRig(t)
+	r.elect(2, 5)
+	r.submit(change())
+	r.submit(read())
+	r.dead = 2
+	r.elect(3, 6)
+	r.answer(3, 2, overloaded)
+	r.answer(3, 3, overloaded)
+	r.expect(4, "unknown overloaded, refused overloaded")
+	if r.asks[0].Term != 5 || r.asks[2].Term != 6 {
+		t.Errorf("the copies name terms %d and %d", r.asks[0].Term, r.asks[2].Term)
+	}
+}
+
+func TestALostReplyIsAskedForAgain(t *testing.T) {
+	r := newRig(t)
+	r.elect(2, 5)
+	r.submit(change())
+	r.dead = 2
+	r.answer(2, 0, &domain.Done{})
+	r.dead = 0
+	r.run(500 * time.Millisecond)
+	r.answer(2, 1, &domain.Done{})
+	r.expect(2, "done")
+}
+
+func TestLeadersAreToldWhoIsPresent(t *testing.T) {
+	r := newRig(t)
+	r.SetPresent(alice, true)
+	r.elect(2, 5)
+	r.SetPresent(bob, true)
+	r.SetPresent(alice, false)
+	r.run(tick)
+	r.elect(3, 6)
+	var told []string
+	for _, m := range r.presence {
+		told = append(told, fmt.Sprint(m.Term, m.Afresh, m.Arrived, m.Departed))
+	}
+	if want := []string{"5 true [1.1] []", "5 false [2.1] [1.1]", "6 true [2.1] []"}; !slices.Equal(told, want) {
+		t.Errorf("told %q, want %q", told, want)
+	}
+}
+
+func (r *rig) problemWith(request call.Request, meanwhile func()) (problem *domain.Problem) {
+	r.Submit(call.Call{Caller: alice, Request: request}, func(answer call.Answer) { problem = answer.(*domain.Problem) })
+	meanwhile()
+	return problem
+}
+
+func TestALongOutageKeepsNewWorkAwayButNotWhatFinishesIt(t *testing.T) {
+	r := newRig(t)
+	r.run(8 * time.Second)
+	if wait := r.problemWith(read(), func() {}).RetryAfter; wait != 2*time.Second {
+		t.Errorf("a poll is asked to wait %v", wait)
+	}
+	if wait := r.problemWith(change(), func() {}).RetryAfter; wait != 100*time.Millisecond {
+		t.Errorf("a cancellation is asked to wait %v", wait)
+	}
+}
+
+func TestOnlyALeadersUnavailableIsFromItsShard(t *testing.T) {
+	r := newRig(t)
+	r.elect(2, 5)
+	passedOn := r.problemWith(change(), func() {
+		r.run(tick)
+		r.answer(2, 0, domain.Refuse(domain.Unavailable, "another shard is out"))
+	})
+	timedOut := r.problemWith(change(), func() { r.run(2 * time.Second) })
+	if !passedOn.FromShard || timedOut.FromShard {
+		t.Errorf("from the shard: its own answer %t, a timeout %t", passedOn.FromShard, timedOut.FromShard)
+	}
+}

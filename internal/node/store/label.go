@@ -1,0 +1,83 @@
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// Layout is the version of the folder and its files. The entries and rows in them carry their own.
+const Layout = 2
+
+// A Label says whose a data folder is.
+type Label struct {
+	Cluster string          `json:"cluster"`
+	Server  domain.ServerID `json:"server"`
+	Shard   domain.ShardID  `json:"shard"`
+	// Keys would belong to other shards, and majorities be others, if these changed.
+	Shards   int               `json:"shards"`
+	Replicas []domain.ServerID `json:"replicas"`
+}
+
+// LabelOf returns the label of a server's folder.
+func LabelOf(cluster string, topology *domain.Topology, server domain.ServerID) Label {
+	shard := topology.ShardOfServer(server)
+	return Label{cluster, server, shard, topology.Shards(), topology.Replicas(shard)}
+}
+
+func (l Label) String() string {
+	return fmt.Sprintf("server %d of cluster %s (shard %d of %d, replicas %v)", l.Server, l.Cluster, l.Shard, l.Shards, l.Replicas)
+}
+
+type labelOnDisk struct {
+	Version int `json:"version"`
+	Label
+	// Checksum keeps a flipped bit from making the folder look like another server's, which nothing would ever mend.
+	Checksum uint32 `json:"checksum"`
+}
+
+func (l Label) checksum() uint32 {
+	text, _ := json.Marshal(l)
+	return crc32.Checksum(text, castagnoli)
+}
+
+func (s *Store) writeLabel() {
+	text, _ := json.Marshal(labelOnDisk{Layout, s.Label, s.Label.checksum()})
+	draft := s.path(draftLabel)
+	f, err := s.FS.Create(draft, vfs.WriteCategoryUnspecified)
+	s.check("write the label", err)
+	_, err = f.Write(append(text, '\n'))
+	s.check("write the label", errors.Join(err, f.Sync(), f.Close()))
+	s.check("write the label", s.FS.Rename(draft, s.path(labelFile)))
+	s.syncDir(s.Dir)
+}
+
+func (s *Store) checkLabel() error {
+	f, err := s.FS.Open(s.path(labelFile))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	text, err := io.ReadAll(f)
+	if err != nil {
+		return err
+	}
+	var found labelOnDisk
+	switch err := json.Unmarshal(text, &found); {
+	case err != nil:
+		return fmt.Errorf("%w: %s: %w", errDamaged, labelFile, err)
+	case found.Version == 0, found.Version == Layout && found.Checksum != found.checksum():
+		return fmt.Errorf("%w: %s has a bad checksum", errDamaged, labelFile)
+	case found.Version != Layout:
+		return fmt.Errorf("%s has folder layout %d and this release reads layout %d: run the release that wrote it", s.Dir, found.Version, Layout)
+	case found.Label.String() != s.Label.String():
+		return fmt.Errorf("%s belongs to %s, not to %s: give this server its own folder and the cluster file that it was formatted with", s.Dir, found.Label, s.Label)
+	}
+	return nil
+}

@@ -1,0 +1,215 @@
+package store
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// The newest entries are kept in memory too, within both bounds.
+const (
+	recentEntries = 1024
+	recentBytes   = 8 << 20
+)
+
+// Head is what a replica must remember besides its entries. It is written with every sync.
+type Head struct {
+	// Serial counts syncs. The witness compares it.
+	Serial     uint64
+	Term, Vote uint64
+	// Rejoin is the replica's own record of incarnations.
+	Rejoin []byte
+}
+
+// A Log is a replica's Raft log. Every change is one record, synced before it
+// returns: the head, the log's new start and end, and any entries, which are its last.
+type Log struct {
+	// Head may be changed freely, and is saved by the next change.
+	Head
+	files   segments
+	records uint64 // ever written, so that a missing file is noticed
+
+	// The entries are those after start, through end.
+	start, end domain.Position
+	places     []place         // of each
+	recent     []*raftpb.Entry // they run through end
+	recentSize int
+	coder      codec.Coder
+}
+
+// A place is where an entry's data is.
+type place struct {
+	term             uint64
+	segment          *segment
+	offset           int64
+	length, checksum uint32
+}
+
+func (l *Log) Code(c *codec.Coder) {
+	codec.Uint(c, &l.records)
+	codec.Uint(c, &l.Serial)
+	codec.Uint(c, &l.Head.Term)
+	codec.Uint(c, &l.Vote)
+	c.Bytes(&l.Rejoin)
+	l.start.Code(c)
+	l.end.Code(c)
+}
+
+func openLog(s *Store) *Log {
+	l := &Log{files: segments{store: s}}
+	s.Log = l // so that its files are closed if this fails
+	l.files.replay(l.replay)
+	if uint64(len(l.places)) != l.end.Index-l.start.Index {
+		s.check("open the log", fmt.Errorf("%w: it should have the entries after %d through %d, and has only the last %d",
+			errDamaged, l.start.Index, l.end.Index, len(l.places)))
+	}
+	return l
+}
+
+func (l *Log) replay(in *segment, offset int64, body []byte) {
+	previous, oldEnd, c := l.records, l.end.Index, codec.Reader(body)
+	l.Code(c)
+	l.Rejoin = slices.Clone(l.Rejoin)
+	if l.records != previous+1 {
+		l.places = nil // what came before may have been cut; if it was needed, openLog will see
+	}
+	var added []place
+	for len(c.Buffer()) > 0 {
+		var term uint64
+		var data []byte
+		codec.Uint(c, &term)
+		c.Bytes(&data)
+		added = append(added, placeOf(term, data, in, offset+int64(len(body)-len(c.Buffer()))))
+	}
+	l.files.store.check("read the log", c.Err())
+	l.index(oldEnd, added)
+}
+
+func placeOf(term uint64, data []byte, in *segment, end int64) place {
+	return place{term, in, end - int64(len(data)), uint32(len(data)), crc32.Checksum(data, castagnoli)}
+}
+
+// index brings places, which ran through oldEnd, up to date with a record.
+func (l *Log) index(oldEnd uint64, added []place) {
+	replaced := oldEnd + uint64(len(added)) - l.end.Index // huge if the log has jumped ahead
+	l.places = append(l.places[:uint64(len(l.places))-min(replaced, uint64(len(l.places)))], added...)
+	if keep := l.end.Index - l.start.Index; keep < uint64(len(l.places)) {
+		l.places = l.places[uint64(len(l.places))-keep:]
+	}
+}
+
+// End returns the position of the last entry.
+func (l *Log) End() domain.Position { return l.end }
+
+// Append writes the head, and entries that replace any with the same or higher indexes.
+func (l *Log) Append(entries []*raftpb.Entry) {
+	end := l.end
+	if len(entries) > 0 {
+		if entries[0].GetIndex() <= l.end.Index {
+			l.recent, l.recentSize = nil, 0
+		}
+		last := entries[len(entries)-1]
+		end = domain.Position{Term: last.GetTerm(), Index: last.GetIndex()}
+	}
+	l.write(l.start, end, entries)
+}
+
+// Reset empties the log, which goes on from a snapshot's position.
+func (l *Log) Reset(at domain.Position) {
+	if l.Head.Term < at.Term {
+		l.Head.Term, l.Vote = at.Term, 0
+	}
+	l.recent, l.recentSize = nil, 0
+	l.write(at, at, nil)
+}
+
+// Cut forgets the entries through index, whose effects must be durable.
+func (l *Log) Cut(index uint64) {
+	if index <= l.start.Index {
+		return
+	}
+	term, _ := l.Term(index)
+	needed := l.write(domain.Position{Term: term, Index: index}, l.end, nil)
+	if len(l.places) > 0 {
+		needed = l.places[0].segment
+	}
+	l.files.removeBefore(needed)
+}
+
+func (l *Log) write(start, end domain.Position, entries []*raftpb.Entry) *segment {
+	oldEnd, c := l.end.Index, &l.coder
+	l.start, l.end, l.records, l.Serial = start, end, l.records+1, l.Serial+1
+	c.Reset(append(c.Buffer()[:0], make([]byte, frameSize)...))
+	l.Code(c)
+	added := make([]place, len(entries))
+	for i, e := range entries {
+		codec.Uint(c, e.Term)
+		c.Bytes(&e.Data)
+		added[i] = placeOf(e.GetTerm(), e.Data, nil, int64(len(c.Buffer())))
+		l.remember(e)
+	}
+	in, at := l.files.write(c.Buffer())
+	for i := range added {
+		added[i].segment, added[i].offset = in, added[i].offset+at
+	}
+	l.index(oldEnd, added)
+	return in
+}
+
+func (l *Log) remember(e *raftpb.Entry) {
+	l.recent, l.recentSize = append(l.recent, e), l.recentSize+len(e.Data)
+	for len(l.recent) > recentEntries || l.recentSize > recentBytes && len(l.recent) > 1 {
+		l.recentSize -= len(l.recent[0].Data)
+		l.recent[0], l.recent = nil, l.recent[1:]
+	}
+}
+
+// The rest is most of raft.Storage.
+
+func (l *Log) FirstIndex() (uint64, error) { return l.start.Index + 1, nil }
+func (l *Log) LastIndex() (uint64, error)  { return l.end.Index, nil }
+
+func (l *Log) Term(index uint64) (uint64, error) {
+	switch {
+	case index < l.start.Index:
+		return 0, raft.ErrCompacted
+	case index > l.end.Index:
+		return 0, raft.ErrUnavailable
+	case index == l.start.Index:
+		return l.start.Term, nil
+	}
+	return l.places[index-l.start.Index-1].term, nil
+}
+
+func (l *Log) Entries(from, to, maxSize uint64) (entries []*raftpb.Entry, _ error) {
+	if from <= l.start.Index {
+		return nil, raft.ErrCompacted
+	} else if to > l.end.Index+1 {
+		return nil, raft.ErrUnavailable
+	}
+	for index, size := from, uint64(0); index < to; index++ {
+		if size += uint64(l.places[index-l.start.Index-1].length) + 32; size > maxSize && len(entries) > 0 {
+			break
+		}
+		entries = append(entries, l.entry(index))
+	}
+	return slices.Clip(entries), nil
+}
+
+func (l *Log) entry(index uint64) *raftpb.Entry {
+	if back := l.end.Index - index; back < uint64(len(l.recent)) {
+		return l.recent[len(l.recent)-1-int(back)]
+	}
+	p := l.places[index-l.start.Index-1]
+	data := make([]byte, p.length)
+	if l.files.read(p.segment, data, p.offset); crc32.Checksum(data, castagnoli) != p.checksum {
+		l.files.store.check("read the log", fmt.Errorf("%w: entry %d has a bad checksum", errDamaged, index))
+	}
+	return &raftpb.Entry{Term: new(p.term), Index: new(index), Data: data}
+}

@@ -1,0 +1,87 @@
+package store
+
+import (
+	"bytes"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+func logOn(fs vfs.FS) (l *Log, err error) {
+	defer Recover(&err)
+	s := &Store{Options: Options{FS: fs, Dir: "/", SegmentSize: 2048, Log: slog.Default()}}
+	l = openLog(s)
+	s.syncDir("/")
+	return l, nil
+}
+
+// The log must be what a plain slice would be, across any appends, overwrites, cuts, resets and crashes.
+func TestLogMatchesASliceAcrossCrashes(t *testing.T) {
+	for seed := range uint64(100) {
+		random, fs := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
+		l, _ := logOn(fs)
+		var start domain.Position
+		var want []*raftpb.Entry
+		for term := uint64(1); term < 200; term++ {
+			switch n := random.IntN(len(want) + 1); random.IntN(12) {
+			case 0:
+				if n > 0 {
+					start, want = domain.Position{Term: want[n-1].GetTerm(), Index: want[n-1].GetIndex()}, want[n:]
+					l.Cut(start.Index)
+				}
+			case 1:
+				start, want = domain.Position{Term: term, Index: start.Index + random.Uint64N(40)}, nil
+				l.Reset(start)
+			case 2, 3:
+				var err error
+				fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+				if l, err = logOn(fs); err != nil {
+					t.Fatalf("seed %d: %v", seed, err)
+				}
+			case 4:
+				want = want[:n:n]
+				fallthrough
+			default:
+				kept := len(want)
+				for range 1 + random.IntN(3) {
+					want = append(want, &raftpb.Entry{Term: new(term), Index: new(start.Index + uint64(len(want)) + 1),
+						Data: bytes.Repeat([]byte{byte(term)}, random.IntN(300))})
+				}
+				l.Append(want[kept:])
+			}
+			got, err := l.Entries(start.Index+1, l.End().Index+1, math.MaxUint64)
+			if err != nil || l.start != start || !slices.EqualFunc(got, want, func(a, b *raftpb.Entry) bool {
+				return a.GetTerm() == b.GetTerm() && a.GetIndex() == b.GetIndex() && bytes.Equal(a.Data, b.Data)
+			}) {
+				t.Fatalf("seed %d, step %d: %d entries after %v (%v), want %d after %v", seed, term, len(got), l.start, err, len(want), start)
+			}
+		}
+	}
+}
+
+func TestLogTellsATornTailFromDamage(t *testing.T) {
+	const entries = 30
+	for spoilt := uint64(1); spoilt <= entries; spoilt++ {
+		fs := vfs.NewMem()
+		l, _ := logOn(fs)
+		for index := uint64(1); index <= entries; index++ {
+			l.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(index), Data: make([]byte, 200)}})
+		}
+		p := l.places[spoilt-1]
+		p.segment.file.WriteAt([]byte{1}, p.offset)
+
+		l, err := logOn(fs)
+		if spoilt < entries && !isDamage(err) {
+			t.Errorf("with entry %d spoilt: %v, want damage", spoilt, err)
+		} else if spoilt == entries && (err != nil || l.End().Index != entries-1) {
+			t.Errorf("with the last entry torn: %v, want the ones before it", err)
+		}
+	}
+}

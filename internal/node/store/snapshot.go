@@ -1,0 +1,159 @@
+package store
+
+import (
+	"errors"
+	"hash/crc32"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// chunkSize is roughly how much of a View is read at a time.
+const chunkSize = 256 << 10
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// ErrViewClosed means that a View was read after its replica let it go.
+var ErrViewClosed = errors.New("the snapshot is no longer kept: take a new one")
+
+// A View is the rows as they were at one position. It is a rows.Disk. Any
+// goroutine may read it; only the store's may close it.
+type View struct {
+	Applied  domain.Position
+	Reads    atomic.Int64 // so that its owner can tell that it is in use
+	state    *State
+	snapshot *pebble.Snapshot // nil once closed
+}
+
+// View returns the rows as of the last Save.
+func (s *State) View() *View {
+	s.settle()
+	v := &View{Applied: s.applied, state: s, snapshot: s.db.NewSnapshot()}
+	s.open[v] = true
+	return v
+}
+
+// Close lets the rows go. It may be called again.
+func (v *View) Close() {
+	v.state.store.views.Lock()
+	defer v.state.store.views.Unlock()
+	if v.snapshot != nil {
+		v.snapshot.Close()
+		v.snapshot = nil
+		delete(v.state.open, v)
+	}
+}
+
+func (v *View) reading(read func(*Store)) {
+	s := v.state.store
+	s.views.RLock()
+	defer s.views.RUnlock()
+	if v.snapshot == nil {
+		panic(rows.Failure{Err: ErrViewClosed})
+	}
+	v.Reads.Add(1)
+	read(s)
+}
+
+func (v *View) Get(key []byte) (value []byte) {
+	v.reading(func(s *Store) { value = s.get(v.snapshot, key) })
+	return value
+}
+
+// Scan reads a chunk at a time, so that a slow visitor never holds up the replica.
+func (v *View) Scan(prefix []byte, visit func(key, value []byte)) {
+	lower, upper := prefix, prefixEnd(prefix)
+	for last := false; !last; {
+		var chunk []byte
+		chunk, last = v.read(lower, upper)
+		lower = successor(EachRow(chunk, visit))
+	}
+}
+
+// Chunk returns the rows that follow a key, with their checksum.
+func (v *View) Chunk(after []byte) (chunk []byte, checksum uint32, last bool) {
+	chunk, last = v.read(successor(after), nil)
+	return chunk, crc32.Checksum(chunk, castagnoli), last
+}
+
+func successor(key []byte) []byte { return append(slices.Clip(key), 0) }
+
+func (v *View) read(lower, upper []byte) (chunk []byte, last bool) {
+	c, full := codec.Writer(nil), chunkSize
+	if v.state.store.Simulated {
+		full /= 64 // so that a simulation's few rows take many chunks too
+	}
+	v.reading(func(s *Store) {
+		s.scan(v.snapshot, lower, upper, func(key, value []byte) bool {
+			c.Bytes(&key)
+			c.Bytes(&value)
+			return len(c.Buffer()) < full
+		})
+	})
+	return c.Buffer(), len(c.Buffer()) < full
+}
+
+// EachRow visits the rows of a chunk.
+func EachRow(chunk []byte, visit func(key, value []byte)) (lastKey []byte) {
+	var value []byte
+	for c := codec.Reader(chunk); len(c.Buffer()) > 0; visit(lastKey, value) {
+		c.Bytes(&lastKey)
+		c.Bytes(&value)
+	}
+	return lastKey
+}
+
+// An Arrival is another replica's snapshot, being written beside the rows that
+// it will replace. There is at most one at a time.
+type Arrival struct {
+	store *Store
+	db    *pebble.DB
+	// After is the last key that has arrived.
+	After []byte
+}
+
+// Receive starts an arrival.
+func (s *Store) Receive() *Arrival { return &Arrival{store: s, db: s.openRows(arrivingDir)} }
+
+// Add writes the next chunk, unless its checksum is wrong.
+func (a *Arrival) Add(chunk []byte, checksum uint32) bool {
+	if crc32.Checksum(chunk, castagnoli) != checksum {
+		return false
+	}
+	var arrived changes
+	a.After = EachRow(chunk, arrived.Set)
+	a.store.check("write a snapshot", arrived.commit(a.db))
+	return true
+}
+
+// Discard gives the arrival up.
+func (a *Arrival) Discard() error {
+	return errors.Join(closeDB(a.db), a.store.FS.RemoveAll(a.store.path(arrivingDir)))
+}
+
+// Install replaces the rows and the log with the complete snapshot. The first
+// rename is the commit point: Open finishes whatever a crash leaves undone after it.
+func (a *Arrival) Install() {
+	s := a.store
+	s.check("install a snapshot", errors.Join(a.db.Flush(), closeDB(a.db)))
+	s.check("install a snapshot", s.FS.Rename(s.path(arrivingDir), s.path(arrivedDir)))
+	s.syncDir(s.Dir)
+	old := s.State
+	s.State = nil
+	s.check("install a snapshot", old.close())
+	s.finishInstall()
+	s.Log.Reset(openState(s).Applied())
+}
+
+func (s *Store) finishInstall() {
+	if s.exists(arrivedDir) {
+		s.check("install a snapshot", s.FS.RemoveAll(s.path(stateDir)))
+		s.check("install a snapshot", s.FS.Rename(s.path(arrivedDir), s.path(stateDir)))
+		s.syncDir(s.Dir)
+	}
+}

@@ -1,0 +1,181 @@
+package store
+
+import (
+	"errors"
+	"weak"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// appliedKey holds the position of the last entry whose changes the rows have.
+// It sorts before every table.
+var appliedKey = []byte{'!'}
+
+// A State is a shard's rows on disk. It is a rows.Disk.
+type State struct {
+	store *Store
+	db    *pebble.DB
+	open  map[*View]bool
+
+	// The last Save's memory serves the next, but is not kept for it: a burst needs many megabytes.
+	spare weak.Pointer[changes]
+
+	applied domain.Position
+	saving  chan error // of the last Save, until it is known to be done
+
+	// Invariant (durability): a crash would leave the rows at this index or a later
+	// one. The log is cut behind it, so nothing else could rebuild them.
+	durable uint64
+	// The flush that is running, if any, and the index that it makes durable. That
+	// Save was written before the flush began: one still on its way would miss it.
+	flushed  <-chan struct{}
+	flushing uint64
+}
+
+func openState(s *Store) *State {
+	s.State = &State{store: s, db: s.openRows(stateDir), open: map[*View]bool{}}
+	if value := s.State.Get(appliedKey); value != nil {
+		rows.Decode(appliedKey, value, &s.State.applied)
+	}
+	s.State.durable = s.State.applied.Index
+	return s.State
+}
+
+func (s *State) close() error {
+	s.store.Scheduler.Yield(func() bool { return !s.Saving() && !s.flushRuns() }) // Pebble's Close waits for the flush
+	if s.saving != nil {
+		<-s.saving
+	}
+	for view := range s.open {
+		view.Close()
+	}
+	return closeDB(s.db)
+}
+
+// Applied returns the position of the last Save.
+func (s *State) Applied() domain.Position { return s.applied }
+
+func (s *State) Get(key []byte) []byte { return s.store.get(s.db, key) }
+
+func (s *State) Scan(prefix []byte, visit func(key, value []byte)) {
+	s.ScanWhile(prefix, func(key, value []byte) bool {
+		visit(key, value)
+		return true
+	})
+}
+
+// ScanWhile is Scan, until visit returns false.
+func (s *State) ScanWhile(prefix []byte, visit func(key, value []byte) bool) {
+	s.store.scan(s.db, prefix, prefixEnd(prefix), visit)
+}
+
+func (s *Store) get(from pebble.Reader, key []byte) []byte {
+	value, closer, err := from.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	s.check("read", err)
+	defer closer.Close()
+	return append([]byte{}, value...)
+}
+
+func (s *Store) scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) {
+	it, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	s.check("read", err)
+	defer it.Close()
+	for it.First(); it.Valid() && visit(it.Key(), it.Value()); it.Next() {
+	}
+	s.check("read", it.Error())
+}
+
+// prefixEnd returns the first key after all that have the prefix, or nil if there is none.
+func prefixEnd(prefix []byte) []byte {
+	for i := len(prefix) - 1; i >= 0; i-- {
+		if prefix[i] != 0xff {
+			return append(prefix[:i:i], prefix[i]+1)
+		}
+	}
+	return nil
+}
+
+// Save atomically writes the changes up to a position. It gathers them now and
+// writes them in the background: they are readable by the time of the next Save.
+func (s *State) Save(applied domain.Position, gather func(rows.Writer)) {
+	s.settle()
+	gathered := s.spare.Value()
+	if gathered == nil {
+		gathered = new(changes)
+		s.spare = weak.Make(gathered)
+	}
+	gathered.reset()
+	gather(gathered)
+	gathered.Set(appliedKey, rows.Encode(version.First, &applied))
+	done := make(chan error, 1)
+	s.applied, s.saving = applied, done
+	s.store.Scheduler.Go(func() {
+		var err error
+		defer func() { done <- err }()
+		defer Recover(&err)
+		err = gathered.commit(s.db)
+	})
+}
+
+// Saving reports whether the last Save is still being written, so that another would wait.
+func (s *State) Saving() bool { return s.saving != nil && len(s.saving) == 0 }
+
+// settle waits until the last Save is readable.
+func (s *State) settle() {
+	s.store.Scheduler.Yield(func() bool { return !s.Saving() })
+	if saving := s.saving; saving != nil {
+		s.saving = nil
+		s.store.check("write rows", <-saving)
+	}
+}
+
+// fill writes any number of rows, not atomically.
+func (s *State) fill(with func(rows.Writer) error) error { return with(directWriter{s}) }
+
+type directWriter struct{ *State }
+
+func (w directWriter) Set(key, value []byte) {
+	w.store.check("write rows", w.db.Set(key, value, pebble.NoSync))
+}
+func (w directWriter) Delete(key []byte) {
+	w.store.check("write rows", w.db.Delete(key, pebble.NoSync))
+}
+
+// Flush starts making what has been saved durable, unless that is under way.
+func (s *State) Flush() {
+	if s.Durable(); s.flushed != nil {
+		return
+	}
+	s.settle()
+	s.flushing = s.applied.Index
+	s.store.Scheduler.Begin(func() <-chan struct{} {
+		flushed, err := s.db.AsyncFlush()
+		s.store.check("flush rows", err)
+		s.flushed = flushed
+		return flushed
+	})
+}
+
+func (s *State) flushRuns() bool {
+	select {
+	case <-s.flushed:
+		return false
+	default:
+		return s.flushed != nil
+	}
+}
+
+// Durable returns an index through which the log is no longer needed here.
+func (s *State) Durable() uint64 {
+	if s.flushed != nil && !s.flushRuns() {
+		s.durable, s.flushed = s.flushing, nil
+	}
+	return s.durable
+}

@@ -1,0 +1,278 @@
+// Package store is a replica's data folder: its Raft log, in segment files, and
+// its shard's rows, in Pebble.
+//
+// The Raft log is the only write-ahead log. Rows are written in atomic batches
+// that carry the applied position, are never synced, and become durable when
+// Pebble flushes them; the log is cut only behind that.
+//
+// A Store never guesses. After a failed write, sync or checksum it panics with a
+// rows.Failure, which stops the replica.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// What a data folder holds.
+const (
+	labelFile   = "label.json"
+	draftLabel  = "label.json.new" // is there from the start of a format until its end
+	lockFile    = "LOCK"
+	damagedFile = "DAMAGED" // left by a replica that met a bad checksum
+	logDir      = "log"
+	stateDir    = "state"
+	arrivingDir = "state.arriving" // a snapshot that is not complete
+	arrivedDir  = "state.arrived"  // one that is, on its way to replacing stateDir
+	damagedDir  = "damaged"        // what was last set aside
+)
+
+// cacheSize includes the memtables, which Pebble charges to its cache.
+const cacheSize = 96 << 20
+
+// Origin is where the log of a newly formatted shard starts. An empty folder is
+// before it, so it can only ever be filled from another replica.
+var Origin = domain.Position{Term: 1, Index: 1}
+
+// Options say where a store is and whose.
+type Options struct {
+	FS    vfs.FS
+	Dir   string
+	Label Label
+	Log   *slog.Logger
+	// Failed is told of a failure in the background, from any goroutine. The
+	// replica may be stuck in a write by then, so the process should exit. See Supervise.
+	Failed func(error)
+	// Scheduler runs saves and flushes. If it is nil, they start at once on other goroutines.
+	Scheduler Scheduler
+	// Simulated keeps Pebble from starting work by itself, which no Scheduler
+	// would see, and makes buffers and snapshot chunks small.
+	Simulated bool
+	// SegmentSize is that of the log's files, if not the usual.
+	SegmentSize int64
+}
+
+// A Store belongs to one goroutine, except for its Views.
+type Store struct {
+	Options
+	lock    io.Closer
+	cache   *pebble.Cache
+	failure atomic.Pointer[error]
+
+	Log   *Log
+	State *State
+	// views is held by readers of Views, and exclusively to close the state under them.
+	views sync.RWMutex
+}
+
+// Format creates a replica of a new shard, with the rows that fill writes, if any.
+func Format(o Options, fill func(rows.Writer) error) (err error) {
+	s, err := lockStore(o)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	defer Recover(&err)
+	if s.exists(labelFile) {
+		return fmt.Errorf("%s already holds a replica: format only a new cluster's folders. A lost replica needs no format; start it on an empty folder", o.Dir)
+	}
+	s.setAside()
+	draft, err := s.FS.Create(s.path(draftLabel), vfs.WriteCategoryUnspecified)
+	s.check("begin the label", err)
+	s.check("begin the label", draft.Close())
+	s.openDatabases()
+	if fill != nil {
+		if err := s.State.fill(fill); err != nil {
+			return err
+		}
+	}
+	s.State.Save(Origin, func(rows.Writer) {})
+	s.State.settle()
+	s.check("flush the rows", s.State.db.Flush())
+	s.Log.Reset(Origin)
+	s.writeLabel()
+	return nil
+}
+
+// Open opens a data folder, which may be empty, and runs load on it. If the
+// folder is damaged, its contents are set aside and it is opened as an empty one.
+func Open(o Options, load func(*Store)) (*Store, error) {
+	s, err := lockStore(o)
+	if err != nil {
+		return nil, err
+	}
+	err = s.open(load)
+	if isDamage(err) {
+		s.Options.Log.Error("the data folder is damaged; setting it aside and copying from the other replicas",
+			"error", err, "aside", s.path(damagedDir))
+		s.closeDatabases()
+		s.failure.Store(nil)
+		s.markDamaged(err)
+		err = s.open(load)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func lockStore(o Options) (*Store, error) {
+	if err := o.FS.MkdirAll(o.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := o.FS.Lock(o.FS.PathJoin(o.Dir, lockFile))
+	if err != nil {
+		return nil, fmt.Errorf("lock %s (is another server using it?): %w", o.Dir, err)
+	}
+	if o.Scheduler == nil {
+		o.Scheduler = goScheduler{}
+	}
+	return &Store{Options: o, lock: lock, cache: pebble.NewCache(cacheSize)}, nil
+}
+
+func (s *Store) open(load func(*Store)) (err error) {
+	defer Recover(&err)
+	labelled, damaged := s.exists(labelFile), s.exists(damagedFile)
+	if labelled {
+		if err := s.checkLabel(); err != nil && !(damaged && isDamage(err)) {
+			return err
+		}
+	}
+	if damaged || !labelled {
+		s.setAside()
+		s.writeLabel()
+	}
+	s.check("remove half a snapshot", s.FS.RemoveAll(s.path(arrivingDir)))
+	s.finishInstall()
+	s.openDatabases()
+
+	applied := s.State.Applied()
+	if applied.Index < s.Log.start.Index {
+		s.check("open", fmt.Errorf("%w: the rows end at %d and the log starts after %d", errDamaged, applied.Index, s.Log.start.Index))
+	}
+	if term, err := s.Log.Term(applied.Index); err != nil || term != applied.Term {
+		s.Log.Reset(applied) // it stopped just after installing a snapshot
+	}
+	load(s)
+	return nil
+}
+
+func (s *Store) openDatabases() {
+	s.Log = openLog(s)
+	s.State = openState(s)
+	s.syncDir(s.Dir)
+	s.syncDir(s.FS.PathDir(s.Dir))
+}
+
+func (s *Store) closeDatabases() (err error) {
+	if s.State != nil {
+		err = s.State.close()
+	}
+	if s.Log != nil {
+		err = errors.Join(err, s.Log.files.close())
+	}
+	s.Log, s.State = nil, nil
+	return err
+}
+
+// Close closes the store. Rows that were not flushed are applied again from the log.
+func (s *Store) Close() error {
+	defer s.cache.Unref()
+	return errors.Join(s.closeDatabases(), s.lock.Close())
+}
+
+func closeDB(db *pebble.DB) (err error) {
+	defer Recover(&err)
+	return db.Close()
+}
+
+// setAside empties the folder. It keeps the old contents, once, for people to look at.
+func (s *Store) setAside() {
+	if s.exists(draftLabel) && !s.exists(labelFile) { // a format never finished, and keeping that would only take room
+		s.check("remove half a format", errors.Join(s.FS.RemoveAll(s.path(logDir)), s.FS.RemoveAll(s.path(stateDir))))
+	}
+	if s.exists(logDir) {
+		s.check("remove older damage", s.FS.RemoveAll(s.path(damagedDir)))
+	}
+	for _, name := range []string{logDir, stateDir, arrivedDir, labelFile, damagedFile} {
+		if s.exists(name) {
+			aside := s.FS.PathJoin(s.Dir, damagedDir, name)
+			s.check("set aside", s.FS.MkdirAll(s.path(damagedDir), 0o700))
+			s.check("set aside", s.FS.RemoveAll(aside))
+			s.check("set aside", s.FS.Rename(s.path(name), aside))
+		}
+	}
+	s.syncDir(s.Dir)
+}
+
+func (s *Store) openRows(dir string) *pebble.DB {
+	o := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
+	// Payments that settle late make each flush overlap the last, and open work leaves
+	// tombstones. Compacting as soon as Pebble would rewrites recent history many times.
+	o.L0CompactionThreshold, o.Experimental.TombstoneDenseCompactionThreshold = 12, -1
+	o.Levels[0].BlockSize = 16 << 10
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // nearly every payment id that is looked up is new
+	// Each table gets files of its own. History only appends, so its files then
+	// overlap no others, and move down the levels without being rewritten.
+	o.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, prefixEnd(key[:min(1, len(key))]), nil
+	}
+	o.FS, o.Cache, o.Logger = orderedFS{s.FS, s.halt}, s.cache, pebbleLogger{s}
+	o.FormatMajorVersion = pebble.FormatTableFormatV6
+	o.MaxOpenFiles = 500 // most of the process's files are terminals' sockets
+	if s.Simulated {
+		o.DisableAutomaticCompactions, o.DisableTableStats, o.L0StopWritesThreshold = true, true, math.MaxInt32
+		o.MemTableSize = 2 << 20 // a simulation opens thousands
+	}
+	o.EventListener = &pebble.EventListener{
+		BackgroundError: s.failInBackground,
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			s.failInBackground(fmt.Errorf("%w: %w", errDamaged, info.Details))
+		},
+	}
+	db, err := pebble.Open(s.path(dir), o)
+	if errno := syscall.Errno(0); err != nil && (errors.Is(err, fs.ErrNotExist) || !errors.As(err, &errno)) {
+		err = fmt.Errorf("%w: %w", errDamaged, err) // the disk works, and what it holds does not
+	}
+	s.check("open "+dir, err)
+	return db
+}
+
+// FreeBytes returns the room left on the disk, or -1.
+func (s *Store) FreeBytes() int64 {
+	usage, err := s.FS.GetDiskUsage(s.Dir)
+	if err != nil {
+		return -1
+	}
+	return int64(usage.AvailBytes)
+}
+
+func (s *Store) path(name string) string { return s.FS.PathJoin(s.Dir, name) }
+
+func (s *Store) exists(name string) bool {
+	_, err := s.FS.Stat(s.path(name))
+	if !errors.Is(err, fs.ErrNotExist) {
+		s.check("look for "+name, err)
+	}
+	return err == nil
+}
+
+func (s *Store) syncDir(path string) {
+	dir, err := s.FS.OpenDir(path)
+	s.check("sync a folder", err)
+	s.check("sync a folder", errors.Join(dir.Sync(), dir.Close()))
+}

@@ -1,0 +1,160 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/amount"
+)
+
+func accountCommand() *cobra.Command {
+	return family("account", "Open and read accounts",
+		openCommand(), showCommand(), delegatesCommand(), statementCommand(), feedCommand())
+}
+
+func showCommand() *cobra.Command {
+	return connected(&cobra.Command{
+		Use: "show ACCOUNT...", Short: "Show accounts' balances", Example: "  tollgate account show 7 8",
+		Args: cobra.MinimumNArgs(1),
+	}, func(r *run) error {
+		numbers, err := parseAll(r.args, parseAccount)
+		if err != nil {
+			return err
+		}
+		accounts := make([]client.Account, len(numbers))
+		for i, number := range numbers {
+			if accounts[i], err = r.Account(r.ctx, number); err != nil {
+				return err
+			}
+		}
+		return r.printAccounts(accounts...)
+	})
+}
+
+func delegatesCommand() *cobra.Command {
+	return connected(&cobra.Command{
+		Use:   "delegates ACCOUNT [MEMBER...]",
+		Short: "Replace the further members that may debit, lease and read an account",
+		Example: `  tollgate account delegates 7 12 15
+  tollgate account delegates 7          # leaves only the owner`,
+		Args: cobra.MinimumNArgs(1),
+	}, func(r *run) error {
+		number, err := parseAccount(r.args[0])
+		if err != nil {
+			return err
+		}
+		members, err := parseAll(r.args[1:], parseMember)
+		if err != nil {
+			return err
+		}
+		account, err := r.SetDelegates(r.ctx, number, members...)
+		if err != nil {
+			return err
+		}
+		return r.printAccounts(account)
+	})
+}
+
+func (r *run) printAccounts(accounts ...client.Account) error {
+	return printRows(r, accounts, "ACCOUNT\tOWNER\tCURRENCY\tBALANCE\tHELD\tAVAILABLE\tINCOMING\tFLOOR\tDELEGATES", func(a client.Account) string {
+		money := func(number any) string { return amount.Format(number, a.Currency) }
+		return fmt.Sprintf("%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s",
+			a.ID, a.Owner, a.Currency, money(a.Balance), money(a.Held), money(a.Available), money(a.Incoming), money(a.Floor), list(a.Delegates))
+	})
+}
+
+func statementCommand() *cobra.Command {
+	var (
+		cursor string
+		limit  uint32
+	)
+	cmd := connected(&cobra.Command{
+		Use: "statement ACCOUNT", Short: "Show an account's postings, newest first",
+		Example: "  tollgate account statement 7 --limit 50",
+		Args:    cobra.ExactArgs(1),
+	}, func(r *run) error {
+		number, err := parseAccount(r.args[0])
+		if err != nil {
+			return err
+		}
+		page, err := r.Statement(r.ctx, number, cursor, limit)
+		if err != nil {
+			return err
+		}
+		if err := r.printPage(page); err != nil {
+			return err
+		}
+		if page.More && !r.json {
+			r.note("there is more: add --cursor %s", page.Cursor)
+		}
+		return nil
+	})
+	cmd.Flags().StringVar(&cursor, "cursor", "", "where the last page ended")
+	cmd.Flags().Uint32Var(&limit, "limit", 20, "postings on the page, at most 200")
+	return cmd
+}
+
+func feedCommand() *cobra.Command {
+	var (
+		cursor string
+		follow bool
+	)
+	cmd := connected(&cobra.Command{
+		Use:   "feed",
+		Short: "Read the postings of all a member's accounts, for reconciliation",
+		Long: `Read the postings of all the accounts that the caller's member owns (for an operator,
+all postings), oldest first on each shard. With --json each line is a page with its
+cursor. Store the cursor with what you read: it is good for ever.`,
+		Example: `  tollgate account feed --json --cursor "$last"
+  tollgate account feed --follow`,
+		Args: cobra.NoArgs,
+	}, func(r *run) error {
+		for {
+			ctx, cancel := r.step()
+			page, err := r.Feed(ctx, cursor, 0)
+			cancel()
+			if follow && r.cmd.Context().Err() != nil {
+				return nil
+			}
+			if err != nil {
+				return err
+			}
+			cursor = page.Cursor
+			last := !page.More && !follow
+			if len(page.Postings) > 0 || last && r.json {
+				if err := r.printPage(page); err != nil {
+					return err
+				}
+			}
+			if last {
+				r.note("to go on from here: --cursor %s", cursor)
+				return nil
+			}
+			if !page.More {
+				time.Sleep(500 * time.Millisecond)
+			}
+		}
+	})
+	cmd.Flags().StringVar(&cursor, "cursor", "", "where the last reading ended; by default the beginning")
+	cmd.Flags().BoolVar(&follow, "follow", false, "keep reading until interrupted")
+	return cmd
+}
+
+func (r *run) printPage(page client.Page) error {
+	page.Postings = orEmpty(page.Postings)
+	return r.print(page, func(w io.Writer) {
+		fmt.Fprintln(w, "POSTED\tACCOUNT\tAMOUNT\tBALANCE\tPAYMENT")
+		for _, p := range page.Postings {
+			cause := p.Payment.String()
+			if p.Act != 0 {
+				cause = "opening balance"
+			}
+			fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n",
+				timestamp(p.Posted), p.Account, amount.Change(p.Amount, p.Currency), amount.Format(p.Balance, p.Currency), cause)
+		}
+	})
+}

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"errors"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/internal/server/audit"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/server/cut"
+)
+
+// withCut runs a command on a new cut. Only taking the cut is bound by --timeout.
+func withCut(cmd *cobra.Command, do func(*run, *cut.Cut) error) *cobra.Command {
+	return configured(cmd, func(r *run) error {
+		c, err := cut.Take(r.ctx, r.config.Servers, r.config.TLS)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return do(r, c)
+	})
+}
+
+func auditCommand() *cobra.Command {
+	return withCut(&cobra.Command{
+		Use:   "audit",
+		Short: "Check that money is conserved, and that shards and replicas agree",
+		Long: `Check that money is conserved, that each balance is its opening balance plus its postings,
+that shards agree on every outcome, and that replicas agree.
+
+Payments go on meanwhile: each server reads its part of one consistent picture, slowly.
+The exit code is 1 if anything differs, and 4 if nothing does but a server could not be read.`,
+		Example: "  tollgate audit",
+		Args:    cobra.NoArgs,
+	}, func(r *run, c *cut.Cut) error {
+		report := audit.Run(r.cmd.Context(), c)
+		switch err := r.print(report, func(w io.Writer) { io.WriteString(w, report.String()) }); {
+		case err != nil || report.Passed():
+			return err
+		case len(report.Differences) > 0:
+			return exit{exitFailed, errors.New("the audit found differences: see docs/deployment.md for what to do")}
+		}
+		return exit{exitUnknown, errors.New("the audit is not complete: see tollgate status, and audit again")}
+	})
+}
+
+func backupCommand() *cobra.Command {
+	cmd := withCut(&cobra.Command{
+		Use:   "backup FOLDER",
+		Short: "Copy the whole cluster to a new folder, while it runs",
+		Long: `Copy one consistent picture of the whole cluster to a new folder, while payments go on.
+It has every payment that was known to be committed when the command began.
+
+To start a new cluster from it, use tollgate init --restore. To rehearse that, use tollgate up --restore.`,
+		Example: "  tollgate backup /backups/monday\n  tollgate backup verify /backups/monday",
+		Args:    cobra.ExactArgs(1),
+	}, func(r *run, c *cut.Cut) error {
+		m, err := backup.Take(r.cmd.Context(), c, r.args[0])
+		if err != nil {
+			return err
+		}
+		return r.say(m, "Backup %s is in %s: %d shards, %.1f MB.", m.ID, r.args[0], len(m.Shards), float64(m.Bytes())/1e6)
+	})
+	cmd.AddCommand(verifyCommand())
+	return cmd
+}
+
+func verifyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "verify FOLDER",
+		Short:   "Check a backup against its checksums",
+		Example: "  tollgate backup verify /backups/monday",
+		Args:    cobra.ExactArgs(1),
+	}
+	p := addPrinter(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		m, err := backup.Verify(args[0])
+		if p.printError(err); err != nil {
+			return err
+		}
+		return p.say(m, "Backup %s is whole: %d shards of cluster %s, taken at %s.", m.ID, len(m.Shards), m.Cluster, timestamp(m.Taken))
+	}
+	return cmd
+}

@@ -1,0 +1,156 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/ops/job"
+)
+
+const resourceHelp = `A resource is a name of the caller's member, MEMBER/NAME for another's, or account:NUMBER.`
+
+func lockCommand() *cobra.Command {
+	var (
+		options client.LeaseOptions
+		wait    time.Duration
+	)
+	cmd := connected(&cobra.Command{
+		Use:   "lock RESOURCE -- COMMAND [ARG...]",
+		Short: "Run a command under a lock, or in a slot of a pool",
+		Long: `Wait for a lease, run a command while renewing it, and release it.
+` + resourceHelp + `
+
+The command finds TOLLGATE_TOKEN, TOLLGATE_SLOT and TOLLGATE_RESOURCE in its environment,
+and any tollgate commands in it act as the same terminal. Its exit code is passed on.
+
+Nothing that the command starts outlives the lease. It is all killed when the command ends,
+when the lease is lost (the exit code is then 5), and when this program is killed or stays
+suspended. SIGINT, SIGTERM, SIGHUP and SIGQUIT send it SIGTERM, and the lease is kept until it ends.
+A frozen machine can kill nothing, so pass the token with every write that matters.`,
+		Example: `  tollgate lock end-of-day -- ./settle.sh
+  tollgate lock --try settings -- tollgate put settings "fee=5"
+  tollgate lock account:7 -- sh -c 'tollgate pay --from 7 --to 8 --amount 1.00 --currency EUR \
+      --fence $TOLLGATE_RESOURCE=$TOLLGATE_TOKEN'`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if cmd.ArgsLenAtDash() != 1 || len(args) < 2 {
+				return errors.New("write: tollgate lock RESOURCE -- COMMAND [ARG...]")
+			}
+			return nil
+		},
+	}, func(r *run) error {
+		resource, err := client.ParseResource(r.args[0])
+		if err != nil {
+			return err
+		}
+		path, err := exec.LookPath(r.args[1])
+		if err != nil {
+			return err
+		}
+		lease, err := r.acquire(resource, options, wait)
+		if err != nil {
+			return err
+		}
+		defer r.release(lease)
+		if r.json {
+			r.print(object{"resource": resource, "token": lease.Token, "slot": lease.Slot}, nil)
+		}
+		return r.runUnder(lease, path)
+	})
+	cmd.Flags().DurationVar(&options.TTL, "ttl", 10*time.Second, "how long the lease outlasts a holder that dies")
+	cmd.Flags().BoolVar(&options.Try, "try", false, "fail if the resource is taken")
+	cmd.Flags().DurationVar(&wait, "wait", 0, "the longest to wait in the queue (default: for ever)")
+	cmd.MarkFlagsMutuallyExclusive("try", "wait")
+	return cmd
+}
+
+// acquire allows --timeout for getting into the queue, and --wait for being granted.
+func (r *run) acquire(resource client.Resource, options client.LeaseOptions, wait time.Duration) (*client.Lease, error) {
+	ctx, cancel := context.WithCancelCause(r.cmd.Context())
+	defer cancel(nil)
+	stopTimeout := context.AfterFunc(r.ctx, func() { cancel(context.Cause(r.ctx)) })
+	if wait > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, wait, fmt.Errorf("waited %v", wait))
+		defer cancel()
+	}
+	options.Queued = func(position int) {
+		if first := stopTimeout(); first {
+			r.note("waiting for %s, at place %d in its queue", resource, position)
+		}
+	}
+	lease, err := r.Acquire(ctx, resource, options)
+	if e, ok := errors.AsType[*client.Error](err); ok {
+		e.Unknown = false // the ticket is withdrawn or runs out, and the command certainly did not run
+	}
+	return lease, err
+}
+
+func (r *run) release(lease *client.Lease) {
+	lost := lease.Err() != nil
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second) // even after an interrupt
+	defer cancel()
+	if err := lease.Release(ctx); err != nil && !lost {
+		r.note("could not release %s, so it will run out: %v", lease.Resource, err)
+	}
+}
+
+func (r *run) runUnder(lease *client.Lease, path string) error {
+	credentials, err := filepath.Abs(r.chosen.Credentials)
+	if err != nil {
+		return err
+	}
+	// Environ drops the values of an enclosing lock, which these replace.
+	child := exec.Cmd{Env: append(os.Environ(),
+		fmt.Sprint("TOLLGATE_TOKEN=", lease.Token),
+		fmt.Sprint("TOLLGATE_SLOT=", lease.Slot),
+		fmt.Sprint("TOLLGATE_RESOURCE=", lease.Resource),
+		"TOLLGATE_SERVERS="+strings.Join(r.chosen.Servers, ","),
+		"TOLLGATE_CREDENTIALS="+credentials)}
+
+	// The command's context already ends at SIGINT and SIGTERM.
+	interrupts := []os.Signal{syscall.SIGQUIT}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		interrupts = append(interrupts, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(r.cmd.Context(), interrupts...)
+	defer stop()
+	status, err := job.Run(ctx, lease, job.Command{Path: path, Args: r.args[1:], Env: child.Environ()})
+
+	lost := lease.Err()
+	if lost == nil && errors.Is(err, job.ErrOutOfTime) {
+		lost = fmt.Errorf("%s: %w: %w", lease.Resource, client.ErrLeaseLost, err)
+	}
+	switch {
+	case lost != nil:
+		return exit{exitLost, fmt.Errorf("%w; the command was stopped", lost)}
+	case err != nil:
+		return err
+	case status.Signaled():
+		return exit{128 + int(status.Signal()), fmt.Errorf("%s: signal: %v", r.args[1], status.Signal())}
+	case status.ExitStatus() != 0:
+		return exit{status.ExitStatus(), fmt.Errorf("%s: exit status %d", r.args[1], status.ExitStatus())}
+	}
+	return nil
+}
+
+// superviseCommand is the second process of `tollgate lock`.
+func superviseCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    job.SupervisorCommand + " DESCRIPTOR",
+		Short:  "Kill a lock's command when its lease or its holder ends",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE:   func(_ *cobra.Command, args []string) error { return job.Supervise(args[0]) },
+	}
+}

@@ -1,0 +1,165 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/amount"
+)
+
+const amountHelp = `Write an amount with a point and all its decimals (2.50), or in the smallest unit (250).`
+
+// termFlags describe a payment.
+type termFlags struct {
+	terms                client.Terms
+	from, to             uint64
+	amount               string
+	currency, signer     string
+	legs, voters, fences []string
+}
+
+func payCommand() *cobra.Command {
+	var (
+		t      termFlags
+		id     string
+		noWait bool
+	)
+	cmd := connected(&cobra.Command{
+		Use:   "pay",
+		Short: "Propose a payment and wait for its outcome",
+		Long: `Propose a payment and wait for its outcome.
+` + amountHelp + `
+
+The exit code is 0 if the payment committed (or, with --no-wait, is pending), 3 if
+it aborted, 1 if it was refused, and 4 if its outcome is unknown. After 4, repeat
+the command with --id; without it, the command makes a second payment.`,
+		Example: `  tollgate pay --from 7 --to 8 --amount 2.50 --currency EUR
+
+  # The merchant asks, the customer's terminal 1.1 must agree, and a fee is taken.
+  tollgate pay --currency EUR --leg 7:-2.50,signer=1.1 --leg 8:2.45 --leg 9:0.05
+
+  # Have the customer authorise it now, and capture it later with "tollgate vote ID yes".
+  tollgate pay --from 7 --signer 1.1 --to 8 --amount 2.50 --currency EUR --vote-later --vote-timeout 2m`,
+		Args: cobra.NoArgs,
+	}, func(r *run) error {
+		terms, err := t.parse()
+		if err != nil {
+			return err
+		}
+		paymentID := r.NewID(terms)
+		if id != "" {
+			if paymentID, err = client.ParsePaymentID(id); err != nil {
+				return err
+			}
+		}
+		pay := r.Pay
+		if noWait || terms.VoteLater {
+			pay = r.Propose
+		}
+		p, err := pay(r.ctx, paymentID, terms)
+		if errors.Is(err, client.ErrUnknown) {
+			r.printUnknown(paymentID, err)
+			return exit{exitUnknown, fmt.Errorf("%w\nThe payment may yet commit. Repeat the command with --id %s, or cancel that id", err, paymentID)}
+		}
+		if err != nil {
+			return err
+		}
+		return r.printWanting(p, client.Committed)
+	})
+	f := cmd.Flags()
+	f.Uint64Var(&t.from, "from", 0, "the `account` that pays")
+	f.Uint64Var(&t.to, "to", 0, "the `account` that is paid")
+	f.StringVar(&t.amount, "amount", "", "the `amount`: 2.50, or 250 of the smallest unit")
+	f.StringVar(&t.currency, "currency", "", "three capital letters")
+	f.StringVar(&t.signer, "signer", "", "the `terminal` that authorises --from, if not the caller")
+	f.StringArrayVar(&t.legs, "leg", nil, "a `leg`: ACCOUNT:AMOUNT[,currency=CODE][,signer=TERMINAL]; debits are negative")
+	f.StringSliceVar(&t.voters, "voter", nil, "a further `terminal` that must vote yes")
+	f.StringArrayVar(&t.fences, "fence", nil, "a `lease` that the payment depends on: RESOURCE=TOKEN")
+	f.StringVar(&t.terms.Memo, "memo", "", "up to 140 bytes")
+	f.DurationVar(&t.terms.VoteTimeout, "vote-timeout", 0, "how long voters have (default 10s)")
+	f.BoolVar(&t.terms.VoteLater, "vote-later", false, "hold back the caller's own yes; implies --no-wait")
+	f.StringVar(&id, "id", "", "the payment's id, for a retry (see: tollgate payment new-id)")
+	f.BoolVar(&noWait, "no-wait", false, "return once the payment is logged")
+	cmd.MarkFlagsRequiredTogether("from", "to", "amount")
+	cmd.MarkFlagsOneRequired("from", "leg")
+	cmd.MarkFlagsMutuallyExclusive("from", "leg")
+	cmd.MarkFlagsMutuallyExclusive("signer", "leg")
+	return cmd
+}
+
+// printUnknown gives a script the id that it must ask about.
+func (r *run) printUnknown(id client.PaymentID, err error) {
+	problem, _ := errors.AsType[*client.Error](err)
+	r.say(object{"id": id, "state": "unknown", "error": problem}, "unknown %s", id)
+}
+
+func (t *termFlags) parse() (terms client.Terms, err error) {
+	terms = t.terms
+	if terms.Legs, err = parseAll(t.legs, t.parseLeg); err != nil {
+		return terms, err
+	}
+	if len(t.legs) == 0 {
+		number, err := amount.Parse(t.amount, t.currency)
+		if err != nil {
+			return terms, fmt.Errorf("--amount: %w", err)
+		}
+		if number < 0 {
+			return terms, errors.New("--amount is negative: swap --from and --to")
+		}
+		terms.Legs = client.Transfer(t.from, t.to, number, t.currency).Legs
+		if t.signer != "" {
+			if terms.Legs[0].Signer, err = client.ParseTerminal(t.signer); err != nil {
+				return terms, err
+			}
+		}
+	}
+	if terms.Voters, err = parseAll(t.voters, client.ParseTerminal); err != nil {
+		return terms, err
+	}
+	terms.Fences, err = parseAll(t.fences, parseFence)
+	return terms, err
+}
+
+func (t *termFlags) parseLeg(s string) (leg client.Leg, err error) {
+	bad := fmt.Errorf("%q is not a leg: write ACCOUNT:AMOUNT[,currency=CODE][,signer=TERMINAL]", s)
+	parts := strings.Split(s, ",")
+	account, number, hasAmount := strings.Cut(parts[0], ":")
+	leg.Account, err = parseAccount(account)
+	if err != nil || !hasAmount {
+		return leg, bad
+	}
+	leg.Currency = t.currency
+	for _, option := range parts[1:] {
+		switch name, value, _ := strings.Cut(option, "="); name {
+		case "currency":
+			leg.Currency = value
+		case "signer":
+			if leg.Signer, err = client.ParseTerminal(value); err != nil {
+				return leg, err
+			}
+		default:
+			return leg, bad
+		}
+	}
+	leg.Amount, err = amount.Parse(number, leg.Currency)
+	if err != nil {
+		return leg, fmt.Errorf("%q is not a leg: %w", s, err)
+	}
+	return leg, nil
+}
+
+func parseFence(s string) (fence client.Fence, err error) {
+	i := strings.LastIndex(s, "=")
+	if i < 0 {
+		return fence, fmt.Errorf("%q is not a fence: write RESOURCE=TOKEN", s)
+	}
+	if fence.Resource, err = client.ParseResource(s[:i]); err != nil {
+		return fence, err
+	}
+	fence.Token, err = parseToken(s[i+1:])
+	return fence, err
+}

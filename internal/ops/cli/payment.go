@@ -1,0 +1,219 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/amount"
+)
+
+func paymentCommand() *cobra.Command {
+	return family("payment", "Look payments up", paymentStatusCommand(), whyCommand(), pendingCommand(), newIDCommand())
+}
+
+func paymentStatusCommand() *cobra.Command {
+	var wait bool
+	cmd := connected(&cobra.Command{
+		Use:     "status ID",
+		Short:   "Say whether a payment is pending, committed or aborted",
+		Example: "  tollgate payment status 2.1:7:019b8a2f6c1e7d34a1c05e9f3b7d2468 --wait",
+		Args:    cobra.ExactArgs(1),
+	}, func(r *run) error {
+		id, err := client.ParsePaymentID(r.args[0])
+		if err != nil {
+			return err
+		}
+		read := r.Status
+		if wait {
+			read = r.Wait
+		}
+		p, err := read(r.ctx, id)
+		if err != nil {
+			return err
+		}
+		return r.say(p, "%s", headline(p))
+	})
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait for the outcome")
+	return cmd
+}
+
+func whyCommand() *cobra.Command {
+	return connected(&cobra.Command{
+		Use:     "why ID",
+		Short:   "Show a payment's terms, and what it waits for or why it aborted",
+		Example: "  tollgate payment why 2.1:7:019b8a2f6c1e7d34a1c05e9f3b7d2468",
+		Args:    cobra.ExactArgs(1),
+	}, func(r *run) error {
+		id, err := client.ParsePaymentID(r.args[0])
+		if err != nil {
+			return err
+		}
+		p, err := r.Explain(r.ctx, id)
+		if err != nil {
+			return err
+		}
+		return r.print(p, func(w io.Writer) {
+			fmt.Fprintln(w, headline(p))
+			writeTerms(w, p.Detail.Terms)
+			writeProgress(w, p)
+		})
+	})
+}
+
+func pendingCommand() *cobra.Command {
+	return connected(&cobra.Command{
+		Use:     "pending",
+		Short:   "List undecided payments, oldest first (for operators)",
+		Long:    "List undecided payments, oldest first: on each shard, the 200 nearest their deadlines.",
+		Example: "  tollgate payment pending",
+		Args:    cobra.NoArgs,
+	}, func(r *run) error {
+		survey, incomplete := r.surveyAll()
+		payments := survey.OpenPayments
+		slices.SortFunc(payments, func(a, b client.Payment) int { return a.Detail.Proposed.Compare(b.Detail.Proposed) })
+		return errors.Join(incomplete, r.print(object{"payments": orEmpty(payments)}, func(w io.Writer) {
+			fmt.Fprintln(w, "PAYMENT\tAGE\tWAITS FOR")
+			for _, p := range payments {
+				fmt.Fprintf(w, "%s\t%v\t%s\n", p.ID, time.Since(p.Detail.Proposed).Round(time.Millisecond), awaited(p))
+			}
+		}))
+	})
+}
+
+func newIDCommand() *cobra.Command {
+	return connected(&cobra.Command{
+		Use:   "new-id ACCOUNT",
+		Short: "Make an id for a payment from an account, to store before paying",
+		Example: `  id=$(tollgate payment new-id 7)
+  tollgate pay --id $id --from 7 --to 8 --amount 2.50 --currency EUR`,
+		Args: cobra.ExactArgs(1),
+	}, func(r *run) error {
+		anchor, err := parseAccount(r.args[0])
+		if err != nil {
+			return err
+		}
+		id := client.PaymentID{Proposer: r.Self(), Anchor: anchor, Key: client.NewKey()}
+		return r.say(object{"id": id}, "%s", id)
+	})
+}
+
+// printWanting prints a payment, and fails if it has the other outcome.
+func (r *run) printWanting(p client.Payment, wanted client.State) error {
+	err := r.say(p, "%s", headline(p))
+	switch {
+	case !p.Decided() || p.State == wanted:
+		return err
+	case p.Committed():
+		return exit{exitFailed, errors.New("too late: the payment has committed")}
+	}
+	return exit{exitAborted, errors.New("the payment aborted, and no money moved")}
+}
+
+func headline(p client.Payment) string {
+	if p.State != client.Aborted {
+		return fmt.Sprintf("%s %s", p.State, p.ID)
+	}
+	return fmt.Sprintf("aborted %s (%s): %s", p.ID, p.Reason.String(), reason(p))
+}
+
+// reason says why a payment aborted, and what to do.
+func reason(p client.Payment) string {
+	account, voter := "an account", "a voter"
+	if p.CulpritAccount != 0 {
+		account = fmt.Sprintf("account %d", p.CulpritAccount)
+	}
+	if p.Culprit != (client.Terminal{}) {
+		voter = "terminal " + p.Culprit.String()
+	}
+	switch p.Reason {
+	case client.UnknownAccount:
+		return account + " does not exist: check its number, or have an operator open it"
+	case client.WrongCurrency:
+		return account + " is in another currency: see `tollgate account show`"
+	case client.InsufficientFunds:
+		return account + " has too little available: fund it, or pay less"
+	case client.NotPermitted:
+		return "the signer may not use " + account + ", or it does not exist: check its number, and name a terminal of its owner or a delegate as signer"
+	case client.Declined:
+		return voter + " voted no"
+	case client.TimedOut:
+		if p.Culprit == (client.Terminal{}) {
+			return "a shard had not prepared by the deadline: see whether a payer is leased, with `tollgate holders`"
+		}
+		return voter + " did not vote in time: see that it is connected, or allow longer"
+	case client.Cancelled:
+		return "its proposer cancelled it"
+	case client.Recalled, client.StaleToken, client.NotHolder:
+		return "a fence's lease had ended, or was another's: acquire a new lease and pay under a new id"
+	}
+	return "the cluster had no room for it: pay again later, under a new id"
+}
+
+func summary(t client.Terms) string {
+	var parts []string
+	for _, leg := range t.Legs {
+		parts = append(parts, fmt.Sprintf("account %d %s", leg.Account, amount.Change(leg.Amount, leg.Currency)))
+	}
+	if t.Memo != "" {
+		parts = append(parts, fmt.Sprintf("%q", t.Memo))
+	}
+	return list(parts)
+}
+
+func writeTerms(w io.Writer, t client.Terms) {
+	for _, leg := range t.Legs {
+		fmt.Fprintf(w, "  account %d\t%s", leg.Account, amount.Change(leg.Amount, leg.Currency))
+		if leg.Amount < 0 {
+			fmt.Fprintf(w, ", signer %s", leg.Signer)
+		}
+		fmt.Fprintln(w)
+	}
+	if len(t.Voters) > 0 {
+		fmt.Fprintf(w, "  voters\t%s\n", list(t.Voters))
+	}
+	for _, f := range t.Fences {
+		fmt.Fprintf(w, "  fence\t%q, token %d, holder %s\n", f.Resource, f.Token, f.Holder)
+	}
+	if t.Memo != "" {
+		fmt.Fprintf(w, "  memo\t%q\n", t.Memo) // quoted, because a stranger wrote it
+	}
+}
+
+func writeProgress(w io.Writer, p client.Payment) {
+	when := func(event string, t time.Time) {
+		if !t.IsZero() {
+			fmt.Fprintf(w, "  %s\t%s\n", event, timestamp(t))
+		}
+	}
+	when("proposed", p.Detail.Proposed)
+	when("decided", p.Detail.Decided)
+	when("settled", p.Detail.Settled)
+	if !p.Decided() {
+		when("deadline", p.Detail.Deadline)
+	}
+	if waits := awaited(p); waits != "" {
+		fmt.Fprintf(w, "  waits for\t%s\n", waits)
+	}
+}
+
+func awaited(p client.Payment) string {
+	var parts []string
+	task := "to apply the outcome"
+	if !p.Decided() {
+		task = "to prepare"
+		if voters := p.Detail.AwaitedVoters; len(voters) > 0 {
+			parts = append(parts, fmt.Sprintf("terminal %s to vote", list(voters)))
+		}
+	}
+	if shards := p.Detail.AwaitedShards; len(shards) > 0 {
+		parts = append(parts, fmt.Sprintf("shard %s %s", list(shards), task))
+	}
+	return strings.Join(parts, "; ")
+}

@@ -1,0 +1,230 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/printable"
+)
+
+// onResource is like connected, for a command whose first argument is a resource.
+func onResource(cmd *cobra.Command, do func(*run, client.Resource) error) *cobra.Command {
+	cmd.Long = cmp.Or(cmd.Long, cmd.Short+".") + "\n" + resourceHelp
+	return connected(cmd, func(r *run) error {
+		resource, err := client.ParseResource(r.args[0])
+		if err != nil {
+			return err
+		}
+		return do(r, resource)
+	})
+}
+
+func holdersCommand() *cobra.Command {
+	return connected(&cobra.Command{
+		Use:     "holders [RESOURCE]",
+		Aliases: []string{"inspect"},
+		Short:   "Show who holds a resource and who waits for it",
+		Long:    "Show who holds a resource and who waits for it. With none, show an operator the longest queues.\n" + resourceHelp,
+		Example: `  tollgate holders end-of-day
+  tollgate holders account:7
+  tollgate holders --as operator`,
+		Args: cobra.MaximumNArgs(1),
+	}, func(r *run) error {
+		if len(r.args) == 0 {
+			return r.printContended()
+		}
+		resource, err := client.ParseResource(r.args[0])
+		if err != nil {
+			return err
+		}
+		state, err := r.Inspect(r.ctx, resource)
+		if err != nil {
+			return err
+		}
+		return r.printResource(state)
+	})
+}
+
+func (r *run) printContended() error {
+	survey, incomplete := r.surveyAll()
+	slices.SortFunc(survey.Contended, func(a, b client.ResourceState) int { return b.WaiterCount - a.WaiterCount })
+	return errors.Join(incomplete, printRows(r, survey.Contended, "RESOURCE\tSLOTS\tHOLDERS\tWAITERS", func(s client.ResourceState) string {
+		return fmt.Sprintf("%q\t%d\t%d\t%d", s.Resource, s.Slots, s.HolderCount, s.WaiterCount)
+	}))
+}
+
+func (r *run) printResource(s client.ResourceState) error {
+	const shownWaiters = 20
+	return r.print(s, func(w io.Writer) {
+		fmt.Fprintf(w, "%s: %d of %d held, %d waiting\n", s.Resource, s.HolderCount, s.Slots, s.WaiterCount)
+		if len(s.SharedWith) > 0 {
+			fmt.Fprintf(w, "  shared with\tmember %s\n", list(s.SharedWith))
+		}
+		for _, h := range s.Holders {
+			fmt.Fprintf(w, "  slot %d\t%s\n", h.Slot, holding(h))
+		}
+		if s.Draining > 0 {
+			fmt.Fprintf(w, "  draining\t%d, until the last holder's payments settle\n", s.Draining)
+		}
+		if s.WaiterCount > shownWaiters {
+			fmt.Fprintf(w, "  queue\t%s, ...\n", list(s.Waiters[:min(shownWaiters, len(s.Waiters))]))
+		} else if s.WaiterCount > 0 {
+			fmt.Fprintf(w, "  queue\t%s\n", list(s.Waiters))
+		}
+		if s.BlockedDebits > 0 {
+			fmt.Fprintf(w, "  debits\t%d wait for the next handover\n", s.BlockedDebits)
+		}
+	})
+}
+
+func holding(h client.Holding) string {
+	return fmt.Sprintf("held by %s with token %d, %v left", h.Holder, h.Token, h.ValidFor.Round(time.Millisecond))
+}
+
+func poolCommand() *cobra.Command {
+	var shared []string
+	cmd := onResource(&cobra.Command{
+		Use:     "pool NAME SLOTS",
+		Short:   "Create, resize or share a pool",
+		Long:    "Create, resize or share a pool. Shrinking ends no lease. Members that --share leaves out lose their access.",
+		Example: "  tollgate pool card-network 8 --share 12,15",
+		Args:    cobra.ExactArgs(2),
+	}, func(r *run, resource client.Resource) error {
+		slots, err := parseNumber[uint32]("a number of slots", r.args[1])
+		if err != nil {
+			return err
+		}
+		members, err := parseAll(shared, parseMember)
+		if err != nil {
+			return err
+		}
+		state, err := r.DeclarePool(r.ctx, resource, slots, members...)
+		if err != nil {
+			return err
+		}
+		return r.printResource(state)
+	})
+	cmd.Flags().StringSliceVar(&shared, "share", nil, "a further `member` that may lease and read it")
+	return cmd
+}
+
+func putCommand() *cobra.Command {
+	var (
+		token   string
+		version uint64
+	)
+	cmd := onResource(&cobra.Command{
+		Use:   "put RESOURCE VALUE",
+		Short: "Write a resource's value under a lease",
+		Example: `  tollgate lock settings -- tollgate put settings "fee=5"
+  tollgate put settings "fee=6" --token 41 --version 2`,
+		Args: cobra.ExactArgs(2),
+	}, func(r *run, resource client.Resource) (err error) {
+		if token = cmp.Or(token, os.Getenv("TOLLGATE_TOKEN")); token == "" {
+			return errors.New("a write needs a lease: run this under `tollgate lock`, or give --token")
+		}
+		fence := client.Fence{Resource: resource}
+		if fence.Token, err = parseToken(token); err != nil {
+			return err
+		}
+		if version == 0 {
+			present, err := r.Get(r.ctx, resource)
+			if err != nil {
+				return err
+			}
+			version = present.Version + 1
+		}
+		value, err := r.Put(r.ctx, fence, version, []byte(r.args[1]))
+		if err != nil {
+			return err
+		}
+		return r.say(value, "wrote version %d of %s", value.Version, resource)
+	})
+	cmd.Flags().StringVar(&token, "token", "", "the lease's token ($TOLLGATE_TOKEN)")
+	cmd.Flags().Uint64Var(&version, "version", 0, "the version to write (default: the next)")
+	return cmd
+}
+
+func getCommand() *cobra.Command {
+	var raw bool
+	cmd := onResource(&cobra.Command{
+		Use: "get RESOURCE", Short: "Read a resource's value", Example: "  tollgate get settings", Args: cobra.ExactArgs(1),
+	}, func(r *run, resource client.Resource) error {
+		value, err := r.Get(r.ctx, resource)
+		if err != nil {
+			return err
+		}
+		switch {
+		case r.json:
+			err = r.print(value, nil)
+		case raw:
+			_, err = os.Stdout.Write(value.Data)
+		case !printable.Text(string(value.Data)): // a script could take its escaped form for the value
+			err = fmt.Errorf("the value %q has bytes that cannot be printed: give --raw or --json", value.Data)
+		default:
+			_, err = fmt.Fprintf(r.cmd.OutOrStdout(), "%s\n", value.Data) // with its tabs as they are
+		}
+		return err
+	})
+	cmd.Flags().BoolVar(&raw, "raw", false, "write exactly the value's bytes, even those that could steer a screen")
+	cmd.MarkFlagsMutuallyExclusive("raw", "json")
+	return cmd
+}
+
+func checkTokenCommand() *cobra.Command {
+	var holder string
+	cmd := onResource(&cobra.Command{
+		Use: "check-token RESOURCE TOKEN", Short: "Fail unless a token is a current lease's",
+		Example: "  tollgate check-token 12/card-network 41 --holder 15.2",
+		Args:    cobra.ExactArgs(2),
+	}, func(r *run, resource client.Resource) (err error) {
+		fence := client.Fence{Resource: resource}
+		if fence.Token, err = parseToken(r.args[1]); err != nil {
+			return err
+		}
+		if holder != "" {
+			if fence.Holder, err = client.ParseTerminal(holder); err != nil {
+				return err
+			}
+		}
+		h, err := r.CheckToken(r.ctx, fence)
+		if err != nil {
+			return err
+		}
+		return r.say(h, "%s is %s", resource, holding(h))
+	})
+	cmd.Flags().StringVar(&holder, "holder", "", "the `terminal` that must hold it")
+	return cmd
+}
+
+func endLeaseCommand() *cobra.Command {
+	return onResource(&cobra.Command{
+		Use:   "end-lease RESOURCE TOKEN",
+		Short: "End a lease by force",
+		Long: `End a lease by force. Its token is rejected from then on, but its holder finds out
+only when it next renews or writes. "tollgate holders" shows the token.`,
+		Example: "  tollgate end-lease 12/end-of-day 41",
+		Args:    cobra.ExactArgs(2),
+	}, func(r *run, resource client.Resource) error {
+		token, err := parseToken(r.args[1])
+		if err != nil {
+			return err
+		}
+		ended, err := r.EndLease(r.ctx, resource, token)
+		if err != nil {
+			return err
+		}
+		if !ended {
+			return r.say(object{"ended": false}, "%s has no lease with token %d", resource, token)
+		}
+		return r.say(object{"ended": true}, "ended the lease on %s with token %d", resource, token)
+	})
+}

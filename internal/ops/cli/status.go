@@ -1,0 +1,222 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+)
+
+// describeTime is how long a server may take before it is shown as down.
+const describeTime = 2 * time.Second
+
+// A report is what one server said of itself, or why it said nothing.
+type report struct {
+	Address string `json:"address"`
+	client.ServerState
+	// Lag is how many entries it has yet to apply that its leader has applied.
+	Lag  uint64 `json:"lag"`
+	Down string `json:"down,omitempty"`
+}
+
+type clusterStatus struct {
+	// Serving means that every shard that was heard from has a leader, and a log that moves when there is work.
+	Serving    bool     `json:"serving"`
+	Shards     int      `json:"shards"`
+	Up         int      `json:"up"`
+	Leaderless []int    `json:"leaderless,omitempty"`
+	Stalled    []int    `json:"stalled,omitempty"`
+	Servers    []report `json:"servers"`
+}
+
+func statusCommand() *cobra.Command {
+	return configured(&cobra.Command{
+		Use:     "status",
+		Short:   "Show every server's role, lag and troubles",
+		Long:    "Show every server's role, lag and troubles. The exit code is 1 if a shard has no leader, or its log stands still while work waits.",
+		Example: "  tollgate status",
+		Args:    cobra.NoArgs,
+	}, func(r *run) error {
+		s, err := r.clusterStatus()
+		if err != nil {
+			return err
+		}
+		if err := r.print(s, s.write); err != nil || s.Serving {
+			return err
+		}
+		if s.Up == 0 {
+			return exit{exitFailed, errors.New("no server answered: see that the cluster is running")}
+		}
+		if len(s.Leaderless) == 0 {
+			return exit{exitFailed, fmt.Errorf("the log of shard %s stands still, so its payments are not decided: see its leader's trouble", list(s.Stalled))}
+		}
+		return exit{exitFailed, fmt.Errorf("shard %s has no leader, so its payments are refused: start its servers that are down", list(s.Leaderless))}
+	})
+}
+
+// addresses returns every server's address, in order. It asks all the given
+// servers at once, since a silent one would use up the time. If none takes a
+// stream, as when all are down, it makes do with the addresses that were given.
+func (r *run) addresses() ([]string, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, min(2*describeTime, r.timeout/2))
+	defer cancel()
+	type answer struct {
+		addresses []string
+		err       error
+	}
+	answers := make(chan answer, len(r.config.Servers))
+	for _, address := range r.config.Servers {
+		go func() {
+			conn, err := client.Connect(ctx, address, r.config)
+			if err != nil {
+				answers <- answer{err: err}
+				return
+			}
+			conn.Close()
+			answers <- answer{addresses: conn.Welcome().Servers}
+		}()
+	}
+	var rejected error
+	for range r.config.Servers {
+		if a := <-answers; a.err == nil {
+			return a.addresses, nil
+		} else if !errors.Is(a.err, client.Unavailable) {
+			rejected = a.err
+		}
+	}
+	return r.config.Servers, rejected
+}
+
+func (r *run) clusterStatus() (*clusterStatus, error) {
+	addresses, err := r.addresses()
+	if err != nil {
+		return nil, err
+	}
+	s := &clusterStatus{Servers: make([]report, len(addresses))}
+	errs := make([]error, len(addresses))
+	var group sync.WaitGroup
+	for i, address := range addresses {
+		group.Go(func() {
+			s.Servers[i].Address = address
+			s.Servers[i].ServerState, errs[i] = r.describe(address)
+		})
+	}
+	group.Wait()
+
+	refusals := 0
+	for i, err := range errs {
+		if err == nil {
+			continue
+		}
+		if errors.Is(err, client.NotPermitted) {
+			if refusals++; refusals > len(errs)/2 {
+				return nil, err // the caller is at fault, and not the servers
+			}
+		}
+		down := &s.Servers[i]
+		down.Server, down.Role, down.Down = uint32(i+1), "down", err.Error()
+		if e, ok := errors.AsType[*client.Error](err); ok {
+			down.Down = e.Message
+		}
+	}
+	s.summarise(r.chosen.shards())
+	return s, nil
+}
+
+func (r *run) describe(address string) (client.ServerState, error) {
+	server, err := client.OpenServer(address, r.config)
+	if err != nil {
+		return client.ServerState{}, err
+	}
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(r.ctx, describeTime)
+	defer cancel()
+	return server.Describe(ctx)
+}
+
+// summarise works out the lags and the totals. shards is zero unless the cluster file is at hand.
+func (s *clusterStatus) summarise(shards int) {
+	s.Shards = shards
+	leaders := map[uint32]report{}
+	for _, server := range s.Servers {
+		if server.Down != "" {
+			continue
+		}
+		s.Up++
+		s.Shards = max(s.Shards, int(server.Shard)+1)
+		if server.Role == "leader" && server.Term >= leaders[server.Shard].Term {
+			leaders[server.Shard] = server
+		}
+	}
+	for i, server := range s.Servers {
+		if leader := leaders[server.Shard]; server.Down == "" && leader.AppliedIndex > server.AppliedIndex {
+			s.Servers[i].Lag = leader.AppliedIndex - server.AppliedIndex
+		}
+	}
+	for shard := range s.Shards {
+		if leader, ok := leaders[uint32(shard)]; !ok {
+			s.Leaderless = append(s.Leaderless, shard)
+		} else if leader.Figures["log_stalled_ms"] > 0 {
+			s.Stalled = append(s.Stalled, shard)
+		}
+	}
+	s.Serving = s.Up > 0 && len(s.Leaderless) == 0 && len(s.Stalled) == 0
+}
+
+func (s *clusterStatus) write(w io.Writer) {
+	fmt.Fprintln(w, "SERVER\tADDRESS\tSHARD\tROLE\tTERM\tLAG\tSESSIONS\tPENDING\tLEASES\tWAITERS\tRELEASE\tVERSION")
+	for _, server := range s.Servers {
+		if server.Down != "" {
+			fmt.Fprintf(w, "%d\t%s\t\tdown\t\t\t\t\t\t\t\t\n", server.Server, server.Address)
+			continue
+		}
+		f := server.Figures
+		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%v\n", server.Server, server.Address, server.Shard, server.Role,
+			server.Term, server.Lag, f["sessions"], f["open_payments"], f["leases"], f["waiters"],
+			server.Versions.Release, version.Number(server.Versions.Current))
+	}
+	fmt.Fprintf(w, "\n%d of %d servers are up, and %d of %d shards have a leader.\n", s.Up, len(s.Servers), s.Shards-len(s.Leaderless), s.Shards)
+	if advice := s.upgradeAdvice(); advice != "" {
+		fmt.Fprintln(w, advice)
+	}
+	for _, server := range s.Servers {
+		if server.Down != "" {
+			fmt.Fprintf(w, "server %d: %s\n", server.Server, server.Down)
+		}
+		for _, trouble := range server.Troubles {
+			fmt.Fprintf(w, "server %d: %s\n", server.Server, trouble)
+		}
+	}
+}
+
+// surveyAll joins the surveys of the shards that answer, and names those that do not.
+func (r *run) surveyAll() (all client.Survey, _ error) {
+	status, err := r.clusterStatus()
+	if err != nil {
+		return all, err
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, 2*describeTime)
+	defer cancel()
+	surveys, errs := make([]client.Survey, status.Shards), make([]error, status.Shards)
+	var group sync.WaitGroup
+	for shard := range status.Shards {
+		group.Go(func() { surveys[shard], errs[shard] = r.Survey(ctx, uint32(shard), 200) })
+	}
+	group.Wait()
+	for shard, s := range surveys {
+		if errs[shard] != nil {
+			errs[shard] = fmt.Errorf("shard %d is left out: %w", shard, errs[shard])
+		}
+		all.OpenPayments = append(all.OpenPayments, s.OpenPayments...)
+		all.Contended = append(all.Contended, s.Contended...)
+		all.Evidence = append(all.Evidence, s.Evidence...)
+	}
+	return all, errors.Join(errs...)
+}

@@ -1,0 +1,195 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/amount"
+)
+
+func voteCommand() *cobra.Command {
+	var (
+		named  consentFlags
+		noWait bool
+	)
+	cmd := connected(&cobra.Command{
+		Use:   "vote ID yes|no",
+		Short: "Vote on a payment and wait for its outcome",
+		Long: `Vote on a payment and wait for its outcome. "tollgate payment why ID" shows its terms.
+The exit code is 3 if the payment aborts in spite of a yes.
+
+A yes to another's payment signs only the debits that --debit names, and lends only the leases
+that --fence names. If the terms ask for more, no vote is cast.
+
+A yes to an authorisation does not wait: the payment is pending until its proposer captures it.`,
+		Example: `  tollgate vote 2.1:7:019b8a2f6c1e7d34a1c05e9f3b7d2468 yes --debit 7:2.50:EUR
+  tollgate vote 2.1:7:019b8a2f6c1e7d34a1c05e9f3b7d2468 no`,
+		Args: cobra.ExactArgs(2),
+		ValidArgsFunction: func(_ *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
+			if len(args) != 1 {
+				return nil, cobra.ShellCompDirectiveNoFileComp
+			}
+			return []string{"yes", "no"}, cobra.ShellCompDirectiveNoFileComp
+		},
+	}, func(r *run) error {
+		id, err := client.ParsePaymentID(r.args[0])
+		if err != nil {
+			return err
+		}
+		yes, err := parseVote(r.args[1])
+		if err != nil {
+			return err
+		}
+		consent, err := named.parse()
+		if err != nil {
+			return err
+		}
+		p, err := r.Explain(r.ctx, id)
+		if err != nil {
+			return err
+		}
+		if yes {
+			return r.voteYes(id, p.Detail, consent, !noWait)
+		}
+		p, err = r.Cast(r.ctx, id, p.Detail.Digest, false) // a no decides the payment, so there is nothing to wait for
+		if err != nil {
+			return err
+		}
+		return r.printWanting(p, client.Aborted)
+	})
+	named.addFlags(cmd)
+	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the vote is logged")
+	return cmd
+}
+
+func (r *run) voteYes(id client.PaymentID, detail *client.Detail, consent client.Consent, wait bool) error {
+	p, err := r.Sign(r.ctx, id, detail.Digest, consent)
+	if errors.Is(err, client.NotPermitted) && id.Proposer != r.Self() && consent.Check(r.Self(), detail.Terms) != nil {
+		return fmt.Errorf("%w\n%s", err, consentRemedy)
+	}
+	if err != nil {
+		return err
+	}
+	awaitsCapture := id.Proposer != r.Self() && slices.Contains(detail.AwaitedVoters, id.Proposer)
+	switch {
+	case p.Decided() || !wait:
+	case awaitsCapture:
+		r.note("The yes is logged. This is an authorisation: it is pending until %s captures or cancels it.", id.Proposer)
+	default:
+		p, err = r.Wait(r.ctx, id)
+		if err != nil {
+			return exit{exitUnknown, fmt.Errorf("%w\nThe yes is logged, and the payment may yet commit. Ask with: tollgate payment status %s", err, id)}
+		}
+	}
+	return r.printWanting(p, client.Committed)
+}
+
+// consentFlags name what a yes may give away.
+type consentFlags struct{ debits, fences []string }
+
+const consentRemedy = "If you agree to that, name it with --debit ACCOUNT:AMOUNT:CURRENCY or --fence RESOURCE=TOKEN"
+
+func (c *consentFlags) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar(&c.debits, "debit", nil, "a `debit` that a yes may sign, up to its amount: ACCOUNT:AMOUNT:CURRENCY")
+	cmd.Flags().StringArrayVar(&c.fences, "fence", nil, "a `lease` that a yes may lend: RESOURCE=TOKEN")
+}
+
+func (c *consentFlags) parse() (client.Consent, error) {
+	debits, badDebit := parseAll(c.debits, parseDebit)
+	fences, badFence := parseAll(c.fences, parseFence)
+	return client.Consent{Debits: debits, Fences: fences}, errors.Join(badDebit, badFence)
+}
+
+func parseDebit(s string) (client.Debit, error) {
+	parts := strings.Split(s, ":")
+	if len(parts) == 3 {
+		account, badAccount := parseAccount(parts[0])
+		most, badAmount := amount.Parse(parts[1], parts[2])
+		if badAccount == nil && badAmount == nil && most > 0 {
+			return client.Debit{Account: account, AtMost: most, Currency: parts[2]}, nil
+		}
+	}
+	return client.Debit{}, fmt.Errorf("%q is not a debit: write ACCOUNT:AMOUNT:CURRENCY, with a positive amount, as in 7:2.50:EUR", s)
+}
+
+func parseVote(s string) (bool, error) {
+	if s != "yes" && s != "no" {
+		return false, fmt.Errorf("%q is not a vote: write yes or no", s)
+	}
+	return s == "yes", nil
+}
+
+func listenCommand() *cobra.Command {
+	var (
+		vote  string
+		named consentFlags
+	)
+	cmd := configured(&cobra.Command{
+		Use:   "listen",
+		Short: "Show a terminal's invitations as they come, and perhaps answer them",
+		Long: `Show a terminal's invitations as they come, until interrupted. At each server only a
+terminal's newest listener is invited, so this may take them from a program that is running as it.
+
+With --vote yes it still votes no on a payment that asks for a debit or a lease that --debit and --fence
+do not name. Those limits are for each payment, and anyone may send any number of payments.`,
+		Example: `  tollgate listen --as 1.1
+  tollgate listen --as 1.1 --vote yes --debit 7:2.50:EUR`,
+		Args: cobra.NoArgs,
+	}, func(r *run) error {
+		yes, err := parseVote(vote)
+		if vote != "" && err != nil {
+			return err
+		}
+		consent, err := named.parse()
+		if err != nil {
+			return err
+		}
+		r.config.Consent = func(context.Context, client.Invitation) (client.Consent, error) { return consent, nil }
+		r.config.Overruled = func(i client.Invitation, why error) { r.note("voting no on %s: %v\n%s", i.ID, why, consentRemedy) }
+		r.config.Vote = func(_ context.Context, i client.Invitation) (bool, error) {
+			r.say(object{"invitation": i}, "invited %s: %s", i.ID, summary(i.Terms))
+			if vote == "" {
+				return false, errors.New("left for a person to answer")
+			}
+			return yes, nil
+		}
+		r.config.Outcome = func(_ client.Invitation, p client.Payment) { r.say(object{"outcome": p}, "%s", headline(p)) }
+		if err := r.connect(r.ctx); err != nil {
+			return err
+		}
+		r.note("listening as %s", r.Self())
+		<-r.cmd.Context().Done()
+		return nil
+	})
+	named.addFlags(cmd)
+	cmd.Flags().StringVar(&vote, "vote", "", "answer every invitation with yes or no")
+	cmd.RegisterFlagCompletionFunc("vote", cobra.FixedCompletions([]string{"yes", "no"}, cobra.ShellCompDirectiveNoFileComp))
+	return cmd
+}
+
+func cancelCommand() *cobra.Command {
+	return connected(&cobra.Command{
+		Use:   "cancel ID",
+		Short: "Abort one's own payment, unless it is decided",
+		Long: `Abort one's own payment, unless it is decided. An id that was never proposed can
+then never be. The exit code is 1 if the payment had committed.`,
+		Example: "  tollgate cancel 2.1:7:019b8a2f6c1e7d34a1c05e9f3b7d2468",
+		Args:    cobra.ExactArgs(1),
+	}, func(r *run) error {
+		id, err := client.ParsePaymentID(r.args[0])
+		if err != nil {
+			return err
+		}
+		p, err := r.Cancel(r.ctx, id)
+		if err != nil {
+			return err
+		}
+		return r.printWanting(p, client.Aborted)
+	})
+}

@@ -1,0 +1,137 @@
+//go:build browser
+
+package console_test
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/ops/console"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A browser is Chromium, found on the path, with one tab.
+type browser struct {
+	*testing.T
+	tab context.Context
+}
+
+func newBrowser(t *testing.T) browser {
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.DisableGPU, chromedp.WindowSize(1400, 1000),
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
+	ctx, quit := chromedp.NewExecAllocator(ctx, options...)
+	tab, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(func() { closeTab(); quit(); cancel() })
+	return browser{t, tab}
+}
+
+func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.Helper()
+	if err := chromedp.Do(b.tab, steps...); err != nil {
+		b.Fatal(err)
+	}
+}
+
+// shows waits until an element's visible text matches a regular expression.
+func (b browser) shows(id, pattern string) {
+	b.Helper()
+	text := fmt.Sprintf("document.getElementById(%q).innerText", id)
+	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if must(chromedp.Run(b.tab, chromedp.Evaluate[bool](fmt.Sprintf("new RegExp(%q, 's').test(%s)", pattern, text)))) {
+			return
+		}
+	}
+	b.Fatalf("#%s does not show %q:\n%s", id, pattern, must(chromedp.Run(b.tab, chromedp.Evaluate[string](text))))
+}
+
+// click finds and clicks in one step, because the page is redrawn each second.
+func (b browser) click(selector string) {
+	must(chromedp.Run(b.tab, chromedp.Evaluate[bool](fmt.Sprintf("document.querySelector(%q).click(), true", selector))))
+}
+
+func TestInABrowser(t *testing.T) {
+	ctx, cluster := t.Context(), localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3})
+	dial := func(who identity.Identity) *client.Client {
+		c := must(client.Dial(ctx, client.Config{Servers: cluster.Config.Doors(), TLS: must(cluster.Authority.Issue(who)).ClientTLS()}))
+		t.Cleanup(c.Close)
+		return c
+	}
+	serve := func(demo *console.Demo) (*console.Console, *httptest.Server) {
+		c := must(console.New(console.Config{Servers: cluster.Config.Doors(), TLS: cluster.Operator.ClientTLS(), Demo: demo}))
+		server := httptest.NewServer(c)
+		t.Cleanup(func() { server.Close(); c.Close() })
+		return c, server
+	}
+
+	if err := dial(identity.Operator(1)).OpenAccounts(ctx, client.AccountRun{First: 1, Count: 4, Owner: 1, Currency: "EUR", OpeningBalance: 1e6}); err != nil {
+		t.Fatal(err)
+	}
+	alice, bob := dial(identity.Terminal(domain.Terminal(1, 1))), dial(identity.Terminal(domain.Terminal(1, 2)))
+	const markup = "<b>bold</b>"
+	terms := client.Transfer(1, 2, 1250, "EUR")
+	terms.Voters, terms.VoteTimeout, terms.Memo = []client.Terminal{{Member: 9, Number: 9}}, 5*time.Minute, markup+"\u202e\u009b\n"
+	id := alice.NewID(terms)
+	must(alice.Propose(ctx, id, terms))
+	alice.Propose(ctx, id, client.Transfer(1, 2, 1, "EUR")) // the same id with other terms
+	must(alice.Acquire(ctx, client.Resource{Name: markup}, client.LeaseOptions{}))
+	go bob.Acquire(ctx, client.Resource{Name: markup}, client.LeaseOptions{})
+	go func() {
+		for terms := client.Transfer(3, 4, 1, "EUR"); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			bob.Pay(ctx, bob.NewID(terms), terms)
+		}
+	}()
+
+	b := newBrowser(t)
+	plain, server := serve(nil)
+	b.do(chromedp.Navigate(server.URL))
+	b.shows("health", "open the whole address")
+	b.do(chromedp.Navigate("about:blank"), chromedp.Navigate(plain.URL(server.Listener.Addr())))
+	b.shows("health", "2 of 2 shards serving · 6 of 6 servers up")
+	b.shows("figures", `Committed\s+[1-9].*Median wait\s+\d`)
+	b.shows("shards", `^(?!.*Kill).*Shard 1.*leader`)
+	b.shows("locks", `1/<b>bold</b>\s+1\.1\s+1\.2`)
+	b.shows("evidence", `1\.1\s+0\s+1`)
+	b.shows("open", `12\.50 EUR.*vote of 9\.9`)
+	b.click(`#open [data-find$="` + hex.EncodeToString(id.Key[:]) + `"]`)
+	b.shows("found", `pending.*"<b>bold</b>\\u\{202e\}\\u\{9b\}\\n".*-12\.50 EUR`)
+	b.click("#found form button")
+	b.do(chromedp.SendKeys("#find input", "1\r"))
+	b.shows("found", `Account 1.*Balance\s+10000\.00 EUR.*Held\s+12\.50 EUR.*Floor\s+0\.00 EUR`)
+
+	lies := make(chan bool, 1)
+	_, server = serve(&console.Demo{
+		Kill:    func(id uint32) error { cluster.Kill(domain.ServerID(id)); return nil },
+		Restart: func(id uint32) error { return cluster.Restart(domain.ServerID(id)) },
+		Lie:     func(on bool) error { lies <- on; return nil },
+	})
+	b.do(chromedp.Navigate(server.URL))
+	b.shows("health", "6 of 6")
+	b.click(`[data-act="kill/2"]`)
+	b.shows("shards", `Server 2\s+down`)
+	b.click(`[data-act="restart/2"]`)
+	b.shows("health", "2 of 2 shards serving · 6 of 6")
+	b.click("#lie")
+	b.shows("lie", "Stop the lying")
+	if !<-lies {
+		t.Error("terminals were told to stop lying")
+	}
+}

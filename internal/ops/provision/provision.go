@@ -1,0 +1,191 @@
+// Package provision makes and maintains the folder from which a cluster is set up:
+//
+//	cluster.yaml     the cluster file
+//	authority/       the authority, with its secret key
+//	operator/        the first operator's credentials
+//	servers/N/       server N's bundle: the cluster file and its credentials
+//	terminals/M.N/   the credentials of whoever was enrolled
+//	REPLACED         present once a restored cluster has taken this one's place
+//
+// The folder stays with the operator. Only a bundle goes to a server.
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+)
+
+// writers is how many folders are written at once, to overlap their fsyncs.
+const writers = 64
+
+// A Folder is a cluster's folder, opened.
+type Folder struct {
+	Dir       string
+	Config    *clusterfile.Config
+	Authority *identity.Authority
+}
+
+// Exists reports whether dir holds a cluster.
+func Exists(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, clusterfile.FileName))
+	return err == nil
+}
+
+// Init fills a new or empty folder. It never overwrites, since an authority
+// that is lost cannot be made again.
+func Init(dir string, config *clusterfile.Config) (*Folder, error) {
+	if err := checkEmpty(dir); err != nil {
+		return nil, err
+	}
+	authority, err := identity.NewAuthority(config.ID)
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{Dir: dir, Config: config, Authority: authority}
+	if err := authority.Save(authorityDir(dir)); err != nil {
+		return nil, err
+	}
+	if err := f.issue(identity.Operator(1), f.OperatorDir()); err != nil {
+		return nil, err
+	}
+	if err := f.Renew(); err != nil {
+		return nil, err
+	}
+	return f, f.Publish()
+}
+
+func checkEmpty(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("%s is not empty: name a new folder", dir)
+	}
+	return nil
+}
+
+// Open reads a folder that Init filled, unless its cluster has been replaced.
+func Open(dir string) (*Folder, error) {
+	if err := checkNotReplaced(dir); err != nil {
+		return nil, err
+	}
+	config, err := clusterfile.LoadAsWritten(filepath.Join(dir, clusterfile.FileName))
+	if err != nil {
+		return nil, err
+	}
+	authority, err := identity.LoadAuthority(authorityDir(dir))
+	if err != nil {
+		return nil, err
+	}
+	if authority.Cluster() != config.ID {
+		return nil, fmt.Errorf("%s holds the file of cluster %s but the authority of %s: restore the right one", dir, config.ID, authority.Cluster())
+	}
+	return &Folder{Dir: dir, Config: config, Authority: authority}, nil
+}
+
+func authorityDir(dir string) string { return filepath.Join(dir, "authority") }
+
+// OperatorDir returns the first operator's credentials folder.
+func (f *Folder) OperatorDir() string { return filepath.Join(f.Dir, "operator") }
+
+// TerminalDir returns where Enrol puts a terminal's credentials.
+func (f *Folder) TerminalDir(id domain.TerminalID) string {
+	if id == identity.Operator(1).Terminal {
+		return f.OperatorDir()
+	}
+	return filepath.Join(f.Dir, "terminals", id.String())
+}
+
+// Bundle returns a server's bundle.
+func (f *Folder) Bundle(id domain.ServerID) string {
+	return filepath.Join(f.Dir, "servers", strconv.Itoa(int(id)))
+}
+
+// Enrol writes a credentials folder for each identity. Enrolling one again renews it.
+func (f *Folder) Enrol(ids ...identity.Identity) error {
+	return each(ids, func(id identity.Identity) error {
+		if id.Role == identity.RoleServer {
+			return errors.New("servers are not enrolled: `tollgate renew` issues their certificates")
+		}
+		return f.issue(id, f.TerminalDir(id.Terminal))
+	})
+}
+
+// Renew puts a new key and certificate in the given servers' bundles, or in all.
+func (f *Folder) Renew(ids ...domain.ServerID) error {
+	servers := f.Config.Servers
+	if len(ids) > 0 {
+		servers = nil
+	}
+	for _, id := range ids {
+		if err := f.known(id); err != nil {
+			return err
+		}
+		servers = append(servers, f.Config.Server(id))
+	}
+	return each(servers, func(s clusterfile.Server) error {
+		return f.issue(identity.Server(s.ID), f.Bundle(s.ID), s.Hosts()...)
+	})
+}
+
+// Move gives a server new addresses in every bundle, and a certificate for them.
+// An empty site leaves it on the site where it was.
+func (f *Folder) Move(id domain.ServerID, to clusterfile.Host, port int) error {
+	if err := f.known(id); err != nil {
+		return err
+	}
+	s := &f.Config.Servers[id-1]
+	s.SetAddresses(to.Name, port)
+	if to.Site != "" {
+		s.Site = to.Site
+	}
+	if err := f.Publish(); err != nil {
+		return err
+	}
+	return f.Renew(id)
+}
+
+// Publish writes the cluster file, and a copy of it in every bundle.
+func (f *Folder) Publish() error {
+	if err := f.Config.Save(filepath.Join(f.Dir, clusterfile.FileName)); err != nil {
+		return err
+	}
+	return each(f.Config.Servers, func(s clusterfile.Server) error {
+		return f.Config.Save(filepath.Join(f.Bundle(s.ID), clusterfile.FileName))
+	})
+}
+
+func (f *Folder) known(id domain.ServerID) error {
+	if id == 0 || int(id) > len(f.Config.Servers) {
+		return fmt.Errorf("there is no server %d: the cluster has servers 1 to %d", id, len(f.Config.Servers))
+	}
+	return nil
+}
+
+func (f *Folder) issue(id identity.Identity, dir string, hosts ...string) error {
+	credentials, err := f.Authority.Issue(id, hosts...)
+	if err != nil {
+		return err
+	}
+	return credentials.Save(dir)
+}
+
+func each[T any](items []T, do func(T) error) error {
+	var group errgroup.Group
+	group.SetLimit(writers)
+	for _, item := range items {
+		group.Go(func() error { return do(item) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,57 @@
+package audit
+
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	machine "github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
+)
+
+// created is what one operator made in one currency.
+type created struct {
+	accounts           uint64
+	opening, overdraft domain.Sum
+}
+
+// sumActs checks that the record of acts has no gap, and opens the books from it.
+func (s *sums) sumActs(accounts *ledger.Ledger, books []book) {
+	for list, whose := range []string{call.ByOperators: "operators'", call.ByMembers: "members'"} {
+		var found uint64
+		count := machine.ScanActs(s.Disk, call.ActList(list), func(act call.Act) {
+			found++
+			if request, ok := act.Request.(*call.OpenAccounts); ok {
+				s.openBooks(act, request, accounts, books)
+			}
+		})
+		if found != count {
+			s.find("the record has %d of the %s %d acts", found, whose, count)
+		}
+	}
+}
+
+// openBooks credits each account to the first act that names it. Later ones left it alone.
+func (s *sums) openBooks(act call.Act, request *call.OpenAccounts, accounts *ledger.Ledger, books []book) {
+	for id, run := range request.Accounts(s.Topology, s.Shard) {
+		place := accounts.Place(id)
+		if place < 0 {
+			s.find("act %d opened account %d, which does not exist", act.Number, id)
+			continue
+		}
+		if books[place].act != 0 {
+			continue
+		}
+		if accounts.Conflicts(id, run.AccountSettings) {
+			s.find("account %d has other settings than act %d opened it with", id, act.Number)
+		}
+		books[place].act, books[place].opening = act.Number, run.Opening
+
+		m := s.in(run.Currency)
+		if m.created[act.Caller] == nil {
+			m.created[act.Caller] = new(created)
+		}
+		c := m.created[act.Caller]
+		c.accounts++
+		c.opening = c.opening.Plus(domain.SumOf(run.Opening))
+		c.overdraft = c.overdraft.Minus(domain.SumOf(run.Floor))
+	}
+}

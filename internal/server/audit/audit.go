@@ -1,0 +1,210 @@
+// Package audit checks a cut of a running cluster: that replicas agree, that each
+// balance is the sum of its postings, that shards agree on every outcome, and that
+// there is exactly the money that operators are on record as having created.
+//
+// The rows stay on the servers. Each sums its own Part, Run compares the sums,
+// and only where they differ does it ask for more.
+package audit
+
+import (
+	"context"
+	"fmt"
+	"math/big"
+	"slices"
+	"sync"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/amount"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/cut"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const (
+	// maxExplained bounds the pairs of shards whose disagreement is looked into,
+	// since each takes a few more passes over both.
+	maxExplained = 4
+	// maxHoldsSent keeps a request to one coordinator within the door's limit.
+	maxHoldsSent = 16 * maxHolds
+)
+
+type auditor struct {
+	*cut.Cut
+	ctx    context.Context
+	shards []shard
+
+	mu     sync.Mutex
+	report Report
+}
+
+// A shard is what has been learnt from one, a step at a time.
+type shard struct {
+	id      domain.ShardID
+	speaker domain.ServerID // the replica that answers for it
+	outline *pb.CutOutline
+	request *pb.SumCutRequest
+	sums    *pb.CutSums
+}
+
+// Run audits a cut. What it could not read, the report lists as unchecked.
+func Run(ctx context.Context, c *cut.Cut) *Report {
+	a := &auditor{Cut: c, ctx: ctx, shards: make([]shard, c.Topology.Shards())}
+	a.report = Report{Cut: c.Number, Shards: len(a.shards), Money: map[string]*Money{}, Differences: []string{}, Unchecked: []string{}}
+	for i := range a.shards {
+		a.shards[i].id = domain.ShardID(i)
+	}
+	if a.onEach(a.compareReplicas) && a.onEach(a.outline) && a.onEach(a.sum) {
+		a.compareLinks()
+		a.compareOutcomes()
+		a.addUp()
+	} else {
+		a.report.Unchecked = append(a.report.Unchecked, "money and outcomes, which need every shard")
+	}
+	slices.Sort(a.report.Differences)
+	slices.Sort(a.report.Unchecked)
+	return &a.report
+}
+
+// onEach takes a step on all shards at once, and reports whether all could take it.
+func (a *auditor) onEach(step func(*shard) bool) bool {
+	done := make([]bool, len(a.shards))
+	var group sync.WaitGroup
+	for i := range a.shards {
+		group.Go(func() { done[i] = step(&a.shards[i]) })
+	}
+	group.Wait()
+	return !slices.Contains(done, false)
+}
+
+func (a *auditor) differ(format string, args ...any) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.report.Differences = append(a.report.Differences, fmt.Sprintf(format, args...))
+}
+
+// answered reports whether a call succeeded, and notes it if not.
+func (a *auditor) answered(server domain.ServerID, err error) bool {
+	if err != nil {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.report.Unchecked = append(a.report.Unchecked, fmt.Sprintf("server %d of shard %d: %v", server, a.Topology.ShardOfServer(server), cut.Plain(err)))
+	}
+	return err == nil
+}
+
+// compareReplicas compares every row, and picks a speaker from the largest group that agrees.
+func (a *auditor) compareReplicas(s *shard) bool {
+	var lists []*list
+	var group sync.WaitGroup
+	for _, id := range a.Topology.Replicas(s.id) {
+		l := &list{server: id, name: fmt.Sprint("server ", id), request: &pb.SiftCutRequest{Cut: a.Number, List: pb.CutList_CUT_LIST_ROWS}}
+		lists = append(lists, l)
+		group.Go(func() { a.sift(l, nil) })
+	}
+	group.Wait()
+	if lists = slices.DeleteFunc(lists, func(l *list) bool { return l.whole == nil }); len(lists) == 0 {
+		return false
+	}
+	agreeing := func(l *list) (n int) {
+		for _, other := range lists {
+			if l.same(other) {
+				n++
+			}
+		}
+		return n
+	}
+	speaker := slices.MaxFunc(lists, func(l, m *list) int { return agreeing(l) - agreeing(m) })
+	for _, l := range lists {
+		if !l.same(speaker) {
+			a.differ("shard %d: replicas differ: %s", s.id, a.explain(l, speaker))
+		}
+	}
+	s.speaker = speaker.server
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.report.Replicas += len(lists)
+	return true
+}
+
+func (a *auditor) outline(s *shard) bool {
+	var err error
+	s.outline, err = a.Server(s.speaker).OutlineCut(a.ctx, &pb.OutlineCutRequest{Cut: a.Number})
+	return a.answered(s.speaker, err)
+}
+
+func (a *auditor) sum(s *shard) bool {
+	s.request = &pb.SumCutRequest{Cut: a.Number}
+	for i := range a.shards {
+		outline := a.shards[i].outline
+		s.request.Delivered = append(s.request.Delivered, outline.Links[s.id].Applied)
+		for _, hold := range outline.Holds {
+			var id domain.PaymentID
+			if codec.Decode(hold.Payment, &id) == nil && a.Topology.ShardOfAccount(id.Anchor) == s.id && len(s.request.Holds) < maxHoldsSent {
+				s.request.Holds = append(s.request.Holds, hold)
+			}
+		}
+	}
+	var err error
+	s.sums, err = a.Server(s.speaker).SumCut(a.ctx, s.request)
+	for _, finding := range s.sums.GetFindings() {
+		a.differ("shard %d: %s", s.id, finding)
+	}
+	if more := s.sums.GetFindingCount() - uint64(len(s.sums.GetFindings())); more > 0 {
+		a.differ("shard %d: %d further things are wrong", s.id, more)
+	}
+	return a.answered(s.speaker, err)
+}
+
+func (a *auditor) compareLinks() {
+	for _, from := range a.shards {
+		for _, to := range a.shards {
+			sent, applied := from.outline.Links[to.id], to.outline.Links[from.id].Applied
+			if applied < sent.Acknowledged || applied > sent.Queued {
+				a.differ("shard %d has applied %d messages from shard %d, which has sent %d and seen %d acknowledged",
+					to.id, applied, from.id, sent.Queued, sent.Acknowledged)
+			}
+		}
+	}
+}
+
+// compareOutcomes sees that what each coordinator has committed is exactly what each shard has posted.
+func (a *auditor) compareOutcomes() {
+	explained := 0
+	for _, from := range a.shards {
+		for _, to := range a.shards {
+			if from.sums.LegsFor[to.id] == to.sums.PostingsFrom[from.id] {
+				continue
+			}
+			why := "mend the other differences, and audit again to see how"
+			if explained++; explained <= maxExplained {
+				why = a.explain(
+					&list{server: from.speaker, name: "the coordinator", request: &pb.SiftCutRequest{
+						Cut: a.Number, List: pb.CutList_CUT_LIST_LEGS, Shard: uint32(to.id), Delivered: from.request.Delivered}},
+					&list{server: to.speaker, name: "the ledger", request: &pb.SiftCutRequest{
+						Cut: a.Number, List: pb.CutList_CUT_LIST_POSTINGS, Shard: uint32(from.id)}})
+			}
+			a.differ("shard %d's postings are not what shard %d committed: %s", to.id, from.id, why)
+		}
+	}
+}
+
+func (a *auditor) addUp() {
+	r := &a.report
+	for _, s := range a.shards {
+		r.Accounts, r.Postings = r.Accounts+s.sums.Accounts, r.Postings+s.sums.Postings
+		r.Payments, r.Committed = r.Payments+s.sums.Payments, r.Committed+s.sums.Committed
+		for _, m := range s.sums.Money {
+			if r.Money[m.Currency] == nil {
+				r.Money[m.Currency] = newMoney()
+			}
+			r.Money[m.Currency].add(m)
+		}
+	}
+	for currency, m := range r.Money {
+		if now := new(big.Int).Add(m.Balances, m.OnItsWay); now.Cmp(m.Opening) != 0 {
+			a.differ("%s is not conserved: accounts were opened with %s, and there is now %s",
+				currency, amount.Format(m.Opening, currency), amount.Format(now, currency))
+		}
+	}
+}

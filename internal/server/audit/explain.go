@@ -1,0 +1,87 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// maxExamples bounds the items that one difference names.
+const maxExamples = 4
+
+// A list is on a server, and may be far too long to fetch.
+type list struct {
+	server  domain.ServerID
+	name    string
+	request *pb.SiftCutRequest
+	whole   *pb.CutSieve // for the empty prefix, once it is known
+}
+
+func (l *list) same(other *list) bool { return slices.Equal(l.whole.Buckets, other.whole.Buckets) }
+
+// sift returns nil if the server does not answer.
+func (a *auditor) sift(l *list, prefix []byte) *pb.CutSieve {
+	if len(prefix) == 0 && l.whole != nil {
+		return l.whole
+	}
+	l.request.Prefix = prefix
+	sieve, err := a.Server(l.server).SiftCut(a.ctx, l.request)
+	if !a.answered(l.server, err) {
+		return nil
+	}
+	if len(prefix) == 0 {
+		l.whole = sieve
+	}
+	return sieve
+}
+
+// explain names items that one list has and the other has not. It follows one
+// bucket that differs, until both sides are few enough to list.
+func (a *auditor) explain(l, m *list) string {
+	for prefix := []byte{}; len(prefix) <= maxPrefix; {
+		ours, theirs := a.sift(l, prefix), a.sift(m, prefix)
+		if ours == nil || theirs == nil {
+			break
+		}
+		if max(ours.Count, theirs.Count) <= maxListed {
+			examples := slices.Concat(surplus(l.name, ours, theirs), surplus(m.name, theirs, ours))
+			text := strings.Join(examples[:min(len(examples), maxExamples)], "; ")
+			if n := max(len(examples), len(differing(l.whole, m.whole))); n > min(len(examples), maxExamples) {
+				text += fmt.Sprintf(" (of at least %d such)", n)
+			}
+			return text
+		}
+		buckets := differing(ours, theirs)
+		if len(buckets) == 0 {
+			break
+		}
+		prefix = append(prefix, buckets[0])
+	}
+	return "the place could not be found"
+}
+
+func differing(ours, theirs *pb.CutSieve) (buckets []byte) {
+	for i := range ours.Buckets {
+		if ours.Buckets[i] != theirs.Buckets[i] {
+			buckets = append(buckets, byte(i))
+		}
+	}
+	return buckets
+}
+
+// surplus describes what ours has more often than theirs.
+func surplus(name string, ours, theirs *pb.CutSieve) (examples []string) {
+	matched := map[uint64]int{}
+	for _, item := range theirs.Items {
+		matched[item.Hash]++
+	}
+	for _, item := range ours.Items {
+		if matched[item.Hash]--; matched[item.Hash] < 0 {
+			examples = append(examples, fmt.Sprintf("only %s has %s", name, item.Text))
+		}
+	}
+	return examples
+}

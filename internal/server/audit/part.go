@@ -1,0 +1,133 @@
+package audit
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/link"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const (
+	// maxHolds is how many of a shard's holds are checked. One that has been
+	// stranded soon becomes the oldest.
+	maxHolds = 1024
+	// maxFindings is how many of a shard's findings are put into words.
+	maxFindings = 20
+)
+
+// A Part is one replica's part of a cut. Its methods run on that replica's server.
+type Part struct {
+	Shard    domain.ShardID
+	Topology *domain.Topology
+	Disk     rows.Disk
+}
+
+// Outline returns what other shards must know to sum their parts.
+func (p Part) Outline() *pb.CutOutline {
+	out, ends := new(pb.CutOutline), link.Load(rows.NewJournal(p.Disk), p.Topology.Shards())
+	for other := range domain.ShardID(p.Topology.Shards()) {
+		out.Links = append(out.Links, &pb.LinkCursors{Applied: ends.Applied(other), Acknowledged: ends.Trimmed(other), Queued: ends.Last(other)})
+	}
+	commit.ScanHolds(p.Disk, func(id domain.PaymentID) {
+		if len(out.Holds) < maxHolds {
+			out.Holds = append(out.Holds, &pb.Hold{Shard: uint32(p.Shard), Payment: codec.Append(nil, &id)})
+		}
+	})
+	return out
+}
+
+// sums is the answer to a SumCutRequest in the making.
+type sums struct {
+	Part
+	*pb.CutSums
+	money map[string]*money // by currency
+}
+
+type money struct {
+	balances, onItsWay domain.Sum
+	created            map[domain.TerminalID]*created // by operator
+}
+
+// Sum checks what a shard can check alone, and sums what it cannot.
+func (p Part) Sum(in *pb.SumCutRequest) (*pb.CutSums, error) {
+	shards := p.Topology.Shards()
+	if len(in.Delivered) != shards {
+		return nil, malformed("delivered")
+	}
+	s := &sums{p, &pb.CutSums{LegsFor: make([]uint64, shards), PostingsFrom: make([]uint64, shards)}, map[string]*money{}}
+	for _, hold := range in.Holds {
+		var id domain.PaymentID
+		if codec.Decode(hold.Payment, &id) != nil || hold.Shard >= uint32(shards) {
+			return nil, malformed("holds")
+		}
+		if !commit.MayHold(p.Disk, id, domain.ShardID(hold.Shard), in.Delivered[hold.Shard]) {
+			s.find("shard %d still holds money for payment %s, which is over or unknown here", hold.Shard, id)
+		}
+	}
+	s.sumPayments(in.Delivered)
+	s.sumAccounts()
+	for _, currency := range slices.Sorted(maps.Keys(s.money)) {
+		s.Money = append(s.Money, s.money[currency].out(currency))
+	}
+	return s.CutSums, nil
+}
+
+func (m *money) out(currency string) *pb.Money {
+	out := &pb.Money{Currency: currency, Balances: m.balances.String(), OnItsWay: m.onItsWay.String()}
+	for _, operator := range slices.Sorted(maps.Keys(m.created)) {
+		c := m.created[operator]
+		out.Created = append(out.Created, &pb.Created{Operator: operator.Number(), Accounts: c.accounts, Opening: c.opening.String(), Overdraft: c.overdraft.String()})
+	}
+	return out
+}
+
+func malformed(field string) error {
+	return domain.Refuse(domain.Malformed, "the field %q does not fit this cluster: use tollgate audit of the servers' release", field)
+}
+
+func (s *sums) find(format string, args ...any) {
+	if s.FindingCount++; len(s.Findings) < maxFindings {
+		s.Findings = append(s.Findings, fmt.Sprintf(format, args...))
+	}
+}
+
+func (s *sums) in(currency domain.Currency) *money {
+	m := s.money[string(currency[:])]
+	if m == nil {
+		m = &money{created: map[domain.TerminalID]*created{}}
+		s.money[currency.String()] = m
+	}
+	return m
+}
+
+func (s *sums) sumPayments(delivered []uint64) {
+	s.Payments, s.Committed = s.scanLegs(delivered, func(l leg, on domain.ShardID, onItsWay bool) {
+		if onItsWay {
+			m := s.in(l.currency)
+			m.onItsWay = m.onItsWay.Plus(domain.SumOf(l.amount))
+		} else {
+			s.LegsFor[on] += l.hash()
+		}
+	})
+}
+
+// scanLegs visits the legs of the payments that this shard has committed.
+func (p Part) scanLegs(delivered []uint64, visit func(l leg, on domain.ShardID, onItsWay bool)) (payments, committed uint64) {
+	commit.ScanPayments(p.Disk, func(to domain.ShardID) uint64 { return delivered[to] }, func(r *commit.Record, awaited []domain.ShardID) {
+		if payments++; r.State != domain.Committed {
+			return
+		}
+		committed++
+		for _, l := range r.Terms.Legs {
+			on := p.Topology.ShardOfAccount(l.Account)
+			visit(leg{r.ID, l.Account, l.Amount, l.Currency}, on, slices.Contains(awaited, on))
+		}
+	})
+	return payments, committed
+}

@@ -1,0 +1,108 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/amount"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const (
+	// maxListed is the most items that a sieve lists. Each byte of prefix leaves a 256th of them.
+	maxListed = 256
+	maxPrefix = 7
+)
+
+// A leg is what a committed payment's coordinator and the account's shard must both have.
+type leg struct {
+	payment  domain.PaymentID
+	account  domain.AccountID
+	amount   int64
+	currency domain.Currency
+}
+
+func legOf(p domain.Posting) leg { return leg{p.Payment, p.Account, p.Amount, p.Currency} }
+
+// hash need not resist an attacker, since servers do not lie.
+func (l leg) hash() uint64 {
+	b := l.payment.AppendKey(make([]byte, 0, 64))
+	b = binary.BigEndian.AppendUint64(b, uint64(l.account))
+	b = binary.BigEndian.AppendUint64(b, uint64(l.amount))
+	return xxhash.Sum64(append(b, l.currency[:]...))
+}
+
+func (l leg) String() string {
+	return fmt.Sprintf("%s on account %d for payment %s", amount.Change(l.amount, l.currency.String()), l.account, l.payment)
+}
+
+type sieve struct {
+	*pb.CutSieve
+	prefix []byte
+}
+
+// Sift takes the items of a list whose hashes start with a prefix, and sums their
+// hashes in 256 buckets, by the next byte. Two lists that differ do so in some
+// bucket, so the auditor can close in on a difference without fetching either.
+func (p Part) Sift(in *pb.SiftCutRequest) (*pb.CutSieve, error) {
+	s, other := sieve{&pb.CutSieve{Buckets: make([]uint64, 256)}, in.Prefix}, domain.ShardID(in.Shard)
+	switch {
+	case len(in.Prefix) > maxPrefix:
+		return nil, malformed("prefix")
+	case in.List == pb.CutList_CUT_LIST_ROWS:
+		p.Disk.Scan(nil, func(key, value []byte) {
+			var d xxhash.Digest
+			d.ResetWithSeed(xxhash.Sum64(key))
+			d.Write(value)
+			s.add(d.Sum64(), func() string { return describeRow(key, value) })
+		})
+	case in.List == pb.CutList_CUT_LIST_LEGS && len(in.Delivered) == p.Topology.Shards():
+		p.scanLegs(in.Delivered, func(l leg, on domain.ShardID, onItsWay bool) {
+			if on == other && !onItsWay {
+				s.add(l.hash(), l.String)
+			}
+		})
+	case in.List == pb.CutList_CUT_LIST_POSTINGS:
+		ledger.ScanPostings(p.Disk, func(posting domain.Posting) {
+			if l := legOf(posting); posting.Act == 0 && p.Topology.ShardOfAccount(l.payment.Anchor) == other {
+				s.add(l.hash(), l.String)
+			}
+		})
+	default:
+		return nil, malformed("list")
+	}
+	if s.Count > maxListed {
+		s.Items = nil
+	}
+	return s.CutSieve, nil
+}
+
+func (s sieve) add(hash uint64, text func() string) {
+	var b [8]byte
+	if binary.BigEndian.PutUint64(b[:], hash); !bytes.HasPrefix(b[:], s.prefix) {
+		return
+	}
+	s.Buckets[b[len(s.prefix)]] += hash
+	if s.Count++; s.Count <= maxListed {
+		s.Items = append(s.Items, &pb.CutItem{Hash: hash, Text: text()})
+	}
+}
+
+func describeRow(key, value []byte) string {
+	var sheet ledger.Sheet
+	if rows.Table(key[0]) == rows.Accounts && rows.Reader(value).All(&sheet) == nil {
+		var accounts []string
+		for _, a := range sheet {
+			accounts = append(accounts, fmt.Sprintf("account %d (member %d's, balance %s at posting %d)", a.ID, a.Owner, a.Balance, a.LastPosting))
+		}
+		return strings.Join(accounts, ", ")
+	}
+	return fmt.Sprintf("row %x of table %q (%d bytes, from %.32x)", key[1:], key[0], len(value), value)
+}

@@ -1,0 +1,232 @@
+package backup_test
+
+import (
+	"bytes"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/cut/cuttest"
+	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
+)
+
+var alice, bob = domain.Terminal(1, 1), domain.Terminal(1, 2)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func refuses(t *testing.T, err error, phrase string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), phrase) {
+		t.Fatalf("got error %v, want one that says %q", err, phrase)
+	}
+}
+
+// busy returns two shards with payments at every stage of their way.
+func busy(t *testing.T) *shardtest.Cluster {
+	c := shardtest.New(t, 2)
+	from, to := c.Account(0, 1), c.Account(1, 1)
+	c.Open(from, shardtest.Euros(1, 100))
+	c.Open(to, shardtest.Euros(1, 0))
+	for n := range uint64(20) {
+		c.Call(shardtest.Transfer(alice, n, from, to, 1))
+		c.Deliver(shardtest.Link{From: domain.ShardID(n % 2), To: domain.ShardID(1 - n%2)})
+	}
+	return c
+}
+
+func take(t *testing.T, c *shardtest.Cluster) (dir string) {
+	dir = t.TempDir()
+	taken, _ := cuttest.New(c.Rows(), 1)
+	_, err := backup.Take(t.Context(), taken, dir)
+	check(t, err)
+	return dir
+}
+
+func newCluster(t *testing.T, shards int) *clusterfile.Config {
+	config, err := clusterfile.New(clusterfile.Layout{Shards: shards, Replicas: 1, Hosts: []clusterfile.Host{{Name: "localhost"}}, Port: clusterfile.DefaultPort})
+	check(t, err)
+	return config
+}
+
+// adopt returns the file of a cluster that is to start from a backup.
+func adopt(t *testing.T, dir string, generation domain.Generation) *clusterfile.Config {
+	m, err := backup.Verify(dir)
+	check(t, err)
+	config := newCluster(t, 2)
+	config.Restore = &clusterfile.Restore{Backup: m.ID, Generation: generation}
+	return config
+}
+
+func restore(t *testing.T, dir string, config *clusterfile.Config) []rows.Memory {
+	disks := []rows.Memory{{}, {}}
+	for shard, disk := range disks {
+		fill, err := backup.Filler(dir, config, domain.ShardID(shard))
+		check(t, err)
+		check(t, fill(disk))
+	}
+	return disks
+}
+
+func TestRestoredClusterFinishesWhatWasOpen(t *testing.T) {
+	dir := take(t, busy(t))
+	c := shardtest.Load(t, restore(t, dir, adopt(t, dir, 1)))
+	if r := cuttest.Audit(c.Rows()); !r.Passed() || r.Payments != 20 || r.Postings == 41 {
+		t.Fatalf("as restored:\n%s", r)
+	}
+	c.Flow()
+	if r := cuttest.Audit(c.Rows()); !r.Passed() || r.Committed != 20 || r.Postings != 41 {
+		t.Fatalf("once the links have delivered:\n%s", r)
+	}
+}
+
+func TestNoTokenIsIssuedTwice(t *testing.T) {
+	door := call.OnResource{Resource: domain.Resource{Owner: 1, Name: "door"}}
+	var serial domain.Serial
+	acquire := func(c *shardtest.Cluster, who domain.TerminalID) *domain.Lease {
+		serial++
+		return c.Call(call.Call{Caller: who, Request: &call.Acquire{OnResource: door, Ticket: 1, Serial: serial, WaitLimit: time.Hour}}).(*domain.Standing).Lease
+	}
+	lost := busy(t)
+	held := acquire(lost, alice)
+	acquire(lost, bob)
+	dir := take(t, lost)
+	lost.Advance(domain.DefaultLease)
+	last := acquire(lost, bob).Token
+
+	for generation := range domain.Generation(2) { // the cluster that was restored is lost too
+		config := adopt(t, dir, generation+1)
+		disks := restore(t, dir, config)
+		for shard, again := range restore(t, dir, config) {
+			if !maps.EqualFunc(disks[shard], again, bytes.Equal) {
+				t.Fatalf("two replicas of shard %d start from different rows", shard)
+			}
+		}
+		c := shardtest.Load(t, disks)
+		answer := c.Call(call.Call{Caller: alice, Request: &call.Renew{OnResource: door, Token: held.Token}})
+		if p, ok := answer.(*domain.Problem); !ok || p.Reason != domain.StaleToken {
+			t.Fatalf("a lease that has had a successor is current again: %+v", answer)
+		}
+		lease := acquire(c, alice)
+		if lease == nil || lease.Token <= last {
+			t.Fatalf("got %+v after token %d", lease, last)
+		}
+		last = lease.Token
+	}
+}
+
+func TestBackupGoesOnFromAnotherReplica(t *testing.T) {
+	c := busy(t)
+	whole, err := backup.Verify(take(t, c))
+	check(t, err)
+	taken, servers := cuttest.New(c.Rows(), 3)
+	servers[0].CallsLeft, servers[1].CallsLeft = 2, 1
+	m, err := backup.Take(t.Context(), taken, t.TempDir())
+	check(t, err)
+	if m.Shards[0] != whole.Shards[0] || m.Shards[0].Rows != int64(len(c.Rows()[0])) {
+		t.Fatalf("got %+v from three replicas, and %+v from one", m.Shards[0], whole.Shards[0])
+	}
+
+	servers[2].CallsLeft = 1
+	dir := t.TempDir()
+	_, err = backup.Take(t.Context(), taken, dir)
+	refuses(t, err, "no replica of shard 0")
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Fatalf("a failed backup left %v", left)
+	}
+}
+
+func TestDamagedBackupsAreRefused(t *testing.T) {
+	c := busy(t)
+	replace := func(old, new string) func([]byte) []byte {
+		return func(b []byte) []byte { return bytes.Replace(b, []byte(old), []byte(new), 1) }
+	}
+	for _, test := range []struct {
+		file   string
+		change func([]byte) []byte // nil removes the file
+		phrase string
+	}{
+		{"manifest.json", nil, "never finished"},
+		{"manifest.json", func(b []byte) []byte { return b[:len(b)/2] }, "is damaged"},
+		{"manifest.json", replace(`"cut": 1`, `"cut": 2`), "is damaged"},
+		{"manifest.json", replace(`"layout": 2`, `"layout": 3`), "run the release that wrote it"},
+		{"shard-1.rows.zst", nil, "not complete"},
+		{"shard-1.rows.zst", func(b []byte) []byte { return b[:len(b)-1] }, "bytes and should have"},
+		{"shard-1.rows.zst", func(b []byte) []byte { b[len(b)/2] ^= 1; return b }, "is damaged"},
+	} {
+		dir := take(t, c)
+		config, path := adopt(t, dir, 1), filepath.Join(dir, test.file)
+		content, err := os.ReadFile(path)
+		check(t, err)
+		if check(t, os.Remove(path)); test.change != nil {
+			check(t, os.WriteFile(path, test.change(content), 0o600))
+		}
+		_, err = backup.Verify(dir)
+		refuses(t, err, test.phrase)
+		_, err = backup.Filler(dir, config, 1)
+		refuses(t, err, test.phrase)
+	}
+}
+
+func TestWrongClustersAreRefused(t *testing.T) {
+	dir := take(t, busy(t))
+	larger := newCluster(t, 3)
+	larger.Restore = adopt(t, dir, 1).Restore
+	_, err := backup.Filler(dir, larger, 0)
+	refuses(t, err, "--shards 2")
+	_, err = backup.Filler(dir, adopt(t, dir, 0), 0)
+	refuses(t, err, "has been used already")
+	_, err = backup.Filler(dir, newCluster(t, 2), 0)
+	refuses(t, err, "not made for a restore")
+	_, err = backup.Filler(take(t, shardtest.New(t, 2)), adopt(t, dir, 1), 0)
+	refuses(t, err, "give every server that one")
+
+	taken, _ := cuttest.New(busy(t).Rows(), 1)
+	_, err = backup.Take(t.Context(), taken, dir)
+	refuses(t, err, "not empty")
+}
+
+// A manifest has its generation from the cluster file, which people can edit. The rows know better.
+func TestRowsOfALaterGenerationAreRefused(t *testing.T) {
+	first := take(t, busy(t))
+	second := take(t, shardtest.Load(t, restore(t, first, adopt(t, first, 2))))
+	fill, err := backup.Filler(second, adopt(t, second, 1), 0)
+	check(t, err)
+	refuses(t, fill(rows.Memory{}), "of generation 2")
+}
+
+func TestTokensStayWithinTheirGeneration(t *testing.T) {
+	disks, last := busy(t).Rows(), domain.MaxGeneration.LastToken()
+	for _, disk := range disks {
+		check(t, lease.Restore(maps.Clone(disk), disk, last-2))
+	}
+	c := shardtest.Load(t, disks)
+	door := call.OnResource{Resource: domain.Resource{Owner: 1, Name: "door"}}
+	var highest domain.Token
+	for ticket := range domain.Ticket(4) { // one holds, and the rest would wait
+		c.Call(call.Call{Caller: alice, Request: &call.Acquire{OnResource: door, Ticket: ticket + 1, Serial: 1, WaitLimit: time.Hour}})
+	}
+	for ticket := range domain.Ticket(4) {
+		answer := c.Call(call.Call{Caller: alice, Request: &call.Acquire{OnResource: door, Ticket: ticket + 1, Serial: domain.Serial(ticket + 2), WaitLimit: time.Hour}})
+		if standing, ok := answer.(*domain.Standing); ok {
+			highest = standing.Lease.Token
+		}
+		c.Advance(domain.DefaultLease)
+	}
+	if highest != last || last >= 1<<53 {
+		t.Fatalf("the highest token was %d, and the last of the last generation is %d", highest, last)
+	}
+}

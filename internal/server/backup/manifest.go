@@ -1,0 +1,135 @@
+// Package backup copies a cut of a running cluster to files, and starts a new
+// cluster from them.
+//
+// A backup is a folder with a file for each shard and a manifest. The manifest
+// is written last, so a folder without one is not a backup.
+package backup
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
+)
+
+const (
+	// Layout is the version of the files. The rows in them carry their own.
+	Layout       = 2
+	manifestFile = "manifest.json"
+)
+
+// A Manifest says what a backup holds.
+type Manifest struct {
+	Layout int `json:"layout"`
+	// Version is the highest that any shard had reached.
+	Version version.Number `json:"version"`
+	Cluster string         `json:"cluster"`
+	Cut     uint64         `json:"cut"`
+	Taken   time.Time      `json:"taken"`
+	Shards  []File         `json:"shards"`
+
+	// The cluster's place among those that replace one another.
+	Origin     string            `json:"origin"`
+	Generation domain.Generation `json:"generation"`
+
+	// ID is the checksum of all the above, and so of the whole backup.
+	ID string `json:"id"`
+}
+
+// A File is one shard's rows, in order: chunks as a server sent them, each after
+// its length in four bytes, all in one Zstandard stream.
+type File struct {
+	Rows   int64  `json:"rows"`
+	Bytes  int64  `json:"bytes"`
+	SHA256 string `json:"sha256"`
+}
+
+// Bytes returns the size of the shards' files together.
+func (m *Manifest) Bytes() (n int64) {
+	for _, f := range m.Shards {
+		n += f.Bytes
+	}
+	return n
+}
+
+func shardFile(dir string, shard domain.ShardID) string {
+	return filepath.Join(dir, fmt.Sprintf("shard-%d.rows.zst", shard))
+}
+
+func (m Manifest) checksum() string {
+	m.ID = ""
+	text, _ := json.Marshal(m)
+	return fmt.Sprintf("%.16x", sha256.Sum256(text))
+}
+
+func (m *Manifest) write(dir string) error {
+	m.ID = m.checksum()
+	text, _ := json.MarshalIndent(m, "", "  ")
+	if err := atomicfile.Write(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600); err != nil {
+		return err
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+func readManifest(dir string) (*Manifest, error) {
+	path := filepath.Join(dir, manifestFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s, so it is not a backup or was never finished: use another", dir, manifestFile)
+	} else if err != nil {
+		return nil, err
+	}
+	m := new(Manifest)
+	switch err := json.Unmarshal(text, m); {
+	case err == nil && m.Layout != Layout:
+		return nil, fmt.Errorf("%s has backup layout %d, and this release reads layout %d: run the release that wrote it", dir, m.Layout, Layout)
+	case err != nil || m.ID != m.checksum():
+		return nil, fmt.Errorf("%s is damaged: copy it again, or use another backup", path)
+	}
+	return m, version.This.Check("the backup in "+dir, m.Version)
+}
+
+// Verify reads a whole backup and checks it against its checksums.
+func Verify(dir string) (*Manifest, error) {
+	m, err := readManifest(dir)
+	if err != nil {
+		return nil, err
+	}
+	for shard := range domain.ShardID(len(m.Shards)) {
+		if err := m.verify(dir, shard); err != nil {
+			return nil, err
+		}
+	}
+	return m, nil
+}
+
+func (m *Manifest) verify(dir string, shard domain.ShardID) error {
+	f, err := os.Open(shardFile(dir, shard))
+	if err != nil {
+		return fmt.Errorf("the backup is not complete: %w", err)
+	}
+	defer f.Close()
+	hash, want := sha256.New(), m.Shards[shard]
+	switch n, err := io.Copy(hash, f); {
+	case err != nil:
+		return err
+	case n != want.Bytes:
+		return fmt.Errorf("%s has %d bytes and should have %d: copy it again, or use another backup", f.Name(), n, want.Bytes)
+	case fmt.Sprintf("%x", hash.Sum(nil)) != want.SHA256:
+		return fmt.Errorf("%s is damaged: copy it again, or use another backup", f.Name())
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/server/cut"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// Take copies a cut into a folder, which must be new or empty. If it fails, it
+// leaves no file behind.
+func Take(ctx context.Context, c *cut.Cut, dir string) (*Manifest, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if entries, err := os.ReadDir(dir); err != nil {
+		return nil, err
+	} else if len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty: give each backup a folder of its own", dir)
+	}
+	m := &Manifest{Layout: Layout, Version: c.Version, Cluster: c.Cluster, Cut: c.Number, Origin: c.Origin, Generation: c.Generation,
+		Taken: time.Now().UTC().Truncate(time.Second), Shards: make([]File, c.Topology.Shards())}
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range domain.ShardID(len(m.Shards)) {
+		group.Go(func() (err error) {
+			m.Shards[shard], err = save(ctx, c, shard, shardFile(dir, shard))
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		for shard := range domain.ShardID(len(m.Shards)) {
+			os.Remove(shardFile(dir, shard))
+		}
+		return nil, err
+	}
+	return m, m.write(dir)
+}
+
+func save(ctx context.Context, c *cut.Cut, shard domain.ShardID, path string) (file File, err error) {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return file, err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	hash := sha256.New()
+	out, err := zstd.NewWriter(io.MultiWriter(f, hash), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return file, err
+	}
+	file.Rows, err = fetch(ctx, c, shard, out)
+	if err := errors.Join(err, out.Close(), f.Sync()); err != nil {
+		return file, err
+	}
+	file.SHA256 = fmt.Sprintf("%x", hash.Sum(nil))
+	file.Bytes, err = f.Seek(0, io.SeekCurrent)
+	return file, err
+}
+
+// fetch reads from one replica. Replicas hold the same rows, so if it fails the
+// next goes on from the same key.
+func fetch(ctx context.Context, c *cut.Cut, shard domain.ShardID, out io.Writer) (rows int64, _ error) {
+	request := &pb.ReadCutRequest{Cut: c.Number}
+	var failures []error
+	for replicas := c.Topology.Replicas(shard); len(replicas) > 0; {
+		chunk, err := c.Server(replicas[0]).ReadCut(ctx, request)
+		if err != nil {
+			failures, replicas = append(failures, fmt.Errorf("server %d: %w", replicas[0], cut.Plain(err))), replicas[1:]
+			continue
+		}
+		request.After = store.EachRow(chunk.Rows, func(_, _ []byte) { rows++ })
+		length := binary.BigEndian.AppendUint32(nil, uint32(len(chunk.Rows)))
+		if _, err := out.Write(slices.Concat(length, chunk.Rows)); err != nil || chunk.Last {
+			return rows, err
+		}
+	}
+	return 0, fmt.Errorf("no replica of shard %d can be read:\n%w", shard, errors.Join(failures...))
+}

@@ -1,0 +1,125 @@
+package clusterfile
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// An id is the host of the URIs in certificates.
+var validID = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
+
+// Check returns the first inconsistency in the cluster file, and what to do about it.
+func (c *Config) Check() error {
+	if !validID.MatchString(c.ID) {
+		return fmt.Errorf("id %q is not a cluster's: restore the one that `tollgate init` wrote", c.ID)
+	}
+	if len(c.Servers) == 0 {
+		return errors.New("it lists no servers: make one with `tollgate init`")
+	}
+	for _, check := range []func() error{c.checkShards, c.checkAddresses, c.checkFolders} {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	if c.Generation() > domain.MaxGeneration {
+		return fmt.Errorf("generation %d would issue tokens too large for JSON: the last is %d", c.Generation(), domain.MaxGeneration)
+	}
+	if c.Pace < 0 || c.Pace > 50*time.Millisecond {
+		return fmt.Errorf("pace is %s: give 0s to 50ms", c.Pace)
+	}
+	if most := c.Limits.Shard.MaxVoteTimeout; most < domain.DefaultVoteTimeout {
+		return fmt.Errorf("limits.shard.max_vote_timeout is %s: give at least %s, or payments that set no timeout would be refused", most, domain.DefaultVoteTimeout)
+	}
+	return checkLimits("limits", reflect.ValueOf(c.Limits))
+}
+
+func (c *Config) checkShards() error {
+	for i, s := range c.Servers {
+		if int(s.ID) != i+1 {
+			return fmt.Errorf("entry %d of servers has id %d: number the servers 1, 2, 3... in order", i+1, s.ID)
+		}
+		if s.Shard >= domain.Buckets {
+			return fmt.Errorf("server %d is in shard %d: number the shards from 0, below %d", s.ID, s.Shard, domain.Buckets)
+		}
+	}
+	topology := c.Topology()
+	for shard := range domain.ShardID(topology.Shards()) {
+		if n := len(topology.Replicas(shard)); !validReplicas(n) {
+			return fmt.Errorf("shard %d has %d servers: number the shards from 0 without gaps, and give each 1, 3 or 5", shard, n)
+		}
+	}
+	return nil
+}
+
+func validReplicas(n int) bool { return n == 1 || n == 3 || n == 5 }
+
+func (c *Config) checkAddresses() error {
+	users := map[string]string{}
+	for _, s := range c.Servers {
+		for _, a := range [][2]string{{"door", s.Door}, {"peer", s.Peer}, {"monitor", s.Monitor}} {
+			user, address := fmt.Sprintf("server %d's %s address", s.ID, a[0]), a[1]
+			if !reachable(address) {
+				return fmt.Errorf("%s is %q: write a host:port that others can dial, as in 10.0.0.7:7100", user, address)
+			}
+			if other, taken := users[address]; taken {
+				return fmt.Errorf("%s and %s are both %s: change one of the ports", other, user, address)
+			}
+			users[address] = user
+		}
+	}
+	return nil
+}
+
+func reachable(address string) bool {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+		return false
+	}
+	n, err := strconv.ParseUint(port, 10, 16)
+	return err == nil && n != 0
+}
+
+// checkFolders lets servers share a relative name, since each has its own bundle.
+func (c *Config) checkFolders() error {
+	users := map[[2]string]domain.ServerID{}
+	for _, s := range c.Servers {
+		if s.Data == "" {
+			return fmt.Errorf("server %d has no data folder: add one, as in `data: /var/lib/tollgate`", s.ID)
+		}
+		if s.Witness != "" {
+			if within, err := filepath.Rel(s.Data, s.Witness); err == nil && filepath.IsLocal(within) {
+				return fmt.Errorf("server %d's witness is in its data folder, where it could not tell an old copy: use /dev/shm", s.ID)
+			}
+		}
+		place := [2]string{host(s.Peer), filepath.Clean(s.Data)}
+		if other, taken := users[place]; taken && filepath.IsAbs(s.Data) {
+			return fmt.Errorf("servers %d and %d share the data folder %s on %s: give each its own", other, s.ID, s.Data, place[0])
+		}
+		users[place] = s.ID
+	}
+	return nil
+}
+
+// checkLimits walks the limits, so that a new one cannot be forgotten here.
+func checkLimits(name string, limit reflect.Value) error {
+	if limit.CanInt() && limit.Int() <= 0 {
+		return fmt.Errorf("%s is %v: make it positive, or leave it out for the default", name, limit)
+	}
+	if limit.Kind() != reflect.Struct {
+		return nil
+	}
+	for field, value := range limit.Fields() {
+		if err := checkLimits(name+"."+field.Tag.Get("yaml"), value); err != nil {
+			return err
+		}
+	}
+	return nil
+}

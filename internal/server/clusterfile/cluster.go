@@ -1,0 +1,122 @@
+// Package clusterfile reads the cluster file, which says what servers there are,
+// which shard each belongs to, and what limits hold.
+package clusterfile
+
+import (
+	"cmp"
+	"net"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// DefaultPace suits servers that have machines to themselves.
+const DefaultPace = 2 * time.Millisecond
+
+// A Config is the cluster file. Every server of a cluster has the same one,
+// except that addresses and folders may differ and may change.
+type Config struct {
+	// ID is random, and ties certificates and data folders to this cluster.
+	ID string `yaml:"id"`
+	// Pace is the least time between a busy leader's log entries, and about
+	// the time between a door's batches to a busy gateway. A longer one
+	// saves processor time and adds to the wait. An idle leader does not wait for it.
+	Pace time.Duration `yaml:"pace"`
+	// SharePackets makes doors reach other shards through their own leader. It adds
+	// two hops to a call and saves most packets, so it suits crowded machines.
+	SharePackets bool          `yaml:"share_packets"`
+	Limits       domain.Limits `yaml:"limits"`
+	Restore      *Restore      `yaml:"restore,omitempty"`
+	Servers      []Server      `yaml:"servers"`
+}
+
+// A Restore says that a cluster starts from a backup. It is in the cluster file
+// because replicas that started from different rows would differ in silence.
+type Restore struct {
+	Backup string `yaml:"backup"`
+	// Origin is the id of the cluster of generation 0 from which this one descends.
+	Origin     string            `yaml:"origin"`
+	Generation domain.Generation `yaml:"generation"`
+	// A Rehearsal replaces no cluster. It has its backup's generation, and grants no leases.
+	Rehearsal bool `yaml:"rehearsal,omitempty"`
+}
+
+// Origin returns the id that a cluster shares with all that it replaced, and all that replace it.
+func (c *Config) Origin() string {
+	if c.Restore == nil {
+		return c.ID
+	}
+	return c.Restore.Origin
+}
+
+// Generation returns the generation whose tokens the cluster issues.
+func (c *Config) Generation() domain.Generation {
+	if c.Restore == nil {
+		return 0
+	}
+	return c.Restore.Generation
+}
+
+// A Server is one process: a replica of one shard, and a door.
+type Server struct {
+	ID    domain.ServerID `yaml:"id"`
+	Shard domain.ShardID  `yaml:"shard"`
+	Site  string          `yaml:"site,omitempty"`
+
+	Door    string `yaml:"door"`    // host:port for terminals and operators
+	Peer    string `yaml:"peer"`    // host:port for other servers
+	Monitor string `yaml:"monitor"` // host:port for metrics, health and profiles
+
+	Data    string `yaml:"data"`              // the data folder
+	Witness string `yaml:"witness,omitempty"` // a memory-backed folder; /dev/shm by default
+}
+
+// Server returns the server with the given id, which must exist.
+func (c *Config) Server(id domain.ServerID) Server { return c.Servers[id-1] }
+
+// Topology returns who replicates what.
+func (c *Config) Topology() *domain.Topology {
+	shardOf := make([]domain.ShardID, len(c.Servers))
+	for i, s := range c.Servers {
+		shardOf[i] = s.Shard
+	}
+	return domain.NewTopology(shardOf)
+}
+
+// Doors returns every server's address for terminals.
+func (c *Config) Doors() []string {
+	doors := make([]string, len(c.Servers))
+	for i, s := range c.Servers {
+		doors[i] = s.Door
+	}
+	return doors
+}
+
+// Standbys returns the servers that are least likely to fail together with one:
+// those in other sites or, if there is only one site, all the others.
+func (c *Config) Standbys(id domain.ServerID) []domain.ServerID {
+	var others, elsewhere []domain.ServerID
+	for _, s := range c.Servers {
+		if s.ID != id {
+			others = append(others, s.ID)
+		}
+		if s.site() != c.Server(id).site() {
+			elsewhere = append(elsewhere, s.ID)
+		}
+	}
+	if elsewhere == nil {
+		return others
+	}
+	return elsewhere
+}
+
+// site takes a host with no site for a site of its own.
+func (s Server) site() string { return cmp.Or(s.Site, host(s.Peer)) }
+
+// Hosts returns the hosts in the server's addresses.
+func (s Server) Hosts() []string { return []string{host(s.Door), host(s.Peer), host(s.Monitor)} }
+
+func host(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}

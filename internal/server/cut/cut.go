@@ -1,0 +1,98 @@
+// Package cut is an operator's hold on a picture of the whole cluster that is
+// consistent across shards. Audits and backups read one.
+package cut
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A Cut has been taken, and can be read from any replica.
+type Cut struct {
+	Number     uint64
+	Cluster    string
+	Origin     string
+	Generation domain.Generation
+	Version    version.Number
+	Topology   *domain.Topology
+	// Server returns the line to a server.
+	Server func(domain.ServerID) pb.OperatorClient
+
+	conns []*grpc.ClientConn
+}
+
+// Take takes a cut through any of the servers, trying until ctx ends.
+func Take(ctx context.Context, servers []string, operator *tls.Config) (*Cut, error) {
+	for try := 0; ; try++ {
+		taken, err := takeThrough(ctx, servers[try%len(servers)], operator)
+		if err == nil {
+			return open(taken, operator)
+		}
+		if code := status.Code(err); code != codes.PermissionDenied && code != codes.Unauthenticated {
+			select {
+			case <-time.After(100 * time.Millisecond):
+				continue
+			case <-ctx.Done():
+			}
+		}
+		return nil, fmt.Errorf("take a cut: %w", Plain(err))
+	}
+}
+
+func takeThrough(ctx context.Context, address string, operator *tls.Config) (*pb.Cut, error) {
+	conn, err := dial(address, operator)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	// Cancelling would hide why the cluster does not answer, and a door says so within seconds.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 4*time.Second)
+	defer cancel()
+	return pb.NewOperatorClient(conn).TakeCut(ctx, &pb.TakeCutRequest{})
+}
+
+func open(taken *pb.Cut, operator *tls.Config) (*Cut, error) {
+	c := &Cut{Number: taken.Number, Cluster: taken.Cluster, Version: version.Number(taken.Version)}
+	c.Origin, c.Generation = taken.Origin, domain.Generation(taken.Generation)
+	c.Server = func(id domain.ServerID) pb.OperatorClient { return pb.NewOperatorClient(c.conns[id-1]) }
+	var shardOf []domain.ShardID
+	for _, server := range taken.Servers {
+		conn, err := dial(server.Address, operator)
+		if err != nil {
+			c.Close()
+			return nil, err
+		}
+		c.conns, shardOf = append(c.conns, conn), append(shardOf, domain.ShardID(server.Shard))
+	}
+	c.Topology = domain.NewTopology(shardOf)
+	return c, nil
+}
+
+// dial pings, since reading a cut has no deadline that would notice a frozen server.
+func dial(address string, operator *tls.Config) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewTLS(operator)),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}))
+}
+
+// Close closes the lines to the servers, which let the cut go by themselves.
+func (c *Cut) Close() {
+	for _, conn := range c.conns {
+		conn.Close()
+	}
+}
+
+// Plain returns a call's error without gRPC's wrapping.
+func Plain(err error) error { return errors.New(status.Convert(err).Message()) }

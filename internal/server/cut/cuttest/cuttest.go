@@ -1,0 +1,90 @@
+// Package cuttest serves a cut from rows in memory.
+package cuttest
+
+import (
+	"context"
+	"errors"
+	"maps"
+
+	"google.golang.org/grpc"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/server/audit"
+	"github.com/tollgate-clearing/tollgate/internal/server/cut"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const rowsPerChunk = 4
+
+// A Server holds one replica's part.
+type Server struct {
+	Rows rows.Memory
+	// CallsLeft is how many calls it answers before it dies. Negative is for ever.
+	CallsLeft int
+
+	pb.OperatorClient
+	part audit.Part
+}
+
+// New returns a cut with a copy of each shard's rows on each of its replicas.
+// The servers are in order, so shard 0 has the first ones.
+func New(shards []rows.Memory, replicas int) (*cut.Cut, []*Server) {
+	var shardOf []domain.ShardID
+	for i := range len(shards) * replicas {
+		shardOf = append(shardOf, domain.ShardID(i/replicas))
+	}
+	topology := domain.NewTopology(shardOf)
+	var servers []*Server
+	for _, shard := range shardOf {
+		disk := maps.Clone(shards[shard])
+		servers = append(servers, &Server{Rows: disk, CallsLeft: -1, part: audit.Part{Shard: shard, Topology: topology, Disk: disk}})
+	}
+	return &cut.Cut{Number: 1, Cluster: "test", Version: version.This.Newest, Topology: topology,
+		Server: func(id domain.ServerID) pb.OperatorClient { return servers[id-1] }}, servers
+}
+
+func answer[T any](s *Server, work func() (*T, error)) (_ *T, err error) {
+	if s.CallsLeft == 0 {
+		return nil, errors.New("it is down")
+	} else if s.CallsLeft > 0 {
+		s.CallsLeft--
+	}
+	defer store.Recover(&err)
+	return work()
+}
+
+func (s *Server) ReadCut(_ context.Context, in *pb.ReadCutRequest, _ ...grpc.CallOption) (*pb.CutChunk, error) {
+	return answer(s, func() (*pb.CutChunk, error) {
+		c, n := codec.Writer(nil), 0
+		s.Rows.Scan(nil, func(key, value []byte) {
+			if n < rowsPerChunk && string(key) > string(in.After) {
+				n++
+				c.Bytes(&key)
+				c.Bytes(&value)
+			}
+		})
+		return &pb.CutChunk{Rows: c.Buffer(), Last: n < rowsPerChunk}, nil
+	})
+}
+
+func (s *Server) OutlineCut(context.Context, *pb.OutlineCutRequest, ...grpc.CallOption) (*pb.CutOutline, error) {
+	return answer(s, func() (*pb.CutOutline, error) { return s.part.Outline(), nil })
+}
+
+func (s *Server) SumCut(_ context.Context, in *pb.SumCutRequest, _ ...grpc.CallOption) (*pb.CutSums, error) {
+	return answer(s, func() (*pb.CutSums, error) { return s.part.Sum(in) })
+}
+
+func (s *Server) SiftCut(_ context.Context, in *pb.SiftCutRequest, _ ...grpc.CallOption) (*pb.CutSieve, error) {
+	return answer(s, func() (*pb.CutSieve, error) { return s.part.Sift(in) })
+}
+
+// Audit audits shards of one replica each.
+func Audit(shards []rows.Memory) *audit.Report {
+	c, _ := New(shards, 1)
+	return audit.Run(context.Background(), c)
+}

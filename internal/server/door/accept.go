@@ -1,0 +1,132 @@
+package door
+
+import (
+	"crypto/tls"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/server/accept"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
+	"github.com/tollgate-clearing/tollgate/proto/frame"
+)
+
+const (
+	// A connection is not read while more than maxBacklog bytes wait for the kernel to take them.
+	maxBacklog = 64 << 10
+	// A revoked caller keeps a new connection for revokedFor, and until the next sweep, to be told why it is refused.
+	revokedFor = 2 * time.Second
+)
+
+// greet learns who is calling, and hands the connection to whatever speaks its protocol.
+func (d *Door) greet(stranger *accept.Stranger) {
+	noticeDeath(stranger.Conn.Conn.(*net.TCPConn))
+	s := &metered{Conn: stranger.Conn, door: d}
+	secure, err := stranger.Handshake(d.TLS, s)
+	if err != nil {
+		return
+	}
+	state := secure.ConnectionState()
+	who, err := identity.Of(state)
+	if err != nil {
+		stranger.Refuse(err)
+		return
+	}
+	c := &conn{Conn: secure, under: s, expires: state.PeerCertificates[0].NotAfter.Sub(d.started)}
+	forgetCertificates(state)
+	d.connect(who, c)
+	// Asked after the connection is filed, so that a revocation is either seen here or evicts it.
+	if d.Backend.Revoked(who.Terminal) {
+		c.caller().restrict(c, d.now()+revokedFor)
+	}
+	d.makeRoom()
+	switch state.NegotiatedProtocol {
+	case frame.Protocol:
+		d.serveFrames(c)
+	case "h2":
+		d.grpcConns.Give(c)
+	default:
+		d.httpConns.Give(c)
+	}
+}
+
+// forgetCertificates frees a third of the heap that an idle connection keeps.
+// crypto/tls shares these slices with its caller, and asks that they be left alone.
+// But after the handshake only ConnectionState reads them, and conn hides that method.
+func forgetCertificates(state tls.ConnectionState) { clear(state.PeerCertificates) }
+
+// A metered connection lies under TLS, and paces what is read.
+type metered struct {
+	net.Conn
+	door    *Door
+	caller  *caller        // set before the first read
+	queue   *netpoll.Queue // takes the writes, if the connection carries frames
+	drained bool           // the last read took all that there was
+	debt    time.Duration  // for the last read
+	halted  bool           // reads are dry until repay is called
+	closed  atomic.Bool
+}
+
+func (s *metered) Read(b []byte) (int, error) {
+	if s.drained {
+		s.debt, s.drained = s.debt+s.caller.readPause(s.door.now()), false
+	}
+	if s.queue == nil {
+		s.repay()
+	} else if s.debt > 0 || s.queue.Backlog() > maxBacklog { // TLS answers some records by itself, which no outbox bounds
+		s.halted = true
+		return 0, netpoll.ErrDry
+	}
+	n, err := s.Conn.Read(b)
+	if n > 0 { // This slows every kind of flood, also those that never amount to a request.
+		s.debt, s.drained = s.caller.chargeBytes(n, s.door.now()), n < len(b)
+	}
+	return n, err
+}
+
+// repay waits until the connection may be read again, or is closed. A caller's debt
+// can grow with each new connection, and their memory must not be kept for so long.
+func (s *metered) repay() {
+	for ; s.debt > 0 && !s.closed.Load(); s.debt -= time.Second {
+		time.Sleep(min(s.debt, time.Second))
+	}
+	if s.queue != nil {
+		s.queue.Wait()
+	}
+	s.debt, s.halted = 0, false
+}
+
+func (s *metered) Close() error {
+	s.closed.Store(true)
+	return s.Conn.Close()
+}
+
+func (s *metered) Write(b []byte) (int, error) {
+	if s.queue != nil {
+		return s.queue.Write(b)
+	}
+	return s.Conn.Write(b)
+}
+
+// A conn is an authenticated connection.
+type conn struct {
+	net.Conn
+	under   *metered
+	expires time.Duration // with its certificate, or sooner if that is revoked; guarded by the caller's lock
+}
+
+func (c *conn) caller() *caller { return c.under.caller }
+
+// cut closes the connection without a word, so it cannot block.
+func (c *conn) cut() {
+	c.under.Close()
+	if c.caller().disconnect(c) {
+		c.under.door.counts.connections.Add(-1)
+	}
+}
+
+func (c *conn) Close() error {
+	defer c.cut()
+	return c.Conn.Close()
+}

@@ -1,0 +1,36 @@
+// Package door is the untrusted edge of a server. It authenticates terminals,
+// checks and limits what they send, and passes it to the owning shard's leader.
+package door
+
+import (
+	"context"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A Backend is the rest of the server. Its methods may be called from any goroutine.
+type Backend interface {
+	// Submit checks a call and queues it for its shard's leader. done is called
+	// exactly once, within 2 s, perhaps before Submit returns. It must not block
+	// or call the Backend.
+	Submit(c call.Call, done func(call.Answer))
+	// Flush sends what Submit has queued. Call it once after each batch.
+	Flush()
+	// Arrive and Depart say that a terminal now listens at this door, or no
+	// longer does. Arriving again, as a new stream does, brings the open
+	// invitations again.
+	Arrive(domain.TerminalID)
+	Depart(domain.TerminalID)
+	// Revoked reports whether this server's replica has applied the revocation.
+	Revoked(domain.TerminalID) bool
+
+	// The errors of these are *domain.Problem.
+	Describe(context.Context) (*pb.ServerState, error)
+	// ConfirmOperator fails unless the cluster, and not only this server's replica, knows of no revocation.
+	ConfirmOperator(context.Context, domain.TerminalID) error
+	// Operate confirms the operator, does the act to this server if the version is current, and has it recorded.
+	Operate(context.Context, domain.TerminalID, call.ServerAct) error
+	Cuts
+}

@@ -1,0 +1,49 @@
+package door
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// Cuts is the part of a Backend that audits and backups use.
+type Cuts interface {
+	// DescribeCut says whose a cut is, and where it can be read.
+	DescribeCut(number uint64) *pb.Cut
+
+	// These serve the operator's calls of the same names.
+	ReadCut(context.Context, *pb.ReadCutRequest) (*pb.CutChunk, error)
+	OutlineCut(context.Context, *pb.OutlineCutRequest) (*pb.CutOutline, error)
+	SumCut(context.Context, *pb.SumCutRequest) (*pb.CutSums, error)
+	SiftCut(context.Context, *pb.SiftCutRequest) (*pb.CutSieve, error)
+}
+
+// takeCut numbers a cut only after every shard has said that it has not reached that
+// number. So each part is taken after the operator asked, and has all that anyone had
+// been told by then. This server's own replica may lag, and would name an old cut.
+// Two operators who choose the same number share a cut that is new to both.
+func (d *Door) takeCut(c *caller) (proto.Message, *domain.Problem) {
+	answers := d.askAll(c, func(s call.OnShard) call.Request { return &call.LastCut{OnShard: s} })
+	if p := firstProblem(answers); p != nil {
+		return nil, p
+	}
+	var number uint64
+	for _, answer := range answers {
+		number = max(number, answer.(*domain.CutNumber).Number+1)
+	}
+	d.Log.Info("taking a cut", "operator", c.id, "number", number)
+	return d.Backend.DescribeCut(number), d.changeAll(c, func(s call.OnShard) call.Request { return &call.Cut{OnShard: s, Number: number} })
+}
+
+// readCut serves a call that no shard sees, and so none would refuse to a revoked operator.
+func readCut[In, Out proto.Message](ctx context.Context, d *Door, c *caller, read func(context.Context, In) (Out, error), in In) (proto.Message, *domain.Problem) {
+	if err := d.Backend.ConfirmOperator(ctx, c.id); err != nil {
+		return nil, problemOf(err)
+	}
+	out, err := read(ctx, in)
+	return out, problemOf(err)
+}

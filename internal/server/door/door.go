@@ -1,0 +1,233 @@
+package door
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/accept"
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
+	"github.com/tollgate-clearing/tollgate/proto/frame"
+)
+
+const (
+	sweepEvery = 5 * time.Second
+	// linger is how long a stopping door gives terminals to hang up by
+	// themselves, once all that it took is answered.
+	linger = 250 * time.Millisecond
+)
+
+// A Config is what a door needs.
+type Config struct {
+	Server    domain.ServerID
+	Topology  *domain.Topology
+	Addresses func() []string // of every door
+	Leaders   func() []uint32 // may be nil
+	// Standbys are the servers at which this door's listeners may keep a standby.
+	Standbys []domain.ServerID
+	// Files is how many the process may open, or zero for any number.
+	Files  int
+	Limits domain.Limits
+	Pace   time.Duration // between two batches to a busy session
+	TLS    *tls.Config
+	Gate   *accept.Gate
+	// Poller reads the connections that carry frames. It must run until Stop has returned.
+	Poller  *netpoll.Poller
+	Backend Backend
+	Log     *slog.Logger
+}
+
+// A Door serves terminals and operators on one port.
+type Door struct {
+	Config
+	started time.Time
+
+	port     *accept.Port
+	shedder  *shedder
+	counts   counts
+	sender   sender
+	standbys standbys
+
+	grpc      *grpc.Server
+	http      *http.Server
+	health    *health.Server
+	grpcConns *accept.Handover
+	httpConns *accept.Handover
+	draining  atomic.Bool
+	stopping  context.Context
+	beginStop context.CancelFunc
+
+	// presence keeps calls of Arrive and Depart in the order of the changes that
+	// they report. Nothing that the backend calls takes it.
+	presence sync.Mutex
+
+	mu      sync.RWMutex // taken before any caller's
+	callers map[domain.TerminalID]*caller
+}
+
+// New returns a door that is ready to Serve.
+func New(config Config) *Door {
+	config.Log = cmp.Or(config.Log, slog.Default())
+	config.TLS = config.TLS.Clone()
+	// The server's order decides. gRPC clients offer only h2, and curl offers
+	// both, so the handshake alone tells gRPC from JSON.
+	config.TLS.NextProtos = []string{frame.Protocol, "http/1.1", "h2"}
+	config.TLS.DynamicRecordSizingDisabled = true // one record, and so one write, for a batch
+
+	d := &Door{
+		Config:    config,
+		started:   time.Now(),
+		port:      config.Gate.Port(accept.Door),
+		shedder:   newShedder(config.Topology.Shards()),
+		health:    health.NewServer(),
+		grpcConns: accept.NewHandover(),
+		httpConns: accept.NewHandover(),
+		callers:   make(map[domain.TerminalID]*caller),
+	}
+	d.stopping, d.beginStop = context.WithCancel(context.Background())
+	d.sender = sender{pace: config.Pace, work: make(chan *outbox), stop: d.stopping.Done()}
+	d.sender.pacer = d.Poller.Chore(d.sender.keepPace)
+	d.grpc, d.http = d.newGRPC(), d.newHTTP()
+	return d
+}
+
+// now is the door's monotonic clock.
+func (d *Door) now() time.Duration { return time.Since(d.started) }
+
+// Serve admits connections until Stop, and then returns nil. Call it once,
+// with a TCP listener.
+func (d *Door) Serve(l net.Listener) error {
+	go d.grpc.Serve(d.grpcConns)
+	go d.http.Serve(d.httpConns)
+	go d.sweep()
+	return d.port.Serve(d.stopping, l, d.greet)
+}
+
+// Stop sends terminals elsewhere, answers what the door has taken, and closes
+// every connection. If ctx ends first, it closes them then.
+func (d *Door) Stop(ctx context.Context) {
+	d.beginStop()
+	d.health.Shutdown()
+	d.SayLeave()
+
+	var gone sync.WaitGroup
+	defer gone.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	gone.Go(d.grpc.GracefulStop)
+	gone.Go(func() { d.http.Shutdown(ctx) })
+	pollUntil(ctx, func() bool { return d.counts.inFlight.Load() == 0 })
+	defer time.AfterFunc(linger, cancel).Stop()
+	pollUntil(ctx, func() bool { return d.counts.connections.Load() == 0 })
+
+	for _, c := range d.allCallers() {
+		c.hangUp()
+	}
+	d.grpcConns.Close()
+	d.httpConns.Close()
+	d.grpc.Stop()
+}
+
+func pollUntil(ctx context.Context, done func() bool) {
+	for !done() && sleep(ctx, 2*time.Millisecond) {
+	}
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		return ctx.Err() == nil
+	}
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Leaving reports whether the door is draining or stopping.
+func (d *Door) Leaving() bool { return d.draining.Load() || d.stopping.Err() != nil }
+
+// SayLeave asks the terminals that are here now to move to another door.
+func (d *Door) SayLeave() {
+	for _, c := range d.allCallers() {
+		for _, s := range c.allSessions() {
+			s.out.post(func(m *mail) { m.leave = true })
+		}
+	}
+}
+
+// SendAway is SayLeave for a door that is cut off. Its terminals may never hear,
+// so after a grace it closes the streams that it told. Otherwise it would come
+// back reporting thousands of terminals that have long since gone.
+func (d *Door) SendAway(grace time.Duration) {
+	var told []*session
+	for _, c := range d.allCallers() {
+		told = append(told, c.allSessions()...)
+	}
+	d.SayLeave()
+	time.AfterFunc(grace, func() {
+		for _, s := range told {
+			if slices.Contains(s.conn.caller().allSessions(), s) {
+				s.conn.cut()
+			}
+		}
+	})
+}
+
+// Invite passes an invitation to a terminal, if it listens here. The invitation
+// must not change afterwards.
+func (d *Door) Invite(to domain.TerminalID, invitation *domain.Invitation) {
+	c, s := d.listener(to)
+	if s == nil {
+		return
+	}
+	c.grantVote(invitation, d.now())
+	if s.out.invite(invitation) {
+		d.counts.invitations.Add(1)
+	} else {
+		d.counts.dropped.Add(1)
+	}
+}
+
+// Notify passes an outcome to a terminal, if it listens here. The payment must
+// not change afterwards.
+func (d *Door) Notify(to domain.TerminalID, payment *domain.Payment) {
+	if _, s := d.listener(to); s != nil && !s.out.notify(payment) {
+		d.counts.dropped.Add(1)
+	}
+}
+
+// Evict closes a revoked terminal's connections. It learns why when it comes back.
+func (d *Door) Evict(id domain.TerminalID) {
+	if c := d.caller(id); c != nil {
+		go c.hangUp()
+	}
+}
+
+// sweep does, for all callers at once, what would otherwise take a timer each.
+func (d *Door) sweep() {
+	for sleep(d.stopping, sweepEvery) {
+		now := d.now()
+		for _, c := range d.allCallers() {
+			for _, conn := range c.sweep(now) {
+				d.Log.Info("closing a connection that does not read, or whose certificate has expired or is revoked", "terminal", c.id)
+				d.counts.cut.Add(1)
+				conn.cut()
+			}
+		}
+		d.forgetIdle(now)
+	}
+}

@@ -1,0 +1,170 @@
+package door
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// This file writes a ServerBatch. Outcomes, problems and invitations go straight
+// to bytes, and all else through out.go and the generated code.
+// TestEncodingMatchesTheGeneratedCode checks that the two ways agree.
+
+// An encoder appends protobuf fields that are numbered under 16.
+type encoder struct {
+	data   []byte
+	framed []byte // data, behind its frame's header
+}
+
+func (e *encoder) batch(m *mail) {
+	e.data = e.data[:0]
+	if m.welcome != nil {
+		e.generated(1, m.welcome)
+	}
+	for _, r := range m.responses {
+		e.response(2, r)
+	}
+	for _, i := range m.invitations {
+		e.invitation(3, i)
+	}
+	for _, p := range m.outcomes {
+		e.payment(4, p)
+	}
+	e.flag(5, m.leave)
+	e.flag(6, m.takeOver)
+}
+
+func (e *encoder) response(field byte, r response) {
+	switch a := r.answer.(type) {
+	case *domain.Payment:
+		defer e.end(e.begin(field))
+		e.uint(1, r.tag)
+		e.payment(3, a)
+	case *domain.Problem:
+		defer e.end(e.begin(field))
+		e.uint(1, r.tag)
+		e.problem(2, a)
+	default:
+		e.generated(field, responseOut(r))
+	}
+}
+
+func (e *encoder) problem(field byte, p *domain.Problem) {
+	defer e.end(e.begin(field))
+	e.uint(1, uint64(fateOut(p)))
+	e.uint(2, uint64(p.Reason))
+	appendBytes(e, 3, strings.ToValidUTF8(p.Message, "?"))
+	e.uint(4, uint64(millisOut(p.RetryAfter)))
+	if p.Shards > 0 {
+		shard := e.begin(5)
+		e.uint(1, uint64(p.ShedBy))
+		e.uint(2, uint64(p.Shards))
+		e.end(shard)
+	}
+	if p.FromShard {
+		e.uint(6, 1)
+	}
+	e.uint(7, p.Current)
+}
+
+func (e *encoder) payment(field byte, p *domain.Payment) {
+	if p.Detail != nil {
+		e.generated(field, paymentOut(p))
+		return
+	}
+	defer e.end(e.begin(field))
+	e.id(1, &p.ID)
+	e.uint(2, uint64(p.State))
+	e.uint(3, uint64(p.Reason))
+	e.terminal(4, p.Culprit)
+	e.uint(5, uint64(p.Account))
+}
+
+func (e *encoder) invitation(field byte, i *domain.Invitation) {
+	if len(i.Terms.Fences) > 0 {
+		e.generated(field, invitationOut(i))
+		return
+	}
+	defer e.end(e.begin(field))
+	e.id(1, &i.ID)
+	e.terms(2, &i.Terms)
+	appendBytes(e, 3, i.Digest[:])
+	e.uint(4, uint64(millisOut(i.Remaining)))
+}
+
+func (e *encoder) terms(field byte, t *domain.Terms) {
+	defer e.end(e.begin(field))
+	for _, leg := range t.Legs {
+		start := e.begin(1)
+		e.uint(1, uint64(leg.Account))
+		e.uint(2, protowire.EncodeZigZag(leg.Amount))
+		appendBytes(e, 3, leg.Currency[:])
+		e.terminal(4, leg.Signer)
+		e.end(start)
+	}
+	for _, voter := range t.Voters {
+		e.terminal(2, voter)
+	}
+	e.uint(4, uint64(millisOut(t.VoteTimeout)))
+	appendBytes(e, 5, t.Memo)
+	e.flag(6, t.VoteLater)
+}
+
+func (e *encoder) id(field byte, id *domain.PaymentID) {
+	defer e.end(e.begin(field))
+	e.terminal(1, id.Proposer)
+	e.uint(2, uint64(id.Anchor))
+	appendBytes(e, 3, id.Key[:])
+}
+
+func (e *encoder) terminal(field byte, t domain.TerminalID) {
+	if t != 0 {
+		defer e.end(e.begin(field))
+		e.uint(1, uint64(t.Member()))
+		e.uint(2, uint64(t.Number()))
+	}
+}
+
+func (e *encoder) generated(field byte, m proto.Message) {
+	defer e.end(e.begin(field))
+	var err error
+	if e.data, err = (proto.MarshalOptions{}).MarshalAppend(e.data, m); err != nil {
+		panic(err) // only a string that is not UTF-8 can fail, and none gets in
+	}
+}
+
+func (e *encoder) uint(field byte, value uint64) {
+	if value != 0 {
+		e.data = binary.AppendUvarint(append(e.data, field<<3|byte(protowire.VarintType)), value)
+	}
+}
+
+func (e *encoder) flag(field byte, set bool) { e.uint(field, protowire.EncodeBool(set)) }
+
+func appendBytes[B string | []byte](e *encoder, field byte, value B) {
+	if len(value) > 0 {
+		start := e.begin(field)
+		e.data = append(e.data, value...)
+		e.end(start)
+	}
+}
+
+// begin leaves one byte for a length, which end fills in and widens if it must.
+func (e *encoder) begin(field byte) (start int) {
+	e.data = append(e.data, field<<3|byte(protowire.BytesType), 0)
+	return len(e.data)
+}
+
+func (e *encoder) end(start int) {
+	if length := len(e.data) - start; length < 0x80 {
+		e.data[start-1] = byte(length)
+	} else {
+		var wide [binary.MaxVarintLen64]byte
+		e.data = slices.Replace(e.data, start-1, start, binary.AppendUvarint(wide[:0], uint64(length))...)
+	}
+}

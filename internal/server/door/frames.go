@@ -1,0 +1,171 @@
+package door
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
+	"github.com/tollgate-clearing/tollgate/proto/frame"
+)
+
+// maxInline is the longest batch that the poller decodes itself. The worst bytes take 140 ms a MiB.
+const maxInline = 16 << 10
+
+// frames carries one session straight over TLS. The poller reads it, so neither
+// its reads nor its writes block, and an idle one has no goroutine.
+type frames struct {
+	conn    *conn
+	in      frame.Reader
+	session *session // nil once it has ended
+	done    func()   // with the caller's count of streams
+
+	// What in last returned, for the session's next step.
+	kind    frame.Kind
+	message []byte
+	err     error
+
+	// Invariant: while resting, all else here is one goroutine's, and not the poller's.
+	resting atomic.Bool
+}
+
+func (d *Door) serveFrames(c *conn) {
+	f := &frames{conn: c, in: frame.Reader{From: c.Conn, Limit: maxMessage}}
+	raw := c.under.Conn.(*netpoll.Conn)
+	c.under.queue = netpoll.NewQueue(raw)
+	var p *domain.Problem
+	if f.done, p = c.caller().open(true); p == nil {
+		f.session = d.newSession(c, f)
+	} else {
+		d.counts.overQuota.Add(1)
+		f.refuse(p)
+	}
+	if err := d.Poller.Watch(raw, netpoll.Untrusted, f.read); err != nil {
+		if c.cut(); p == nil {
+			f.done()
+		}
+	}
+}
+
+// read takes every batch that has come. What would hold the poller up is done in a rest.
+func (f *frames) read(task *netpoll.Task) (finished bool) {
+	if f.resting.Load() {
+		return false
+	}
+	var rest func()
+	if f.session != nil {
+		rest = f.takeBatches()
+	} else if f.drain() {
+		return true
+	}
+	if under := f.conn.under; rest == nil && under.halted {
+		rest = under.repay
+	}
+	if rest != nil {
+		f.resting.Store(true)
+		go f.rest(rest, task)
+	}
+	return false
+}
+
+func (f *frames) rest(do func(), task *netpoll.Task) {
+	do()
+	f.resting.Store(false)
+	task.Wake()
+}
+
+// takeBatches goes on until the connection is dry, or must rest.
+func (f *frames) takeBatches() (rest func()) {
+	for rest == nil {
+		if f.kind, f.message, f.err = f.in.Next(); f.err == netpoll.ErrDry {
+			return nil
+		} else if len(f.message) > maxInline {
+			return f.stepAside
+		}
+		rest = f.step()
+	}
+	return rest
+}
+
+func (f *frames) step() (rest func()) {
+	switch pause, err := f.session.step(); {
+	case err != nil:
+		return func() { f.end(err) }
+	case pause > 0 || f.session.out.full():
+		return func() {
+			time.Sleep(pause)
+			f.session.out.awaitRoom()
+		}
+	}
+	return nil
+}
+
+// stepAside takes a long batch.
+func (f *frames) stepAside() {
+	c := f.conn.caller()
+	c.aside.Lock()
+	rest := f.step()
+	if c.aside.Unlock(); rest != nil {
+		rest()
+	}
+}
+
+func (f *frames) end(why error) {
+	f.session.end()
+	f.session, f.message = nil, nil
+	f.done()
+	if p, ok := errors.AsType[*domain.Problem](why); ok {
+		f.refuse(p)
+	} else {
+		f.conn.Close()
+	}
+}
+
+// drain discards what comes after the end, until the connection closes.
+func (f *frames) drain() (finished bool) {
+	if _, err := io.Copy(io.Discard, f.conn.under); err == netpoll.ErrDry {
+		return false
+	}
+	f.conn.Close()
+	return true
+}
+
+func (f *frames) receive(decode func([]byte) *domain.Problem) error {
+	kind, message, err := f.kind, f.message, f.err
+	if err != nil {
+		if _, ok := errors.AsType[frame.TooLarge](err); ok {
+			return domain.Refuse(domain.TooLarge, "%v", err)
+		}
+		return err
+	}
+	if kind != frame.Batch {
+		return domain.Refuse(domain.Malformed, "a frame of kind %d: send only batches, of kind %d", kind, frame.Batch)
+	}
+	if p := decode(message); p != nil {
+		return p
+	}
+	return nil
+}
+
+func (f *frames) send(e *encoder) error {
+	e.framed = frame.Append(e.framed[:0], frame.Batch, e.data)
+	_, err := f.conn.Write(e.framed)
+	return err
+}
+
+func (f *frames) mayBlock() bool           { return f.conn.under.queue.Backlog() > 0 }
+func (f *frames) catchUp()                 { f.conn.under.queue.Wait() }
+func (f *frames) Context() context.Context { return context.Background() }
+
+// refuse says why the stream ends, and gives the terminal a moment to hang up.
+// Closing with its bytes unread would reset the connection, and might lose the reason.
+func (f *frames) refuse(p *domain.Problem) {
+	message, _ := proto.Marshal(problemOut(p)) // problemOut makes only valid messages
+	f.conn.Write(frame.Append(nil, frame.Problem, message))
+	time.AfterFunc(linger, func() { f.conn.Close() })
+}

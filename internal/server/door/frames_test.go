@@ -1,0 +1,180 @@
+package door
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/proto/frame"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// documentedHello is as docs/api.md spells it.
+var documentedHello = []byte{0, 0, 0, 4, 0x0a, 0x02, 0x08, 0x01}
+
+func TestBadFramesEndTheStream(t *testing.T) {
+	r := newRig(t)
+	for header, code := range map[[4]byte]pb.Code{
+		{0, 0x10, 0, 1}: pb.Code_CODE_TOO_LARGE,
+		{1, 0, 0, 0}:    pb.Code_CODE_MALFORMED,
+	} {
+		c := r.dialFrames(alice)
+		c.Write(slices.Concat(documentedHello, header[:], make([]byte, 50_000)))
+		wantRefusal(t, problemIn(stream{batches: c}.end()), code)
+	}
+	r.eventually("the door hangs up", func() bool { return r.door.Figures()["connections"] == 0 })
+}
+
+func TestADribblerHoldsUpNobodyAndIsAnswered(t *testing.T) {
+	r := newRig(t)
+	c := r.dialFrames(alice)
+	all := frame.Append(documentedHello, frame.Batch, must(proto.Marshal(&pb.ClientBatch{Requests: payRequests(1)})))
+	for i := range all {
+		if c.Write(all[i : i+1]); i%20 == 10 {
+			r.wantServed(bob)
+		}
+	}
+	if got := (stream{batches: c}).responses(1)[0]; got.GetPayment() == nil || !r.backend.saw("arrive") {
+		t.Errorf("got {%v}, or it does not listen", got)
+	}
+}
+
+// However late the door runs, it cannot take more pings than its clock allows.
+func TestAFloodOfPingsIsSlowed(t *testing.T) {
+	r := newRig(t)
+	c, began := r.dialFrames(alice), time.Now()
+	c.Write(documentedHello)
+	must(c.Recv())
+	rate := r.door.caller(alice.Terminal).refusalRate()
+	c.Write(bytes.Repeat([]byte{0, 0, 0, 0}, rate*3/2))
+	c.Send(&pb.ClientBatch{Requests: payRequests(1)})
+	r.wantServed(bob)
+	stream{batches: c}.responses(1)
+	if took := time.Since(began); took < 400*time.Millisecond {
+		t.Errorf("half a second's pings beyond the burst took %v", took)
+	}
+}
+
+// The goroutine that pushes here is the one that serves every other terminal.
+func TestPushingToATerminalThatNeverReadsDoesNotBlock(t *testing.T) {
+	r := newRig(t)
+	r.frames = true
+	r.connect(alice, true)
+	c := r.door.caller(alice.Terminal)
+	queue, invitation := c.allSessions()[0].conn.under.queue, invitation(paymentID(bob, 1))
+	var full encoder
+	full.batch(&mail{invitations: slices.Repeat([]*domain.Invitation{invitation}, maxSent)})
+	stuck := func() bool { return queue.Backlog() > 0 && len(c.sweep(r.door.now()+2*stuckAfter)) == 1 }
+	for r.door.Figures()["notices_dropped_total"] < 10_000 || !stuck() {
+		r.door.Hold()
+		for range 100 {
+			r.door.Invite(alice.Terminal, invitation)
+		}
+		r.door.Release()
+		// TLS adds 22 bytes to each 16 KiB.
+		if kept, most := queue.Backlog(), len(full.data)+128; kept > most {
+			t.Fatalf("%d bytes are kept for it, and a batch has at most %d", kept, most)
+		}
+	}
+	r.wantServed(bob)
+	c.hangUp()
+	r.eventually("its session ends", func() bool { return len(c.allSessions()) == 0 })
+}
+
+func TestWhatIsHeldLeavesInOneBatch(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(alice, true)
+		out := &r.door.caller(alice.Terminal).allSessions()[0].out
+		r.eventually("the outbox rests", func() bool {
+			out.mu.Lock()
+			defer out.mu.Unlock()
+			return !out.writing
+		})
+		r.door.Hold()
+		r.door.Invite(alice.Terminal, invitation(paymentID(bob, 1)))
+		r.door.Notify(alice.Terminal, payment(paymentID(bob, 2), domain.Committed))
+		r.door.Release()
+		if got := must(s.Recv()); len(got.Invitations) != 1 || len(got.Outcomes) != 1 {
+			t.Errorf("got {%v}", got)
+		}
+	})
+}
+
+func TestABusySessionGetsFewBatches(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		r.backend.answerWith(hold)
+		s := r.connect(alice, true)
+		s.send(payRequests(busyFrom)...)
+		r.eventually("the requests are taken", func() bool { return r.backend.holding() == busyFrom })
+		const notices = maxSent - 1
+		began, batches := time.Now(), 0
+		for n := range notices {
+			r.door.Notify(alice.Terminal, payment(paymentID(bob, n), domain.Committed))
+		}
+		for got := 0; got < notices; batches++ {
+			got += len(must(s.Recv()).Outcomes)
+		}
+		if most := 2 + 2*int(time.Since(began)/r.door.sender.pace); batches > most {
+			t.Errorf("%d batches came, want at most %d", batches, most)
+		}
+	})
+}
+
+func TestTheLastAnswersDoNotWaitForThePace(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(alice, false)
+		s.send(payRequests(100)...)
+		s.responses(100)
+	}, func(c *Config) { c.Pace = time.Hour })
+}
+
+func TestATimeoutDoesNotWaitForAShedSessionsPace(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(alice, true)
+		_, session := r.door.listener(alice.Terminal)
+		session.out.mu.Lock()
+		session.out.shedUntil, session.out.shedPace = time.Hour, time.Hour
+		session.out.mu.Unlock()
+		r.backend.answerWith(func(call.Call) call.Answer { return domain.Refuse(domain.Unavailable, "too late") })
+		wantRefusal(t, s.do(payRequests(1)[0]).GetProblem(), pb.Code_CODE_UNAVAILABLE)
+	})
+}
+
+func TestALeaseDoesNotWaitForAShedSessionsPace(t *testing.T) {
+	lease := &domain.Lease{Token: 1, ValidFor: time.Second}
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(alice, true)
+		_, session := r.door.listener(alice.Terminal)
+		session.out.mu.Lock()
+		session.out.shedUntil, session.out.shedPace = time.Hour, time.Hour
+		session.out.mu.Unlock()
+		for _, answer := range []call.Answer{&domain.Standing{Lease: lease}, lease} {
+			r.backend.answerWith(func(call.Call) call.Answer { return answer })
+			if p := s.do(&pb.Request{Body: &pb.Request_Renew{Renew: &pb.RenewRequest{Resource: &pb.Resource{Account: 1}, Token: 1}}}).GetProblem(); p != nil {
+				t.Error(p)
+			}
+		}
+	})
+}
+
+func TestASessionThatIsBeingShedGetsFewBatches(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(alice, true)
+		_, session := r.door.listener(alice.Terminal)
+		session.out.noteShed(time.Hour, retrySoon)
+		const notices, shedPace = 4, retrySoon / 2
+		began := time.Now()
+		for n := range notices {
+			r.door.Notify(alice.Terminal, payment(paymentID(bob, n), domain.Committed))
+			must(s.Recv())
+		}
+		if took := time.Since(began); took < (notices-1)*shedPace {
+			t.Errorf("%d batches came in %v", notices, took)
+		}
+	})
+}

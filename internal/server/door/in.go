@@ -1,0 +1,205 @@
+package door
+
+import (
+	"cmp"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// This file turns the API's messages into calls. It refuses only what a call
+// cannot express; Request.Check does the rest.
+
+// bodyOf returns what a stream's request would be as a plain call, or nil.
+func bodyOf(r *pb.Request) proto.Message {
+	switch b := r.Body.(type) {
+	case *pb.Request_Pay:
+		return b.Pay
+	case *pb.Request_Vote:
+		return b.Vote
+	case *pb.Request_Cancel:
+		return b.Cancel
+	case *pb.Request_Status:
+		return b.Status
+	case *pb.Request_GetAccount:
+		return b.GetAccount
+	case *pb.Request_SetDelegates:
+		return b.SetDelegates
+	case *pb.Request_Statement:
+		return b.Statement
+	case *pb.Request_Feed:
+		return b.Feed
+	case *pb.Request_Acquire:
+		return b.Acquire
+	case *pb.Request_Await:
+		return b.Await
+	case *pb.Request_Renew:
+		return b.Renew
+	case *pb.Request_Release:
+		return b.Release
+	case *pb.Request_Inspect:
+		return b.Inspect
+	case *pb.Request_DeclarePool:
+		return b.DeclarePool
+	case *pb.Request_Put:
+		return b.Put
+	case *pb.Request_Get:
+		return b.Get
+	case *pb.Request_CheckToken:
+		return b.CheckToken
+	}
+	return nil
+}
+
+// requestIn returns the call that a message asks for. It means nothing if there is a problem.
+func (d *Door) requestIn(caller domain.TerminalID, m proto.Message) (call.Request, *domain.Problem) {
+	on := func(r *pb.Resource) call.OnResource { return call.OnResource{Resource: resourceIn(caller, r)} }
+	account := func(id uint64) call.OnAccount { return call.OnAccount{Account: domain.AccountID(id)} }
+
+	switch m := m.(type) {
+	case *pb.PayRequest:
+		id, p := idIn(caller, m.Id)
+		return &call.Pay{ID: id, Terms: termsIn(caller, m.Terms), Wait: m.Wait}, p
+	case *pb.VoteRequest:
+		id, p := idIn(caller, m.Id)
+		vote := &call.Vote{ID: id, Yes: m.Yes, Wait: m.Wait}
+		if n := len(m.Digest); p == nil && n != 0 && n != len(vote.Digest) {
+			p = domain.Refuse(domain.Malformed, "a digest of %d bytes: send the invitation's %d unchanged", n, len(vote.Digest))
+		}
+		// Behind the door, zeros stand for a digest that was left out.
+		if copy(vote.Digest[:], m.Digest) > 0 && p == nil && vote.Digest == (domain.Digest{}) {
+			p = domain.Refuse(domain.WrongDigest, "a digest of zeros: send the invitation's unchanged")
+		}
+		return vote, p
+	case *pb.CancelRequest:
+		id, p := idIn(caller, m.Id)
+		return &call.Cancel{ID: id}, p
+	case *pb.StatusRequest:
+		id, p := idIn(caller, m.Id)
+		return &call.Status{ID: id, Wait: m.Wait, Detail: m.Detail}, p
+
+	case *pb.GetAccountRequest:
+		return &call.GetAccount{OnAccount: account(m.Account)}, nil
+	case *pb.SetDelegatesRequest:
+		return &call.SetDelegates{OnAccount: account(m.Account), Delegates: numbers[domain.MemberID](m.Delegates), Replaces: domain.Revision(m.Replaces)}, nil
+	case *pb.StatementRequest:
+		cursor, err := strconv.ParseUint(cmp.Or(m.Cursor, "0"), 10, 64)
+		if err != nil {
+			return nil, badCursor()
+		}
+		return &call.Statement{OnAccount: account(m.Account), Cursor: cursor, Limit: int(m.Limit)}, nil
+	case *pb.FeedRequest:
+		return feedIn(m, d.Topology.Shards())
+
+	case *pb.AcquireRequest:
+		return &call.Acquire{OnResource: on(m.Resource), Ticket: domain.Ticket(m.Ticket), Serial: domain.Serial(m.Serial),
+			TTL: millisIn(m.TtlMs), WaitLimit: millisIn(m.WaitLimitMs)}, nil
+	case *pb.AwaitRequest:
+		return &call.Await{OnResource: on(m.Resource), Ticket: domain.Ticket(m.Ticket), Wait: m.Wait}, nil
+	case *pb.RenewRequest:
+		return &call.Renew{OnResource: on(m.Resource), Token: domain.Token(m.Token), TTL: millisIn(m.TtlMs)}, nil
+	case *pb.ReleaseRequest:
+		return &call.Release{OnResource: on(m.Resource), Token: domain.Token(m.Token), Ticket: domain.Ticket(m.Ticket), Serial: domain.Serial(m.Serial)}, nil
+	case *pb.InspectRequest:
+		return &call.Inspect{OnResource: on(m.Resource)}, nil
+	case *pb.DeclarePoolRequest:
+		return &call.DeclarePool{OnResource: on(m.Resource), Slots: m.Slots, SharedWith: numbers[domain.MemberID](m.SharedWith), Replaces: domain.Revision(m.Replaces)}, nil
+	case *pb.PutRequest:
+		return &call.Put{OnResource: on(m.Resource), Value: domain.Value{Version: m.Version, Token: domain.Token(m.Token), Data: m.Data}}, nil
+	case *pb.GetRequest:
+		return &call.Get{OnResource: on(m.Resource)}, nil
+	case *pb.CheckTokenRequest:
+		return &call.CheckToken{OnResource: on(m.Resource), Token: domain.Token(m.Token), Holder: terminalIn(m.Holder)}, nil
+
+	case *pb.EndLeaseRequest:
+		return &call.EndLease{OnResource: on(m.Resource), Token: domain.Token(m.Token)}, nil
+	case *pb.SurveyRequest:
+		on, p := d.shardIn(m.Shard)
+		return &call.Survey{OnShard: on, Limit: int(m.Limit)}, p
+	case *pb.ListActsRequest:
+		on, p := d.shardIn(m.Shard)
+		acts := &call.ListActs{OnShard: on, After: m.After}
+		if m.ByMembers {
+			acts.List = call.ByMembers
+		}
+		return acts, p
+	}
+	return nil, domain.Refuse(domain.Malformed, "the request has no body that this server knows: set one, or upgrade the server")
+}
+
+func (d *Door) shardIn(number uint32) (call.OnShard, *domain.Problem) {
+	if shards := d.Topology.Shards(); number >= uint32(shards) {
+		return call.OnShard{}, domain.Refuse(domain.Malformed, "there is no shard %d: they are numbered from 0 to %d", number, shards-1)
+	}
+	return call.OnShard{To: domain.ShardID(number)}, nil
+}
+
+func idIn(caller domain.TerminalID, in *pb.PaymentId) (id domain.PaymentID, _ *domain.Problem) {
+	if in == nil {
+		return id, domain.Refuse(domain.Malformed, "no payment id: give an anchor account and a key of %d bytes", len(id.Key))
+	}
+	if len(in.Key) != len(id.Key) {
+		return id, domain.Refuse(domain.Malformed, "a key of %d bytes: use exactly %d, such as a UUID's", len(in.Key), len(id.Key))
+	}
+	return domain.PaymentID{Proposer: cmp.Or(terminalIn(in.Proposer), caller), Anchor: domain.AccountID(in.Anchor), Key: [16]byte(in.Key)}, nil
+}
+
+func termsIn(caller domain.TerminalID, in *pb.Terms) domain.Terms {
+	return domain.Terms{
+		Legs: each(in.GetLegs(), func(l *pb.Leg) domain.Leg {
+			return domain.Leg{Account: domain.AccountID(l.Account), Amount: l.Amount, Currency: domain.CurrencyOf(l.Currency), Signer: terminalIn(l.Signer)}
+		}),
+		Fences: each(in.GetFences(), func(f *pb.Fence) domain.Fence {
+			return domain.Fence{Resource: resourceIn(caller, f.Resource), Token: domain.Token(f.Token), Holder: terminalIn(f.Holder)}
+		}),
+		Voters:      each(in.GetVoters(), terminalIn),
+		VoteTimeout: millisIn(in.GetVoteTimeoutMs()),
+		Memo:        in.GetMemo(),
+		VoteLater:   in.GetVoteLater(),
+	}
+}
+
+// resourceIn fills in a name's owner, which the door needs to find its shard.
+func resourceIn(caller domain.TerminalID, in *pb.Resource) domain.Resource {
+	r := domain.Resource{Account: domain.AccountID(in.GetAccount()), Owner: domain.MemberID(in.GetOwner()), Name: in.GetName()}
+	if r.Name != "" {
+		r.Owner = cmp.Or(r.Owner, caller.Member())
+	}
+	return r
+}
+
+func runIn(in *pb.AccountRun) domain.AccountRun {
+	return domain.AccountRun{
+		First: domain.AccountID(in.First), Count: in.Count, Delegates: numbers[domain.MemberID](in.Delegates),
+		AccountSettings: domain.AccountSettings{
+			Owner: domain.MemberID(in.Owner), Currency: domain.CurrencyOf(in.Currency), Floor: in.Floor, Opening: in.OpeningBalance,
+		},
+	}
+}
+
+func terminalIn(in *pb.Terminal) domain.TerminalID {
+	return domain.Terminal(domain.MemberID(in.GetMember()), in.GetNumber())
+}
+
+func millisIn(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+// each converts a list, and leaves an empty one nil.
+func each[From, To any](from []From, convert func(From) To) []To {
+	if len(from) == 0 {
+		return nil
+	}
+	to := make([]To, len(from))
+	for i := range from {
+		to[i] = convert(from[i])
+	}
+	return to
+}
+
+func numbers[To, From ~uint16 | ~uint32](from []From) []To {
+	return each(from, func(n From) To { return To(n) })
+}

@@ -1,0 +1,144 @@
+package door
+
+import (
+	"bytes"
+	"crypto/tls"
+	"net"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/proto/frame"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A trailing connection lies under TLS, and adds bytes of its own to each write.
+type trailing struct {
+	net.Conn
+	trailer []byte
+}
+
+func (c *trailing) Write(b []byte) (int, error) {
+	_, err := c.Conn.Write(slices.Concat(b, c.trailer))
+	return len(b), err
+}
+
+// TLS looks ahead if an alert seems to follow a record. So one step can both
+// meet the debt for bytes and return a batch, which brings a longer debt of its own.
+func TestABatchThatComesWithAPauseEndsItsSessionOnce(t *testing.T) {
+	r := newRig(t)
+	config := must(r.authority.Issue(alice)).ClientTLS()
+	config.NextProtos, config.InsecureSkipVerify = []string{frame.Protocol}, true
+	raw := &trailing{Conn: must(net.Dial("tcp", r.address))}
+	defer raw.Close()
+	secure := tls.Client(raw, config)
+	c := &framesClient{secure, frame.Reader{From: secure, Limit: frame.MaxSize}}
+	c.Write(documentedHello)
+	must(c.Recv())
+
+	const short, long = 100 * time.Millisecond, 400 * time.Millisecond
+	caller := r.door.caller(alice.Terminal)
+	caller.mu.Lock()
+	full := r.door.now() + time.Second
+	caller.bytes, caller.refusals = bucket(full+short), bucket(full+long)
+	caller.mu.Unlock()
+	const alert = 21
+	raw.trailer = []byte{alert}
+	c.Send(&pb.ClientBatch{})
+	raw.Conn.(*net.TCPConn).CloseWrite()
+
+	r.eventually("its session ends", func() bool { return len(caller.allSessions()) == 0 })
+	if early := full - time.Second + long - r.door.now(); early > 0 {
+		t.Errorf("it was read %v before its pause was over", early)
+		time.Sleep(2 * early)
+	}
+	r.wantServed(bob)
+}
+
+// Each new connection may read once, so a debt can grow faster than it is paid.
+func TestAClosedConnectionDoesNotSleepOffItsDebt(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		r.connect(alice, false)
+		caller := r.door.caller(alice.Terminal)
+		caller.mu.Lock()
+		caller.bytes = bucket(r.door.now() + time.Hour)
+		caller.mu.Unlock()
+		sleepers := func() int {
+			stacks := make([]byte, 4<<20)
+			all := strings.Split(string(stacks[:runtime.Stack(stacks, true)]), "\n\n")
+			return len(slices.DeleteFunc(all, func(s string) bool {
+				return !strings.Contains(s, "[sleep") || !strings.Contains(s, "(*metered)")
+			}))
+		}
+		before := sleepers()
+		for n := 1; n <= 4; n++ {
+			if r.frames {
+				c := r.dialFrames(alice)
+				c.Write(documentedHello) // which may be read with the handshake
+				must(c.Recv())
+				c.Send(&pb.ClientBatch{})
+			} else {
+				r.dial(alice).Connect()
+			}
+			r.eventually("the connection rests", func() bool { return sleepers() >= before+n })
+		}
+		caller.hangUp()
+		r.eventually("nothing is kept for them", func() bool { return sleepers() <= before })
+	})
+}
+
+// legs returns a batch of one payment, with half a million empty legs.
+func legs() []byte {
+	wrap := func(field protowire.Number, b []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(nil, field, protowire.BytesType), b)
+	}
+	const requests, pay, terms, legs = 2, 2, 2, 1
+	return wrap(requests, wrap(pay, wrap(terms, bytes.Repeat(wrap(legs, nil), 500_000))))
+}
+
+// The long batch is stopped while it is being taken, so that no clock is needed.
+func TestALongBatchHoldsUpNobody(t *testing.T) {
+	r := newRig(t)
+	r.frames = true
+	c := r.connect(alice, false).batches.(*framesClient)
+	session, decoding := r.door.caller(alice.Terminal).allSessions()[0], make(chan struct{})
+	swap := r.door.Poller.Chore(func() {
+		session.decode = func([]byte) *domain.Problem {
+			decoding <- struct{}{}
+			<-decoding
+			return nil
+		}
+		decoding <- struct{}{}
+	})
+	swap.Wake()
+	<-decoding
+	c.Write(frame.Append(nil, frame.Batch, legs()))
+	<-decoding
+	release := time.AfterFunc(10*time.Second, func() { close(decoding) })
+	r.wantServed(bob)
+	if !release.Stop() {
+		t.Fatal("another terminal waited for it")
+	}
+	close(decoding)
+}
+
+func TestBytesThatAreDearToDecodeAreCharged(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s, batch := r.connect(alice, false), new(pb.ClientBatch)
+		batch.ProtoReflect().SetUnknown(legs())
+		s.Send(batch)
+		s.responses(1)
+		c := r.door.caller(alice.Terminal)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		// No machine decodes it in 5 ms, and its bytes alone cost next to nothing.
+		if owed := time.Duration(c.bytes) - r.door.now(); owed < 5*time.Millisecond {
+			t.Errorf("it owes %v", owed)
+		}
+	}, func(c *Config) { c.Limits.Terminal.RequestsPerSecond = 1e8 })
+}

@@ -1,0 +1,193 @@
+package door
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// This file turns answers into the API's messages.
+
+func responseOut(r response) *pb.Response {
+	out := &pb.Response{Tag: r.tag}
+	switch m := answerOut(r.answer).(type) {
+	case *pb.Payment:
+		out.Body = &pb.Response_Payment{Payment: m}
+	case *pb.Problem:
+		out.Body = &pb.Response_Problem{Problem: m}
+	case *pb.Account:
+		out.Body = &pb.Response_Account{Account: m}
+	case *pb.PostingPage:
+		out.Body = &pb.Response_Postings{Postings: m}
+	case *pb.Standing:
+		out.Body = &pb.Response_Standing{Standing: m}
+	case *pb.Lease:
+		out.Body = &pb.Response_Lease{Lease: m}
+	case *pb.Released:
+		out.Body = &pb.Response_Released{Released: m}
+	case *pb.ResourceState:
+		out.Body = &pb.Response_Resource{Resource: m}
+	case *pb.Value:
+		out.Body = &pb.Response_Value{Value: m}
+	default:
+		panic(fmt.Sprintf("a stream cannot carry a %T", m))
+	}
+	return out
+}
+
+func answerOut(answer call.Answer) proto.Message {
+	switch a := answer.(type) {
+	case *domain.Payment:
+		return paymentOut(a)
+	case *domain.Problem:
+		return problemOut(a)
+	case *domain.Account:
+		return accountOut(a)
+	case *domain.Postings:
+		return &pb.PostingPage{Postings: postingsOut(a), Cursor: strconv.FormatUint(a.Cursor, 10), More: a.More}
+	case *feedPage:
+		return a.page
+	case *domain.Standing:
+		out := &pb.Standing{Position: a.Position}
+		if a.Lease != nil {
+			out.Lease = leaseOut(*a.Lease)
+		}
+		return out
+	case *domain.Lease:
+		return leaseOut(*a)
+	case *domain.Released:
+		return &pb.Released{Ended: a.Ended}
+	case *domain.ResourceState:
+		return resourceStateOut(*a)
+	case *domain.Value:
+		return &pb.Value{Version: a.Version, Token: uint64(a.Token), Data: a.Data}
+	case *call.Acts:
+		return &pb.ActPage{Acts: each(a.Acts, actOut), Count: a.Count}
+	case *domain.Survey:
+		return &pb.ShardSurvey{
+			OpenPayments: each(a.Open, func(p domain.Payment) *pb.Payment { return paymentOut(&p) }),
+			Contended:    each(a.Contended, resourceStateOut),
+			Evidence:     each(a.Evidence, evidenceOut),
+		}
+	}
+	panic(fmt.Sprintf("the API has no message for a %T", answer))
+}
+
+func problemOut(p *domain.Problem) *pb.Problem {
+	out := &pb.Problem{Fate: fateOut(p), Code: pb.Code(p.Reason), Message: strings.ToValidUTF8(p.Message, "?"), RetryAfterMs: millisOut(p.RetryAfter),
+		FromShard: p.FromShard, Current: p.Current}
+	if p.Shards > 0 {
+		out.ShedBy = &pb.Shard{Number: uint32(p.ShedBy), Of: uint32(p.Shards)}
+	}
+	return out
+}
+
+func fateOut(p *domain.Problem) pb.Fate {
+	if p.Unknown {
+		return pb.Fate_FATE_UNKNOWN
+	}
+	return pb.Fate_FATE_REFUSED
+}
+
+func paymentOut(p *domain.Payment) *pb.Payment {
+	out := &pb.Payment{Id: idOut(&p.ID), State: pb.State(p.State), Reason: pb.Code(p.Reason),
+		Culprit: terminalOut(p.Culprit), CulpritAccount: uint64(p.Account)}
+	if d := p.Detail; d != nil {
+		out.Detail = &pb.PaymentDetail{
+			AwaitedVoters: each(d.AwaitedVoters, terminalOut), AwaitedShards: numbers[uint32](d.AwaitedShards),
+			ProposedAtUs: microsOut(d.Proposed), DeadlineUs: microsOut(d.Deadline),
+			DecidedAtUs: microsOut(d.Decided), SettledAtUs: microsOut(d.Settled),
+		}
+		if len(d.Terms.Legs) > 0 {
+			out.Detail.Terms, out.Detail.Digest = termsOut(&d.Terms), d.Digest[:]
+		}
+	}
+	return out
+}
+
+func invitationOut(i *domain.Invitation) *pb.Invitation {
+	return &pb.Invitation{Id: idOut(&i.ID), Terms: termsOut(&i.Terms), Digest: i.Digest[:], RemainingMs: millisOut(i.Remaining)}
+}
+
+func idOut(id *domain.PaymentID) *pb.PaymentId {
+	return &pb.PaymentId{Proposer: terminalOut(id.Proposer), Anchor: uint64(id.Anchor), Key: id.Key[:]}
+}
+
+func termsOut(t *domain.Terms) *pb.Terms {
+	return &pb.Terms{
+		Legs: each(t.Legs, func(l domain.Leg) *pb.Leg {
+			return &pb.Leg{Account: uint64(l.Account), Amount: l.Amount, Currency: l.Currency.String(), Signer: terminalOut(l.Signer)}
+		}),
+		Fences: each(t.Fences, func(f domain.Fence) *pb.Fence {
+			return &pb.Fence{Resource: resourceOut(f.Resource), Token: uint64(f.Token), Holder: terminalOut(f.Holder)}
+		}),
+		Voters: each(t.Voters, terminalOut), VoteTimeoutMs: millisOut(t.VoteTimeout), Memo: t.Memo, VoteLater: t.VoteLater,
+	}
+}
+
+func accountOut(a *domain.Account) *pb.Account {
+	return &pb.Account{
+		Id: uint64(a.ID), Owner: uint32(a.Owner), Delegates: numbers[uint32](a.Delegates), Currency: a.Currency.String(), Floor: a.Floor,
+		Balance: a.Balance.String(), Held: a.Held.String(), Available: a.Available().String(), Incoming: a.Incoming.String(),
+		DelegatesVersion: uint32(a.DelegatesVersion),
+	}
+}
+
+func postingsOut(page *domain.Postings) []*pb.Posting {
+	return each(page.Postings, func(p domain.Posting) *pb.Posting {
+		out := &pb.Posting{
+			Shard: uint32(page.Shard), Number: p.Number, Act: p.Act, Account: uint64(p.Account),
+			Amount: p.Amount, Currency: p.Currency.String(), Balance: p.Balance.String(), PostedAtUs: microsOut(p.At),
+		}
+		if p.Act == 0 {
+			out.Payment = idOut(&p.Payment)
+		}
+		return out
+	})
+}
+
+func leaseOut(l domain.Lease) *pb.Lease {
+	return &pb.Lease{Resource: resourceOut(l.Resource), Holder: terminalOut(l.Holder), Token: uint64(l.Token), Slot: l.Slot,
+		ValidForUs: l.ValidFor.Microseconds()}
+}
+
+func resourceStateOut(s domain.ResourceState) *pb.ResourceState {
+	return &pb.ResourceState{
+		Resource: resourceOut(s.Resource), Version: uint32(s.Version), Slots: s.Slots, SharedWith: numbers[uint32](s.SharedWith),
+		Holders: each(s.Holders, leaseOut), Waiters: each(s.Waiters, terminalOut),
+		HolderCount: s.HolderCount, WaiterCount: s.WaiterCount, Draining: s.Draining, BlockedDebits: s.BlockedDebits,
+	}
+}
+
+func actOut(a call.Act) *pb.Act {
+	kind, details := call.Describe(a.Request)
+	return &pb.Act{Number: a.Number, AtUs: microsOut(a.At), Caller: terminalOut(a.Caller), Kind: kind, Details: details}
+}
+
+func evidenceOut(e domain.Evidence) *pb.Evidence {
+	return &pb.Evidence{Terminal: terminalOut(e.Terminal), DoubleVotes: e.DoubleVotes, DoubleTerms: e.DoubleTerms,
+		LastPayment: idOut(&e.LastPayment), LastAtUs: microsOut(e.LastAt)}
+}
+
+func resourceOut(r domain.Resource) *pb.Resource {
+	return &pb.Resource{Account: uint64(r.Account), Owner: uint32(r.Owner), Name: r.Name}
+}
+
+func terminalOut(t domain.TerminalID) *pb.Terminal {
+	if t == 0 {
+		return nil
+	}
+	return &pb.Terminal{Member: uint32(t.Member()), Number: t.Number()}
+}
+
+func millisOut(d time.Duration) uint32 { return uint32(min(max(d.Milliseconds(), 0), math.MaxUint32)) }
+
+func microsOut(t domain.WallTime) int64 { return int64(t) / 1000 }

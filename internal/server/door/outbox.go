@@ -1,0 +1,276 @@
+package door
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const (
+	// A stream is not read while its unsent responses weigh more than maxUnsent.
+	maxUnsent = 4096
+	// maxSent bounds each list in a batch, by weight, so that it stays under gRPC's usual 4 MiB.
+	maxSent = 512
+	// A terminal that takes no batch for stuckAfter loses its connection.
+	stuckAfter = 10 * time.Second
+)
+
+type response struct {
+	tag    uint64
+	weight int
+	answer call.Answer
+}
+
+// mail is what waits to be sent.
+type mail struct {
+	welcome   *pb.Welcome
+	leave     bool
+	takeOver  bool
+	responses []response
+	// Strangers cause these, so each is bounded and shared out by proposing
+	// member. What finds no room is dropped, which can only delay or abort its payment.
+	invitations      []*domain.Invitation
+	outcomes         []*domain.Payment
+	invited, noticed shares
+}
+
+// An outbox collects what a session has to send. Whatever arrives before the
+// sender comes goes into one batch, so batches grow with the load.
+type outbox struct {
+	session *session
+
+	mu      sync.Mutex
+	changed sync.Cond // for the reader
+	mail
+	due       bool          // a batch is to be sent, even an empty one
+	urgent    bool          // and must not wait for any pace
+	writing   bool          // the sender has it
+	booked    bool          // the pacer will come
+	since     time.Duration // when the present batch was taken, or zero
+	last      time.Duration // when the last one was
+	shedUntil time.Duration
+	shedPace  time.Duration // between batches until then
+	unsent    int           // the weight of responses
+	expected  int           // responses that have yet to come
+	closed    bool
+}
+
+func (o *outbox) init(s *session) { o.session, o.changed.L = s, &o.mu }
+
+// unlockAndSend sees to it that the sender comes: at once, or at its pace.
+func (o *outbox) unlockAndSend() {
+	o.due = true
+	start := !o.writing && !o.closed && !o.gather()
+	o.writing = o.writing || start
+	o.mu.Unlock()
+	if start {
+		o.session.door.sender.send(o)
+	}
+}
+
+// gather reports whether the next batch should wait for company, and if so books the pacer.
+func (o *outbox) gather() bool {
+	d, shed := o.session.door, o.shed()
+	if o.urgent || o.expected < busyFrom && !shed || max(o.unsent, len(o.invitations), len(o.outcomes)) >= maxSent {
+		return false
+	}
+	switch since := d.now() - o.last; {
+	case o.booked:
+	case shed && since < o.shedPace:
+		o.booked = true
+		time.AfterFunc(o.shedPace-since, func() { d.sender.book(o) })
+	case since < d.sender.pace:
+		o.booked = true
+		d.sender.book(o)
+	}
+	return o.booked
+}
+
+// noteShed slows the session's batches for a while.
+func (o *outbox) noteShed(now, retryAfter time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.shedUntil, o.shedPace = now+shedFor, min(retryAfter-retrySoon/2, maxShedPace)
+	if o.session.conn.caller().gateway {
+		o.shedPace = min(o.shedPace, maxGatewayShedPace)
+	}
+}
+
+// shed reports whether the session was shed lately, and the overload has not ended since.
+func (o *outbox) shed() bool {
+	return o.last < o.shedUntil && time.Duration(o.session.door.shedder.relievedAt.Load()) <= o.shedUntil-shedFor
+}
+
+// keepBooking reports whether the pacer, having come, is to write.
+func (o *outbox) keepBooking() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	start := o.due && !o.writing && !o.closed
+	o.booked, o.writing = false, o.writing || start
+	return start
+}
+
+func (o *outbox) post(change func(*mail)) {
+	o.mu.Lock()
+	change(&o.mail)
+	o.unlockAndSend()
+}
+
+func (o *outbox) expect(responses int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.expected += responses
+}
+
+func (o *outbox) respond(r response) {
+	o.mu.Lock()
+	o.expected--
+	o.unsent += r.weight
+	o.responses = append(o.responses, r)
+	if p, ok := r.answer.(*domain.Problem); ok && p.Reason == domain.Unavailable {
+		o.urgent = true // it may have used nearly all the time in which an answer is promised
+	} else if o.shed() && givesLease(r.answer) {
+		o.urgent = true // the lease is running out, and others may be waiting for it
+	}
+	o.unlockAndSend()
+}
+
+func givesLease(answer call.Answer) bool {
+	_, renewed := answer.(*domain.Lease)
+	standing, ok := answer.(*domain.Standing)
+	return renewed || ok && standing.Lease != nil
+}
+
+func (o *outbox) invite(i *domain.Invitation) bool {
+	o.mu.Lock()
+	defer o.unlockAndSend()
+	room := o.invited.admit(i.ID.Proposer.Member(), len(o.invitations), o.session.conn.caller().backlog())
+	if room {
+		o.invitations = append(o.invitations, i)
+	}
+	return room
+}
+
+func (o *outbox) notify(p *domain.Payment) bool {
+	o.mu.Lock()
+	defer o.unlockAndSend()
+	room := o.noticed.admit(p.ID.Proposer.Member(), len(o.outcomes), o.session.conn.caller().backlog())
+	if room {
+		o.outcomes = append(o.outcomes, p)
+	}
+	return room
+}
+
+func (o *outbox) full() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.unsent > maxUnsent && !o.closed
+}
+
+// awaitRoom makes a terminal that does not read wait to be read.
+func (o *outbox) awaitRoom() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for o.unsent > maxUnsent && !o.closed {
+		o.changed.Wait()
+	}
+}
+
+// close waits until every request is answered, or the stream has failed. Nothing is sent afterwards.
+func (o *outbox) close() {
+	broken := o.session.carrier.Context().Err() != nil
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for o.writing || o.expected > 0 && !o.closed && !broken {
+		o.changed.Wait()
+	}
+	o.closed = true
+}
+
+func (o *outbox) stuck(now time.Duration) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.since != 0 && now-o.since > stuckAfter
+}
+
+// write sends one batch, if one is due.
+func (o *outbox) write(w *scratch) {
+	m := &w.mail
+	if !o.take(m) {
+		return
+	}
+	w.encoder.batch(m)
+	err := o.session.carrier.send(&w.encoder)
+	clear(m.responses)
+	clear(m.invitations)
+	clear(m.outcomes)
+	if err != nil {
+		o.mu.Lock()
+		o.closed = true
+		o.mu.Unlock()
+	}
+}
+
+// catchUp waits for the terminal to take what was sent. The wait counts towards being stuck.
+func (o *outbox) catchUp() {
+	o.mu.Lock()
+	if o.since == 0 {
+		o.since = o.session.door.now()
+	}
+	o.mu.Unlock()
+	o.session.carrier.catchUp()
+}
+
+// again reports whether another batch must follow at once. If not, the sender is done for now.
+func (o *outbox) again() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.changed.Signal()
+	o.since, o.writing = 0, o.due && !o.closed && !o.gather()
+	return o.writing
+}
+
+// take moves one batch's worth into m, if one is due.
+func (o *outbox) take(m *mail) bool {
+	now := o.session.door.now()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.since = now; !o.due || o.closed {
+		return false
+	}
+	o.last, o.urgent = now, false
+	m.welcome, m.leave, o.welcome, o.leave = o.welcome, o.leave, nil, false
+	m.takeOver, o.takeOver = o.takeOver, false
+
+	n, weight := 0, 0
+	for ; n < len(o.responses) && weight < maxSent; n++ {
+		weight += o.responses[n].weight
+	}
+	o.unsent -= weight
+	move(&m.responses, &o.responses, n)
+	move(&m.invitations, &o.invitations, maxSent)
+	move(&m.outcomes, &o.outcomes, maxSent)
+	for _, i := range m.invitations {
+		o.invited.release(i.ID.Proposer.Member())
+	}
+	for _, p := range m.outcomes {
+		o.noticed.release(p.ID.Proposer.Member())
+	}
+	o.due = len(o.responses)+len(o.invitations)+len(o.outcomes) > 0
+	return true
+}
+
+// move replaces to's items with up to n from the front of from.
+func move[T any](to, from *[]T, n int) {
+	n = min(n, len(*from))
+	*to = append((*to)[:0], (*from)[:n]...)
+	clear((*from)[:n])
+	if n == len(*from) && cap(*from) <= maxSent {
+		*from = (*from)[:0]
+	} else if *from = (*from)[n:]; len(*from) == 0 {
+		*from = nil
+	}
+}

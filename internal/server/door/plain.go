@@ -1,0 +1,176 @@
+package door
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const (
+	// lastWait is how long a plain call waits for shards, once no voter is awaited.
+	lastWait = 500 * time.Millisecond
+	// askGap keeps a plain call from spinning if its requests are not held. A
+	// caller can see to that: two calls that await one ticket displace each other.
+	askGap = 250 * time.Millisecond
+)
+
+// The proto files are the only list of calls, for gRPC and for JSON.
+var (
+	operatorService = pb.File_tollgate_v1_operator_proto.Services().ByName("Operator")
+	services        = []protoreflect.ServiceDescriptor{pb.File_tollgate_v1_clearing_proto.Services().ByName("Clearing"), operatorService}
+)
+
+type method struct {
+	protoreflect.MethodDescriptor
+	input protoreflect.MessageType
+}
+
+func methodsOf(service protoreflect.ServiceDescriptor) iter.Seq[method] {
+	return func(yield func(method) bool) {
+		for i := range service.Methods().Len() {
+			m := service.Methods().Get(i)
+			input, err := protoregistry.GlobalTypes.FindMessageByName(m.Input().FullName())
+			if err != nil {
+				panic(err)
+			}
+			if !yield(method{m, input}) {
+				return
+			}
+		}
+	}
+}
+
+// plain serves any call but Connect.
+func (d *Door) plain(ctx context.Context, c *caller, m method, in proto.Message) (proto.Message, *domain.Problem) {
+	if m.Parent() != operatorService {
+		return d.forward(ctx, c, in)
+	}
+	if !c.id.Operator() {
+		return nil, domain.Refuse(domain.NotPermitted, "%s is not an operator: use an operator's credentials", c.id)
+	}
+	return d.operate(ctx, c, in)
+}
+
+// forward serves a plain call that shards answer.
+func (d *Door) forward(ctx context.Context, c *caller, in proto.Message) (proto.Message, *domain.Problem) {
+	k, p := d.requestIn(c.id, in)
+	if p != nil {
+		return nil, p
+	}
+	reply := make(chan call.Answer, 1)
+	if p := (&request{door: d, caller: c, call: k, reply: reply}).submit(d.now()); p != nil {
+		return nil, p
+	}
+	d.Backend.Flush()
+	answer := <-reply
+	if w, ok := in.(interface{ GetWait() bool }); ok && w.GetWait() {
+		answer = d.keepWaiting(ctx, c, k, answer)
+	}
+	if p, ok := answer.(*domain.Problem); ok {
+		return nil, p
+	}
+	return answerOut(answer), nil
+}
+
+// keepWaiting asks again while only voters or a queue are awaited. The call has
+// been admitted, and asks about twice a second, so it is not admitted again.
+func (d *Door) keepWaiting(ctx context.Context, c *caller, first call.Request, answer call.Answer) call.Answer {
+	switch a := answer.(type) {
+	case *domain.Standing:
+		return d.awaitGrant(ctx, c, first.(*call.Await), a)
+	case *domain.Payment:
+		status, _ := first.(*call.Status)
+		answer = d.awaitOutcome(ctx, c, a, status != nil && status.Detail)
+		if p, ok := answer.(*domain.Problem); ok && status == nil {
+			return p.InDoubt() // the first attempt had effect
+		}
+	}
+	return answer
+}
+
+func (d *Door) awaitGrant(ctx context.Context, c *caller, await *call.Await, standing *domain.Standing) call.Answer {
+	for standing.Lease == nil && d.stopping.Err() == nil && ctx.Err() == nil {
+		asked, again := d.now(), *await
+		answer := <-d.ask(c, &again)
+		c.mu.Lock()
+		c.learn(await, answer, d.now())
+		c.mu.Unlock()
+		next, ok := answer.(*domain.Standing)
+		if !ok || next.Lease != nil {
+			return answer
+		}
+		standing = next
+		sleep(ctx, askGap-(d.now()-asked))
+	}
+	return standing
+}
+
+func (d *Door) awaitOutcome(ctx context.Context, c *caller, payment *domain.Payment, detail bool) call.Answer {
+	// Only a voter may keep a call past 2 s, and none is known to be awaited yet.
+	noVoter := time.After(lastWait)
+	for payment.State == domain.Pending && d.stopping.Err() == nil && ctx.Err() == nil {
+		asked := d.now()
+		// The detail is asked for beside the wait, so that a shard which has
+		// just failed costs the call one timeout and not two.
+		held := d.ask(c, &call.Status{ID: payment.ID, Wait: true, Detail: detail})
+		var answer call.Answer
+		select {
+		case answer = <-d.ask(c, &call.Status{ID: payment.ID, Detail: true}):
+		case <-noVoter:
+			return payment
+		}
+		now, ok := answer.(*domain.Payment)
+		if !ok {
+			return answer
+		}
+		if now.State == domain.Pending && (now.Detail == nil || len(now.Detail.AwaitedVoters) == 0) {
+			select {
+			case answer = <-held:
+				return answer
+			case <-time.After(lastWait - (d.now() - asked)):
+				return payment
+			}
+		}
+		answer, noVoter = <-held, nil
+		if payment, ok = answer.(*domain.Payment); !ok {
+			return answer
+		}
+		if payment.State == domain.Pending {
+			sleep(ctx, askGap-(d.now()-asked))
+		}
+	}
+	return payment
+}
+
+// ask submits a request that needs no admission.
+func (d *Door) ask(c *caller, r call.Request) <-chan call.Answer {
+	reply := make(chan call.Answer, 1)
+	d.counts.inFlight.Add(1)
+	d.Backend.Submit(c.makes(r), func(a call.Answer) {
+		reply <- a
+		d.counts.inFlight.Add(-1)
+	})
+	d.Backend.Flush()
+	return reply
+}
+
+// askAll asks every shard at once, and returns the answers by shard.
+func (d *Door) askAll(c *caller, request func(call.OnShard) call.Request) []call.Answer {
+	replies := make([]<-chan call.Answer, d.Topology.Shards())
+	for shard := range replies {
+		replies[shard] = d.ask(c, request(call.OnShard{To: domain.ShardID(shard)}))
+	}
+	answers := make([]call.Answer, len(replies))
+	for shard, reply := range replies {
+		answers[shard] = <-reply
+	}
+	return answers
+}

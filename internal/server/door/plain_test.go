@@ -1,0 +1,208 @@
+package door
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+func TestPlainPayWaitsOnlyForVoters(t *testing.T) {
+	for name, c := range map[string]struct {
+		awaited []domain.TerminalID
+		finally call.Answer // on the fifth held status
+		want    pb.State
+	}{
+		"a voter":           {[]domain.TerminalID{bob.Terminal}, payment(paymentID(alice, 1), domain.Committed), pb.State_STATE_COMMITTED},
+		"only shards":       {nil, payment(paymentID(alice, 1), domain.Committed), pb.State_STATE_PENDING},
+		"a shard then dies": {[]domain.TerminalID{bob.Terminal}, domain.Refuse(domain.Unavailable, "no majority"), 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, holds := newRig(t), 0
+			r.backend.answerWith(func(k call.Call) call.Answer {
+				pending := payment(paymentID(alice, 1), domain.Pending)
+				if status, ok := k.Request.(*call.Status); ok && status.Detail {
+					pending.Detail = &domain.PaymentDetail{AwaitedVoters: c.awaited}
+				} else if ok {
+					if holds++; holds == 5 {
+						return c.finally
+					}
+				}
+				return pending
+			})
+			request := pay(1)
+			request.Wait = true
+			got, err := r.clearing(alice).Pay(t.Context(), request)
+			if got.GetState() != c.want || got.GetDetail() != nil {
+				t.Errorf("got {%v}, %v", got, err)
+			}
+			if c.want == 0 { // the proposal was logged, so this is no refusal
+				wantProblem(t, problemIn(err), pb.Fate_FATE_UNKNOWN, pb.Code_CODE_UNAVAILABLE)
+			}
+		})
+	}
+}
+
+func TestPlainAwaitWaitsForTheGrant(t *testing.T) {
+	r, position, began := newRig(t), uint32(4), time.Now()
+	r.backend.answerWith(func(call.Call) call.Answer {
+		if position--; position > 0 {
+			return &domain.Standing{Position: position}
+		}
+		return &domain.Standing{Lease: &domain.Lease{Token: 7}}
+	})
+	got := must(r.clearing(alice).Await(t.Context(), &pb.AwaitRequest{Resource: &pb.Resource{Account: 1}, Ticket: 1, Wait: true}))
+	if got.Lease.GetToken() != 7 {
+		t.Errorf("got {%v}", got)
+	}
+	// Its further requests are outside the quotas, so they must be few even if none is held.
+	if took := time.Since(began); took < time.Second/2 {
+		t.Errorf("it asked four times in %v", took)
+	}
+}
+
+func TestOnlyOperatorsOperate(t *testing.T) {
+	r := newRig(t)
+	conn := r.dial(alice)
+	for m := range methodsOf(operatorService) {
+		err := conn.Invoke(t.Context(), "/tollgate.v1.Operator/"+string(m.Name()), m.input.New().Interface(), new(pb.Done))
+		if wantRefusal(t, problemIn(err), pb.Code_CODE_NOT_PERMITTED); status.Code(err) != codes.PermissionDenied {
+			t.Errorf("%s: %v", m.Name(), err)
+		}
+	}
+
+	ops := pb.NewOperatorClient(r.dial(operator))
+	_, err := ops.Survey(t.Context(), &pb.SurveyRequest{Shard: 1 << 16})
+	wantRefusal(t, problemIn(err), pb.Code_CODE_MALFORMED)
+	_, err = ops.HandOver(t.Context(), &pb.HandOverRequest{To: 1<<16 + 1})
+	wantRefusal(t, problemIn(err), pb.Code_CODE_MALFORMED)
+}
+
+func TestOpenAccountsChangesNothingOnAConflict(t *testing.T) {
+	r := newRig(t)
+	ops := pb.NewOperatorClient(r.dial(operator))
+	request := &pb.OpenAccountsRequest{Runs: []*pb.AccountRun{{First: 1, Count: 9, Owner: 1, Currency: "EUR"}}}
+	for _, conflict := range []bool{true, false} {
+		var opens atomic.Int64
+		r.backend.answerWith(func(c call.Call) call.Answer {
+			if open := c.Request.(*call.OpenAccounts); conflict && open.To == 2 {
+				return domain.Refuse(domain.AccountExists, "account 3")
+			} else if !open.CheckOnly {
+				opens.Add(1)
+			}
+			return &domain.Done{}
+		})
+		_, err := ops.OpenAccounts(t.Context(), request)
+		if conflict {
+			wantRefusal(t, problemIn(err), pb.Code_CODE_ACCOUNT_EXISTS)
+		}
+		if opened := int(opens.Load()); conflict && opened != 0 || !conflict && (opened != topology.Shards() || err != nil) {
+			t.Errorf("conflict %v: opened on %d shards, %v", conflict, opened, err)
+		}
+	}
+}
+
+func TestPartialRevocationIsUnknown(t *testing.T) {
+	r := newRig(t)
+	for alive, fate := range map[domain.ShardID]pb.Fate{0: pb.Fate_FATE_REFUSED, 3: pb.Fate_FATE_UNKNOWN} {
+		r.backend.answerWith(func(c call.Call) call.Answer {
+			if c.Request.Shard(topology) >= alive {
+				return domain.Refuse(domain.Unavailable, "no majority")
+			}
+			return &domain.Done{}
+		})
+		_, err := pb.NewOperatorClient(r.dial(operator)).Revoke(t.Context(), &pb.RevokeRequest{Terminal: terminalOut(bob.Terminal)})
+		wantProblem(t, problemIn(err), fate, pb.Code_CODE_UNAVAILABLE)
+	}
+}
+
+func TestFeedGivesEachPostingOnceThoughAShardFails(t *testing.T) {
+	r := newRig(t)
+	client, lengths := r.clearing(alice), []uint64{30, 0, 7, 11}
+	for _, limit := range []uint32{1, 3, 10, 200} {
+		asked := 0
+		r.backend.answerWith(func(c call.Call) call.Answer {
+			f := c.Request.(*call.Feed)
+			if asked++; asked%7 == 0 {
+				return domain.Refuse(domain.Unavailable, "an election")
+			}
+			page := &domain.Postings{Shard: f.To, Cursor: f.Cursor}
+			for page.Cursor < lengths[f.To] && len(page.Postings) < f.Limit {
+				page.Cursor++
+				page.Postings = append(page.Postings, domain.Posting{Number: page.Cursor})
+			}
+			page.More = page.Cursor < lengths[f.To]
+			return page
+		})
+		seen := make([]uint64, len(lengths))
+		for page := (&pb.PostingPage{More: true}); page.More; {
+			next, err := client.Feed(t.Context(), &pb.FeedRequest{Cursor: page.Cursor, Limit: limit})
+			if err != nil && passing(&domain.Problem{Reason: domain.Code(problemIn(err).GetCode())}) {
+				continue
+			}
+			if page = must(next, err); len(page.Postings) > int(limit) {
+				t.Fatalf("%d postings, over the limit of %d", len(page.Postings), limit)
+			}
+			for _, p := range page.Postings {
+				if seen[p.Shard]++; p.Number != seen[p.Shard] {
+					t.Fatalf("limit %d: shard %d gave posting %d in place of %d", limit, p.Shard, p.Number, seen[p.Shard])
+				}
+			}
+		}
+		if !slices.Equal(seen, lengths) {
+			t.Errorf("limit %d: saw %v of %v", limit, seen, lengths)
+		}
+	}
+}
+
+func TestReflectionListsTheServices(t *testing.T) {
+	s := must(reflectionpb.NewServerReflectionClient(newRig(t).dial(alice)).ServerReflectionInfo(t.Context()))
+	s.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: &reflectionpb.ServerReflectionRequest_ListServices{}})
+	if got := must(s.Recv()).String(); !strings.Contains(got, "tollgate.v1.Clearing") || !strings.Contains(got, "tollgate.v1.Operator") {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestJSON(t *testing.T) {
+	r := newRig(t)
+	// Like curl, this client offers both HTTP/2 and HTTP/1.1.
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: must(r.authority.Issue(alice)).ClientTLS(), ForceAttemptHTTP2: true}}
+	defer client.CloseIdleConnections()
+	good := protojson.Format(pay(1))
+	for _, c := range []struct {
+		path, body, origin string
+		status             int
+		says               string
+	}{
+		{"Clearing/Pay", good, "", 200, "STATE_COMMITTED"},
+		{"Clearing/Pay", good, "https://example.com", 403, "CODE_NOT_PERMITTED"},
+		{"Clearing/Pay", strings.Replace(good, "-5", "-6", 1), "", 400, "CODE_UNBALANCED"},
+		{"Clearing/Pay", `{"misspelt": 1}`, "", 400, "CODE_MALFORMED"},
+		{"Clearing/Pay", strings.Repeat(" ", maxMessage+1), "", 400, "CODE_TOO_LARGE"},
+		{"Clearing/Vote", `{"id": "12.3:7:00010203040506070809aabbccddeeff", "digest": "` + strings.Repeat("Q", 43) + `"}`, "", 200, "AAECAwQFBgcICaq7zN3u/w=="},
+		{"Clearing/Status", `{"id": "12.3:7:0001"}`, "", 400, "PROPOSER:ANCHOR:KEY"},
+		{"Clearing/Status", `{"id": "4294967296.3:7:00010203040506070809aabbccddeeff"}`, "", 400, "CODE_MALFORMED"},
+		{"Clearing/Connect", "", "", 404, "CODE_NOT_FOUND"},
+		{"Operator/Describe", "", "", 403, "CODE_NOT_PERMITTED"},
+	} {
+		request := must(http.NewRequest("POST", "https://"+r.address+"/tollgate.v1."+c.path, strings.NewReader(c.body)))
+		request.Header.Set("Origin", c.origin)
+		response := must(client.Do(request))
+		body := string(must(io.ReadAll(response.Body)))
+		if response.Body.Close(); response.StatusCode != c.status || !strings.Contains(body, c.says) {
+			t.Errorf("%s %.40s: got %d %s", c.path, c.body, response.StatusCode, body)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package door
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
+)
+
+const (
+	// A session that is owed busyFrom answers or more is written to at the door's
+	// pace. Any other has little to gather, and never waits.
+	busyFrom = 4
+	// For shedFor after it is shed, or until the queue has gone, a session is written to less often still: for most
+	// of the time that it was told to stay away. Its calls wait anyway, and writes are a fifth of what a busy server does.
+	// A gateway fills a batch sooner, and most of its calls may be to other shards.
+	shedFor            = 3 * time.Second
+	maxShedPace        = 200 * time.Millisecond
+	maxGatewayShedPace = 40 * time.Millisecond
+	// maxIdleWriters is how many writers wait for more work, keeping their grown stacks.
+	maxIdleWriters = 32
+)
+
+// A sender decides when, and on which goroutine, each outbox is written. An
+// outbox is in each list at most once, so the sessions bound them.
+type sender struct {
+	pace  time.Duration
+	pacer *netpoll.Task
+
+	mu       sync.Mutex // taken after any outbox's
+	holders  int
+	gathered []*outbox // until the next Release
+	booked   []*outbox // until the pacer comes
+	pacerAt  time.Time
+
+	// Writers are for outboxes that may block. One that a terminal blocks holds
+	// up nobody else: another is started.
+	work chan *outbox
+	stop <-chan struct{}
+	idle atomic.Int32
+}
+
+// Hold lets what is answered or pushed gather until Release, so that a terminal
+// gets it in one write. Nothing that blocks may come between the two.
+func (d *Door) Hold() {
+	d.sender.mu.Lock()
+	defer d.sender.mu.Unlock()
+	d.sender.holders++
+}
+
+// Release sends what has gathered, even if others still hold. It does not block.
+func (d *Door) Release() {
+	s := &d.sender
+	s.mu.Lock()
+	s.holders--
+	s.writeAndUnlock()
+}
+
+// send writes an outbox now, or at the next Release.
+func (s *sender) send(o *outbox) {
+	s.mu.Lock()
+	if s.gathered = append(s.gathered, o); s.holders > 0 {
+		s.mu.Unlock()
+		return
+	}
+	s.writeAndUnlock()
+}
+
+func (s *sender) writeAndUnlock() {
+	if len(s.gathered) == 0 {
+		s.mu.Unlock()
+		return
+	}
+	w := scratches.Get().(*scratch)
+	defer scratches.Put(w)
+	w.outboxes, s.gathered = s.gathered, w.outboxes[:0]
+	s.mu.Unlock()
+	for _, o := range w.outboxes {
+		s.write(o, w)
+	}
+	clear(w.outboxes)
+}
+
+// book has the pacer write an outbox, one pace after it last came.
+func (s *sender) book(o *outbox) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.booked = append(s.booked, o); len(s.booked) == 1 {
+		s.pacer.Wake()
+	}
+}
+
+// keepPace serves all busy sessions together, in a pass that the poller makes anyway.
+func (s *sender) keepPace() {
+	s.mu.Lock()
+	if time.Now().Before(s.pacerAt) {
+		s.mu.Unlock()
+		s.pacer.Wake()
+		return
+	}
+	w := scratches.Get().(*scratch)
+	defer scratches.Put(w)
+	w.outboxes, s.booked, s.pacerAt = s.booked, w.outboxes[:0], time.Now().Add(s.pace)
+	s.mu.Unlock()
+	for _, o := range w.outboxes {
+		if o.keepBooking() {
+			s.write(o, w)
+		}
+	}
+	clear(w.outboxes)
+}
+
+// write sends one batch here and now if it can, since waking a writer costs more
+// than the write. What remains is a writer's, so that no terminal keeps this goroutine.
+func (s *sender) write(o *outbox, w *scratch) {
+	if carrier := o.session.carrier; !carrier.mayBlock() {
+		if o.write(w); !carrier.mayBlock() && !o.again() {
+			return
+		}
+	}
+	select {
+	case s.work <- o:
+	default:
+		go s.runWriter(o)
+	}
+}
+
+func (s *sender) runWriter(o *outbox) {
+	for w := new(scratch); o != nil; o = s.next() {
+		o.catchUp() // with the batch that made it a writer's
+		for more := true; more; more = o.again() {
+			o.write(w)
+			o.catchUp()
+		}
+	}
+}
+
+func (s *sender) next() *outbox {
+	defer s.idle.Add(-1)
+	if s.idle.Add(1) > maxIdleWriters {
+		return nil
+	}
+	select {
+	case o := <-s.work:
+		return o
+	case <-s.stop:
+		return nil
+	}
+}
+
+// A scratch is the memory that writing needs, so that sessions keep none.
+type scratch struct {
+	outboxes []*outbox
+	mail     mail
+	encoder  encoder
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}

@@ -1,0 +1,164 @@
+package door
+
+import (
+	"context"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const maxBatch = 1024
+
+// A carrier moves a session's batches: as gRPC messages, or as frames.
+type carrier interface {
+	// receive returns the problem, if decode finds one in the next batch. Until
+	// there is a batch it waits, so a carrier that must not wait steps only when it has one.
+	receive(decode func([]byte) *domain.Problem) error
+	send(*encoder) error
+	// mayBlock reports whether send or catchUp may now wait for the terminal.
+	mayBlock() bool
+	// catchUp waits until what was sent takes none of the door's memory.
+	catchUp()
+	// Context may end when the stream breaks.
+	Context() context.Context
+}
+
+// A session is one Connect stream. It has no goroutine of its own: its carrier calls step.
+type session struct {
+	door       *Door
+	conn       *conn
+	carrier    carrier
+	decode     func([]byte) *domain.Problem // into batch
+	batch      batch                        // the one being taken
+	out        outbox
+	begun      bool
+	standbyFor domain.ServerID // or zero; only the reader uses it
+}
+
+func (d *Door) newSession(conn *conn, carrier carrier) *session {
+	s := &session{door: d, conn: conn, carrier: carrier}
+	s.out.init(s)
+	s.decode = func(data []byte) (p *domain.Problem) {
+		c, began := s.conn.caller(), d.now()
+		s.batch, p = d.batchIn(c.id, data)
+		c.chargeDecoding(len(data), len(s.batch.asks), began, d.now())
+		return p
+	}
+	return s
+}
+
+// step receives a batch and acts on it. It blocks only if the carrier does. The
+// next step must wait for the pause, and for room in the outbox. The error is a
+// *domain.Problem if the terminal should be told why its stream ends.
+func (s *session) step() (pause time.Duration, _ error) {
+	defer func() { s.batch = batch{} }() // an idle stream keeps nothing of the last one
+	if err := s.receive(); err != nil {
+		return 0, err
+	}
+	if !s.begun {
+		if p := s.begin(s.batch.hello); p != nil {
+			return 0, p
+		}
+	}
+	if s.batch.hello.GetListen() && s.door.standDown(s) {
+		s.door.listen(s)
+	}
+	return s.take(), nil
+}
+
+func (s *session) begin(hello *pb.Hello) *domain.Problem {
+	d := s.door
+	if hello == nil {
+		return domain.Refuse(domain.Malformed, "the first batch has no hello: begin every stream with one")
+	}
+	if p := d.checkStandby(hello); p != nil {
+		return p
+	}
+	s.begun = true
+	welcome := d.welcome(s.conn.caller().id)
+	s.out.post(func(m *mail) {
+		m.welcome = welcome
+		m.leave = d.Leaving()
+	})
+	d.join(s, hello.Listen)
+	d.standBy(s, domain.ServerID(hello.StandbyFor))
+	if d.Leaving() { // it may have begun to, just before the session joined
+		s.out.post(func(m *mail) { m.leave = true })
+	}
+	return nil
+}
+
+// end follows the last step, and waits until what was taken is answered.
+func (s *session) end() {
+	if s.begun {
+		s.door.standDown(s)
+		s.door.stopListening(s)
+		s.out.close()
+		s.door.part(s)
+	}
+}
+
+func (d *Door) welcome(id domain.TerminalID) *pb.Welcome {
+	w := &pb.Welcome{You: terminalOut(id), Server: uint32(d.Server), Servers: d.Addresses()}
+	if d.Leaders != nil {
+		w.Leaders = d.Leaders()
+	}
+	for _, server := range d.Standbys {
+		w.Standbys = append(w.Standbys, uint32(server))
+	}
+	return w
+}
+
+func (s *session) receive() error {
+	if err := s.carrier.receive(s.decode); err != nil {
+		return err
+	}
+	if p := s.door.checkRevoked(s.conn.caller()); p != nil {
+		return p
+	}
+	return nil
+}
+
+func (d *Door) checkRevoked(c *caller) *domain.Problem {
+	if d.Backend.Revoked(c.id) {
+		return domain.Refuse(domain.Revoked, "%s has been revoked for good: ask the operator to enrol a new terminal", c.id)
+	}
+	return nil
+}
+
+// take submits a batch's requests.
+func (s *session) take() (pause time.Duration) {
+	d, c, now := s.door, s.conn.caller(), s.door.now()
+	if len(s.batch.asks) == 0 {
+		if s.batch.hello == nil {
+			s.out.post(func(*mail) {})
+		}
+		return c.chargePing(now)
+	}
+
+	s.out.expect(len(s.batch.asks))
+	refused, retryAfter, shed := 0, time.Duration(0), false
+	d.Hold()
+	for _, a := range s.batch.asks {
+		if a.problem == nil {
+			a.problem = s.newRequest(a).submit(now)
+		}
+		if a.problem != nil {
+			s.out.respond(response{a.tag, 1, a.problem})
+			refused, retryAfter = refused+1, max(retryAfter, a.problem.RetryAfter)
+			shed = shed || a.problem.Reason == domain.Overloaded
+		}
+	}
+	if refused < len(s.batch.asks) {
+		d.Backend.Flush()
+	}
+	d.Release()
+	if shed {
+		s.out.noteShed(now, retryAfter)
+	}
+	if refused > 0 {
+		return c.chargeRefusals(refused, retryAfter, now)
+	}
+	return 0
+}

@@ -1,0 +1,134 @@
+package door
+
+import (
+	"context"
+	"io"
+	"strings"
+	"testing"
+
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+func TestStreamAnswersEveryTag(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(alice, false)
+		if w := s.welcome.Welcome; w.You.Member != 1 || w.Server != 1 || w.Servers[0] != r.address {
+			t.Errorf("welcome is {%v}", w)
+		}
+		s.send(payRequests(maxBatch)...)
+		for _, got := range s.responses(maxBatch) {
+			if p := got.GetPayment(); p.GetState() != pb.State_STATE_COMMITTED || p.Id.Key[0] != byte(got.Tag) || p.Id.Proposer.Member != 1 {
+				t.Fatalf("got {%v}", got)
+			}
+		}
+	})
+}
+
+func TestHalfClosedStreamIsStillAnswered(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		r.backend.answerWith(hold)
+		s := r.connect(alice, true)
+		s.send(payRequest(1))
+		s.CloseSend()
+		r.eventually("the terminal departs", func() bool { return r.backend.saw("arrive", "depart") })
+		r.backend.release(payment(paymentID(alice, 1), domain.Committed))
+		if got := s.responses(1)[0]; got.GetPayment() == nil {
+			t.Errorf("got {%v}", got)
+		}
+		if err := s.end(); err != io.EOF {
+			t.Errorf("the stream ended with %v", err)
+		}
+	})
+}
+
+func TestNewestListenerGetsInvitations(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		older, newer := r.connect(bob, true), r.connect(bob, true)
+		r.connect(bob, false)
+		r.door.Invite(bob.Terminal, invitation(paymentID(alice, 1)))
+		if got := must(newer.Recv()).Invitations; len(got) != 1 || got[0].Id.Key[0] != 1 {
+			t.Errorf("the newer stream got %v", got)
+		}
+
+		newer.CloseSend()
+		r.eventually("the older stream takes over", func() bool { return r.backend.saw("arrive", "arrive", "arrive") })
+		r.door.Notify(bob.Terminal, payment(paymentID(alice, 2), domain.Aborted))
+		if got := must(older.Recv()); len(got.Outcomes) != 1 || len(got.Invitations) != 0 {
+			t.Errorf("the older stream got {%v}", got)
+		}
+		older.CloseSend()
+		r.eventually("the terminal departs", func() bool { return r.backend.saw("arrive", "arrive", "arrive", "depart") })
+	})
+}
+
+func TestRevocationClosesStreamsAndSaysWhy(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(alice, true)
+		r.backend.with(func() { r.backend.revoked = alice.Terminal })
+		r.door.Evict(alice.Terminal)
+		s.end()
+
+		again := r.open(alice)
+		again.Send(&pb.ClientBatch{Hello: &pb.Hello{}})
+		wantRefusal(t, problemIn(again.end()), pb.Code_CODE_REVOKED)
+		_, err := r.clearing(alice).Pay(t.Context(), pay(1))
+		wantRefusal(t, problemIn(err), pb.Code_CODE_REVOKED)
+	})
+}
+
+func TestStopAnswersWhatItTook(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		r.backend.answerWith(hold)
+		s := r.connect(alice, false)
+		s.send(payRequest(1))
+		r.eventually("the request is taken", func() bool { return r.backend.holding() == 1 })
+
+		go r.door.Stop(context.Background())
+		if got := must(s.Recv()); !got.Leave {
+			t.Fatalf("got {%v}, want leave", got)
+		}
+		wantRefusal(t, s.do(payRequest(2)).GetProblem(), pb.Code_CODE_UNAVAILABLE)
+		r.backend.release(payment(paymentID(alice, 1), domain.Committed))
+		if got := s.responses(1)[0]; got.Tag != 1 || got.GetPayment() == nil {
+			t.Errorf("got {%v}", got)
+		}
+		s.end()
+	})
+}
+
+func TestDrain(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s, conn := r.connect(alice, true), r.dial(operator)
+		for _, on := range []bool{true, false} {
+			r.door.SetDraining(on)
+			if on && !must(s.Recv()).Leave {
+				t.Error("a terminal was not asked to leave")
+			}
+			serving := must(healthpb.NewHealthClient(conn).Check(t.Context(), &healthpb.HealthCheckRequest{})).Status == healthpb.HealthCheckResponse_SERVING
+			if leave := r.connect(bob, false).welcome.Leave; leave != on || serving == on {
+				t.Errorf("draining %v: leave %v, serving %v", on, leave, serving)
+			}
+		}
+	})
+}
+
+// BenchmarkStream counts both ends, with a backend that answers at once.
+func BenchmarkStream(b *testing.B) {
+	for name, size := range map[string]int{"grpc/terminal": 1, "grpc/gateway": 128, "frames/terminal": 1, "frames/gateway": 128} {
+		b.Run(name, func(b *testing.B) {
+			r := newRig(b, func(c *Config) { c.Limits.Gateway.RequestsPerSecond = 1e8 })
+			r.frames = strings.HasPrefix(name, "frames")
+			s, requests := r.connect(identity.Gateway(alice.Terminal), false), payRequests(size)
+			b.ReportAllocs()
+			b.ResetTimer()
+			for i := 0; i < b.N; i += size {
+				s.send(requests...)
+				s.responses(size)
+			}
+		})
+	}
+}

@@ -1,0 +1,114 @@
+package door
+
+import (
+	"sync"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// Standbys give way when files run short. These are shares of the process's limit.
+const (
+	refuseStandbysAt = 0.85
+	cutStandbysAt    = 0.9
+)
+
+// standbys are the sessions that wait for another server to fall silent. No
+// leader knows of them, and nothing is sent on them until then.
+type standbys struct {
+	mu      sync.Mutex
+	waiting map[domain.ServerID]map[*session]struct{} // by the server that they stand by for
+}
+
+func (d *Door) filesOver(share float64) bool {
+	return d.Files > 0 && float64(d.counts.connections.Load()) > share*float64(d.Files)
+}
+
+func (d *Door) checkStandby(hello *pb.Hello) *domain.Problem {
+	switch server := hello.StandbyFor; {
+	case server == 0:
+	case hello.Listen || server == uint32(d.Server) || server > uint32(d.Topology.Servers()):
+		return domain.Refuse(domain.Malformed, "cannot stand by for server %d: name another server of the cluster, and do not listen yet", server)
+	case d.filesOver(refuseStandbysAt):
+		return domain.Refuse(domain.Overloaded, "server %d has no room for a standby: try another", d.Server)
+	}
+	return nil
+}
+
+// standBy files a session as a standby for a server, unless that is zero.
+func (d *Door) standBy(s *session, server domain.ServerID) {
+	if s.standbyFor = server; server == 0 {
+		return
+	}
+	d.counts.standbys.Add(1)
+	b := &d.standbys
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.waiting == nil {
+		b.waiting = map[domain.ServerID]map[*session]struct{}{}
+	}
+	if b.waiting[server] == nil {
+		b.waiting[server] = map[*session]struct{}{}
+	}
+	b.waiting[server][s] = struct{}{}
+}
+
+// standDown reports whether the session was a standby until now.
+func (d *Door) standDown(s *session) bool {
+	if s.standbyFor == 0 {
+		return false
+	}
+	d.counts.standbys.Add(-1)
+	d.standbys.mu.Lock()
+	defer d.standbys.mu.Unlock()
+	delete(d.standbys.waiting[s.standbyFor], s)
+	s.standbyFor = 0
+	return true
+}
+
+// TakeOver tells those who stand by for a server that it has fallen silent. It does not block.
+//
+// A terminal is present here only once it has answered. Otherwise a standby left
+// by one that has since moved would draw its invitations into a dead connection.
+func (d *Door) TakeOver(silent domain.ServerID) {
+	if d.Leaving() {
+		return
+	}
+	d.standbys.mu.Lock()
+	sessions := d.standbys.waiting[silent]
+	delete(d.standbys.waiting, silent)
+	d.standbys.mu.Unlock()
+	if len(sessions) == 0 {
+		return
+	}
+	d.Log.Warn("a server has fallen silent; taking its terminals over", "silent", silent, "terminals", len(sessions))
+	d.counts.takeOvers.Add(int64(len(sessions)))
+	go func() {
+		for s := range sessions {
+			s.out.post(func(m *mail) { m.takeOver = true })
+		}
+	}()
+}
+
+// makeRoom closes a standby if files are short.
+func (d *Door) makeRoom() {
+	if !d.filesOver(cutStandbysAt) {
+		return
+	}
+	if s := d.standbys.takeAny(); s != nil {
+		d.counts.cut.Add(1)
+		s.conn.cut()
+	}
+}
+
+func (b *standbys) takeAny() *session {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, sessions := range b.waiting {
+		for s := range sessions {
+			delete(sessions, s)
+			return s
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package door
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// standBy returns once the door has filed the session.
+func (r *rig) standBy(who identity.Identity, server uint32) stream {
+	s := r.open(who)
+	s.Send(&pb.ClientBatch{Hello: &pb.Hello{StandbyFor: server}})
+	s.welcome = must(s.Recv())
+	s.ping()
+	return s
+}
+
+func (s stream) ping() *pb.ServerBatch {
+	s.Send(&pb.ClientBatch{})
+	return must(s.Recv())
+}
+
+func TestAStandbyIsToldOnceAndIsPresentOnlyWhenItListens(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		a, b := r.standBy(alice, 2), r.standBy(bob, 3)
+		r.door.TakeOver(2)
+		r.door.TakeOver(2)
+		if !must(a.Recv()).TakeOver {
+			t.Fatal("the standby for server 2 was not told")
+		}
+		r.door.Invite(alice.Terminal, invitation(paymentID(bob, 1)))
+		if got := a.ping(); got.TakeOver || len(got.Invitations) > 0 || b.ping().TakeOver || !r.backend.saw() {
+			t.Fatalf("someone was told again, told wrongly or made present; alice got %v", got)
+		}
+
+		for range 2 {
+			a.Send(&pb.ClientBatch{Hello: &pb.Hello{Listen: true}, Requests: payRequests(1)})
+			a.responses(1)
+		}
+		r.door.Invite(alice.Terminal, invitation(paymentID(bob, 1)))
+		if got := must(a.Recv()); len(got.Invitations) != 1 || !r.backend.saw("arrive") {
+			t.Fatalf("got %v, want an invitation after one arrival", got)
+		}
+
+		a.CloseSend()
+		b.CloseSend()
+		r.eventually("both are gone", func() bool { return r.door.Figures()["standbys"] == 0 && r.backend.saw("arrive", "depart") })
+		if r.door.TakeOver(3); r.door.Figures()["take_overs_total"] != 1 {
+			t.Error("a standby that had gone was still filed")
+		}
+	})
+}
+
+func TestAStandbyMustNameAnotherServer(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		for _, hello := range []*pb.Hello{{StandbyFor: 1}, {StandbyFor: 5}, {StandbyFor: 1<<16 + 2}, {StandbyFor: 2, Listen: true}} {
+			s := r.open(alice)
+			s.Send(&pb.ClientBatch{Hello: hello})
+			wantRefusal(t, problemIn(s.end()), pb.Code_CODE_MALFORMED)
+		}
+	})
+}
+
+func TestStandbysGiveWayWhenFilesRunShort(t *testing.T) {
+	r := newRig(t, func(c *Config) { c.Files = 20 })
+	r.frames = true
+	standby := r.standBy(alice, 2)
+	listen := func(n uint32) { r.connect(identity.Terminal(domain.Terminal(3, n+1)), true) }
+	for n := range uint32(16) {
+		listen(n)
+	}
+
+	late := r.open(bob)
+	late.Send(&pb.ClientBatch{Hello: &pb.Hello{StandbyFor: 2}})
+	wantRefusal(t, problemIn(late.end()), pb.Code_CODE_OVERLOADED)
+	standby.ping()
+
+	listen(16)
+	listen(17)
+	standby.end()
+	r.eventually("only listeners remain", func() bool { return r.door.Figures()["connections"] == 18 })
+}
+
+func TestADoorThatIsCutOffForgetsOnlyThoseItSentAway(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		deaf := r.connect(alice, true)
+		r.door.SendAway(100 * time.Millisecond)
+		newcomer := r.connect(bob, false)
+		deaf.end()
+		r.eventually("alice departs", func() bool { return r.backend.saw("arrive", "depart") })
+		newcomer.ping()
+	})
+}

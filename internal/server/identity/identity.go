@@ -1,0 +1,133 @@
+// Package identity says who is at the other end of a connection. It holds the
+// cluster's own certificate authority, and the TLS settings of every port.
+package identity
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// A Role says what a certificate's holder may do.
+type Role string
+
+// A gateway is a terminal with higher limits.
+const (
+	RoleServer   Role = "server"
+	RoleOperator Role = "operator"
+	RoleGateway  Role = "gateway"
+	RoleTerminal Role = "terminal"
+)
+
+// An Identity is what a certificate names, in its one URI:
+//
+//	tollgate://CLUSTER/ROLE/MEMBER/NUMBER
+type Identity struct {
+	Role     Role
+	Terminal domain.TerminalID // zero for a server
+	Server   domain.ServerID   // zero for everyone else
+}
+
+// Server returns a server's identity.
+func Server(id domain.ServerID) Identity { return Identity{Role: RoleServer, Server: id} }
+
+// Operator returns the identity of the operator with the given number, from 1.
+func Operator(number uint32) Identity {
+	return Identity{Role: RoleOperator, Terminal: domain.Terminal(0, number)}
+}
+
+// Gateway returns a gateway's identity.
+func Gateway(id domain.TerminalID) Identity { return Identity{Role: RoleGateway, Terminal: id} }
+
+// Terminal returns an ordinary terminal's identity.
+func Terminal(id domain.TerminalID) Identity { return Identity{Role: RoleTerminal, Terminal: id} }
+
+func (id Identity) String() string {
+	if id.Role == RoleServer {
+		return fmt.Sprintf("server %d", id.Server)
+	}
+	return fmt.Sprintf("%s %s", id.Role, id.Terminal)
+}
+
+// Of returns who is at the other end of a connection that was made with one of
+// this package's TLS settings.
+func Of(state tls.ConnectionState) (Identity, error) {
+	if !state.HandshakeComplete || len(state.PeerCertificates) == 0 {
+		return Identity{}, errors.New("the connection has no verified certificate")
+	}
+	return named(state.PeerCertificates[0])
+}
+
+// check keeps roles and numbers in step, so that member 0 always means an operator.
+func (id Identity) check() error {
+	switch id.Role {
+	case RoleServer:
+		if id.Server == 0 || id.Terminal != 0 {
+			return errors.New("servers are numbered from 1")
+		}
+	case RoleOperator:
+		if !id.Terminal.Operator() || id.Server != 0 {
+			return errors.New("operators belong to member 0 and are numbered from 1")
+		}
+	case RoleGateway, RoleTerminal:
+		if id.Terminal.Member() == 0 || id.Terminal.Number() == 0 || id.Server != 0 {
+			return fmt.Errorf("a %s's member and number both start at 1", id.Role)
+		}
+	default:
+		return fmt.Errorf("unknown role %q: use terminal, gateway, operator or server", id.Role)
+	}
+	return nil
+}
+
+const scheme = "tollgate"
+
+func (id Identity) uri(cluster string) *url.URL {
+	number := id.Terminal.Number()
+	if id.Role == RoleServer {
+		number = uint32(id.Server)
+	}
+	return &url.URL{Scheme: scheme, Host: cluster, Path: fmt.Sprintf("/%s/%d/%d", id.Role, id.Terminal.Member(), number)}
+}
+
+// clusterOf returns the cluster that a certificate, or an authority's, belongs to.
+func clusterOf(cert *x509.Certificate) (string, error) {
+	if len(cert.URIs) != 1 || cert.URIs[0].Scheme != scheme {
+		return "", fmt.Errorf("certificate %q is not Tollgate's: get one from `tollgate enrol`", cert.Subject.CommonName)
+	}
+	return cert.URIs[0].Host, nil
+}
+
+func named(cert *x509.Certificate) (Identity, error) {
+	if _, err := clusterOf(cert); err != nil {
+		return Identity{}, err
+	}
+	id, err := parsePath(cert.URIs[0].Path)
+	if err != nil {
+		return Identity{}, fmt.Errorf("certificate for %s: %w", cert.URIs[0], err)
+	}
+	return id, nil
+}
+
+func parsePath(path string) (Identity, error) {
+	parts := strings.Split(strings.TrimPrefix(path, "/"), "/")
+	if len(parts) != 3 {
+		return Identity{}, errors.New("it names no role, member and number")
+	}
+	member, memberErr := strconv.ParseUint(parts[1], 10, 32)
+	number, numberErr := strconv.ParseUint(parts[2], 10, 32)
+	if err := errors.Join(memberErr, numberErr); err != nil {
+		return Identity{}, err
+	}
+	id := Identity{Role: Role(parts[0]), Terminal: domain.Terminal(domain.MemberID(member), uint32(number))}
+	if id.Role == RoleServer && member == 0 && number <= math.MaxUint16 {
+		id = Server(domain.ServerID(number))
+	}
+	return id, id.check()
+}

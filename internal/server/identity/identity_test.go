@@ -1,0 +1,167 @@
+package identity
+
+import (
+	"crypto/tls"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// handshake returns whom the listener saw, or why either end gave up.
+func handshake(listen, dial *tls.Config) (Identity, error) {
+	listener := bufconn.Listen(1 << 14)
+	defer listener.Close()
+	dialled := make(chan error)
+	go func() {
+		dialled <- tls.Client(must(listener.Dial()), dial).Handshake()
+	}()
+	server := tls.Server(must(listener.Accept()), listen)
+	if err := errors.Join(server.Handshake(), <-dialled); err != nil {
+		return Identity{}, err
+	}
+	return Of(server.ConnectionState())
+}
+
+func TestEachPortAdmitsOnlyItsRoles(t *testing.T) {
+	ca := must(NewAuthority("c1"))
+	server := must(ca.Issue(Server(1))).Keeper()
+	for _, test := range []struct {
+		id                  Identity
+		door, peer, monitor bool
+	}{
+		{id: Terminal(domain.Terminal(12, 3)), door: true},
+		{id: Gateway(domain.Terminal(1<<32-1, 1<<32-1)), door: true},
+		{id: Operator(1), door: true, monitor: true},
+		{id: Server(2), peer: true},
+	} {
+		dial := must(ca.Issue(test.id)).ClientTLS()
+		for listen, admitted := range map[*tls.Config]bool{
+			server.DoorTLS(): test.door, server.PeerTLS(): test.peer, server.MonitorTLS(): test.monitor,
+		} {
+			if got, err := handshake(listen, dial); (err == nil) != admitted || admitted && got != test.id {
+				t.Errorf("%s was seen as %v with error %v; should be admitted: %v", test.id, got, err, admitted)
+			}
+		}
+	}
+}
+
+func TestImpostorsAreRefused(t *testing.T) {
+	ca, other := must(NewAuthority("c1")), must(NewAuthority("c1"))
+	server := must(ca.Issue(Server(1))).Keeper()
+	terminal := must(ca.Issue(Terminal(domain.Terminal(1, 1))))
+	foreign := must(other.Issue(terminal.Identity))
+	foreign.trust = ca.trust
+	anonymous := terminal.ClientTLS()
+	anonymous.GetClientCertificate = nil
+	wrongPeer := must(ca.Issue(Server(2))).Keeper().DialTLS(3)
+	ca.Validity = -time.Hour
+	expired := must(ca.Issue(terminal.Identity))
+
+	for name, ends := range map[string][2]*tls.Config{
+		"foreign certificate":      {server.DoorTLS(), foreign.ClientTLS()},
+		"no certificate":           {server.DoorTLS(), anonymous},
+		"expired certificate":      {server.DoorTLS(), expired.ClientTLS()},
+		"terminal posing as door":  {terminal.Keeper().DoorTLS(), terminal.ClientTLS()},
+		"another server answering": {server.PeerTLS(), wrongPeer},
+	} {
+		if _, err := handshake(ends[0], ends[1]); err == nil {
+			t.Errorf("%s: the handshake succeeded", name)
+		}
+	}
+}
+
+func TestRolesAndNumbersMustAgree(t *testing.T) {
+	for _, path := range []string{
+		"/terminal/0/1", "/terminal/1/0", "/gateway/0/1", "/operator/1/1", "/operator/0/0",
+		"/server/0/0", "/server/1/1", "/server/0/65537", "/king/1/1", "/terminal/1", "/terminal/1/x",
+	} {
+		if id, err := parsePath(path); err == nil {
+			t.Errorf("%s was taken for %s", path, id)
+		}
+	}
+}
+
+func TestRenewalNeedsNoRestart(t *testing.T) {
+	dir, authorityDir := t.TempDir(), t.TempDir()
+	if err := must(NewAuthority("c1")).Save(authorityDir); err != nil {
+		t.Fatal(err)
+	}
+	ca := must(LoadAuthority(authorityDir))
+	install := func(id Identity, validity time.Duration) *Credentials {
+		ca.Validity = validity
+		c := must(ca.Issue(id))
+		if err := errors.Join(c.Save(dir), os.Chtimes(filepath.Join(dir, KeyFile), c.Expires, c.Expires)); err != nil {
+			t.Fatal(err)
+		}
+		return c
+	}
+	first := install(Server(1), time.Hour)
+	keeper := must(Keep(dir))
+	door := keeper.DoorTLS()
+	served := func() (expires time.Time) {
+		keeper.checked = time.Time{}
+		dial := must(ca.Issue(Operator(1))).ClientTLS()
+		dial.VerifyConnection = func(state tls.ConnectionState) error {
+			expires = state.PeerCertificates[0].NotAfter
+			return nil
+		}
+		must(handshake(door, dial))
+		return expires
+	}
+
+	install(Server(2), 2*time.Hour)
+	if !served().Equal(first.Expires) {
+		t.Error("another server's certificate was taken up")
+	}
+	if renewed := install(Server(1), 3*time.Hour); !served().Equal(renewed.Expires) {
+		t.Error("the renewed certificate was not taken up")
+	}
+}
+
+func TestLoadRefusesAMixedFolder(t *testing.T) {
+	dir := t.TempDir()
+	c := must(must(NewAuthority("c1")).Issue(Operator(1)))
+	c.trust = must(NewAuthority("c2")).trust
+	if err := c.Save(dir); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), "issue a new one") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func BenchmarkIssue(b *testing.B) {
+	ca := must(NewAuthority("c1"))
+	for b.Loop() {
+		must(ca.Issue(Terminal(domain.Terminal(1, 1))))
+	}
+}
+
+// BenchmarkHandshake times both ends together. Run it with -cpu 1.
+func BenchmarkHandshake(b *testing.B) {
+	ca := must(NewAuthority("c1"))
+	listen, dial := must(ca.Issue(Server(1))).Keeper().DoorTLS(), must(ca.Issue(Operator(1))).ClientTLS()
+	for _, curve := range []tls.CurveID{tls.CurveP256, tls.X25519, tls.X25519MLKEM768} {
+		b.Run(curve.String(), func(b *testing.B) {
+			listen, dial := listen.Clone(), dial.Clone()
+			listen.CurvePreferences, dial.CurvePreferences = []tls.CurveID{curve}, []tls.CurveID{curve}
+			for b.Loop() {
+				must(handshake(listen, dial))
+			}
+		})
+	}
+}

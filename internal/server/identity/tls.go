@@ -1,0 +1,93 @@
+package identity
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// ServerName is in every server's certificate, so that a client can check a
+// server at any address.
+const ServerName = "tollgate"
+
+// baseTLS leaves out the post-quantum exchange and session tickets, which cost
+// every handshake. journal/handshakes.md has the figures.
+func baseTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		CurvePreferences:       []tls.CurveID{tls.X25519, tls.CurveP256},
+		SessionTicketsDisabled: true,
+	}
+}
+
+// ClientTLS returns the settings for calling any door of the cluster.
+func (c *Credentials) ClientTLS() *tls.Config {
+	config := baseTLS()
+	config.ServerName = ServerName
+	config.RootCAs = c.trust.pool
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.pair, nil }
+	return config
+}
+
+// DoorTLS returns the settings of the door, which admits everyone but servers.
+func (k *Keeper) DoorTLS() *tls.Config {
+	return k.listenTLS("the door", RoleTerminal, RoleGateway, RoleOperator)
+}
+
+// PeerTLS returns the settings of the peer port, which admits only servers.
+func (k *Keeper) PeerTLS() *tls.Config { return k.listenTLS("the peer port", RoleServer) }
+
+// MonitorTLS returns the settings of a port that admits only operators.
+func (k *Keeper) MonitorTLS() *tls.Config { return k.listenTLS("the monitor port", RoleOperator) }
+
+// DialTLS returns the settings for calling one server's peer port. The
+// handshake fails if another server answers at its address.
+func (k *Keeper) DialTLS(peer domain.ServerID) *tls.Config {
+	config := k.Current().ClientTLS()
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &k.Current().pair, nil
+	}
+	config.InsecureSkipVerify = true // in favour of trust.verify
+	trust := k.Current().trust
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		id, err := trust.verify(state, x509.ExtKeyUsageServerAuth)
+		if err == nil && id != Server(peer) {
+			return fmt.Errorf("%s answered in place of server %d: check the addresses in the cluster file", id, peer)
+		}
+		return err
+	}
+	return config
+}
+
+func (k *Keeper) listenTLS(port string, admitted ...Role) *tls.Config {
+	config := baseTLS()
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &k.Current().pair, nil }
+	config.ClientAuth = tls.RequireAnyClientCert // which trust.verify checks
+	trust := k.Current().trust
+	config.ClientCAs = trust.pool // tells a browser which certificate to offer
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		id, err := trust.verify(state, x509.ExtKeyUsageClientAuth)
+		if err == nil && !slices.Contains(admitted, id.Role) {
+			return fmt.Errorf("%s does not admit %s", port, id)
+		}
+		return err
+	}
+	return config
+}
+
+// verify returns whom the other end's certificate names, if the authority itself signed it.
+//
+// It takes the place of the check in crypto/tls, which looks for a path through whatever
+// further certificates were sent, and computes with up to 100 keys of the sender's choice.
+// Here an outsider costs at most one signature check, with the authority's key. Further certificates
+// are ignored and not refused, because curl and Node send the authority's along.
+func (t *trust) verify(state tls.ConnectionState, usage x509.ExtKeyUsage) (Identity, error) {
+	leaf := state.PeerCertificates[0] // TLS has refused a handshake without one
+	if _, err := leaf.Verify(x509.VerifyOptions{Roots: t.pool, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+		return Identity{}, err
+	}
+	return named(leaf)
+}

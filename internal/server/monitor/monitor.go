@@ -1,0 +1,120 @@
+// Package monitor serves a server's monitor port: metrics, health, readiness and profiles.
+//
+// Metrics and probes name no account or terminal, and are open to whoever can
+// reach the port, so that a scraper need not hold an operator's powers. Profiles
+// cost CPU, and need an operator's certificate unless the port is on loopback.
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/accept"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const describeTimeout = 2 * time.Second
+
+// A Subject is the server that is monitored.
+type Subject interface {
+	Describe(context.Context) (*pb.ServerState, error)
+	Revoked(domain.TerminalID) bool
+}
+
+type monitor struct {
+	subject  Subject
+	keeper   *identity.Keeper
+	loopback bool
+	state    func() (*pb.ServerState, error) // for probes
+}
+
+// Serve speaks HTTP and HTTPS on l until ctx ends, and then returns nil.
+func Serve(ctx context.Context, l net.Listener, gate *accept.Gate, subject Subject, keeper *identity.Keeper) error {
+	address, _ := l.Addr().(*net.TCPAddr)
+	m := &monitor{subject: subject, keeper: keeper, loopback: address != nil && address.IP.IsLoopback()}
+	m.state = shared(func() (*pb.ServerState, error) { return m.describe(ctx) })
+
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", m.metrics())
+	mux.HandleFunc("GET /healthz", m.probe(func(*pb.ServerState) string { return "" }))
+	mux.HandleFunc("GET /readyz", m.probe(whyNotReady))
+	mux.HandleFunc("/debug/pprof/", m.operatorsOnly(pprof.Index))
+	mux.HandleFunc("/debug/pprof/profile", m.operatorsOnly(pprof.Profile))
+	mux.HandleFunc("/debug/pprof/trace", m.operatorsOnly(pprof.Trace))
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintln(w, "Tollgate's monitor port: /metrics /healthz /readyz /debug/pprof/\nFor the console, run `tollgate console`.")
+	})
+
+	server := &http.Server{
+		// A request's own context ends at once, when the server finds nothing more to read.
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			mux.ServeHTTP(w, r.WithContext(context.WithoutCancel(r.Context())))
+		}),
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, requestKey{}, c) },
+	}
+	server.SetKeepAlivesEnabled(false)
+	requests, config := accept.NewHandover(), keeper.MonitorTLS()
+	go server.Serve(requests)
+	defer requests.Close()
+	return gate.Port(accept.Monitor).Serve(ctx, l, func(s *accept.Stranger) {
+		r, err := readRequest(s, config)
+		if err != nil {
+			s.Refuse(err)
+			return
+		}
+		requests.Give(r)
+	})
+}
+
+func (m *monitor) describe(ctx context.Context) (*pb.ServerState, error) {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	return m.subject.Describe(ctx)
+}
+
+// probe answers 200, or 503 with the reason.
+func (m *monitor) probe(whyNot func(*pb.ServerState) string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		state, err := m.state()
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		} else if why := whyNot(state); why != "" {
+			http.Error(w, strings.Join(append([]string{why}, state.Troubles...), "\n"), http.StatusServiceUnavailable)
+		} else {
+			fmt.Fprintln(w, "ok")
+		}
+	}
+}
+
+// whyNotReady is empty if the replica is up to date with its shard, as its role says, and the door wants terminals.
+func whyNotReady(s *pb.ServerState) string {
+	switch {
+	case s.Figures["draining"] != 0:
+		return "draining"
+	case s.Role != "leader" && s.Role != "follower":
+		return s.Role
+	case s.Leader == 0:
+		return "no leader"
+	}
+	return ""
+}
+
+func (m *monitor) operatorsOnly(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		who := requestOf(r).operator
+		known := who.Role == identity.RoleOperator
+		if known && m.subject.Revoked(who.Terminal) || !known && !m.loopback {
+			http.Error(w, "profiles are for operators: use https with an operator's certificate", http.StatusForbidden)
+			return
+		}
+		requestOf(r).SetDeadline(time.Time{}) // a profile may take longer than a stranger is given
+		next(w, r)
+	}
+}

@@ -1,0 +1,159 @@
+//go:build !portable
+
+package netpoll
+
+import (
+	"context"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// burst is how many passes a quiet poller makes without waiting for the beat.
+	burst = 12
+	// A pass reads untrusted connections for as long as all else took, within these bounds.
+	// With a fixed slice, a burst of answers to write would leave votes and pings unread.
+	minSlice, maxSlice = time.Millisecond, 25 * time.Millisecond
+)
+
+// A Poller runs tasks on one goroutine, in passes. A quiet one makes a pass as
+// soon as there is a task. A busy one makes one each beat.
+type Poller struct {
+	beat time.Duration
+	bell *Bell
+	sets []unix.PollFd // an epoll set for each rank of connection
+
+	mu      sync.Mutex
+	due     [ranks][]*Task
+	watches map[int32]*watch // by file
+	stopped bool
+}
+
+// A Task is work for a poller. It must not block.
+type Task struct {
+	poller *Poller
+	rank   Rank
+	run    func()
+	due    bool // under the poller's lock
+}
+
+// NewPoller returns a poller, which must be Run.
+func NewPoller(beat time.Duration) (*Poller, error) {
+	bell, err := NewBell()
+	if err != nil {
+		return nil, err
+	}
+	p := &Poller{beat: beat, bell: bell, watches: map[int32]*watch{}}
+	for range chore {
+		set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+		if err != nil {
+			p.close()
+			return nil, os.NewSyscallError("epoll_create", err)
+		}
+		p.sets = append(p.sets, unix.PollFd{Fd: int32(set), Events: unix.POLLIN})
+	}
+	bell.files = append(bell.files, p.sets...)
+	return p, nil
+}
+
+// Chore returns a task that runs at the end of a pass.
+func (p *Poller) Chore(run func()) *Task { return &Task{poller: p, rank: chore, run: run} }
+
+// Wake makes the task run once more. It does not block.
+func (t *Task) Wake() {
+	t.poller.mu.Lock()
+	t.queue()
+	t.poller.mu.Unlock()
+	t.poller.bell.Ring()
+}
+
+func (t *Task) queue() {
+	if !t.due {
+		t.due, t.poller.due[t.rank] = true, append(t.poller.due[t.rank], t)
+	}
+}
+
+// Run makes passes until ctx ends, and then closes the watched connections. It
+// calls hold before a pass reads and release after, so that answers can leave together.
+func (p *Poller) Run(ctx context.Context, hold, release func()) {
+	defer p.close()
+	events := make([]unix.EpollEvent, 256)
+	var fullAt time.Time      // a token bucket
+	var sending time.Duration // in the last pass
+	for ctx.Err() == nil {
+		if early := time.Until(fullAt) - (burst-1)*p.beat; early > 0 {
+			sleepOn(p.sets[:Trusted], early)
+		}
+		if !p.collect(events) {
+			p.bell.Wait(maxSleep)
+			if !p.collect(events) {
+				continue
+			}
+		}
+		now := time.Now()
+		// A pass that came early, for a prompt connection, runs up no debt.
+		fullAt = now.Add(min(max(fullAt.Sub(now), 0), (burst-1)*p.beat) + p.beat)
+		hold()
+		p.runDue(Prompt, time.Hour)
+		p.runDue(Trusted, time.Hour)
+		p.runDue(Untrusted, max(minSlice, p.beat, min(sending+time.Since(now), maxSlice)))
+		read := time.Now()
+		release()
+		p.runDue(chore, time.Hour)
+		sending = time.Since(read)
+	}
+}
+
+// collect queues the connections that have news, and reports whether any task is due.
+func (p *Poller) collect(events []unix.EpollEvent) (due bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, set := range p.sets {
+		for _, event := range takeEvents(set.Fd, events) {
+			if w := p.watches[event.Fd]; w != nil {
+				w.note(event.Events)
+			}
+		}
+	}
+	for _, tasks := range p.due {
+		due = due || len(tasks) > 0
+	}
+	return due
+}
+
+// runDue runs the tasks that are due now, in order, until the time is up.
+func (p *Poller) runDue(rank Rank, within time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	due, began, ran := &p.due[rank], time.Now(), 0
+	for n := len(*due); ran < n && (ran == 0 || time.Since(began) < within); ran++ {
+		task := (*due)[ran]
+		task.due = false
+		p.mu.Unlock()
+		task.run()
+		p.mu.Lock()
+	}
+	left := copy(*due, (*due)[ran:])
+	clear((*due)[left:])
+	*due = (*due)[:left]
+}
+
+func (p *Poller) close() {
+	p.mu.Lock()
+	watches := p.watches
+	p.watches, p.stopped = nil, true
+	p.mu.Unlock()
+	for _, w := range watches {
+		w.Close()
+	}
+	for rank := range chore {
+		p.runDue(rank, time.Hour)
+	}
+	for _, set := range p.sets {
+		unix.Close(int(set.Fd))
+	}
+	p.bell.Close()
+}

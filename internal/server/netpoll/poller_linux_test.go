@@ -1,0 +1,52 @@
+//go:build !portable
+
+package netpoll
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(b []byte) (int, error) { f(b); return len(b), nil }
+
+func TestACrowdOfSlowReadsDoesNotKeepATrustedOneWaiting(t *testing.T) {
+	p, _ := runPoller(t, time.Millisecond)
+	const crowd = 40
+	var served atomic.Int64
+	queued, after := make(chan struct{}), make(chan int64, 1)
+	trusted := newSink(t, p, Trusted, writerFunc(func([]byte) { after <- served.Load() }))
+	var sinks []*sink
+	for range crowd {
+		sinks = append(sinks, newSink(t, p, Untrusted, writerFunc(func([]byte) {
+			if <-queued; served.Add(1) == 3 {
+				trusted.far.Write([]byte{1})
+			}
+			time.Sleep(2 * minSlice)
+		})))
+	}
+	for _, s := range sinks {
+		s.far.Write([]byte{1})
+	}
+	close(queued)
+	if n := <-after; n > crowd/2 {
+		t.Errorf("the trusted connection spoke after 3 of the crowd, and was read after %d", n)
+	}
+}
+
+func TestABusyPollerKeepsToItsBeat(t *testing.T) {
+	const beat = 10 * time.Millisecond
+	p, _ := runPoller(t, beat)
+	var passes atomic.Int64
+	var again *Task
+	again = p.Chore(func() { passes.Add(1); again.Wake() })
+	began := time.Now()
+	again.Wake()
+	time.Sleep(20 * beat)
+	// The runtime's signals end a few sleeps early, so the bound is loose. Without the beat there are thousands.
+	if n, most := passes.Load(), burst+4*int64(time.Since(began)/beat); n > most {
+		t.Errorf("%d passes, want at most %d", n, most)
+	}
+}

@@ -1,0 +1,68 @@
+package netpoll
+
+import (
+	"runtime"
+	"time"
+)
+
+// stint is how long handshakes keep a thread before all else that is ready has run.
+const stint = 20 * time.Millisecond
+
+// Turns keep a storm of handshakes from holding up a process's other work. Go
+// runs what is ready in order, so a heartbeat that came behind two thousand
+// handshakes would wait a second. With turns it waits for one stint.
+//
+// A handshake holds a turn while it computes, and never while it waits for the
+// other end, so a staller holds none.
+type Turns struct {
+	free chan time.Duration // each with how much of its stint is used
+	// Only one new handshake at a time queues with those that have begun.
+	// Otherwise all would be half done when their callers gave up.
+	entrance chan struct{}
+}
+
+// NewTurns lets n handshakes compute at once.
+func NewTurns(n int) *Turns {
+	t := &Turns{free: make(chan time.Duration, n), entrance: make(chan struct{}, 1)}
+	for range n {
+		t.free <- 0
+	}
+	return t
+}
+
+// NewEntrance returns the same turns, with another queue for new handshakes. The queues take turns.
+func (t *Turns) NewEntrance() *Turns {
+	return &Turns{free: t.free, entrance: make(chan struct{}, 1)}
+}
+
+// Busy reports whether a new handshake is waiting for its first turn.
+func (t *Turns) Busy() bool { return len(t.entrance) > 0 }
+
+// A Turn is one handshake's use of Turns.
+type Turn struct {
+	Of          *Turns
+	begun, held bool
+	since       time.Time // when the stint would have begun, had it been unbroken
+}
+
+// Take waits for a turn.
+func (t *Turn) Take() {
+	if !t.begun {
+		t.Of.entrance <- struct{}{}
+		defer func() { <-t.Of.entrance }()
+	}
+	used := <-t.Of.free
+	if used >= stint {
+		used = 0
+		runtime.Gosched()
+	}
+	t.begun, t.held, t.since = true, true, time.Now().Add(-used)
+}
+
+// Give gives the turn back, if it is held.
+func (t *Turn) Give() {
+	if t.held {
+		t.held = false
+		t.Of.free <- time.Since(t.since)
+	}
+}

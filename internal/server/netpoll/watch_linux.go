@@ -1,0 +1,157 @@
+//go:build !portable
+
+package netpoll
+
+import (
+	"net"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// turn is about how many bytes of each rank of connection are read before others have their turn.
+var turn = [chore]int{Prompt: 1 << 20, Trusted: 256 << 10, Untrusted: 16 << 10}
+
+// A watch is a connection that a poller reads.
+type watch struct {
+	Task
+	conn     *Conn
+	writable chan struct{}
+
+	// These are the poller's. Events come only on a change, so a read that left
+	// nothing is not repeated until the next, unless there is an end to be found.
+	readable, ending bool
+	allowed          int // bytes, in this turn
+
+	mu sync.RWMutex // shared by whoever uses the file
+	fd int          // -1 once closed
+}
+
+// Watch has the poller call read whenever c may have something, until read
+// reports that it has finished. read must go on until it meets an error, such
+// as ErrDry, or else see that the task is woken. Nothing else may read c.
+func (p *Poller) Watch(c *Conn, rank Rank, read func(*Task) (finished bool)) error {
+	c.write.mu.Lock() // first, since a write may be waiting for Close
+	defer c.write.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	fd, err := takeFile(c.Conn.(*net.TCPConn))
+	if err != nil {
+		return err
+	}
+	w, finished := &watch{conn: c, fd: fd, writable: make(chan struct{}, 1), readable: true}, false
+	w.Task = Task{poller: p, rank: rank, run: func() {
+		w.allowed = turn[rank]
+		finished = finished || read(&w.Task)
+	}}
+	c.watched, c.read.poll, c.write.poll = w, w.read, w.write
+	if err := p.add(w); err != nil {
+		unix.Close(fd)
+		w.fd = -1
+		return err
+	}
+	w.Wake() // TLS may have read ahead
+	return nil
+}
+
+// takeFile takes a socket from Go's own poller, which would wake a thread for each packet.
+func takeFile(tcp *net.TCPConn) (fd int, err error) {
+	defer tcp.Close()
+	raw, _ := tcp.SyscallConn()
+	if closed := raw.Control(func(old uintptr) { fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) }); closed != nil {
+		return 0, closed
+	}
+	return fd, os.NewSyscallError("dup", err)
+}
+
+func (p *Poller) add(w *watch) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.stopped {
+		return net.ErrClosed
+	}
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(w.fd)}
+	if err := unix.EpollCtl(int(p.sets[w.rank].Fd), unix.EPOLL_CTL_ADD, w.fd, &event); err != nil {
+		return os.NewSyscallError("epoll_ctl", err)
+	}
+	p.watches[int32(w.fd)] = w
+	return nil
+}
+
+func (p *Poller) remove(w *watch) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if w.queue(); !p.stopped {
+		unix.EpollCtl(int(p.sets[w.rank].Fd), unix.EPOLL_CTL_DEL, w.fd, nil)
+		delete(p.watches, int32(w.fd))
+	}
+	p.bell.Ring()
+}
+
+// note takes an event. The poller's lock is held.
+func (w *watch) note(events uint32) {
+	w.ending = w.ending || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
+	if events != unix.EPOLLIN {
+		w.wakeWriter()
+	}
+	if events != unix.EPOLLOUT {
+		w.readable = true
+		w.queue()
+	}
+}
+
+func (w *watch) wakeWriter() {
+	select {
+	case w.writable <- struct{}{}:
+	default:
+	}
+}
+
+func (w *watch) read(attempt func(uintptr) bool) error {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	switch {
+	case w.fd < 0:
+		return net.ErrClosed
+	case !w.readable:
+		return ErrDry
+	case w.allowed <= 0:
+		w.Wake()
+		return ErrDry
+	case !attempt(uintptr(w.fd)):
+		w.readable = false
+		return ErrDry
+	}
+	got := &w.conn.read
+	w.readable, w.allowed = got.n == len(got.buf) || w.ending, w.allowed-got.n
+	return nil
+}
+
+func (w *watch) write(attempt func(uintptr) bool) error {
+	for {
+		w.mu.RLock()
+		closed := w.fd < 0
+		done := closed || attempt(uintptr(w.fd))
+		w.mu.RUnlock()
+		if closed {
+			return net.ErrClosed
+		} else if done {
+			return nil
+		}
+		<-w.writable
+	}
+}
+
+func (w *watch) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.fd < 0 {
+		return net.ErrClosed
+	}
+	w.poller.remove(w)
+	err := unix.Close(w.fd)
+	w.fd = -1
+	w.wakeWriter()
+	return os.NewSyscallError("close", err)
+}

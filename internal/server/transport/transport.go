@@ -1,0 +1,294 @@
+// Package transport carries the packets of package peer between servers, over TLS.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/accept"
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
+)
+
+const (
+	// maxBacklog bounds what waits to be written to one server. Beyond it,
+	// packets are dropped, which the mesh notices and every protocol survives.
+	maxBacklog = 32 << 20
+	// maxKept is the largest buffer that a connection keeps between flushes.
+	maxKept   = 512 << 10
+	maxPacket = 64 << 20
+	redialIn  = 100 * time.Millisecond
+	// deadAfter closes a connection that has gone quiet. Live ones carry pings.
+	deadAfter = 3 * time.Second
+)
+
+// framing is the version of the connections between servers, below the packets, which carry
+// their own. Servers that differ in it refuse each other, so it cannot change in a rolling upgrade.
+const framing = 4
+
+// Config is what a Transport needs.
+type Config struct {
+	Self    domain.ServerID
+	Servers int
+	Address func(domain.ServerID) string
+	Gate    *accept.Gate
+	// AcceptTLS and DialTLS must admit only this cluster's servers, and Identify says which one it is.
+	AcceptTLS *tls.Config
+	DialTLS   func(domain.ServerID) *tls.Config
+	Identify  func(tls.ConnectionState) (domain.ServerID, error)
+	// Poller reads the connections. Those to Mates, the shard's other replicas, do not wait for its beat.
+	Poller *netpoll.Poller
+	Mates  []domain.ServerID
+	Log    *slog.Logger
+}
+
+// A Transport is a peer.Wire of framed TLS connections. Two servers share one
+// connection, dialled by the lower id, so that TCP's acknowledgements ride on replies.
+type Transport struct {
+	Config
+	receive func(via domain.ServerID, packet []byte) error
+	running atomic.Bool            // and receive is set
+	conns   []atomic.Pointer[conn] // by server - 1
+	own     chan []byte            // packets to this server itself
+	readOwn *netpoll.Task
+
+	BytesSent, PacketsSent atomic.Int64
+}
+
+// New returns a transport that drops every packet until it runs.
+func New(cfg Config) *Transport {
+	t := &Transport{Config: cfg, conns: make([]atomic.Pointer[conn], cfg.Servers), own: make(chan []byte, 4096)}
+	t.readOwn = t.Poller.Chore(func() {
+		for range len(t.own) {
+			t.report(context.Background(), "itself", t.receive(t.Self, <-t.own))
+		}
+	})
+	return t
+}
+
+// Write implements peer.Wire.
+func (t *Transport) Write(to domain.ServerID, head, body []byte) {
+	if to == t.Self {
+		select {
+		case t.own <- append(append(make([]byte, 0, len(head)+len(body)), head...), body...):
+		default:
+		}
+	} else if c := t.conns[to-1].Load(); c != nil {
+		c.add(head, body)
+		t.BytesSent.Add(int64(len(head) + len(body)))
+	}
+}
+
+// Flush implements peer.Wire.
+func (t *Transport) Flush(to domain.ServerID) {
+	if to == t.Self && t.running.Load() {
+		t.readOwn.Wake()
+	} else if c := t.conns[to-1].Load(); c != nil {
+		c.flush()
+		t.PacketsSent.Add(1)
+	}
+}
+
+// Run keeps connections to all servers and passes their packets to receive, until ctx ends.
+func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func(domain.ServerID, []byte) error) {
+	t.receive = receive
+	t.running.Store(true)
+	var running sync.WaitGroup
+	defer running.Wait()
+	for id := t.Self + 1; int(id) <= t.Servers; id++ {
+		running.Go(func() { t.keepDialling(ctx, id) })
+	}
+	err := t.Gate.Port(accept.Peer).Serve(ctx, listener, func(s *accept.Stranger) { t.answer(ctx, s) })
+	t.report(ctx, "any server that calls", err)
+	<-ctx.Done()
+}
+
+func (t *Transport) answer(ctx context.Context, s *accept.Stranger) {
+	queue := netpoll.NewQueue(s.Conn)
+	secure, err := s.Handshake(t.AcceptTLS, queue)
+	if err == nil {
+		t.report(ctx, s.RemoteAddr().String(), t.serve(ctx, &conn{Queue: queue, secure: secure}))
+	}
+}
+
+func (t *Transport) keepDialling(ctx context.Context, id domain.ServerID) {
+	dialer := net.Dialer{Timeout: time.Second}
+	var last string
+	for ; ctx.Err() == nil; sleep(ctx, redialIn) {
+		raw, err := dialer.DialContext(ctx, "tcp", t.Address(id))
+		if err == nil {
+			queue := netpoll.NewQueue(netpoll.Wrap(raw.(*net.TCPConn)))
+			err = t.serve(ctx, &conn{Queue: queue, secure: tls.Client(queue, t.DialTLS(id))})
+		}
+		var passing *net.OpError // whose text names a new port each time
+		if errors.As(err, &passing) {
+			err = passing.Err
+		}
+		if err.Error() != last {
+			last = err.Error()
+			t.report(ctx, fmt.Sprint("server ", id), err)
+		}
+	}
+}
+
+func (t *Transport) report(ctx context.Context, peer string, err error) {
+	if err != nil && ctx.Err() == nil {
+		t.Log.Info("no connection", "to", peer, "error", err)
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+// serve runs a connection until it fails.
+func (t *Transport) serve(ctx context.Context, c *conn) error {
+	defer c.Close()
+	defer context.AfterFunc(ctx, func() { c.Close() })()
+	c.SetDeadline(time.Now().Add(deadAfter))
+	id, err := t.greet(c.secure)
+	if err != nil {
+		return err
+	}
+	c.SetDeadline(time.Time{})
+
+	if old := t.conns[id-1].Swap(c); old != nil {
+		old.Close()
+	}
+	defer t.conns[id-1].CompareAndSwap(c, nil)
+	return t.keepReading(id, c)
+}
+
+func (t *Transport) greet(secure *tls.Conn) (domain.ServerID, error) {
+	version := []byte{framing}
+	if _, err := secure.Write(version); err != nil {
+		return 0, err
+	}
+	if _, err := io.ReadFull(secure, version); err != nil {
+		return 0, err
+	}
+	id, err := t.Identify(secure.ConnectionState())
+	switch {
+	case err != nil:
+		return 0, err
+	case id == 0 || int(id) > t.Servers || id == t.Self:
+		return 0, fmt.Errorf("server %d is not a peer in this cluster file: give every server the same list", id)
+	case version[0] != framing:
+		return 0, fmt.Errorf("server %d frames packets in version %d and this one in %d: run the same release on both", id, version[0], framing)
+	}
+	return id, nil
+}
+
+// keepReading has the poller read a connection, and returns when that fails or falls silent.
+func (t *Transport) keepReading(from domain.ServerID, c *conn) error {
+	var heard atomic.Bool
+	in, failed, rank := packets{from: c.secure}, make(chan error, 1), netpoll.Trusted
+	if slices.Contains(t.Mates, from) {
+		rank = netpoll.Prompt
+	}
+	err := t.Poller.Watch(c.Conn, rank, func(*netpoll.Task) (finished bool) {
+		for {
+			packet, err := in.next()
+			if err == nil {
+				heard.Store(true)
+				err = t.receive(from, packet)
+			}
+			if err == netpoll.ErrDry {
+				return false
+			} else if err != nil {
+				failed <- err
+				return true
+			}
+		}
+	})
+	for quiet, ticks := 0, time.Tick(deadAfter/3); err == nil; {
+		select {
+		case err = <-failed:
+		case <-ticks:
+			if quiet++; heard.Swap(false) {
+				quiet = 0
+			} else if quiet == 3 {
+				err = os.ErrDeadlineExceeded
+			}
+		}
+	}
+	return err
+}
+
+// packets reads a connection's packets, each after its length. It goes on where an error left off.
+type packets struct {
+	from   io.Reader
+	length [4]byte
+	packet []byte // nil until the length is whole
+	got    int    // bytes of the one or the other
+}
+
+func (p *packets) next() (packet []byte, _ error) {
+	if p.packet == nil {
+		if err := p.fill(p.length[:]); err != nil {
+			return nil, err
+		}
+		n := binary.BigEndian.Uint32(p.length[:])
+		if n > maxPacket {
+			return nil, fmt.Errorf("a packet of %d bytes", n)
+		}
+		p.packet = make([]byte, n)
+	}
+	if err := p.fill(p.packet); err != nil {
+		return nil, err
+	}
+	packet, p.packet = p.packet, nil
+	return packet, nil
+}
+
+func (p *packets) fill(b []byte) error {
+	n, err := io.ReadFull(p.from, b[p.got:])
+	if p.got += n; err == nil {
+		p.got = 0
+	}
+	return err
+}
+
+// A conn writes packets from the goroutine that flushes them, and never makes it
+// wait: waking a writer would cost more than the write.
+type conn struct {
+	*netpoll.Queue
+	secure *tls.Conn // over the queue
+
+	mu     sync.Mutex
+	frames []byte
+}
+
+func (c *conn) add(head, body []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.frames)+c.Backlog() < maxBacklog {
+		c.frames = binary.BigEndian.AppendUint32(c.frames, uint32(len(head)+len(body)))
+		c.frames = append(append(c.frames, head...), body...)
+	}
+}
+
+func (c *conn) flush() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, err := c.secure.Write(c.frames); err != nil {
+		c.Close()
+	}
+	if c.frames = c.frames[:0]; cap(c.frames) > maxKept {
+		c.frames = nil
+	}
+}

@@ -1,0 +1,118 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/accept"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
+)
+
+// A pair is two servers' credentials and ports, and what their transports receive and log.
+type pair struct {
+	t               *testing.T
+	keepers         [2]*identity.Keeper
+	listeners       [2]net.Listener
+	packets, logged chan string
+}
+
+func newPair(t *testing.T) *pair {
+	p := &pair{t: t, packets: make(chan string, 100), logged: make(chan string, 100)}
+	authority := must(identity.NewAuthority("test"))
+	for i := range p.keepers {
+		p.keepers[i] = must(authority.Issue(identity.Server(domain.ServerID(i + 1)))).Keeper()
+		p.listeners[i] = must(net.Listen("tcp", "127.0.0.1:0"))
+		t.Cleanup(func() { p.listeners[i].Close() })
+	}
+	return p
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func offer(to chan<- string, text string) {
+	select {
+	case to <- text:
+	default:
+	}
+}
+
+func (p *pair) Write(line []byte) (int, error) {
+	offer(p.logged, string(line))
+	return len(line), nil
+}
+
+func (p *pair) run(id domain.ServerID) *Transport {
+	keeper := p.keepers[id-1]
+	poller := must(netpoll.NewPoller(time.Millisecond))
+	transport := New(Config{Poller: poller, Self: id, Servers: 2, Log: slog.New(slog.NewTextHandler(p, nil)),
+		Address:   func(id domain.ServerID) string { return p.listeners[id-1].Addr().String() },
+		Gate:      accept.NewGate(netpoll.MaxFiles, slog.New(slog.DiscardHandler)),
+		AcceptTLS: keeper.PeerTLS(), DialTLS: keeper.DialTLS,
+		Identify: func(state tls.ConnectionState) (domain.ServerID, error) {
+			who, err := identity.Of(state)
+			return who.Server, err
+		}})
+	ctx, stop := context.WithCancel(context.Background())
+	go poller.Run(ctx, func() {}, func() {})
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		transport.Run(ctx, p.listeners[id-1], func(via domain.ServerID, packet []byte) error {
+			offer(p.packets, string('0'+rune(via))+" says "+string(packet))
+			return nil
+		})
+	}()
+	p.t.Cleanup(func() { stop(); <-stopped })
+	return transport
+}
+
+// await calls try until a text with the phrase comes.
+func (p *pair) await(texts <-chan string, phrase string, try func()) {
+	p.t.Helper()
+	for timeout := time.After(time.Minute); ; {
+		select {
+		case text := <-texts:
+			if strings.Contains(text, phrase) {
+				return
+			}
+		case <-time.After(10 * time.Millisecond):
+			try()
+		case <-timeout:
+			p.t.Fatalf("nothing said %q", phrase)
+		}
+	}
+}
+
+func TestTransportCarriesPacketsBothWays(t *testing.T) {
+	p := newPair(t)
+	one, two := p.run(1), p.run(2)
+	long := strings.Repeat("long", 1<<18)
+	p.await(p.packets, "1 says hello", func() { one.Write(2, []byte("hel"), []byte("lo")); one.Flush(2) })
+	p.await(p.packets, "2 says "+long, func() { two.Write(1, nil, []byte(long)); two.Flush(1) })
+	p.await(p.packets, "2 says self", func() { two.Write(2, nil, []byte("self")); two.Flush(2) })
+}
+
+func TestAnotherProtocolVersionIsRefused(t *testing.T) {
+	p := newPair(t)
+	p.run(2)
+	conn := must(tls.Dial("tcp", p.listeners[1].Addr().String(), p.keepers[0].DialTLS(2)))
+	defer conn.Close()
+	must(conn.Write([]byte{framing + 1, 0, 0, 0, 1, 'x'}))
+	p.await(p.logged, "run the same release on both", func() {})
+	if io.ReadAll(conn); len(p.packets) > 0 {
+		t.Fatalf("%s", <-p.packets)
+	}
+}

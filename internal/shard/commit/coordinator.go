@@ -1,0 +1,278 @@
+package commit
+
+import (
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/quota"
+	"github.com/tollgate-clearing/tollgate/internal/base/timers"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// retryAfter is the hint that comes with a refusal that will pass.
+const retryAfter = 100 * time.Millisecond
+
+// TrialMemo marks a payment that commits under every version's rules but version.Trial's.
+const TrialMemo = "abort this under the trial rules"
+
+// A Coordinator decides the payments whose anchor is on its shard.
+type Coordinator struct {
+	*Env
+	journal *rows.Journal
+
+	// Vote deadlines run on this clock. It is lease time, plus the time between leaders.
+	clock    domain.LeaseTime
+	arrivals uint64
+
+	// Bounded by Limits.OpenPayments, shared out by proposing member. When a
+	// member has its share, its proposals are refused.
+	open     index[*Payment]
+	byMember quota.Tally[domain.MemberID]
+
+	deadlines timers.Queue[*Payment]
+	invited   invitations
+	owed      [][]owed // by shard, in order of number
+	evidence  evidence
+	settled   settled
+
+	batch  []*Payment // scratch space
+	warmed uint64
+
+	// What the last entry did, for the leader. The shard empties them.
+	Proposed, Decided []*Payment
+}
+
+var coordinatorKey = rows.Globals.Key('o')
+
+func (c *Coordinator) Code(d *codec.Coder) {
+	codec.Int(d, &c.clock)
+	codec.Uint(d, &c.arrivals)
+}
+
+// LoadCoordinator returns the coordinator that is on disk.
+func LoadCoordinator(env *Env, journal *rows.Journal) *Coordinator {
+	c := &Coordinator{Env: env, journal: journal,
+		owed: make([][]owed, env.Topology.Shards()), settled: settled{journal: journal, seed: maphash.MakeSeed()}}
+	journal.Get(coordinatorKey, c)
+	c.evidence.load(journal)
+	rows.Load(journal.Disk(), rows.Open, func(p *Payment) { c.track(p.derive(c.Topology)) })
+	c.sortOwed()
+	return c
+}
+
+// Checkpoint gives w the counters. The journal has the rest.
+func (c *Coordinator) Checkpoint(w rows.Writer) { c.journal.Write(w, coordinatorKey, c) }
+
+func (c *Coordinator) track(p *Payment) {
+	c.open.add(p)
+	c.byMember.Add(p.ID.Proposer.Member(), 1)
+	if p.Final() {
+		c.noteOwed(p)
+	} else {
+		c.deadlines.Set(p, p.Due)
+		c.invited.add(p)
+	}
+}
+
+// Find returns a payment, open or settled, or nil.
+func (c *Coordinator) Find(id domain.PaymentID) *Payment {
+	if p := c.open.get(id); p != nil {
+		return p
+	}
+	if record := c.settled.get(id, c.Now.Wall); record != nil {
+		return (&Payment{Record: *record}).derive(c.Topology)
+	}
+	return nil
+}
+
+// FindFor returns a payment that the caller may see. A stranger gets the same answer
+// whether or not it exists, since ids can be guessed: a shop may make them from its order numbers.
+func (c *Coordinator) FindFor(caller domain.TerminalID, id domain.PaymentID) (*Payment, *domain.Problem) {
+	p := c.Find(id)
+	if p == nil || !p.readable(caller) {
+		return nil, domain.Refuse(domain.NotFound,
+			"payment %s has not arrived, or you are no party to it: ask its proposer, who can cancel it to be sure", id)
+	}
+	return p, nil
+}
+
+// Propose starts a payment, or finds the one that has this id and these terms.
+// certain has a bit for each leg that is a credit to an account known to exist in its currency.
+func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms, certain uint16) (*Payment, *domain.Problem) {
+	if p := c.Find(id); p != nil {
+		if len(p.Terms.Legs) > 0 && p.digest != terms.Digest(id) {
+			c.evidence.note(id.Proposer, id, c.Now.Wall).DoubleTerms++
+			return nil, domain.Refuse(domain.IDReused, "payment %s has other terms: repeat them exactly, or use a new key for a new payment", id)
+		}
+		return p, nil
+	}
+	p := (&Payment{Record: Record{ID: id, Terms: terms}, certain: items(certain)}).derive(c.Topology)
+	if problem := c.admit(p); problem != nil {
+		return nil, problem
+	}
+	if !terms.VoteLater {
+		p.Yes = p.bit(id.Proposer)
+	}
+	timeout := terms.VoteTimeout
+	c.arrivals++
+	p.State, p.Timer = domain.Pending, timers.Timer{Due: c.clock.Add(timeout), Arrival: c.arrivals}
+	p.Proposed, p.Deadline = c.Now.Wall, c.Now.Wall+domain.WallTime(timeout)
+	c.track(p)
+	c.Proposed = append(c.Proposed, p)
+	c.advance(p)
+	return p, nil
+}
+
+func (c *Coordinator) admit(p *Payment) *domain.Problem {
+	if p.Terms.VoteTimeout > c.Limits.MaxVoteTimeout {
+		return domain.Refuse(domain.TooLarge, "a vote timeout of %s: give at most %s, which is this cluster's max_vote_timeout",
+			p.Terms.VoteTimeout, c.Limits.MaxVoteTimeout)
+	}
+	member := p.ID.Proposer.Member()
+	if !c.byMember.Admits(member, c.Limits.OpenPayments) {
+		return domain.Refuse(domain.Quota, "member %d has its share of shard %d's open payments: finish or cancel some", member, c.Self).After(retryAfter)
+	}
+	for _, voter := range p.parties[1:] {
+		if !c.invited.admits(voter, member, c.Limits.InvitationsPerVoter) {
+			return domain.Refuse(domain.Quota, "member %d has its share of voter %s's invitations: wait for its votes", member, voter).After(retryAfter)
+		}
+	}
+	for _, shard := range p.shards {
+		if out := c.Links.Stalled(shard); out > 0 {
+			return domain.Refuse(domain.Unavailable, "shard %d is not answering: ask again with the same id", shard).After(domain.OutageRetry(out))
+		}
+	}
+	return nil
+}
+
+// Weigh looks at a vote without counting it. A vote counts only for its
+// authenticated sender, this id and this digest. It is news, and worth logging,
+// only if it is the voter's first yes or first no and either comes in time or
+// contradicts the other.
+func (c *Coordinator) Weigh(voter domain.TerminalID, id domain.PaymentID, digest domain.Digest, yes bool) (p *Payment, news bool, _ *domain.Problem) {
+	p, problem := c.FindFor(voter, id)
+	if problem != nil {
+		return nil, false, problem
+	}
+	bit := p.bit(voter)
+	same, opposite := p.Yes, p.No
+	if !yes {
+		same, opposite = opposite, same
+	}
+	switch {
+	case bit == 0:
+		return nil, false, domain.Refuse(domain.NotPermitted, "%s is not a voter on payment %s: vote only when invited", voter, id)
+	case digest != p.digest && (voter != id.Proposer || digest != domain.Digest{}):
+		return nil, false, domain.Refuse(domain.WrongDigest, "the vote is for other terms than payment %s has: use the digest in the invitation", id)
+	}
+	return p, same&bit == 0 && (!p.Final() || opposite&bit != 0), nil
+}
+
+// Vote counts a vote.
+func (c *Coordinator) Vote(voter domain.TerminalID, id domain.PaymentID, digest domain.Digest, yes bool) (*Payment, *domain.Problem) {
+	p, news, problem := c.Weigh(voter, id, digest, yes)
+	if !news {
+		return p, problem
+	}
+	c.expireIfDue(p) // its slice may not have come yet
+	bit := p.bit(voter)
+	if yes {
+		p.Yes |= bit
+	} else {
+		p.No |= bit
+	}
+	if p.Yes&p.No&bit != 0 {
+		c.evidence.note(voter, id, c.Now.Wall).DoubleVotes++
+	}
+	switch {
+	case p.Final():
+		c.save(p)
+	case yes:
+		c.invited.answered(p, voter)
+		c.advance(p)
+	default:
+		c.abort(p, domain.Outcome{Reason: domain.Declined, Culprit: voter})
+	}
+	return p, nil
+}
+
+// Cancel aborts a payment unless it is decided. An unknown id is recorded as
+// aborted, so that a proposal still on its way can have no effect.
+func (c *Coordinator) Cancel(id domain.PaymentID) *Payment {
+	cancelled := domain.Outcome{State: domain.Aborted, Reason: domain.Cancelled, Culprit: id.Proposer}
+	p := c.Find(id)
+	if p == nil {
+		p = (&Payment{Record: Record{ID: id, Outcome: cancelled}}).derive(c.Topology)
+		p.Decided, p.Settled = c.Now.Wall, c.Now.Wall
+		c.save(p)
+	} else if !p.Final() {
+		c.abort(p, cancelled)
+	}
+	return p
+}
+
+func (c *Coordinator) save(p *Payment) {
+	if c.open.get(p.ID) != nil {
+		c.journal.Touch(p)
+	} else {
+		c.settled.put(&p.Record)
+	}
+}
+
+// Prepared counts a participant's yes.
+func (c *Coordinator) Prepared(m *Prepared) {
+	if p := c.undecided(m.ID); p != nil {
+		p.prepared |= m.Items
+		c.advance(p)
+	}
+}
+
+// Objection aborts a payment unless it is decided.
+func (c *Coordinator) Objection(m *Objection) {
+	if p := c.undecided(m.ID); p != nil {
+		c.abort(p, domain.Outcome{Reason: m.Reason, Account: m.Account})
+	}
+}
+
+func (c *Coordinator) undecided(id domain.PaymentID) *Payment {
+	p := c.open.get(id)
+	if p == nil {
+		return nil
+	}
+	if c.expireIfDue(p); p.Final() {
+		return nil
+	}
+	return p
+}
+
+// advance asks for whatever can now be prepared, or commits.
+func (c *Coordinator) advance(p *Payment) {
+	c.journal.Touch(p)
+	for shard, part := range p.byShard(p.signed() &^ p.asked &^ p.certain) {
+		p.asked |= part
+		c.Links.Send(shard, p.prepare(part))
+	}
+	if !p.allSaidYes() || p.prepared|p.certain != p.allItems() {
+		return
+	}
+	// Otherwise a thief could leave payments open, for an accomplice to finish after the revocation.
+	if i := slices.IndexFunc(p.parties, c.IsRevoked); i >= 0 {
+		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.parties[i]})
+	} else if c.Version == version.Trial && p.Terms.Memo == TrialMemo {
+		c.abort(p, domain.Outcome{Reason: domain.NotPermitted})
+	} else {
+		c.decide(p, domain.Outcome{State: domain.Committed})
+	}
+}
+
+func (c *Coordinator) abort(p *Payment, why domain.Outcome) {
+	why.State = domain.Aborted
+	c.decide(p, why)
+}
+
+// Open returns the number of payments that are not settled.
+func (c *Coordinator) Open() int { return c.open.len() }

@@ -1,0 +1,70 @@
+package commit
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// Advance moves the deadline clock. The shard calls it before it changes Now.
+// Lease time leaves out the time between leaders, so a new leader's first entry goes
+// by the wall clock. That counts for at most a day beyond the last deadline, so that
+// the clock cannot overflow.
+func (c *Coordinator) Advance(to domain.Stamp, newLeader bool) {
+	passed := to.Lease.Sub(c.Now.Lease)
+	if newLeader {
+		passed = max(passed, min(time.Duration(to.Wall-c.Now.Wall), c.Limits.MaxVoteTimeout+24*time.Hour))
+	}
+	c.clock = c.clock.Add(passed)
+}
+
+// Overdue returns how long before a lease time a payment's deadline passed.
+func (c *Coordinator) Overdue(p *Payment, now domain.LeaseTime) time.Duration {
+	return c.clock.Sub(p.Due) + now.Sub(c.Now.Lease)
+}
+
+// Expire aborts at most limit overdue payments, so that a great many falling
+// due together do not stall the live ones.
+func (c *Coordinator) Expire(limit int) {
+	due := c.batch[:0]
+	for p, ok := c.deadlines.First(); ok && p.Due <= c.clock && len(due) < limit; p, ok = c.deadlines.First() {
+		c.deadlines.Stop(p)
+		due = append(due, p)
+	}
+	c.forEach(due, c.expireIfDue)
+}
+
+func (c *Coordinator) expireIfDue(p *Payment) {
+	if p.Final() || p.Due > c.clock {
+		return
+	}
+	why := domain.Outcome{Reason: domain.TimedOut}
+	if !p.allSaidYes() {
+		why.Culprit = p.parties[bits.TrailingZeros32(^p.Yes)]
+	}
+	c.abort(p, why)
+}
+
+// NextDue returns the lease time of the nearest deadline, if there is one.
+func (c *Coordinator) NextDue() (domain.LeaseTime, bool) {
+	if p, ok := c.deadlines.First(); ok {
+		return c.Now.Lease.Add(p.Due.Sub(c.clock)), true
+	}
+	return 0, false
+}
+
+// Urgent returns up to limit undecided payments, nearest deadline first.
+func (c *Coordinator) Urgent(limit int) []*Payment {
+	var urgent []*Payment
+	for p := range c.deadlines.All() {
+		// The top of the heap holds nearly all of the earliest, and spares the leader a long sort.
+		if urgent = append(urgent, p); len(urgent) == 16*limit {
+			break
+		}
+	}
+	slices.SortFunc(urgent, func(a, b *Payment) int { return cmp.Or(cmp.Compare(a.Due, b.Due), cmp.Compare(a.Arrival, b.Arrival)) })
+	return urgent[:min(limit, len(urgent))]
+}

@@ -1,0 +1,102 @@
+package commit
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// An owed is a decision that is still in an outbox.
+type owed struct {
+	number  uint64
+	payment *Payment
+}
+
+// decide fixes the outcome and sends it to every shard that has something to do.
+func (c *Coordinator) decide(p *Payment, outcome domain.Outcome) {
+	if p.Final() {
+		panic(fmt.Sprintf("commit: payment %s is %+v and would become %+v", p.ID, p.Outcome, outcome))
+	}
+	p.Outcome, p.Decided = outcome, c.Now.Wall
+	c.deadlines.Stop(p)
+	c.invited.remove(p)
+	c.journal.Touch(p)
+	c.Decided = append(c.Decided, p)
+
+	commit := p.State == domain.Committed
+	concerned := p.asked
+	if commit {
+		concerned = p.allItems()
+	}
+	for shard, part := range p.byShard(concerned) {
+		number := c.Links.Send(shard, &Decision{ID: p.ID, Commit: commit, KeepPins: c.keepsPins(p, shard, part), Credits: p.legs(part & p.certain)})
+		if shard != c.Self {
+			p.owed = append(p.owed, decisionSent{shard, number})
+		}
+	}
+	if c.noteOwed(p); len(p.owed) == 0 {
+		c.settle(p)
+	}
+}
+
+// keepsPins reports whether a shard must hold its next grant back after it has
+// applied the decision. The coordinator's own part is applied before anyone
+// else's, so only a third shard can be behind.
+func (c *Coordinator) keepsPins(p *Payment, shard domain.ShardID, part items) bool {
+	return p.State == domain.Committed && part&p.fences() != 0 &&
+		slices.ContainsFunc(p.shards, func(other domain.ShardID) bool { return other != shard && other != c.Self })
+}
+
+func (c *Coordinator) noteOwed(p *Payment) {
+	for _, d := range p.owed {
+		c.owed[d.to] = append(c.owed[d.to], owed{d.number, p})
+	}
+}
+
+func (c *Coordinator) sortOwed() {
+	for _, queue := range c.owed {
+		slices.SortFunc(queue, func(a, b owed) int { return cmp.Compare(a.number, b.number) })
+	}
+}
+
+// Owed visits the payments whose decisions to a shard are numbered above after, through last.
+func (c *Coordinator) Owed(to domain.ShardID, after, last uint64) iter.Seq[*Payment] {
+	return func(yield func(*Payment) bool) {
+		queue := c.owed[to]
+		i, _ := slices.BinarySearchFunc(queue, after+1, func(o owed, n uint64) int { return cmp.Compare(o.number, n) })
+		for ; i < len(queue) && queue[i].number <= last && yield(queue[i].payment); i++ {
+		}
+	}
+}
+
+// Acknowledged settles the payments whose last decision a shard has now applied.
+func (c *Coordinator) Acknowledged(from domain.ShardID, through uint64) {
+	queue, applied := c.owed[from], c.batch[:0]
+	for ; len(queue) > 0 && queue[0].number <= through; queue = queue[1:] {
+		applied, queue[0].payment = append(applied, queue[0].payment), nil
+	}
+	c.owed[from] = queue
+	c.forEach(applied, func(p *Payment) {
+		p.owed = slices.DeleteFunc(p.owed, func(d decisionSent) bool { return d.to == from })
+		if c.journal.Touch(p); len(p.owed) == 0 {
+			c.settle(p)
+		}
+	})
+}
+
+// settle moves a payment from memory to the disk, and lets its leases go.
+func (c *Coordinator) settle(p *Payment) {
+	for shard, part := range p.byShard(p.fences()) {
+		if c.keepsPins(p, shard, part) {
+			c.Links.Send(shard, &Settled{p.ID})
+		}
+	}
+	p.Settled = c.Now.Wall
+	c.open.remove(p.ID)
+	c.byMember.Add(p.ID.Proposer.Member(), -1)
+	c.journal.Drop(p)
+	c.save(p)
+}

@@ -1,0 +1,94 @@
+package commit
+
+import (
+	"hash/maphash"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// An index finds things that carry their payment's id. It is open-addressed and
+// keeps only fingerprints, so it takes half the memory of a map from ids, and
+// misses the processor's caches less often.
+type index[T identified] struct {
+	// Invariant: it is at most three quarters full, and no free slot lies between an item and its home.
+	slots []indexSlot[T]
+	count int
+}
+
+type identified interface{ id() *domain.PaymentID }
+
+func (r *Record) id() *domain.PaymentID { return &r.ID }
+func (p *part) id() *domain.PaymentID   { return &p.ID }
+
+type indexSlot[T any] struct {
+	item T
+	hash uint32 // 0 in a free slot
+}
+
+// The seed is secret, since terminals choose ids. Nothing depends on the order of slots.
+var indexSeed = maphash.MakeSeed()
+
+func hashOf(id domain.PaymentID) uint32 { return uint32(maphash.Comparable(indexSeed, id)) | 1<<31 }
+
+func (x *index[T]) wrap(i int) int { return i & (len(x.slots) - 1) }
+
+// find returns an id's slot, or -1.
+func (x *index[T]) find(id domain.PaymentID) int {
+	if x.count == 0 {
+		return -1
+	}
+	hash := hashOf(id)
+	for i := x.wrap(int(hash)); x.slots[i].hash != 0; i = x.wrap(i + 1) {
+		if x.slots[i].hash == hash && *x.slots[i].item.id() == id {
+			return i
+		}
+	}
+	return -1
+}
+
+// get returns the zero value if the id is not there.
+func (x *index[T]) get(id domain.PaymentID) (item T) {
+	if i := x.find(id); i >= 0 {
+		item = x.slots[i].item
+	}
+	return item
+}
+
+// add takes an item whose id is not there.
+func (x *index[T]) add(item T) {
+	if x.count++; 4*x.count > 3*len(x.slots) {
+		old := x.slots
+		x.slots = make([]indexSlot[T], max(2*len(old), 8))
+		for _, slot := range old {
+			if slot.hash != 0 {
+				x.place(slot)
+			}
+		}
+	}
+	x.place(indexSlot[T]{item, hashOf(*item.id())})
+}
+
+func (x *index[T]) place(slot indexSlot[T]) {
+	i := x.wrap(int(slot.hash))
+	for x.slots[i].hash != 0 {
+		i = x.wrap(i + 1)
+	}
+	x.slots[i] = slot
+}
+
+// remove fills the hole with each later item that was placed beyond it.
+func (x *index[T]) remove(id domain.PaymentID) {
+	hole := x.find(id)
+	if hole < 0 {
+		return
+	}
+	for i := x.wrap(hole + 1); x.slots[i].hash != 0; i = x.wrap(i + 1) {
+		if fromHome := x.wrap(i - int(x.slots[i].hash)); fromHome >= x.wrap(i-hole) {
+			x.slots[hole], hole = x.slots[i], i
+		}
+	}
+	x.slots[hole] = indexSlot[T]{}
+	x.count--
+}
+
+func (x *index[T]) len() int { return x.count }

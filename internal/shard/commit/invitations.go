@@ -1,0 +1,98 @@
+package commit
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/quota"
+)
+
+// invitations lists the payments that each voter has yet to vote on, so that
+// they can be sent again when it appears. A voter's list is bounded by
+// Limits.InvitationsPerVoter and shared out by proposing member: strangers who
+// name a merchant as their voter cannot crowd out its customers.
+type invitations struct {
+	byVoter map[domain.TerminalID]invitationList
+	byPair  quota.Tally[pair]
+}
+
+type pair struct {
+	voter    domain.TerminalID
+	proposer domain.MemberID
+}
+
+type invitationList struct {
+	newest *invitation
+	count  int
+}
+
+type invitation struct {
+	payment      *Payment // nil once it is off the list
+	newer, older *invitation
+}
+
+func (v *invitations) admits(voter domain.TerminalID, proposer domain.MemberID, capacity int) bool {
+	return quota.Admits(v.byPair.Of(pair{voter, proposer}), v.byVoter[voter].count, capacity)
+}
+
+func (v *invitations) add(p *Payment) {
+	if v.byVoter == nil {
+		v.byVoter = map[domain.TerminalID]invitationList{}
+	}
+	p.invitations = make([]invitation, len(p.parties)-1)
+	for i, voter := range p.parties[1:] {
+		if p.Yes&p.bit(voter) != 0 {
+			continue
+		}
+		list, added := v.byVoter[voter], &p.invitations[i]
+		*added = invitation{payment: p, older: list.newest}
+		if list.newest != nil {
+			list.newest.newer = added
+		}
+		v.byVoter[voter] = invitationList{added, list.count + 1}
+		v.byPair.Add(pair{voter, p.ID.Proposer.Member()}, 1)
+	}
+}
+
+func (v *invitations) answered(p *Payment, voter domain.TerminalID) {
+	i := slices.Index(p.parties[1:], voter)
+	if i < 0 || p.invitations[i].payment == nil {
+		return
+	}
+	list, gone := v.byVoter[voter], &p.invitations[i]
+	if gone.older != nil {
+		gone.older.newer = gone.newer
+	}
+	if gone.newer != nil {
+		gone.newer.older = gone.older
+	} else {
+		list.newest = gone.older
+	}
+	*gone = invitation{}
+	if list.count--; list.count == 0 {
+		delete(v.byVoter, voter)
+	} else {
+		v.byVoter[voter] = list
+	}
+	v.byPair.Add(pair{voter, p.ID.Proposer.Member()}, -1)
+}
+
+func (v *invitations) remove(p *Payment) {
+	for _, voter := range p.parties[1:] {
+		v.answered(p, voter)
+	}
+}
+
+// Awaiting visits the payments that wait for a voter, newest first.
+func (c *Coordinator) Awaiting(voter domain.TerminalID) iter.Seq[*Payment] {
+	return func(yield func(*Payment) bool) {
+		for i := c.invited.byVoter[voter].newest; i != nil && yield(i.payment); i = i.older {
+		}
+	}
+}
+
+// Invitation returns what a voter is sent.
+func (c *Coordinator) Invitation(p *Payment) domain.Invitation {
+	return domain.Invitation{ID: p.ID, Terms: p.Terms, Digest: p.digest, Remaining: max(0, p.Due.Sub(c.clock))}
+}

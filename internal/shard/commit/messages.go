@@ -1,0 +1,113 @@
+// Package commit is open two-phase commit: the coordinator and the participant
+// that every shard is.
+//
+// Terminals are leaves. They propose and vote, and never coordinate or relay.
+// Every vote is ordered in the coordinator's log, so a terminal that says yes to
+// one server and no to another has only written two lines in one log.
+package commit
+
+import (
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+)
+
+// Links carry messages between shards, in order and exactly once. A shard's
+// messages to itself are applied before its next command.
+type Links interface {
+	// Send returns the message's number on its link, or 0 if it is to this shard.
+	Send(to domain.ShardID, m Message) uint64
+	// Stalled is zero unless a shard has stopped taking messages, and then says for how long.
+	Stalled(to domain.ShardID) time.Duration
+}
+
+// An Env is what a coordinator and a participant know of their shard. The shard
+// keeps Version, Now and Limits up to date.
+type Env struct {
+	Self     domain.ShardID
+	Topology *domain.Topology
+	Links    Links
+	Version  version.Number // of the rules
+	Now      domain.Stamp
+	Limits   domain.ShardLimits
+	// IsRevoked reports whether an operator has barred a terminal.
+	IsRevoked func(domain.TerminalID) bool
+}
+
+// A Message is one of the pointer types below.
+type Message interface{ codec.Value }
+
+// Messages codes any message.
+var Messages = codec.NewUnion[Message](&Prepare{}, &Decision{}, &Settled{}, &Prepared{}, &Objection{})
+
+// From coordinator to participant.
+type (
+	// Prepare asks for one part of a payment.
+	Prepare struct {
+		ID     domain.PaymentID
+		Items  items // which of the payment's legs and fences these are
+		Legs   []domain.Leg
+		Fences []domain.Fence
+	}
+	// Decision ends every part of a payment.
+	Decision struct {
+		ID     domain.PaymentID
+		Commit bool
+		// KeepPins is set when a third shard has yet to apply the commit. Settled follows.
+		KeepPins bool
+		// Credits are those of a commit that needed no prepare.
+		Credits []domain.Leg
+	}
+	// Settled says that every involved shard has applied the commit.
+	Settled struct{ ID domain.PaymentID }
+)
+
+// From participant to coordinator.
+type (
+	// Prepared is a yes for one part.
+	Prepared struct {
+		ID    domain.PaymentID
+		Items items
+	}
+	// Objection asks for an abort: a part cannot be prepared, or its lease has
+	// ended. It comes too late if the payment is decided.
+	Objection struct {
+		ID      domain.PaymentID
+		Reason  domain.Code
+		Account domain.AccountID
+	}
+)
+
+func (m *Prepare) Code(c *codec.Coder) {
+	m.ID.Code(c)
+	codec.Uint(c, &m.Items)
+	codec.Slice(c, &m.Legs)
+	codec.Slice(c, &m.Fences)
+}
+
+func (m *Decision) Code(c *codec.Coder) {
+	m.ID.Code(c)
+	c.Bool(&m.Commit)
+	c.Bool(&m.KeepPins)
+	codec.Slice(c, &m.Credits)
+}
+
+func (m *Settled) Code(c *codec.Coder) { m.ID.Code(c) }
+
+func (m *Prepared) Code(c *codec.Coder) {
+	m.ID.Code(c)
+	codec.Uint(c, &m.Items)
+}
+
+func (m *Objection) Code(c *codec.Coder) {
+	m.ID.Code(c)
+	codec.Uint(c, &m.Reason)
+	codec.Uint(c, &m.Account)
+}
+
+// items is a set of a payment's legs and fences: a bit for each leg, then one for each fence.
+type items uint32
+
+func (s items) has(i int) bool { return s&(1<<i) != 0 }

@@ -1,0 +1,226 @@
+package commit
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/quota"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// Leases is what a participant needs from its shard's leases.
+type Leases interface {
+	Verify(domain.Fence) *domain.Problem
+	Leased(domain.AccountID) bool
+	Unpinned(domain.Token)
+}
+
+// A Participant prepares and finishes the legs and fences that are on its
+// shard. It has no timers: what it has prepared, only the coordinator can end.
+type Participant struct {
+	*Env
+	Leases  Leases // set once, after both are loaded
+	journal *rows.Journal
+	ledger  *ledger.Ledger
+
+	arrivals uint64
+	warmed   uint64
+	// Bounded by Limits.OpenPayments, shared out by proposing member. When a
+	// member has its share, the answer is no.
+	parts    index[*part] // the first of each payment's
+	byMember quota.Tally[domain.MemberID]
+
+	// Both are in order of arrival.
+	pins    map[domain.Token][]*part
+	blocked map[domain.AccountID][]*part
+	ties    quota.Tally[domain.MemberID] // the entries of both, by proposing member; see maxTies
+}
+
+// A part is one Prepare and how far it has come.
+type part struct {
+	Prepare
+	arrival uint64
+	held    items // of Legs: prepared in the ledger
+	waiting items // of Legs: debits that wait for a lease to end
+	pinned  items // of Fences
+	rows.Mark
+	next *part // of the same payment
+}
+
+func (p *part) AppendKey(b []byte) []byte { return rows.Parts.AppendKey(b, p.arrival) }
+
+func (p *part) Code(c *codec.Coder) {
+	p.Prepare.Code(c)
+	codec.Uint(c, &p.arrival)
+	codec.Uint(c, &p.held)
+	codec.Uint(c, &p.waiting)
+	codec.Uint(c, &p.pinned)
+}
+
+var participantKey = rows.Globals.Key('p')
+
+func (s *Participant) Code(c *codec.Coder) { codec.Uint(c, &s.arrivals) }
+
+// LoadParticipant returns the participant that is on disk, and puts its holds back in the ledger.
+func LoadParticipant(env *Env, journal *rows.Journal, accounts *ledger.Ledger) *Participant {
+	s := &Participant{Env: env, journal: journal, ledger: accounts,
+		pins: map[domain.Token][]*part{}, blocked: map[domain.AccountID][]*part{}}
+	journal.Get(participantKey, s)
+	rows.Load(journal.Disk(), rows.Parts, func(p *part) {
+		s.track(p)
+		for i, leg := range p.Legs {
+			if p.held.has(i) {
+				accounts.Restore(leg)
+			} else if p.waiting.has(i) {
+				tie(s, s.blocked, leg.Account, p)
+			}
+		}
+		for i, fence := range p.Fences {
+			if p.pinned.has(i) {
+				tie(s, s.pins, fence.Token, p)
+			}
+		}
+	})
+	return s
+}
+
+// Checkpoint gives w the counter. The journal has the rest.
+func (s *Participant) Checkpoint(w rows.Writer) { s.journal.Write(w, participantKey, s) }
+
+func (s *Participant) track(p *part) {
+	s.byMember.Add(p.ID.Proposer.Member(), 1)
+	last := s.parts.get(p.ID)
+	if last == nil {
+		s.parts.add(p)
+		return
+	}
+	for last.next != nil {
+		last = last.next
+	}
+	last.next = p
+}
+
+// Prepare takes on a part. If it objects halfway, what it has taken stays until
+// the abort arrives, which an objection always brings.
+func (s *Participant) Prepare(m *Prepare) {
+	if !s.byMember.Admits(m.ID.Proposer.Member(), s.Limits.OpenPayments) {
+		s.object(m.ID, domain.Overloaded, 0)
+		return
+	}
+	// The coordinator, which the proposer chose, may have missed a revocation.
+	if i := slices.IndexFunc(m.Legs, func(l domain.Leg) bool { return s.IsRevoked(l.Signer) }); i >= 0 {
+		s.object(m.ID, domain.Revoked, m.Legs[i].Account)
+		return
+	}
+	s.arrivals++
+	p := &part{Prepare: *m, arrival: s.arrivals}
+	s.track(p)
+	s.journal.Touch(p)
+
+	for i, fence := range p.Fences {
+		if problem := s.Leases.Verify(fence); problem != nil {
+			s.object(p.ID, problem.Reason, fence.Resource.Account)
+			return
+		}
+		if !s.mayTie(p) {
+			return
+		}
+		p.pinned |= 1 << i
+		tie(s, s.pins, fence.Token, p)
+	}
+	for i, leg := range p.Legs {
+		// A lease is the exclusive right to take money out. Credits are never
+		// blocked: a locked merchant is still paid.
+		if leg.Debit() && s.Leases.Leased(leg.Account) && !p.fencesAccount(leg.Account) {
+			if code := s.ledger.Check(leg); code != domain.OK {
+				s.object(p.ID, code, leg.Account)
+				return
+			}
+			if !s.mayTie(p) {
+				return
+			}
+			p.waiting |= 1 << i
+			tie(s, s.blocked, leg.Account, p)
+		} else if !s.hold(p, i) {
+			return
+		}
+	}
+	s.answerIfPrepared(p)
+}
+
+func (p *part) fencesAccount(id domain.AccountID) bool {
+	return slices.ContainsFunc(p.Fences, func(f domain.Fence) bool { return f.Resource.Account == id })
+}
+
+func (p *part) leg(id domain.AccountID) int {
+	return slices.IndexFunc(p.Legs, func(l domain.Leg) bool { return l.Account == id })
+}
+
+func (s *Participant) hold(p *part, i int) bool {
+	if code := s.ledger.Prepare(p.Legs[i]); code != domain.OK {
+		s.object(p.ID, code, p.Legs[i].Account)
+		return false
+	}
+	p.held |= 1 << i
+	return true
+}
+
+func (s *Participant) answerIfPrepared(p *part) {
+	if p.held == 1<<len(p.Legs)-1 {
+		s.Links.Send(s.Topology.ShardOfAccount(p.ID.Anchor), &Prepared{p.ID, p.Items})
+	}
+}
+
+func (s *Participant) object(id domain.PaymentID, reason domain.Code, account domain.AccountID) {
+	s.Links.Send(s.Topology.ShardOfAccount(id.Anchor), &Objection{id, reason, account})
+}
+
+// Decision finishes a payment's parts.
+func (s *Participant) Decision(m *Decision) {
+	for _, credit := range m.Credits {
+		s.ledger.Credit(credit, m.ID, s.Now.Wall)
+	}
+	first := s.parts.get(m.ID)
+	if m.Commit && first == nil && len(m.Credits) == 0 {
+		panic(fmt.Sprintf("commit: payment %s committed with nothing prepared on shard %d", m.ID, s.Self))
+	}
+	for p := first; p != nil; p = p.next {
+		for i, leg := range p.Legs {
+			switch {
+			case p.held.has(i) && m.Commit:
+				s.ledger.Commit(leg, p.ID, s.Now.Wall)
+			case m.Commit:
+				panic(fmt.Sprintf("commit: payment %s committed though %+v was not prepared", m.ID, leg))
+			case p.held.has(i):
+				s.ledger.Abort(leg)
+			case p.waiting.has(i):
+				untie(s, s.blocked, leg.Account, p)
+			}
+		}
+		p.held, p.waiting = 0, 0
+		s.journal.Touch(p)
+	}
+	if first != nil && !m.KeepPins {
+		s.Settled(m.ID)
+	}
+}
+
+// Settled forgets a finished payment, and lets the leases that it pinned hand over.
+func (s *Participant) Settled(id domain.PaymentID) {
+	for p := s.parts.get(id); p != nil; p = p.next {
+		for i, fence := range p.Fences {
+			if p.pinned.has(i) && untie(s, s.pins, fence.Token, p) {
+				s.Leases.Unpinned(fence.Token)
+			}
+		}
+		s.byMember.Add(id.Proposer.Member(), -1)
+		s.journal.Drop(p)
+	}
+	s.parts.remove(id)
+}
+
+// Open returns the number of parts.
+func (s *Participant) Open() int { return s.byMember.Total() }

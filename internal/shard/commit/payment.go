@@ -1,0 +1,205 @@
+package commit
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/timers"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// A Record is what is kept of a payment for ever.
+type Record struct {
+	ID    domain.PaymentID
+	Terms domain.Terms // without legs if the id was cancelled before it was proposed
+	// Invariant (atomicity): once not pending, the outcome never changes.
+	domain.Outcome
+	// Who has said yes and who no: a bit for each of the terms' parties.
+	Yes, No uint32
+	domain.PaymentTimes
+}
+
+func (r *Record) Code(c *codec.Coder) {
+	r.ID.Code(c)
+	r.Terms.Code(c)
+	r.Outcome.Code(c)
+	codec.Uint(c, &r.Yes)
+	codec.Uint(c, &r.No)
+	r.PaymentTimes.Code(c)
+}
+
+// A Payment is one that this shard coordinates. It is in memory from its
+// proposal until it is settled: decided, and applied by every shard that was asked.
+type Payment struct {
+	Record
+	timers.Timer // on the coordinator's deadline clock
+	rows.Mark
+
+	asked, prepared items
+	certain         items // credits that nobody is asked about, and that travel with the commit
+	// Invariant (durability): nobody is told "committed" until each of these
+	// messages has been applied.
+	owed []decisionSent
+
+	// The rest follows from the terms.
+	digest      domain.Digest
+	parties     []domain.TerminalID
+	shards      []domain.ShardID // of each item
+	invitations []invitation     // one for each party but the proposer
+}
+
+type decisionSent struct {
+	to     domain.ShardID
+	number uint64
+}
+
+func (d *decisionSent) Code(c *codec.Coder) {
+	codec.Uint(c, &d.to)
+	codec.Uint(c, &d.number)
+}
+
+func (p *Payment) AppendKey(b []byte) []byte { return p.ID.AppendKey(rows.Open.AppendKey(b)) }
+
+func (p *Payment) Code(c *codec.Coder) {
+	p.Record.Code(c)
+	p.Timer.Code(c)
+	codec.Uint(c, &p.asked)
+	codec.Uint(c, &p.prepared)
+	codec.Uint(c, &p.certain)
+	codec.Slice(c, &p.owed)
+}
+
+func (p *Payment) derive(topology *domain.Topology) *Payment {
+	p.digest = p.Terms.Digest(p.ID)
+	p.parties = p.Terms.Parties(p.ID.Proposer)
+	p.shards = make([]domain.ShardID, 0, len(p.Terms.Legs)+len(p.Terms.Fences))
+	for _, leg := range p.Terms.Legs {
+		p.shards = append(p.shards, topology.ShardOfAccount(leg.Account))
+	}
+	for _, fence := range p.Terms.Fences {
+		p.shards = append(p.shards, topology.ShardOfResource(fence.Resource))
+	}
+	return p
+}
+
+// Final reports whether the outcome is fixed.
+func (p *Payment) Final() bool { return p.State != domain.Pending }
+
+func (p *Payment) allItems() items  { return 1<<len(p.shards) - 1 }
+func (p *Payment) allSaidYes() bool { return p.Yes == 1<<len(p.parties)-1 }
+
+// bit returns a terminal's bit among the parties, or 0 for a stranger.
+func (p *Payment) bit(terminal domain.TerminalID) uint32 {
+	if i := slices.Index(p.parties, terminal); i >= 0 {
+		return 1 << i
+	}
+	return 0
+}
+
+// signed returns the items that may be prepared: credits, and whatever its
+// signer has said yes to or proposed. So nobody can tie up another's money or
+// lease, and a proposer that votes later still holds its own: that is an authorisation.
+func (p *Payment) signed() (s items) {
+	willing := p.Yes | p.bit(p.ID.Proposer)
+	for i, leg := range p.Terms.Legs {
+		if !leg.Debit() || willing&p.bit(leg.Signer) != 0 {
+			s |= 1 << i
+		}
+	}
+	for i, fence := range p.Terms.Fences {
+		if willing&p.bit(fence.Holder) != 0 {
+			s |= 1 << (len(p.Terms.Legs) + i)
+		}
+	}
+	return s
+}
+
+func (p *Payment) fences() items { return p.allItems() &^ (1<<len(p.Terms.Legs) - 1) }
+
+// byShard splits a set of items by the shard that holds them.
+func (p *Payment) byShard(set items) iter.Seq2[domain.ShardID, items] {
+	return func(yield func(domain.ShardID, items) bool) {
+		for i, shard := range p.shards {
+			if !set.has(i) {
+				continue
+			}
+			var here items
+			for j := i; j < len(p.shards); j++ {
+				if set.has(j) && p.shards[j] == shard {
+					here |= 1 << j
+				}
+			}
+			if set &^= here; !yield(shard, here) {
+				return
+			}
+		}
+	}
+}
+
+func (p *Payment) legs(set items) (legs []domain.Leg) {
+	set &= 1<<len(p.Terms.Legs) - 1
+	if bits.OnesCount32(uint32(set)) == 1 { // the usual case needs no copy
+		i := bits.TrailingZeros32(uint32(set))
+		return p.Terms.Legs[i : i+1 : i+1]
+	}
+	for i, leg := range p.Terms.Legs {
+		if set.has(i) {
+			legs = append(legs, leg)
+		}
+	}
+	return legs
+}
+
+func (p *Payment) prepare(part items) *Prepare {
+	m := &Prepare{ID: p.ID, Items: part, Legs: p.legs(part)}
+	for i, fence := range p.Terms.Fences {
+		if part.has(len(p.Terms.Legs) + i) {
+			m.Fences = append(m.Fences, fence)
+		}
+	}
+	return m
+}
+
+// Parties returns everyone who must say yes, the proposer first.
+func (p *Payment) Parties() []domain.TerminalID { return p.parties }
+
+// readable reports whether a caller may see the payment.
+func (p *Payment) readable(caller domain.TerminalID) bool {
+	return caller.Operator() ||
+		slices.ContainsFunc(p.parties, func(party domain.TerminalID) bool { return party.Member() == caller.Member() })
+}
+
+// Delivered reports whether every shard has applied the decision, given how far
+// each has acknowledged.
+func (p *Payment) Delivered(acknowledged func(domain.ShardID) uint64) bool {
+	for _, d := range p.owed {
+		if acknowledged(d.to) < d.number {
+			return false
+		}
+	}
+	return p.Final()
+}
+
+// Detail says what the payment is and what it waits for.
+func (p *Payment) Detail(acknowledged func(domain.ShardID) uint64) *domain.PaymentDetail {
+	d := &domain.PaymentDetail{Terms: p.Terms, Digest: p.digest, PaymentTimes: p.PaymentTimes}
+	for i, party := range p.parties {
+		if p.Yes&(1<<i) == 0 {
+			d.AwaitedVoters = append(d.AwaitedVoters, party)
+		}
+	}
+	if !p.Final() {
+		for shard := range p.byShard(p.asked &^ p.prepared) {
+			d.AwaitedShards = append(d.AwaitedShards, shard)
+		}
+	}
+	for _, sent := range p.owed {
+		if acknowledged(sent.to) < sent.number {
+			d.AwaitedShards = append(d.AwaitedShards, sent.to)
+		}
+	}
+	return d
+}

@@ -1,0 +1,64 @@
+package commit
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+type countingDisk struct {
+	rows.Memory
+	gets int
+}
+
+func (d *countingDisk) Get(key []byte) []byte {
+	d.gets++
+	return d.Memory.Get(key)
+}
+
+func idAt(made time.Duration, n uint64) (id domain.PaymentID) {
+	binary.BigEndian.PutUint64(id.Key[:], uint64(made.Milliseconds())<<16)
+	binary.BigEndian.PutUint64(id.Key[8:], n)
+	return id
+}
+
+func TestARecentPaymentIsFoundWithoutTheDisk(t *testing.T) {
+	disk := &countingDisk{Memory: rows.Memory{}}
+	s, now := settled{journal: rows.NewJournal(disk), seed: maphash.MakeSeed()}, time.Hour
+	record := &Record{ID: idAt(now, 1), Yes: 1}
+	s.get(record.ID, domain.WallTime(now))
+	s.put(record)
+	s.journal.Checkpoint(disk)
+	s.journal.Checkpoint(disk)
+	if got := s.get(record.ID, domain.WallTime(now)); !reflect.DeepEqual(got, record) || disk.gets > 0 {
+		t.Errorf("got %+v, after %d reads of the disk", got, disk.gets)
+	}
+}
+
+// Records are large enough to fill their ranges, and the clock goes both ways.
+func TestTheCacheChangesNoAnswer(t *testing.T) {
+	random, disk := rand.New(rand.NewPCG(1, 2)), rows.Memory{}
+	s, now := settled{journal: rows.NewJournal(disk), seed: maphash.MakeSeed()}, time.Hour
+	want, memo := map[domain.PaymentID]*Record{}, strings.Repeat("m", maxRecordBytes/20)
+	for step := range 20_000 {
+		if step%500 == 0 {
+			now += time.Duration(random.IntN(11)-4) * 2 * time.Second
+			s.journal.Checkpoint(disk)
+		}
+		id := idAt(now-time.Duration(random.IntN(4))*2*time.Second, random.Uint64N(10))
+		if got := s.get(id, domain.WallTime(now)); !reflect.DeepEqual(got, want[id]) {
+			t.Fatalf("step %d: payment %v is not as it was put", step, id)
+		}
+		if random.IntN(4) == 0 {
+			want[id] = &Record{ID: id, Terms: domain.Terms{Memo: memo[:random.IntN(len(memo))]}}
+			s.put(want[id])
+		}
+	}
+}

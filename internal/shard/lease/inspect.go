@@ -1,0 +1,56 @@
+package lease
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// These bound the holders, and the waiters, in one answer.
+const (
+	maxListed   = 1000
+	maxOutlined = 10
+)
+
+// Count returns how many leases and waiters there are.
+func (t *Table) Count() (leases, waiters int) { return len(t.leases), len(t.claims) - len(t.leases) }
+
+// Inspect returns a resource's holders and queue.
+func (t *Table) Inspect(r domain.Resource) *domain.ResourceState {
+	return t.describe(t.pool(r), maxListed)
+}
+
+// Outline is Inspect with short lists, for an answer that every replica works out.
+func (t *Table) Outline(r domain.Resource) *domain.ResourceState {
+	return t.describe(t.pool(r), maxOutlined)
+}
+
+func (t *Table) describe(p *pool, listed int) *domain.ResourceState {
+	s := &domain.ResourceState{Resource: p.resource, Version: p.version, Slots: p.slots, SharedWith: p.sharedWith,
+		WaiterCount: uint32(len(p.waiters)), BlockedDebits: uint32(t.payments.Blocked(p.resource.Account))}
+	for _, c := range p.leases {
+		if c.draining || c.Due <= t.now.Lease {
+			s.Draining++
+		} else if s.HolderCount++; len(s.Holders) < listed {
+			s.Holders = append(s.Holders, *c.lease(t.now.Lease))
+		}
+	}
+	for _, c := range p.waiters[:min(len(p.waiters), listed)] {
+		s.Waiters = append(s.Waiters, c.terminal)
+	}
+	return s
+}
+
+// Contended returns the resources with the longest queues.
+func (t *Table) Contended(limit int) (states []domain.ResourceState) {
+	pools := slices.DeleteFunc(slices.Collect(maps.Values(t.active)), func(p *pool) bool { return len(p.waiters) == 0 })
+	slices.SortFunc(pools, func(a, b *pool) int {
+		return cmp.Or(cmp.Compare(len(b.waiters), len(a.waiters)), cmp.Compare(a.waiters[0].Arrival, b.waiters[0].Arrival))
+	})
+	for _, p := range pools[:min(len(pools), limit)] {
+		states = append(states, *t.describe(p, maxOutlined))
+	}
+	return states
+}

@@ -1,0 +1,118 @@
+package lease
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/quota"
+	"github.com/tollgate-clearing/tollgate/internal/base/timers"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// A pool leases a resource's slots.
+type pool struct {
+	resource domain.Resource
+	declaration
+
+	// Invariant (exclusion): each slot has at most one claim. In order of token.
+	leases []*claim
+	taken  []uint64 // a bit for each slot
+
+	// Invariant (fairness): if anyone waits, no slot is free.
+	// Otherwise: A waits, B releases, C arrives and overtakes A.
+	// In order of arrival. When full, newcomers are refused; nobody is evicted.
+	waiters []*claim
+	queued  quota.Tally[domain.MemberID]
+}
+
+// A claim is a waiter, which becomes a lease, which may have to drain.
+type claim struct {
+	// Due is when a waiter gives up or a lease expires.
+	timers.Timer
+	claimKey
+	serial  domain.Serial // the highest of its attempts
+	ttl     time.Duration
+	token   domain.Token // zero while waiting
+	granted domain.LeaseTime
+	slot    uint32
+	// A draining lease has ended, but keeps its slot until no payment that it
+	// fenced can land any more. Otherwise: the fence is on shard F and the debit
+	// on D; the commit reaches F first; F grants the next token; its holder
+	// reads D; and then the old token's write lands there.
+	draining bool
+	rows.Mark
+}
+
+type claimKey struct {
+	pool     *pool
+	terminal domain.TerminalID
+	ticket   domain.Ticket
+}
+
+func (c *claim) key() Key { return Key{c.pool.resource, c.terminal, c.ticket} }
+
+func (c *claim) AppendKey(b []byte) []byte { return rows.Claims.AppendKey(b, c.Arrival) }
+
+func (c *claim) Code(d *codec.Coder) {
+	if d.Reading() {
+		c.pool = new(pool) // Load swaps in the shared one
+	}
+	c.pool.resource.Code(d)
+	c.terminal.Code(d)
+	codec.Uint(d, &c.ticket)
+	codec.Uint(d, &c.serial)
+	c.Timer.Code(d)
+	codec.Int(d, &c.ttl)
+	codec.Uint(d, &c.token)
+	codec.Int(d, &c.granted)
+	codec.Uint(d, &c.slot)
+	d.Bool(&c.draining)
+}
+
+func (p *pool) hasRoom() bool { return len(p.leases) < int(p.slots) }
+
+// wanted reports whether a lease must end for those who wait to be served: one for
+// each waiter, and any by which the pool has shrunk. The oldest go first.
+func (p *pool) wanted(c *claim) bool {
+	return len(p.waiters) > 0 && indexOf(p.leases, c) < len(p.waiters)+len(p.leases)-int(p.slots)
+}
+
+func (p *pool) lowestFreeSlot() uint32 {
+	for i, word := range p.taken {
+		if ^word != 0 {
+			return uint32(i*64 + bits.TrailingZeros64(^word))
+		}
+	}
+	return uint32(len(p.taken) * 64)
+}
+
+func (p *pool) enqueue(c *claim) {
+	p.waiters = append(p.waiters, c)
+	p.queued.Add(c.terminal.Member(), 1)
+}
+
+func (p *pool) dequeue(c *claim) {
+	p.waiters = without(p.waiters, c)
+	p.queued.Add(c.terminal.Member(), -1)
+}
+
+// indexOf finds c among claims that are in order of arrival.
+func indexOf(claims []*claim, c *claim) int {
+	i, _ := slices.BinarySearchFunc(claims, c, func(a, b *claim) int { return cmp.Compare(a.Arrival, b.Arrival) })
+	return i
+}
+
+// without removes c, moving whichever side is shorter: the head leaves for free.
+func without(claims []*claim, c *claim) []*claim {
+	i := indexOf(claims, c)
+	if i > len(claims)/2 {
+		return slices.Delete(claims, i, i+1)
+	}
+	copy(claims[1:], claims[:i])
+	claims[0] = nil
+	return claims[1:]
+}

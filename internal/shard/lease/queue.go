@@ -1,0 +1,194 @@
+package lease
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/timers"
+)
+
+const (
+	// maxWait bounds a wait limit, so that no sum of times can overflow.
+	maxWait = 365 * 24 * time.Hour
+	// retryAfter is the hint that comes with a refusal for want of room.
+	retryAfter = 250 * time.Millisecond
+)
+
+// Acquire grants a lease or queues for one. Asking again with the same key
+// finds the same claim, so a waiter keeps its place across retries.
+func (t *Table) Acquire(k Key, serial domain.Serial, ttl, waitLimit time.Duration, gateway bool) (*domain.Standing, *domain.Problem) {
+	p, member := t.pool(k.Resource), k.Terminal.Member()
+	if c := t.claims[claimKey{p, k.Terminal, k.Ticket}]; c != nil {
+		c.serial = max(c.serial, serial)
+		t.journal.Touch(c)
+		return t.Standing(k, t.now.Lease)
+	}
+	if problem := cmp.Or(t.permit(p, k.Terminal), t.serials.check(k.Terminal, serial)); problem != nil {
+		return nil, problem
+	}
+	most := t.limits.ClaimsPerTerminal
+	if gateway {
+		most = t.limits.ClaimsPerGateway
+	}
+	switch {
+	case t.lastToken+domain.Token(len(t.claims)) >= t.lastToken.Generation().LastToken():
+		return nil, domain.Refuse(domain.NotPermitted, "this shard has no fencing tokens to grant: the cluster is a rehearsal, or an operator must back it up and restore it as its next generation")
+	case t.byTerminal.Of(k.Terminal) >= most:
+		return nil, domain.Refuse(domain.Quota, "%s holds or waits for %d leases on this shard: release some", k.Terminal, most).After(retryAfter)
+	case !t.byMember.Admits(member, t.limits.Claims):
+		return nil, domain.Refuse(domain.Quota, "member %d has its share of this shard's leases and waiters: release some", member).After(retryAfter)
+	case p.hasRoom():
+	case waitLimit <= 0:
+		return nil, domain.Refuse(domain.Busy, "%s is taken and %d wait: try later, or give a wait limit", k.Resource, len(p.waiters))
+	case !p.queued.Admits(member, t.limits.WaitersPerResource):
+		return nil, domain.Refuse(domain.QueueFull, "%d wait for %s, and member %d has its share: try later", len(p.waiters), k.Resource, member).After(retryAfter)
+	}
+
+	t.arrivals++
+	c := &claim{Timer: timers.Timer{Arrival: t.arrivals}, claimKey: claimKey{p, k.Terminal, k.Ticket},
+		serial: serial, ttl: min(ttl, t.limits.MaxLease)}
+	t.admit(c)
+	if p.hasRoom() {
+		t.grant(c)
+	} else {
+		p.enqueue(c)
+		t.timers.Set(c, t.now.Lease.Add(min(waitLimit, maxWait)))
+		t.journal.Touch(c)
+	}
+	return t.Standing(k, t.now.Lease)
+}
+
+func (t *Table) grant(c *claim) {
+	t.lastToken++
+	c.token, c.granted, c.slot = t.lastToken, t.now.Lease, c.pool.lowestFreeSlot()
+	t.seat(c)
+	t.timers.Set(c, t.now.Lease.Add(c.ttl))
+	t.journal.Touch(c)
+}
+
+// Renew extends a lease. It never shortens one, since the holder may be relying
+// on an earlier answer.
+func (t *Table) Renew(f domain.Fence, ttl time.Duration) (*domain.Lease, *domain.Problem) {
+	c, problem := t.current(f)
+	if problem == nil {
+		problem = t.permit(c.pool, f.Holder)
+	}
+	if problem != nil {
+		return nil, problem
+	}
+	expiry := t.now.Lease.Add(min(ttl, t.limits.MaxLease))
+	if c.pool.wanted(c) || t.payments.Blocked(f.Resource.Account) > 0 {
+		expiry = min(expiry, c.granted.Add(t.limits.MaxHold))
+	}
+	t.timers.Set(c, max(c.Due, expiry))
+	t.journal.Touch(c)
+	return c.lease(t.now.Lease), nil
+}
+
+// Release ends a current lease, and reports whether there was one. A zero
+// holder ends anybody's.
+func (t *Table) Release(f domain.Fence) (bool, *domain.Problem) {
+	c, problem := t.current(f)
+	switch {
+	case problem == nil:
+		t.end(c)
+		return true, nil
+	case problem.Reason == domain.StaleToken:
+		return false, nil
+	}
+	return false, problem
+}
+
+// Withdraw ends an acquisition's wait or its lease, and reports whether there was one.
+// If none of its attempts has arrived yet, none will be accepted.
+func (t *Table) Withdraw(k Key, serial domain.Serial) bool {
+	t.serials.retire(k.Terminal, serial)
+	c := t.claim(k)
+	if c == nil {
+		return false
+	}
+	t.end(c)
+	return true
+}
+
+// Drop takes a silent waiter out of its queue. If it has been granted in the
+// meantime it keeps its lease, which it may have heard of.
+func (t *Table) Drop(k Key) {
+	if t.Waits(k) {
+		t.end(t.claim(k))
+	}
+}
+
+// Expire ends at most limit leases and waits that are due.
+func (t *Table) Expire(limit int) {
+	for range limit {
+		c, ok := t.timers.First()
+		if !ok || c.Due > t.now.Lease {
+			return
+		}
+		t.end(c)
+	}
+}
+
+// NextDue returns the earliest expiry, if any timer runs.
+func (t *Table) NextDue() (domain.LeaseTime, bool) {
+	if c, ok := t.timers.First(); ok {
+		return c.Due, true
+	}
+	return 0, false
+}
+
+// end ends a wait or a lease. A lease with payments still under way drains first.
+func (t *Table) end(c *claim) {
+	switch {
+	case c.token == 0:
+		t.leaveQueue(c)
+		t.forget(c)
+	case t.payments.Pinned(c.token):
+		c.draining = true
+		t.timers.Stop(c)
+		t.journal.Touch(c)
+		t.payments.Recall(c.token)
+	default:
+		t.handOver(c)
+	}
+}
+
+func (t *Table) leaveQueue(c *claim) {
+	c.pool.dequeue(c)
+	t.Moved = append(t.Moved, c.key())
+}
+
+// Unpinned says that the last payment fenced by a token is out of the way.
+func (t *Table) Unpinned(token domain.Token) {
+	if c := t.leases[token]; c.draining {
+		t.handOver(c)
+	}
+}
+
+// handOver frees a lease's slot. Debits that waited without a token go first.
+// Preparing them costs the waiters no time, and if they queued like waiters, a
+// few long leases would keep every one of them past its deadline.
+func (t *Table) handOver(c *claim) {
+	t.unseat(c)
+	t.forget(c)
+	t.payments.Unblock(c.pool.resource.Account)
+	t.promote(c.pool)
+}
+
+// promote restores the fairness invariant.
+func (t *Table) promote(p *pool) {
+	for p.hasRoom() && len(p.waiters) > 0 {
+		c := p.waiters[0]
+		t.leaveQueue(c)
+		if c.Due > t.now.Lease && t.permit(p, c.terminal) == nil {
+			t.grant(c)
+		} else {
+			t.forget(c) // it has given up, or lost the right while it waited
+		}
+	}
+	if len(p.leases) == 0 {
+		delete(t.active, p.resource)
+	}
+}

@@ -1,0 +1,168 @@
+// Package lease keeps one shard's locks and pools. A lock is a pool of one:
+// there is one implementation, with one queue for each resource, in log order.
+//
+// It keeps two promises. Exclusion: a slot has at most one lease, and a token
+// is accepted only while its lease is current. Fairness: first come, first served.
+package lease
+
+import (
+	"fmt"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/quota"
+	"github.com/tollgate-clearing/tollgate/internal/base/timers"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// Payments is what leases need from the payments that this shard takes part in.
+type Payments interface {
+	// Pinned reports whether a payment fenced by the token may yet land somewhere.
+	Pinned(domain.Token) bool
+	// Recall asks for the undecided payments fenced by the token to be aborted.
+	Recall(domain.Token)
+	// Blocked returns how many debits wait for the account's lease to end.
+	Blocked(domain.AccountID) int
+	// Unblock prepares them, in order.
+	Unblock(domain.AccountID)
+}
+
+// Accounts says who may lease an account.
+type Accounts interface {
+	Permits(domain.AccountID, domain.MemberID) bool
+}
+
+// A Key names one acquisition.
+type Key struct {
+	Resource domain.Resource
+	Terminal domain.TerminalID
+	Ticket   domain.Ticket
+}
+
+func (k *Key) Code(c *codec.Coder) {
+	k.Resource.Code(c)
+	k.Terminal.Code(c)
+	codec.Uint(c, &k.Ticket)
+}
+
+// A Table is every resource that is held or waited for. An idle one takes no memory.
+type Table struct {
+	journal  *rows.Journal
+	now      *domain.Stamp
+	limits   *domain.ShardLimits
+	accounts Accounts
+	payments Payments
+
+	// Invariant (exclusion): every token ever granted here is at most lastToken.
+	// It stays within its generation, even if every waiter is granted.
+	lastToken domain.Token
+	// Invariant (fairness): every claim is numbered in the order of the log, and this is the last number.
+	arrivals uint64
+
+	active     map[domain.Resource]*pool
+	claims     map[claimKey]*claim
+	leases     map[domain.Token]*claim // current or draining
+	timers     timers.Queue[*claim]
+	serials    serials
+	byTerminal quota.Tally[domain.TerminalID]
+	byMember   quota.Tally[domain.MemberID]
+
+	// Moved lists the waiters that have left their queues, granted or not. The
+	// shard empties it before each entry.
+	Moved []Key
+}
+
+var countersKey = rows.Globals.Key('c')
+
+func (t *Table) Code(c *codec.Coder) {
+	codec.Uint(c, &t.lastToken)
+	codec.Uint(c, &t.arrivals)
+}
+
+// Load returns the table that is on disk. It reads the time and the limits
+// through the pointers, which the shard keeps up to date.
+func Load(journal *rows.Journal, now *domain.Stamp, limits *domain.ShardLimits, accounts Accounts, payments Payments) *Table {
+	t := &Table{journal: journal, now: now, limits: limits, accounts: accounts, payments: payments,
+		active: map[domain.Resource]*pool{}, claims: map[claimKey]*claim{}, leases: map[domain.Token]*claim{}}
+	journal.Get(countersKey, t)
+	t.serials = loadSerials(journal)
+	// Claims load in order of arrival, which within a pool is also the order of tokens.
+	rows.Load(journal.Disk(), rows.Claims, func(c *claim) {
+		c.pool = t.pool(c.pool.resource)
+		t.admit(c)
+		if c.token == 0 {
+			c.pool.enqueue(c)
+		} else {
+			t.seat(c)
+		}
+		if !c.draining {
+			t.timers.Set(c, c.Due)
+		}
+	})
+	return t
+}
+
+// Checkpoint gives w the counters. The journal has the rest.
+func (t *Table) Checkpoint(w rows.Writer) { t.journal.Write(w, countersKey, t) }
+
+// Restore gives w the changes that a backup's rows need, since the lost cluster
+// went on granting after the backup was taken. Every lease and wait is over, and
+// every later token exceeds floor. It reads only the claims and the globals.
+func Restore(backup rows.Disk, w rows.Writer, floor domain.Token) error {
+	journal := rows.NewJournal(backup)
+	journal.Version = rows.Reader(backup.Get(countersKey)).Version
+	t := Load(journal, nil, nil, nil, nil)
+	if t.lastToken > floor {
+		return fmt.Errorf("the backup has issued token %d, of generation %d: make the new cluster again, with a later generation than any so far", t.lastToken, t.lastToken.Generation())
+	}
+	t.lastToken = floor
+	for c := range t.timers.All() {
+		c.Due = 0
+		journal.Touch(c)
+	}
+	t.Checkpoint(w)
+	journal.Checkpoint(w)
+	return nil
+}
+
+// pool returns a resource's pool, which is a new one if the resource is idle.
+func (t *Table) pool(r domain.Resource) *pool {
+	if p := t.active[r]; p != nil {
+		return p
+	}
+	return &pool{resource: r, declaration: t.declaration(r)}
+}
+
+// admit counts a claim, from when it first waits or holds until forget.
+func (t *Table) admit(c *claim) {
+	t.active[c.pool.resource] = c.pool
+	t.claims[c.claimKey] = c
+	t.byTerminal.Add(c.terminal, 1)
+	t.byMember.Add(c.terminal.Member(), 1)
+}
+
+func (t *Table) forget(c *claim) {
+	delete(t.claims, c.claimKey)
+	t.serials.retire(c.terminal, c.serial)
+	t.byTerminal.Add(c.terminal, -1)
+	t.byMember.Add(c.terminal.Member(), -1)
+	t.timers.Stop(c)
+	t.journal.Drop(c)
+}
+
+// seat gives a granted claim its slot, until unseat.
+func (t *Table) seat(c *claim) {
+	p := c.pool
+	for int(c.slot/64) >= len(p.taken) {
+		p.taken = append(p.taken, 0)
+	}
+	p.taken[c.slot/64] |= 1 << (c.slot % 64)
+	p.leases = append(p.leases, c)
+	t.leases[c.token] = c
+}
+
+func (t *Table) unseat(c *claim) {
+	p := c.pool
+	p.taken[c.slot/64] &^= 1 << (c.slot % 64)
+	p.leases = without(p.leases, c)
+	delete(t.leases, c.token)
+}

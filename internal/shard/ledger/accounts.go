@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"math/bits"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// An account has no pointers, so the collector never reads the millions of them.
+type account struct {
+	id domain.AccountID
+	domain.AccountSettings
+
+	// Invariant: balance - held >= Floor. A debit that was prepared can
+	// therefore always commit.
+	balance domain.Sum
+	// Held and incoming are not stored. They are rebuilt from the prepared parts.
+	held, incoming domain.Sum
+
+	lastPosting      uint64
+	delegates        setID
+	delegatesVersion domain.Revision
+}
+
+const blockSize = 1024
+
+// accounts are numbered by place, from 0, in the order in which they were opened.
+type accounts struct {
+	blocks []*[blockSize]account
+	count  int
+	// An open-addressed index, at most three quarters full. Nearly every look-up
+	// misses the processor's caches, and this takes one miss where a map takes three.
+	index  []indexSlot
+	warmed uint64 // keeps the compiler from dropping Warm's reads
+}
+
+type indexSlot struct {
+	hash  uint32
+	place uint32 // plus 1; 0 in a free slot
+}
+
+func hashOf(id domain.AccountID) uint32 {
+	hi, lo := bits.Mul64(uint64(id)^0xa0761d6478bd642f, 0x9e3779b97f4a7c15)
+	return uint32((hi ^ lo) >> 32)
+}
+
+// home keeps the slots in order of hash, so that growing the index reads and writes in order.
+func (s *accounts) home(hash uint32) int { return int(uint64(hash) * uint64(len(s.index)) >> 32) }
+
+func (s *accounts) at(place int) *account { return &s.blocks[place/blockSize][place%blockSize] }
+
+// placeOf returns an account's place, or -1.
+func (s *accounts) placeOf(id domain.AccountID) int {
+	hash := hashOf(id)
+	for i := s.home(hash); s.count > 0 && s.index[i].place != 0; i = (i + 1) & (len(s.index) - 1) {
+		if slot := s.index[i]; slot.hash == hash && s.at(int(slot.place-1)).id == id {
+			return int(slot.place - 1)
+		}
+	}
+	return -1
+}
+
+func (s *accounts) find(id domain.AccountID) *account {
+	if place := s.placeOf(id); place >= 0 {
+		return s.at(place)
+	}
+	return nil
+}
+
+func (s *accounts) add(a account) (place int) {
+	if s.count%blockSize == 0 {
+		s.blocks = append(s.blocks, new([blockSize]account))
+	}
+	if 4*s.count >= 3*len(s.index) {
+		old := s.index
+		s.index = make([]indexSlot, max(16, 2*len(old)))
+		for _, slot := range old {
+			if slot.place != 0 {
+				s.insert(slot)
+			}
+		}
+	}
+	*s.at(s.count) = a
+	s.count++
+	s.insert(indexSlot{hashOf(a.id), uint32(s.count)})
+	return s.count - 1
+}
+
+func (s *accounts) insert(slot indexSlot) {
+	i := s.home(slot.hash)
+	for s.index[i].place != 0 {
+		i = (i + 1) & (len(s.index) - 1)
+	}
+	s.index[i] = slot
+}
+
+// Warm brings accounts into the processor's cache. Their misses then overlap,
+// instead of each stalling the payment that needs it.
+func (s *accounts) Warm(ids []domain.AccountID) {
+	if s.count == 0 {
+		return
+	}
+	for _, id := range ids {
+		s.warmed += uint64(s.index[s.home(hashOf(id))].place)
+	}
+	for _, id := range ids {
+		if place := s.likelyPlace(hashOf(id)); place >= 0 {
+			a := s.at(place)
+			s.warmed += uint64(a.id) + a.lastPosting
+		}
+	}
+}
+
+func (s *accounts) likelyPlace(hash uint32) int {
+	i := s.home(hash)
+	for s.index[i].place != 0 && s.index[i].hash != hash {
+		i = (i + 1) & (len(s.index) - 1)
+	}
+	return int(s.index[i].place) - 1
+}

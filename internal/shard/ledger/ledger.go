@@ -1,0 +1,144 @@
+// Package ledger keeps one shard's accounts. It holds amounts, not accounts, so
+// payments on a hot account never wait for each other.
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// A Ledger is a shard's accounts and postings. Accounts are never closed and
+// never change currency.
+type Ledger struct {
+	journal *rows.Journal
+	accounts
+	delegates memberSets
+	sheets    sheets
+	postings  postings
+}
+
+// Len returns the number of accounts.
+func (l *Ledger) Len() int { return l.count }
+
+// Conflicts reports whether the account exists with other settings.
+func (l *Ledger) Conflicts(id domain.AccountID, settings domain.AccountSettings) bool {
+	a := l.find(id)
+	return a != nil && a.AccountSettings != settings
+}
+
+// Open opens an account unless it exists, and posts its opening balance, if it has one, in the name of an operator's act.
+func (l *Ledger) Open(id domain.AccountID, settings domain.AccountSettings, delegates []domain.MemberID, act uint64, at domain.WallTime) {
+	if l.find(id) != nil {
+		return
+	}
+	place := l.add(account{id: id, AccountSettings: settings, delegates: l.delegates.retain(delegates)})
+	l.noteChanged(place)
+	if settings.Opening != 0 {
+		l.post(l.at(place), domain.Posting{Act: act, Amount: settings.Opening, At: at})
+	}
+}
+
+// Permits reports whether a member may debit, lease and read an account. It does not tell
+// a missing account from another's, so that no refusal can.
+func (l *Ledger) Permits(id domain.AccountID, member domain.MemberID) bool {
+	return l.permits(l.find(id), member)
+}
+
+func (l *Ledger) permits(a *account, member domain.MemberID) bool {
+	return a != nil && (a.Owner == member || slices.Contains(l.delegates.members(a.delegates), member))
+}
+
+// Account returns an account, or nil.
+func (l *Ledger) Account(id domain.AccountID) *domain.Account {
+	a := l.find(id)
+	if a == nil {
+		return nil
+	}
+	return &domain.Account{ID: id, AccountSettings: a.AccountSettings, Delegates: l.delegates.members(a.delegates),
+		DelegatesVersion: a.delegatesVersion, Balance: a.balance, Held: a.held, Incoming: a.incoming}
+}
+
+// SetDelegates replaces an existing account's delegates. Their version rises even if they
+// are the same, since the caller may mean to shut out an attempt that it has abandoned.
+func (l *Ledger) SetDelegates(id domain.AccountID, delegates []domain.MemberID) {
+	a := l.find(id)
+	l.delegates.release(a.delegates)
+	a.delegates = l.delegates.retain(delegates)
+	a.delegatesVersion++
+	l.noteChanged(l.placeOf(id))
+}
+
+// Check says whether a leg is allowed, funds apart.
+func (l *Ledger) Check(leg domain.Leg) domain.Code { return l.check(l.find(leg.Account), leg) }
+
+func (l *Ledger) check(a *account, leg domain.Leg) domain.Code {
+	switch {
+	case leg.Debit() && !l.permits(a, leg.Signer.Member()):
+		return domain.NotPermitted
+	case a == nil:
+		return domain.UnknownAccount
+	case a.Currency != leg.Currency:
+		return domain.WrongCurrency
+	}
+	return domain.OK
+}
+
+// Prepare holds a debit's amount or notes a credit's, after which the leg can
+// be committed whatever else happens. Any code but OK means that nothing changed.
+func (l *Ledger) Prepare(leg domain.Leg) domain.Code {
+	a := l.find(leg.Account)
+	if code := l.check(a, leg); code != domain.OK {
+		return code
+	}
+	if leg.Debit() && a.balance.Minus(a.held).Plus(domain.SumOf(leg.Amount)).Less(domain.SumOf(a.Floor)) {
+		return domain.InsufficientFunds
+	}
+	a.reserve(leg, +1)
+	return domain.OK
+}
+
+// Restore puts back a leg that was prepared before a restart.
+func (l *Ledger) Restore(leg domain.Leg) { l.find(leg.Account).reserve(leg, +1) }
+
+// Abort undoes a prepared leg.
+func (l *Ledger) Abort(leg domain.Leg) { l.find(leg.Account).reserve(leg, -1) }
+
+// Commit moves a prepared leg's money and appends its posting.
+func (l *Ledger) Commit(leg domain.Leg, payment domain.PaymentID, at domain.WallTime) {
+	a := l.find(leg.Account)
+	a.reserve(leg, -1)
+	l.post(a, domain.Posting{Payment: payment, Amount: leg.Amount, At: at})
+}
+
+// Credit commits a credit that was not prepared, because it is known to be good.
+func (l *Ledger) Credit(leg domain.Leg, payment domain.PaymentID, at domain.WallTime) {
+	a := l.find(leg.Account)
+	if code := l.check(a, leg); code != domain.OK || leg.Debit() {
+		panic(fmt.Sprintf("ledger: payment %s committed %+v unprepared, and it is %s", payment, leg, code))
+	}
+	l.post(a, domain.Posting{Payment: payment, Amount: leg.Amount, At: at})
+}
+
+// post is the only way in which a balance changes. It fills in what the posting says of the account.
+func (l *Ledger) post(a *account, p domain.Posting) {
+	a.balance = a.balance.Plus(domain.SumOf(p.Amount))
+	if a.balance.Minus(a.held).Less(domain.SumOf(a.Floor)) {
+		panic(fmt.Sprintf("ledger: payment %s took account %+v below its floor", p.Payment, *a))
+	}
+	p.Previous, p.Account, p.Currency, p.Balance = a.lastPosting, a.id, a.Currency, a.balance
+	a.lastPosting = l.postings.append(p)
+	if a.lastPosting%sheetSize == 0 {
+		l.writeNextSheet()
+	}
+}
+
+func (a *account) reserve(leg domain.Leg, sign int64) {
+	if leg.Debit() {
+		a.held = a.held.Minus(domain.SumOf(sign * leg.Amount))
+	} else {
+		a.incoming = a.incoming.Plus(domain.SumOf(sign * leg.Amount))
+	}
+}

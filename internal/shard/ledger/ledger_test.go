@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// Sheets lag behind the postings by design, also while accounts are being opened.
+func TestALoadedLedgerHasEveryPosting(t *testing.T) {
+	random, disk, euro := rand.New(rand.NewPCG(1, 2)), rows.Memory{}, domain.CurrencyOf("EUR")
+	journal := rows.NewJournal(disk)
+	l := Load(journal)
+	var ids []domain.AccountID
+	for entry := range 300 {
+		for range max(1-len(ids), random.IntN(40)-25) {
+			ids = append(ids, domain.AccountID(random.Uint64()))
+			l.Open(ids[len(ids)-1], domain.AccountSettings{Owner: 1, Currency: euro, Opening: random.Int64N(3)}, nil, 1, 0)
+		}
+		for range random.IntN(200) {
+			l.Credit(domain.Leg{Account: ids[random.IntN(len(ids))], Amount: 1 + random.Int64N(99), Currency: euro}, domain.PaymentID{}, 0)
+		}
+		l.SetDelegates(ids[random.IntN(len(ids))/8], []domain.MemberID{domain.MemberID(2 + entry%3)})
+		l.WriteChanged()
+		l.Checkpoint(disk)
+		journal.Checkpoint(disk)
+
+		loaded := Load(rows.NewJournal(disk))
+		for _, id := range ids {
+			if got, want := loaded.row(loaded.find(id)), l.row(l.find(id)); !reflect.DeepEqual(got, want) {
+				t.Fatalf("after entry %d: loaded %+v, want %+v", entry, got, want)
+			}
+		}
+		if loaded.find(12345) != nil {
+			t.Fatal("found an account that was never opened")
+		}
+	}
+}

@@ -1,0 +1,205 @@
+// Package link is the replicated state of the ordered, exactly-once streams
+// between shards.
+//
+// Messages are numbered from 1. The receiver applies one only if it is next,
+// and the sender keeps each until it has logged that. So an abort cannot
+// overtake its prepare, nothing is applied twice, and recovery is one cursor
+// for each link, however many payments are in doubt.
+package link
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// stallAfter is how long a message may go unacknowledged before its link counts
+// as stalled. It is longer than an election.
+const stallAfter = 1500 * time.Millisecond
+
+// A Batch is consecutive messages of one link.
+type Batch struct {
+	From     domain.ShardID
+	First    uint64
+	Messages [][]byte
+}
+
+// An Ack says that a shard has applied every message up to a number.
+type Ack struct {
+	From    domain.ShardID
+	Through uint64
+}
+
+func (b *Batch) Code(c *codec.Coder) {
+	codec.Uint(c, &b.From)
+	codec.Uint(c, &b.First)
+	codec.Each(c, &b.Messages, (*codec.Coder).Bytes)
+}
+
+func (a *Ack) Code(c *codec.Coder) {
+	codec.Uint(c, &a.From)
+	codec.Uint(c, &a.Through)
+}
+
+// An end is this shard's end of the two links with another.
+type end struct {
+	// Invariant (atomicity): every incoming message through this one has been
+	// applied, once and in order, and no later one has.
+	applied uint64
+	// Invariant (durability): the other shard has applied every outgoing message through this one.
+	trimmed uint64
+
+	// The outgoing messages after trimmed. Adding one never blocks or fails, or
+	// two full shards would wait for each other. The outbox is bounded because
+	// each message belongs to a payment that counts against its coordinator's
+	// limit, and new payments that need a stalled link are refused.
+	outbox []message
+
+	// The disk holds the messages after savedFrom, through savedThrough.
+	savedFrom, savedThrough uint64
+}
+
+type message struct {
+	queued domain.LeaseTime
+	body   []byte // which begins with its version
+}
+
+func (m *message) version() (v version.Number) {
+	codec.Reader(m.body).Begin(&v)
+	return v
+}
+
+func (e *end) Code(c *codec.Coder) {
+	codec.Uint(c, &e.applied)
+	codec.Uint(c, &e.trimmed)
+}
+
+func (m *message) Code(c *codec.Coder) {
+	codec.Int(c, &m.queued)
+	c.Bytes(&m.body)
+}
+
+func (e *end) last() uint64 { return e.trimmed + uint64(len(e.outbox)) }
+
+// Ends are one shard's ends of all its links.
+type Ends struct {
+	journal *rows.Journal
+	ends    []end // by shard
+}
+
+var cursorsKey = rows.Globals.Key('l')
+
+func (l *Ends) Code(c *codec.Coder) { codec.Slice(c, &l.ends) }
+
+// Load returns the ends that are on disk.
+func Load(journal *rows.Journal, shards int) *Ends {
+	l := &Ends{journal: journal, ends: make([]end, shards)}
+	journal.Get(cursorsKey, l)
+	for shard := range l.ends {
+		e := &l.ends[shard]
+		journal.Disk().Scan(rows.Outboxes.Key(uint64(shard)), func(key, value []byte) {
+			var m message
+			rows.Decode(key, slices.Clone(value), &m)
+			e.outbox = append(e.outbox, m)
+		})
+		e.savedFrom, e.savedThrough = e.trimmed, e.last()
+	}
+	return l
+}
+
+// Checkpoint gives w what has changed.
+func (l *Ends) Checkpoint(w rows.Writer) {
+	l.journal.Write(w, cursorsKey, l)
+	for shard := range l.ends {
+		e := &l.ends[shard]
+		for n := e.savedFrom + 1; n <= min(e.trimmed, e.savedThrough); n++ {
+			w.Delete(rows.Outboxes.Key(uint64(shard), n))
+		}
+		for n := max(e.trimmed, e.savedThrough) + 1; n <= e.last(); n++ {
+			m := &e.outbox[n-e.trimmed-1]
+			l.journal.WriteAt(m.version(), w, rows.Outboxes.Key(uint64(shard), n), m)
+		}
+		e.savedFrom, e.savedThrough = e.trimmed, e.last()
+	}
+}
+
+// Send queues a message and returns its number.
+func (l *Ends) Send(to domain.ShardID, body []byte, now domain.LeaseTime) uint64 {
+	e := &l.ends[to]
+	e.outbox = append(e.outbox, message{now, body})
+	return e.last()
+}
+
+// Receive returns those of a batch's messages that are to be applied now.
+func (l *Ends) Receive(b Batch) [][]byte {
+	e := &l.ends[b.From]
+	fresh := b.After(e.applied)
+	e.applied += uint64(len(fresh))
+	return fresh
+}
+
+// After returns the messages that directly follow the one numbered n, if the batch has any.
+func (b Batch) After(n uint64) [][]byte {
+	if b.First > n+1 || n+1-b.First >= uint64(len(b.Messages)) {
+		return nil
+	}
+	return b.Messages[n+1-b.First:]
+}
+
+// Trim forgets the messages that have been acknowledged.
+func (l *Ends) Trim(a Ack) {
+	if e := &l.ends[a.From]; a.Through > e.trimmed {
+		n := a.Through - e.trimmed
+		clear(e.outbox[:n])
+		e.outbox, e.trimmed = e.outbox[n:], a.Through
+	}
+}
+
+// Applied returns the number of the last message applied from a shard.
+func (l *Ends) Applied(from domain.ShardID) uint64 { return l.ends[from].applied }
+
+// Trimmed returns the number of the last message to a shard that is forgotten.
+func (l *Ends) Trimmed(to domain.ShardID) uint64 { return l.ends[to].trimmed }
+
+// Last returns the number of the last message queued for a shard.
+func (l *Ends) Last(to domain.ShardID) uint64 { return l.ends[to].last() }
+
+// Unacknowledged returns the messages numbered from first through last.
+func (l *Ends) Unacknowledged(to domain.ShardID, first, last uint64) [][]byte {
+	e := &l.ends[to]
+	bodies := make([][]byte, 0, last-first+1)
+	for _, m := range e.outbox[first-e.trimmed-1 : last-e.trimmed] {
+		bodies = append(bodies, m.body)
+	}
+	return bodies
+}
+
+// Stalled returns for how long a shard has taken no message, or zero unless it has stopped or is far behind.
+func (l *Ends) Stalled(to domain.ShardID, now domain.LeaseTime) time.Duration {
+	if outbox := l.ends[to].outbox; len(outbox) > 0 && now.Sub(outbox[0].queued) > stallAfter {
+		return now.Sub(outbox[0].queued)
+	}
+	return 0
+}
+
+// Oldest returns the oldest version of any message in the outboxes, or else the given one.
+func (l *Ends) Oldest(v version.Number) version.Number {
+	for i := range l.ends {
+		if outbox := l.ends[i].outbox; len(outbox) > 0 {
+			v = min(v, outbox[0].version())
+		}
+	}
+	return v
+}
+
+// Backlog returns the number of messages in all the outboxes.
+func (l *Ends) Backlog() (n int) {
+	for i := range l.ends {
+		n += len(l.ends[i].outbox)
+	}
+	return n
+}

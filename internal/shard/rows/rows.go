@@ -1,0 +1,115 @@
+// Package rows is how a shard's state is laid out as keys and values, and how
+// its changes are gathered between checkpoints.
+//
+// Live state (accounts, open payments, leases) stays in memory and is only
+// copied out. History (outcomes, postings, values) lives on disk alone.
+// Replicas that have applied the same entries have exactly the same rows.
+package rows
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+)
+
+// A Table is the first byte of a key.
+type Table byte
+
+// The tables.
+const (
+	Accounts   Table = 'a'
+	Claims     Table = 'c' // leases and waiters
+	Pools      Table = 'd'
+	Evidence   Table = 'e'
+	Globals    Table = 'g'
+	ActDigests Table = 'h' // which calls of operators are among the acts
+	Postings   Table = 'j'
+	Acts       Table = 'k' // what operators did, and changes of delegates, for ever
+	Outboxes   Table = 'l'
+	Serials    Table = 'n' // for each terminal, the attempts to acquire that come too late
+	Open       Table = 'o' // payments that this shard coordinates and has not settled
+	Parts      Table = 'p' // what this shard has prepared
+	Revoked    Table = 'r'
+	Settled    Table = 's' // outcomes, for ever
+	StoredFor  Table = 'u' // how many pools and values each member keeps
+	Values     Table = 'v'
+)
+
+// Key returns a key of the table made of numbers, which sort as numbers.
+func (t Table) Key(numbers ...uint64) []byte { return t.AppendKey(make([]byte, 0, 40), numbers...) }
+
+// AppendKey appends what Key returns.
+func (t Table) AppendKey(b []byte, numbers ...uint64) []byte {
+	b = append(b, byte(t))
+	for _, n := range numbers {
+		b = binary.BigEndian.AppendUint64(b, n)
+	}
+	return b
+}
+
+// A Disk holds the rows as of a checkpoint. A state machine cannot go on
+// without a row, so a Disk that fails to read one panics with a Failure.
+type Disk interface {
+	// Get returns a row's value, or nil.
+	Get(key []byte) []byte
+	// Scan visits the rows with a prefix, in order. The slices are only lent.
+	Scan(prefix []byte, visit func(key, value []byte))
+}
+
+// A HaltingDisk can stop a scan, as the disk under a running shard must.
+type HaltingDisk interface {
+	Disk
+	// ScanWhile is Scan, until visit returns false.
+	ScanWhile(prefix []byte, visit func(key, value []byte) bool)
+}
+
+// A Failure is what a read panics with. The replica recovers it and stops.
+type Failure struct{ Err error }
+
+// ErrCorrupt means that a row does not decode.
+var ErrCorrupt = codec.ErrMalformed
+
+// Reader returns a reader of a row's value, which begins with the version that it was written at.
+func Reader(value []byte) *codec.Coder {
+	c := codec.Reader(value)
+	c.Begin(new(version.Number))
+	return c
+}
+
+// Encode returns the value of a row that is written at a version.
+func Encode(at version.Number, v codec.Value) []byte {
+	c := codec.Writer(nil)
+	c.Begin(&at)
+	v.Code(c)
+	return c.Buffer()
+}
+
+// Decode reads a row's value.
+func Decode(key, value []byte, v codec.Value) {
+	if err := Reader(value).All(v); err != nil {
+		panic(Failure{fmt.Errorf("row %q: %w", key, err)})
+	}
+}
+
+// Load visits every row of a table, each decoded into a new T.
+func Load[T any, P interface {
+	*T
+	codec.Value
+}](disk Disk, table Table, visit func(*T)) {
+	disk.Scan(table.Key(), func(key, value []byte) {
+		row := new(T)
+		Decode(key, value, P(row))
+		if live, ok := any(row).(Live); ok {
+			live.JournalMark().saved = true
+		}
+		visit(row)
+	})
+}
+
+// A Writer takes one checkpoint's changes. It copies what it is given, and the last change to a key counts.
+type Writer interface {
+	Set(key, value []byte)
+	Delete(key []byte)
+}
