@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 )
 
 // Packets and wake-ups cost more than payments do, so a busy leader lets work
@@ -15,11 +16,11 @@ const (
 	briskFor  = 10 * time.Millisecond
 )
 
-// A pacer is a token bucket, kept as the time at which it will be full.
+// A pacer spaces a busy leader's entries.
 type pacer struct {
 	least  time.Duration
 	round  time.Duration // the recent time from proposing an entry to applying it
-	fullAt domain.LeaseTime
+	bucket ratelimit.Bucket
 }
 
 // every is the time between a busy leader's entries. It stretches when rounds
@@ -27,12 +28,12 @@ type pacer struct {
 func (p *pacer) every() time.Duration { return max(p.least, min(p.round*3/4, maxPace)) }
 
 func (p *pacer) wait(now domain.LeaseTime) time.Duration {
-	return p.fullAt.Sub(now) - (paceBurst-1)*p.least
+	return p.bucket.Wait(time.Duration(now), (paceBurst-1)*p.least)
 }
 
 func (p *pacer) spend(now domain.LeaseTime) {
-	// An entry that skipped the pace runs up no debt.
-	p.fullAt = min(max(p.fullAt, now), now.Add((paceBurst-1)*p.least)).Add(p.every())
+	p.bucket.Forgive(time.Duration(now), (paceBurst-1)*p.least) // an entry that skipped the pace runs up no debt
+	p.bucket.Charge(time.Duration(now), p.every())
 }
 
 func (p *pacer) observe(round time.Duration) { p.round += (min(round, 2*maxPace) - p.round) / 16 }

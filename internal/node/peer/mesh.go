@@ -13,6 +13,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
@@ -106,11 +107,13 @@ type path struct {
 	// When packets last arrived: by any way, directly, and directly from a
 	// server that hears us too. Each holds the time until which that counts.
 	alive, heard, good atomic.Int64
-	queued             atomic.Bool  // messages are in body
-	written            atomic.Bool  // packets are with the wire
-	fullAt             atomic.Int64 // a token bucket, for FlushPaced
+	queued             atomic.Bool // messages are in body
+	written            atomic.Bool // packets are with the wire
 
 	newest atomic.Uint32 // the version that its release last said it has
+
+	pacing  sync.Mutex
+	flushes ratelimit.Bucket // for FlushPaced
 
 	sending  sync.Mutex
 	body     codec.Coder

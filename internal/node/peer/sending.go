@@ -49,7 +49,7 @@ func (m *Mesh) FlushPaced() (left bool) { return m.flush(m.order, true) }
 func (m *Mesh) flush(servers []domain.ServerID, paced bool) (left bool) {
 	now := m.clock.Now()
 	busy := func(id domain.ServerID) bool {
-		return paced && time.Duration(m.path(id).fullAt.Load())-now > (burst-1)*m.Gap
+		return paced && m.path(id).overPace(now, m.Gap)
 	}
 	for _, to := range servers {
 		if p := m.path(to); p.queued.Load() {
@@ -71,11 +71,24 @@ func (m *Mesh) flush(servers []domain.ServerID, paced bool) (left bool) {
 				left = true
 			} else if p.written.Swap(false) {
 				m.wire.Flush(to)
-				p.fullAt.Store(int64(min(max(time.Duration(p.fullAt.Load()), now)+m.Gap, now+burst*m.Gap)))
+				p.chargeFlush(now, m.Gap)
 			}
 		}
 	}
 	return left
+}
+
+func (p *path) overPace(now, gap time.Duration) bool {
+	p.pacing.Lock()
+	defer p.pacing.Unlock()
+	return p.flushes.Wait(now, (burst-1)*gap) > 0
+}
+
+func (p *path) chargeFlush(now, gap time.Duration) {
+	p.pacing.Lock()
+	defer p.pacing.Unlock()
+	p.flushes.Forgive(now, (burst-1)*gap) // a flush that skipped the pace runs up no debt
+	p.flushes.Charge(now, gap)
 }
 
 // Tick pings quiet paths, probes broken ones, and flushes. Call it many times a second.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 )
 
 const (
@@ -81,10 +83,11 @@ func (t *Task) queue() {
 func (p *Poller) Run(ctx context.Context, hold, release func()) {
 	defer p.close()
 	events := make([]unix.EpollEvent, 256)
-	var fullAt time.Time      // a token bucket
+	started := time.Now()
+	var passes ratelimit.Bucket
 	var sending time.Duration // in the last pass
 	for ctx.Err() == nil {
-		if early := time.Until(fullAt) - (burst-1)*p.beat; early > 0 {
+		if early := passes.Wait(time.Since(started), (burst-1)*p.beat); early > 0 {
 			sleepOn(p.sets[:Trusted], early)
 		}
 		if !p.collect(events) {
@@ -95,7 +98,8 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 		}
 		now := time.Now()
 		// A pass that came early, for a prompt connection, runs up no debt.
-		fullAt = now.Add(min(max(fullAt.Sub(now), 0), (burst-1)*p.beat) + p.beat)
+		passes.Forgive(now.Sub(started), (burst-1)*p.beat)
+		passes.Charge(now.Sub(started), p.beat)
 		hold()
 		p.runDue(Prompt, time.Hour)
 		p.runDue(Trusted, time.Hour)
