@@ -30,10 +30,10 @@ type Client struct {
 	doubt   doubt
 	standby standby
 
-	throttle  throttle.Throttle
-	followers followers
-	ballots   ballots
-	serials   serials
+	throttle   throttle.Throttle
+	followers  followers
+	voteStates voteStates
+	serials    serials
 }
 
 // A search for a server ends with a Conn, or with an error that trying on would not cure.

@@ -28,10 +28,15 @@ type ServerState struct {
 	Leader       uint32 `json:"leader"`
 	LastIndex    uint64 `json:"last_index"`
 	AppliedIndex uint64 `json:"applied_index"`
-	// Troubles say what is wrong or awaited, and what to do.
-	Troubles []string         `json:"troubles,omitempty"`
-	Figures  map[string]int64 `json:"figures,omitempty"`
-	Versions Versions         `json:"versions"`
+	// HealthProblems say what is wrong or awaited, and what to do.
+	HealthProblems []string         `json:"health_problems,omitempty"`
+	Metrics        map[string]int64 `json:"metrics,omitempty"`
+	Versions       Versions         `json:"versions"`
+
+	// Deprecated: use HealthProblems.
+	Troubles []string `json:"-"`
+	// Deprecated: use Metrics.
+	Figures map[string]int64 `json:"-"`
 }
 
 // Versions say where a server stands in an upgrade.
@@ -64,7 +69,12 @@ func (s *Server) Describe(ctx context.Context) (ServerState, error) {
 		return ServerState{}, s.explain(err)
 	}
 	versions := Versions{m.Versions.GetRelease(), m.Versions.GetNewest(), m.Versions.GetCurrent(), m.Versions.GetOldestNeeded()}
-	return ServerState{m.Server, m.Shard, m.Role, m.Term, m.Leader, m.LastIndex, m.AppliedIndex, m.Troubles, m.Figures, versions}, nil
+	return ServerState{
+		Server: m.Server, Shard: m.Shard, Role: m.Role, Term: m.Term, Leader: m.Leader,
+		LastIndex: m.LastIndex, AppliedIndex: m.AppliedIndex, Versions: versions,
+		HealthProblems: m.HealthProblems, Metrics: m.Metrics,
+		Troubles: m.HealthProblems, Figures: m.Metrics,
+	}, nil
 }
 
 // Vouch tells a replica that waits to rejoin that its disk is the true one.

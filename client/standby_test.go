@@ -144,7 +144,7 @@ func TestAnIdleVoterIsInvitedWhileItsServerIsFrozen(t *testing.T) {
 	}
 	localtest.Eventually(t, func(ctx context.Context) error {
 		for _, server := range servers {
-			if state, _ := server.Describe(ctx); state.Figures["standbys"] > 0 {
+			if state, _ := server.Describe(ctx); state.Metrics["standbys"] > 0 {
 				return nil
 			}
 		}

@@ -9,41 +9,41 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// ballotMemory is how long a finished ballot is kept, so that an invitation
+// voteMemory is how long a finished ballot is kept, so that an invitation
 // that was delayed on its way is still known for a repeat.
-const ballotMemory = 10 * time.Second
+const voteMemory = 10 * time.Second
 
 // ballots are the invitations that the client has taken up. The cluster bounds
 // how many are open; finished ones are forgotten as new ones come.
-type ballots struct {
+type voteStates struct {
 	mu       sync.Mutex
-	of       map[PaymentID]ballot
-	finished []finishedBallot // oldest first
+	of       map[PaymentID]voteState
+	finished []finishedVote // oldest first
 }
 
-type ballot uint8
+type voteState uint8
 
 const (
-	thinking ballot = iota + 1
+	thinking voteState = iota + 1
 	votedYes
 	votedNo
 )
 
-type finishedBallot struct {
+type finishedVote struct {
 	id PaymentID
 	at time.Time
 }
 
 // take returns the ballot as it was, and opens one if there was none.
-func (bs *ballots) take(id PaymentID, now time.Time) ballot {
+func (bs *voteStates) take(id PaymentID, now time.Time) voteState {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
-	for len(bs.finished) > 0 && now.Sub(bs.finished[0].at) > ballotMemory {
+	for len(bs.finished) > 0 && now.Sub(bs.finished[0].at) > voteMemory {
 		delete(bs.of, bs.finished[0].id)
 		bs.finished = bs.finished[1:]
 	}
 	if bs.of == nil {
-		bs.of = map[PaymentID]ballot{}
+		bs.of = map[PaymentID]voteState{}
 	}
 	b, known := bs.of[id]
 	if !known {
@@ -52,7 +52,7 @@ func (bs *ballots) take(id PaymentID, now time.Time) ballot {
 	return b
 }
 
-func (bs *ballots) mark(id PaymentID, yes bool) {
+func (bs *voteStates) mark(id PaymentID, yes bool) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	bs.of[id] = votedNo
@@ -61,16 +61,16 @@ func (bs *ballots) mark(id PaymentID, yes bool) {
 	}
 }
 
-func (bs *ballots) abandon(id PaymentID) {
+func (bs *voteStates) abandon(id PaymentID) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	delete(bs.of, id)
 }
 
-func (bs *ballots) finish(id PaymentID) {
+func (bs *voteStates) finish(id PaymentID) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
-	bs.finished = append(bs.finished, finishedBallot{id, time.Now()})
+	bs.finished = append(bs.finished, finishedVote{id, time.Now()})
 }
 
 // invited never asks the handler twice, for it might answer differently, and a
@@ -80,7 +80,7 @@ func (c *Client) invited(m *pb.Invitation) {
 		return
 	}
 	id, now := idFrom(m.Id), time.Now()
-	switch b := c.ballots.take(id, now); b {
+	switch b := c.voteStates.take(id, now); b {
 	case thinking:
 	case votedYes, votedNo:
 		go c.Do(c.ctx, voteRequest(id, m.Digest, b == votedYes, false))
@@ -96,11 +96,11 @@ func (c *Client) participate(invitation Invitation, terms *pb.Terms) {
 	yes, err := c.chooseVote(ctx, invitation, terms)
 	cancel()
 	if err != nil {
-		c.ballots.abandon(id)
+		c.voteStates.abandon(id)
 		return
 	}
-	c.ballots.mark(id, yes)
-	defer c.ballots.finish(id)
+	c.voteStates.mark(id, yes)
+	defer c.voteStates.finish(id)
 
 	// A late vote is still sent: its answer is how the voter learns the outcome.
 	if c.cfg.Outcome == nil {

@@ -38,7 +38,7 @@ groups:
           runbook: docs/runbook.md#replicaoutofservice
 
       - alert: ServerInTrouble
-        expr: tollgate_troubles > 0
+        expr: tollgate_health_problems > 0
         for: 2m
         labels: {severity: page}
         annotations:

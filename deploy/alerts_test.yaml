@@ -49,8 +49,8 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tollgate_troubles{server="1",shard="0"}', values: 1x6}
-      - {series: 'tollgate_troubles{server="2",shard="0"}', values: 1 0x5}
+      - {series: 'tollgate_health_problems{server="1",shard="0"}', values: 1x6}
+      - {series: 'tollgate_health_problems{server="2",shard="0"}', values: 1 0x5}
     promql_expr_test:
       - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="ServerInTrouble", alertstate="firing"})
         eval_time: 5m

@@ -75,7 +75,7 @@ func TestVouchLetsARebootedServerRejoinWithoutItsDeadPeer(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
 	c.Kill(3)
-	noError(t, c.DropWitness(2))
+	noError(t, c.DropSyncMarker(2))
 	noError(t, c.Restart(2))
 	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
 $ eventually 'tollgate status | grep "^server 2: .*vouch"'

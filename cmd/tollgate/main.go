@@ -52,7 +52,7 @@ func rootCommand() *cobra.Command {
 	group("Leases", cli.LeaseCommands()...)
 	group("Deploying", initCommand(), formatCommand(), serverCommand(), enrolCommand(), renewCommand(), moveCommand(), restoreCommand())
 	group("Operating", cli.OperatorCommands()...)
-	group("Testing", benchCommand(), drillCommand(), terminalCommand(), checkCommand(), puppetCommand())
+	group("Testing", benchCommand(), drillCommand(), terminalCommand(), checkCommand(), scriptedCommand())
 	return root
 }
 

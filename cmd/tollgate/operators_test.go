@@ -96,7 +96,7 @@ func TestALateCallToAServerIsRefused(t *testing.T) {
 	noError(t, serverLine(t, c, follower, 2).Drain(ctx, false))
 	_, err := c.Operate(follower).Drain(ctx, drain)
 	wantConflict("a drain after its undoing", err)
-	if stateOf(t, c, follower, led).Figures["draining"] != 0 {
+	if stateOf(t, c, follower, led).Metrics["draining"] != 0 {
 		t.Error("the server is drained")
 	}
 
@@ -110,7 +110,7 @@ func TestALateCallToAServerIsRefused(t *testing.T) {
 	c.Kill(leader)
 	reboot := func() *pb.ServerState {
 		c.Kill(follower)
-		noError(t, errors.Join(c.DropWitness(follower), c.Restart(follower)))
+		noError(t, errors.Join(c.DropSyncMarker(follower), c.Restart(follower)))
 		return stateOf(t, c, follower, rejoining)
 	}
 	vouch := &pb.VouchRequest{StateVersion: reboot().StateVersion}
@@ -138,7 +138,7 @@ func TestARevokedOperatorCannotUseAServerThatMissedIt(t *testing.T) {
 	c.Kill(3)
 	noError(t, localtest.Operator(t, c).Revoke(ctx, client.Terminal{Number: 2}))
 	c.Kill(1, 2)
-	noError(t, errors.Join(c.DropWitness(2), c.DropWitness(3), c.Restart(3)))
+	noError(t, errors.Join(c.DropSyncMarker(2), c.DropSyncMarker(3), c.Restart(3)))
 	stateOf(t, c, 3, rejoining)
 	wantRefused("with the server alone", client.Unavailable)
 

@@ -54,7 +54,7 @@ no server needs the authority's key.`,
 	cmd.Flags().IntVar(&layout.Replicas, "replicas", 3, "servers for each shard: 1, 3 or 5")
 	cmd.Flags().IntVar(&layout.Port, "port", clusterfile.DefaultPort, "the first port on each host")
 	cmd.Flags().StringVar(&layout.Data, "data", "", "a folder under which each server keeps its data (default: in its bundle)")
-	cmd.Flags().StringVar(&layout.Witness, "witness", "", "a memory-backed folder on each host (default /dev/shm)")
+	cmd.Flags().StringVar(&layout.SyncMarker, "sync-marker", "", "a memory-backed folder on each host (default /dev/shm)")
 	var restore provision.Restore
 	restoreFlags(cmd, &restore)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

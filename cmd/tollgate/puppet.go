@@ -8,7 +8,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/scripted"
 )
 
-func puppetCommand() *cobra.Command {
+func scriptedCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:    "puppet CLUSTER HISTORY",
 		Short:  "Send what a drill says to, from a process that it can freeze or kill",

@@ -57,7 +57,7 @@ Ctrl-C it hands its leadership and its terminals to others before it stops.`,
 		},
 	}
 	bundleFlags(cmd, &o)
-	cmd.Flags().StringVar(&o.Witness, "witness", "", "a memory-backed folder (default: the cluster file's, or /dev/shm)")
+	cmd.Flags().StringVar(&o.SyncMarker, "sync-marker", "", "a memory-backed folder (default: the cluster file's, or /dev/shm)")
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	cmd.Flags().BoolVar(&asJSON, "log-json", false, "write the log as JSON lines")
 	cmd.Flags().BoolVar(&trial, "trial-release", false, "for drills: stand in for the next release, whose rules and formats differ")

@@ -12,18 +12,18 @@ import (
 func (n *Node) Describe() (replica.Status, map[string]int64) {
 	status := n.Replica.Status()
 	if n.leader != nil {
-		status.Troubles = append(status.Troubles, n.leader.Troubles()...)
+		status.HealthProblems = append(status.HealthProblems, n.leader.HealthProblems()...)
 	}
 	stalled := n.stalledFor()
 	// Any other replica may only be behind, and its role says so.
 	if stalled > 0 && (n.leader != nil || status.Role == "follower") {
-		status.Troubles = append(status.Troubles, fmt.Sprintf(
+		status.HealthProblems = append(status.HealthProblems, fmt.Sprintf(
 			"its shard's log has stood still for %v while work waits: read the leader's log, and hand over or restart it", stalled.Round(time.Second)))
 	}
 	diverged := int64(0)
 	if n.Shard.Diverged != 0 {
 		diverged = 1
-		status.Troubles = append(status.Troubles, n.divergence())
+		status.HealthProblems = append(status.HealthProblems, n.divergence())
 	}
 	leases, waiters := n.Shard.Leases.Count()
 	return status, map[string]int64{

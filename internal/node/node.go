@@ -45,7 +45,7 @@ type Config struct {
 	// SharePackets trades some wait for far fewer packets.
 	SharePackets bool
 	Store        store.Options
-	Witness      replica.Witness
+	SyncMarker   replica.SyncMarker
 	Wire         peer.Wire
 	Terminals    Terminals
 	Clock        domain.Clock
@@ -102,7 +102,7 @@ func Open(cfg Config) (*Node, error) {
 	n.store, err = store.Open(cfg.Store, func(s *store.Store) {
 		machine{n}.Load(s.State)
 		n.Replica = replica.Start(replica.Config{Self: n.Self, Replicas: n.Topology.Replicas(n.Topology.ShardOfServer(n.Self)),
-			Store: s, Witness: n.Witness, Machine: machine{n}, Network: network{n},
+			Store: s, SyncMarker: n.SyncMarker, Machine: machine{n}, Network: network{n},
 			Clock: n.Clock, Rand: n.Rand, Log: n.Log, KeepEntries: n.KeepEntries, EnoughPending: n.EnoughPending, Observe: n.Observe})
 	})
 	if err != nil {

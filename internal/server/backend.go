@@ -33,22 +33,22 @@ func (s *server) leaders() (ids []uint32) {
 	return ids
 }
 
-// errandWithin keeps an operator's call from hanging on a stalled disk.
-const errandWithin = 1500 * time.Millisecond
+// postedCallTimeout keeps an operator's call from hanging on a stalled disk.
+const postedCallTimeout = 1500 * time.Millisecond
 
 // onReplica runs f on the replica's side.
 func onReplica[T any](ctx context.Context, s *server, f func() T) (none T, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, errandWithin)
+	ctx, cancel := context.WithTimeout(ctx, postedCallTimeout)
 	defer cancel()
 	result := make(chan T, 1)
 	stuck := domain.Refuse(domain.Unavailable, "server %d's replica is not responding: check its disk", s.self.ID)
 	select {
-	case s.errand <- func() {
+	case s.posted <- func() {
 		if ctx.Err() == nil {
 			result <- f()
 		}
 	}:
-		s.bell.Ring()
+		s.notifier.Notify()
 	case <-ctx.Done():
 		return none, stuck
 	}
@@ -62,21 +62,21 @@ func onReplica[T any](ctx context.Context, s *server, f func() T) (none T, _ err
 
 func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
 	state, err := onReplica(ctx, s, func() *pb.ServerState {
-		status, figures := s.node.Describe()
+		status, metrics := s.node.Describe()
 		return &pb.ServerState{Server: uint32(s.self.ID), Shard: uint32(s.self.Shard), Role: status.Role, Term: status.Term,
 			Leader: uint32(status.Leader), LastIndex: status.LastIndex, AppliedIndex: status.AppliedIndex,
-			Troubles: status.Troubles, Figures: figures, StateVersion: s.stateVersion(status),
+			HealthProblems: status.HealthProblems, Metrics: metrics, StateVersion: s.stateVersion(status),
 			Versions: &pb.Versions{Release: s.Release.Name, Newest: uint32(s.Release.Newest),
 				Current: uint32(s.node.Shard.Version), OldestNeeded: uint32(s.node.OldestVersion())}}
 	})
 	if err != nil {
 		return nil, err
 	}
-	maps.Copy(state.Figures, s.door.Figures())
-	state.Figures["peer_bytes_sent_total"] = s.transport.BytesSent.Load()
-	state.Figures["peer_packets_sent_total"] = s.transport.PacketsSent.Load()
-	state.Figures["starved_percent"] = s.starved.Load()
-	state.Figures["cpu_us_total"], state.Figures["rss_bytes"] = processUsage()
+	maps.Copy(state.Metrics, s.door.Metrics())
+	state.Metrics["peer_bytes_sent_total"] = s.transport.BytesSent.Load()
+	state.Metrics["peer_packets_sent_total"] = s.transport.PacketsSent.Load()
+	state.Metrics["cpu_steal_percent"] = s.cpuSteal.Load()
+	state.Metrics["cpu_us_total"], state.Metrics["rss_bytes"] = processUsage()
 	return state, nil
 }
 
@@ -94,9 +94,9 @@ func processUsage() (cpuMicros, residentBytes int64) {
 	return processorTime().Microseconds(), resident * int64(os.Getpagesize())
 }
 
-// shunLeadership gives leadership up for good.
-func (s *server) shunLeadership(ctx context.Context) error {
-	handing, err := onReplica(ctx, s, func() bool { return s.shun(true) })
+// resignLeadership gives leadership up for good.
+func (s *server) resignLeadership(ctx context.Context) error {
+	handing, err := onReplica(ctx, s, func() bool { return s.drainReplica(true) })
 	if !handing {
 		return err
 	}
@@ -104,13 +104,13 @@ func (s *server) shunLeadership(ctx context.Context) error {
 }
 
 // shun reports whether a hand-over has started. With nobody to take over there is nothing to wait for.
-func (s *server) shun(on bool) (handing bool) {
-	s.node.Replica.Shun(on)
+func (s *server) drainReplica(on bool) (handing bool) {
+	s.node.Replica.SetDraining(on)
 	return on && s.node.Replica.HandOver(0) == nil
 }
 
 func (s *server) awaitSuccessor(ctx context.Context) error {
-	for deadline := time.Now().Add(errandWithin); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(postedCallTimeout); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
 		status, err := onReplica[replica.Status](ctx, s, s.node.Replica.Status)
 		if err != nil || status.Leader != 0 && status.Leader != s.self.ID {
 			return err

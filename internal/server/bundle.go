@@ -24,8 +24,8 @@ import (
 type Options struct {
 	// Bundle is a folder with the cluster file and this server's credentials.
 	Bundle string
-	// Data and Witness override the cluster file's folders.
-	Data, Witness string
+	// Data and SyncMarker override the cluster file's folders.
+	Data, SyncMarker string
 	// Release is version.This, unless a drill says otherwise.
 	Release version.Release
 	Log     *slog.Logger
@@ -59,7 +59,7 @@ func openBundle(o Options) (*bundle, error) {
 	b := &bundle{Options: o, keeper: keeper, config: config, self: config.Server(keeper.Server()), topology: config.Topology()}
 	b.Release = cmp.Or(o.Release, version.This)
 	b.Data = cmp.Or(o.Data, b.self.Data)
-	b.Witness = cmp.Or(o.Witness, b.self.Witness, "/dev/shm")
+	b.SyncMarker = cmp.Or(o.SyncMarker, b.self.SyncMarker, "/dev/shm")
 	b.Log = o.Log.With("server", b.self.ID, "shard", b.self.Shard)
 	return b, nil
 }

@@ -38,16 +38,16 @@ func (s *server) ReadCut(ctx context.Context, in *pb.ReadCutRequest) (*pb.CutChu
 	})
 }
 
-func (s *server) OutlineCut(ctx context.Context, in *pb.OutlineCutRequest) (*pb.CutOutline, error) {
-	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutOutline, error) { return s.part(view).Outline(), nil })
+func (s *server) SummariseCut(ctx context.Context, in *pb.SummariseCutRequest) (*pb.CutSummary, error) {
+	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutSummary, error) { return s.part(view).Summary(), nil })
 }
 
 func (s *server) SumCut(ctx context.Context, in *pb.SumCutRequest) (*pb.CutSums, error) {
 	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutSums, error) { return s.part(view).Sum(in) })
 }
 
-func (s *server) SiftCut(ctx context.Context, in *pb.SiftCutRequest) (*pb.CutSieve, error) {
-	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutSieve, error) { return s.part(view).Sift(in) })
+func (s *server) ChecksumCut(ctx context.Context, in *pb.ChecksumCutRequest) (*pb.CutChecksums, error) {
+	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutChecksums, error) { return s.part(view).RangeChecksums(in) })
 }
 
 func (s *server) part(disk rows.Disk) audit.Part {

@@ -115,7 +115,7 @@ func (s *server) carryOut(act call.ServerAct) (handing bool, _ *domain.Problem) 
 		return true, s.node.Replica.HandOver(act.Successor)
 	case *call.Drain:
 		s.door.SetDraining(!act.Undo)
-		return s.shun(!act.Undo), nil
+		return s.drainReplica(!act.Undo), nil
 	}
 	panic(fmt.Sprintf("server: a %T is no act that it knows", act))
 }

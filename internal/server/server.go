@@ -33,9 +33,9 @@ const (
 	answeredWithin = 3 * time.Second
 	// stopWithin bounds each step of a graceful stop.
 	stopWithin = 3 * time.Second
-	// beatsPerPace is how often a busy server reads its connections, for each entry that it may log.
-	beatsPerPace = 4
-	maxErrands   = 64
+	// pollsPerPace is how often a busy server reads its connections, for each entry that it may log.
+	pollsPerPace = 4
+	maxPosted    = 64
 	// longPause is worth a line in the log.
 	longPause = 100 * time.Millisecond
 )
@@ -50,14 +50,14 @@ type server struct {
 	poller *netpoll.Poller // is the door's side
 	flush  *netpoll.Task
 
-	bell   *netpoll.Bell // wakes the replica's side
-	errand chan func()   // to run on the replica's side
+	notifier *netpoll.Notifier // wakes the replica's side
+	posted   chan func()       // to run on the replica's side
 
 	acts       uint64       // that operators have done to this process; it belongs to the replica's side
 	unrecorded atomic.Int64 // of those
 
 	readingCut sync.Mutex
-	starved    atomic.Int64 // percent
+	cpuSteal   atomic.Int64 // percent
 }
 
 // Run runs a server until ctx ends, and then hands leadership and terminals
@@ -72,19 +72,19 @@ func Run(ctx context.Context, o Options) error {
 
 func run(ctx context.Context, b *bundle, disk store.Options) error {
 	useHugePages()
-	witness, err := openWitness(b.Witness, b.keeper.Cluster(), b.self.ID)
+	syncMarker, err := openSyncMarker(b.SyncMarker, b.keeper.Cluster(), b.self.ID)
 	if err != nil {
 		return err
 	}
-	defer witness.Close()
-	s := &server{bundle: b, errand: make(chan func(), maxErrands)}
-	if s.bell, err = netpoll.NewBell(); err != nil {
+	defer syncMarker.Close()
+	s := &server{bundle: b, posted: make(chan func(), maxPosted)}
+	if s.notifier, err = netpoll.NewNotifier(); err != nil {
 		return err
 	}
-	if s.poller, err = netpoll.NewPoller(s.current().Pace / beatsPerPace); err != nil {
+	if s.poller, err = netpoll.NewPoller(s.current().Pace / pollsPerPace); err != nil {
 		return err
 	}
-	if err := s.assemble(disk, witness); err != nil {
+	if err := s.assemble(disk, syncMarker); err != nil {
 		return err
 	}
 
@@ -117,7 +117,7 @@ func explainStop(err error) error {
 	return fmt.Errorf("this replica has stopped, and the others carry on; mend or empty its disk and start it again: %w", err)
 }
 
-func (s *server) assemble(disk store.Options, witness *os.File) (err error) {
+func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 	files := netpoll.MaxFiles()
 	s.gate = accept.NewGate(func() int { return files - s.door.Connections() }, s.Log)
 	s.transport = transport.New(transport.Config{
@@ -133,7 +133,7 @@ func (s *server) assemble(disk store.Options, witness *os.File) (err error) {
 	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, TLS: s.keeper.DoorTLS(),
 		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders,
 		Standbys: s.current().Standbys(s.self.ID), Files: files, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log})
-	s.flush = s.poller.Chore(func() {
+	s.flush = s.poller.Deferred(func() {
 		if s.node.Mesh.FlushPaced() {
 			s.flush.Wake()
 		}
@@ -143,9 +143,9 @@ func (s *server) assemble(disk store.Options, witness *os.File) (err error) {
 	disk.Failed = func(err error) { exit(explainStop(err)) }
 	s.node, err = node.Open(node.Config{Self: s.self.ID, Release: s.Release, Topology: s.topology, Limits: limits.Shard,
 		Pace: s.current().Pace, SharePackets: s.current().SharePackets,
-		Store: disk, Witness: replica.Witness{File: witness, Boot: bootID()}, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
+		Store: disk, SyncMarker: replica.SyncMarker{File: syncMarker, Boot: bootID()}, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries,
-		Wake: s.bell.Ring})
+		Wake: s.notifier.Notify})
 	return err
 }
 
@@ -167,7 +167,7 @@ func (s *server) serve(ctx context.Context) error {
 }
 
 func (s *server) runReplica(ctx context.Context) error {
-	defer s.bell.Close()
+	defer s.notifier.Close()
 	for ctx.Err() == nil {
 		began := time.Now()
 		wait, err := s.node.Work()
@@ -175,9 +175,9 @@ func (s *server) runReplica(ctx context.Context) error {
 			return err
 		}
 		s.notePause("replica", time.Since(began))
-		s.bell.Wait(wait)
-		for range len(s.errand) {
-			if err := s.node.Guard(<-s.errand); err != nil {
+		s.notifier.Wait(wait)
+		for range len(s.posted) {
+			if err := s.node.Guard(<-s.posted); err != nil {
 				return err
 			}
 		}
@@ -186,24 +186,24 @@ func (s *server) runReplica(ctx context.Context) error {
 }
 
 func (s *server) tickDoor(ctx context.Context) {
-	wasStranded, lookout, last := false, peer.NewLookout(s.node.Mesh), time.Now()
+	wasIsolated, detector, last := false, peer.NewFailureDetector(s.node.Mesh), time.Now()
 	for ticks := time.Tick(node.DoorTick); ctx.Err() == nil; <-ticks {
 		s.notePause("door", time.Since(last)-node.DoorTick)
 		last = time.Now()
 		s.door.Hold()
 		s.node.TickDoor()
 		s.door.Release()
-		for _, silent := range lookout.Silent() {
+		for _, silent := range detector.Silent() {
 			s.door.TakeOver(silent)
 		}
 		// A voter that only listens would never learn that this server is cut off.
 		// It is told once, so that it may come back if the others are no better.
-		stranded := s.node.Router.Stranded()
-		if stranded && !wasStranded {
+		isolated := s.node.Router.Isolated()
+		if isolated && !wasIsolated {
 			s.Log.Warn("no leader is within reach; sending terminals elsewhere")
 			s.door.SendAway(answeredWithin)
 		}
-		wasStranded = stranded
+		wasIsolated = isolated
 	}
 }
 
@@ -219,7 +219,7 @@ func (s *server) leave() {
 	s.Log.Info("stopping")
 	ctx, cancel := context.WithTimeout(context.Background(), stopWithin)
 	defer cancel()
-	if err := s.shunLeadership(ctx); err != nil {
+	if err := s.resignLeadership(ctx); err != nil {
 		s.Log.Warn("could not hand leadership over", "error", err)
 	}
 	ctx, cancel = context.WithTimeout(context.Background(), stopWithin)

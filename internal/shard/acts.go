@@ -18,23 +18,23 @@ const actPageBytes = 64 << 10
 //
 // Invariant: a call of those kinds that changes any row is recorded, in the same entry.
 type acts struct {
-	journal *rows.Journal
-	count   [2]uint64 // by list
+	dirty *rows.DirtySet
+	count [2]uint64 // by list
 }
 
 var actsKey = rows.Globals.Key('k')
 
-func (a *acts) Code(c *codec.Coder) {
+func (a *acts) Fields(c *codec.Coder) {
 	codec.Uint(c, &a.count[call.ByOperators])
 	codec.Uint(c, &a.count[call.ByMembers])
 }
 
-func (a *acts) load(journal *rows.Journal) {
-	a.journal = journal
-	journal.Get(actsKey, a)
+func (a *acts) load(dirty *rows.DirtySet) {
+	a.dirty = dirty
+	dirty.Get(actsKey, a)
 }
 
-func (a *acts) checkpoint(w rows.Writer) { a.journal.Write(w, actsKey, a) }
+func (a *acts) checkpoint(w rows.Writer) { a.dirty.Write(w, actsKey, a) }
 
 func (a *acts) next(list call.ActList) uint64 { return a.count[list] + 1 }
 
@@ -54,21 +54,21 @@ func (a *acts) record(c call.Call, changedRows bool, at domain.WallTime) {
 	}
 	digest := sha256.Sum256(codec.Append(nil, &c))
 	key := append(rows.ActDigests.Key(), digest[:]...)
-	if changedRows || !a.journal.Get(key, new(ActNumber)) {
+	if changedRows || !a.dirty.Get(key, new(ActNumber)) {
 		number := ActNumber(a.append(call.ByOperators, c, at))
-		a.journal.Put(key, &number)
+		a.dirty.Put(key, &number)
 	}
 }
 
 // An ActNumber is the row that finds an act by its digest.
 type ActNumber uint64
 
-func (n *ActNumber) Code(c *codec.Coder) { codec.Uint(c, n) }
+func (n *ActNumber) Fields(c *codec.Coder) { codec.Uint(c, n) }
 
 func (a *acts) append(list call.ActList, c call.Call, at domain.WallTime) (number uint64) {
 	a.count[list]++
 	number = a.count[list]
-	a.journal.Put(rows.Acts.Key(uint64(list), number), &call.Act{Number: number, At: at, Call: c})
+	a.dirty.Put(rows.Acts.Key(uint64(list), number), &call.Act{Number: number, At: at, Call: c})
 	return number
 }
 
@@ -77,7 +77,7 @@ func (a *acts) page(list call.ActList, after uint64) *call.Acts {
 	for after < page.Count && len(page.Acts) < domain.MaxPage && size < actPageBytes {
 		after++
 		var act call.Act
-		if !a.journal.Get(rows.Acts.Key(uint64(list), after), &act) {
+		if !a.dirty.Get(rows.Acts.Key(uint64(list), after), &act) {
 			panic(rows.Failure{Err: fmt.Errorf("act %d of list %d is missing: %w", after, list, rows.ErrCorrupt)})
 		}
 		page.Acts = append(page.Acts, act)
@@ -94,6 +94,6 @@ func ScanActs(disk rows.Disk, list call.ActList, visit func(call.Act)) (count ui
 		visit(act)
 	})
 	var a acts
-	a.load(rows.NewJournal(disk))
+	a.load(rows.NewDirtySet(disk))
 	return a.count[list]
 }

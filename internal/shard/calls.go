@@ -51,10 +51,10 @@ func (s *Shard) execute(c call.Call) Result {
 	if !isAct(c) {
 		return s.carryOut(c)
 	}
-	before := s.journal.Changes()
+	before := s.dirty.Changes()
 	result := s.carryOut(c)
 	s.Ledger.WriteChanged()
-	changedRows := s.journal.Changes() != before
+	changedRows := s.dirty.Changes() != before
 	if _, refused := result.Answer.(*domain.Problem); changedRows || !refused {
 		s.acts.record(c, changedRows, s.Now.Wall)
 	}
@@ -83,7 +83,7 @@ func (s *Shard) carryOut(c call.Call) Result {
 		return s.release(domain.Fence{Resource: r.Resource, Token: r.Token})
 	case *call.DeclarePool:
 		problem := s.Leases.Declare(r.Resource, r.Replaces, r.Slots, r.SharedWith)
-		return answer(s.Leases.Outline(r.Resource), problem)
+		return answer(s.Leases.Summary(r.Resource), problem)
 	case *call.Put:
 		return answer(&r.Value, s.Leases.Put(r.Resource, c.Caller, r.Value))
 
@@ -111,7 +111,7 @@ func (s *Shard) revoke(terminal domain.TerminalID) {
 	}
 	s.revoked[terminal] = true
 	s.NewlyRevoked = append(s.NewlyRevoked, terminal)
-	s.journal.Put(rows.Revoked.Key(uint64(terminal)), &terminal)
+	s.dirty.Put(rows.Revoked.Key(uint64(terminal)), &terminal)
 }
 
 func (s *Shard) release(f domain.Fence) Result {

@@ -19,7 +19,7 @@ type Progress struct {
 	Entries, Checksum uint64
 }
 
-func (p *Progress) Code(c *codec.Coder) {
+func (p *Progress) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.Entries)
 	codec.Uint(c, &p.Checksum)
 }
@@ -49,7 +49,7 @@ func (p *progress) compare(leader Progress) {
 // advance adds what an entry did to the checksum.
 func (s *Shard) advance(results []Result) {
 	b := s.summed[:0]
-	for _, n := range [...]uint64{s.Progress.Checksum, s.sent, s.journal.Checksum} {
+	for _, n := range [...]uint64{s.Progress.Checksum, s.sent, s.dirty.Checksum} {
 		b = binary.LittleEndian.AppendUint64(b, n)
 	}
 	for _, result := range results {
@@ -57,7 +57,7 @@ func (s *Shard) advance(results []Result) {
 	}
 	s.Progress = Progress{s.Progress.Entries + 1, xxhash.Sum64(b)}
 	s.remember()
-	s.summed, s.sent, s.journal.Checksum = b, 0, 0
+	s.summed, s.sent, s.dirty.Checksum = b, 0, 0
 }
 
 // appendSummary leaves out a problem's words and its hint, which a release may change freely.

@@ -68,9 +68,9 @@ type recordedLog struct {
 	hashes  []uint32
 }
 
-func (r *recording) Code(c *codec.Coder) { codec.Slice(c, &r.logs) }
+func (r *recording) Fields(c *codec.Coder) { codec.Slice(c, &r.logs) }
 
-func (l *recordedLog) Code(c *codec.Coder) {
+func (l *recordedLog) Fields(c *codec.Coder) {
 	codec.Each(c, &l.entries, (*codec.Coder).Bytes)
 	codec.Uints(c, &l.hashes)
 }

@@ -88,8 +88,8 @@ func (s *story) run() string {
 		for id := range domain.ShardID(s.Topology.Shards()) {
 			s.Call(call.Call{Caller: shardtest.Operator, Request: &call.Revoke{OnShard: call.OnShard{To: id}, Terminal: s.terminal(s.word(0))}})
 		}
-	case "assure": // from now on, leaders know which accounts exist
-		s.Assured = true
+	case "know-accounts": // from now on, leaders know which accounts exist
+		s.KnowsAccounts = true
 	case "memory":
 		return s.showMemory()
 	default: // CALLER SUBJECT ...

@@ -45,10 +45,10 @@ type Entry struct {
 	Calls   []call.Call
 }
 
-func (e *Entry) Code(c *codec.Coder) {
+func (e *Entry) Fields(c *codec.Coder) {
 	c.Begin(&e.Version)
-	e.Leader.Code(c)
-	e.Stamp.Code(c)
+	e.Leader.Fields(c)
+	e.Stamp.Fields(c)
 	c.Bool(&e.NewLeader)
 	codec.Uint(c, &e.Cut)
 	codec.Optional(c, &e.Limits)
@@ -74,7 +74,7 @@ type Shard struct {
 	// NewlyRevoked lists whom the last entry revoked.
 	NewlyRevoked []domain.TerminalID
 
-	journal *rows.Journal
+	dirty   *rows.DirtySet
 	acts    acts
 	revoked map[domain.TerminalID]bool
 	local   []commit.Message // to this shard itself
@@ -89,11 +89,11 @@ type Shard struct {
 
 var shardKey = rows.Globals.Key('s')
 
-func (s *Shard) Code(c *codec.Coder) {
+func (s *Shard) Fields(c *codec.Coder) {
 	codec.Uint(c, &s.Version)
-	s.Progress.Code(c)
-	s.Now.Code(c)
-	s.Limits.Code(c)
+	s.Progress.Fields(c)
+	s.Now.Fields(c)
+	s.Limits.Fields(c)
 	codec.Uint(c, &s.Cut)
 }
 
@@ -102,17 +102,17 @@ func VersionOf(disk rows.Disk) version.Number { return rows.Reader(disk.Get(shar
 
 // Load returns the shard that is on disk. An empty disk holds a new shard.
 func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk) *Shard {
-	s := &Shard{journal: rows.NewJournal(disk), revoked: map[domain.TerminalID]bool{}, reader: codec.Reader(nil)}
+	s := &Shard{dirty: rows.NewDirtySet(disk), revoked: map[domain.TerminalID]bool{}, reader: codec.Reader(nil)}
 	s.Env = commit.Env{Self: self, Topology: topology, Links: links{s}, IsRevoked: func(t domain.TerminalID) bool { return s.revoked[t] }}
-	s.journal.Get(shardKey, s)
-	s.journal.Version = s.Version
+	s.dirty.Get(shardKey, s)
+	s.dirty.Version = s.Version
 	s.remember()
-	s.acts.load(s.journal)
-	s.Ledger = ledger.Load(s.journal)
-	s.Ends = link.Load(s.journal, topology.Shards())
-	s.Coordinator = commit.LoadCoordinator(&s.Env, s.journal)
-	s.Participant = commit.LoadParticipant(&s.Env, s.journal, s.Ledger)
-	s.Leases = lease.Load(s.journal, &s.Now, &s.Limits, s.Ledger, s.Participant)
+	s.acts.load(s.dirty)
+	s.Ledger = ledger.Load(s.dirty)
+	s.Ends = link.Load(s.dirty, topology.Shards())
+	s.Coordinator = commit.LoadCoordinator(&s.Env, s.dirty)
+	s.Participant = commit.LoadParticipant(&s.Env, s.dirty, s.Ledger)
+	s.Leases = lease.Load(s.dirty, &s.Now, &s.Limits, s.Ledger, s.Participant)
 	s.Participant.Leases = s.Leases
 	rows.Load(disk, rows.Revoked, func(t *domain.TerminalID) { s.revoked[*t] = true })
 	return s
@@ -121,18 +121,18 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 // Checkpoint gives w every change since the last checkpoint, which must by now
 // be readable from the disk.
 func (s *Shard) Checkpoint(w rows.Writer) {
-	s.journal.Write(w, shardKey, s)
+	s.dirty.Write(w, shardKey, s)
 	s.acts.checkpoint(w)
 	s.Ledger.Checkpoint(w)
 	s.Ends.Checkpoint(w)
 	s.Coordinator.Checkpoint(w)
 	s.Participant.Checkpoint(w)
 	s.Leases.Checkpoint(w)
-	s.journal.Checkpoint(w)
+	s.dirty.Checkpoint(w)
 }
 
 // Pending returns roughly how many rows the next checkpoint will look at.
-func (s *Shard) Pending() int { return s.journal.Pending() }
+func (s *Shard) Pending() int { return s.dirty.Pending() }
 
 // Apply applies an entry and returns a result for each of its calls. The
 // results, and the lists of what the entry did, are good until the next Apply.
@@ -143,7 +143,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	if e.Version < s.Version {
 		panic(fmt.Sprintf("shard: the version fell from %v to %v", s.Version, e.Version))
 	}
-	s.Version, s.journal.Version = e.Version, e.Version
+	s.Version, s.dirty.Version = e.Version, e.Version
 	s.compare(e.Leader)
 	s.results, s.NewlyRevoked, s.Leases.Moved = reset(s.results), reset(s.NewlyRevoked), reset(s.Leases.Moved)
 	s.Coordinator.Proposed, s.Coordinator.Decided = reset(s.Coordinator.Proposed), reset(s.Coordinator.Decided)
@@ -213,8 +213,8 @@ func (s *Shard) deliver(m commit.Message) {
 		s.Participant.Settled(m.ID)
 	case *commit.Prepared:
 		s.Coordinator.Prepared(m)
-	case *commit.Objection:
-		s.Coordinator.Objection(m)
+	case *commit.PrepareRejected:
+		s.Coordinator.PrepareRejected(m)
 	}
 }
 
@@ -251,7 +251,7 @@ func (s *Shard) warm(calls []call.Call) {
 func (s *Shard) decode(body []byte) (m commit.Message) {
 	s.reader.Reset(body)
 	s.reader.Begin(new(version.Number))
-	if commit.Messages.Code(s.reader, &m); s.reader.Err() != nil {
+	if commit.Messages.Fields(s.reader, &m); s.reader.Err() != nil {
 		panic(fmt.Sprintf("shard: another shard sent %x", body))
 	}
 	return m
@@ -267,7 +267,7 @@ func (s links) Send(to domain.ShardID, m commit.Message) uint64 {
 	}
 	s.coder.Reset(s.coder.Buffer()[:0])
 	s.coder.Begin(&s.Version)
-	commit.Messages.Code(&s.coder, &m)
+	commit.Messages.Fields(&s.coder, &m)
 	s.sent += xxhash.Sum64(s.coder.Buffer())
 	return s.Ends.Send(to, append([]byte(nil), s.coder.Buffer()...), s.Now.Lease)
 }

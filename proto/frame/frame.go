@@ -70,7 +70,7 @@ func (r *Reader) Next() (Kind, []byte, error) {
 	}
 	n, err := io.ReadFull(r.From, r.header[r.got:])
 	if r.got += n; err != nil {
-		return 0, nil, r.cutShort(err)
+		return 0, nil, r.truncated(err)
 	}
 	size := int(binary.BigEndian.Uint32(r.header[:]) & MaxSize)
 	if size > r.Limit {
@@ -85,14 +85,14 @@ func (r *Reader) Next() (Kind, []byte, error) {
 		b = slices.Grow(b, min(size-len(b), max(len(b), minGrowth)))
 		n, err := io.ReadFull(r.From, b[len(b):min(cap(b), size)])
 		if *r.buffer = b[:len(b)+n]; err != nil {
-			return 0, nil, r.cutShort(err)
+			return 0, nil, r.truncated(err)
 		}
 	}
 	r.got = 0
 	return Kind(r.header[0]), *r.buffer, nil
 }
 
-func (r *Reader) cutShort(err error) error {
+func (r *Reader) truncated(err error) error {
 	if err == io.EOF && r.got > 0 {
 		return io.ErrUnexpectedEOF
 	}

@@ -66,21 +66,21 @@ func pageLimit(asked int) int {
 	return min(asked, domain.MaxPage)
 }
 
-func (r *GetAccount) Code(c *codec.Coder) { codec.Uint(c, &r.Account) }
+func (r *GetAccount) Fields(c *codec.Coder) { codec.Uint(c, &r.Account) }
 
-func (r *SetDelegates) Code(c *codec.Coder) {
+func (r *SetDelegates) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Account)
 	codec.Uints(c, &r.Delegates)
 	codec.Uint(c, &r.Replaces)
 }
 
-func (r *Statement) Code(c *codec.Coder) {
+func (r *Statement) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Account)
 	codec.Uint(c, &r.Cursor)
 	codec.Int(c, &r.Limit)
 }
 
-func (r *Feed) Code(c *codec.Coder) {
+func (r *Feed) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Uint(c, &r.Cursor)
 	codec.Int(c, &r.Limit)

@@ -74,36 +74,36 @@ type (
 	Vouch struct{ OnServer }
 )
 
-func (a *Act) Code(c *codec.Coder) {
+func (a *Act) Fields(c *codec.Coder) {
 	codec.Uint(c, &a.Number)
 	codec.Int(c, &a.At)
-	a.Call.Code(c)
+	a.Call.Fields(c)
 }
 
-func (a *Acts) Code(c *codec.Coder) {
+func (a *Acts) Fields(c *codec.Coder) {
 	codec.Slice(c, &a.Acts)
 	codec.Uint(c, &a.Count)
 }
 
-func (r *ListActs) Code(c *codec.Coder) {
+func (r *ListActs) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Uint(c, &r.List)
 	codec.Uint(c, &r.After)
 }
 
-func (r *OnServer) Code(c *codec.Coder) {
+func (r *OnServer) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Uint(c, &r.Server)
 	codec.Uint(c, &r.Version)
 	codec.Int(c, &r.DoneAt)
 }
 
-func (r *Drain) Code(c *codec.Coder) {
-	r.OnServer.Code(c)
+func (r *Drain) Fields(c *codec.Coder) {
+	r.OnServer.Fields(c)
 	c.Bool(&r.Undo)
 }
 
-func (r *HandOver) Code(c *codec.Coder) {
-	r.OnServer.Code(c)
+func (r *HandOver) Fields(c *codec.Coder) {
+	r.OnServer.Fields(c)
 	codec.Uint(c, &r.Successor)
 }

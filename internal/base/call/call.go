@@ -47,10 +47,10 @@ var Answers = codec.NewUnion[Answer](
 	&Acts{}, &domain.CutNumber{},
 )
 
-func (k *Call) Code(c *codec.Coder) {
-	k.Caller.Code(c)
+func (k *Call) Fields(c *codec.Coder) {
+	k.Caller.Fields(c)
 	c.Bool(&k.Gateway)
-	Requests.Code(c, &k.Request)
+	Requests.Fields(c, &k.Request)
 }
 
 // Reads reports whether a request changes nothing, and so need not be logged.

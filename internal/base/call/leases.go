@@ -109,51 +109,51 @@ func (r *Put) Check(caller domain.TerminalID) *domain.Problem {
 		refuseIf(len(r.Data) > domain.MaxValue, domain.TooLarge, "the value is over 4 KiB: keep it elsewhere and put its name"))
 }
 
-func (r *Acquire) Code(c *codec.Coder) {
-	r.Resource.Code(c)
+func (r *Acquire) Fields(c *codec.Coder) {
+	r.Resource.Fields(c)
 	codec.Uint(c, &r.Ticket)
 	codec.Uint(c, &r.Serial)
 	codec.Int(c, &r.TTL)
 	codec.Int(c, &r.WaitLimit)
 }
 
-func (r *Await) Code(c *codec.Coder) {
-	r.Resource.Code(c)
+func (r *Await) Fields(c *codec.Coder) {
+	r.Resource.Fields(c)
 	codec.Uint(c, &r.Ticket)
 	c.Bool(&r.Wait)
 }
 
-func (r *Renew) Code(c *codec.Coder) {
-	r.Resource.Code(c)
+func (r *Renew) Fields(c *codec.Coder) {
+	r.Resource.Fields(c)
 	codec.Uint(c, &r.Token)
 	codec.Int(c, &r.TTL)
 }
 
-func (r *Release) Code(c *codec.Coder) {
-	r.Resource.Code(c)
+func (r *Release) Fields(c *codec.Coder) {
+	r.Resource.Fields(c)
 	codec.Uint(c, &r.Token)
 	codec.Uint(c, &r.Ticket)
 	codec.Uint(c, &r.Serial)
 }
 
-func (r *Inspect) Code(c *codec.Coder) { r.Resource.Code(c) }
+func (r *Inspect) Fields(c *codec.Coder) { r.Resource.Fields(c) }
 
-func (r *DeclarePool) Code(c *codec.Coder) {
-	r.Resource.Code(c)
+func (r *DeclarePool) Fields(c *codec.Coder) {
+	r.Resource.Fields(c)
 	codec.Uint(c, &r.Slots)
 	codec.Uints(c, &r.SharedWith)
 	codec.Uint(c, &r.Replaces)
 }
 
-func (r *Put) Code(c *codec.Coder) {
-	r.Resource.Code(c)
-	r.Value.Code(c)
+func (r *Put) Fields(c *codec.Coder) {
+	r.Resource.Fields(c)
+	r.Value.Fields(c)
 }
 
-func (r *Get) Code(c *codec.Coder) { r.Resource.Code(c) }
+func (r *Get) Fields(c *codec.Coder) { r.Resource.Fields(c) }
 
-func (r *CheckToken) Code(c *codec.Coder) {
-	r.Resource.Code(c)
+func (r *CheckToken) Fields(c *codec.Coder) {
+	r.Resource.Fields(c)
 	codec.Uint(c, &r.Token)
-	r.Holder.Code(c)
+	r.Holder.Fields(c)
 }

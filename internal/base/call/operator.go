@@ -128,35 +128,35 @@ func (r *Cut) Check(caller domain.TerminalID) *domain.Problem { return operators
 
 func (r *LastCut) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
 
-func (r *OpenAccounts) Code(c *codec.Coder) {
+func (r *OpenAccounts) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Slice(c, &r.Runs)
 	c.Bool(&r.CheckOnly)
 }
 
-func (r *Revoke) Code(c *codec.Coder) {
+func (r *Revoke) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
-	r.Terminal.Code(c)
+	r.Terminal.Fields(c)
 }
 
-func (r *EndLease) Code(c *codec.Coder) {
-	r.Resource.Code(c)
+func (r *EndLease) Fields(c *codec.Coder) {
+	r.Resource.Fields(c)
 	codec.Uint(c, &r.Token)
 }
 
-func (r *Survey) Code(c *codec.Coder) {
+func (r *Survey) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Int(c, &r.Limit)
 }
 
-func (r *LastCut) Code(c *codec.Coder) { codec.Uint(c, &r.To) }
+func (r *LastCut) Fields(c *codec.Coder) { codec.Uint(c, &r.To) }
 
-func (r *Cut) Code(c *codec.Coder) {
+func (r *Cut) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Uint(c, &r.Number)
 }
 
-func (r *Upgrade) Code(c *codec.Coder) {
+func (r *Upgrade) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Uint(c, &r.Version)
 }

@@ -63,24 +63,24 @@ func (r *Vote) Shard(t *domain.Topology) domain.ShardID   { return t.ShardOfAcco
 func (r *Cancel) Shard(t *domain.Topology) domain.ShardID { return t.ShardOfAccount(r.ID.Anchor) }
 func (r *Status) Shard(t *domain.Topology) domain.ShardID { return t.ShardOfAccount(r.ID.Anchor) }
 
-func (r *Pay) Code(c *codec.Coder) {
-	r.ID.Code(c)
-	r.Terms.Code(c)
+func (r *Pay) Fields(c *codec.Coder) {
+	r.ID.Fields(c)
+	r.Terms.Fields(c)
 	codec.Uint(c, &r.Certain)
 	c.Bool(&r.Wait)
 }
 
-func (r *Vote) Code(c *codec.Coder) {
-	r.ID.Code(c)
+func (r *Vote) Fields(c *codec.Coder) {
+	r.ID.Fields(c)
 	c.Fixed(r.Digest[:])
 	c.Bool(&r.Yes)
 	c.Bool(&r.Wait)
 }
 
-func (r *Cancel) Code(c *codec.Coder) { r.ID.Code(c) }
+func (r *Cancel) Fields(c *codec.Coder) { r.ID.Fields(c) }
 
-func (r *Status) Code(c *codec.Coder) {
-	r.ID.Code(c)
+func (r *Status) Fields(c *codec.Coder) {
+	r.ID.Fields(c)
 	c.Bool(&r.Wait)
 	c.Bool(&r.Detail)
 }

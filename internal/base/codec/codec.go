@@ -1,6 +1,6 @@
 // Package codec is the compact binary form of log entries, rows and packets.
 //
-// A type lists its fields once, in a Code method that serves for writing and
+// A type lists its fields once, in a Fields method that serves for writing and
 // for reading, so the two cannot drift apart. Terminals never speak this form.
 package codec
 
@@ -16,12 +16,12 @@ var ErrMalformed = errors.New("malformed encoding")
 
 // A Value can be written and read.
 type Value interface {
-	Code(*Coder)
+	Fields(*Coder)
 }
 
 // A Coder writes values or reads them. The zero Coder writes.
 type Coder struct {
-	// Version is that of the format. A Code method skips any field that was added in a later one.
+	// Version is that of the format. A Fields method skips any field that was added in a later one.
 	Version version.Number
 
 	buf     []byte // what has been written, or what is left to read
@@ -38,7 +38,7 @@ func Reader(b []byte) *Coder { return &Coder{buf: b, reading: true} }
 // Append appends v's encoding to b.
 func Append(b []byte, v Value) []byte {
 	c := Writer(b)
-	v.Code(c)
+	v.Fields(c)
 	return c.buf
 }
 
@@ -47,7 +47,7 @@ func Decode(b []byte, v Value) error { return Reader(b).All(v) }
 
 // All reads all that is left into v.
 func (c *Coder) All(v Value) error {
-	v.Code(c)
+	v.Fields(c)
 	if c.failed || len(c.buf) != 0 {
 		return ErrMalformed
 	}
@@ -194,7 +194,7 @@ type pointerTo[T any] interface {
 
 // Slice codes a slice of values.
 func Slice[T any, P pointerTo[T]](c *Coder, v *[]T) {
-	Each(c, v, func(c *Coder, e *T) { P(e).Code(c) })
+	Each(c, v, func(c *Coder, e *T) { P(e).Fields(c) })
 }
 
 // Optional codes a pointer that may be nil.
@@ -207,6 +207,6 @@ func Optional[T any, P pointerTo[T]](c *Coder, v **T) {
 		}
 	}
 	if present {
-		P(*v).Code(c)
+		P(*v).Fields(c)
 	}
 }

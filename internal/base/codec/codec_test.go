@@ -23,9 +23,9 @@ type sample struct {
 
 type point struct{ X int }
 
-func (p *point) Code(c *Coder) { Int(c, &p.X) }
+func (p *point) Fields(c *Coder) { Int(c, &p.X) }
 
-func (s *sample) Code(c *Coder) {
+func (s *sample) Fields(c *Coder) {
 	Uint(c, &s.Unsigned)
 	Int(c, &s.Signed)
 	c.Bool(&s.Flag)
@@ -87,12 +87,12 @@ func TestUnionKeepsTheType(t *testing.T) {
 	both, one := NewUnion[Value](&sample{}, &point{}), NewUnion[Value](&sample{})
 	var written, read Value = &point{-3}, nil
 	c := Writer(nil)
-	both.Code(c, &written)
-	if both.Code(Reader(c.Buffer()), &read); !reflect.DeepEqual(read, written) {
+	both.Fields(c, &written)
+	if both.Fields(Reader(c.Buffer()), &read); !reflect.DeepEqual(read, written) {
 		t.Errorf("read %#v", read)
 	}
 	c = Reader(c.Buffer())
-	if one.Code(c, &read); c.Err() == nil {
+	if one.Fields(c, &read); c.Err() == nil {
 		t.Error("a tag beyond the union was read")
 	}
 }

@@ -22,8 +22,8 @@ func NewUnion[I Value](members ...I) *Union[I] {
 	return u
 }
 
-// Code writes or reads *v.
-func (u *Union[I]) Code(c *Coder, v *I) {
+// Fields writes or reads *v.
+func (u *Union[I]) Fields(c *Coder, v *I) {
 	if c.reading {
 		tag := c.readUint()
 		if c.failed || tag >= uint64(len(u.types)) {
@@ -38,5 +38,5 @@ func (u *Union[I]) Code(c *Coder, v *I) {
 		}
 		Uint(c, &tag)
 	}
-	(*v).Code(c)
+	(*v).Fields(c)
 }

@@ -7,7 +7,7 @@ import (
 
 // The order of these fields is the data format.
 
-func (t *TerminalID) Code(c *codec.Coder) {
+func (t *TerminalID) Fields(c *codec.Coder) {
 	member, number := t.Member(), t.Number()
 	codec.Uint(c, &member)
 	codec.Uint(c, &number)
@@ -16,8 +16,8 @@ func (t *TerminalID) Code(c *codec.Coder) {
 	}
 }
 
-func (id *PaymentID) Code(c *codec.Coder) {
-	id.Proposer.Code(c)
+func (id *PaymentID) Fields(c *codec.Coder) {
+	id.Proposer.Fields(c)
 	codec.Uint(c, &id.Anchor)
 	c.Fixed(id.Key[:])
 	if c.Version == version.Trial {
@@ -25,31 +25,31 @@ func (id *PaymentID) Code(c *codec.Coder) {
 	}
 }
 
-func (r *Resource) Code(c *codec.Coder) {
+func (r *Resource) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Account)
 	codec.Uint(c, &r.Owner)
 	c.String(&r.Name)
 }
 
-func (s *Stamp) Code(c *codec.Coder) {
+func (s *Stamp) Fields(c *codec.Coder) {
 	codec.Int(c, &s.Lease)
 	codec.Int(c, &s.Wall)
 }
 
-func (l *Leg) Code(c *codec.Coder) {
+func (l *Leg) Fields(c *codec.Coder) {
 	codec.Uint(c, &l.Account)
 	codec.Int(c, &l.Amount)
-	l.Signer.Code(c)
+	l.Signer.Fields(c)
 	c.Fixed(l.Currency[:])
 }
 
-func (f *Fence) Code(c *codec.Coder) {
-	f.Resource.Code(c)
+func (f *Fence) Fields(c *codec.Coder) {
+	f.Resource.Fields(c)
 	codec.Uint(c, &f.Token)
-	f.Holder.Code(c)
+	f.Holder.Fields(c)
 }
 
-func (t *Terms) Code(c *codec.Coder) {
+func (t *Terms) Fields(c *codec.Coder) {
 	codec.Slice(c, &t.Legs)
 	codec.Slice(c, &t.Fences)
 	codec.Slice(c, &t.Voters)
@@ -58,111 +58,111 @@ func (t *Terms) Code(c *codec.Coder) {
 	c.Bool(&t.VoteLater)
 }
 
-func (o *Outcome) Code(c *codec.Coder) {
+func (o *Outcome) Fields(c *codec.Coder) {
 	codec.Uint(c, &o.State)
 	codec.Uint(c, &o.Reason)
-	o.Culprit.Code(c)
+	o.Culprit.Fields(c)
 	codec.Uint(c, &o.Account)
 }
 
-func (p *Payment) Code(c *codec.Coder) {
-	p.ID.Code(c)
-	p.Outcome.Code(c)
+func (p *Payment) Fields(c *codec.Coder) {
+	p.ID.Fields(c)
+	p.Outcome.Fields(c)
 	codec.Optional(c, &p.Detail)
 }
 
-func (d *PaymentDetail) Code(c *codec.Coder) {
-	d.Terms.Code(c)
+func (d *PaymentDetail) Fields(c *codec.Coder) {
+	d.Terms.Fields(c)
 	c.Fixed(d.Digest[:])
 	codec.Slice(c, &d.AwaitedVoters)
 	codec.Uints(c, &d.AwaitedShards)
-	d.PaymentTimes.Code(c)
+	d.PaymentTimes.Fields(c)
 }
 
-func (t *PaymentTimes) Code(c *codec.Coder) {
+func (t *PaymentTimes) Fields(c *codec.Coder) {
 	codec.Int(c, &t.Proposed)
 	codec.Int(c, &t.Deadline)
 	codec.Int(c, &t.Decided)
 	codec.Int(c, &t.Settled)
 }
 
-func (i *Invitation) Code(c *codec.Coder) {
-	i.ID.Code(c)
-	i.Terms.Code(c)
+func (i *Invitation) Fields(c *codec.Coder) {
+	i.ID.Fields(c)
+	i.Terms.Fields(c)
 	c.Fixed(i.Digest[:])
 	codec.Int(c, &i.Remaining)
 }
 
-func (e *Evidence) Code(c *codec.Coder) {
-	e.Terminal.Code(c)
+func (e *Evidence) Fields(c *codec.Coder) {
+	e.Terminal.Fields(c)
 	codec.Uint(c, &e.DoubleVotes)
 	codec.Uint(c, &e.DoubleTerms)
-	e.LastPayment.Code(c)
+	e.LastPayment.Fields(c)
 	codec.Int(c, &e.LastAt)
 }
 
-func (s *AccountSettings) Code(c *codec.Coder) {
+func (s *AccountSettings) Fields(c *codec.Coder) {
 	codec.Uint(c, &s.Owner)
 	c.Fixed(s.Currency[:])
 	codec.Int(c, &s.Floor)
 	codec.Int(c, &s.Opening)
 }
 
-func (r *AccountRun) Code(c *codec.Coder) {
+func (r *AccountRun) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.First)
 	codec.Uint(c, &r.Count)
-	r.AccountSettings.Code(c)
+	r.AccountSettings.Fields(c)
 	codec.Uints(c, &r.Delegates)
 }
 
-func (a *Account) Code(c *codec.Coder) {
+func (a *Account) Fields(c *codec.Coder) {
 	codec.Uint(c, &a.ID)
-	a.AccountSettings.Code(c)
+	a.AccountSettings.Fields(c)
 	codec.Uints(c, &a.Delegates)
 	codec.Uint(c, &a.DelegatesVersion)
-	a.Balance.Code(c)
-	a.Held.Code(c)
-	a.Incoming.Code(c)
+	a.Balance.Fields(c)
+	a.Held.Fields(c)
+	a.Incoming.Fields(c)
 }
 
-func (p *Posting) Code(c *codec.Coder) {
+func (p *Posting) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.Number)
 	codec.Uint(c, &p.Previous)
 	codec.Uint(c, &p.Act)
 	if p.Act == 0 {
-		p.Payment.Code(c)
+		p.Payment.Fields(c)
 	}
 	codec.Uint(c, &p.Account)
 	codec.Int(c, &p.Amount)
 	c.Fixed(p.Currency[:])
-	p.Balance.Code(c)
+	p.Balance.Fields(c)
 	codec.Int(c, &p.At)
 }
 
-func (p *Postings) Code(c *codec.Coder) {
+func (p *Postings) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.Shard)
 	codec.Slice(c, &p.Postings)
 	codec.Uint(c, &p.Cursor)
 	c.Bool(&p.More)
 }
 
-func (l *Lease) Code(c *codec.Coder) {
-	l.Resource.Code(c)
-	l.Holder.Code(c)
+func (l *Lease) Fields(c *codec.Coder) {
+	l.Resource.Fields(c)
+	l.Holder.Fields(c)
 	codec.Uint(c, &l.Token)
 	codec.Uint(c, &l.Slot)
 	codec.Int(c, &l.ValidFor)
 }
 
-func (s *Standing) Code(c *codec.Coder) {
+func (s *Standing) Fields(c *codec.Coder) {
 	codec.Optional(c, &s.Lease)
 	codec.Uint(c, &s.Position)
 }
 
-func (r *Released) Code(c *codec.Coder) { c.Bool(&r.Ended) }
+func (r *Released) Fields(c *codec.Coder) { c.Bool(&r.Ended) }
 
-func (s *ResourceState) Code(c *codec.Coder) {
-	s.Resource.Code(c)
+func (s *ResourceState) Fields(c *codec.Coder) {
+	s.Resource.Fields(c)
 	codec.Uint(c, &s.Version)
 	codec.Uint(c, &s.Slots)
 	codec.Uints(c, &s.SharedWith)
@@ -174,23 +174,23 @@ func (s *ResourceState) Code(c *codec.Coder) {
 	codec.Uint(c, &s.BlockedDebits)
 }
 
-func (v *Value) Code(c *codec.Coder) {
+func (v *Value) Fields(c *codec.Coder) {
 	codec.Uint(c, &v.Version)
 	codec.Uint(c, &v.Token)
 	c.Bytes(&v.Data)
 }
 
-func (s *Survey) Code(c *codec.Coder) {
+func (s *Survey) Fields(c *codec.Coder) {
 	codec.Slice(c, &s.Open)
 	codec.Slice(c, &s.Contended)
 	codec.Slice(c, &s.Evidence)
 }
 
-func (n *CutNumber) Code(c *codec.Coder) { codec.Uint(c, &n.Number) }
+func (n *CutNumber) Fields(c *codec.Coder) { codec.Uint(c, &n.Number) }
 
-func (*Done) Code(*codec.Coder) {}
+func (*Done) Fields(*codec.Coder) {}
 
-func (l *ShardLimits) Code(c *codec.Coder) {
+func (l *ShardLimits) Fields(c *codec.Coder) {
 	codec.Int(c, &l.MaxVoteTimeout)
 	codec.Int(c, &l.MaxLease)
 	codec.Int(c, &l.MaxHold)
@@ -203,7 +203,7 @@ func (l *ShardLimits) Code(c *codec.Coder) {
 	codec.Int(c, &l.StoredPerMember)
 }
 
-func (p *Position) Code(c *codec.Coder) {
+func (p *Position) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.Term)
 	codec.Uint(c, &p.Index)
 }

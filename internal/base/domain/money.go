@@ -58,7 +58,7 @@ func (s Sum) String() string {
 	return n.Lsh(n, 64).Add(n, new(big.Int).SetUint64(s.lo)).String()
 }
 
-func (s *Sum) Code(c *codec.Coder) {
+func (s *Sum) Fields(c *codec.Coder) {
 	// Small sums of either sign are short.
 	low := int64(s.lo)
 	high := s.hi - low>>63

@@ -104,7 +104,7 @@ func (p Problem) InDoubt() *Problem {
 
 func (p *Problem) Error() string { return p.Reason.String() + ": " + p.Message }
 
-func (p *Problem) Code(c *codec.Coder) {
+func (p *Problem) Fields(c *codec.Coder) {
 	c.Bool(&p.Unknown)
 	codec.Uint(c, &p.Reason)
 	c.String(&p.Message)

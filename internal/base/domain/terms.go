@@ -49,8 +49,8 @@ func (t *Terms) Digest(id PaymentID) Digest {
 	c := digestCoders.Get().(*codec.Coder)
 	defer digestCoders.Put(c)
 	c.Reset(c.Buffer()[:0])
-	id.Code(c)
-	t.Code(c)
+	id.Fields(c)
+	t.Fields(c)
 	return sha256.Sum256(c.Buffer())
 }
 

@@ -19,7 +19,7 @@ type Timer struct {
 
 func (t *Timer) timer() *Timer { return t }
 
-func (t *Timer) Code(c *codec.Coder) {
+func (t *Timer) Fields(c *codec.Coder) {
 	codec.Int(c, &t.Due)
 	codec.Uint(c, &t.Arrival)
 }

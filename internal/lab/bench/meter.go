@@ -61,7 +61,7 @@ func (g *gauge) read(second int) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
 	if state, err := g.server.Describe(ctx, &pb.DescribeRequest{}); err == nil {
-		g.note(second, state.Figures)
+		g.note(second, state.Metrics)
 	}
 }
 

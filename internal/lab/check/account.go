@@ -25,8 +25,8 @@ func (w *worker) checkAccounts(part int) {
 		}
 		a := account{id: resourceID{account: number}, opening: w.setup.opening(number)}
 		var own []entry
-		a.legs, legs = cutRun(legs, number, func(l leg) uint64 { return l.account })
-		own, reads = cutRun(reads, number, func(e entry) uint64 { return e.key })
+		a.legs, legs = splitRun(legs, number, func(l leg) uint64 { return l.account })
+		own, reads = splitRun(reads, number, func(e entry) uint64 { return e.key })
 		a.reads = w.readAll(own)
 
 		w.checkReads(&a)

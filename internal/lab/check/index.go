@@ -165,7 +165,7 @@ func subjects[K comparable](w *worker, entries []entry, subjectOf func(*event) (
 		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.key, b.key) })
 		for len(entries) > 0 {
 			var same []entry
-			same, entries = cutRun(entries, entries[0].key, func(e entry) uint64 { return e.key })
+			same, entries = splitRun(entries, entries[0].key, func(e entry) uint64 { return e.key })
 			// One round, unless two subjects share a hash.
 			for events := w.readAll(same); len(events) > 0; {
 				subject, _ := subjectOf(events[0])
@@ -197,8 +197,8 @@ func (w *worker) readAll(entries []entry) []*event {
 	return events
 }
 
-// cutRun splits off the items at the front that have the given key.
-func cutRun[T any](items []T, key uint64, keyOf func(T) uint64) (run, rest []T) {
+// splitRun splits off the items at the front that have the given key.
+func splitRun[T any](items []T, key uint64, keyOf func(T) uint64) (run, rest []T) {
 	n := 0
 	for n < len(items) && keyOf(items[n]) == key {
 		n++

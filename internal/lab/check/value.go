@@ -113,7 +113,7 @@ func (w *worker) checkValue(r *resource, puts []*put) {
 	var all []*access
 	for _, write := range writes {
 		var same []*access
-		same, reads = cutRun(reads, write.version, func(a *access) uint64 { return a.version })
+		same, reads = splitRun(reads, write.version, func(a *access) uint64 { return a.version })
 		all = append(append(all, write), same...)
 	}
 	for piece := range slices.Chunk(all, accessesPerPiece) {

@@ -101,15 +101,15 @@ func (r *run) passingFaults(random *rand.Rand) []fault {
 			return nil
 		}, func(id domain.ServerID) error { c.Reconnect(id, others...); return nil }}
 	}
-	both := func(id, other domain.ServerID) { c.Cut(id, other) }
+	both := func(id, other domain.ServerID) { c.Partition(id, other) }
 	return []fault{
 		{"killed", always(c.Kill), r.restart},
 		{"stopped", func(id domain.ServerID) error { return c.Stop(id) }, r.restart},
 		{"frozen", always(c.Freeze), always(c.Thaw)},
 		cut("cut off", both, c.Servers()),
 		cut("cut off from a third of the servers", both, some),
-		cut("mute", func(id, other domain.ServerID) { c.CutOneWay(id, other) }, c.Servers()),
-		cut("deaf", func(id, other domain.ServerID) { c.CutOneWay(other, id) }, c.Servers()),
+		cut("mute", func(id, other domain.ServerID) { c.PartitionOneWay(id, other) }, c.Servers()),
+		cut("deaf", func(id, other domain.ServerID) { c.PartitionOneWay(other, id) }, c.Servers()),
 	}
 }
 
@@ -121,7 +121,7 @@ func (r *run) diskFaults(pause func()) []fault {
 		return c.RollBackDisk(id)
 	}
 	return []fault{
-		{"rebooted", c.DropWitness, r.restart},
+		{"rebooted", c.DropSyncMarker, r.restart},
 		{"disk rolled back", rollBack, r.restart},
 		{"disk rolled back, and rebooted", r.rebooted(rollBack), r.restart},
 		{"disk wiped", c.WipeDisk, r.restart},
@@ -143,7 +143,7 @@ func (r *run) shardFaults(replicas ...domain.ServerID) []fault {
 		{"rebooted with its whole shard", func(domain.ServerID) (err error) {
 			c.Kill(replicas...)
 			for _, id := range replicas {
-				err = errors.Join(err, c.DropWitness(id))
+				err = errors.Join(err, c.DropSyncMarker(id))
 			}
 			return err
 		}, restart},

@@ -42,7 +42,7 @@ func deadWaiters(r *run) {
 // until the live one is granted. Half are killed, and half frozen with their
 // connections open.
 func (r *run) outliveQueue(live *client.Client, resource client.Resource, meanwhile func()) time.Duration {
-	killed, frozen := r.startPuppet(), r.startPuppet()
+	killed, frozen := r.startScripted(), r.startScripted()
 	holder := frozen.As(identity.Gateway(domain.Terminal(lessor, 2)))
 	token := r.take(holder, resource, domain.DefaultLease).Token
 	var expiry time.Time

@@ -51,7 +51,7 @@ func (r *run) refusalTime() time.Duration { return sized(r, 3*time.Second, 6*tim
 type diskFault func(domain.ServerID) error
 
 func (r *run) rebooted(fault diskFault) diskFault {
-	return func(id domain.ServerID) error { return errors.Join(fault(id), r.cluster.DropWitness(id)) }
+	return func(id domain.ServerID) error { return errors.Join(fault(id), r.cluster.DropSyncMarker(id)) }
 }
 
 // copyDisk keeps a copy of a running server's disk, for RollBackDisk.
@@ -122,7 +122,7 @@ func (r *run) rebootOneOfTwo(shard domain.ShardID) {
 	payment := r.commitOn(shard)
 	a, b, _ := r.replicas(shard)
 	r.cluster.Kill(a, b)
-	r.must(r.cluster.DropWitness(b))
+	r.must(r.cluster.DropSyncMarker(b))
 	r.must(r.cluster.Restart(b))
 	r.inject("servers %d and %d were killed, and only %d is back, after a reboot", a, b, b)
 	r.expectWaiting(b)
@@ -171,7 +171,7 @@ func (r *run) vouch(id domain.ServerID) {
 func (r *run) expectWaiting(id domain.ServerID) {
 	var state *pb.ServerState
 	r.must(localcluster.Poll(r.ctx, func() (err error) {
-		if state, err = r.cluster.Describe(r.ctx, id); err == nil && state.Role == "rejoining" && len(state.Troubles) == 0 {
+		if state, err = r.cluster.Describe(r.ctx, id); err == nil && state.Role == "rejoining" && len(state.HealthProblems) == 0 {
 			return fmt.Errorf("server %d does not say what it waits for", id)
 		}
 		return err
@@ -179,5 +179,5 @@ func (r *run) expectWaiting(id domain.ServerID) {
 	if state.Role != "rejoining" {
 		r.violate("server %d is a %s, though it cannot know that it has forgotten nothing", id, state.Role)
 	}
-	r.say("server %d says: %s", id, strings.Join(state.Troubles, "; "))
+	r.say("server %d says: %s", id, strings.Join(state.HealthProblems, "; "))
 }

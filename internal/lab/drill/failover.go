@@ -23,14 +23,14 @@ func (r *run) blows(shard domain.ShardID) []blow {
 		{"cut_off", "cut off from every server", c.Isolate, heal},
 		{"deaf", "able to send but not hear", func(id domain.ServerID) {
 			for _, other := range c.Servers() {
-				c.CutOneWay(other, id)
+				c.PartitionOneWay(other, id)
 			}
 		}, heal},
 		// No election follows this one, so only relaying can help.
 		{"cut_from_leaders", "cut off from the other shards' leaders", func(id domain.ServerID) {
 			for _, other := range r.shards() {
 				if other != shard {
-					c.Cut(id, r.leader(other))
+					c.Partition(id, r.leader(other))
 				}
 			}
 		}, heal},

@@ -32,7 +32,7 @@ func lockChurn(r *run) {
 	stopWatching := r.repeat(sized(r, 50*time.Millisecond, 500*time.Millisecond), func() {
 		most := quarters[min(3, int(taken.Load())*4/locks)]
 		for _, state := range r.cluster.States(r.ctx, r.cluster.Servers()...) {
-			most[state.GetServer()] = max(most[state.GetServer()], state.GetFigures()["rss_bytes"])
+			most[state.GetServer()] = max(most[state.GetServer()], state.GetMetrics()["rss_bytes"])
 		}
 	})
 	began := time.Now()

@@ -33,7 +33,10 @@ func noMajority(r *run) {
 		func(_, second, third domain.ServerID) { c.Kill(second, third) },
 		func(_, second, third domain.ServerID) { r.must(c.Restart(second, third)) })
 	outage("the replicas are cut off from each other",
-		func(leader, second, third domain.ServerID) { c.Cut(leader, second, third); c.Cut(second, third) },
+		func(leader, second, third domain.ServerID) {
+			c.Partition(leader, second, third)
+			c.Partition(second, third)
+		},
 		func(_, _, _ domain.ServerID) { c.Heal() })
 	outage("every replica is killed",
 		func(leader, second, third domain.ServerID) { c.Kill(leader, second, third) },

@@ -44,7 +44,7 @@ func pausedHolder(r *run) {
 	r.startForLeases(nil)
 	ttl, overstay := sized(r, 4*time.Second, 10*time.Second), sized(r, time.Second, 30*time.Second)
 	id := domain.Terminal(lessor, 1)
-	process, rival, voter := r.startPuppet(), r.gateway(lessor, 2), r.gateway(lessor, 3)
+	process, rival, voter := r.startScripted(), r.gateway(lessor, 2), r.gateway(lessor, 3)
 	accounts := r.open(lessor, 7)
 
 	var leases []*pausedLease

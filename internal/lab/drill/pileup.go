@@ -77,10 +77,10 @@ func (r *run) pass(p *pile, told string, victims func() []domain.ServerID) (resu
 	heapBefore := r.heap(replicas)
 	r.pileOn(p, due)
 	for _, state := range c.States(r.ctx, replicas...) {
-		result.open = max(result.open, float64(state.GetFigures()["open_payments"]))
+		result.open = max(result.open, float64(state.GetMetrics()["open_payments"]))
 	}
 	for _, shard := range r.shards() {
-		if state, _ := c.Describe(r.ctx, r.leader(shard)); state.GetFigures()["open_parts"] >= int64(p.size/len(r.shards())) {
+		if state, _ := c.Describe(r.ctx, r.leader(shard)); state.GetMetrics()["open_parts"] >= int64(p.size/len(r.shards())) {
 			result.shardsWithParts++
 		}
 	}
@@ -101,7 +101,7 @@ func (r *run) pass(p *pile, told string, victims func() []domain.ServerID) (resu
 	result.restart.to, result.expiry.from = max(r.now(), result.restart.from+2*trafficWindow), r.now()
 	r.must(localcluster.Poll(r.ctx, func() error {
 		state, err := c.Describe(r.ctx, r.leader(p.shard))
-		if open := state.GetFigures()["open_payments"]; open > int64(p.size/10) {
+		if open := state.GetMetrics()["open_payments"]; open > int64(p.size/10) {
 			return fmt.Errorf("%d payments are still open", open)
 		}
 		return err
@@ -151,7 +151,7 @@ func (r *run) traffic(event func() (restarted []domain.ServerID)) float64 {
 		for _, id := range r.cluster.Servers() {
 			r.must(localcluster.Poll(r.ctx, func() error {
 				state, err := r.cluster.Describe(r.ctx, id)
-				sent[id] = state.GetFigures()["peer_bytes_sent_total"]
+				sent[id] = state.GetMetrics()["peer_bytes_sent_total"]
 				return err
 			}))
 		}

@@ -48,7 +48,7 @@ func pools(r *run) {
 	stop.Store(true)
 	stopped()
 
-	process := r.startPuppet()
+	process := r.startScripted()
 	r.each(k, k, func(int) { r.take(process.As(identity.Gateway(domain.Terminal(partner, 3))), pool, 2*ttl) })
 	process.Kill()
 	died := time.Now()

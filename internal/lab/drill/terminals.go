@@ -125,8 +125,8 @@ func (r *run) terminals(member domain.MemberID, first uint32, n int) []*client.C
 	return clients
 }
 
-// startPuppet starts a process to freeze or kill. It is killed by finish at the latest.
-func (r *run) startPuppet() *scripted.Process {
+// startScripted starts a process to freeze or kill. It is killed by finish at the latest.
+func (r *run) startScripted() *scripted.Process {
 	p, err := scripted.Start(r.cluster, r.load.History())
 	r.must(err)
 	r.mu.Lock()

@@ -65,7 +65,7 @@ func (t *terminal) awaitDecision(op *operation, id *pb.PaymentId, request loadcl
 // comes twice gets the same answer with nothing remembered.
 func (t *terminal) invited(invitation loadclient.Invitation) {
 	h := t.host
-	think, yes := h.plan.Ballot(workload.Number(invitation.Key()), t.party)
+	think, yes := h.plan.Vote(workload.Number(invitation.Key()), t.party)
 	if lie := t.behaviour(); lie != workload.Honest {
 		t.voteFalsely(lie, invitation, think, yes)
 		return

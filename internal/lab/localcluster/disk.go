@@ -78,18 +78,18 @@ func (c *Cluster) CorruptDisk(id domain.ServerID) error {
 	return err
 }
 
-// DropWitness kills a server and removes its witness, as a reboot would.
-func (c *Cluster) DropWitness(id domain.ServerID) error {
+// DropSyncMarker kills a server and removes its witness, as a reboot would.
+func (c *Cluster) DropSyncMarker(id domain.ServerID) error {
 	c.Kill(id)
-	return os.RemoveAll(c.witness(id))
+	return os.RemoveAll(c.syncMarker(id))
 }
 
-func (c *Cluster) witness(id domain.ServerID) string {
-	return filepath.Join(c.witnesses, strconv.Itoa(int(id)))
+func (c *Cluster) syncMarker(id domain.ServerID) string {
+	return filepath.Join(c.syncMarkers, strconv.Itoa(int(id)))
 }
 
-// newWitnessFolder prefers memory. Any folder is sound, since none is used again after Close.
-func newWitnessFolder() (string, error) {
+// newSyncMarkerFolder prefers memory. Any folder is sound, since none is used again after Close.
+func newSyncMarkerFolder() (string, error) {
 	const pattern = "tollgate-witnesses-"
 	if dir, err := os.MkdirTemp("/dev/shm", pattern); err == nil {
 		return dir, nil

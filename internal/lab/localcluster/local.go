@@ -53,13 +53,13 @@ type Cluster struct {
 	Operator *identity.Credentials
 	Binary   string
 
-	options   Options
-	witnesses string
-	servers   []*server
-	crashes   sync.Map                      // by id, the last crash of each server that has been ended or restarted since
-	proxies   map[[2]domain.ServerID]*proxy // by lower and higher id
-	held      []io.Closer                   // ports, proxies and connections
-	close     func() error
+	options     Options
+	syncMarkers string
+	servers     []*server
+	crashes     sync.Map                      // by id, the last crash of each server that has been ended or restarted since
+	proxies     map[[2]domain.ServerID]*proxy // by lower and higher id
+	held        []io.Closer                   // ports, proxies and connections
+	close       func() error
 }
 
 // Start starts a cluster and waits until it is ready. The context bounds only that.
@@ -91,7 +91,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.Operator, err = c.Authority.Issue(identity.Operator(1)); err != nil {
 		return err
 	}
-	if c.witnesses, err = newWitnessFolder(); err != nil {
+	if c.syncMarkers, err = newSyncMarkerFolder(); err != nil {
 		return err
 	}
 	if err := c.addServers(); err != nil {
@@ -201,7 +201,7 @@ func (c *Cluster) shutDown() (err error) {
 	if c.Folder != nil && c.options.Dir == "" {
 		err = errors.Join(err, os.RemoveAll(c.Dir))
 	}
-	return errors.Join(err, os.RemoveAll(c.witnesses))
+	return errors.Join(err, os.RemoveAll(c.syncMarkers))
 }
 
 // each acts on the servers at once.

@@ -86,13 +86,13 @@ func TestALostServerIsReplacedAtANewAddress(t *testing.T) {
 	host, door, _ := net.SplitHostPort(spare.Config.Server(1).Door)
 	port, _ := strconv.Atoi(door)
 
-	ok(t, errors.Join(c.WipeDisk(3), c.DropWitness(3), c.Move(3, clusterfile.Host{Name: host}, port), c.Restart(3)))
+	ok(t, errors.Join(c.WipeDisk(3), c.DropSyncMarker(3), c.Move(3, clusterfile.Host{Name: host}, port), c.Restart(3)))
 	moved, err := client.OpenServer(c.Config.Server(3).Door, client.Config{TLS: c.Operator.ClientTLS()})
 	ok(t, err)
 	defer moved.Close()
 	ok(t, localcluster.Poll(t.Context(), func() error {
 		state, err := moved.Describe(t.Context())
-		if err == nil && state.Figures["accounts"] != 1 {
+		if err == nil && state.Metrics["accounts"] != 1 {
 			return errors.New("the moved server has not caught up")
 		}
 		return err

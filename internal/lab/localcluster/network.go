@@ -32,9 +32,9 @@ func (c *Cluster) addProxies() error {
 	return nil
 }
 
-// CutOneWay stops what one server sends from reaching the others. It still hears
+// PartitionOneWay stops what one server sends from reaching the others. It still hears
 // them, until either end gives up on their connection: a new one needs both ways.
-func (c *Cluster) CutOneWay(from domain.ServerID, to ...domain.ServerID) {
+func (c *Cluster) PartitionOneWay(from domain.ServerID, to ...domain.ServerID) {
 	if c.proxies == nil {
 		panic("local: cutting a cluster that was not started as Cuttable")
 	}
@@ -48,16 +48,16 @@ func (c *Cluster) CutOneWay(from domain.ServerID, to ...domain.ServerID) {
 	}
 }
 
-// Cut stops traffic both ways between a server and the others. Terminals still reach it.
-func (c *Cluster) Cut(id domain.ServerID, others ...domain.ServerID) {
+// Partition stops traffic both ways between a server and the others. Terminals still reach it.
+func (c *Cluster) Partition(id domain.ServerID, others ...domain.ServerID) {
 	for _, other := range others {
-		c.CutOneWay(id, other)
-		c.CutOneWay(other, id)
+		c.PartitionOneWay(id, other)
+		c.PartitionOneWay(other, id)
 	}
 }
 
 // Isolate cuts a server off from all others.
-func (c *Cluster) Isolate(id domain.ServerID) { c.Cut(id, c.Servers()...) }
+func (c *Cluster) Isolate(id domain.ServerID) { c.Partition(id, c.Servers()...) }
 
 // Reconnect ends the cuts between a server and the others.
 func (c *Cluster) Reconnect(id domain.ServerID, others ...domain.ServerID) {

@@ -16,7 +16,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func TestAOneWayCutIsSilentUntilHealed(t *testing.T) {
+func TestAOneWayPartitionIsSilentUntilHealed(t *testing.T) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	p := must(newProxy(listener.Addr().String()))

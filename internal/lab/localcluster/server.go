@@ -98,14 +98,14 @@ func (c *Cluster) spawn(id domain.ServerID) (*Process, error) {
 		return nil, err
 	}
 	defer log.Close()
-	if err := os.MkdirAll(c.witness(id), 0o700); err != nil {
+	if err := os.MkdirAll(c.syncMarker(id), 0o700); err != nil {
 		return nil, err
 	}
 	// Go would give each server threads for the whole machine, and they would spin against each other.
 	cores := runtime.GOMAXPROCS(0)
 	threads := max(2, min(cores, 2*cores/len(c.servers)))
 
-	cmd := exec.Command(c.Binary, "server", "--bundle", c.Bundle(id), "--witness", c.witness(id))
+	cmd := exec.Command(c.Binary, "server", "--bundle", c.Bundle(id), "--sync-marker", c.syncMarker(id))
 	cmd.Env = slices.Concat(os.Environ(), []string{fmt.Sprint("GOMAXPROCS=", threads)}, c.options.Env)
 	cmd.Stdout, cmd.Stderr = log, log
 	start := cmd.Start

@@ -93,9 +93,9 @@ func (c *Cluster) States(ctx context.Context, ids ...domain.ServerID) []*pb.Serv
 }
 
 // Sum adds up a figure over the servers that answer.
-func (c *Cluster) Sum(ctx context.Context, figure string) (sum int64) {
+func (c *Cluster) Sum(ctx context.Context, metric string) (sum int64) {
 	for _, state := range c.States(ctx, c.Servers()...) {
-		sum += state.GetFigures()[figure]
+		sum += state.GetMetrics()[metric]
 	}
 	return sum
 }
@@ -161,7 +161,7 @@ func (c *Cluster) ready(ctx context.Context, shard domain.ShardID) error {
 		case state == nil:
 			return fmt.Errorf("server %d does not answer:\n%s", id, c.LogTail(id))
 		case state.Role != "leader" && state.Role != "follower":
-			return fmt.Errorf("server %d is %s: %q", id, state.Role, state.Troubles)
+			return fmt.Errorf("server %d is %s: %q", id, state.Role, state.HealthProblems)
 		}
 	}
 	if leaderOf(states) == 0 {

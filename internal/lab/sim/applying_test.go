@@ -24,7 +24,7 @@ func restartWithALongLog(t *testing.T) (s *story, leader, restarted *server) {
 }
 
 // A replica answers no heartbeat and no vote until Work returns.
-func TestALongLogIsAppliedInStints(t *testing.T) {
+func TestALongLogIsAppliedInSlices(t *testing.T) {
 	s, leader, restarted := restartWithALongLog(t)
 	applied, end, most := restarted.status().AppliedIndex, leader.status().AppliedIndex, uint64(0)
 	s.within(5*time.Second, "it has applied its log", func() bool {

@@ -50,7 +50,7 @@ func (n *nemesis) rollBack(s *server, old backup) func() {
 	boot := s.boot
 	start := n.loseDisk(s, func() image { return old.files })
 	if s.boot != boot {
-		s.witness = old.witness
+		s.syncMarker = old.syncMarker
 	}
 	return start
 }
@@ -97,7 +97,7 @@ func (n *nemesis) vouching(s *server) func() {
 	s.start()
 	return func() {
 		if !s.forgot && !s.corrupted {
-			s.errand(func(n *node.Node) { n.Replica.Vouch() })
+			s.post(func(n *node.Node) { n.Replica.Vouch() })
 		}
 	}
 }

@@ -27,7 +27,7 @@ func (c censor) Send(to domain.ServerID, m peer.Message) {
 }
 
 func (s *server) censor(loses func(*raftpb.Message) bool) {
-	s.errand(func(n *node.Node) { n.Replica.Network = censor{n.Replica.Network, loses} })
+	s.post(func(n *node.Node) { n.Replica.Network = censor{n.Replica.Network, loses} })
 }
 
 func ofType(kind raftpb.MessageType) func(*raftpb.Message) bool {
@@ -122,7 +122,7 @@ func TestHandoversThatFailCostLittle(t *testing.T) {
 			leader.censor(ofType(raftpb.MsgTimeoutNow))
 			s.repeat(10*time.Millisecond, func() {
 				to := pick(s.world, s.servers...).id
-				leader.errand(func(n *node.Node) { n.Replica.HandOver(to) })
+				leader.post(func(n *node.Node) { n.Replica.HandOver(to) })
 			})
 		}, 500 * time.Millisecond, 15 * time.Second},
 	} {

@@ -18,14 +18,14 @@ type fault struct {
 // lasting are the faults that a replicated shard must work through, however long one lasts.
 var lasting = []fault{
 	{"isolation", func(n *nemesis, s *server) func() { return n.network.isolate(s) }},
-	{"cut from its shard", func(n *nemesis, s *server) func() { return n.network.cut(only(s), n.replicasOf(s.shard)) }},
+	{"cut from its shard", func(n *nemesis, s *server) func() { return n.network.partition(only(s), n.replicasOf(s.shard)) }},
 	{"cut from other shards", func(n *nemesis, s *server) func() {
-		return n.network.cut(only(s), except(n.servers, n.replicasOf(s.shard)...))
+		return n.network.partition(only(s), except(n.servers, n.replicasOf(s.shard)...))
 	}},
-	{"deafness", func(n *nemesis, s *server) func() { return n.network.cutOneWay(n.servers, only(s)) }},
-	{"dumbness", func(n *nemesis, s *server) func() { return n.network.cutOneWay(only(s), n.servers) }},
-	{"cut between two", func(n *nemesis, s *server) func() { return n.network.cut(only(s), only(n.victim())) }},
-	{"one-way cut between two", func(n *nemesis, s *server) func() { return n.network.cutOneWay(only(s), only(n.victim())) }},
+	{"deafness", func(n *nemesis, s *server) func() { return n.network.partitionOneWay(n.servers, only(s)) }},
+	{"dumbness", func(n *nemesis, s *server) func() { return n.network.partitionOneWay(only(s), n.servers) }},
+	{"cut between two", func(n *nemesis, s *server) func() { return n.network.partition(only(s), only(n.victim())) }},
+	{"one-way cut between two", func(n *nemesis, s *server) func() { return n.network.partitionOneWay(only(s), only(n.victim())) }},
 	{"pause", func(n *nemesis, s *server) func() { return n.pause(s, false) }},
 	{"kill", func(_ *nemesis, s *server) func() { s.kill(); return s.start }},
 	{"power loss", func(n *nemesis, s *server) func() { return n.blackout(only(s)) }},
@@ -84,7 +84,7 @@ func (n *nemesis) start(gap time.Duration) {
 			})
 		}
 		s = n.victim()
-		s.errand(n.oracle.checkRows)
+		s.post(n.oracle.checkRows)
 		n.backups[s] = append(n.backups[s], s.backUp())
 		n.start(gap)
 	})
@@ -185,7 +185,7 @@ func (n *nemesis) leaveDrained() {
 }
 
 func (n *nemesis) handOver(s *server) func() {
-	heir := pick(n.world, domain.ServerID(0), pick(n.world, n.replicasOf(s.shard)...).id)
-	s.errand(func(n *node.Node) { n.Replica.HandOver(heir) })
+	transferee := pick(n.world, domain.ServerID(0), pick(n.world, n.replicasOf(s.shard)...).id)
+	s.post(func(n *node.Node) { n.Replica.HandOver(transferee) })
 	return func() {}
 }

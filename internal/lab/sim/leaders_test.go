@@ -8,13 +8,13 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node"
 )
 
-func TestAnUnfitLeaderGivesWay(t *testing.T) {
+func TestADegradedLeaderHandsOver(t *testing.T) {
 	for name, test := range map[string]struct {
 		harm   func(*story, *server)
 		within time.Duration
 	}{
-		"deaf":          {func(s *story, l *server) { s.network.cutOneWay(s.servers, only(l)) }, 1500 * time.Millisecond},
-		"dumb":          {func(s *story, l *server) { s.network.cutOneWay(only(l), s.servers) }, 1500 * time.Millisecond},
+		"deaf":          {func(s *story, l *server) { s.network.partitionOneWay(s.servers, only(l)) }, 1500 * time.Millisecond},
+		"dumb":          {func(s *story, l *server) { s.network.partitionOneWay(only(l), s.servers) }, 1500 * time.Millisecond},
 		"frozen":        {func(s *story, l *server) { l.process.pause(false) }, 1500 * time.Millisecond},
 		"stalled disk":  {func(s *story, l *server) { l.stalledTo = time.Hour }, 1500 * time.Millisecond},
 		"full disk":     {func(s *story, l *server) { l.diskError = syscall.ENOSPC }, 1500 * time.Millisecond},
@@ -33,15 +33,15 @@ func TestAnUnfitLeaderGivesWay(t *testing.T) {
 	}
 }
 
-func TestAStarvedLeaderGivesWayOnlyToOneThatIsBetterOff(t *testing.T) {
+func TestALeaderWithCPUStealHandsOverOnlyToOneWithLess(t *testing.T) {
 	s := newStory(t, calm(1, 3))
 	first, followers := s.cast(0)
-	starve := func(who *server, percent uint8) { who.errand(func(n *node.Node) { n.Replica.NoteStarved(percent) }) }
+	starve := func(who *server, percent uint8) { who.post(func(n *node.Node) { n.Replica.NoteCPUSteal(percent) }) }
 	leads := func(who *server) func() bool { return func() bool { return s.leaderOf(0) == who } }
 
 	starve(first, 50)
 	starve(followers[0], 30)
-	followers[1].errand(func(n *node.Node) { n.Replica.Shun(true) })
+	followers[1].post(func(n *node.Node) { n.Replica.SetDraining(true) })
 	s.throughout(20*time.Second, "with no better heir, the first leads", leads(first))
 
 	followers[0].slowness = 100 * time.Millisecond
@@ -52,8 +52,8 @@ func TestAStarvedLeaderGivesWayOnlyToOneThatIsBetterOff(t *testing.T) {
 
 	followers[0].slowness = 0
 	s.expect("committed", s.clear(first))
-	if heir := s.awaitSuccessor(time.Second, first); heir != followers[0] {
-		t.Fatalf("%v took over", heir)
+	if transferee := s.awaitSuccessor(time.Second, first); transferee != followers[0] {
+		t.Fatalf("%v took over", transferee)
 	}
 	starve(followers[0], 90)
 	starve(first, 0)

@@ -82,8 +82,8 @@ func TestALinkThatHasLostDataStopsAndSaysSo(t *testing.T) {
 }
 
 // Two leaders cannot reach each other. Each reaches its followers, so no election will help.
-func TestACutBetweenTwoLeadersStrandsNothing(t *testing.T) {
-	for _, cut := range []func(*network, []*server, []*server) func(){(*network).cut, (*network).cutOneWay} {
+func TestAPartitionBetweenTwoLeadersLeavesNothingStuck(t *testing.T) {
+	for _, cut := range []func(*network, []*server, []*server) func(){(*network).partition, (*network).partitionOneWay} {
 		s := newStory(t, calm(2, 3))
 		one, other := s.leaderOf(0), s.leaderOf(1)
 		cut(&s.network, only(one), only(other))

@@ -62,8 +62,8 @@ func (n *network) send(from, to *server, packet []byte) {
 	w.after(p.clearAt-w.now, arrive)
 }
 
-// cutOneWay loses whatever the senders send to the receivers, until heal is called.
-func (n *network) cutOneWay(senders, receivers []*server) (heal func()) {
+// partitionOneWay loses whatever the senders send to the receivers, until heal is called.
+func (n *network) partitionOneWay(senders, receivers []*server) (heal func()) {
 	add := func(cuts int) {
 		for _, from := range senders {
 			for _, to := range receivers {
@@ -75,13 +75,13 @@ func (n *network) cutOneWay(senders, receivers []*server) (heal func()) {
 	return func() { add(-1) }
 }
 
-func (n *network) cut(these, those []*server) (heal func()) {
-	out, in := n.cutOneWay(these, those), n.cutOneWay(those, these)
+func (n *network) partition(these, those []*server) (heal func()) {
+	out, in := n.partitionOneWay(these, those), n.partitionOneWay(those, these)
 	return func() { out(); in() }
 }
 
 func (n *network) isolate(servers ...*server) (heal func()) {
-	return n.cut(servers, except(n.world.servers, servers...))
+	return n.partition(servers, except(n.world.servers, servers...))
 }
 
 func only(servers ...*server) []*server { return servers }

@@ -33,7 +33,7 @@ type process struct {
 	*server
 	node      *node.Node // nil until it has opened
 	status    replica.Status
-	errands   []func(*node.Node)
+	posted    []func(*node.Node)
 	unflushed map[domain.ServerID][][]byte // packets
 
 	threads
@@ -69,7 +69,7 @@ func (p *process) config() node.Config {
 	disk := p.storeOptions(errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.useDisk)), log)
 	disk.Failed, disk.Scheduler = p.exit, scheduler{p}
 	return node.Config{Self: p.id, Release: p.release, Topology: w.topology, Limits: w.limits, Pace: w.pace, SharePackets: w.sharePackets, Store: disk, KeepEntries: w.keepEntries,
-		EnoughPending: w.enoughPending, Witness: p.openWitness(), Wire: p, Terminals: p, Clock: p, Wake: p.wake, Log: log,
+		EnoughPending: w.enoughPending, SyncMarker: p.openSyncMarker(), Wire: p, Terminals: p, Clock: p, Wake: p.wake, Log: log,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Observe: func(at domain.Position, entry []byte) {
 			if !p.dead {
@@ -91,15 +91,15 @@ func (p *process) live(cfg node.Config) error {
 	}
 	p.noteSynced()
 	p.tickDoor()
-	p.errands = append(p.errands, p.world.oracle.checkRows)
+	p.posted = append(p.posted, p.world.oracle.checkRows)
 	for !p.dead {
-		for len(p.errands) > 0 && err == nil {
-			errand := p.errands[0]
-			p.errands = p.errands[1:]
-			err = n.Guard(func() { errand(n) })
+		for len(p.posted) > 0 && err == nil {
+			post := p.posted[0]
+			p.posted = p.posted[1:]
+			err = n.Guard(func() { post(n) })
 		}
 		var wait time.Duration
-		if p.woken = len(p.errands) > 0; err == nil {
+		if p.woken = len(p.posted) > 0; err == nil {
 			wait, err = n.Work()
 		}
 		if err != nil || p.dead {
@@ -266,22 +266,22 @@ func (p *process) Notify(to domain.TerminalID, outcome *domain.Payment) {
 
 func (p *process) Evict(domain.TerminalID) {}
 
-func (p *process) openWitness() replica.Witness {
-	w := replica.Witness{File: witnessFile{p}}
+func (p *process) openSyncMarker() replica.SyncMarker {
+	w := replica.SyncMarker{File: syncMarkerFile{p}}
 	binary.BigEndian.PutUint64(w.Boot[:], p.boot)
 	return w
 }
 
-// A witnessFile is the witness as one process sees it.
-type witnessFile struct{ *process }
+// A syncMarkerFile is the witness as one process sees it.
+type syncMarkerFile struct{ *process }
 
-func (f witnessFile) ReadAt(into []byte, at int64) (int, error) {
-	return bytes.NewReader(f.witness).ReadAt(into, at)
+func (f syncMarkerFile) ReadAt(into []byte, at int64) (int, error) {
+	return bytes.NewReader(f.syncMarker).ReadAt(into, at)
 }
 
-func (f witnessFile) WriteAt(record []byte, _ int64) (int, error) {
+func (f syncMarkerFile) WriteAt(record []byte, _ int64) (int, error) {
 	if !f.dead {
-		f.witness = slices.Clone(record)
+		f.syncMarker = slices.Clone(record)
 		f.noteSynced()
 	}
 	return len(record), nil

@@ -50,12 +50,12 @@ func (w *world) awaitRecovery() {
 // disk that had it is lost. The replica cannot know that it was not committed.
 func (w *world) vouchIfStuck() (vouched bool) {
 	for _, s := range w.servers {
-		var floor domain.Position
-		fmt.Sscanf(strings.Join(s.status().Troubles, ""), "it waits for a leader that has entry %d of term %d", &floor.Index, &floor.Term)
+		var recoveryPoint domain.Position
+		fmt.Sscanf(strings.Join(s.status().HealthProblems, ""), "it waits for a leader that has entry %d of term %d", &recoveryPoint.Index, &recoveryPoint.Term)
 		lostOne := slices.ContainsFunc(w.replicasOf(s.shard), func(r *server) bool { return r.forgot })
-		oneHasIt := slices.ContainsFunc(w.replicasOf(s.shard), func(r *server) bool { return !r.logEnd.Behind(floor) })
+		oneHasIt := slices.ContainsFunc(w.replicasOf(s.shard), func(r *server) bool { return !r.logEnd.Behind(recoveryPoint) })
 		if lostOne && !oneHasIt && !s.forgot {
-			s.errand(func(n *node.Node) { n.Replica.Vouch() })
+			s.post(func(n *node.Node) { n.Replica.Vouch() })
 			w.counts["vouched for"]++
 			vouched = true
 		}
@@ -76,8 +76,8 @@ func (l *load) finish() {
 	payments.checkBooks(l.accounts)
 	unchecked := len(l.servers)
 	for _, s := range l.servers {
-		s.errand(l.oracle.checkRows)
-		s.errand(func(*node.Node) { unchecked-- })
+		s.post(l.oracle.checkRows)
+		s.post(func(*node.Node) { unchecked-- })
 	}
 	l.poll(time.Second, func() bool { return unchecked == 0 })
 }

@@ -41,7 +41,7 @@ func TestAForgottenVoteIsNotGivenAgain(t *testing.T) {
 
 	var heal func()
 	x.trip = func(string) { x.trip, heal = nil, s.network.isolate(a, x) } // as it writes down its new term
-	leader.errand(func(n *node.Node) { n.Replica.HandOver(x.id) })
+	leader.post(func(n *node.Node) { n.Replica.HandOver(x.id) })
 	s.within(time.Second, "A has voted for X", func() bool { return a.status().Term == term+1 })
 	heal()
 	heal = s.network.isolate(x)
@@ -136,7 +136,7 @@ func TestAMajorityThatForgotRefuses(t *testing.T) {
 }
 
 // The same, but B's whole machine is restored, so its old witness agrees with its old disk.
-func TestAWitnessFromAnotherBootIsNotBelieved(t *testing.T) {
+func TestASyncMarkerFromAnotherBootIsNotBelieved(t *testing.T) {
 	s := newStory(t, calm(1, 3))
 	a, followers := s.cast(0)
 	b, c := followers[0], followers[1]
@@ -147,7 +147,7 @@ func TestAWitnessFromAnotherBootIsNotBelieved(t *testing.T) {
 	heal()
 	heal = s.network.isolate(a)
 	b.powerOff()
-	b.witness = old.witness
+	b.syncMarker = old.syncMarker
 	s.restartOn(b, old.files)
 
 	s.throughout(5*time.Second, "B stays out", rejoins(b))
@@ -170,7 +170,7 @@ func TestARestartWaitsForNobodyButARebootDoes(t *testing.T) {
 	b.start()
 	s.runFor(5 * time.Second)
 	s.expect("refused", s.clear(c))
-	b.errand(func(n *node.Node) { n.Replica.Vouch() })
+	b.post(func(n *node.Node) { n.Replica.Vouch() })
 	s.awaitSuccessor(2*time.Second, a)
 	s.expect("committed", s.clear(s.leaderOf(0)))
 	a.start()
@@ -256,7 +256,7 @@ func TestReplicasThatWaitForALostLeaderCanBeVouchedFor(t *testing.T) {
 		if !s.says(server, "tollgate vouch") {
 			t.Fatalf("%v is %+v", server, server.status())
 		}
-		server.errand(func(n *node.Node) { n.Replica.Vouch() })
+		server.post(func(n *node.Node) { n.Replica.Vouch() })
 	}
 	s.within(5*time.Second, "every replica takes part", s.allTakePart)
 	s.end()
@@ -297,7 +297,7 @@ func TestALateRequestToRejoinShutsNobodyOut(t *testing.T) {
 	s := newStory(t, calm(1, 3))
 	leader, followers := s.cast(0)
 	a, slow := followers[0], s.network.path(followers[0], leader)
-	old, heal := a.disk.image(), s.network.cut(only(a), followers)
+	old, heal := a.disk.image(), s.network.partition(only(a), followers)
 	slow.delay = 5 * time.Second
 	for range 3 {
 		a.powerOff()

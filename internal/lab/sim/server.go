@@ -26,7 +26,7 @@ type server struct {
 	disk    disk
 	boot    uint64 // how often it has lost power
 	// witness is its file's contents. They outlast a reboot, as they would in a folder that is not in memory.
-	witness     []byte
+	syncMarker  []byte
 	skew        time.Duration // of its wall clock
 	clockJumped bool
 
@@ -112,11 +112,11 @@ func (s *server) swapDisk(files image) { s.disk, s.forgot = files.disk(), true }
 
 // A backup is a copy of a whole machine.
 type backup struct {
-	files   image
-	witness []byte
+	files      image
+	syncMarker []byte
 }
 
-func (s *server) backUp() backup { return backup{s.disk.synced().image(), s.witness} }
+func (s *server) backUp() backup { return backup{s.disk.synced().image(), s.syncMarker} }
 
 // node returns the running node, or nil.
 func (s *server) node() *node.Node {
@@ -149,16 +149,16 @@ func (s *server) hasSynced(at domain.Position) bool {
 }
 
 // errand has f run on the replica's side, if the process lives that long.
-func (s *server) errand(f func(*node.Node)) {
+func (s *server) post(f func(*node.Node)) {
 	if p := s.process; p != nil {
-		p.errands = append(p.errands, f)
+		p.posted = append(p.posted, f)
 		p.wake()
 	}
 }
 
 // setDrained is the operator's drain, or its undoing. A restart undoes it too.
 func (s *server) setDrained(drained bool) {
-	s.errand(func(n *node.Node) { n.Replica.Shun(drained) })
+	s.post(func(n *node.Node) { n.Replica.SetDraining(drained) })
 }
 
 func (s *server) receive(via domain.ServerID, packet []byte) {

@@ -89,7 +89,7 @@ func (s *story) awaitSuccessor(limit time.Duration, old *server) *server {
 func (s *story) handTo(leader, next *server) {
 	s.t.Helper()
 	s.runFor(time.Second)
-	leader.errand(func(n *node.Node) { n.Replica.HandOver(next.id) })
+	leader.post(func(n *node.Node) { n.Replica.HandOver(next.id) })
 	s.within(2*time.Second, "the other leads", func() bool { return s.leaderOf(leader.shard) == next })
 }
 
@@ -132,14 +132,14 @@ func needing(pay *call.Pay, voter *terminal) *call.Vote {
 }
 
 func (s *story) says(server *server, trouble string) bool {
-	var troubles []string
+	var problems []string
 	asked := false
-	server.errand(func(n *node.Node) {
+	server.post(func(n *node.Node) {
 		status, _ := n.Describe()
-		troubles, asked = status.Troubles, true
+		problems, asked = status.HealthProblems, true
 	})
 	s.runUntil(time.Second, func() bool { return asked })
-	return strings.Contains(strings.Join(troubles, "\n"), trouble)
+	return strings.Contains(strings.Join(problems, "\n"), trouble)
 }
 
 // overhear counts the messages of one type that are sent from now on.

@@ -69,12 +69,12 @@ func (p *Payment) invite(voter Party) {
 // Proposer returns who proposes payment n. It is cheaper than Payment, for a
 // process that only needs to know whether the payment is its own.
 func (p *Plan) Proposer(n uint64) Party {
-	d := p.dice(paymentTerms, n)
+	d := p.rng(paymentTerms, n)
 	proposer, _, _, _ := p.principals(&d)
 	return proposer
 }
 
-func (p *Plan) principals(d *dice) (proposer Party, payer, payee place, byPayee bool) {
+func (p *Plan) principals(d *rng) (proposer Party, payer, payee place, byPayee bool) {
 	payer, payee = p.payer(d), p.Size.merchant(p.merchants.draw(d))
 	if d.chance(p.Payments.ByPayee) {
 		return p.party(p.Size.owner(payee), d), payer, payee, true
@@ -84,7 +84,7 @@ func (p *Plan) principals(d *dice) (proposer Party, payer, payee place, byPayee 
 
 // Payment returns payment n.
 func (p *Plan) Payment(n uint64) Payment {
-	d, size := p.dice(paymentTerms, n), &p.Size
+	d, size := p.rng(paymentTerms, n), &p.Size
 	proposer, payer, payee, byPayee := p.principals(&d)
 	pay := Payment{Number: n, Proposer: proposer, Unfunded: d.chance(p.Payments.Unfunded)}
 
@@ -137,7 +137,7 @@ func (p *Plan) Payment(n uint64) Payment {
 
 // voterCount draws the number of voters. Payments with more signers take the
 // upper end of the distribution, so that the shares hold although signers must vote.
-func (p *Plan) voterCount(signers int, d *dice) int {
+func (p *Plan) voterCount(signers int, d *rng) int {
 	a, b := p.Payments.ByPayee, p.Payments.TwoPayers
 	below := [...]float64{0, (1 - a) * (1 - b), 1 - a*b, 1} // the share with fewer signers than the index
 	spot := below[signers] + d.fraction()*(below[signers+1]-below[signers])
@@ -154,7 +154,7 @@ func (p *Plan) voterCount(signers int, d *dice) int {
 func (p *Plan) Think(pay *Payment) (longest time.Duration, allYes bool) {
 	allYes = true
 	for _, voter := range pay.Voters() {
-		think, yes := p.Ballot(pay.Number, voter)
+		think, yes := p.Vote(pay.Number, voter)
 		longest, allYes = max(longest, think), allYes && yes
 	}
 	return longest, allYes && longest < p.Voters.Timeout

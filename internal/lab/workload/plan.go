@@ -39,13 +39,13 @@ func NewPlan(w *Workload) *Plan {
 	}
 }
 
-func (p *Plan) dice(kind, n uint64) dice { return dice(p.Seed).with(kind).with(n) }
+func (p *Plan) rng(kind, n uint64) rng { return rng(p.Seed).with(kind).with(n) }
 
 // A Schedule yields numbers from 0, each with its time.
 type Schedule = iter.Seq2[uint64, time.Duration]
 
 func (p *Plan) schedule(r Rate, kind uint64) Schedule {
-	return r.arrivals(p.Payments.Arrivals, p.dice(kind, 0), -p.Warmup, p.Duration)
+	return r.arrivals(p.Payments.Arrivals, p.rng(kind, 0), -p.Warmup, p.Duration)
 }
 
 // PaymentTimes says when each payment is to be sent.
@@ -71,9 +71,9 @@ func Key(n uint64, scheduled time.Time) (key [16]byte) {
 // Number returns the number that Key put in a key.
 func Number(key [16]byte) uint64 { return binary.BigEndian.Uint64(key[8:]) }
 
-// Ballot returns how long an honest voter thinks about payment n, and its vote.
-func (p *Plan) Ballot(n uint64, voter Party) (think time.Duration, yes bool) {
-	d := p.dice(ballots, n).with(uint64(voter))
+// Vote returns how long an honest voter thinks about payment n, and its vote.
+func (p *Plan) Vote(n uint64, voter Party) (think time.Duration, yes bool) {
+	d := p.rng(ballots, n).with(uint64(voter))
 	return p.Voters.Think.draw(&d), !d.chance(p.Voters.Decline)
 }
 
@@ -92,14 +92,14 @@ type PoolLease struct {
 
 // PoolLease returns use n of the pools.
 func (p *Plan) PoolLease(n uint64) PoolLease {
-	d := p.dice(poolTerms, n)
+	d := p.rng(poolTerms, n)
 	pool := d.below(p.Pools.Count)
 	return PoolLease{p.party(pool%p.Size.Members, &d), pool, p.Pools.Hold.draw(&d), d.chance(p.Pools.Write)}
 }
 
 // BalanceRead returns who makes read n, and of which account.
 func (p *Plan) BalanceRead(n uint64) (Party, domain.AccountID) {
-	d := p.dice(balanceTerms, n)
+	d := p.rng(balanceTerms, n)
 	payer := p.payer(&d)
 	return p.party(p.Size.owner(payer), &d), p.Size.account(payer)
 }
@@ -115,11 +115,11 @@ func (p *Plan) BalanceReader(n uint64) Party {
 func (p *Plan) StatusReader(n uint64) Party { return p.Proposer(^n) }
 
 // party draws who acts for a member.
-func (p *Plan) party(member int, d *dice) Party {
+func (p *Plan) party(member int, d *rng) Party {
 	return p.Size.partyOf(member, d.chance(p.Payments.ByGateway), d)
 }
 
-func (p *Plan) payer(d *dice) place {
+func (p *Plan) payer(d *rng) place {
 	if d.chance(p.Payments.FromBusiness) {
 		return p.Size.business(p.businesses.draw(d))
 	}

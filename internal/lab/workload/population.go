@@ -34,7 +34,7 @@ func (s *Size) Party(t domain.TerminalID) (Party, bool) {
 }
 
 // partyOf draws one of a member's gateways or terminals. Members count from 0 here.
-func (s *Size) partyOf(member int, gateway bool, d *dice) Party {
+func (s *Size) partyOf(member int, gateway bool, d *rng) Party {
 	from, to := s.Gateways, s.Parties()
 	if gateway {
 		from, to = 0, s.Gateways
@@ -94,7 +94,7 @@ func (w *Workload) Lie(p Party) Lie {
 	}
 	start := func(stretch int) int { return int(math.Ceil(float64(stretch)/share - 1e-9)) }
 	stretch := int(float64(i)*share + 1e-9*share)
-	d := dice(w.Seed).with(liars).with(uint64(stretch))
+	d := rng(w.Seed).with(liars).with(uint64(stretch))
 	if i != start(stretch)+d.below(start(stretch+1)-start(stretch)) {
 		return Honest
 	}

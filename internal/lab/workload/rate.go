@@ -72,7 +72,7 @@ func (r Rate) times(factor float64) Rate {
 //
 // It draws candidates at the peak rate and keeps the share that the present rate
 // calls for, which follows any change of rate exactly.
-func (r Rate) arrivals(kind Arrivals, d dice, from, to time.Duration) iter.Seq2[uint64, time.Duration] {
+func (r Rate) arrivals(kind Arrivals, d rng, from, to time.Duration) iter.Seq2[uint64, time.Duration] {
 	return func(yield func(uint64, time.Duration) bool) {
 		peak := r.Peak()
 		if peak == 0 {

@@ -56,7 +56,7 @@ func TestPeakIsTheReferenceMix(t *testing.T) {
 		count("one voter", len(pay.Voters()) == 1)
 		count("more voters", len(pay.Voters()) > 1)
 		count("liar", plan.Lie(Party(size.Gateways+int(i))) != Honest)
-		think, _ := plan.Ballot(i, 7)
+		think, _ := plan.Vote(i, 7)
 		thinks = append(thinks, think)
 	}
 	for what, want := range map[string]float64{

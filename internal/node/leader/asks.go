@@ -119,7 +119,7 @@ func (l *Leader) enqueue(a *ask, finishes bool) {
 		return
 	}
 	l.Tally.Shed++
-	l.forgetBallot(a)
+	l.forgetVote(a)
 	l.reply(a, domain.Shed(l.shard.Topology, l.shard.Self, retryAfter))
 }
 
@@ -134,7 +134,7 @@ func (l *Leader) reply(a *ask, answer call.Answer) {
 
 // takeResult answers an ask, or holds it if it is about a payment.
 func (l *Leader) takeResult(a *ask, result shard.Result) {
-	l.forgetBallot(a)
+	l.forgetVote(a)
 	if result.Payment != nil {
 		l.holdForPayment(a, result.Payment)
 		return

@@ -17,7 +17,7 @@ func (stoppedClock) Wall() domain.WallTime { return 0 }
 
 // Whatever a leader learns from another shard may be from after that shard's cut.
 func TestNewsFromAnotherShardBringsItsCut(t *testing.T) {
-	for _, news := range []peer.Message{&peer.Link{Cut: 7, First: 1}, &peer.Assurance{Cut: 7}} {
+	for _, news := range []peer.Message{&peer.Link{Cut: 7, First: 1}, &peer.AccountFound{Cut: 7}} {
 		s := shard.Load(0, domain.NewTopology([]domain.ShardID{0, 1}), rows.Memory{})
 		l := New(Config{Clock: stoppedClock{}, Network: rigNetwork{}, OtherClocks: noOtherClocks, Limits: domain.DefaultLimits().Shard, Tally: new(Tally)}, s, 1)
 		l.Receive(2, news)

@@ -71,18 +71,18 @@ func (l *Leader) markCertain(r *call.Pay) {
 			r.Certain |= 1 << i
 		default:
 			l.Tally.Messages++
-			l.Network.Send(owner, &peer.Enquiry{Account: leg.Account, Currency: leg.Currency})
+			l.Network.Send(owner, &peer.AccountLookup{Account: leg.Account, Currency: leg.Currency})
 		}
 	}
 }
 
-// answerEnquiry needs no proof of leadership: whatever has been applied is true for ever.
-func (l *Leader) answerEnquiry(from domain.ServerID, m *peer.Enquiry) {
+// answerLookup needs no proof of leadership: whatever has been applied is true for ever.
+func (l *Leader) answerLookup(from domain.ServerID, m *peer.AccountLookup) {
 	if !l.exists(m.Account, m.Currency) {
 		return
 	}
 	l.Tally.Messages++
-	l.Network.Send(from, &peer.Assurance{Enquiry: *m, Block: l.hasBlock(m.Account, m.Currency), Cut: l.shard.Cut})
+	l.Network.Send(from, &peer.AccountFound{AccountLookup: *m, Block: l.hasBlock(m.Account, m.Currency), Cut: l.shard.Cut})
 }
 
 func (l *Leader) exists(account domain.AccountID, currency domain.Currency) bool {
@@ -105,7 +105,7 @@ func (l *Leader) hasBlock(around domain.AccountID, currency domain.Currency) boo
 	return true
 }
 
-func (l *Leader) receiveAssurance(from domain.ShardID, m *peer.Assurance) {
+func (l *Leader) receiveAccountFound(from domain.ShardID, m *peer.AccountFound) {
 	// The account may have been opened after the sender's cut. If a commit that
 	// relied on it came before ours, a backup would owe a credit to no account.
 	l.next.entry.Cut = max(l.next.entry.Cut, m.Cut)

@@ -88,8 +88,8 @@ type Leader struct {
 	handover  bool     // a release is queued that a waiter may be waiting for
 	inFlight  []*round // oldest first
 	queues    queues
-	voting    map[ballot]bool // votes that are queued or in flight
-	links     []linkState     // by shard
+	voting    map[voteKey]bool // votes that are queued or in flight
+	links     []linkState      // by shard
 	presence  presence
 	known     knowledge
 	clocks    [5]domain.WallTime // scratch space
@@ -119,7 +119,7 @@ type round struct {
 func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l := &Leader{Config: cfg, shard: s, term: term,
 		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
-		voting: map[ballot]bool{}, onPayment: map[domain.PaymentID]*ask{},
+		voting: map[voteKey]bool{}, onPayment: map[domain.PaymentID]*ask{},
 		onLease: map[lease.Key]*ask{}, waiters: map[lease.Key]domain.LeaseTime{},
 		readingPaidAt: map[domain.MemberID]domain.LeaseTime{}}
 	l.next.entry = shard.Entry{NewLeader: true, Cut: s.Cut}
@@ -150,10 +150,10 @@ func (l *Leader) Receive(from domain.ServerID, message peer.Message) {
 		}
 	case *peer.Link:
 		l.receiveLink(l.shard.Topology.ShardOfServer(from), m)
-	case *peer.Enquiry:
-		l.answerEnquiry(from, m)
-	case *peer.Assurance:
-		l.receiveAssurance(l.shard.Topology.ShardOfServer(from), m)
+	case *peer.AccountLookup:
+		l.answerLookup(from, m)
+	case *peer.AccountFound:
+		l.receiveAccountFound(l.shard.Topology.ShardOfServer(from), m)
 	case *peer.LinkQuery:
 		l.answerQuery(from, m)
 	case *peer.LinkReport:

@@ -172,14 +172,14 @@ func (l *Leader) receiveReport(from domain.ShardID, m *peer.LinkReport) {
 	})
 }
 
-// Troubles says which links are stopped or stalled.
-func (l *Leader) Troubles() (troubles []string) {
+// HealthProblems says which links are stopped or stalled.
+func (l *Leader) HealthProblems() (problems []string) {
 	for i := range l.links {
 		if broken := l.links[i].broken; broken != "" {
-			troubles = append(troubles, broken)
+			problems = append(problems, broken)
 		} else if l.shard.Ends.Stalled(domain.ShardID(i), l.now()) > 0 {
-			troubles = append(troubles, fmt.Sprintf("shard %d is not taking messages, so payments that need it are refused: check its servers", i))
+			problems = append(problems, fmt.Sprintf("shard %d is not taking messages, so payments that need it are refused: check its servers", i))
 		}
 	}
-	return troubles
+	return problems
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // A ballot is one voter's yes, or its no, on one payment.
-type ballot struct {
+type voteKey struct {
 	payment domain.PaymentID
 	voter   domain.TerminalID
 	yes     bool
@@ -31,7 +31,7 @@ func (l *Leader) receiveVote(a *ask, r *call.Vote) {
 }
 
 func (l *Leader) logVote(a *ask, r *call.Vote) bool {
-	b := ballot{r.ID, a.call.Caller, r.Yes}
+	b := voteKey{r.ID, a.call.Caller, r.Yes}
 	if l.voting[b] {
 		return false
 	}
@@ -52,9 +52,9 @@ func (l *Leader) rereadVote(a *ask, r *call.Vote) {
 	}
 }
 
-func (l *Leader) forgetBallot(a *ask) {
+func (l *Leader) forgetVote(a *ask) {
 	if r, ok := a.call.Request.(*call.Vote); ok && !a.read {
-		delete(l.voting, ballot{r.ID, a.call.Caller, r.Yes})
+		delete(l.voting, voteKey{r.ID, a.call.Caller, r.Yes})
 	}
 }
 

@@ -48,7 +48,7 @@ type Header struct {
 	Hears  bool   // packets from To have lately reached From directly
 }
 
-func (h *Header) Code(c *codec.Coder) {
+func (h *Header) Fields(c *codec.Coder) {
 	c.Begin(&h.Version)
 	codec.Uint(c, &h.Newest)
 	codec.Uint(c, &h.From)
@@ -152,7 +152,7 @@ func (m *Mesh) header(to domain.ServerID, v version.Number, number uint64, now t
 	p := m.path(to)
 	h := Header{v, m.Release.Newest, m.self, to, m.boot, number, m.leads.Load(), counts(&p.heard, now)}
 	p.head.Reset(p.head.Buffer()[:0])
-	h.Code(&p.head)
+	h.Fields(&p.head)
 	return p.head.Buffer()
 }
 
@@ -163,7 +163,7 @@ func counts(until *atomic.Int64, now time.Duration) bool { return int64(now) < u
 func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery)) error {
 	var h Header
 	c, now := codec.Reader(packet), m.clock.Now()
-	h.Code(c)
+	h.Fields(c)
 	m.Raise(h.Version)
 	if h.Version > m.Release.Newest {
 		return m.Release.Check("the cluster", h.Version)
@@ -196,7 +196,7 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	d := Delivery{From: h.From, Lost: lost, NewLeader: m.noteLeader(h)}
 	for len(c.Buffer()) > 0 {
 		d.Messages = append(d.Messages, nil)
-		Messages.Code(c, &d.Messages[len(d.Messages)-1])
+		Messages.Fields(c, &d.Messages[len(d.Messages)-1])
 	}
 	if c.Err() != nil {
 		return fmt.Errorf("a packet from server %d: %w", h.From, c.Err())

@@ -16,7 +16,7 @@ type network struct {
 	now      time.Duration
 	meshes   map[domain.ServerID]*Mesh
 	inFlight []flight
-	cut      map[[2]domain.ServerID]bool // one way
+	blocked  map[[2]domain.ServerID]bool // one way
 	heard    []string                    // by server 4, from server 1
 }
 
@@ -33,7 +33,7 @@ type port struct {
 func (port) Flush(domain.ServerID) {}
 
 func (s port) Write(to domain.ServerID, head, body []byte) {
-	if !s.cut[[2]domain.ServerID{s.self, to}] {
+	if !s.blocked[[2]domain.ServerID{s.self, to}] {
 		s.inFlight = append(s.inFlight, flight{s.self, to, slices.Concat(head, body)})
 	}
 }
@@ -42,7 +42,7 @@ func (n *network) Now() time.Duration  { return n.now }
 func (*network) Wall() domain.WallTime { return 0 }
 
 func newNetwork(t *testing.T) *network {
-	n := &network{t: t, meshes: map[domain.ServerID]*Mesh{}, cut: map[[2]domain.ServerID]bool{}}
+	n := &network{t: t, meshes: map[domain.ServerID]*Mesh{}, blocked: map[[2]domain.ServerID]bool{}}
 	for id := range domain.ServerID(6) {
 		n.boot(id+1, 1)
 	}
@@ -142,7 +142,7 @@ func TestAnotherReplicaRelaysRoundABrokenPath(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
 			for _, path := range cuts {
-				n.cut[path] = true
+				n.blocked[path] = true
 			}
 			n.run(3 * silence)
 			n.heard = nil
@@ -153,7 +153,7 @@ func TestAnotherReplicaRelaysRoundABrokenPath(t *testing.T) {
 				t.Error("they take each other for dead")
 			}
 
-			clear(n.cut)
+			clear(n.blocked)
 			n.run(3 * pingEvery)
 			if n.send(2); n.inFlight[0].to != 4 {
 				t.Errorf("once the path is mended, packets still go by server %d", n.inFlight[0].to)
@@ -165,7 +165,7 @@ func TestAnotherReplicaRelaysRoundABrokenPath(t *testing.T) {
 func TestASilentServerIsNotAlive(t *testing.T) {
 	n := newNetwork(t)
 	for id := range domain.ServerID(6) {
-		n.cut[[2]domain.ServerID{1, id + 1}] = true
+		n.blocked[[2]domain.ServerID{1, id + 1}] = true
 	}
 	if n.run(silence + pingEvery); n.meshes[4].Alive(1) || !n.meshes[4].Alive(2) {
 		t.Fatal("server 1 should be dead to server 4, and server 2 alive")

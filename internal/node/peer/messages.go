@@ -19,7 +19,7 @@ var Messages = codec.NewUnion[Message](
 	&Raft{}, &Rejoin{}, &RejoinAnswer{}, &ChunkWanted{}, &Chunk{},
 	&Link{}, &LinkQuery{}, &LinkReport{},
 	&Ask{}, &Presence{}, &Reply{}, &Invite{}, &Notice{}, &Resync{},
-	&Enquiry{}, &Assurance{},
+	&AccountLookup{}, &AccountFound{},
 	&RevocationQuery{}, &RevocationReport{},
 )
 
@@ -28,8 +28,8 @@ type (
 	// Raft carries one of the library's messages between two incarnations.
 	Raft struct {
 		From, To uint64 // incarnation numbers, as the sender knows them
-		// Unfitness is how poor a leader the sender would make, from 0 to 100.
-		Unfitness uint8
+		// Degradation is how poor a leader the sender would make, from 0 to 100.
+		Degradation uint8
 		// Willing says that the sender would take leadership if it were handed it.
 		Willing bool
 		Wall    domain.WallTime // the sender's clock
@@ -91,14 +91,14 @@ type (
 	LinkQuery struct{ Nonce uint64 }
 	// LinkReport is the answer.
 	LinkReport struct{ Nonce, Applied uint64 }
-	// Enquiry asks whether an account exists in a currency. A no is not answered.
-	Enquiry struct {
+	// AccountLookup asks whether an account exists in a currency. A no is not answered.
+	AccountLookup struct {
 		Account  domain.AccountID
 		Currency domain.Currency
 	}
-	// Assurance is the yes.
-	Assurance struct {
-		Enquiry
+	// AccountFound is the yes.
+	AccountFound struct {
+		AccountLookup
 		Block bool   // so do all the sender's accounts in the same block
 		Cut   uint64 // the sender's latest
 	}
@@ -157,10 +157,10 @@ type (
 	Resync struct{}
 )
 
-func (m *Raft) Code(c *codec.Coder) {
+func (m *Raft) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.To)
-	codec.Uint(c, &m.Unfitness)
+	codec.Uint(c, &m.Degradation)
 	c.Bool(&m.Willing)
 	codec.Int(c, &m.Wall)
 	var body []byte
@@ -175,96 +175,96 @@ func (m *Raft) Code(c *codec.Coder) {
 	}
 }
 
-func (m *Reply) Code(c *codec.Coder) {
+func (m *Reply) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Tag)
-	call.Answers.Code(c, &m.Answer)
+	call.Answers.Fields(c, &m.Answer)
 }
 
-func (i *Incarnation) Code(c *codec.Coder) {
+func (i *Incarnation) Fields(c *codec.Coder) {
 	codec.Uint(c, &i.Number)
 	codec.Uint(c, &i.Nonce)
 }
 
-func (m *RejoinAnswer) Code(c *codec.Coder) {
-	m.Incarnation.Code(c)
+func (m *RejoinAnswer) Fields(c *codec.Coder) {
+	m.Incarnation.Fields(c)
 	c.Bool(&m.Accepted)
 	codec.Uint(c, &m.Term)
-	m.LogEnd.Code(c)
+	m.LogEnd.Fields(c)
 	codec.Uints(c, &m.Incarnations)
 	c.Bool(&m.Lost)
 	c.Bool(&m.Vouched)
 }
 
-func (m *ChunkWanted) Code(c *codec.Coder) {
+func (m *ChunkWanted) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Index)
 	c.Bytes(&m.After)
 }
 
-func (m *Chunk) Code(c *codec.Coder) {
-	m.ChunkWanted.Code(c)
+func (m *Chunk) Fields(c *codec.Coder) {
+	m.ChunkWanted.Fields(c)
 	c.Bytes(&m.Rows)
 	codec.Uint(c, &m.Checksum)
 	c.Bool(&m.Last)
 }
 
-func (m *Link) Code(c *codec.Coder) {
+func (m *Link) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Cut)
 	codec.Uint(c, &m.Applied)
 	codec.Uint(c, &m.First)
 	codec.Each(c, &m.Messages, (*codec.Coder).Bytes)
 }
 
-func (m *LinkQuery) Code(c *codec.Coder) { codec.Uint(c, &m.Nonce) }
+func (m *LinkQuery) Fields(c *codec.Coder) { codec.Uint(c, &m.Nonce) }
 
-func (m *LinkReport) Code(c *codec.Coder) {
+func (m *LinkReport) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Uint(c, &m.Applied)
 }
 
-func (m *RevocationQuery) Code(c *codec.Coder) {
+func (m *RevocationQuery) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
-	m.Operator.Code(c)
+	m.Operator.Fields(c)
 }
 
-func (m *RevocationReport) Code(c *codec.Coder) {
+func (m *RevocationReport) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	c.Bool(&m.Revoked)
 	c.Bool(&m.Sound)
 }
 
-func (m *Ask) Code(c *codec.Coder) {
+func (m *Ask) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Term)
 	codec.Uint(c, &m.Tag)
 	codec.Int(c, &m.Hold)
-	m.Call.Code(c)
+	m.Call.Fields(c)
 }
 
-func (m *Presence) Code(c *codec.Coder) {
+func (m *Presence) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Term)
 	c.Bool(&m.Afresh)
 	codec.Slice(c, &m.Arrived)
 	codec.Slice(c, &m.Departed)
 }
 
-func (m *Invite) Code(c *codec.Coder) {
-	m.To.Code(c)
-	m.Invitation.Code(c)
+func (m *Invite) Fields(c *codec.Coder) {
+	m.To.Fields(c)
+	m.Invitation.Fields(c)
 }
 
-func (m *Notice) Code(c *codec.Coder) {
-	m.To.Code(c)
-	m.Payment.Code(c)
+func (m *Notice) Fields(c *codec.Coder) {
+	m.To.Fields(c)
+	m.Payment.Fields(c)
 }
 
-func (*Resync) Code(*codec.Coder) {}
+func (*Resync) Fields(*codec.Coder) {}
 
-func (m *Enquiry) Code(c *codec.Coder) {
+func (m *AccountLookup) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Account)
 	c.Fixed(m.Currency[:])
 }
 
-func (m *Assurance) Code(c *codec.Coder) {
-	m.Enquiry.Code(c)
+func (m *AccountFound) Fields(c *codec.Coder) {
+	m.AccountLookup.Fields(c)
 	c.Bool(&m.Block)
 	codec.Uint(c, &m.Cut)
 }

@@ -22,7 +22,7 @@ func (m *Mesh) Send(to domain.ServerID, message Message) {
 		}
 		p.body.Version = v
 	}
-	Messages.Code(&p.body, &message)
+	Messages.Fields(&p.body, &message)
 	if len(p.body.Buffer()) >= fullPacket {
 		now := m.clock.Now()
 		m.pack(to, m.route(to, now), now)

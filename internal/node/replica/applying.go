@@ -17,7 +17,7 @@ const (
 	// After a restart there may be seconds of entries to apply, and their size does not
 	// say how many: a short one can open thousands of accounts. They go in stints,
 	// with heartbeats and votes in between, unless they take up over maxUnapplied.
-	stintTime, stintEntries = tick / 2, 64
+	sliceTime, sliceEntries = tick / 2, 64
 	maxUnapplied            = 8 << 20
 )
 
@@ -36,15 +36,15 @@ func (r *Replica) apply(entries []*raftpb.Entry, status raft.BasicStatus) {
 		u.entries, u.bytes = append(u.entries, e), u.bytes+len(e.Data)
 	}
 	if status.RaftState != raft.StateFollower || u.bytes >= maxGathered {
-		r.applyStint(status)
+		r.applySlice(status)
 	}
 }
 
-// applyStint applies some entries, and starts leading if they end with this leader's first.
-func (r *Replica) applyStint(status raft.BasicStatus) {
-	until := r.Clock.Now() + stintTime
+// applySlice applies some entries, and starts leading if they end with this leader's first.
+func (r *Replica) applySlice(status raft.BasicStatus) {
+	until := r.Clock.Now() + sliceTime
 	r.applyWhile(func(done int) bool {
-		return r.leading != 0 || r.unapplied.bytes > maxUnapplied || done < stintEntries && r.Clock.Now() < until
+		return r.leading != 0 || r.unapplied.bytes > maxUnapplied || done < sliceEntries && r.Clock.Now() < until
 	})
 	if r.leading == 0 && status.RaftState == raft.StateLeader && r.applied.Term == status.GetTerm() {
 		r.leading = status.GetTerm()

@@ -26,7 +26,7 @@ type elections struct {
 	campaignAt time.Duration
 	lastLeader domain.ServerID
 	attempts   int // real elections since there was a leader
-	shunning   bool
+	draining   bool
 }
 
 func (r *Replica) startElections() {
@@ -43,7 +43,7 @@ func (r *Replica) startElections() {
 func (r *Replica) postponeCampaign() {
 	e, n := &r.elections, len(r.Replicas)
 	place := (r.rank(r.Self) - r.rank(e.lastLeader) + n - 1) % n
-	if e.shunning {
+	if e.draining {
 		place += n // after all the others have had their turns
 	}
 	wait := electionTimeout + tick + time.Duration(place)*turn + time.Duration(r.Rand.Int64N(int64(tick)))
@@ -76,7 +76,7 @@ func (r *Replica) tickElections(now time.Duration) {
 		r.postponeCampaign()
 		return
 	}
-	r.fitness.settledAt = now
+	r.health.settledAt = now
 	for range min(missed+1, electionTimeout/tick) {
 		// This is the one way to let the election timeout pass without campaigning.
 		r.raft.TickQuiesced()

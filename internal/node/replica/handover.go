@@ -31,9 +31,9 @@ type handovers struct {
 	rest time.Duration
 }
 
-// Shun makes the replica give leadership up, and take it only if nobody else will.
-func (r *Replica) Shun(shun bool) {
-	r.elections.shunning = shun
+// SetDraining makes the replica give leadership up, and take it only if nobody else will.
+func (r *Replica) SetDraining(on bool) {
+	r.elections.draining = on
 	if r.raft == nil {
 		return
 	}
@@ -45,7 +45,7 @@ func (r *Replica) Shun(shun bool) {
 }
 
 // willing reports whether this replica would take leadership if it were handed it.
-func (r *Replica) willing() bool { return r.caughtUp() && !r.lagging() && !r.elections.shunning }
+func (r *Replica) willing() bool { return r.caughtUp() && !r.lagging() && !r.elections.draining }
 
 // noteWilling takes another replica's word. A handover to one that has just said no ends at once.
 func (r *Replica) noteWilling(id domain.ServerID, willing bool) {
@@ -70,7 +70,7 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 	var best domain.ServerID
 	for _, i := range r.Rand.Perm(len(r.Replicas)) { // at random among equals, since one may fail every time
 		id := r.Replicas[i]
-		if (to == 0 || id == to) && r.mayInherit(id) && (best == 0 || r.progress(id).Match > r.progress(best).Match+maxInOneGo) {
+		if (to == 0 || id == to) && r.mayTakeOver(id) && (best == 0 || r.progress(id).Match > r.progress(best).Match+maxInOneGo) {
 			best = id
 		}
 	}
@@ -82,7 +82,7 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 	return nil
 }
 
-func (r *Replica) mayInherit(id domain.ServerID) bool {
+func (r *Replica) mayTakeOver(id domain.ServerID) bool {
 	return r.answers(id) && r.others[id].willing && r.progress(id).Match+nearlyThere >= r.applied.Index
 }
 
@@ -99,9 +99,9 @@ func (r *Replica) tickHandovers(now time.Duration) {
 			h.rest = 0 // another has taken over, and stayed
 		}
 	case h.worked < h.rest:
-	case r.elections.shunning:
+	case r.elections.draining:
 		r.HandOver(0) // if none is willing now, the next tick looks again
 	default:
-		r.giveWayIfUnfit(now)
+		r.handOverIfDegraded(now)
 	}
 }

@@ -32,16 +32,16 @@ type memory struct {
 	// Lost means that the disk is known to have forgotten, not just unproven.
 	Lost bool
 	// Invariant (durability): every entry that an earlier incarnation helped to
-	// replicate is in any log that is not behind Floor. Until its own is one, this
+	// replicate is in any log that is not behind RecoveryPoint. Until its own is one, this
 	// replica neither campaigns nor votes for a log behind it.
-	Floor domain.Position
+	RecoveryPoint domain.Position
 }
 
-func (m *memory) Code(c *codec.Coder) {
+func (m *memory) Fields(c *codec.Coder) {
 	codec.Slice(c, &m.Known)
 	c.Bool(&m.Rejoining)
 	c.Bool(&m.Lost)
-	m.Floor.Code(c)
+	m.RecoveryPoint.Fields(c)
 }
 
 type rejoining struct {
@@ -66,13 +66,13 @@ func (r *Replica) recall() bool {
 	if len(log.Rejoin) > 0 {
 		rows.Decode([]byte("rejoin"), log.Rejoin, &r.memory)
 	}
-	seen, witnessed := r.Witness.read()
-	if witnessed && seen.Nonce == r.incarnation().Nonce && seen.Serial <= log.Serial && !r.memory.Rejoining {
+	seen, marked := r.SyncMarker.read()
+	if marked && seen.Nonce == r.incarnation().Nonce && seen.Serial <= log.Serial && !r.memory.Rejoining {
 		return true
 	}
 	r.memory.Lost = r.memory.Lost || log.End().Index == 0 || seen.Serial > log.Serial
 	log.Serial = max(log.Serial, seen.Serial)
-	r.Log.Info("rejoining", "witnessed", witnessed, "lost", r.memory.Lost)
+	r.Log.Info("rejoining", "witnessed", marked, "lost", r.memory.Lost)
 	r.beginRejoining(r.incarnation().Number + 1)
 	return false
 }
@@ -123,8 +123,8 @@ func (r *Replica) finishRejoining() {
 	log := r.Store.Log
 	for _, answer := range r.rejoining.answers {
 		log.Head.Term = max(log.Head.Term, answer.Term)
-		if r.memory.Floor.Behind(answer.LogEnd) {
-			r.memory.Floor = answer.LogEnd
+		if r.memory.RecoveryPoint.Behind(answer.LogEnd) {
+			r.memory.RecoveryPoint = answer.LogEnd
 		}
 		for i, number := range answer.Incarnations {
 			if known := &r.memory.Known[i]; number > known.Number && r.Replicas[i] != r.Self {
@@ -139,7 +139,7 @@ func (r *Replica) resume() {
 	r.Store.Log.Vote = uint64(r.Self) // it may have voted in this term, so it gives no vote now
 	r.memory.Rejoining, r.memory.Lost = false, false
 	r.remember()
-	r.Log.Info("rejoined", "incarnation", r.incarnation().Number, "term", r.Store.Log.Head.Term, "floor", r.memory.Floor)
+	r.Log.Info("rejoined", "incarnation", r.incarnation().Number, "term", r.Store.Log.Head.Term, "floor", r.memory.RecoveryPoint)
 	r.startRaft()
 }
 
@@ -162,8 +162,8 @@ func (r *Replica) receiveRejoin(from domain.ServerID, m *peer.Rejoin) {
 	log := r.Store.Log
 	answer := &peer.RejoinAnswer{Incarnation: m.Incarnation, Accepted: r.memory.Known[r.rank(from)] == m.Incarnation,
 		Term: log.Head.Term, LogEnd: log.End(), Lost: r.memory.Lost, Vouched: r.rejoining.vouched}
-	if answer.LogEnd.Behind(r.memory.Floor) {
-		answer.LogEnd = r.memory.Floor
+	if answer.LogEnd.Behind(r.memory.RecoveryPoint) {
+		answer.LogEnd = r.memory.RecoveryPoint
 	}
 	for _, known := range r.memory.Known {
 		answer.Incarnations = append(answer.Incarnations, known.Number)
@@ -216,7 +216,7 @@ func (r *Replica) current(from domain.ServerID, m *peer.Raft) bool {
 	return m.From == r.numberOf(from)
 }
 
-func (r *Replica) caughtUp() bool { return r.memory.Floor == domain.Position{} }
+func (r *Replica) caughtUp() bool { return r.memory.RecoveryPoint == domain.Position{} }
 
 // Sound reports whether the replica has every entry that it ever helped to replicate.
 func (r *Replica) Sound() bool { return r.raft != nil && r.caughtUp() }
@@ -225,16 +225,16 @@ func (r *Replica) Sound() bool { return r.raft != nil && r.caughtUp() }
 func (r *Replica) mayConsider(m *raftpb.Message) bool {
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return !(domain.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}).Behind(r.memory.Floor)
+		return !(domain.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}).Behind(r.memory.RecoveryPoint)
 	case raftpb.MsgTimeoutNow:
 		return r.willing()
 	}
 	return true
 }
 
-func (r *Replica) checkFloor() {
-	if !r.caughtUp() && !r.Store.Log.End().Behind(r.memory.Floor) {
-		r.memory.Floor = domain.Position{}
+func (r *Replica) checkRecoveryPoint() {
+	if !r.caughtUp() && !r.Store.Log.End().Behind(r.memory.RecoveryPoint) {
+		r.memory.RecoveryPoint = domain.Position{}
 		r.remember()
 	}
 	if r.rejoining.vouched && r.raft.BasicStatus().Lead != raft.None {
@@ -253,7 +253,7 @@ func (r *Replica) Vouch() *domain.Problem {
 	}
 	r.Log.Warn("an operator has vouched for this disk")
 	r.drain()
-	r.memory.Floor, r.rejoining.vouched = domain.Position{}, true
+	r.memory.RecoveryPoint, r.rejoining.vouched = domain.Position{}, true
 	if r.raft == nil {
 		r.resume()
 	} else {
@@ -277,7 +277,7 @@ func (r *Replica) waitingFor() string {
 		return "most of this shard's disks are empty or old, so confirmed payments may be missing: bring the true disks back, " +
 			"vouch for a replica that has everything, or restore a backup. A new cluster needs tollgate format first"
 	case !r.caughtUp() && r.raft.BasicStatus().Lead == raft.None:
-		return fmt.Sprintf("it waits for a leader that has entry %d of term %d: start the other replicas or, %s", r.memory.Floor.Index, r.memory.Floor.Term, vouch)
+		return fmt.Sprintf("it waits for a leader that has entry %d of term %d: start the other replicas or, %s", r.memory.RecoveryPoint.Index, r.memory.RecoveryPoint.Term, vouch)
 	}
 	return ""
 }

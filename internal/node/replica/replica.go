@@ -44,15 +44,15 @@ type Network interface {
 
 // Config is what a replica needs.
 type Config struct {
-	Self     domain.ServerID
-	Replicas []domain.ServerID // with Self
-	Store    *store.Store
-	Witness  Witness
-	Machine  Machine
-	Network  Network
-	Clock    domain.Clock
-	Rand     *rand.Rand
-	Log      *slog.Logger
+	Self       domain.ServerID
+	Replicas   []domain.ServerID // with Self
+	Store      *store.Store
+	SyncMarker SyncMarker
+	Machine    Machine
+	Network    Network
+	Clock      domain.Clock
+	Rand       *rand.Rand
+	Log        *slog.Logger
 	// KeepEntries is how far behind a replica may fall and still catch up from the log.
 	KeepEntries uint64
 	// EnoughPending is how many changed rows call for an early checkpoint, if not the usual number.
@@ -75,7 +75,7 @@ type Replica struct {
 	elections elections
 	handovers handovers
 	readiness readiness
-	fitness   fitness
+	health    health
 	snapshots snapshots
 	saving    saving
 	others    map[domain.ServerID]*other
@@ -83,10 +83,10 @@ type Replica struct {
 
 // other is soft state about another replica.
 type other struct {
-	heardAt   time.Duration
-	wall      domain.WallTime // its clock at heardAt, or zero
-	unfitness uint8
-	willing   bool
+	heardAt     time.Duration
+	wall        domain.WallTime // its clock at heardAt, or zero
+	degradation uint8
+	willing     bool
 	// probed is set when it has answered a heartbeat, after which even an empty append matters.
 	probed bool
 }
@@ -128,7 +128,7 @@ func (r *Replica) startRaft() {
 		panic(fmt.Sprintf("replica: %v", err))
 	}
 	r.startElections()
-	r.checkFloor() // it may have reached it already, and with no leader nothing else would look
+	r.checkRecoveryPoint() // it may have reached it already, and with no leader nothing else would look
 }
 
 // storage completes raft.Storage.
@@ -180,7 +180,7 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 		return
 	}
 	o := r.others[from]
-	o.heardAt, o.unfitness = r.Clock.Now(), envelope.Unfitness
+	o.heardAt, o.degradation = r.Clock.Now(), envelope.Degradation
 	o.wall = envelope.Wall
 	r.noteWilling(from, envelope.Willing)
 	switch m.GetType() {
@@ -248,7 +248,7 @@ func (r *Replica) Work() time.Duration {
 		r.askForCommit(now)
 	}
 	if ticked || r.unapplied.overdue {
-		r.applyStint(r.raft.BasicStatus())
+		r.applySlice(r.raft.BasicStatus())
 	}
 	// One batch of replicated entries at a time, so that heartbeats get in between.
 	r.step()
@@ -303,7 +303,7 @@ func (r *Replica) step() {
 	}
 	r.noteCommits(ready.ReadStates)
 	r.raft.Advance(ready)
-	r.checkFloor()
+	r.checkRecoveryPoint()
 }
 
 // sync writes the head and any entries, and then tells the witness. Nothing
@@ -311,7 +311,7 @@ func (r *Replica) step() {
 func (r *Replica) sync(entries []*raftpb.Entry) {
 	began := r.Clock.Now()
 	r.Store.Log.Append(entries)
-	r.testify()
+	r.writeSyncMarker()
 	r.noteSync(r.Clock.Now() - began)
 }
 
@@ -327,7 +327,7 @@ func (r *Replica) send(messages []*raftpb.Message) {
 			r.postponeCampaign()
 		}
 		r.Network.Send(to, &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to),
-			Unfitness: r.unfitness(), Willing: r.willing(), Wall: r.Clock.Wall(), Message: m})
+			Degradation: r.degradation(), Willing: r.willing(), Wall: r.Clock.Wall(), Message: m})
 	}
 	for _, o := range r.others {
 		o.probed = false

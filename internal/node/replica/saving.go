@@ -45,7 +45,7 @@ func (r *Replica) save(now time.Duration) {
 	if durable := state.Durable(); now >= r.saving.flushAt || r.applied.Index > durable+r.KeepEntries {
 		// Replicas that started together drift apart, so they do not all flush at once.
 		r.saving.flushAt = now + flushEvery/2 + time.Duration(r.Rand.Int64N(int64(flushEvery/2)))
-		r.cutLog(durable)
+		r.compactLog(durable)
 		if state.Applied().Index > durable {
 			state.Flush()
 		}
@@ -78,7 +78,7 @@ func (r *Replica) View() *store.View {
 	return r.Store.State.View()
 }
 
-func (r *Replica) cutLog(durable uint64) {
+func (r *Replica) compactLog(durable uint64) {
 	through := min(durable, r.applied.Index-min(r.applied.Index, r.KeepEntries))
 	for _, id := range r.Replicas {
 		needs := through
@@ -91,5 +91,5 @@ func (r *Replica) cutLog(durable uint64) {
 			through = min(through, needs)
 		}
 	}
-	r.Store.Log.Cut(through)
+	r.Store.Log.Compact(through)
 }

@@ -125,7 +125,7 @@ func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) {
 	r.snapshots.fetching = nil
 	r.dropSnapshots() // any that it offered while it led are of the rows that are about to go
 	arrival.Install()
-	r.testify()
+	r.writeSyncMarker()
 	r.applied = r.Store.State.Applied()
 	r.Machine.Load(r.Store.State)
 	r.postponeCampaign()

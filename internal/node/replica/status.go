@@ -17,7 +17,7 @@ type Status struct {
 	Leader                  domain.ServerID
 	LastIndex, AppliedIndex uint64
 	Incarnation             uint64
-	Troubles                []string
+	HealthProblems          []string
 }
 
 // Status returns the replica's account of itself.
@@ -25,7 +25,7 @@ func (r *Replica) Status() Status {
 	s := Status{Role: "rejoining", Term: r.Store.Log.Head.Term, LastIndex: r.Store.Log.End().Index, AppliedIndex: r.applied.Index}
 	s.Incarnation = r.incarnation().Number
 	if trouble := r.waitingFor(); trouble != "" {
-		s.Troubles = append(s.Troubles, trouble)
+		s.HealthProblems = append(s.HealthProblems, trouble)
 	}
 	if r.raft == nil {
 		return s
@@ -35,8 +35,8 @@ func (r *Replica) Status() Status {
 	switch {
 	case r.leading != 0 && r.upToDate():
 		s.Role = "leader"
-		if r.elections.shunning {
-			s.Troubles = append(s.Troubles, "it is drained, and leads because no other replica has taken over: "+
+		if r.elections.draining {
+			s.HealthProblems = append(s.HealthProblems, "it is drained, and leads because no other replica has taken over: "+
 				"start another of its shard, or undo that one's drain")
 		}
 	case !r.caughtUp() || r.snapshots.fetching != nil || s.Leader != 0 && !r.upToDate():
@@ -45,7 +45,7 @@ func (r *Replica) Status() Status {
 		s.Role = "follower"
 	default:
 		s.Role = "candidate"
-		s.Troubles = append(s.Troubles, fmt.Sprintf("its shard has no leader: most of servers %v must be up and reach each other", r.Replicas))
+		s.HealthProblems = append(s.HealthProblems, fmt.Sprintf("its shard has no leader: most of servers %v must be up and reach each other", r.Replicas))
 	}
 	return s
 }

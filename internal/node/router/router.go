@@ -21,8 +21,8 @@ const (
 	maxHold    = 1200 * time.Millisecond
 	holdMargin = 300 * time.Millisecond
 	retryAfter = 100 * time.Millisecond
-	// strandedAfter counts from when the mesh has given the last leader up.
-	strandedAfter = 300 * time.Millisecond
+	// isolatedAfter counts from when the mesh has given the last leader up.
+	isolatedAfter = 300 * time.Millisecond
 )
 
 // Terminals is the door, as the router pushes to it. Neither method may block.
@@ -124,15 +124,15 @@ func (r *Router) led(shard domain.ShardID) bool {
 	return leader.Server != 0 && leader == r.mesh.Leader(shard) && r.mesh.Alive(leader.Server)
 }
 
-// Stranded reports whether every shard's leader has gone out of reach, for
+// Isolated reports whether every shard's leader has gone out of reach, for
 // longer than an election explains. Then the fault is most likely here. With
 // only one shard there is no telling.
-func (r *Router) Stranded() bool {
+func (r *Router) Isolated() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.clock.Now()
 	return r.everLed && len(r.shards) > 1 &&
-		!slices.ContainsFunc(r.shards, func(s shardState) bool { return now-s.ledAt < strandedAfter })
+		!slices.ContainsFunc(r.shards, func(s shardState) bool { return now-s.ledAt < isolatedAfter })
 }
 
 func (r *Router) send(i int, now time.Duration) {

@@ -96,7 +96,7 @@ func TestAFullDiskLosesNothing(t *testing.T) {
 			confirmed <- logged
 			s.State.Save(logged, func(rows.Writer) {})
 			s.State.Flush()
-			s.Log.Cut(s.State.Durable())
+			s.Log.Compact(s.State.Durable())
 			arrival := s.Receive()
 			arrival.Add(chunk, checksum)
 			arrival.Install()

@@ -51,14 +51,14 @@ type place struct {
 	length, checksum uint32
 }
 
-func (l *Log) Code(c *codec.Coder) {
+func (l *Log) Fields(c *codec.Coder) {
 	codec.Uint(c, &l.records)
 	codec.Uint(c, &l.Serial)
 	codec.Uint(c, &l.Head.Term)
 	codec.Uint(c, &l.Vote)
 	c.Bytes(&l.Rejoin)
-	l.start.Code(c)
-	l.end.Code(c)
+	l.start.Fields(c)
+	l.end.Fields(c)
 }
 
 func openLog(s *Store) *Log {
@@ -74,7 +74,7 @@ func openLog(s *Store) *Log {
 
 func (l *Log) replay(in *segment, offset int64, body []byte) {
 	previous, oldEnd, c := l.records, l.end.Index, codec.Reader(body)
-	l.Code(c)
+	l.Fields(c)
 	l.Rejoin = slices.Clone(l.Rejoin)
 	if l.records != previous+1 {
 		l.places = nil // what came before may have been cut; if it was needed, openLog will see
@@ -129,8 +129,8 @@ func (l *Log) Reset(at domain.Position) {
 	l.write(at, at, nil)
 }
 
-// Cut forgets the entries through index, whose effects must be durable.
-func (l *Log) Cut(index uint64) {
+// Compact forgets the entries through index, whose effects must be durable.
+func (l *Log) Compact(index uint64) {
 	if index <= l.start.Index {
 		return
 	}
@@ -146,7 +146,7 @@ func (l *Log) write(start, end domain.Position, entries []*raftpb.Entry) *segmen
 	oldEnd, c := l.end.Index, &l.coder
 	l.start, l.end, l.records, l.Serial = start, end, l.records+1, l.Serial+1
 	c.Reset(append(c.Buffer()[:0], make([]byte, frameSize)...))
-	l.Code(c)
+	l.Fields(c)
 	added := make([]place, len(entries))
 	for i, e := range entries {
 		codec.Uint(c, e.Term)

@@ -34,7 +34,7 @@ func TestLogMatchesASliceAcrossCrashes(t *testing.T) {
 			case 0:
 				if n > 0 {
 					start, want = domain.Position{Term: want[n-1].GetTerm(), Index: want[n-1].GetIndex()}, want[n:]
-					l.Cut(start.Index)
+					l.Compact(start.Index)
 				}
 			case 1:
 				start, want = domain.Position{Term: term, Index: start.Index + random.Uint64N(40)}, nil

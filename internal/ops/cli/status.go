@@ -163,7 +163,7 @@ func (s *clusterStatus) summarise(shards int) {
 	for shard := range s.Shards {
 		if leader, ok := leaders[uint32(shard)]; !ok {
 			s.Leaderless = append(s.Leaderless, shard)
-		} else if leader.Figures["log_stalled_ms"] > 0 {
+		} else if leader.Metrics["log_stalled_ms"] > 0 {
 			s.Stalled = append(s.Stalled, shard)
 		}
 	}
@@ -177,7 +177,7 @@ func (s *clusterStatus) write(w io.Writer) {
 			fmt.Fprintf(w, "%d\t%s\t\tdown\t\t\t\t\t\t\t\t\n", server.Server, server.Address)
 			continue
 		}
-		f := server.Figures
+		f := server.Metrics
 		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%v\n", server.Server, server.Address, server.Shard, server.Role,
 			server.Term, server.Lag, f["sessions"], f["open_payments"], f["leases"], f["waiters"],
 			server.Versions.Release, version.Number(server.Versions.Current))
@@ -190,7 +190,7 @@ func (s *clusterStatus) write(w io.Writer) {
 		if server.Down != "" {
 			fmt.Fprintf(w, "server %d: %s\n", server.Server, server.Down)
 		}
-		for _, trouble := range server.Troubles {
+		for _, trouble := range server.HealthProblems {
 			fmt.Fprintf(w, "server %d: %s\n", server.Server, trouble)
 		}
 	}

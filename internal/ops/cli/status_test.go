@@ -11,8 +11,8 @@ func TestAShardWhoseLeadersLogStandsStillIsNotServing(t *testing.T) {
 	stalled := map[string]int64{"log_stalled_ms": 2500}
 	s := clusterStatus{Servers: []report{
 		{ServerState: client.ServerState{Shard: 0, Role: "leader"}},
-		{ServerState: client.ServerState{Shard: 0, Role: "catching up", Figures: stalled}},
-		{ServerState: client.ServerState{Shard: 1, Role: "leader", Figures: stalled}},
+		{ServerState: client.ServerState{Shard: 0, Role: "catching up", Metrics: stalled}},
+		{ServerState: client.ServerState{Shard: 1, Role: "leader", Metrics: stalled}},
 	}}
 	s.summarise(2)
 	if s.Serving || !slices.Equal(s.Stalled, []int{1}) {

@@ -20,7 +20,7 @@ func (b *book) format(number any) string { return amount.Format(number, b.curren
 
 // sumAccounts keeps the books again from the postings, and compares the accounts with them.
 func (s *sums) sumAccounts() {
-	accounts := ledger.Load(rows.NewJournal(s.Disk))
+	accounts := ledger.Load(rows.NewDirtySet(s.Disk))
 	books := make([]book, accounts.Len())
 	accounts.Rows(func(place int, a ledger.AccountRow) {
 		books[place] = book{currency: a.Currency}

@@ -41,7 +41,7 @@ type auditor struct {
 type shard struct {
 	id      domain.ShardID
 	speaker domain.ServerID // the replica that answers for it
-	outline *pb.CutOutline
+	summary *pb.CutSummary
 	request *pb.SumCutRequest
 	sums    *pb.CutSums
 }
@@ -53,7 +53,7 @@ func Run(ctx context.Context, c *cut.Cut) *Report {
 	for i := range a.shards {
 		a.shards[i].id = domain.ShardID(i)
 	}
-	if a.onEach(a.compareReplicas) && a.onEach(a.outline) && a.onEach(a.sum) {
+	if a.onEach(a.compareReplicas) && a.onEach(a.summary) && a.onEach(a.sum) {
 		a.compareLinks()
 		a.compareOutcomes()
 		a.addUp()
@@ -97,9 +97,9 @@ func (a *auditor) compareReplicas(s *shard) bool {
 	var lists []*list
 	var group sync.WaitGroup
 	for _, id := range a.Topology.Replicas(s.id) {
-		l := &list{server: id, name: fmt.Sprint("server ", id), request: &pb.SiftCutRequest{Cut: a.Number, List: pb.CutList_CUT_LIST_ROWS}}
+		l := &list{server: id, name: fmt.Sprint("server ", id), request: &pb.ChecksumCutRequest{Cut: a.Number, List: pb.CutList_CUT_LIST_ROWS}}
 		lists = append(lists, l)
-		group.Go(func() { a.sift(l, nil) })
+		group.Go(func() { a.rangeChecksums(l, nil) })
 	}
 	group.Wait()
 	if lists = slices.DeleteFunc(lists, func(l *list) bool { return l.whole == nil }); len(lists) == 0 {
@@ -127,18 +127,18 @@ func (a *auditor) compareReplicas(s *shard) bool {
 	return true
 }
 
-func (a *auditor) outline(s *shard) bool {
+func (a *auditor) summary(s *shard) bool {
 	var err error
-	s.outline, err = a.Server(s.speaker).OutlineCut(a.ctx, &pb.OutlineCutRequest{Cut: a.Number})
+	s.summary, err = a.Server(s.speaker).SummariseCut(a.ctx, &pb.SummariseCutRequest{Cut: a.Number})
 	return a.answered(s.speaker, err)
 }
 
 func (a *auditor) sum(s *shard) bool {
 	s.request = &pb.SumCutRequest{Cut: a.Number}
 	for i := range a.shards {
-		outline := a.shards[i].outline
-		s.request.Delivered = append(s.request.Delivered, outline.Links[s.id].Applied)
-		for _, hold := range outline.Holds {
+		summary := a.shards[i].summary
+		s.request.Delivered = append(s.request.Delivered, summary.Links[s.id].Applied)
+		for _, hold := range summary.Holds {
 			var id domain.PaymentID
 			if codec.Decode(hold.Payment, &id) == nil && a.Topology.ShardOfAccount(id.Anchor) == s.id && len(s.request.Holds) < maxHoldsSent {
 				s.request.Holds = append(s.request.Holds, hold)
@@ -159,7 +159,7 @@ func (a *auditor) sum(s *shard) bool {
 func (a *auditor) compareLinks() {
 	for _, from := range a.shards {
 		for _, to := range a.shards {
-			sent, applied := from.outline.Links[to.id], to.outline.Links[from.id].Applied
+			sent, applied := from.summary.Links[to.id], to.summary.Links[from.id].Applied
 			if applied < sent.Acknowledged || applied > sent.Queued {
 				a.differ("shard %d has applied %d messages from shard %d, which has sent %d and seen %d acknowledged",
 					to.id, applied, from.id, sent.Queued, sent.Acknowledged)
@@ -179,9 +179,9 @@ func (a *auditor) compareOutcomes() {
 			why := "mend the other differences, and audit again to see how"
 			if explained++; explained <= maxExplained {
 				why = a.explain(
-					&list{server: from.speaker, name: "the coordinator", request: &pb.SiftCutRequest{
+					&list{server: from.speaker, name: "the coordinator", request: &pb.ChecksumCutRequest{
 						Cut: a.Number, List: pb.CutList_CUT_LIST_LEGS, Shard: uint32(to.id), Delivered: from.request.Delivered}},
-					&list{server: to.speaker, name: "the ledger", request: &pb.SiftCutRequest{
+					&list{server: to.speaker, name: "the ledger", request: &pb.ChecksumCutRequest{
 						Cut: a.Number, List: pb.CutList_CUT_LIST_POSTINGS, Shard: uint32(from.id)}})
 			}
 			a.differ("shard %d's postings are not what shard %d committed: %s", to.id, from.id, why)

@@ -66,7 +66,7 @@ func edit[T any, P interface {
 
 // enrich adds 1 to a shard's first account.
 func enrich(disk rows.Memory) {
-	edit(disk, rows.Accounts.Key(0), func(s *ledger.Sheet) { (*s)[0].Balance = (*s)[0].Balance.Plus(domain.SumOf(1)) })
+	edit(disk, rows.Accounts.Key(0), func(s *ledger.AccountPage) { (*s)[0].Balance = (*s)[0].Balance.Plus(domain.SumOf(1)) })
 }
 
 // expect wants one difference for each phrase, and no other.

@@ -16,33 +16,33 @@ const maxExamples = 4
 type list struct {
 	server  domain.ServerID
 	name    string
-	request *pb.SiftCutRequest
-	whole   *pb.CutSieve // for the empty prefix, once it is known
+	request *pb.ChecksumCutRequest
+	whole   *pb.CutChecksums // for the empty prefix, once it is known
 }
 
 func (l *list) same(other *list) bool { return slices.Equal(l.whole.Buckets, other.whole.Buckets) }
 
 // sift returns nil if the server does not answer.
-func (a *auditor) sift(l *list, prefix []byte) *pb.CutSieve {
+func (a *auditor) rangeChecksums(l *list, prefix []byte) *pb.CutChecksums {
 	if len(prefix) == 0 && l.whole != nil {
 		return l.whole
 	}
 	l.request.Prefix = prefix
-	sieve, err := a.Server(l.server).SiftCut(a.ctx, l.request)
+	checksummer, err := a.Server(l.server).ChecksumCut(a.ctx, l.request)
 	if !a.answered(l.server, err) {
 		return nil
 	}
 	if len(prefix) == 0 {
-		l.whole = sieve
+		l.whole = checksummer
 	}
-	return sieve
+	return checksummer
 }
 
 // explain names items that one list has and the other has not. It follows one
 // bucket that differs, until both sides are few enough to list.
 func (a *auditor) explain(l, m *list) string {
 	for prefix := []byte{}; len(prefix) <= maxPrefix; {
-		ours, theirs := a.sift(l, prefix), a.sift(m, prefix)
+		ours, theirs := a.rangeChecksums(l, prefix), a.rangeChecksums(m, prefix)
 		if ours == nil || theirs == nil {
 			break
 		}
@@ -63,7 +63,7 @@ func (a *auditor) explain(l, m *list) string {
 	return "the place could not be found"
 }
 
-func differing(ours, theirs *pb.CutSieve) (buckets []byte) {
+func differing(ours, theirs *pb.CutChecksums) (buckets []byte) {
 	for i := range ours.Buckets {
 		if ours.Buckets[i] != theirs.Buckets[i] {
 			buckets = append(buckets, byte(i))
@@ -73,7 +73,7 @@ func differing(ours, theirs *pb.CutSieve) (buckets []byte) {
 }
 
 // surplus describes what ours has more often than theirs.
-func surplus(name string, ours, theirs *pb.CutSieve) (examples []string) {
+func surplus(name string, ours, theirs *pb.CutChecksums) (examples []string) {
 	matched := map[uint64]int{}
 	for _, item := range theirs.Items {
 		matched[item.Hash]++

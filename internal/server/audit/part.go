@@ -28,9 +28,9 @@ type Part struct {
 	Disk     rows.Disk
 }
 
-// Outline returns what other shards must know to sum their parts.
-func (p Part) Outline() *pb.CutOutline {
-	out, ends := new(pb.CutOutline), link.Load(rows.NewJournal(p.Disk), p.Topology.Shards())
+// Summary returns what other shards must know to sum their parts.
+func (p Part) Summary() *pb.CutSummary {
+	out, ends := new(pb.CutSummary), link.Load(rows.NewDirtySet(p.Disk), p.Topology.Shards())
 	for other := range domain.ShardID(p.Topology.Shards()) {
 		out.Links = append(out.Links, &pb.LinkCursors{Applied: ends.Applied(other), Acknowledged: ends.Trimmed(other), Queued: ends.Last(other)})
 	}

@@ -94,8 +94,8 @@ func (c *Config) checkFolders() error {
 		if s.Data == "" {
 			return fmt.Errorf("server %d has no data folder: add one, as in `data: /var/lib/tollgate`", s.ID)
 		}
-		if s.Witness != "" {
-			if within, err := filepath.Rel(s.Data, s.Witness); err == nil && filepath.IsLocal(within) {
+		if s.SyncMarker != "" {
+			if within, err := filepath.Rel(s.Data, s.SyncMarker); err == nil && filepath.IsLocal(within) {
 				return fmt.Errorf("server %d's witness is in its data folder, where it could not tell an old copy: use /dev/shm", s.ID)
 			}
 		}

@@ -67,8 +67,8 @@ type Server struct {
 	Peer    string `yaml:"peer"`    // host:port for other servers
 	Monitor string `yaml:"monitor"` // host:port for metrics, health and profiles
 
-	Data    string `yaml:"data"`              // the data folder
-	Witness string `yaml:"witness,omitempty"` // a memory-backed folder; /dev/shm by default
+	Data       string `yaml:"data"`                  // the data folder
+	SyncMarker string `yaml:"sync_marker,omitempty"` // a memory-backed folder; /dev/shm by default
 }
 
 // Server returns the server with the given id, which must exist.

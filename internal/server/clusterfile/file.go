@@ -28,7 +28,7 @@ func Load(path string) (*Config, error) {
 		return nil, err
 	}
 	for i := range c.Servers {
-		for _, folder := range []*string{&c.Servers[i].Data, &c.Servers[i].Witness} {
+		for _, folder := range []*string{&c.Servers[i].Data, &c.Servers[i].SyncMarker} {
 			if *folder != "" && !filepath.IsAbs(*folder) {
 				*folder = filepath.Join(base, *folder)
 			}

@@ -30,7 +30,7 @@ type Layout struct {
 	Hosts            []Host
 	Port             int    // the first port used on each host
 	Data             string // a folder under which each server gets its own; empty for inside its bundle
-	Witness          string
+	SyncMarker       string
 }
 
 // New lays out a cluster with a fresh id. It spreads each shard's replicas over
@@ -76,7 +76,7 @@ func (c *Config) place(layout Layout, shard domain.ShardID) Server {
 	}
 	h := slices.MinFunc(layout.Hosts, func(a, b Host) int { return slices.Compare(crowding(a), crowding(b)) })
 
-	s := Server{ID: domain.ServerID(len(c.Servers) + 1), Shard: shard, Site: h.Site, Data: "data", Witness: layout.Witness}
+	s := Server{ID: domain.ServerID(len(c.Servers) + 1), Shard: shard, Site: h.Site, Data: "data", SyncMarker: layout.SyncMarker}
 	s.SetAddresses(h.Name, layout.Port+PortsPerServer*running[h.Name])
 	if layout.Data != "" {
 		s.Data = filepath.Join(layout.Data, strconv.Itoa(int(s.ID)))

@@ -76,7 +76,7 @@ func (s *metered) Read(b []byte) (int, error) {
 		s.repay()
 	} else if s.debt > 0 || s.queue.Backlog() > maxBacklog { // TLS answers some records by itself, which no outbox bounds
 		s.halted = true
-		return 0, netpoll.ErrDry
+		return 0, netpoll.ErrWouldBlock
 	}
 	n, err := s.Conn.Read(b)
 	if n > 0 { // This slows every kind of flood, also those that never amount to a request.
@@ -119,7 +119,7 @@ type conn struct {
 func (c *conn) caller() *caller { return c.under.caller }
 
 // cut closes the connection without a word, so it cannot block.
-func (c *conn) cut() {
+func (c *conn) drop() {
 	c.under.Close()
 	if c.caller().disconnect(c) {
 		c.under.door.counts.connections.Add(-1)
@@ -127,6 +127,6 @@ func (c *conn) cut() {
 }
 
 func (c *conn) Close() error {
-	defer c.cut()
+	defer c.drop()
 	return c.Conn.Close()
 }

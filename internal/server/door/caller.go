@@ -184,8 +184,8 @@ func (d *Door) connect(who identity.Identity, newest *conn) {
 	d.mu.Unlock()
 
 	for _, old := range surplus {
-		d.counts.cut.Add(1)
-		old.cut()
+		d.counts.connectionsDropped.Add(1)
+		old.drop()
 	}
 }
 
@@ -209,7 +209,7 @@ func (c *caller) hangUp() {
 	conns := slices.Clone(c.conns)
 	c.mu.Unlock()
 	for _, conn := range conns {
-		conn.cut()
+		conn.drop()
 	}
 }
 

@@ -17,9 +17,9 @@ type Cuts interface {
 
 	// These serve the operator's calls of the same names.
 	ReadCut(context.Context, *pb.ReadCutRequest) (*pb.CutChunk, error)
-	OutlineCut(context.Context, *pb.OutlineCutRequest) (*pb.CutOutline, error)
+	SummariseCut(context.Context, *pb.SummariseCutRequest) (*pb.CutSummary, error)
 	SumCut(context.Context, *pb.SumCutRequest) (*pb.CutSums, error)
-	SiftCut(context.Context, *pb.SiftCutRequest) (*pb.CutSieve, error)
+	ChecksumCut(context.Context, *pb.ChecksumCutRequest) (*pb.CutChecksums, error)
 }
 
 // takeCut numbers a cut only after every shard has said that it has not reached that

@@ -97,7 +97,7 @@ func New(config Config) *Door {
 	}
 	d.stopping, d.beginStop = context.WithCancel(context.Background())
 	d.sender = sender{pace: config.Pace, work: make(chan *outbox), stop: d.stopping.Done()}
-	d.sender.pacer = d.Poller.Chore(d.sender.keepPace)
+	d.sender.pacer = d.Poller.Deferred(d.sender.keepPace)
 	d.grpc, d.http = d.newGRPC(), d.newHTTP()
 	return d
 }
@@ -181,7 +181,7 @@ func (d *Door) SendAway(grace time.Duration) {
 	time.AfterFunc(grace, func() {
 		for _, s := range told {
 			if slices.Contains(s.conn.caller().allSessions(), s) {
-				s.conn.cut()
+				s.conn.drop()
 			}
 		}
 	})
@@ -224,8 +224,8 @@ func (d *Door) sweep() {
 		for _, c := range d.allCallers() {
 			for _, conn := range c.sweep(now) {
 				d.Log.Info("closing a connection that does not read, or whose certificate has expired or is revoked", "terminal", c.id)
-				d.counts.cut.Add(1)
-				conn.cut()
+				d.counts.connectionsDropped.Add(1)
+				conn.drop()
 			}
 		}
 		d.forgetIdle(now)

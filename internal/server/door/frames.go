@@ -46,7 +46,7 @@ func (d *Door) serveFrames(c *conn) {
 		f.refuse(p)
 	}
 	if err := d.Poller.Watch(raw, netpoll.Untrusted, f.read); err != nil {
-		if c.cut(); p == nil {
+		if c.drop(); p == nil {
 			f.done()
 		}
 	}
@@ -82,7 +82,7 @@ func (f *frames) rest(do func(), task *netpoll.Task) {
 // takeBatches goes on until the connection is dry, or must rest.
 func (f *frames) takeBatches() (rest func()) {
 	for rest == nil {
-		if f.kind, f.message, f.err = f.in.Next(); f.err == netpoll.ErrDry {
+		if f.kind, f.message, f.err = f.in.Next(); f.err == netpoll.ErrWouldBlock {
 			return nil
 		} else if len(f.message) > maxInline {
 			return f.stepAside
@@ -128,7 +128,7 @@ func (f *frames) end(why error) {
 
 // drain discards what comes after the end, until the connection closes.
 func (f *frames) drain() (finished bool) {
-	if _, err := io.Copy(io.Discard, f.conn.under); err == netpoll.ErrDry {
+	if _, err := io.Copy(io.Discard, f.conn.under); err == netpoll.ErrWouldBlock {
 		return false
 	}
 	f.conn.Close()

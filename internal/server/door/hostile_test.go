@@ -26,7 +26,7 @@ func TestRateQuotaOutlivesTheConnection(t *testing.T) {
 	c := r.dial(alice)
 	must(pb.NewClearingClient(c).Pay(t.Context(), pay(1)))
 	c.Close()
-	r.eventually("the connection closes", func() bool { return r.door.Figures()["connections"] == 0 })
+	r.eventually("the connection closes", func() bool { return r.door.Metrics()["connections"] == 0 })
 	caller := r.door.caller(alice.Terminal)
 	caller.mu.Lock()
 	caller.requests += bucket(time.Hour) // so that the test's own pace does not matter
@@ -130,7 +130,7 @@ func TestOverloadSparesOnlyWhatTheDoorHasSeen(t *testing.T) {
 	})
 }
 
-func TestTerminalThatNeverReadsIsBoundedAndCut(t *testing.T) {
+func TestTerminalThatNeverReadsIsBoundedAndDropped(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
 		s := r.connect(alice, false)
 		go func() {
@@ -157,7 +157,7 @@ func TestTerminalThatNeverReadsIsBoundedAndCut(t *testing.T) {
 		if len(doomed) != 1 {
 			t.Fatalf("%d connections are to be cut", len(doomed))
 		}
-		doomed[0].cut()
+		doomed[0].drop()
 		r.eventually("its session ends", func() bool { return len(c.allSessions()) == 0 })
 	}, func(c *Config) { c.Limits.Terminal.RequestsPerSecond = 1e7 })
 }
@@ -170,7 +170,7 @@ func TestStrangersCannotCrowdOutAnInvitation(t *testing.T) {
 				r.door.Invite(bob.Terminal, invitation(paymentID(identity.Terminal(domain.Terminal(10+stranger, 1)), n)))
 			}
 		}
-		if r.door.Figures()["notices_dropped_total"] == 0 {
+		if r.door.Metrics()["notices_dropped_total"] == 0 {
 			t.Fatal("the flood filled nothing")
 		}
 		r.door.Invite(bob.Terminal, invitation(paymentID(alice, 1)))
@@ -236,7 +236,7 @@ func TestStalledHandshakesHoldNoTurn(t *testing.T) {
 		c.Write([]byte{0x16, 3, 1, 1})
 	}
 	r.wantServed(alice)
-	if n := r.door.Figures()["handshakes_failed_total"]; n != 0 {
+	if n := r.door.Metrics()["handshakes_failed_total"]; n != 0 {
 		t.Errorf("the terminal was served only once %d stallers had timed out", n)
 	}
 }
@@ -258,7 +258,7 @@ func TestInventedVotesSlowOnlyACallerThatIsBeingRefused(t *testing.T) {
 		s.do(voteRequest(paymentID(bob, n)))
 	}
 	c := r.door.caller(alice.Terminal)
-	if shed := r.door.Figures()["shed_total"]; shed != 0 {
+	if shed := r.door.Metrics()["shed_total"]; shed != 0 {
 		t.Errorf("%d were shed, though there was room for all", shed)
 	}
 	if debt := c.chargeRefusals(1, 0, began); debt < time.Second/2 {

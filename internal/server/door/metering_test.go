@@ -107,7 +107,7 @@ func TestALongBatchHoldsUpNobody(t *testing.T) {
 	r.frames = true
 	c := r.connect(alice, false).batches.(*framesClient)
 	session, decoding := r.door.caller(alice.Terminal).allSessions()[0], make(chan struct{})
-	swap := r.door.Poller.Chore(func() {
+	swap := r.door.Poller.Deferred(func() {
 		session.decode = func([]byte) *domain.Problem {
 			decoding <- struct{}{}
 			<-decoding

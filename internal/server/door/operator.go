@@ -55,12 +55,12 @@ func (d *Door) operate(ctx context.Context, c *caller, in proto.Message) (proto.
 		return d.takeCut(c)
 	case *pb.ReadCutRequest:
 		return readCut(ctx, d, c, d.Backend.ReadCut, in)
-	case *pb.OutlineCutRequest:
-		return readCut(ctx, d, c, d.Backend.OutlineCut, in)
+	case *pb.SummariseCutRequest:
+		return readCut(ctx, d, c, d.Backend.SummariseCut, in)
 	case *pb.SumCutRequest:
 		return readCut(ctx, d, c, d.Backend.SumCut, in)
-	case *pb.SiftCutRequest:
-		return readCut(ctx, d, c, d.Backend.SiftCut, in)
+	case *pb.ChecksumCutRequest:
+		return readCut(ctx, d, c, d.Backend.ChecksumCut, in)
 	}
 	return d.forward(ctx, c, in)
 }

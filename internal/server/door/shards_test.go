@@ -24,7 +24,7 @@ const (
 	stepAdvance
 	stepDelay
 	stepResume
-	stepAssure
+	stepKnowAccounts
 )
 
 const fuzzedAccounts = 8
@@ -54,7 +54,7 @@ func FuzzShards(f *testing.F) {
 		`await {`+account+` ticket: 1}`, `inspect {`+pool+`}`, `get {`+account+`}`, `check_token {`+account+` token: 1}`)
 	for _, script := range [][]byte{
 		{stepAlice, stepBob, stepAlice + 1, stepVote + 3, stepAlice + 3, stepAlice + 2},
-		{stepAssure, stepAlice, stepBob, stepAlice + 1, stepDelay + 1, stepDelay + 4, stepVote + 3, stepAlice + 2, stepAdvance + 11, stepBob + 1, stepVote + 1},
+		{stepKnowAccounts, stepAlice, stepBob, stepAlice + 1, stepDelay + 1, stepDelay + 4, stepVote + 3, stepAlice + 2, stepAdvance + 11, stepBob + 1, stepVote + 1},
 	} {
 		f.Add(script, leases, payments, endings, reads)
 	}
@@ -78,8 +78,8 @@ func FuzzShards(f *testing.F) {
 				c.Advance(time.Duration(how) * time.Second)
 			case stepDelay, stepResume:
 				c.Delayed[link] = step&^31 == stepDelay
-			case stepAssure:
-				c.Assured = !c.Assured
+			case stepKnowAccounts:
+				c.KnowsAccounts = !c.KnowsAccounts
 			}
 			c.Flow()
 		}

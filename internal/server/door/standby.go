@@ -10,7 +10,7 @@ import (
 // Standbys give way when files run short. These are shares of the process's limit.
 const (
 	refuseStandbysAt = 0.85
-	cutStandbysAt    = 0.9
+	dropStandbysAt   = 0.9
 )
 
 // standbys are the sessions that wait for another server to fall silent. No
@@ -92,12 +92,12 @@ func (d *Door) TakeOver(silent domain.ServerID) {
 
 // makeRoom closes a standby if files are short.
 func (d *Door) makeRoom() {
-	if !d.filesOver(cutStandbysAt) {
+	if !d.filesOver(dropStandbysAt) {
 		return
 	}
 	if s := d.standbys.takeAny(); s != nil {
-		d.counts.cut.Add(1)
-		s.conn.cut()
+		d.counts.connectionsDropped.Add(1)
+		s.conn.drop()
 	}
 }
 

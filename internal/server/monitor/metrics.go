@@ -72,7 +72,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	emit("leading", "1 if this replica leads its shard.", oneIf(state.Role == "leader"))
 	emit("in_service", "1 if this replica leads, or follows a leader.", oneIf(state.Leader != 0 && (state.Role == "leader" || state.Role == "follower")))
 	emit("rejoining", "1 if this replica waits to hear from the others before it takes part.", oneIf(state.Role == "rejoining"))
-	emit("troubles", "How many troubles `tollgate status` shows for this server.", float64(len(state.Troubles)))
+	emit("health_problems", "How many troubles `tollgate status` shows for this server.", float64(len(state.HealthProblems)))
 	emit("term", "The Raft term.", float64(state.Term))
 	emit("last_index", "The last entry in this replica's log.", float64(state.LastIndex))
 	emit("applied_index", "The last entry that this replica has applied.", float64(state.AppliedIndex))
@@ -85,29 +85,29 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	buckets := make(map[float64]uint64)
 	inHistogram := map[string]bool{door.WaitCount: true, door.WaitSum: true}
 	for _, bound := range door.WaitBounds {
-		buckets[bound.Seconds()] = uint64(state.Figures[door.WaitBucket(bound)])
+		buckets[bound.Seconds()] = uint64(state.Metrics[door.WaitBucket(bound)])
 		inHistogram[door.WaitBucket(bound)] = true
 	}
 	out <- prometheus.MustNewConstHistogram(desc("wait_seconds", "From a payment's last yes reaching this door to its answer."),
-		uint64(state.Figures[door.WaitCount]), float64(state.Figures[door.WaitSum])/1e6, buckets)
+		uint64(state.Metrics[door.WaitCount]), float64(state.Metrics[door.WaitSum])/1e6, buckets)
 
-	for figure, value := range state.Figures {
-		if !inHistogram[figure] {
-			name, perUnit := inBaseUnit(figure)
-			emit(name, "The figure "+figure+" of Operator.Describe.", float64(value)/perUnit)
+	for metric, value := range state.Metrics {
+		if !inHistogram[metric] {
+			name, perUnit := inBaseUnit(metric)
+			emit(name, "The figure "+metric+" of Operator.Describe.", float64(value)/perUnit)
 		}
 	}
 }
 
 // inBaseUnit renames a figure of time to seconds, as Prometheus expects.
-func inBaseUnit(figure string) (name string, perUnit float64) {
-	stem := strings.TrimSuffix(figure, "_total")
+func inBaseUnit(metric string) (name string, perUnit float64) {
+	stem := strings.TrimSuffix(metric, "_total")
 	for unit, perSecond := range map[string]float64{"_us": 1e6, "_ms": 1e3} {
 		if bare, ok := strings.CutSuffix(stem, unit); ok {
-			return bare + "_seconds" + figure[len(stem):], perSecond
+			return bare + "_seconds" + metric[len(stem):], perSecond
 		}
 	}
-	return figure, 1
+	return metric, 1
 }
 
 func oneIf(b bool) float64 {

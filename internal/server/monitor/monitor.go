@@ -86,7 +86,7 @@ func (m *monitor) probe(whyNot func(*pb.ServerState) string) http.HandlerFunc {
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		} else if why := whyNot(state); why != "" {
-			http.Error(w, strings.Join(append([]string{why}, state.Troubles...), "\n"), http.StatusServiceUnavailable)
+			http.Error(w, strings.Join(append([]string{why}, state.HealthProblems...), "\n"), http.StatusServiceUnavailable)
 		} else {
 			fmt.Fprintln(w, "ok")
 		}
@@ -96,7 +96,7 @@ func (m *monitor) probe(whyNot func(*pb.ServerState) string) http.HandlerFunc {
 // whyNotReady is empty if the replica is up to date with its shard, as its role says, and the door wants terminals.
 func whyNotReady(s *pb.ServerState) string {
 	switch {
-	case s.Figures["draining"] != 0:
+	case s.Metrics["draining"] != 0:
 		return "draining"
 	case s.Role != "leader" && s.Role != "follower":
 		return s.Role

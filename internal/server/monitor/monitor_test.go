@@ -66,7 +66,7 @@ func get(url string, as identity.Identity) (int, string) {
 }
 
 func TestMetrics(t *testing.T) {
-	address := serve(t, &pb.ServerState{Server: 4, Shard: 1, Role: "leader", Leader: 4, Figures: map[string]int64{
+	address := serve(t, &pb.ServerState{Server: 4, Shard: 1, Role: "leader", Leader: 4, Metrics: map[string]int64{
 		"cpu_us_total": 2_500_000, "open_payments": 7, "wait_le_5ms_total": 3, "wait_count_total": 9,
 	}}, true)
 	_, body := get("http://"+address+"/metrics", identity.Identity{})
@@ -88,8 +88,8 @@ func TestReadiness(t *testing.T) {
 	for want, state := range map[string]*pb.ServerState{
 		"ok\n":                     {Role: "follower", Leader: 2},
 		"no leader\n":              {Role: "follower"},
-		"draining\n":               {Role: "follower", Leader: 2, Figures: map[string]int64{"draining": 1}},
-		"rejoining\nwaits for 3\n": {Role: "rejoining", Troubles: []string{"waits for 3"}},
+		"draining\n":               {Role: "follower", Leader: 2, Metrics: map[string]int64{"draining": 1}},
+		"rejoining\nwaits for 3\n": {Role: "rejoining", HealthProblems: []string{"waits for 3"}},
 	} {
 		address := serve(t, state, true)
 		if code, body := get("http://"+address+"/readyz", identity.Identity{}); body != want || (code == 200) != (want == "ok\n") {

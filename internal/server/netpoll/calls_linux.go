@@ -53,7 +53,7 @@ var (
 	reserved  int
 )
 
-// Threads returns how many goroutines can compute at once, apart from those that sleep on a Bell.
+// Threads returns how many goroutines can compute at once, apart from those that sleep on a Notifier.
 func Threads() int {
 	reserving.Lock()
 	defer reserving.Unlock()

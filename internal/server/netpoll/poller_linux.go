@@ -24,9 +24,9 @@ const (
 // A Poller runs tasks on one goroutine, in passes. A quiet one makes a pass as
 // soon as there is a task. A busy one makes one each beat.
 type Poller struct {
-	beat time.Duration
-	bell *Bell
-	sets []unix.PollFd // an epoll set for each rank of connection
+	interval time.Duration
+	notifier *Notifier
+	sets     []unix.PollFd // an epoll set for each rank of connection
 
 	mu      sync.Mutex
 	due     [ranks][]*Task
@@ -43,13 +43,13 @@ type Task struct {
 }
 
 // NewPoller returns a poller, which must be Run.
-func NewPoller(beat time.Duration) (*Poller, error) {
-	bell, err := NewBell()
+func NewPoller(interval time.Duration) (*Poller, error) {
+	notifier, err := NewNotifier()
 	if err != nil {
 		return nil, err
 	}
-	p := &Poller{beat: beat, bell: bell, watches: map[int32]*watch{}}
-	for range chore {
+	p := &Poller{interval: interval, notifier: notifier, watches: map[int32]*watch{}}
+	for range deferred {
 		set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 		if err != nil {
 			p.close()
@@ -57,19 +57,19 @@ func NewPoller(beat time.Duration) (*Poller, error) {
 		}
 		p.sets = append(p.sets, unix.PollFd{Fd: int32(set), Events: unix.POLLIN})
 	}
-	bell.files = append(bell.files, p.sets...)
+	notifier.files = append(notifier.files, p.sets...)
 	return p, nil
 }
 
-// Chore returns a task that runs at the end of a pass.
-func (p *Poller) Chore(run func()) *Task { return &Task{poller: p, rank: chore, run: run} }
+// Deferred returns a task that runs at the end of a pass.
+func (p *Poller) Deferred(run func()) *Task { return &Task{poller: p, rank: deferred, run: run} }
 
 // Wake makes the task run once more. It does not block.
 func (t *Task) Wake() {
 	t.poller.mu.Lock()
 	t.queue()
 	t.poller.mu.Unlock()
-	t.poller.bell.Ring()
+	t.poller.notifier.Notify()
 }
 
 func (t *Task) queue() {
@@ -87,26 +87,26 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 	var passes ratelimit.Bucket
 	var sending time.Duration // in the last pass
 	for ctx.Err() == nil {
-		if early := passes.Wait(time.Since(started), (burst-1)*p.beat); early > 0 {
+		if early := passes.Wait(time.Since(started), (burst-1)*p.interval); early > 0 {
 			sleepOn(p.sets[:Trusted], early)
 		}
 		if !p.collect(events) {
-			p.bell.Wait(maxSleep)
+			p.notifier.Wait(maxSleep)
 			if !p.collect(events) {
 				continue
 			}
 		}
 		now := time.Now()
 		// A pass that came early, for a prompt connection, runs up no debt.
-		passes.Forgive(now.Sub(started), (burst-1)*p.beat)
-		passes.Charge(now.Sub(started), p.beat)
+		passes.Forgive(now.Sub(started), (burst-1)*p.interval)
+		passes.Charge(now.Sub(started), p.interval)
 		hold()
 		p.runDue(Prompt, time.Hour)
 		p.runDue(Trusted, time.Hour)
-		p.runDue(Untrusted, max(minSlice, p.beat, min(sending+time.Since(now), maxSlice)))
+		p.runDue(Untrusted, max(minSlice, p.interval, min(sending+time.Since(now), maxSlice)))
 		read := time.Now()
 		release()
-		p.runDue(chore, time.Hour)
+		p.runDue(deferred, time.Hour)
 		sending = time.Since(read)
 	}
 }
@@ -153,11 +153,11 @@ func (p *Poller) close() {
 	for _, w := range watches {
 		w.Close()
 	}
-	for rank := range chore {
+	for rank := range deferred {
 		p.runDue(rank, time.Hour)
 	}
 	for _, set := range p.sets {
 		unix.Close(int(set.Fd))
 	}
-	p.bell.Close()
+	p.notifier.Close()
 }

@@ -36,17 +36,17 @@ func TestACrowdOfSlowReadsDoesNotKeepATrustedOneWaiting(t *testing.T) {
 	}
 }
 
-func TestABusyPollerKeepsToItsBeat(t *testing.T) {
-	const beat = 10 * time.Millisecond
-	p, _ := runPoller(t, beat)
+func TestABusyPollerKeepsToItsInterval(t *testing.T) {
+	const interval = 10 * time.Millisecond
+	p, _ := runPoller(t, interval)
 	var passes atomic.Int64
 	var again *Task
-	again = p.Chore(func() { passes.Add(1); again.Wake() })
+	again = p.Deferred(func() { passes.Add(1); again.Wake() })
 	began := time.Now()
 	again.Wake()
-	time.Sleep(20 * beat)
+	time.Sleep(20 * interval)
 	// The runtime's signals end a few sleeps early, so the bound is loose. Without the beat there are thousands.
-	if n, most := passes.Load(), burst+4*int64(time.Since(began)/beat); n > most {
+	if n, most := passes.Load(), burst+4*int64(time.Since(began)/interval); n > most {
 		t.Errorf("%d passes, want at most %d", n, most)
 	}
 }

@@ -13,8 +13,8 @@ import (
 	"time"
 )
 
-func runPoller(t *testing.T, beat time.Duration) (p *Poller, stop func()) {
-	p, err := NewPoller(beat)
+func runPoller(t *testing.T, interval time.Duration) (p *Poller, stop func()) {
+	p, err := NewPoller(interval)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,10 +50,10 @@ func (s *sink) watch(p *Poller, rank Rank, into io.Writer) error {
 	}
 	return p.Watch(s.Conn, rank, func(*Task) bool {
 		_, err := io.Copy(into, s.Conn)
-		if err != ErrDry {
+		if err != ErrWouldBlock {
 			s.ended <- err
 		}
-		return err != ErrDry
+		return err != ErrWouldBlock
 	})
 }
 
@@ -64,7 +64,7 @@ func newSink(t *testing.T, p *Poller, rank Rank, into io.Writer) *sink {
 
 func TestEveryByteIsReadAndThenTheEnd(t *testing.T) {
 	p, _ := runPoller(t, time.Millisecond)
-	for rank := range chore {
+	for rank := range deferred {
 		for _, size := range []int{0, 1, 16 << 10, 3 << 20} { // the end comes with the last bytes, or several turns later
 			sent := make([]byte, size)
 			rand.NewChaCha8([32]byte{}).Read(sent)

@@ -17,45 +17,45 @@ import (
 func receive(fd uintptr, b []byte) (int, error) { return syscall.Read(int(fd), b) }
 func send(fd uintptr, b []byte) (int, error)    { return syscall.Write(int(fd), b) }
 
-// A Bell wakes one goroutine.
-type Bell struct{ rung chan struct{} }
+// A Notifier wakes one goroutine.
+type Notifier struct{ notified chan struct{} }
 
-// NewBell returns a bell.
-func NewBell() (*Bell, error) { return &Bell{make(chan struct{}, 1)}, nil }
+// NewNotifier returns a bell.
+func NewNotifier() (*Notifier, error) { return &Notifier{make(chan struct{}, 1)}, nil }
 
-// Ring ends the present Wait, or else the next. It does not block.
-func (b *Bell) Ring() {
+// Notify ends the present Wait, or else the next. It does not block.
+func (b *Notifier) Notify() {
 	select {
-	case b.rung <- struct{}{}:
+	case b.notified <- struct{}{}:
 	default:
 	}
 }
 
 // Wait returns when the bell is rung or d has passed.
-func (b *Bell) Wait(d time.Duration) {
+func (b *Notifier) Wait(d time.Duration) {
 	select {
-	case <-b.rung:
+	case <-b.notified:
 	case <-time.After(d):
 	}
 }
 
 // Close has nothing to give back.
-func (b *Bell) Close() {}
+func (b *Notifier) Close() {}
 
 // A Poller gives each task a goroutine.
 type Poller struct {
-	beat    time.Duration
-	running context.Context
-	stop    context.CancelFunc
+	interval time.Duration
+	running  context.Context
+	stop     context.CancelFunc
 }
 
 // A Task is work for a poller.
-type Task struct{ bell *Bell }
+type Task struct{ notifier *Notifier }
 
 // NewPoller returns a poller, which must be Run.
-func NewPoller(beat time.Duration) (*Poller, error) {
+func NewPoller(interval time.Duration) (*Poller, error) {
 	running, stop := context.WithCancel(context.Background())
-	return &Poller{beat, running, stop}, nil
+	return &Poller{interval, running, stop}, nil
 }
 
 // Run waits until ctx ends, and then has the watched connections closed. It makes no passes, so it holds nothing.
@@ -65,22 +65,22 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 }
 
 func newTask() *Task {
-	bell, _ := NewBell()
-	return &Task{bell}
+	notifier, _ := NewNotifier()
+	return &Task{notifier}
 }
 
 // Wake makes the task run once more. It does not block.
-func (t *Task) Wake() { t.bell.Ring() }
+func (t *Task) Wake() { t.notifier.Notify() }
 
-// Chore returns a task that runs at most once a beat.
-func (p *Poller) Chore(run func()) *Task {
+// Deferred returns a task that runs at most once a beat.
+func (p *Poller) Deferred(run func()) *Task {
 	task := newTask()
 	go func() {
 		for {
 			select {
-			case <-task.bell.rung:
+			case <-task.notifier.notified:
 				run()
-				time.Sleep(p.beat)
+				time.Sleep(p.interval)
 			case <-p.running.Done():
 				return
 			}
@@ -106,7 +106,7 @@ func (p *Poller) Watch(c *Conn, _ Rank, read func(*Task) (finished bool)) error 
 	forget := context.AfterFunc(p.running, func() { w.Close() })
 	go func() {
 		for !read(w.task) {
-			<-w.task.bell.rung
+			<-w.task.notifier.notified
 		}
 		forget()
 	}()

@@ -11,6 +11,6 @@ const (
 	// Untrusted connections take turns for a slice of each beat, so that no crowd of them keeps the others waiting.
 	Untrusted
 	// Chores come last, and send what the reading has left to be sent.
-	chore
+	deferred
 	ranks
 )

@@ -16,15 +16,15 @@ import (
 	"syscall"
 )
 
-// ErrDry is what a watched connection's Read returns instead of waiting. It is
+// ErrWouldBlock is what a watched connection's Read returns instead of waiting. It is
 // a timeout, so TLS keeps the half record that it has and can be read again.
-var ErrDry error = dry{}
+var ErrWouldBlock error = wouldBlock{}
 
-type dry struct{}
+type wouldBlock struct{}
 
-func (dry) Error() string   { return "nothing to read yet" }
-func (dry) Timeout() bool   { return true }
-func (dry) Temporary() bool { return true }
+func (wouldBlock) Error() string   { return "nothing to read yet" }
+func (wouldBlock) Timeout() bool   { return true }
+func (wouldBlock) Temporary() bool { return true }
 
 // A Conn is a TCP connection. Deadlines work until a Poller watches it.
 type Conn struct {

@@ -6,7 +6,7 @@ import (
 )
 
 // stint is how long handshakes keep a thread before all else that is ready has run.
-const stint = 20 * time.Millisecond
+const timeSlice = 20 * time.Millisecond
 
 // Turns keep a storm of handshakes from holding up a process's other work. Go
 // runs what is ready in order, so a heartbeat that came behind two thousand
@@ -52,7 +52,7 @@ func (t *Turn) Take() {
 		defer func() { <-t.Of.entrance }()
 	}
 	used := <-t.Of.free
-	if used >= stint {
+	if used >= timeSlice {
 		used = 0
 		runtime.Gosched()
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // turn is about how many bytes of each rank of connection are read before others have their turn.
-var turn = [chore]int{Prompt: 1 << 20, Trusted: 256 << 10, Untrusted: 16 << 10}
+var turn = [deferred]int{Prompt: 1 << 20, Trusted: 256 << 10, Untrusted: 16 << 10}
 
 // A watch is a connection that a poller reads.
 type watch struct {
@@ -30,7 +30,7 @@ type watch struct {
 
 // Watch has the poller call read whenever c may have something, until read
 // reports that it has finished. read must go on until it meets an error, such
-// as ErrDry, or else see that the task is woken. Nothing else may read c.
+// as ErrWouldBlock, or else see that the task is woken. Nothing else may read c.
 func (p *Poller) Watch(c *Conn, rank Rank, read func(*Task) (finished bool)) error {
 	c.write.mu.Lock() // first, since a write may be waiting for Close
 	defer c.write.mu.Unlock()
@@ -86,7 +86,7 @@ func (p *Poller) remove(w *watch) {
 		unix.EpollCtl(int(p.sets[w.rank].Fd), unix.EPOLL_CTL_DEL, w.fd, nil)
 		delete(p.watches, int32(w.fd))
 	}
-	p.bell.Ring()
+	p.notifier.Notify()
 }
 
 // note takes an event. The poller's lock is held.
@@ -115,13 +115,13 @@ func (w *watch) read(attempt func(uintptr) bool) error {
 	case w.fd < 0:
 		return net.ErrClosed
 	case !w.readable:
-		return ErrDry
+		return ErrWouldBlock
 	case w.allowed <= 0:
 		w.Wake()
-		return ErrDry
+		return ErrWouldBlock
 	case !attempt(uintptr(w.fd)):
 		w.readable = false
-		return ErrDry
+		return ErrWouldBlock
 	}
 	got := &w.conn.read
 	w.readable, w.allowed = got.n == len(got.buf) || w.ending, w.allowed-got.n

@@ -69,7 +69,7 @@ type Transport struct {
 // New returns a transport that drops every packet until it runs.
 func New(cfg Config) *Transport {
 	t := &Transport{Config: cfg, conns: make([]atomic.Pointer[conn], cfg.Servers), own: make(chan []byte, 4096)}
-	t.readOwn = t.Poller.Chore(func() {
+	t.readOwn = t.Poller.Deferred(func() {
 		for range len(t.own) {
 			t.report(context.Background(), "itself", t.receive(t.Self, <-t.own))
 		}
@@ -207,7 +207,7 @@ func (t *Transport) keepReading(from domain.ServerID, c *conn) error {
 				heard.Store(true)
 				err = t.receive(from, packet)
 			}
-			if err == netpoll.ErrDry {
+			if err == netpoll.ErrWouldBlock {
 				return false
 			} else if err != nil {
 				failed <- err

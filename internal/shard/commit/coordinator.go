@@ -22,7 +22,7 @@ const TrialMemo = "abort this under the trial rules"
 // A Coordinator decides the payments whose anchor is on its shard.
 type Coordinator struct {
 	*Env
-	journal *rows.Journal
+	dirty *rows.DirtySet
 
 	// Vote deadlines run on this clock. It is lease time, plus the time between leaders.
 	clock    domain.LeaseTime
@@ -48,24 +48,24 @@ type Coordinator struct {
 
 var coordinatorKey = rows.Globals.Key('o')
 
-func (c *Coordinator) Code(d *codec.Coder) {
+func (c *Coordinator) Fields(d *codec.Coder) {
 	codec.Int(d, &c.clock)
 	codec.Uint(d, &c.arrivals)
 }
 
 // LoadCoordinator returns the coordinator that is on disk.
-func LoadCoordinator(env *Env, journal *rows.Journal) *Coordinator {
-	c := &Coordinator{Env: env, journal: journal,
-		owed: make([][]owed, env.Topology.Shards()), settled: settled{journal: journal, seed: maphash.MakeSeed()}}
-	journal.Get(coordinatorKey, c)
-	c.evidence.load(journal)
-	rows.Load(journal.Disk(), rows.Open, func(p *Payment) { c.track(p.derive(c.Topology)) })
+func LoadCoordinator(env *Env, dirty *rows.DirtySet) *Coordinator {
+	c := &Coordinator{Env: env, dirty: dirty,
+		owed: make([][]owed, env.Topology.Shards()), settled: settled{dirty: dirty, seed: maphash.MakeSeed()}}
+	dirty.Get(coordinatorKey, c)
+	c.evidence.load(dirty)
+	rows.Load(dirty.Disk(), rows.Open, func(p *Payment) { c.track(p.derive(c.Topology)) })
 	c.sortOwed()
 	return c
 }
 
 // Checkpoint gives w the counters. The journal has the rest.
-func (c *Coordinator) Checkpoint(w rows.Writer) { c.journal.Write(w, coordinatorKey, c) }
+func (c *Coordinator) Checkpoint(w rows.Writer) { c.dirty.Write(w, coordinatorKey, c) }
 
 func (c *Coordinator) track(p *Payment) {
 	c.open.add(p)
@@ -217,7 +217,7 @@ func (c *Coordinator) Cancel(id domain.PaymentID) *Payment {
 
 func (c *Coordinator) save(p *Payment) {
 	if c.open.get(p.ID) != nil {
-		c.journal.Touch(p)
+		c.dirty.Touch(p)
 	} else {
 		c.settled.put(&p.Record)
 	}
@@ -231,8 +231,8 @@ func (c *Coordinator) Prepared(m *Prepared) {
 	}
 }
 
-// Objection aborts a payment unless it is decided.
-func (c *Coordinator) Objection(m *Objection) {
+// PrepareRejected aborts a payment unless it is decided.
+func (c *Coordinator) PrepareRejected(m *PrepareRejected) {
 	if p := c.undecided(m.ID); p != nil {
 		c.abort(p, domain.Outcome{Reason: m.Reason, Account: m.Account})
 	}
@@ -251,7 +251,7 @@ func (c *Coordinator) undecided(id domain.PaymentID) *Payment {
 
 // advance asks for whatever can now be prepared, or commits.
 func (c *Coordinator) advance(p *Payment) {
-	c.journal.Touch(p)
+	c.dirty.Touch(p)
 	for shard, part := range p.byShard(p.signed() &^ p.asked &^ p.certain) {
 		p.asked |= part
 		c.Links.Send(shard, p.prepare(part))

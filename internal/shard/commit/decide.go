@@ -23,7 +23,7 @@ func (c *Coordinator) decide(p *Payment, outcome domain.Outcome) {
 	p.Outcome, p.Decided = outcome, c.Now.Wall
 	c.deadlines.Stop(p)
 	c.invited.remove(p)
-	c.journal.Touch(p)
+	c.dirty.Touch(p)
 	c.Decided = append(c.Decided, p)
 
 	commit := p.State == domain.Committed
@@ -81,7 +81,7 @@ func (c *Coordinator) Acknowledged(from domain.ShardID, through uint64) {
 	c.owed[from] = queue
 	c.forEach(applied, func(p *Payment) {
 		p.owed = slices.DeleteFunc(p.owed, func(d decisionSent) bool { return d.to == from })
-		if c.journal.Touch(p); len(p.owed) == 0 {
+		if c.dirty.Touch(p); len(p.owed) == 0 {
 			c.settle(p)
 		}
 	})
@@ -97,6 +97,6 @@ func (c *Coordinator) settle(p *Payment) {
 	p.Settled = c.Now.Wall
 	c.open.remove(p.ID)
 	c.byMember.Add(p.ID.Proposer.Member(), -1)
-	c.journal.Drop(p)
+	c.dirty.Drop(p)
 	c.save(p)
 }

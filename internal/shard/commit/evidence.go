@@ -14,7 +14,7 @@ const maxAccused = 1024
 // evidence is kept for operators against terminals that contradict themselves.
 // No outcome depends on it.
 type evidence struct {
-	journal *rows.Journal
+	dirty   *rows.DirtySet
 	against map[domain.TerminalID]*accusation
 }
 
@@ -27,9 +27,9 @@ func (a *accusation) AppendKey(b []byte) []byte {
 	return rows.Evidence.AppendKey(b, uint64(a.Terminal))
 }
 
-func (e *evidence) load(journal *rows.Journal) {
-	e.journal, e.against = journal, map[domain.TerminalID]*accusation{}
-	rows.Load(journal.Disk(), rows.Evidence, func(a *accusation) { e.against[a.Terminal] = a })
+func (e *evidence) load(dirty *rows.DirtySet) {
+	e.dirty, e.against = dirty, map[domain.TerminalID]*accusation{}
+	rows.Load(dirty.Disk(), rows.Evidence, func(a *accusation) { e.against[a.Terminal] = a })
 }
 
 // note returns the evidence against a liar, for the caller to count the lie in.
@@ -43,7 +43,7 @@ func (e *evidence) note(liar domain.TerminalID, payment domain.PaymentID, at dom
 		e.against[liar] = a
 	}
 	a.LastPayment, a.LastAt = payment, at
-	e.journal.Touch(a)
+	e.dirty.Touch(a)
 	return &a.Evidence
 }
 
@@ -55,7 +55,7 @@ func (e *evidence) forgetOldest() {
 		}
 	}
 	delete(e.against, oldest.Terminal)
-	e.journal.Drop(oldest)
+	e.dirty.Drop(oldest)
 }
 
 func newestFirst(a, b domain.Evidence) int {

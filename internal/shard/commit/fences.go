@@ -20,7 +20,7 @@ func (s *Participant) Pinned(token domain.Token) bool { return len(s.pins[token]
 // Recall asks the coordinators to abort the payments fenced by a token whose lease has ended.
 func (s *Participant) Recall(token domain.Token) {
 	for _, p := range s.pins[token] {
-		s.object(p.ID, domain.Recalled, 0)
+		s.reject(p.ID, domain.Recalled, 0)
 	}
 }
 
@@ -33,7 +33,7 @@ func (s *Participant) Unblock(account domain.AccountID) {
 		i := p.leg(account)
 		p.waiting &^= 1 << i
 		s.ties.Add(p.ID.Proposer.Member(), -1)
-		s.journal.Touch(p)
+		s.dirty.Touch(p)
 		if s.hold(p, i) {
 			s.answerIfPrepared(p)
 		}
@@ -45,7 +45,7 @@ func (s *Participant) Unblock(account domain.AccountID) {
 func (s *Participant) mayTie(p *part) bool {
 	admitted := s.ties.Admits(p.ID.Proposer.Member(), maxTies)
 	if !admitted {
-		s.object(p.ID, domain.Overloaded, 0)
+		s.reject(p.ID, domain.Overloaded, 0)
 	}
 	return admitted
 }

@@ -40,7 +40,7 @@ type Env struct {
 type Message interface{ codec.Value }
 
 // Messages codes any message.
-var Messages = codec.NewUnion[Message](&Prepare{}, &Decision{}, &Settled{}, &Prepared{}, &Objection{})
+var Messages = codec.NewUnion[Message](&Prepare{}, &Decision{}, &Settled{}, &Prepared{}, &PrepareRejected{})
 
 // From coordinator to participant.
 type (
@@ -71,38 +71,38 @@ type (
 		ID    domain.PaymentID
 		Items items
 	}
-	// Objection asks for an abort: a part cannot be prepared, or its lease has
+	// PrepareRejected asks for an abort: a part cannot be prepared, or its lease has
 	// ended. It comes too late if the payment is decided.
-	Objection struct {
+	PrepareRejected struct {
 		ID      domain.PaymentID
 		Reason  domain.Code
 		Account domain.AccountID
 	}
 )
 
-func (m *Prepare) Code(c *codec.Coder) {
-	m.ID.Code(c)
+func (m *Prepare) Fields(c *codec.Coder) {
+	m.ID.Fields(c)
 	codec.Uint(c, &m.Items)
 	codec.Slice(c, &m.Legs)
 	codec.Slice(c, &m.Fences)
 }
 
-func (m *Decision) Code(c *codec.Coder) {
-	m.ID.Code(c)
+func (m *Decision) Fields(c *codec.Coder) {
+	m.ID.Fields(c)
 	c.Bool(&m.Commit)
 	c.Bool(&m.KeepPins)
 	codec.Slice(c, &m.Credits)
 }
 
-func (m *Settled) Code(c *codec.Coder) { m.ID.Code(c) }
+func (m *Settled) Fields(c *codec.Coder) { m.ID.Fields(c) }
 
-func (m *Prepared) Code(c *codec.Coder) {
-	m.ID.Code(c)
+func (m *Prepared) Fields(c *codec.Coder) {
+	m.ID.Fields(c)
 	codec.Uint(c, &m.Items)
 }
 
-func (m *Objection) Code(c *codec.Coder) {
-	m.ID.Code(c)
+func (m *PrepareRejected) Fields(c *codec.Coder) {
+	m.ID.Fields(c)
 	codec.Uint(c, &m.Reason)
 	codec.Uint(c, &m.Account)
 }

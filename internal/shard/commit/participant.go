@@ -22,9 +22,9 @@ type Leases interface {
 // shard. It has no timers: what it has prepared, only the coordinator can end.
 type Participant struct {
 	*Env
-	Leases  Leases // set once, after both are loaded
-	journal *rows.Journal
-	ledger  *ledger.Ledger
+	Leases Leases // set once, after both are loaded
+	dirty  *rows.DirtySet
+	ledger *ledger.Ledger
 
 	arrivals uint64
 	warmed   uint64
@@ -52,8 +52,8 @@ type part struct {
 
 func (p *part) AppendKey(b []byte) []byte { return rows.Parts.AppendKey(b, p.arrival) }
 
-func (p *part) Code(c *codec.Coder) {
-	p.Prepare.Code(c)
+func (p *part) Fields(c *codec.Coder) {
+	p.Prepare.Fields(c)
 	codec.Uint(c, &p.arrival)
 	codec.Uint(c, &p.held)
 	codec.Uint(c, &p.waiting)
@@ -62,14 +62,14 @@ func (p *part) Code(c *codec.Coder) {
 
 var participantKey = rows.Globals.Key('p')
 
-func (s *Participant) Code(c *codec.Coder) { codec.Uint(c, &s.arrivals) }
+func (s *Participant) Fields(c *codec.Coder) { codec.Uint(c, &s.arrivals) }
 
 // LoadParticipant returns the participant that is on disk, and puts its holds back in the ledger.
-func LoadParticipant(env *Env, journal *rows.Journal, accounts *ledger.Ledger) *Participant {
-	s := &Participant{Env: env, journal: journal, ledger: accounts,
+func LoadParticipant(env *Env, dirty *rows.DirtySet, accounts *ledger.Ledger) *Participant {
+	s := &Participant{Env: env, dirty: dirty, ledger: accounts,
 		pins: map[domain.Token][]*part{}, blocked: map[domain.AccountID][]*part{}}
-	journal.Get(participantKey, s)
-	rows.Load(journal.Disk(), rows.Parts, func(p *part) {
+	dirty.Get(participantKey, s)
+	rows.Load(dirty.Disk(), rows.Parts, func(p *part) {
 		s.track(p)
 		for i, leg := range p.Legs {
 			if p.held.has(i) {
@@ -88,7 +88,7 @@ func LoadParticipant(env *Env, journal *rows.Journal, accounts *ledger.Ledger) *
 }
 
 // Checkpoint gives w the counter. The journal has the rest.
-func (s *Participant) Checkpoint(w rows.Writer) { s.journal.Write(w, participantKey, s) }
+func (s *Participant) Checkpoint(w rows.Writer) { s.dirty.Write(w, participantKey, s) }
 
 func (s *Participant) track(p *part) {
 	s.byMember.Add(p.ID.Proposer.Member(), 1)
@@ -107,22 +107,22 @@ func (s *Participant) track(p *part) {
 // the abort arrives, which an objection always brings.
 func (s *Participant) Prepare(m *Prepare) {
 	if !s.byMember.Admits(m.ID.Proposer.Member(), s.Limits.OpenPayments) {
-		s.object(m.ID, domain.Overloaded, 0)
+		s.reject(m.ID, domain.Overloaded, 0)
 		return
 	}
 	// The coordinator, which the proposer chose, may have missed a revocation.
 	if i := slices.IndexFunc(m.Legs, func(l domain.Leg) bool { return s.IsRevoked(l.Signer) }); i >= 0 {
-		s.object(m.ID, domain.Revoked, m.Legs[i].Account)
+		s.reject(m.ID, domain.Revoked, m.Legs[i].Account)
 		return
 	}
 	s.arrivals++
 	p := &part{Prepare: *m, arrival: s.arrivals}
 	s.track(p)
-	s.journal.Touch(p)
+	s.dirty.Touch(p)
 
 	for i, fence := range p.Fences {
 		if problem := s.Leases.Verify(fence); problem != nil {
-			s.object(p.ID, problem.Reason, fence.Resource.Account)
+			s.reject(p.ID, problem.Reason, fence.Resource.Account)
 			return
 		}
 		if !s.mayTie(p) {
@@ -136,7 +136,7 @@ func (s *Participant) Prepare(m *Prepare) {
 		// blocked: a locked merchant is still paid.
 		if leg.Debit() && s.Leases.Leased(leg.Account) && !p.fencesAccount(leg.Account) {
 			if code := s.ledger.Check(leg); code != domain.OK {
-				s.object(p.ID, code, leg.Account)
+				s.reject(p.ID, code, leg.Account)
 				return
 			}
 			if !s.mayTie(p) {
@@ -161,7 +161,7 @@ func (p *part) leg(id domain.AccountID) int {
 
 func (s *Participant) hold(p *part, i int) bool {
 	if code := s.ledger.Prepare(p.Legs[i]); code != domain.OK {
-		s.object(p.ID, code, p.Legs[i].Account)
+		s.reject(p.ID, code, p.Legs[i].Account)
 		return false
 	}
 	p.held |= 1 << i
@@ -174,8 +174,8 @@ func (s *Participant) answerIfPrepared(p *part) {
 	}
 }
 
-func (s *Participant) object(id domain.PaymentID, reason domain.Code, account domain.AccountID) {
-	s.Links.Send(s.Topology.ShardOfAccount(id.Anchor), &Objection{id, reason, account})
+func (s *Participant) reject(id domain.PaymentID, reason domain.Code, account domain.AccountID) {
+	s.Links.Send(s.Topology.ShardOfAccount(id.Anchor), &PrepareRejected{id, reason, account})
 }
 
 // Decision finishes a payment's parts.
@@ -201,7 +201,7 @@ func (s *Participant) Decision(m *Decision) {
 			}
 		}
 		p.held, p.waiting = 0, 0
-		s.journal.Touch(p)
+		s.dirty.Touch(p)
 	}
 	if first != nil && !m.KeepPins {
 		s.Settled(m.ID)
@@ -217,7 +217,7 @@ func (s *Participant) Settled(id domain.PaymentID) {
 			}
 		}
 		s.byMember.Add(id.Proposer.Member(), -1)
-		s.journal.Drop(p)
+		s.dirty.Drop(p)
 	}
 	s.parts.remove(id)
 }

@@ -22,13 +22,13 @@ type Record struct {
 	domain.PaymentTimes
 }
 
-func (r *Record) Code(c *codec.Coder) {
-	r.ID.Code(c)
-	r.Terms.Code(c)
-	r.Outcome.Code(c)
+func (r *Record) Fields(c *codec.Coder) {
+	r.ID.Fields(c)
+	r.Terms.Fields(c)
+	r.Outcome.Fields(c)
 	codec.Uint(c, &r.Yes)
 	codec.Uint(c, &r.No)
-	r.PaymentTimes.Code(c)
+	r.PaymentTimes.Fields(c)
 }
 
 // A Payment is one that this shard coordinates. It is in memory from its
@@ -56,16 +56,16 @@ type decisionSent struct {
 	number uint64
 }
 
-func (d *decisionSent) Code(c *codec.Coder) {
+func (d *decisionSent) Fields(c *codec.Coder) {
 	codec.Uint(c, &d.to)
 	codec.Uint(c, &d.number)
 }
 
 func (p *Payment) AppendKey(b []byte) []byte { return p.ID.AppendKey(rows.Open.AppendKey(b)) }
 
-func (p *Payment) Code(c *codec.Coder) {
-	p.Record.Code(c)
-	p.Timer.Code(c)
+func (p *Payment) Fields(c *codec.Coder) {
+	p.Record.Fields(c)
+	p.Timer.Fields(c)
 	codec.Uint(c, &p.asked)
 	codec.Uint(c, &p.prepared)
 	codec.Uint(c, &p.certain)

@@ -29,7 +29,7 @@ func ScanPayments(disk rows.Disk, delivered func(domain.ShardID) uint64, visit f
 // the disk's shard coordinates, given how many of its messages it has applied.
 func MayHold(disk rows.Disk, id domain.PaymentID, shard domain.ShardID, delivered uint64) bool {
 	p := &Payment{Record: Record{ID: id}}
-	if !rows.NewJournal(disk).Get(p.AppendKey(nil), p) {
+	if !rows.NewDirtySet(disk).Get(p.AppendKey(nil), p) {
 		return false
 	}
 	return !p.Final() || slices.ContainsFunc(p.owed, func(d decisionSent) bool { return d.to == shard && delivered < d.number })

@@ -26,10 +26,10 @@ const (
 )
 
 type settled struct {
-	journal *rows.Journal
-	seed    maphash.Seed
-	recent  [ranges]keyRange
-	key     []byte
+	dirty  *rows.DirtySet
+	seed   maphash.Seed
+	recent [ranges]keyRange
+	key    []byte
 }
 
 type keyRange struct {
@@ -64,7 +64,7 @@ func (s *settled) note(r *keyRange, key, record []byte) {
 
 func (s *settled) put(record *Record) {
 	key := s.keyOf(record.ID)
-	value := s.journal.Put(key, record)
+	value := s.dirty.Put(key, record)
 	if n := rangeOf(record.ID); s.recent[n%ranges].number == n {
 		s.note(&s.recent[n%ranges], key, value)
 	}
@@ -76,7 +76,7 @@ func (s *settled) get(id domain.PaymentID, now domain.WallTime) *Record {
 	if newest := uint64(now/1e6)>>8 + ahead; r.number != n && newest-n < ranges {
 		*r = keyRange{n, map[uint64]int32{}, r.records[:0]}
 		// A liar may have filled this range in advance, so the scan must be able to stop.
-		s.journal.Keys(key[:1+rangeBytes], func(key []byte) bool {
+		s.dirty.Keys(key[:1+rangeBytes], func(key []byte) bool {
 			s.note(r, key, nil)
 			return r.fingerprints != nil
 		})
@@ -87,12 +87,12 @@ func (s *settled) get(id domain.PaymentID, now domain.WallTime) *Record {
 			return nil
 		}
 		if record := new(Record); at != onDisk {
-			if record.Code(rows.Reader(r.records[at:])); record.ID == id {
+			if record.Fields(rows.Reader(r.records[at:])); record.ID == id {
 				return record
 			}
 		}
 	}
-	if record := new(Record); s.journal.Get(key, record) {
+	if record := new(Record); s.dirty.Get(key, record) {
 		return record
 	}
 	return nil

@@ -31,12 +31,12 @@ func idAt(made time.Duration, n uint64) (id domain.PaymentID) {
 
 func TestARecentPaymentIsFoundWithoutTheDisk(t *testing.T) {
 	disk := &countingDisk{Memory: rows.Memory{}}
-	s, now := settled{journal: rows.NewJournal(disk), seed: maphash.MakeSeed()}, time.Hour
+	s, now := settled{dirty: rows.NewDirtySet(disk), seed: maphash.MakeSeed()}, time.Hour
 	record := &Record{ID: idAt(now, 1), Yes: 1}
 	s.get(record.ID, domain.WallTime(now))
 	s.put(record)
-	s.journal.Checkpoint(disk)
-	s.journal.Checkpoint(disk)
+	s.dirty.Checkpoint(disk)
+	s.dirty.Checkpoint(disk)
 	if got := s.get(record.ID, domain.WallTime(now)); !reflect.DeepEqual(got, record) || disk.gets > 0 {
 		t.Errorf("got %+v, after %d reads of the disk", got, disk.gets)
 	}
@@ -45,12 +45,12 @@ func TestARecentPaymentIsFoundWithoutTheDisk(t *testing.T) {
 // Records are large enough to fill their ranges, and the clock goes both ways.
 func TestTheCacheChangesNoAnswer(t *testing.T) {
 	random, disk := rand.New(rand.NewPCG(1, 2)), rows.Memory{}
-	s, now := settled{journal: rows.NewJournal(disk), seed: maphash.MakeSeed()}, time.Hour
+	s, now := settled{dirty: rows.NewDirtySet(disk), seed: maphash.MakeSeed()}, time.Hour
 	want, memo := map[domain.PaymentID]*Record{}, strings.Repeat("m", maxRecordBytes/20)
 	for step := range 20_000 {
 		if step%500 == 0 {
 			now += time.Duration(random.IntN(11)-4) * 2 * time.Second
-			s.journal.Checkpoint(disk)
+			s.dirty.Checkpoint(disk)
 		}
 		id := idAt(now-time.Duration(random.IntN(4))*2*time.Second, random.Uint64N(10))
 		if got := s.get(id, domain.WallTime(now)); !reflect.DeepEqual(got, want[id]) {

@@ -10,8 +10,8 @@ import (
 
 // These bound the holders, and the waiters, in one answer.
 const (
-	maxListed   = 1000
-	maxOutlined = 10
+	maxListed    = 1000
+	maxInSummary = 10
 )
 
 // Count returns how many leases and waiters there are.
@@ -22,9 +22,9 @@ func (t *Table) Inspect(r domain.Resource) *domain.ResourceState {
 	return t.describe(t.pool(r), maxListed)
 }
 
-// Outline is Inspect with short lists, for an answer that every replica works out.
-func (t *Table) Outline(r domain.Resource) *domain.ResourceState {
-	return t.describe(t.pool(r), maxOutlined)
+// Summary is Inspect with short lists, for an answer that every replica works out.
+func (t *Table) Summary(r domain.Resource) *domain.ResourceState {
+	return t.describe(t.pool(r), maxInSummary)
 }
 
 func (t *Table) describe(p *pool, listed int) *domain.ResourceState {
@@ -50,7 +50,7 @@ func (t *Table) Contended(limit int) (states []domain.ResourceState) {
 		return cmp.Or(cmp.Compare(len(b.waiters), len(a.waiters)), cmp.Compare(a.waiters[0].Arrival, b.waiters[0].Arrival))
 	})
 	for _, p := range pools[:min(len(pools), limit)] {
-		states = append(states, *t.describe(p, maxOutlined))
+		states = append(states, *t.describe(p, maxInSummary))
 	}
 	return states
 }

@@ -57,15 +57,15 @@ func (c *claim) key() Key { return Key{c.pool.resource, c.terminal, c.ticket} }
 
 func (c *claim) AppendKey(b []byte) []byte { return rows.Claims.AppendKey(b, c.Arrival) }
 
-func (c *claim) Code(d *codec.Coder) {
+func (c *claim) Fields(d *codec.Coder) {
 	if d.Reading() {
 		c.pool = new(pool) // Load swaps in the shared one
 	}
-	c.pool.resource.Code(d)
-	c.terminal.Code(d)
+	c.pool.resource.Fields(d)
+	c.terminal.Fields(d)
 	codec.Uint(d, &c.ticket)
 	codec.Uint(d, &c.serial)
-	c.Timer.Code(d)
+	c.Timer.Fields(d)
 	codec.Int(d, &c.ttl)
 	codec.Uint(d, &c.token)
 	codec.Int(d, &c.granted)

@@ -21,7 +21,7 @@ func (t *Table) Acquire(k Key, serial domain.Serial, ttl, waitLimit time.Duratio
 	p, member := t.pool(k.Resource), k.Terminal.Member()
 	if c := t.claims[claimKey{p, k.Terminal, k.Ticket}]; c != nil {
 		c.serial = max(c.serial, serial)
-		t.journal.Touch(c)
+		t.dirty.Touch(c)
 		return t.Standing(k, t.now.Lease)
 	}
 	if problem := cmp.Or(t.permit(p, k.Terminal), t.serials.check(k.Terminal, serial)); problem != nil {
@@ -54,7 +54,7 @@ func (t *Table) Acquire(k Key, serial domain.Serial, ttl, waitLimit time.Duratio
 	} else {
 		p.enqueue(c)
 		t.timers.Set(c, t.now.Lease.Add(min(waitLimit, maxWait)))
-		t.journal.Touch(c)
+		t.dirty.Touch(c)
 	}
 	return t.Standing(k, t.now.Lease)
 }
@@ -64,7 +64,7 @@ func (t *Table) grant(c *claim) {
 	c.token, c.granted, c.slot = t.lastToken, t.now.Lease, c.pool.lowestFreeSlot()
 	t.seat(c)
 	t.timers.Set(c, t.now.Lease.Add(c.ttl))
-	t.journal.Touch(c)
+	t.dirty.Touch(c)
 }
 
 // Renew extends a lease. It never shortens one, since the holder may be relying
@@ -82,7 +82,7 @@ func (t *Table) Renew(f domain.Fence, ttl time.Duration) (*domain.Lease, *domain
 		expiry = min(expiry, c.granted.Add(t.limits.MaxHold))
 	}
 	t.timers.Set(c, max(c.Due, expiry))
-	t.journal.Touch(c)
+	t.dirty.Touch(c)
 	return c.lease(t.now.Lease), nil
 }
 
@@ -148,7 +148,7 @@ func (t *Table) end(c *claim) {
 	case t.payments.Pinned(c.token):
 		c.draining = true
 		t.timers.Stop(c)
-		t.journal.Touch(c)
+		t.dirty.Touch(c)
 		t.payments.Recall(c.token)
 	default:
 		t.handOver(c)

@@ -13,8 +13,8 @@ import (
 
 // serials has a mark for each terminal that has ended an acquisition here. Only operators can add terminals.
 type serials struct {
-	journal *rows.Journal
-	marks   map[domain.TerminalID]*serialMark
+	dirty *rows.DirtySet
+	marks map[domain.TerminalID]*serialMark
 }
 
 type serialMark struct {
@@ -26,14 +26,14 @@ type serialMark struct {
 
 func (m *serialMark) AppendKey(b []byte) []byte { return rows.Serials.AppendKey(b, uint64(m.terminal)) }
 
-func (m *serialMark) Code(c *codec.Coder) {
-	m.terminal.Code(c)
+func (m *serialMark) Fields(c *codec.Coder) {
+	m.terminal.Fields(c)
 	codec.Uint(c, &m.stale)
 }
 
-func loadSerials(journal *rows.Journal) serials {
-	s := serials{journal: journal, marks: map[domain.TerminalID]*serialMark{}}
-	rows.Load(journal.Disk(), rows.Serials, func(m *serialMark) { s.marks[m.terminal] = m })
+func loadSerials(dirty *rows.DirtySet) serials {
+	s := serials{dirty: dirty, marks: map[domain.TerminalID]*serialMark{}}
+	rows.Load(dirty.Disk(), rows.Serials, func(m *serialMark) { s.marks[m.terminal] = m })
 	return s
 }
 
@@ -55,5 +55,5 @@ func (s serials) retire(terminal domain.TerminalID, through domain.Serial) {
 		s.marks[terminal] = m
 	}
 	m.stale = max(m.stale, through)
-	s.journal.Touch(m)
+	s.dirty.Touch(m)
 }

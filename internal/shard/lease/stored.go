@@ -18,7 +18,7 @@ type declaration struct {
 	sharedWith []domain.MemberID
 }
 
-func (d *declaration) Code(c *codec.Coder) {
+func (d *declaration) Fields(c *codec.Coder) {
 	codec.Uint(c, &d.version)
 	codec.Uint(c, &d.slots)
 	codec.Uints(c, &d.sharedWith)
@@ -27,7 +27,7 @@ func (d *declaration) Code(c *codec.Coder) {
 func (t *Table) declaration(r domain.Resource) declaration {
 	d := declaration{slots: 1}
 	if r.Account == 0 {
-		t.journal.Get(r.AppendKey(rows.Pools.Key()), &d)
+		t.dirty.Get(r.AppendKey(rows.Pools.Key()), &d)
 	}
 	return d
 }
@@ -36,7 +36,7 @@ func (t *Table) declaration(r domain.Resource) declaration {
 func (t *Table) Declare(r domain.Resource, replaces domain.Revision, slots uint32, sharedWith []domain.MemberID) *domain.Problem {
 	key, d := r.AppendKey(rows.Pools.Key()), declaration{replaces + 1, slots, sharedWith}
 	var old declaration
-	declared := t.journal.Get(key, &old)
+	declared := t.dirty.Get(key, &old)
 	switch {
 	case old.version == d.version && old.slots == slots && slices.Equal(old.sharedWith, sharedWith):
 		return nil // a retry
@@ -48,7 +48,7 @@ func (t *Table) Declare(r domain.Resource, replaces domain.Revision, slots uint3
 			return problem
 		}
 	}
-	t.journal.Put(key, &d)
+	t.dirty.Put(key, &d)
 	if p := t.active[r]; p != nil {
 		p.declaration = d
 		t.promote(p)
@@ -78,7 +78,7 @@ func (t *Table) permit(p *pool, caller domain.TerminalID) *domain.Problem {
 // Get returns a resource's value.
 func (t *Table) Get(r domain.Resource) *domain.Value {
 	v := new(domain.Value)
-	t.journal.Get(r.AppendKey(rows.Values.Key()), v)
+	t.dirty.Get(r.AppendKey(rows.Values.Key()), v)
 	return v
 }
 
@@ -97,24 +97,24 @@ func (t *Table) Put(r domain.Resource, writer domain.TerminalID, v domain.Value)
 			return problem
 		}
 	}
-	t.journal.Put(r.AppendKey(rows.Values.Key()), &v)
+	t.dirty.Put(r.AppendKey(rows.Values.Key()), &v)
 	return nil
 }
 
 // A RowCount is how many pools and values a member keeps.
 type RowCount struct{ n int }
 
-func (r *RowCount) Code(c *codec.Coder) { codec.Int(c, &r.n) }
+func (r *RowCount) Fields(c *codec.Coder) { codec.Int(c, &r.n) }
 
 // chargeRow counts a new row against a member, since names cost nothing to invent.
 func (t *Table) chargeRow(owner domain.MemberID) *domain.Problem {
 	key := rows.StoredFor.Key(uint64(owner))
 	var count RowCount
-	t.journal.Get(key, &count)
+	t.dirty.Get(key, &count)
 	if count.n >= t.limits.StoredPerMember {
 		return domain.Refuse(domain.Quota, "member %d keeps %d pools and values on this shard: reuse names, or ask an operator to raise stored_per_member", owner, count.n)
 	}
 	count.n++
-	t.journal.Put(key, &count)
+	t.dirty.Put(key, &count)
 	return nil
 }

@@ -38,15 +38,15 @@ type Key struct {
 	Ticket   domain.Ticket
 }
 
-func (k *Key) Code(c *codec.Coder) {
-	k.Resource.Code(c)
-	k.Terminal.Code(c)
+func (k *Key) Fields(c *codec.Coder) {
+	k.Resource.Fields(c)
+	k.Terminal.Fields(c)
 	codec.Uint(c, &k.Ticket)
 }
 
 // A Table is every resource that is held or waited for. An idle one takes no memory.
 type Table struct {
-	journal  *rows.Journal
+	dirty    *rows.DirtySet
 	now      *domain.Stamp
 	limits   *domain.ShardLimits
 	accounts Accounts
@@ -73,20 +73,20 @@ type Table struct {
 
 var countersKey = rows.Globals.Key('c')
 
-func (t *Table) Code(c *codec.Coder) {
+func (t *Table) Fields(c *codec.Coder) {
 	codec.Uint(c, &t.lastToken)
 	codec.Uint(c, &t.arrivals)
 }
 
 // Load returns the table that is on disk. It reads the time and the limits
 // through the pointers, which the shard keeps up to date.
-func Load(journal *rows.Journal, now *domain.Stamp, limits *domain.ShardLimits, accounts Accounts, payments Payments) *Table {
-	t := &Table{journal: journal, now: now, limits: limits, accounts: accounts, payments: payments,
+func Load(dirty *rows.DirtySet, now *domain.Stamp, limits *domain.ShardLimits, accounts Accounts, payments Payments) *Table {
+	t := &Table{dirty: dirty, now: now, limits: limits, accounts: accounts, payments: payments,
 		active: map[domain.Resource]*pool{}, claims: map[claimKey]*claim{}, leases: map[domain.Token]*claim{}}
-	journal.Get(countersKey, t)
-	t.serials = loadSerials(journal)
+	dirty.Get(countersKey, t)
+	t.serials = loadSerials(dirty)
 	// Claims load in order of arrival, which within a pool is also the order of tokens.
-	rows.Load(journal.Disk(), rows.Claims, func(c *claim) {
+	rows.Load(dirty.Disk(), rows.Claims, func(c *claim) {
 		c.pool = t.pool(c.pool.resource)
 		t.admit(c)
 		if c.token == 0 {
@@ -102,25 +102,25 @@ func Load(journal *rows.Journal, now *domain.Stamp, limits *domain.ShardLimits, 
 }
 
 // Checkpoint gives w the counters. The journal has the rest.
-func (t *Table) Checkpoint(w rows.Writer) { t.journal.Write(w, countersKey, t) }
+func (t *Table) Checkpoint(w rows.Writer) { t.dirty.Write(w, countersKey, t) }
 
 // Restore gives w the changes that a backup's rows need, since the lost cluster
 // went on granting after the backup was taken. Every lease and wait is over, and
 // every later token exceeds floor. It reads only the claims and the globals.
 func Restore(backup rows.Disk, w rows.Writer, floor domain.Token) error {
-	journal := rows.NewJournal(backup)
-	journal.Version = rows.Reader(backup.Get(countersKey)).Version
-	t := Load(journal, nil, nil, nil, nil)
+	dirty := rows.NewDirtySet(backup)
+	dirty.Version = rows.Reader(backup.Get(countersKey)).Version
+	t := Load(dirty, nil, nil, nil, nil)
 	if t.lastToken > floor {
 		return fmt.Errorf("the backup has issued token %d, of generation %d: make the new cluster again, with a later generation than any so far", t.lastToken, t.lastToken.Generation())
 	}
 	t.lastToken = floor
 	for c := range t.timers.All() {
 		c.Due = 0
-		journal.Touch(c)
+		dirty.Touch(c)
 	}
 	t.Checkpoint(w)
-	journal.Checkpoint(w)
+	dirty.Checkpoint(w)
 	return nil
 }
 
@@ -146,7 +146,7 @@ func (t *Table) forget(c *claim) {
 	t.byTerminal.Add(c.terminal, -1)
 	t.byMember.Add(c.terminal.Member(), -1)
 	t.timers.Stop(c)
-	t.journal.Drop(c)
+	t.dirty.Drop(c)
 }
 
 // seat gives a granted claim its slot, until unseat.

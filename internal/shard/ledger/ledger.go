@@ -13,11 +13,11 @@ import (
 // A Ledger is a shard's accounts and postings. Accounts are never closed and
 // never change currency.
 type Ledger struct {
-	journal *rows.Journal
+	dirty *rows.DirtySet
 	accounts
-	delegates memberSets
-	sheets    sheets
-	postings  postings
+	delegates    memberSets
+	accountPages accountPages
+	postings     postings
 }
 
 // Len returns the number of accounts.
@@ -130,8 +130,8 @@ func (l *Ledger) post(a *account, p domain.Posting) {
 	}
 	p.Previous, p.Account, p.Currency, p.Balance = a.lastPosting, a.id, a.Currency, a.balance
 	a.lastPosting = l.postings.append(p)
-	if a.lastPosting%sheetSize == 0 {
-		l.writeNextSheet()
+	if a.lastPosting%accountsPerPage == 0 {
+		l.writeNextAccountPage()
 	}
 }
 

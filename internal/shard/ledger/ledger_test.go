@@ -12,8 +12,8 @@ import (
 // Sheets lag behind the postings by design, also while accounts are being opened.
 func TestALoadedLedgerHasEveryPosting(t *testing.T) {
 	random, disk, euro := rand.New(rand.NewPCG(1, 2)), rows.Memory{}, domain.CurrencyOf("EUR")
-	journal := rows.NewJournal(disk)
-	l := Load(journal)
+	dirty := rows.NewDirtySet(disk)
+	l := Load(dirty)
 	var ids []domain.AccountID
 	for entry := range 300 {
 		for range max(1-len(ids), random.IntN(40)-25) {
@@ -26,9 +26,9 @@ func TestALoadedLedgerHasEveryPosting(t *testing.T) {
 		l.SetDelegates(ids[random.IntN(len(ids))/8], []domain.MemberID{domain.MemberID(2 + entry%3)})
 		l.WriteChanged()
 		l.Checkpoint(disk)
-		journal.Checkpoint(disk)
+		dirty.Checkpoint(disk)
 
-		loaded := Load(rows.NewJournal(disk))
+		loaded := Load(rows.NewDirtySet(disk))
 		for _, id := range ids {
 			if got, want := loaded.row(loaded.find(id)), l.row(l.find(id)); !reflect.DeepEqual(got, want) {
 				t.Fatalf("after entry %d: loaded %+v, want %+v", entry, got, want)

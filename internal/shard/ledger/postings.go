@@ -20,33 +20,33 @@ const (
 // A Page is a row of postings.
 type Page []domain.Posting
 
-func (p *Page) Code(c *codec.Coder) { codec.Slice(c, (*[]domain.Posting)(p)) }
+func (p *Page) Fields(c *codec.Coder) { codec.Slice(c, (*[]domain.Posting)(p)) }
 
 type postings struct {
-	journal *rows.Journal
-	count   uint64
-	tail    Page // the last page, while it is not full
+	dirty *rows.DirtySet
+	count uint64
+	tail  Page // the last page, while it is not full
 }
 
 var postingsKey = rows.Globals.Key('j')
 
-func (p *postings) Code(c *codec.Coder) {
+func (p *postings) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.count)
-	p.tail.Code(c)
+	p.tail.Fields(c)
 }
 
-func (p *postings) load(journal *rows.Journal) {
-	p.journal = journal
-	journal.Get(postingsKey, p)
+func (p *postings) load(dirty *rows.DirtySet) {
+	p.dirty = dirty
+	dirty.Get(postingsKey, p)
 }
 
-func (p *postings) checkpoint(w rows.Writer) { p.journal.Write(w, postingsKey, p) }
+func (p *postings) checkpoint(w rows.Writer) { p.dirty.Write(w, postingsKey, p) }
 
 func (p *postings) append(posting domain.Posting) (number uint64) {
 	p.count++
 	posting.Number = p.count
 	if p.tail = append(p.tail, posting); len(p.tail) == pageSize {
-		p.journal.Put(rows.Postings.Key(pageOf(p.count)), &p.tail)
+		p.dirty.Put(rows.Postings.Key(pageOf(p.count)), &p.tail)
 		p.tail = p.tail[:0]
 	}
 	return p.count
@@ -134,7 +134,7 @@ func (p *postings) scanAfter(number uint64, visit func(*domain.Posting)) {
 }
 
 func (p *postings) read(number uint64, page *Page) {
-	if !p.journal.Get(rows.Postings.Key(number), page) || len(*page) != pageSize {
+	if !p.dirty.Get(rows.Postings.Key(number), page) || len(*page) != pageSize {
 		panic(rows.Failure{Err: fmt.Errorf("page %d of the postings is missing: %w", number, rows.ErrCorrupt)})
 	}
 }
@@ -148,6 +148,6 @@ func ScanPostings(disk rows.Disk, visit func(domain.Posting)) {
 	}
 	rows.Load(disk, rows.Postings, visitPage)
 	var p postings
-	p.load(rows.NewJournal(disk))
+	p.load(rows.NewDirtySet(disk))
 	visitPage(&p.tail)
 }

@@ -34,13 +34,13 @@ type Ack struct {
 	Through uint64
 }
 
-func (b *Batch) Code(c *codec.Coder) {
+func (b *Batch) Fields(c *codec.Coder) {
 	codec.Uint(c, &b.From)
 	codec.Uint(c, &b.First)
 	codec.Each(c, &b.Messages, (*codec.Coder).Bytes)
 }
 
-func (a *Ack) Code(c *codec.Coder) {
+func (a *Ack) Fields(c *codec.Coder) {
 	codec.Uint(c, &a.From)
 	codec.Uint(c, &a.Through)
 }
@@ -73,12 +73,12 @@ func (m *message) version() (v version.Number) {
 	return v
 }
 
-func (e *end) Code(c *codec.Coder) {
+func (e *end) Fields(c *codec.Coder) {
 	codec.Uint(c, &e.applied)
 	codec.Uint(c, &e.trimmed)
 }
 
-func (m *message) Code(c *codec.Coder) {
+func (m *message) Fields(c *codec.Coder) {
 	codec.Int(c, &m.queued)
 	c.Bytes(&m.body)
 }
@@ -87,21 +87,21 @@ func (e *end) last() uint64 { return e.trimmed + uint64(len(e.outbox)) }
 
 // Ends are one shard's ends of all its links.
 type Ends struct {
-	journal *rows.Journal
-	ends    []end // by shard
+	dirty *rows.DirtySet
+	ends  []end // by shard
 }
 
 var cursorsKey = rows.Globals.Key('l')
 
-func (l *Ends) Code(c *codec.Coder) { codec.Slice(c, &l.ends) }
+func (l *Ends) Fields(c *codec.Coder) { codec.Slice(c, &l.ends) }
 
 // Load returns the ends that are on disk.
-func Load(journal *rows.Journal, shards int) *Ends {
-	l := &Ends{journal: journal, ends: make([]end, shards)}
-	journal.Get(cursorsKey, l)
+func Load(dirty *rows.DirtySet, shards int) *Ends {
+	l := &Ends{dirty: dirty, ends: make([]end, shards)}
+	dirty.Get(cursorsKey, l)
 	for shard := range l.ends {
 		e := &l.ends[shard]
-		journal.Disk().Scan(rows.Outboxes.Key(uint64(shard)), func(key, value []byte) {
+		dirty.Disk().Scan(rows.Outboxes.Key(uint64(shard)), func(key, value []byte) {
 			var m message
 			rows.Decode(key, slices.Clone(value), &m)
 			e.outbox = append(e.outbox, m)
@@ -113,7 +113,7 @@ func Load(journal *rows.Journal, shards int) *Ends {
 
 // Checkpoint gives w what has changed.
 func (l *Ends) Checkpoint(w rows.Writer) {
-	l.journal.Write(w, cursorsKey, l)
+	l.dirty.Write(w, cursorsKey, l)
 	for shard := range l.ends {
 		e := &l.ends[shard]
 		for n := e.savedFrom + 1; n <= min(e.trimmed, e.savedThrough); n++ {
@@ -121,7 +121,7 @@ func (l *Ends) Checkpoint(w rows.Writer) {
 		}
 		for n := max(e.trimmed, e.savedThrough) + 1; n <= e.last(); n++ {
 			m := &e.outbox[n-e.trimmed-1]
-			l.journal.WriteAt(m.version(), w, rows.Outboxes.Key(uint64(shard), n), m)
+			l.dirty.WriteAt(m.version(), w, rows.Outboxes.Key(uint64(shard), n), m)
 		}
 		e.savedFrom, e.savedThrough = e.trimmed, e.last()
 	}

@@ -82,7 +82,7 @@ func Reader(value []byte) *codec.Coder {
 func Encode(at version.Number, v codec.Value) []byte {
 	c := codec.Writer(nil)
 	c.Begin(&at)
-	v.Code(c)
+	v.Fields(c)
 	return c.Buffer()
 }
 
@@ -102,7 +102,7 @@ func Load[T any, P interface {
 		row := new(T)
 		Decode(key, value, P(row))
 		if live, ok := any(row).(Live); ok {
-			live.JournalMark().saved = true
+			live.DirtyMark().saved = true
 		}
 		visit(row)
 	})

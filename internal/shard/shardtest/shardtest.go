@@ -41,8 +41,8 @@ type Cluster struct {
 	Now      domain.Stamp
 	// Delayed links deliver only when Deliver is called.
 	Delayed map[Link]bool
-	// Assured makes credits to other shards' accounts skip their prepare, as when a leader knows the accounts.
-	Assured bool
+	// KnowsAccounts makes credits to other shards' accounts skip their prepare, as when a leader knows the accounts.
+	KnowsAccounts bool
 	// Applied, if set, is called after each entry.
 	Applied func(*shard.Shard)
 
@@ -132,7 +132,7 @@ func (c *Cluster) Call(k call.Call) call.Answer {
 		return problem
 	}
 	id := k.Request.Shard(c.Topology)
-	if pay, ok := k.Request.(*call.Pay); ok && c.Assured {
+	if pay, ok := k.Request.(*call.Pay); ok && c.KnowsAccounts {
 		for i, leg := range pay.Terms.Legs {
 			if on := c.Topology.ShardOfAccount(leg.Account); on != id && !leg.Debit() && c.Shard(on).Ledger.Check(leg) == domain.OK {
 				pay.Certain |= 1 << i

@@ -363,27 +363,27 @@ func (x *CutChunk) GetLast() bool {
 	return false
 }
 
-type OutlineCutRequest struct {
+type SummariseCutRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cut           uint64                 `protobuf:"varint,1,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *OutlineCutRequest) Reset() {
-	*x = OutlineCutRequest{}
+func (x *SummariseCutRequest) Reset() {
+	*x = SummariseCutRequest{}
 	mi := &file_tollgate_v1_cut_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *OutlineCutRequest) String() string {
+func (x *SummariseCutRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*OutlineCutRequest) ProtoMessage() {}
+func (*SummariseCutRequest) ProtoMessage() {}
 
-func (x *OutlineCutRequest) ProtoReflect() protoreflect.Message {
+func (x *SummariseCutRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_tollgate_v1_cut_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -395,20 +395,20 @@ func (x *OutlineCutRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use OutlineCutRequest.ProtoReflect.Descriptor instead.
-func (*OutlineCutRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use SummariseCutRequest.ProtoReflect.Descriptor instead.
+func (*SummariseCutRequest) Descriptor() ([]byte, []int) {
 	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *OutlineCutRequest) GetCut() uint64 {
+func (x *SummariseCutRequest) GetCut() uint64 {
 	if x != nil {
 		return x.Cut
 	}
 	return 0
 }
 
-// A CutOutline is what other shards must know to sum their parts.
-type CutOutline struct {
+// A CutSummary is what other shards must know to sum their parts.
+type CutSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By the shard at the other end.
 	Links []*LinkCursors `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
@@ -418,20 +418,20 @@ type CutOutline struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CutOutline) Reset() {
-	*x = CutOutline{}
+func (x *CutSummary) Reset() {
+	*x = CutSummary{}
 	mi := &file_tollgate_v1_cut_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CutOutline) String() string {
+func (x *CutSummary) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CutOutline) ProtoMessage() {}
+func (*CutSummary) ProtoMessage() {}
 
-func (x *CutOutline) ProtoReflect() protoreflect.Message {
+func (x *CutSummary) ProtoReflect() protoreflect.Message {
 	mi := &file_tollgate_v1_cut_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -443,19 +443,19 @@ func (x *CutOutline) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CutOutline.ProtoReflect.Descriptor instead.
-func (*CutOutline) Descriptor() ([]byte, []int) {
+// Deprecated: Use CutSummary.ProtoReflect.Descriptor instead.
+func (*CutSummary) Descriptor() ([]byte, []int) {
 	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *CutOutline) GetLinks() []*LinkCursors {
+func (x *CutSummary) GetLinks() []*LinkCursors {
 	if x != nil {
 		return x.Links
 	}
 	return nil
 }
 
-func (x *CutOutline) GetHolds() []*Hold {
+func (x *CutSummary) GetHolds() []*Hold {
 	if x != nil {
 		return x.Holds
 	}
@@ -887,7 +887,7 @@ func (x *Created) GetOverdraft() string {
 	return ""
 }
 
-type SiftCutRequest struct {
+type ChecksumCutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cut   uint64                 `protobuf:"varint,1,opt,name=cut,proto3" json:"cut,omitempty"`
 	List  CutList                `protobuf:"varint,2,opt,name=list,proto3,enum=tollgate.v1.CutList" json:"list,omitempty"`
@@ -901,20 +901,20 @@ type SiftCutRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SiftCutRequest) Reset() {
-	*x = SiftCutRequest{}
+func (x *ChecksumCutRequest) Reset() {
+	*x = ChecksumCutRequest{}
 	mi := &file_tollgate_v1_cut_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SiftCutRequest) String() string {
+func (x *ChecksumCutRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SiftCutRequest) ProtoMessage() {}
+func (*ChecksumCutRequest) ProtoMessage() {}
 
-func (x *SiftCutRequest) ProtoReflect() protoreflect.Message {
+func (x *ChecksumCutRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_tollgate_v1_cut_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -926,47 +926,47 @@ func (x *SiftCutRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SiftCutRequest.ProtoReflect.Descriptor instead.
-func (*SiftCutRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ChecksumCutRequest.ProtoReflect.Descriptor instead.
+func (*ChecksumCutRequest) Descriptor() ([]byte, []int) {
 	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *SiftCutRequest) GetCut() uint64 {
+func (x *ChecksumCutRequest) GetCut() uint64 {
 	if x != nil {
 		return x.Cut
 	}
 	return 0
 }
 
-func (x *SiftCutRequest) GetList() CutList {
+func (x *ChecksumCutRequest) GetList() CutList {
 	if x != nil {
 		return x.List
 	}
 	return CutList_CUT_LIST_UNSPECIFIED
 }
 
-func (x *SiftCutRequest) GetShard() uint32 {
+func (x *ChecksumCutRequest) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *SiftCutRequest) GetDelivered() []uint64 {
+func (x *ChecksumCutRequest) GetDelivered() []uint64 {
 	if x != nil {
 		return x.Delivered
 	}
 	return nil
 }
 
-func (x *SiftCutRequest) GetPrefix() []byte {
+func (x *ChecksumCutRequest) GetPrefix() []byte {
 	if x != nil {
 		return x.Prefix
 	}
 	return nil
 }
 
-type CutSieve struct {
+type CutChecksums struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 256 fingerprints, by the byte that follows the prefix.
 	Buckets []uint64 `protobuf:"fixed64,1,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
@@ -977,20 +977,20 @@ type CutSieve struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CutSieve) Reset() {
-	*x = CutSieve{}
+func (x *CutChecksums) Reset() {
+	*x = CutChecksums{}
 	mi := &file_tollgate_v1_cut_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CutSieve) String() string {
+func (x *CutChecksums) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CutSieve) ProtoMessage() {}
+func (*CutChecksums) ProtoMessage() {}
 
-func (x *CutSieve) ProtoReflect() protoreflect.Message {
+func (x *CutChecksums) ProtoReflect() protoreflect.Message {
 	mi := &file_tollgate_v1_cut_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1002,26 +1002,26 @@ func (x *CutSieve) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CutSieve.ProtoReflect.Descriptor instead.
-func (*CutSieve) Descriptor() ([]byte, []int) {
+// Deprecated: Use CutChecksums.ProtoReflect.Descriptor instead.
+func (*CutChecksums) Descriptor() ([]byte, []int) {
 	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *CutSieve) GetBuckets() []uint64 {
+func (x *CutChecksums) GetBuckets() []uint64 {
 	if x != nil {
 		return x.Buckets
 	}
 	return nil
 }
 
-func (x *CutSieve) GetCount() uint64 {
+func (x *CutChecksums) GetCount() uint64 {
 	if x != nil {
 		return x.Count
 	}
 	return 0
 }
 
-func (x *CutSieve) GetItems() []*CutItem {
+func (x *CutChecksums) GetItems() []*CutItem {
 	if x != nil {
 		return x.Items
 	}
@@ -1104,11 +1104,11 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"2\n" +
 	"\bCutChunk\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\bR\x04last\"%\n" +
-	"\x11OutlineCutRequest\x12\x10\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\"'\n" +
+	"\x13SummariseCutRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\"e\n" +
 	"\n" +
-	"CutOutline\x12.\n" +
+	"CutSummary\x12.\n" +
 	"\x05links\x18\x01 \x03(\v2\x18.tollgate.v1.LinkCursorsR\x05links\x12'\n" +
 	"\x05holds\x18\x02 \x03(\v2\x11.tollgate.v1.HoldR\x05holds\"c\n" +
 	"\vLinkCursors\x12\x18\n" +
@@ -1142,14 +1142,14 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\boperator\x18\x01 \x01(\rR\boperator\x12\x1a\n" +
 	"\baccounts\x18\x02 \x01(\x04R\baccounts\x12\x18\n" +
 	"\aopening\x18\x03 \x01(\tR\aopening\x12\x1c\n" +
-	"\toverdraft\x18\x04 \x01(\tR\toverdraft\"\x98\x01\n" +
-	"\x0eSiftCutRequest\x12\x10\n" +
+	"\toverdraft\x18\x04 \x01(\tR\toverdraft\"\x9c\x01\n" +
+	"\x12ChecksumCutRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12(\n" +
 	"\x04list\x18\x02 \x01(\x0e2\x14.tollgate.v1.CutListR\x04list\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tdelivered\x18\x04 \x03(\x04R\tdelivered\x12\x16\n" +
-	"\x06prefix\x18\x05 \x01(\fR\x06prefix\"f\n" +
-	"\bCutSieve\x12\x18\n" +
+	"\x06prefix\x18\x05 \x01(\fR\x06prefix\"j\n" +
+	"\fCutChecksums\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\x06R\abuckets\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12*\n" +
 	"\x05items\x18\x03 \x03(\v2\x14.tollgate.v1.CutItemR\x05items\"1\n" +
@@ -1177,33 +1177,33 @@ func file_tollgate_v1_cut_proto_rawDescGZIP() []byte {
 var file_tollgate_v1_cut_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_tollgate_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tollgate_v1_cut_proto_goTypes = []any{
-	(CutList)(0),              // 0: tollgate.v1.CutList
-	(*TakeCutRequest)(nil),    // 1: tollgate.v1.TakeCutRequest
-	(*Cut)(nil),               // 2: tollgate.v1.Cut
-	(*CutHolder)(nil),         // 3: tollgate.v1.CutHolder
-	(*ReadCutRequest)(nil),    // 4: tollgate.v1.ReadCutRequest
-	(*CutChunk)(nil),          // 5: tollgate.v1.CutChunk
-	(*OutlineCutRequest)(nil), // 6: tollgate.v1.OutlineCutRequest
-	(*CutOutline)(nil),        // 7: tollgate.v1.CutOutline
-	(*LinkCursors)(nil),       // 8: tollgate.v1.LinkCursors
-	(*Hold)(nil),              // 9: tollgate.v1.Hold
-	(*SumCutRequest)(nil),     // 10: tollgate.v1.SumCutRequest
-	(*CutSums)(nil),           // 11: tollgate.v1.CutSums
-	(*Money)(nil),             // 12: tollgate.v1.Money
-	(*Created)(nil),           // 13: tollgate.v1.Created
-	(*SiftCutRequest)(nil),    // 14: tollgate.v1.SiftCutRequest
-	(*CutSieve)(nil),          // 15: tollgate.v1.CutSieve
-	(*CutItem)(nil),           // 16: tollgate.v1.CutItem
+	(CutList)(0),                // 0: tollgate.v1.CutList
+	(*TakeCutRequest)(nil),      // 1: tollgate.v1.TakeCutRequest
+	(*Cut)(nil),                 // 2: tollgate.v1.Cut
+	(*CutHolder)(nil),           // 3: tollgate.v1.CutHolder
+	(*ReadCutRequest)(nil),      // 4: tollgate.v1.ReadCutRequest
+	(*CutChunk)(nil),            // 5: tollgate.v1.CutChunk
+	(*SummariseCutRequest)(nil), // 6: tollgate.v1.SummariseCutRequest
+	(*CutSummary)(nil),          // 7: tollgate.v1.CutSummary
+	(*LinkCursors)(nil),         // 8: tollgate.v1.LinkCursors
+	(*Hold)(nil),                // 9: tollgate.v1.Hold
+	(*SumCutRequest)(nil),       // 10: tollgate.v1.SumCutRequest
+	(*CutSums)(nil),             // 11: tollgate.v1.CutSums
+	(*Money)(nil),               // 12: tollgate.v1.Money
+	(*Created)(nil),             // 13: tollgate.v1.Created
+	(*ChecksumCutRequest)(nil),  // 14: tollgate.v1.ChecksumCutRequest
+	(*CutChecksums)(nil),        // 15: tollgate.v1.CutChecksums
+	(*CutItem)(nil),             // 16: tollgate.v1.CutItem
 }
 var file_tollgate_v1_cut_proto_depIdxs = []int32{
 	3,  // 0: tollgate.v1.Cut.servers:type_name -> tollgate.v1.CutHolder
-	8,  // 1: tollgate.v1.CutOutline.links:type_name -> tollgate.v1.LinkCursors
-	9,  // 2: tollgate.v1.CutOutline.holds:type_name -> tollgate.v1.Hold
+	8,  // 1: tollgate.v1.CutSummary.links:type_name -> tollgate.v1.LinkCursors
+	9,  // 2: tollgate.v1.CutSummary.holds:type_name -> tollgate.v1.Hold
 	9,  // 3: tollgate.v1.SumCutRequest.holds:type_name -> tollgate.v1.Hold
 	12, // 4: tollgate.v1.CutSums.money:type_name -> tollgate.v1.Money
 	13, // 5: tollgate.v1.Money.created:type_name -> tollgate.v1.Created
-	0,  // 6: tollgate.v1.SiftCutRequest.list:type_name -> tollgate.v1.CutList
-	16, // 7: tollgate.v1.CutSieve.items:type_name -> tollgate.v1.CutItem
+	0,  // 6: tollgate.v1.ChecksumCutRequest.list:type_name -> tollgate.v1.CutList
+	16, // 7: tollgate.v1.CutChecksums.items:type_name -> tollgate.v1.CutItem
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name

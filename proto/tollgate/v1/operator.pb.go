@@ -856,8 +856,8 @@ type ServerState struct {
 	LastIndex    uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,7,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// What is wrong or awaited, and what an operator can do. Empty if all is well.
-	Troubles []string `protobuf:"bytes,8,rep,name=troubles,proto3" json:"troubles,omitempty"`
-	// Figures by name. Those that end in _total count up from the process's start.
+	HealthProblems []string `protobuf:"bytes,8,rep,name=health_problems,json=healthProblems,proto3" json:"health_problems,omitempty"`
+	// Metrics by name. Those that end in _total count up from the process's start.
 	// Among them, for the process:
 	//
 	//	cpu_us_total, rss_bytes, peer_bytes_sent_total, peer_packets_sent_total, sessions
@@ -869,7 +869,7 @@ type ServerState struct {
 	// and for what it did while leading:
 	//
 	//	committed_total, aborted_total, protocol_messages_total, decide_overrun_max_ms
-	Figures map[string]int64 `protobuf:"bytes,9,rep,name=figures,proto3" json:"figures,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Metrics map[string]int64 `protobuf:"bytes,9,rep,name=metrics,proto3" json:"metrics,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Changes with every Vouch, HandOver and Drain, with a restart, and with the
 	// term or the leader. It has no order.
 	StateVersion  uint64    `protobuf:"varint,10,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
@@ -957,16 +957,16 @@ func (x *ServerState) GetAppliedIndex() uint64 {
 	return 0
 }
 
-func (x *ServerState) GetTroubles() []string {
+func (x *ServerState) GetHealthProblems() []string {
 	if x != nil {
-		return x.Troubles
+		return x.HealthProblems
 	}
 	return nil
 }
 
-func (x *ServerState) GetFigures() map[string]int64 {
+func (x *ServerState) GetMetrics() map[string]int64 {
 	if x != nil {
-		return x.Figures
+		return x.Metrics
 	}
 	return nil
 }
@@ -1195,7 +1195,7 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\rR\x06newest\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\rR\acurrent\x12#\n" +
-	"\roldest_needed\x18\x04 \x01(\rR\foldestNeeded\"\xb0\x03\n" +
+	"\roldest_needed\x18\x04 \x01(\rR\foldestNeeded\"\xbd\x03\n" +
 	"\vServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
@@ -1204,13 +1204,13 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x06leader\x18\x05 \x01(\rR\x06leader\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12#\n" +
-	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x1a\n" +
-	"\btroubles\x18\b \x03(\tR\btroubles\x12?\n" +
-	"\afigures\x18\t \x03(\v2%.tollgate.v1.ServerState.FiguresEntryR\afigures\x12#\n" +
+	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12'\n" +
+	"\x0fhealth_problems\x18\b \x03(\tR\x0ehealthProblems\x12?\n" +
+	"\ametrics\x18\t \x03(\v2%.tollgate.v1.ServerState.MetricsEntryR\ametrics\x12#\n" +
 	"\rstate_version\x18\n" +
 	" \x01(\x04R\fstateVersion\x121\n" +
 	"\bversions\x18\v \x01(\v2\x15.tollgate.v1.VersionsR\bversions\x1a:\n" +
-	"\fFiguresEntry\x12\x10\n" +
+	"\fMetricsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"3\n" +
 	"\fVouchRequest\x12#\n" +
@@ -1220,7 +1220,7 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\"G\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\bR\x04undo\x12#\n" +
-	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\xae\a\n" +
+	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\xbe\a\n" +
 	"\bOperator\x12C\n" +
 	"\fOpenAccounts\x12 .tollgate.v1.OpenAccountsRequest\x1a\x11.tollgate.v1.Done\x127\n" +
 	"\x06Revoke\x12\x1a.tollgate.v1.RevokeRequest\x1a\x11.tollgate.v1.Done\x12?\n" +
@@ -1233,11 +1233,10 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x05Vouch\x12\x19.tollgate.v1.VouchRequest\x1a\x11.tollgate.v1.Done\x12;\n" +
 	"\bHandOver\x12\x1c.tollgate.v1.HandOverRequest\x1a\x11.tollgate.v1.Done\x125\n" +
 	"\x05Drain\x12\x19.tollgate.v1.DrainRequest\x1a\x11.tollgate.v1.Done\x12=\n" +
-	"\aReadCut\x12\x1b.tollgate.v1.ReadCutRequest\x1a\x15.tollgate.v1.CutChunk\x12E\n" +
-	"\n" +
-	"OutlineCut\x12\x1e.tollgate.v1.OutlineCutRequest\x1a\x17.tollgate.v1.CutOutline\x12:\n" +
-	"\x06SumCut\x12\x1a.tollgate.v1.SumCutRequest\x1a\x14.tollgate.v1.CutSums\x12=\n" +
-	"\aSiftCut\x12\x1b.tollgate.v1.SiftCutRequest\x1a\x15.tollgate.v1.CutSieveBDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
+	"\aReadCut\x12\x1b.tollgate.v1.ReadCutRequest\x1a\x15.tollgate.v1.CutChunk\x12I\n" +
+	"\fSummariseCut\x12 .tollgate.v1.SummariseCutRequest\x1a\x17.tollgate.v1.CutSummary\x12:\n" +
+	"\x06SumCut\x12\x1a.tollgate.v1.SumCutRequest\x1a\x14.tollgate.v1.CutSums\x12I\n" +
+	"\vChecksumCut\x12\x1f.tollgate.v1.ChecksumCutRequest\x1a\x19.tollgate.v1.CutChecksumsBDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
 
 var (
 	file_tollgate_v1_operator_proto_rawDescOnce sync.Once
@@ -1272,7 +1271,7 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*HandOverRequest)(nil),     // 16: tollgate.v1.HandOverRequest
 	(*DrainRequest)(nil),        // 17: tollgate.v1.DrainRequest
 	nil,                         // 18: tollgate.v1.Act.DetailsEntry
-	nil,                         // 19: tollgate.v1.ServerState.FiguresEntry
+	nil,                         // 19: tollgate.v1.ServerState.MetricsEntry
 	(*Terminal)(nil),            // 20: tollgate.v1.Terminal
 	(*Resource)(nil),            // 21: tollgate.v1.Resource
 	(*Payment)(nil),             // 22: tollgate.v1.Payment
@@ -1280,15 +1279,15 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*PaymentId)(nil),           // 24: tollgate.v1.PaymentId
 	(*TakeCutRequest)(nil),      // 25: tollgate.v1.TakeCutRequest
 	(*ReadCutRequest)(nil),      // 26: tollgate.v1.ReadCutRequest
-	(*OutlineCutRequest)(nil),   // 27: tollgate.v1.OutlineCutRequest
+	(*SummariseCutRequest)(nil), // 27: tollgate.v1.SummariseCutRequest
 	(*SumCutRequest)(nil),       // 28: tollgate.v1.SumCutRequest
-	(*SiftCutRequest)(nil),      // 29: tollgate.v1.SiftCutRequest
+	(*ChecksumCutRequest)(nil),  // 29: tollgate.v1.ChecksumCutRequest
 	(*Released)(nil),            // 30: tollgate.v1.Released
 	(*Cut)(nil),                 // 31: tollgate.v1.Cut
 	(*CutChunk)(nil),            // 32: tollgate.v1.CutChunk
-	(*CutOutline)(nil),          // 33: tollgate.v1.CutOutline
+	(*CutSummary)(nil),          // 33: tollgate.v1.CutSummary
 	(*CutSums)(nil),             // 34: tollgate.v1.CutSums
-	(*CutSieve)(nil),            // 35: tollgate.v1.CutSieve
+	(*CutChecksums)(nil),        // 35: tollgate.v1.CutChecksums
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
@@ -1302,7 +1301,7 @@ var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	10, // 8: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
 	20, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
 	18, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
-	19, // 11: tollgate.v1.ServerState.figures:type_name -> tollgate.v1.ServerState.FiguresEntry
+	19, // 11: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
 	13, // 12: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
 	2,  // 13: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
 	3,  // 14: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
@@ -1316,9 +1315,9 @@ var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	16, // 22: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
 	17, // 23: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
 	26, // 24: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	27, // 25: tollgate.v1.Operator.OutlineCut:input_type -> tollgate.v1.OutlineCutRequest
+	27, // 25: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
 	28, // 26: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	29, // 27: tollgate.v1.Operator.SiftCut:input_type -> tollgate.v1.SiftCutRequest
+	29, // 27: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
 	0,  // 28: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
 	0,  // 29: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
 	30, // 30: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
@@ -1331,9 +1330,9 @@ var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	0,  // 37: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
 	0,  // 38: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
 	32, // 39: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	33, // 40: tollgate.v1.Operator.OutlineCut:output_type -> tollgate.v1.CutOutline
+	33, // 40: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
 	34, // 41: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	35, // 42: tollgate.v1.Operator.SiftCut:output_type -> tollgate.v1.CutSieve
+	35, // 42: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
 	28, // [28:43] is the sub-list for method output_type
 	13, // [13:28] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name

@@ -31,9 +31,9 @@ const (
 	Operator_HandOver_FullMethodName     = "/tollgate.v1.Operator/HandOver"
 	Operator_Drain_FullMethodName        = "/tollgate.v1.Operator/Drain"
 	Operator_ReadCut_FullMethodName      = "/tollgate.v1.Operator/ReadCut"
-	Operator_OutlineCut_FullMethodName   = "/tollgate.v1.Operator/OutlineCut"
+	Operator_SummariseCut_FullMethodName = "/tollgate.v1.Operator/SummariseCut"
 	Operator_SumCut_FullMethodName       = "/tollgate.v1.Operator/SumCut"
-	Operator_SiftCut_FullMethodName      = "/tollgate.v1.Operator/SiftCut"
+	Operator_ChecksumCut_FullMethodName  = "/tollgate.v1.Operator/ChecksumCut"
 )
 
 // OperatorClient is the client API for Operator service.
@@ -70,11 +70,11 @@ type OperatorClient interface {
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*Done, error)
 	// ReadCut returns the next rows.
 	ReadCut(ctx context.Context, in *ReadCutRequest, opts ...grpc.CallOption) (*CutChunk, error)
-	OutlineCut(ctx context.Context, in *OutlineCutRequest, opts ...grpc.CallOption) (*CutOutline, error)
+	SummariseCut(ctx context.Context, in *SummariseCutRequest, opts ...grpc.CallOption) (*CutSummary, error)
 	// SumCut checks what a shard can check alone, and sums the rest.
 	SumCut(ctx context.Context, in *SumCutRequest, opts ...grpc.CallOption) (*CutSums, error)
-	// SiftCut splits a list's fingerprint, to find where two lists differ.
-	SiftCut(ctx context.Context, in *SiftCutRequest, opts ...grpc.CallOption) (*CutSieve, error)
+	// ChecksumCut splits a list's fingerprint, to find where two lists differ.
+	ChecksumCut(ctx context.Context, in *ChecksumCutRequest, opts ...grpc.CallOption) (*CutChecksums, error)
 }
 
 type operatorClient struct {
@@ -205,10 +205,10 @@ func (c *operatorClient) ReadCut(ctx context.Context, in *ReadCutRequest, opts .
 	return out, nil
 }
 
-func (c *operatorClient) OutlineCut(ctx context.Context, in *OutlineCutRequest, opts ...grpc.CallOption) (*CutOutline, error) {
+func (c *operatorClient) SummariseCut(ctx context.Context, in *SummariseCutRequest, opts ...grpc.CallOption) (*CutSummary, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(CutOutline)
-	err := c.cc.Invoke(ctx, Operator_OutlineCut_FullMethodName, in, out, cOpts...)
+	out := new(CutSummary)
+	err := c.cc.Invoke(ctx, Operator_SummariseCut_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -225,10 +225,10 @@ func (c *operatorClient) SumCut(ctx context.Context, in *SumCutRequest, opts ...
 	return out, nil
 }
 
-func (c *operatorClient) SiftCut(ctx context.Context, in *SiftCutRequest, opts ...grpc.CallOption) (*CutSieve, error) {
+func (c *operatorClient) ChecksumCut(ctx context.Context, in *ChecksumCutRequest, opts ...grpc.CallOption) (*CutChecksums, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(CutSieve)
-	err := c.cc.Invoke(ctx, Operator_SiftCut_FullMethodName, in, out, cOpts...)
+	out := new(CutChecksums)
+	err := c.cc.Invoke(ctx, Operator_ChecksumCut_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -269,11 +269,11 @@ type OperatorServer interface {
 	Drain(context.Context, *DrainRequest) (*Done, error)
 	// ReadCut returns the next rows.
 	ReadCut(context.Context, *ReadCutRequest) (*CutChunk, error)
-	OutlineCut(context.Context, *OutlineCutRequest) (*CutOutline, error)
+	SummariseCut(context.Context, *SummariseCutRequest) (*CutSummary, error)
 	// SumCut checks what a shard can check alone, and sums the rest.
 	SumCut(context.Context, *SumCutRequest) (*CutSums, error)
-	// SiftCut splits a list's fingerprint, to find where two lists differ.
-	SiftCut(context.Context, *SiftCutRequest) (*CutSieve, error)
+	// ChecksumCut splits a list's fingerprint, to find where two lists differ.
+	ChecksumCut(context.Context, *ChecksumCutRequest) (*CutChecksums, error)
 	mustEmbedUnimplementedOperatorServer()
 }
 
@@ -320,14 +320,14 @@ func (UnimplementedOperatorServer) Drain(context.Context, *DrainRequest) (*Done,
 func (UnimplementedOperatorServer) ReadCut(context.Context, *ReadCutRequest) (*CutChunk, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadCut not implemented")
 }
-func (UnimplementedOperatorServer) OutlineCut(context.Context, *OutlineCutRequest) (*CutOutline, error) {
-	return nil, status.Error(codes.Unimplemented, "method OutlineCut not implemented")
+func (UnimplementedOperatorServer) SummariseCut(context.Context, *SummariseCutRequest) (*CutSummary, error) {
+	return nil, status.Error(codes.Unimplemented, "method SummariseCut not implemented")
 }
 func (UnimplementedOperatorServer) SumCut(context.Context, *SumCutRequest) (*CutSums, error) {
 	return nil, status.Error(codes.Unimplemented, "method SumCut not implemented")
 }
-func (UnimplementedOperatorServer) SiftCut(context.Context, *SiftCutRequest) (*CutSieve, error) {
-	return nil, status.Error(codes.Unimplemented, "method SiftCut not implemented")
+func (UnimplementedOperatorServer) ChecksumCut(context.Context, *ChecksumCutRequest) (*CutChecksums, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChecksumCut not implemented")
 }
 func (UnimplementedOperatorServer) mustEmbedUnimplementedOperatorServer() {}
 func (UnimplementedOperatorServer) testEmbeddedByValue()                  {}
@@ -566,20 +566,20 @@ func _Operator_ReadCut_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Operator_OutlineCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(OutlineCutRequest)
+func _Operator_SummariseCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SummariseCutRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(OperatorServer).OutlineCut(ctx, in)
+		return srv.(OperatorServer).SummariseCut(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Operator_OutlineCut_FullMethodName,
+		FullMethod: Operator_SummariseCut_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(OperatorServer).OutlineCut(ctx, req.(*OutlineCutRequest))
+		return srv.(OperatorServer).SummariseCut(ctx, req.(*SummariseCutRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -602,20 +602,20 @@ func _Operator_SumCut_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Operator_SiftCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(SiftCutRequest)
+func _Operator_ChecksumCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChecksumCutRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(OperatorServer).SiftCut(ctx, in)
+		return srv.(OperatorServer).ChecksumCut(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Operator_SiftCut_FullMethodName,
+		FullMethod: Operator_ChecksumCut_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(OperatorServer).SiftCut(ctx, req.(*SiftCutRequest))
+		return srv.(OperatorServer).ChecksumCut(ctx, req.(*ChecksumCutRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -676,16 +676,16 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Operator_ReadCut_Handler,
 		},
 		{
-			MethodName: "OutlineCut",
-			Handler:    _Operator_OutlineCut_Handler,
+			MethodName: "SummariseCut",
+			Handler:    _Operator_SummariseCut_Handler,
 		},
 		{
 			MethodName: "SumCut",
 			Handler:    _Operator_SumCut_Handler,
 		},
 		{
-			MethodName: "SiftCut",
-			Handler:    _Operator_SiftCut_Handler,
+			MethodName: "ChecksumCut",
+			Handler:    _Operator_ChecksumCut_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -49,7 +49,7 @@ function freezeServerOf(t: TestContext, client: Client): () => void {
 async function standbysAt(address: string): Promise<number> {
   const options = { ...loadCredentials(join(cluster.dir, "operator")), method: "POST", servername: "tollgate", agent: false };
   const [response] = await once(request(`https://${address}/tollgate.v1.Operator/Describe`, options).end("{}"), "response");
-  return Number(((await json(response)) as { figures: Record<string, string> }).figures.standbys);
+  return Number(((await json(response)) as { metrics: Record<string, string> }).metrics.standbys);
 }
 
 /** Waits until the cluster has one standby, and returns the number of its server. */

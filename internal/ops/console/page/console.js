@@ -38,7 +38,7 @@ function drawHealth(shards) {
   else if (leaderless.length) setHealth('bad', `No leader on shard ${leaderless.join(', ')} · ${servers}`);
   else setHealth(up < view.servers.length ? 'warn' : 'good', `${known.length} of ${known.length} shards serving · ${servers}`);
 
-  const troubles = view.servers.flatMap(s => s.state?.troubles.map(text => html('li', {}, `Server ${s.id}: ${text}`)) ?? []);
+  const troubles = view.servers.flatMap(s => s.state?.healthProblems.map(text => html('li', {}, `Server ${s.id}: ${text}`)) ?? []);
   $('troubles').hidden = !troubles.length;
   show('troubles', troubles);
 }

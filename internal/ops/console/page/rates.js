@@ -1,6 +1,6 @@
 // Servers report totals. Rates and waits come from the growth between two views.
 
-export const figure = (server, name) => Number(server.state?.figures[name] ?? 0);
+export const figure = (server, name) => Number(server.state?.metrics[name] ?? 0);
 export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
 
 // sample describes the time between two views. A server counts only if it ran throughout.
@@ -10,7 +10,7 @@ export function sample(before, after) {
     .filter(([was, is]) => was.state && is.state && figure(is, 'requests_total') >= figure(was, 'requests_total'));
   const growth = (name, of = pairs) => sum(of, ([was, is]) => Math.max(figure(is, name) - figure(was, name), 0));
 
-  const buckets = Object.keys(pairs[0]?.[1].state.figures ?? {})
+  const buckets = Object.keys(pairs[0]?.[1].state.metrics ?? {})
     .map(name => name.match(/^wait_le_(\d+)ms_total$/)).filter(Boolean)
     .map(([name, ms]) => ({ms: Number(ms), waits: growth(name)})).sort((a, b) => a.ms - b.ms);
   const waits = growth('wait_count_total');

@@ -71,16 +71,16 @@ func (s *Server) ReadCut(_ context.Context, in *pb.ReadCutRequest, _ ...grpc.Cal
 	})
 }
 
-func (s *Server) OutlineCut(context.Context, *pb.OutlineCutRequest, ...grpc.CallOption) (*pb.CutOutline, error) {
-	return answer(s, func() (*pb.CutOutline, error) { return s.part.Outline(), nil })
+func (s *Server) SummariseCut(context.Context, *pb.SummariseCutRequest, ...grpc.CallOption) (*pb.CutSummary, error) {
+	return answer(s, func() (*pb.CutSummary, error) { return s.part.Summary(), nil })
 }
 
 func (s *Server) SumCut(_ context.Context, in *pb.SumCutRequest, _ ...grpc.CallOption) (*pb.CutSums, error) {
 	return answer(s, func() (*pb.CutSums, error) { return s.part.Sum(in) })
 }
 
-func (s *Server) SiftCut(_ context.Context, in *pb.SiftCutRequest, _ ...grpc.CallOption) (*pb.CutSieve, error) {
-	return answer(s, func() (*pb.CutSieve, error) { return s.part.Sift(in) })
+func (s *Server) ChecksumCut(_ context.Context, in *pb.ChecksumCutRequest, _ ...grpc.CallOption) (*pb.CutChecksums, error) {
+	return answer(s, func() (*pb.CutChecksums, error) { return s.part.RangeChecksums(in) })
 }
 
 // Audit audits shards of one replica each.

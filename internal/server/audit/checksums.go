@@ -43,16 +43,16 @@ func (l leg) String() string {
 	return fmt.Sprintf("%s on account %d for payment %s", amount.Change(l.amount, l.currency.String()), l.account, l.payment)
 }
 
-type sieve struct {
-	*pb.CutSieve
+type checksummer struct {
+	*pb.CutChecksums
 	prefix []byte
 }
 
-// Sift takes the items of a list whose hashes start with a prefix, and sums their
+// RangeChecksums takes the items of a list whose hashes start with a prefix, and sums their
 // hashes in 256 buckets, by the next byte. Two lists that differ do so in some
 // bucket, so the auditor can close in on a difference without fetching either.
-func (p Part) Sift(in *pb.SiftCutRequest) (*pb.CutSieve, error) {
-	s, other := sieve{&pb.CutSieve{Buckets: make([]uint64, 256)}, in.Prefix}, domain.ShardID(in.Shard)
+func (p Part) RangeChecksums(in *pb.ChecksumCutRequest) (*pb.CutChecksums, error) {
+	s, other := checksummer{&pb.CutChecksums{Buckets: make([]uint64, 256)}, in.Prefix}, domain.ShardID(in.Shard)
 	switch {
 	case len(in.Prefix) > maxPrefix:
 		return nil, malformed("prefix")
@@ -81,10 +81,10 @@ func (p Part) Sift(in *pb.SiftCutRequest) (*pb.CutSieve, error) {
 	if s.Count > maxListed {
 		s.Items = nil
 	}
-	return s.CutSieve, nil
+	return s.CutChecksums, nil
 }
 
-func (s sieve) add(hash uint64, text func() string) {
+func (s checksummer) add(hash uint64, text func() string) {
 	var b [8]byte
 	if binary.BigEndian.PutUint64(b[:], hash); !bytes.HasPrefix(b[:], s.prefix) {
 		return
@@ -96,10 +96,10 @@ func (s sieve) add(hash uint64, text func() string) {
 }
 
 func describeRow(key, value []byte) string {
-	var sheet ledger.Sheet
-	if rows.Table(key[0]) == rows.Accounts && rows.Reader(value).All(&sheet) == nil {
+	var accountPage ledger.AccountPage
+	if rows.Table(key[0]) == rows.Accounts && rows.Reader(value).All(&accountPage) == nil {
 		var accounts []string
-		for _, a := range sheet {
+		for _, a := range accountPage {
 			accounts = append(accounts, fmt.Sprintf("account %d (member %d's, balance %s at posting %d)", a.ID, a.Owner, a.Balance, a.LastPosting))
 		}
 		return strings.Join(accounts, ", ")

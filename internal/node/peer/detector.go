@@ -10,23 +10,23 @@ import (
 // the packets from before a cut to count when the first server seems silent.
 const lately = 400 * time.Millisecond
 
-// A Lookout tells another server's silence from this one's deafness. It is for one goroutine.
-type Lookout struct {
+// A FailureDetector tells another server's silence from this one's deafness. It is for one goroutine.
+type FailureDetector struct {
 	mesh *Mesh
 	// inTouch is since when a majority has always been heard from lately.
 	looked, inTouch time.Duration
 }
 
-// NewLookout returns a lookout that has yet to hear anyone.
-func NewLookout(m *Mesh) *Lookout {
+// NewFailureDetector returns a lookout that has yet to hear anyone.
+func NewFailureDetector(m *Mesh) *FailureDetector {
 	now := m.clock.Now()
-	return &Lookout{mesh: m, looked: now, inTouch: now}
+	return &FailureDetector{mesh: m, looked: now, inTouch: now}
 }
 
 // Silent returns the servers that have said nothing for a time throughout which
 // a majority was heard. So a server that is cut off, was frozen or has just
 // started blames nobody. Call it many times a second.
-func (l *Lookout) Silent() (silent []domain.ServerID) {
+func (l *FailureDetector) Silent() (silent []domain.ServerID) {
 	m := l.mesh
 	now, heard := m.clock.Now(), 0
 	for i := range m.paths {

@@ -10,7 +10,7 @@ import (
 )
 
 // blamed runs the network, and returns every server that the lookout called silent.
-func (n *network) blamed(l *Lookout, d time.Duration) string {
+func (n *network) blamed(l *FailureDetector, d time.Duration) string {
 	var all []domain.ServerID
 	for end := n.now + d; n.now < end; {
 		n.run(25 * time.Millisecond)
@@ -20,12 +20,12 @@ func (n *network) blamed(l *Lookout, d time.Duration) string {
 	return fmt.Sprint(slices.Compact(all))
 }
 
-// cutOff parts some servers from the rest, or joins them again.
-func (n *network) cutOff(cut bool, site ...domain.ServerID) {
+// isolate parts some servers from the rest, or joins them again.
+func (n *network) isolate(cut bool, site ...domain.ServerID) {
 	for _, in := range site {
 		for out := range n.meshes {
 			if !slices.Contains(site, out) {
-				n.cut[[2]domain.ServerID{in, out}], n.cut[[2]domain.ServerID{out, in}] = cut, cut
+				n.blocked[[2]domain.ServerID{in, out}], n.blocked[[2]domain.ServerID{out, in}] = cut, cut
 			}
 		}
 	}
@@ -34,7 +34,7 @@ func (n *network) cutOff(cut bool, site ...domain.ServerID) {
 func TestOnlyTheMajorityBlamesALostSite(t *testing.T) {
 	for server, want := range map[domain.ServerID]string{1: "[3 6]", 3: "[]"} {
 		n := newNetwork(t)
-		l := NewLookout(n.meshes[server])
+		l := NewFailureDetector(n.meshes[server])
 		n.blamed(l, time.Second)
 		// The cut falls between two servers' pings, so they do not fall silent together.
 		n.run(200 * time.Millisecond)
@@ -42,7 +42,7 @@ func TestOnlyTheMajorityBlamesALostSite(t *testing.T) {
 			n.meshes[from].Send(3, &LinkQuery{})
 		}
 		n.blamed(l, 25*time.Millisecond)
-		n.cutOff(true, 3, 6)
+		n.isolate(true, 3, 6)
 		if got := n.blamed(l, silence+25*time.Millisecond); got != want {
 			t.Errorf("server %d blamed %s, want %s", server, got, want)
 		}
@@ -50,22 +50,22 @@ func TestOnlyTheMajorityBlamesALostSite(t *testing.T) {
 }
 
 func TestAServerThatComesBackBlamesNobody(t *testing.T) {
-	for name, absence := range map[string]func(*network, *Lookout){
-		"cut off": func(n *network, l *Lookout) { n.blamed(l, 2*time.Second) },
-		"frozen":  func(n *network, _ *Lookout) { n.run(2 * time.Second) },
+	for name, absence := range map[string]func(*network, *FailureDetector){
+		"cut off": func(n *network, l *FailureDetector) { n.blamed(l, 2*time.Second) },
+		"frozen":  func(n *network, _ *FailureDetector) { n.run(2 * time.Second) },
 	} {
 		n := newNetwork(t)
-		l := NewLookout(n.meshes[1])
+		l := NewFailureDetector(n.meshes[1])
 		n.blamed(l, time.Second)
-		n.cutOff(true, 1)
+		n.isolate(true, 1)
 		absence(n, l)
 
 		// It hears a majority a little before it hears the last.
-		n.cutOff(false, 1)
-		n.cutOff(true, 6)
+		n.isolate(false, 1)
+		n.isolate(true, 6)
 		n.run(pingEvery)
 		early := n.blamed(l, 200*time.Millisecond)
-		n.cutOff(false, 6)
+		n.isolate(false, 6)
 		if late := n.blamed(l, 2*time.Second); early != "[]" || late != "[]" {
 			t.Errorf("%s: it blamed %s and then %s", name, early, late)
 		}

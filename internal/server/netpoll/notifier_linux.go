@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A Bell wakes one goroutine. A channel would wake its thread, and then another
+// A Notifier wakes one goroutine. A channel would wake its thread, and then another
 // to look for work. A bell's sleeper has a processor of its own, and only it wakes.
-type Bell struct {
+type Notifier struct {
 	state atomic.Int32
 	files []unix.PollFd // the bell's own comes first
 
@@ -26,28 +26,28 @@ type Bell struct {
 const (
 	awake = iota
 	asleep
-	rung
+	notified
 )
 
-// NewBell returns a bell, which must be closed.
-func NewBell() (*Bell, error) {
+// NewNotifier returns a bell, which must be closed.
+func NewNotifier() (*Notifier, error) {
 	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
 	reserve(+1)
-	return &Bell{fd: fd, files: []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}}, nil
+	return &Notifier{fd: fd, files: []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}}, nil
 }
 
-// Ring ends the present Wait, or else the next. It does not block.
-func (b *Bell) Ring() {
-	if b.state.Swap(rung) == asleep {
+// Notify ends the present Wait, or else the next. It does not block.
+func (b *Notifier) Notify() {
+	if b.state.Swap(notified) == asleep {
 		b.count(unix.SYS_WRITE)
 	}
 }
 
 // Wait returns when the bell is rung or d has passed, and sometimes sooner.
-func (b *Bell) Wait(d time.Duration) {
+func (b *Notifier) Wait(d time.Duration) {
 	if d > 0 && b.state.CompareAndSwap(awake, asleep) {
 		if sleepOn(b.files, d); b.files[0].Revents != 0 {
 			b.count(unix.SYS_READ)
@@ -57,7 +57,7 @@ func (b *Bell) Wait(d time.Duration) {
 }
 
 // count adds one to the kernel's counter, or empties it.
-func (b *Bell) count(trap uintptr) {
+func (b *Notifier) count(trap uintptr) {
 	b.closing.RLock()
 	defer b.closing.RUnlock()
 	one := uint64(1)
@@ -65,7 +65,7 @@ func (b *Bell) count(trap uintptr) {
 }
 
 // Close must follow the last Wait. The bell may still be rung.
-func (b *Bell) Close() {
+func (b *Notifier) Close() {
 	b.closing.Lock()
 	defer b.closing.Unlock()
 	unix.Close(b.fd)

@@ -8,15 +8,15 @@ import (
 
 // Dice are SplitMix64. They cost nothing to seed, so each payment and each vote
 // has its own and can be drawn without drawing those before it.
-type dice uint64
+type rng uint64
 
 // with returns other dice, which depend on d and on salt.
-func (d dice) with(salt uint64) dice {
-	d = dice(d.next() ^ salt)
-	return dice(d.next())
+func (d rng) with(salt uint64) rng {
+	d = rng(d.next() ^ salt)
+	return rng(d.next())
 }
 
-func (d *dice) next() uint64 {
+func (d *rng) next() uint64 {
 	*d += 0x9e3779b97f4a7c15
 	z := uint64(*d)
 	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
@@ -25,16 +25,16 @@ func (d *dice) next() uint64 {
 }
 
 // fraction returns a number from 0 up to but not including 1.
-func (d *dice) fraction() float64 { return float64(d.next()>>11) / (1 << 53) }
+func (d *rng) fraction() float64 { return float64(d.next()>>11) / (1 << 53) }
 
-func (d *dice) chance(share float64) bool { return d.fraction() < share }
+func (d *rng) chance(share float64) bool { return d.fraction() < share }
 
-func (d *dice) below(n int) int {
+func (d *rng) below(n int) int {
 	high, _ := bits.Mul64(d.next(), uint64(n))
 	return int(high)
 }
 
-func (l Lognormal) draw(d *dice) time.Duration {
+func (l Lognormal) draw(d *rng) time.Duration {
 	if l.Median == 0 {
 		return 0
 	}
@@ -81,7 +81,7 @@ func newZipf(n int, skew float64) zipf {
 	return z
 }
 
-func (z zipf) draw(d *dice) int {
+func (z zipf) draw(d *rng) int {
 	rank := d.below(len(z))
 	if d.chance(float64(z[rank].keep)) {
 		return rank

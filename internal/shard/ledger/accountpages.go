@@ -13,12 +13,12 @@ import (
 // each sheetful of postings the next sheet in turn is written afresh. So a sheet
 // is never more postings behind than there are accounts, and loading adds those.
 // What is written depends only on the log, so replicas' rows stay identical.
-const sheetSize = 64
+const accountsPerPage = 64
 
-// A Sheet is a row of accounts, as they were when it was written.
-type Sheet []AccountRow
+// A AccountPage is a row of accounts, as they were when it was written.
+type AccountPage []AccountRow
 
-func (s *Sheet) Code(c *codec.Coder) { codec.Slice(c, (*[]AccountRow)(s)) }
+func (s *AccountPage) Fields(c *codec.Coder) { codec.Slice(c, (*[]AccountRow)(s)) }
 
 // An AccountRow is an account on disk.
 type AccountRow struct {
@@ -30,71 +30,71 @@ type AccountRow struct {
 	LastPosting      uint64
 }
 
-func (r *AccountRow) Code(c *codec.Coder) {
+func (r *AccountRow) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.ID)
-	r.AccountSettings.Code(c)
+	r.AccountSettings.Fields(c)
 	codec.Uints(c, &r.Delegates)
 	codec.Uint(c, &r.DelegatesVersion)
-	r.Balance.Code(c)
+	r.Balance.Fields(c)
 	codec.Uint(c, &r.LastPosting)
 }
 
-type sheets struct {
+type accountPages struct {
 	next    int   // in turn
 	changed []int // by this call, other than by a posting
-	scratch Sheet
+	scratch AccountPage
 }
 
-var sheetsKey = rows.Globals.Key('a')
+var accountPagesKey = rows.Globals.Key('a')
 
-func (s *sheets) Code(c *codec.Coder) { codec.Int(c, &s.next) }
+func (s *accountPages) Fields(c *codec.Coder) { codec.Int(c, &s.next) }
 
-func (l *Ledger) sheetCount() int { return (l.count + sheetSize - 1) / sheetSize }
+func (l *Ledger) accountPageCount() int { return (l.count + accountsPerPage - 1) / accountsPerPage }
 
 func (l *Ledger) row(a *account) AccountRow {
 	return AccountRow{a.id, a.AccountSettings, l.delegates.members(a.delegates), a.delegatesVersion, a.balance, a.lastPosting}
 }
 
-func (l *Ledger) writeSheet(number int) {
-	sheet := l.sheets.scratch[:0]
-	for place := number * sheetSize; place < min((number+1)*sheetSize, l.count); place++ {
-		sheet = append(sheet, l.row(l.at(place)))
+func (l *Ledger) writeAccountPage(number int) {
+	accountPage := l.accountPages.scratch[:0]
+	for place := number * accountsPerPage; place < min((number+1)*accountsPerPage, l.count); place++ {
+		accountPage = append(accountPage, l.row(l.at(place)))
 	}
-	l.sheets.scratch = sheet
-	l.journal.Put(rows.Accounts.Key(uint64(number)), &l.sheets.scratch)
+	l.accountPages.scratch = accountPage
+	l.dirty.Put(rows.Accounts.Key(uint64(number)), &l.accountPages.scratch)
 }
 
-func (l *Ledger) writeNextSheet() {
-	l.writeSheet(l.sheets.next)
-	l.sheets.next = (l.sheets.next + 1) % l.sheetCount()
+func (l *Ledger) writeNextAccountPage() {
+	l.writeAccountPage(l.accountPages.next)
+	l.accountPages.next = (l.accountPages.next + 1) % l.accountPageCount()
 }
 
 func (l *Ledger) noteChanged(place int) {
-	if changed := l.sheets.changed; !slices.Contains(changed[max(0, len(changed)-1):], place/sheetSize) {
-		l.sheets.changed = append(changed, place/sheetSize)
+	if changed := l.accountPages.changed; !slices.Contains(changed[max(0, len(changed)-1):], place/accountsPerPage) {
+		l.accountPages.changed = append(changed, place/accountsPerPage)
 	}
 }
 
 // WriteChanged writes the accounts that have been opened or given delegates. It must follow every call that does either.
 func (l *Ledger) WriteChanged() {
-	for _, number := range l.sheets.changed {
-		l.writeSheet(number)
+	for _, number := range l.accountPages.changed {
+		l.writeAccountPage(number)
 	}
-	l.sheets.changed = l.sheets.changed[:0]
+	l.accountPages.changed = l.accountPages.changed[:0]
 }
 
 // Load returns the ledger that is on disk, with nothing held.
-func Load(journal *rows.Journal) *Ledger {
-	l := &Ledger{journal: journal}
-	journal.Get(sheetsKey, &l.sheets)
-	rows.Load(journal.Disk(), rows.Accounts, func(sheet *Sheet) {
-		for _, row := range *sheet {
+func Load(dirty *rows.DirtySet) *Ledger {
+	l := &Ledger{dirty: dirty}
+	dirty.Get(accountPagesKey, &l.accountPages)
+	rows.Load(dirty.Disk(), rows.Accounts, func(accountPage *AccountPage) {
+		for _, row := range *accountPage {
 			l.add(account{id: row.ID, AccountSettings: row.AccountSettings, balance: row.Balance,
 				lastPosting: row.LastPosting, delegates: l.delegates.retain(row.Delegates), delegatesVersion: row.DelegatesVersion})
 		}
 	})
-	l.postings.load(journal)
-	behind := min(l.postings.count, uint64(l.sheetCount()+1)*sheetSize)
+	l.postings.load(dirty)
+	behind := min(l.postings.count, uint64(l.accountPageCount()+1)*accountsPerPage)
 	l.postings.scanAfter(l.postings.count-behind, func(p *domain.Posting) {
 		if a := l.find(p.Account); a != nil && p.Number > a.lastPosting {
 			a.balance, a.lastPosting = a.balance.Plus(domain.SumOf(p.Amount)), p.Number
@@ -105,7 +105,7 @@ func Load(journal *rows.Journal) *Ledger {
 
 // Checkpoint gives w the counters. The journal has the rest.
 func (l *Ledger) Checkpoint(w rows.Writer) {
-	l.journal.Write(w, sheetsKey, &l.sheets)
+	l.dirty.Write(w, accountPagesKey, &l.accountPages)
 	l.postings.checkpoint(w)
 }
 

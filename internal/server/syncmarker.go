@@ -9,14 +9,14 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// openWitness opens the file of a replica.Witness, in a memory-backed folder.
-func openWitness(dir, cluster string, id domain.ServerID) (*os.File, error) {
+// openSyncMarker opens the file of a replica.SyncMarker, in a memory-backed folder.
+func openSyncMarker(dir, cluster string, id domain.ServerID) (*os.File, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, fmt.Errorf("make the witness folder (choose another with --witness): %w", err)
+		return nil, fmt.Errorf("make the witness folder (choose another with --sync-marker): %w", err)
 	}
 	f, err := os.OpenFile(filepath.Join(dir, fmt.Sprintf("tollgate-%s-%d.witness", cluster, id)), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, fmt.Errorf("open the witness (choose another folder with --witness): %w", err)
+		return nil, fmt.Errorf("open the witness (choose another folder with --sync-marker): %w", err)
 	}
 	return f, nil
 }

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// starvedOver is how many seconds are looked at together.
-	starvedOver = 3
+	// stealWindow is how many seconds are looked at together.
+	stealWindow = 3
 	// leastWanted, in cores, keeps a few ticks stolen from an idle machine from looking like much.
 	leastWanted = 0.25
 )
@@ -23,18 +23,18 @@ func (s *server) watchHost(ctx context.Context) {
 		if stat, err = proc.Stat(); err != nil {
 			return
 		}
-		if past = append(past, stat.CPUTotal); len(past) > starvedOver {
-			percent := starved(past[0], past[starvedOver])
+		if past = append(past, stat.CPUTotal); len(past) > stealWindow {
+			percent := cpuSteal(past[0], past[stealWindow])
 			past = past[1:]
-			s.starved.Store(int64(percent))
-			onReplica(ctx, s, func() bool { s.node.Replica.NoteStarved(percent); return true }) // if it is stuck, the next will do
+			s.cpuSteal.Store(int64(percent))
+			onReplica(ctx, s, func() bool { s.node.Replica.NoteCPUSteal(percent); return true }) // if it is stuck, the next will do
 		}
 	}
 }
 
 // starved returns the percentage of the processor time that a machine wanted which its host gave to others.
-func starved(from, to procfs.CPUStat) uint8 {
+func cpuSteal(from, to procfs.CPUStat) uint8 {
 	busy := func(t procfs.CPUStat) float64 { return t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ }
 	stolen := max(to.Steal-from.Steal, 0)
-	return uint8(100 * stolen / max(stolen+busy(to)-busy(from), stolen, leastWanted*starvedOver))
+	return uint8(100 * stolen / max(stolen+busy(to)-busy(from), stolen, leastWanted*stealWindow))
 }

@@ -15,57 +15,57 @@ const (
 	slowSync  = 40 * time.Millisecond
 	slowSyncs = 3
 	slowFor   = 800 * time.Millisecond
-	// A leader stays unless it is starved of over starvedFrom percent, and of twice what its heir is.
-	starvedFrom = 15
+	// A leader stays unless it is starved of over maxSteal percent, and of twice what its heir is.
+	maxSteal = 15
 	// Each handover holds payments up for a moment, so a leader stays for at least this long.
 	settleFor = 15 * time.Second
 )
 
 // fitness is how well this machine has lately been working.
-type fitness struct {
-	starved   uint8 // percent
+type health struct {
+	cpuSteal  uint8 // percent
 	slowSyncs int   // running
 	slowFor   time.Duration
 	settledAt time.Duration // when it began to lead, or last tried to give way
 }
 
 func (r *Replica) noteSync(took time.Duration) {
-	f := &r.fitness
+	f := &r.health
 	if f.slowSyncs, f.slowFor = f.slowSyncs+1, f.slowFor+took; took < slowSync {
 		f.slowSyncs, f.slowFor = 0, 0
 	}
 }
 
-// NoteStarved says what percentage of the processor time that this machine lately wanted it did not get.
-func (r *Replica) NoteStarved(percent uint8) { r.fitness.starved = percent }
+// NoteCPUSteal says what percentage of the processor time that this machine lately wanted it did not get.
+func (r *Replica) NoteCPUSteal(percent uint8) { r.health.cpuSteal = percent }
 
 // unfitness is what the replica tells the others. None should choose one that would only give way again.
-func (r *Replica) unfitness() uint8 {
-	if r.fitness.slowSyncs > 0 {
+func (r *Replica) degradation() uint8 {
+	if r.health.slowSyncs > 0 {
 		return 100
 	}
-	return r.fitness.starved
+	return r.health.cpuSteal
 }
 
-// giveWayIfUnfit is called on a leader's ticks, unless it is resting from a handover.
-func (r *Replica) giveWayIfUnfit(now time.Duration) {
-	f, why, limit := &r.fitness, "", uint8(0)
+// handOverIfDegraded is called on a leader's ticks, unless it is resting from a handover.
+func (r *Replica) handOverIfDegraded(now time.Duration) {
+	f, why, limit := &r.health, "", uint8(0)
 	switch {
 	case f.slowSyncs >= slowSyncs && f.slowFor >= slowFor:
 		why, limit = "its disk is slow", 100
-	case f.starved > starvedFrom && now-f.settledAt >= settleFor:
-		why, limit = "its host is starving it", f.starved/2
+	case f.cpuSteal > maxSteal && now-f.settledAt >= settleFor:
+		why, limit = "its host is starving it", f.cpuSteal/2
 	default:
 		return
 	}
-	var heir domain.ServerID
+	var transferee domain.ServerID
 	for _, id := range r.Replicas {
-		if r.mayInherit(id) && r.others[id].unfitness < limit {
-			heir, limit = id, r.others[id].unfitness
+		if r.mayTakeOver(id) && r.others[id].degradation < limit {
+			transferee, limit = id, r.others[id].degradation
 		}
 	}
-	if heir != 0 && r.HandOver(heir) == nil {
+	if transferee != 0 && r.HandOver(transferee) == nil {
 		f.settledAt, f.slowFor = now, 0 // in case it fails
-		r.Log.Warn("handing leadership over", "because", why, "to", heir, "starved_percent", f.starved)
+		r.Log.Warn("handing leadership over", "because", why, "to", transferee, "cpu_steal_percent", f.cpuSteal)
 	}
 }

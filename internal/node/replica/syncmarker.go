@@ -9,12 +9,12 @@ import (
 )
 
 // testimony is how far a replica's disk had come when it last spoke.
-type testimony struct{ Nonce, Serial uint64 }
+type syncPoint struct{ Nonce, Serial uint64 }
 
-// A Witness remembers testimony outside the data folder, for as long as the
+// A SyncMarker remembers testimony outside the data folder, for as long as the
 // machine stays up. A disk that has reached it has forgotten nothing, so a
 // process that merely restarts carries on without waiting for anyone.
-type Witness struct {
+type SyncMarker struct {
 	// File holds one record: the boot (16 bytes), the nonce (8) and the serial (8).
 	File interface {
 		io.ReaderAt
@@ -29,17 +29,17 @@ type Witness struct {
 	record [32]byte // so that a write allocates nothing
 }
 
-func (w *Witness) read() (testimony, bool) {
+func (w *SyncMarker) read() (syncPoint, bool) {
 	if _, err := w.File.ReadAt(w.record[:], 0); err != nil {
-		return testimony{}, false
+		return syncPoint{}, false
 	}
 	if [16]byte(w.record[:]) != w.Boot {
-		return testimony{}, false
+		return syncPoint{}, false
 	}
-	return testimony{Nonce: binary.BigEndian.Uint64(w.record[16:]), Serial: binary.BigEndian.Uint64(w.record[24:])}, true
+	return syncPoint{Nonce: binary.BigEndian.Uint64(w.record[16:]), Serial: binary.BigEndian.Uint64(w.record[24:])}, true
 }
 
-func (w *Witness) write(t testimony) error {
+func (w *SyncMarker) write(t syncPoint) error {
 	copy(w.record[:], w.Boot[:])
 	binary.BigEndian.PutUint64(w.record[16:], t.Nonce)
 	binary.BigEndian.PutUint64(w.record[24:], t.Serial)
@@ -47,8 +47,8 @@ func (w *Witness) write(t testimony) error {
 	return err
 }
 
-func (r *Replica) testify() {
-	if err := r.Witness.write(testimony{r.incarnation().Nonce, r.Store.Log.Serial}); err != nil {
+func (r *Replica) writeSyncMarker() {
+	if err := r.SyncMarker.write(syncPoint{r.incarnation().Nonce, r.Store.Log.Serial}); err != nil {
 		// Going on would leave testimony that an old disk could match.
 		panic(rows.Failure{Err: fmt.Errorf("write the witness: %w", err)})
 	}

@@ -13,7 +13,7 @@ import (
 type Live interface {
 	codec.Value
 	AppendKey([]byte) []byte
-	JournalMark() *Mark
+	DirtyMark() *Mark
 }
 
 // A Mark is the journal's note on a live row.
@@ -25,19 +25,19 @@ type Mark struct {
 	version version.Number
 }
 
-// JournalMark is for the journal alone.
-func (m *Mark) JournalMark() *Mark { return m }
+// DirtyMark is for the journal alone.
+func (m *Mark) DirtyMark() *Mark { return m }
 
-// A Journal gathers the changes since the last checkpoint. Most open work comes
+// A DirtySet gathers the changes since the last checkpoint. Most open work comes
 // and goes between two checkpoints, and so never reaches the disk.
-type Journal struct {
+type DirtySet struct {
 	// Version is the one that changes are made at. The shard keeps it up to date.
 	Version version.Number
 	// Checksum is a sum of the history that has been written. The shard takes it after each entry.
 	Checksum uint64
 
 	disk    Disk
-	dirty   []Live // nil where a row has come and gone
+	live    []Live // nil where a row has come and gone
 	passed  int    // how many of those
 	changes uint64
 
@@ -49,52 +49,52 @@ type Journal struct {
 	key   []byte
 }
 
-// NewJournal returns a journal of changes to disk.
-func NewJournal(disk Disk) *Journal {
-	return &Journal{disk: disk}
+// NewDirtySet returns a journal of changes to disk.
+func NewDirtySet(disk Disk) *DirtySet {
+	return &DirtySet{disk: disk}
 }
 
 // Disk returns the rows as of a checkpoint, for loading.
-func (j *Journal) Disk() Disk { return j.disk }
+func (d *DirtySet) Disk() Disk { return d.disk }
 
 // Touch notes that a live row is new or has changed.
-func (j *Journal) Touch(row Live) {
-	j.changes++
-	m := row.JournalMark()
-	m.version = j.Version
+func (d *DirtySet) Touch(row Live) {
+	d.changes++
+	m := row.DirtyMark()
+	m.version = d.Version
 	if m.dirty == 0 {
-		j.dirty = append(j.dirty, row)
-		m.dirty = int32(len(j.dirty))
+		d.live = append(d.live, row)
+		m.dirty = int32(len(d.live))
 	}
 }
 
 // Drop notes that a live row is gone for good.
-func (j *Journal) Drop(row Live) {
-	j.Touch(row)
-	m := row.JournalMark()
+func (d *DirtySet) Drop(row Live) {
+	d.Touch(row)
+	m := row.DirtyMark()
 	if m.gone = true; !m.saved {
-		j.dirty[m.dirty-1] = nil
-		j.passed++
+		d.live[m.dirty-1] = nil
+		d.passed++
 	}
 }
 
 // Put writes a row of history. It returns the value's bytes, which are only lent.
-func (j *Journal) Put(key []byte, v codec.Value) []byte {
-	j.changes++
-	value := j.encode(j.Version, v)
-	j.Checksum += xxhash.Sum64(key) ^ xxhash.Sum64(value)
-	j.fresh.put(key, value)
+func (d *DirtySet) Put(key []byte, v codec.Value) []byte {
+	d.changes++
+	value := d.encode(d.Version, v)
+	d.Checksum += xxhash.Sum64(key) ^ xxhash.Sum64(value)
+	d.fresh.put(key, value)
 	return value
 }
 
 // Get reads a row of history into v, and reports whether there is one.
-func (j *Journal) Get(key []byte, v codec.Value) bool {
-	value := j.fresh.get(key)
+func (d *DirtySet) Get(key []byte, v codec.Value) bool {
+	value := d.fresh.get(key)
 	if value == nil {
-		value = j.saving.get(key)
+		value = d.saving.get(key)
 	}
 	if value == nil {
-		value = j.disk.Get(key)
+		value = d.disk.Get(key)
 	}
 	if value == nil {
 		return false
@@ -105,58 +105,58 @@ func (j *Journal) Get(key []byte, v codec.Value) bool {
 
 // Keys visits the keys of history that have a prefix, in no order and some
 // perhaps twice, until visit returns false. The keys are only lent. It needs a HaltingDisk.
-func (j *Journal) Keys(prefix []byte, visit func(key []byte) bool) {
-	for _, unsaved := range []*history{&j.fresh, &j.saving} {
+func (d *DirtySet) Keys(prefix []byte, visit func(key []byte) bool) {
+	for _, unsaved := range []*history{&d.fresh, &d.saving} {
 		for key := range unsaved.all() {
 			if bytes.HasPrefix(key, prefix) && !visit(key) {
 				return
 			}
 		}
 	}
-	j.disk.(HaltingDisk).ScanWhile(prefix, func(key, _ []byte) bool { return visit(key) })
+	d.disk.(HaltingDisk).ScanWhile(prefix, func(key, _ []byte) bool { return visit(key) })
 }
 
 // Write gives w one row, during a checkpoint.
-func (j *Journal) Write(w Writer, key []byte, v codec.Value) { j.WriteAt(j.Version, w, key, v) }
+func (d *DirtySet) Write(w Writer, key []byte, v codec.Value) { d.WriteAt(d.Version, w, key, v) }
 
 // WriteAt is Write, for a row that was made at an earlier version.
-func (j *Journal) WriteAt(at version.Number, w Writer, key []byte, v codec.Value) {
-	w.Set(key, j.encode(at, v))
+func (d *DirtySet) WriteAt(at version.Number, w Writer, key []byte, v codec.Value) {
+	w.Set(key, d.encode(at, v))
 }
 
 // Checkpoint gives w every change since the last checkpoint, which must by now
 // be readable from the disk.
-func (j *Journal) Checkpoint(w Writer) {
-	for _, row := range j.dirty {
+func (d *DirtySet) Checkpoint(w Writer) {
+	for _, row := range d.live {
 		if row == nil {
 			continue
 		}
-		m := row.JournalMark()
-		if j.key = row.AppendKey(j.key[:0]); m.gone {
-			w.Delete(j.key)
+		m := row.DirtyMark()
+		if d.key = row.AppendKey(d.key[:0]); m.gone {
+			w.Delete(d.key)
 		} else {
-			j.WriteAt(m.version, w, j.key, row)
+			d.WriteAt(m.version, w, d.key, row)
 		}
 		m.dirty, m.saved = 0, true
 	}
-	for key, value := range j.fresh.all() {
+	for key, value := range d.fresh.all() {
 		w.Set(key, value)
 	}
-	clear(j.dirty)
-	j.dirty, j.passed = j.dirty[:0], 0
-	j.saving.reset()
-	j.fresh, j.saving = j.saving, j.fresh
+	clear(d.live)
+	d.live, d.passed = d.live[:0], 0
+	d.saving.reset()
+	d.fresh, d.saving = d.saving, d.fresh
 }
 
 // Pending returns how many rows the next checkpoint will look at.
-func (j *Journal) Pending() int { return len(j.dirty) - j.passed + len(j.fresh.rows) }
+func (d *DirtySet) Pending() int { return len(d.live) - d.passed + len(d.fresh.rows) }
 
 // Changes returns a number that rises with every Touch, Drop and Put.
-func (j *Journal) Changes() uint64 { return j.changes }
+func (d *DirtySet) Changes() uint64 { return d.changes }
 
-func (j *Journal) encode(at version.Number, v codec.Value) []byte {
-	j.coder.Reset(j.coder.Buffer()[:0])
-	j.coder.Begin(&at)
-	v.Code(&j.coder)
-	return j.coder.Buffer()
+func (d *DirtySet) encode(at version.Number, v codec.Value) []byte {
+	d.coder.Reset(d.coder.Buffer()[:0])
+	d.coder.Begin(&at)
+	v.Fields(&d.coder)
+	return d.coder.Buffer()
 }

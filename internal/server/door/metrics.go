@@ -27,11 +27,11 @@ func WaitBucket(bound time.Duration) string {
 }
 
 type counts struct {
-	connections, sessions, inFlight        atomic.Int64
-	requests, shed, overQuota, unavailable atomic.Int64
-	invitations, dropped, cut              atomic.Int64
-	standbys, takeOvers                    atomic.Int64
-	waits                                  histogram
+	connections, sessions, inFlight          atomic.Int64
+	requests, shed, overQuota, unavailable   atomic.Int64
+	invitations, dropped, connectionsDropped atomic.Int64
+	standbys, takeOvers                      atomic.Int64
+	waits                                    histogram
 }
 
 type histogram struct {
@@ -48,35 +48,35 @@ func (h *histogram) add(d time.Duration) {
 // Connections returns how many connections the door has admitted and not yet closed.
 func (d *Door) Connections() int { return int(d.counts.connections.Load()) }
 
-// Figures returns the door's figures by name. Those that end in _total count up.
-func (d *Door) Figures() map[string]int64 {
+// Metrics returns the door's figures by name. Those that end in _total count up.
+func (d *Door) Metrics() map[string]int64 {
 	c := &d.counts
-	figures := map[string]int64{
-		"connections":             c.connections.Load(),
-		"sessions":                c.sessions.Load(),
-		"standbys":                c.standbys.Load(),
-		"take_overs_total":        c.takeOvers.Load(),
-		"requests_in_flight":      c.inFlight.Load(),
-		"requests_total":          c.requests.Load(),
-		"shed_total":              c.shed.Load(),
-		"over_quota_total":        c.overQuota.Load(),
-		"unavailable_total":       c.unavailable.Load(),
-		"invitations_total":       c.invitations.Load(),
-		"notices_dropped_total":   c.dropped.Load(),
-		"connections_cut_total":   c.cut.Load(),
-		"handshakes_failed_total": d.port.Refused(),
-		"narrowest_window":        int64(d.shedder.narrowest()),
-		"draining":                0,
-		WaitSum:                   c.waits.sum.Load(),
+	metrics := map[string]int64{
+		"connections":               c.connections.Load(),
+		"sessions":                  c.sessions.Load(),
+		"standbys":                  c.standbys.Load(),
+		"take_overs_total":          c.takeOvers.Load(),
+		"requests_in_flight":        c.inFlight.Load(),
+		"requests_total":            c.requests.Load(),
+		"shed_total":                c.shed.Load(),
+		"over_quota_total":          c.overQuota.Load(),
+		"unavailable_total":         c.unavailable.Load(),
+		"invitations_total":         c.invitations.Load(),
+		"notices_dropped_total":     c.dropped.Load(),
+		"connections_dropped_total": c.connectionsDropped.Load(),
+		"handshakes_failed_total":   d.port.Refused(),
+		"narrowest_window":          int64(d.shedder.narrowest()),
+		"draining":                  0,
+		WaitSum:                     c.waits.sum.Load(),
 	}
 	if d.Leaving() {
-		figures["draining"] = 1
+		metrics["draining"] = 1
 	}
 	for i := range c.waits.buckets {
-		figures[WaitCount] += c.waits.buckets[i].Load()
+		metrics[WaitCount] += c.waits.buckets[i].Load()
 		if i < len(WaitBounds) {
-			figures[WaitBucket(WaitBounds[i])] = figures[WaitCount]
+			metrics[WaitBucket(WaitBounds[i])] = metrics[WaitCount]
 		}
 	}
-	return figures
+	return metrics
 }
