@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 )
 
 const (
@@ -149,7 +150,7 @@ func (c *caller) defiant(now time.Duration) bool {
 	return time.Duration(c.refusals)-now > time.Second/2
 }
 
-func (c *caller) refusalRate() int { return max(c.limits.RequestsPerSecond/refusalCost, maxBatch) }
+func (c *caller) refusalRate() int { return max(c.limits.RequestsPerSecond/refusalCost, wire.MaxBatch) }
 
 // readPause returns how long a connection rests between reads. While its requests
 // are being refused they gather, so that one read and one write serve many.

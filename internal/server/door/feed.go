@@ -1,89 +1,17 @@
 package door
 
 import (
-	"encoding/base64"
-	"encoding/binary"
-
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 )
 
-const feedCursorVersion = 1
-
-// A feed asks for a page of every shard's postings. It never reaches the backend itself.
-type feed struct {
-	call.Feed
-	first   int      // the shard whose postings come first; it rotates, so that none starves
-	cursors []uint64 // by shard
-}
-
-// A feedPage is the answer to a feed.
-type feedPage struct {
-	domain.Done
-	page *pb.PostingPage
-}
-
-func feedIn(in *pb.FeedRequest, shards int) (call.Request, *domain.Problem) {
-	f := &feed{Feed: call.Feed{Limit: int(min(in.Limit, domain.MaxPage))}, cursors: make([]uint64, shards)}
-	if f.Limit == 0 {
-		f.Limit = domain.MaxPage
-	}
-	if in.Cursor == "" {
-		return f, nil
-	}
-	b, err := base64.RawURLEncoding.DecodeString(in.Cursor)
-	var numbers []uint64
-	for err == nil && len(b) > 0 && len(numbers) < shards+2 {
-		number, size := binary.Uvarint(b)
-		if size <= 0 {
-			break
-		}
-		numbers, b = append(numbers, number), b[size:]
-	}
-	if len(b) > 0 || len(numbers) != shards+2 || numbers[0] != feedCursorVersion || numbers[1] >= uint64(shards) {
-		return nil, badCursor()
-	}
-	f.first, f.cursors = int(numbers[1]), numbers[2:]
-	return f, nil
-}
-
-func badCursor() *domain.Problem {
-	return domain.Refuse(domain.Malformed, "this is not a cursor of this call and cluster: send the last page's unchanged, or none to begin again")
-}
-
-func (f *feed) cursor() string {
-	b := binary.AppendUvarint([]byte{feedCursorVersion}, uint64(f.first))
-	for _, cursor := range f.cursors {
-		b = binary.AppendUvarint(b, cursor)
-	}
-	return base64.RawURLEncoding.EncodeToString(b)
-}
-
-// readFeed moves a shard's cursor only past postings that are in the page. A
-// shard that does not answer holds up only its own, until the others have no more.
-func (d *Door) readFeed(c *caller, f *feed) call.Answer {
-	shards := len(f.cursors)
-	answers := d.askAll(c, func(s call.OnShard) call.Request {
-		return &call.Feed{OnShard: s, Cursor: f.cursors[s.To], Limit: max(f.Limit/shards, 1)}
-	})
-	page, moved := new(pb.PostingPage), false
-	for i := range shards {
-		shard := (f.first + i) % shards
-		part, ok := answers[shard].(*domain.Postings)
-		if !ok || len(page.Postings)+len(part.Postings) > f.Limit {
-			page.More = true
-			continue
-		}
-		page.Postings = append(page.Postings, postingsOut(part)...)
-		page.More = page.More || part.More
-		moved = moved || part.Cursor != f.cursors[shard]
-		f.cursors[shard] = part.Cursor
-	}
+// readFeed asks every shard. One that does not answer holds up only its own
+// postings, until the others have no more.
+func (d *Door) readFeed(c *caller, f *wire.Feed) call.Answer {
+	answers := d.askAll(c, f.Part)
+	page, moved := f.Merge(answers)
 	if p := firstProblem(answers); p != nil && !moved {
 		return p
 	}
-	f.first = (f.first + 1) % shards
-	page.Cursor = f.cursor()
-	return &feedPage{page: page}
+	return page
 }

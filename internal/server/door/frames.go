@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
 )
 
@@ -153,7 +154,7 @@ func (f *frames) receive(decode func([]byte) *domain.Problem) error {
 }
 
 func (f *frames) send(e *encoder) error {
-	e.framed = frame.Append(e.framed[:0], frame.Batch, e.data)
+	e.framed = frame.Append(e.framed[:0], frame.Batch, e.Bytes())
 	_, err := f.conn.Write(e.framed)
 	return err
 }
@@ -165,7 +166,7 @@ func (f *frames) Context() context.Context { return context.Background() }
 // refuse says why the stream ends, and gives the terminal a moment to hang up.
 // Closing with its bytes unread would reset the connection, and might lose the reason.
 func (f *frames) refuse(p *domain.Problem) {
-	message, _ := proto.Marshal(problemOut(p)) // problemOut makes only valid messages
+	message, _ := proto.Marshal(wire.ProblemOut(p)) // wire.ProblemOut makes only valid messages
 	f.conn.Write(frame.Append(nil, frame.Problem, message))
 	time.AfterFunc(linger, func() { f.conn.Close() })
 }

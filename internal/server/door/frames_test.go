@@ -77,7 +77,7 @@ func TestPushingToATerminalThatNeverReadsDoesNotBlock(t *testing.T) {
 		}
 		r.door.Release()
 		// TLS adds 22 bytes to each 16 KiB.
-		if kept, most := queue.Backlog(), len(full.data)+128; kept > most {
+		if kept, most := queue.Backlog(), len(full.Bytes())+128; kept > most {
 			t.Fatalf("%d bytes are kept for it, and a batch has at most %d", kept, most)
 		}
 	}

@@ -24,6 +24,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 )
 
 const (
@@ -163,7 +164,7 @@ func (d *Door) servePlain(m method) grpc.StreamHandler {
 		request := parcel{decode: func(data []byte) *domain.Problem {
 			defer func(began time.Duration) { c.chargeDecoding(len(data), 1, began, d.now()) }(d.now())
 			if proto.Unmarshal(data, in) != nil {
-				return undecodable(string(m.Input().Name()))
+				return wire.Undecodable(string(m.Input().Name()))
 			}
 			return nil
 		}}
@@ -247,7 +248,7 @@ func (c doorCodec) Unmarshal(data mem.BufferSlice, v any) error {
 
 func (c doorCodec) Marshal(v any) (mem.BufferSlice, error) {
 	if e, ok := v.(*encoder); ok {
-		return mem.BufferSlice{mem.Copy(e.data, mem.DefaultBufferPool())}, nil
+		return mem.BufferSlice{mem.Copy(e.Bytes(), mem.DefaultBufferPool())}, nil
 	}
 	return c.CodecV2.Marshal(v)
 }
@@ -270,9 +271,9 @@ func asStatus(err error) error {
 }
 
 func statusOf(p *domain.Problem) error {
-	s, err := status.New(grpcCode(p), p.Error()).WithDetails(problemOut(p))
+	s, err := status.New(grpcCode(p), p.Error()).WithDetails(wire.ProblemOut(p))
 	if err != nil {
-		panic(err) // problemOut makes only valid messages, and the code is never OK
+		panic(err) // wire.ProblemOut makes only valid messages, and the code is never OK
 	}
 	return s.Err()
 }

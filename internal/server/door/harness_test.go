@@ -22,6 +22,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -312,7 +313,7 @@ func paymentID(proposer identity.Identity, n int) domain.PaymentID {
 
 func pay(n int) *pb.PayRequest {
 	id := paymentID(identity.Identity{}, n)
-	return &pb.PayRequest{Id: idOut(&id), Terms: &pb.Terms{Legs: []*pb.Leg{
+	return &pb.PayRequest{Id: wire.IDOut(&id), Terms: &pb.Terms{Legs: []*pb.Leg{
 		{Account: 1, Amount: -5, Currency: "EUR"}, {Account: 2, Amount: 5, Currency: "EUR"},
 	}}}
 }
@@ -322,11 +323,11 @@ func payRequest(n int) *pb.Request {
 }
 
 func voteRequest(id domain.PaymentID) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: idOut(&id), Digest: []byte("0123456789abcdef0123456789abcdef"), Yes: true}}}
+	return &pb.Request{Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: wire.IDOut(&id), Digest: []byte("0123456789abcdef0123456789abcdef"), Yes: true}}}
 }
 
 func invitation(id domain.PaymentID) *domain.Invitation {
-	return &domain.Invitation{ID: id, Terms: termsIn(id.Proposer, pay(0).Terms), Remaining: time.Minute}
+	return &domain.Invitation{ID: id, Terms: wire.TermsIn(id.Proposer, pay(0).Terms), Remaining: time.Minute}
 }
 
 func payRequests(n int) (all []*pb.Request) {

@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire/wiretest"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -98,7 +99,7 @@ func TestOverloadSparesOnlyWhatTheDoorHasSeen(t *testing.T) {
 		})
 		s := r.connect(alice, true)
 		onLock := func(call, fields string) *pb.Request {
-			return parse(new(pb.Request), call+` {resource {name: "a"} `+fields+`}`)
+			return wiretest.Parse(new(pb.Request), call+` {resource {name: "a"} `+fields+`}`)
 		}
 		s.do(onLock("acquire", "ticket: 1 serial: 1"))
 		s.do(onLock("acquire", "ticket: 2 serial: 2"))

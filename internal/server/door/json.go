@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -110,7 +111,7 @@ var httpStatus = map[codes.Code]int{
 func writeJSON(w http.ResponseWriter, out proto.Message, p *domain.Problem) {
 	code := http.StatusOK
 	if p != nil {
-		out, code = problemOut(p), httpStatus[grpcCode(p)]
+		out, code = wire.ProblemOut(p), httpStatus[grpcCode(p)]
 		if p.RetryAfter > 0 {
 			w.Header().Set("Retry-After", strconv.Itoa(int((p.RetryAfter+time.Second-1)/time.Second)))
 		}

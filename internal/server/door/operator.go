@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -19,13 +20,13 @@ func (d *Door) operate(ctx context.Context, c *caller, in proto.Message) (proto.
 	done := new(pb.Done)
 	switch in := in.(type) {
 	case *pb.OpenAccountsRequest:
-		return done, d.openAccounts(c, each(in.Runs, runIn))
+		return done, d.openAccounts(c, wire.RunsIn(in.Runs))
 	case *pb.RevokeRequest:
-		target := terminalIn(in.Terminal)
+		target := wire.TerminalIn(in.Terminal)
 		d.Log.Info("revoking", "operator", c.id, "terminal", target)
 		return done, d.changeAll(c, func(s call.OnShard) call.Request { return &call.Revoke{OnShard: s, Terminal: target} })
 	case *pb.EndLeaseRequest:
-		d.Log.Info("ending a lease", "operator", c.id, "resource", resourceIn(c.id, in.Resource), "token", in.Token)
+		d.Log.Info("ending a lease", "operator", c.id, "resource", wire.ResourceIn(c.id, in.Resource), "token", in.Token)
 	case *pb.UpgradeRequest:
 		if in.Version == 0 || in.Version > math.MaxUint8 {
 			return nil, domain.Refuse(domain.Malformed, "there is no version %d: see tollgate version", in.Version)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -61,7 +62,7 @@ func (d *Door) plain(ctx context.Context, c *caller, m method, in proto.Message)
 
 // forward serves a plain call that shards answer.
 func (d *Door) forward(ctx context.Context, c *caller, in proto.Message) (proto.Message, *domain.Problem) {
-	k, p := d.requestIn(c.id, in)
+	k, p := wire.RequestIn(d.Topology, c.id, in)
 	if p != nil {
 		return nil, p
 	}
@@ -77,7 +78,7 @@ func (d *Door) forward(ctx context.Context, c *caller, in proto.Message) (proto.
 	if p, ok := answer.(*domain.Problem); ok {
 		return nil, p
 	}
-	return answerOut(answer), nil
+	return wire.AnswerOut(answer), nil
 }
 
 // keepWaiting asks again while only voters or a queue are awaited. The call has

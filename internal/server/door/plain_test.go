@@ -16,6 +16,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -123,7 +124,7 @@ func TestPartialRevocationIsUnknown(t *testing.T) {
 			}
 			return &domain.Done{}
 		})
-		_, err := pb.NewOperatorClient(r.dial(operator)).Revoke(t.Context(), &pb.RevokeRequest{Terminal: terminalOut(bob.Terminal)})
+		_, err := pb.NewOperatorClient(r.dial(operator)).Revoke(t.Context(), &pb.RevokeRequest{Terminal: wire.TerminalOut(bob.Terminal)})
 		wantProblem(t, problemIn(err), fate, pb.Code_CODE_UNAVAILABLE)
 	}
 }

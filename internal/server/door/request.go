@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 )
 
 // bulky is the weight of a request whose answer can be a page or more. Others weigh 1.
@@ -39,9 +40,9 @@ type request struct {
 // requests are reused once they are answered, since a gateway makes thousands a second.
 var requests = sync.Pool{New: func() any { return new(request) }}
 
-func (s *session) newRequest(a ask) *request {
+func (s *session) newRequest(a wire.Ask) *request {
 	r := requests.Get().(*request)
-	r.door, r.caller, r.call, r.session, r.tag = s.door, s.conn.caller(), a.call, s, a.tag
+	r.door, r.caller, r.call, r.session, r.tag = s.door, s.conn.caller(), a.Call, s, a.Tag
 	return r
 }
 
@@ -66,7 +67,7 @@ func (r *request) submit(now time.Duration) *domain.Problem {
 	if r.done == nil {
 		r.done = r.finish
 	}
-	if f, ok := r.call.(*feed); ok {
+	if f, ok := r.call.(*wire.Feed); ok {
 		go func() { r.finish(d.readFeed(r.caller, f)) }()
 	} else {
 		d.Backend.Submit(r.caller.makes(r.call), r.done)
@@ -136,7 +137,7 @@ func (r *request) classify() {
 		r.rank = shedFirst
 	case *call.Statement, *call.Inspect:
 		r.weight = bulky
-	case *feed:
+	case *wire.Feed:
 		r.weight, r.rank, r.shards = bulky, shedFirst, nil
 	}
 	r.weight = min(r.weight, r.caller.limits.InFlight, r.caller.limits.RequestsPerSecond)

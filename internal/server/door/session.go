@@ -5,10 +5,9 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
-
-const maxBatch = 1024
 
 // A carrier moves a session's batches: as gRPC messages, or as frames.
 type carrier interface {
@@ -30,7 +29,7 @@ type session struct {
 	conn       *conn
 	carrier    carrier
 	decode     func([]byte) *domain.Problem // into batch
-	batch      batch                        // the one being taken
+	batch      wire.Batch                   // the one being taken
 	out        outbox
 	begun      bool
 	standbyFor domain.ServerID // or zero; only the reader uses it
@@ -41,8 +40,8 @@ func (d *Door) newSession(conn *conn, carrier carrier) *session {
 	s.out.init(s)
 	s.decode = func(data []byte) (p *domain.Problem) {
 		c, began := s.conn.caller(), d.now()
-		s.batch, p = d.batchIn(c.id, data)
-		c.chargeDecoding(len(data), len(s.batch.asks), began, d.now())
+		s.batch, p = wire.BatchIn(d.Topology, c.id, data)
+		c.chargeDecoding(len(data), len(s.batch.Asks), began, d.now())
 		return p
 	}
 	return s
@@ -52,16 +51,16 @@ func (d *Door) newSession(conn *conn, carrier carrier) *session {
 // next step must wait for the pause, and for room in the outbox. The error is a
 // *domain.Problem if the terminal should be told why its stream ends.
 func (s *session) step() (pause time.Duration, _ error) {
-	defer func() { s.batch = batch{} }() // an idle stream keeps nothing of the last one
+	defer func() { s.batch = wire.Batch{} }() // an idle stream keeps nothing of the last one
 	if err := s.receive(); err != nil {
 		return 0, err
 	}
 	if !s.begun {
-		if p := s.begin(s.batch.hello); p != nil {
+		if p := s.begin(s.batch.Hello); p != nil {
 			return 0, p
 		}
 	}
-	if s.batch.hello.GetListen() && s.door.standDown(s) {
+	if s.batch.Hello.GetListen() && s.door.standDown(s) {
 		s.door.listen(s)
 	}
 	return s.take(), nil
@@ -100,7 +99,7 @@ func (s *session) end() {
 }
 
 func (d *Door) welcome(id domain.TerminalID) *pb.Welcome {
-	w := &pb.Welcome{You: terminalOut(id), Server: uint32(d.Server), Servers: d.Addresses()}
+	w := &pb.Welcome{You: wire.TerminalOut(id), Server: uint32(d.Server), Servers: d.Addresses()}
 	if d.Leaders != nil {
 		w.Leaders = d.Leaders()
 	}
@@ -130,27 +129,27 @@ func (d *Door) checkRevoked(c *caller) *domain.Problem {
 // take submits a batch's requests.
 func (s *session) take() (pause time.Duration) {
 	d, c, now := s.door, s.conn.caller(), s.door.now()
-	if len(s.batch.asks) == 0 {
-		if s.batch.hello == nil {
+	if len(s.batch.Asks) == 0 {
+		if s.batch.Hello == nil {
 			s.out.post(func(*mail) {})
 		}
 		return c.chargePing(now)
 	}
 
-	s.out.expect(len(s.batch.asks))
+	s.out.expect(len(s.batch.Asks))
 	refused, retryAfter, shed := 0, time.Duration(0), false
 	d.Hold()
-	for _, a := range s.batch.asks {
-		if a.problem == nil {
-			a.problem = s.newRequest(a).submit(now)
+	for _, a := range s.batch.Asks {
+		if a.Problem == nil {
+			a.Problem = s.newRequest(a).submit(now)
 		}
-		if a.problem != nil {
-			s.out.respond(response{a.tag, 1, a.problem})
-			refused, retryAfter = refused+1, max(retryAfter, a.problem.RetryAfter)
-			shed = shed || a.problem.Reason == domain.Overloaded
+		if a.Problem != nil {
+			s.out.respond(response{a.Tag, 1, a.Problem})
+			refused, retryAfter = refused+1, max(retryAfter, a.Problem.RetryAfter)
+			shed = shed || a.Problem.Reason == domain.Overloaded
 		}
 	}
-	if refused < len(s.batch.asks) {
+	if refused < len(s.batch.Asks) {
 		d.Backend.Flush()
 	}
 	d.Release()

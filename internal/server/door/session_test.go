@@ -10,6 +10,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -19,8 +20,8 @@ func TestStreamAnswersEveryTag(t *testing.T) {
 		if w := s.welcome.Welcome; w.You.Member != 1 || w.Server != 1 || w.Servers[0] != r.address {
 			t.Errorf("welcome is {%v}", w)
 		}
-		s.send(payRequests(maxBatch)...)
-		for _, got := range s.responses(maxBatch) {
+		s.send(payRequests(wire.MaxBatch)...)
+		for _, got := range s.responses(wire.MaxBatch) {
 			if p := got.GetPayment(); p.GetState() != pb.State_STATE_COMMITTED || p.Id.Key[0] != byte(got.Tag) || p.Id.Proposer.Member != 1 {
 				t.Fatalf("got {%v}", got)
 			}

@@ -11,6 +11,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/cut/cuttest"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire/wiretest"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -36,7 +38,7 @@ func FuzzShards(f *testing.F) {
 	batch := func(requests ...string) []byte {
 		b := new(pb.ClientBatch)
 		for _, request := range requests {
-			b.Requests = append(b.Requests, parse(new(pb.Request), request))
+			b.Requests = append(b.Requests, wiretest.Parse(new(pb.Request), request))
 		}
 		return must(proto.Marshal(b))
 	}
@@ -93,24 +95,24 @@ func FuzzShards(f *testing.F) {
 func sendToShards(t *testing.T, c *shardtest.Cluster, from domain.TerminalID, data []byte) {
 	d := &Door{started: time.Now(), stopping: t.Context(), shedder: newShedder(topology.Shards())}
 	d.Topology, d.Backend = topology, &fakeBackend{answer: c.Call}
-	b, p := d.batchIn(from, data)
+	b, p := wire.BatchIn(d.Topology, from, data)
 	if p != nil {
 		return
 	}
 	m := new(mail)
-	for _, a := range b.asks[:min(len(b.asks), 16)] {
+	for _, a := range b.Asks[:min(len(b.Asks), 16)] {
 		reply := make(chan call.Answer, 1)
-		if a.problem == nil {
-			a.problem = (&request{door: d, caller: &caller{id: from, limits: domain.DefaultLimits().Terminal}, call: a.call, reply: reply}).submit(0)
+		if a.Problem == nil {
+			a.Problem = (&request{door: d, caller: &caller{id: from, limits: domain.DefaultLimits().Terminal}, call: a.Call, reply: reply}).submit(0)
 		}
-		if a.problem != nil {
-			reply <- a.problem
+		if a.Problem != nil {
+			reply <- a.Problem
 		}
-		m.responses = append(m.responses, response{tag: a.tag, answer: <-reply})
+		m.responses = append(m.responses, response{tag: a.Tag, answer: <-reply})
 	}
 	var out encoder
 	out.batch(m)
-	if err := proto.Unmarshal(out.data, new(pb.ServerBatch)); err != nil {
+	if err := proto.Unmarshal(out.Bytes(), new(pb.ServerBatch)); err != nil {
 		t.Fatalf("a client could not read the answers: %v", err)
 	}
 }

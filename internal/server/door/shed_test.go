@@ -9,6 +9,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 )
 
 // A scene is doors in front of one shard, in simulated time. The shard serves
@@ -51,7 +52,10 @@ func (e *events) Pop() (last any) {
 
 func (s scene) run(seconds int) []tally {
 	random := rand.New(rand.NewPCG(1, 2))
-	doors := each(make([]int, s.doors), func(int) *shedder { return newShedder(1) })
+	doors := make([]*shedder, s.doors)
+	for i := range doors {
+		doors[i] = newShedder(1)
+	}
 	tallies, shard := make([]tally, seconds), []domain.ShardID{0}
 	var due events
 	var now, free time.Duration
@@ -199,7 +203,7 @@ func TestInventedVotesLeaveRoomForOthersProposals(t *testing.T) {
 
 func TestDeadShardNarrowsNoOtherWindow(t *testing.T) {
 	d := &Door{Config: Config{Topology: topology}, shedder: newShedder(topology.Shards())}
-	id, terms := paymentID(alice, 1), termsIn(alice.Terminal, pay(1).Terms)
+	id, terms := paymentID(alice, 1), wire.TermsIn(alice.Terminal, pay(1).Terms)
 	if topology.ShardOfAccount(terms.Legs[1].Account) == topology.ShardOfAccount(id.Anchor) {
 		t.Fatal("the payment must involve a second shard")
 	}

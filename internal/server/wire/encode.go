@@ -1,4 +1,4 @@
-package door
+package wire
 
 import (
 	"encoding/binary"
@@ -8,53 +8,58 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // This file writes a ServerBatch. Outcomes, problems and invitations go straight
 // to bytes, and all else through out.go and the generated code.
 // TestEncodingMatchesTheGeneratedCode checks that the two ways agree.
 
-// An encoder appends protobuf fields that are numbered under 16.
-type encoder struct {
-	data   []byte
-	framed []byte // data, behind its frame's header
-}
+// An Encoder builds a ServerBatch, item by item. Its zero value is an empty batch.
+// Every field that it writes by hand is numbered under 16.
+type Encoder struct{ data []byte }
 
-func (e *encoder) batch(m *mail) {
-	e.data = e.data[:0]
-	if m.welcome != nil {
-		e.generated(1, m.welcome)
-	}
-	for _, r := range m.responses {
-		e.response(2, r)
-	}
-	for _, i := range m.invitations {
-		e.invitation(3, i)
-	}
-	for _, p := range m.outcomes {
-		e.payment(4, p)
-	}
-	e.flag(5, m.leave)
-	e.flag(6, m.takeOver)
-}
+// Reset empties the batch, and keeps its memory.
+func (e *Encoder) Reset() { e.data = e.data[:0] }
 
-func (e *encoder) response(field byte, r response) {
-	switch a := r.answer.(type) {
+// Bytes returns the batch, which is valid until the Encoder is next used.
+func (e *Encoder) Bytes() []byte { return e.data }
+
+// Welcome adds the answer to a hello.
+func (e *Encoder) Welcome(w *pb.Welcome) { e.generated(1, w) }
+
+// Response adds the answer to the request with that tag.
+func (e *Encoder) Response(tag uint64, answer call.Answer) {
+	const field = 2
+	switch a := answer.(type) {
 	case *domain.Payment:
 		defer e.end(e.begin(field))
-		e.uint(1, r.tag)
+		e.uint(1, tag)
 		e.payment(3, a)
 	case *domain.Problem:
 		defer e.end(e.begin(field))
-		e.uint(1, r.tag)
+		e.uint(1, tag)
 		e.problem(2, a)
 	default:
-		e.generated(field, responseOut(r))
+		e.generated(field, ResponseOut(tag, answer))
 	}
 }
 
-func (e *encoder) problem(field byte, p *domain.Problem) {
+// Invitation adds an invitation to vote.
+func (e *Encoder) Invitation(i *domain.Invitation) { e.invitation(3, i) }
+
+// Outcome adds the notice of a payment's outcome.
+func (e *Encoder) Outcome(p *domain.Payment) { e.payment(4, p) }
+
+// Signals sets the batch's flags.
+func (e *Encoder) Signals(leave, takeOver bool) {
+	e.flag(5, leave)
+	e.flag(6, takeOver)
+}
+
+func (e *Encoder) problem(field byte, p *domain.Problem) {
 	defer e.end(e.begin(field))
 	e.uint(1, uint64(fateOut(p)))
 	e.uint(2, uint64(p.Reason))
@@ -72,7 +77,7 @@ func (e *encoder) problem(field byte, p *domain.Problem) {
 	e.uint(7, p.Current)
 }
 
-func (e *encoder) payment(field byte, p *domain.Payment) {
+func (e *Encoder) payment(field byte, p *domain.Payment) {
 	if p.Detail != nil {
 		e.generated(field, paymentOut(p))
 		return
@@ -85,7 +90,7 @@ func (e *encoder) payment(field byte, p *domain.Payment) {
 	e.uint(5, uint64(p.Account))
 }
 
-func (e *encoder) invitation(field byte, i *domain.Invitation) {
+func (e *Encoder) invitation(field byte, i *domain.Invitation) {
 	if len(i.Terms.Fences) > 0 {
 		e.generated(field, invitationOut(i))
 		return
@@ -97,7 +102,7 @@ func (e *encoder) invitation(field byte, i *domain.Invitation) {
 	e.uint(4, uint64(millisOut(i.Remaining)))
 }
 
-func (e *encoder) terms(field byte, t *domain.Terms) {
+func (e *Encoder) terms(field byte, t *domain.Terms) {
 	defer e.end(e.begin(field))
 	for _, leg := range t.Legs {
 		start := e.begin(1)
@@ -115,14 +120,14 @@ func (e *encoder) terms(field byte, t *domain.Terms) {
 	e.flag(6, t.VoteLater)
 }
 
-func (e *encoder) id(field byte, id *domain.PaymentID) {
+func (e *Encoder) id(field byte, id *domain.PaymentID) {
 	defer e.end(e.begin(field))
 	e.terminal(1, id.Proposer)
 	e.uint(2, uint64(id.Anchor))
 	appendBytes(e, 3, id.Key[:])
 }
 
-func (e *encoder) terminal(field byte, t domain.TerminalID) {
+func (e *Encoder) terminal(field byte, t domain.TerminalID) {
 	if t != 0 {
 		defer e.end(e.begin(field))
 		e.uint(1, uint64(t.Member()))
@@ -130,7 +135,7 @@ func (e *encoder) terminal(field byte, t domain.TerminalID) {
 	}
 }
 
-func (e *encoder) generated(field byte, m proto.Message) {
+func (e *Encoder) generated(field byte, m proto.Message) {
 	defer e.end(e.begin(field))
 	var err error
 	if e.data, err = (proto.MarshalOptions{}).MarshalAppend(e.data, m); err != nil {
@@ -138,15 +143,15 @@ func (e *encoder) generated(field byte, m proto.Message) {
 	}
 }
 
-func (e *encoder) uint(field byte, value uint64) {
+func (e *Encoder) uint(field byte, value uint64) {
 	if value != 0 {
 		e.data = binary.AppendUvarint(append(e.data, field<<3|byte(protowire.VarintType)), value)
 	}
 }
 
-func (e *encoder) flag(field byte, set bool) { e.uint(field, protowire.EncodeBool(set)) }
+func (e *Encoder) flag(field byte, set bool) { e.uint(field, protowire.EncodeBool(set)) }
 
-func appendBytes[B string | []byte](e *encoder, field byte, value B) {
+func appendBytes[B string | []byte](e *Encoder, field byte, value B) {
 	if len(value) > 0 {
 		start := e.begin(field)
 		e.data = append(e.data, value...)
@@ -155,12 +160,12 @@ func appendBytes[B string | []byte](e *encoder, field byte, value B) {
 }
 
 // begin leaves one byte for a length, which end fills in and widens if it must.
-func (e *encoder) begin(field byte) (start int) {
+func (e *Encoder) begin(field byte) (start int) {
 	e.data = append(e.data, field<<3|byte(protowire.BytesType), 0)
 	return len(e.data)
 }
 
-func (e *encoder) end(start int) {
+func (e *Encoder) end(start int) {
 	if length := len(e.data) - start; length < 0x80 {
 		e.data[start-1] = byte(length)
 	} else {

@@ -1,4 +1,4 @@
-package door
+package wire
 
 import (
 	"fmt"
@@ -16,9 +16,10 @@ import (
 
 // This file turns answers into the API's messages.
 
-func responseOut(r response) *pb.Response {
-	out := &pb.Response{Tag: r.tag}
-	switch m := answerOut(r.answer).(type) {
+// ResponseOut returns an answer as a stream carries it.
+func ResponseOut(tag uint64, answer call.Answer) *pb.Response {
+	out := &pb.Response{Tag: tag}
+	switch m := AnswerOut(answer).(type) {
 	case *pb.Payment:
 		out.Body = &pb.Response_Payment{Payment: m}
 	case *pb.Problem:
@@ -43,12 +44,13 @@ func responseOut(r response) *pb.Response {
 	return out
 }
 
-func answerOut(answer call.Answer) proto.Message {
+// AnswerOut returns an answer as a plain call returns it.
+func AnswerOut(answer call.Answer) proto.Message {
 	switch a := answer.(type) {
 	case *domain.Payment:
 		return paymentOut(a)
 	case *domain.Problem:
-		return problemOut(a)
+		return ProblemOut(a)
 	case *domain.Account:
 		return accountOut(a)
 	case *domain.Postings:
@@ -81,7 +83,8 @@ func answerOut(answer call.Answer) proto.Message {
 	panic(fmt.Sprintf("the API has no message for a %T", answer))
 }
 
-func problemOut(p *domain.Problem) *pb.Problem {
+// ProblemOut returns a message that is valid whatever bytes the problem quotes.
+func ProblemOut(p *domain.Problem) *pb.Problem {
 	out := &pb.Problem{Fate: fateOut(p), Code: pb.Code(p.Reason), Message: strings.ToValidUTF8(p.Message, "?"), RetryAfterMs: millisOut(p.RetryAfter),
 		FromShard: p.FromShard, Current: p.Current}
 	if p.Shards > 0 {
@@ -98,11 +101,11 @@ func fateOut(p *domain.Problem) pb.Fate {
 }
 
 func paymentOut(p *domain.Payment) *pb.Payment {
-	out := &pb.Payment{Id: idOut(&p.ID), State: pb.State(p.State), Reason: pb.Code(p.Reason),
-		Culprit: terminalOut(p.Culprit), CulpritAccount: uint64(p.Account)}
+	out := &pb.Payment{Id: IDOut(&p.ID), State: pb.State(p.State), Reason: pb.Code(p.Reason),
+		Culprit: TerminalOut(p.Culprit), CulpritAccount: uint64(p.Account)}
 	if d := p.Detail; d != nil {
 		out.Detail = &pb.PaymentDetail{
-			AwaitedVoters: each(d.AwaitedVoters, terminalOut), AwaitedShards: numbers[uint32](d.AwaitedShards),
+			AwaitedVoters: each(d.AwaitedVoters, TerminalOut), AwaitedShards: numbers[uint32](d.AwaitedShards),
 			ProposedAtUs: microsOut(d.Proposed), DeadlineUs: microsOut(d.Deadline),
 			DecidedAtUs: microsOut(d.Decided), SettledAtUs: microsOut(d.Settled),
 		}
@@ -114,22 +117,23 @@ func paymentOut(p *domain.Payment) *pb.Payment {
 }
 
 func invitationOut(i *domain.Invitation) *pb.Invitation {
-	return &pb.Invitation{Id: idOut(&i.ID), Terms: termsOut(&i.Terms), Digest: i.Digest[:], RemainingMs: millisOut(i.Remaining)}
+	return &pb.Invitation{Id: IDOut(&i.ID), Terms: termsOut(&i.Terms), Digest: i.Digest[:], RemainingMs: millisOut(i.Remaining)}
 }
 
-func idOut(id *domain.PaymentID) *pb.PaymentId {
-	return &pb.PaymentId{Proposer: terminalOut(id.Proposer), Anchor: uint64(id.Anchor), Key: id.Key[:]}
+// IDOut returns a message that shares the id's key.
+func IDOut(id *domain.PaymentID) *pb.PaymentId {
+	return &pb.PaymentId{Proposer: TerminalOut(id.Proposer), Anchor: uint64(id.Anchor), Key: id.Key[:]}
 }
 
 func termsOut(t *domain.Terms) *pb.Terms {
 	return &pb.Terms{
 		Legs: each(t.Legs, func(l domain.Leg) *pb.Leg {
-			return &pb.Leg{Account: uint64(l.Account), Amount: l.Amount, Currency: l.Currency.String(), Signer: terminalOut(l.Signer)}
+			return &pb.Leg{Account: uint64(l.Account), Amount: l.Amount, Currency: l.Currency.String(), Signer: TerminalOut(l.Signer)}
 		}),
 		Fences: each(t.Fences, func(f domain.Fence) *pb.Fence {
-			return &pb.Fence{Resource: resourceOut(f.Resource), Token: uint64(f.Token), Holder: terminalOut(f.Holder)}
+			return &pb.Fence{Resource: resourceOut(f.Resource), Token: uint64(f.Token), Holder: TerminalOut(f.Holder)}
 		}),
-		Voters: each(t.Voters, terminalOut), VoteTimeoutMs: millisOut(t.VoteTimeout), Memo: t.Memo, VoteLater: t.VoteLater,
+		Voters: each(t.Voters, TerminalOut), VoteTimeoutMs: millisOut(t.VoteTimeout), Memo: t.Memo, VoteLater: t.VoteLater,
 	}
 }
 
@@ -148,40 +152,41 @@ func postingsOut(page *domain.Postings) []*pb.Posting {
 			Amount: p.Amount, Currency: p.Currency.String(), Balance: p.Balance.String(), PostedAtUs: microsOut(p.At),
 		}
 		if p.Act == 0 {
-			out.Payment = idOut(&p.Payment)
+			out.Payment = IDOut(&p.Payment)
 		}
 		return out
 	})
 }
 
 func leaseOut(l domain.Lease) *pb.Lease {
-	return &pb.Lease{Resource: resourceOut(l.Resource), Holder: terminalOut(l.Holder), Token: uint64(l.Token), Slot: l.Slot,
+	return &pb.Lease{Resource: resourceOut(l.Resource), Holder: TerminalOut(l.Holder), Token: uint64(l.Token), Slot: l.Slot,
 		ValidForUs: l.ValidFor.Microseconds()}
 }
 
 func resourceStateOut(s domain.ResourceState) *pb.ResourceState {
 	return &pb.ResourceState{
 		Resource: resourceOut(s.Resource), Version: uint32(s.Version), Slots: s.Slots, SharedWith: numbers[uint32](s.SharedWith),
-		Holders: each(s.Holders, leaseOut), Waiters: each(s.Waiters, terminalOut),
+		Holders: each(s.Holders, leaseOut), Waiters: each(s.Waiters, TerminalOut),
 		HolderCount: s.HolderCount, WaiterCount: s.WaiterCount, Draining: s.Draining, BlockedDebits: s.BlockedDebits,
 	}
 }
 
 func actOut(a call.Act) *pb.Act {
 	kind, details := call.Describe(a.Request)
-	return &pb.Act{Number: a.Number, AtUs: microsOut(a.At), Caller: terminalOut(a.Caller), Kind: kind, Details: details}
+	return &pb.Act{Number: a.Number, AtUs: microsOut(a.At), Caller: TerminalOut(a.Caller), Kind: kind, Details: details}
 }
 
 func evidenceOut(e domain.Evidence) *pb.Evidence {
-	return &pb.Evidence{Terminal: terminalOut(e.Terminal), DoubleVotes: e.DoubleVotes, DoubleTerms: e.DoubleTerms,
-		LastPayment: idOut(&e.LastPayment), LastAtUs: microsOut(e.LastAt)}
+	return &pb.Evidence{Terminal: TerminalOut(e.Terminal), DoubleVotes: e.DoubleVotes, DoubleTerms: e.DoubleTerms,
+		LastPayment: IDOut(&e.LastPayment), LastAtUs: microsOut(e.LastAt)}
 }
 
 func resourceOut(r domain.Resource) *pb.Resource {
 	return &pb.Resource{Account: uint64(r.Account), Owner: uint32(r.Owner), Name: r.Name}
 }
 
-func terminalOut(t domain.TerminalID) *pb.Terminal {
+// TerminalOut returns nil for zero.
+func TerminalOut(t domain.TerminalID) *pb.Terminal {
 	if t == 0 {
 		return nil
 	}

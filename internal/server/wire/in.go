@@ -1,4 +1,6 @@
-package door
+// Package wire converts between the public API's protobuf messages and the calls
+// and answers that servers work with. It keeps no state and admits nothing.
+package wire
 
 import (
 	"cmp"
@@ -15,8 +17,8 @@ import (
 // This file turns the API's messages into calls. It refuses only what a call
 // cannot express; Request.Check does the rest.
 
-// bodyOf returns what a stream's request would be as a plain call, or nil.
-func bodyOf(r *pb.Request) proto.Message {
+// BodyOf returns what a stream's request would be as a plain call, or nil.
+func BodyOf(r *pb.Request) proto.Message {
 	switch b := r.Body.(type) {
 	case *pb.Request_Pay:
 		return b.Pay
@@ -56,15 +58,15 @@ func bodyOf(r *pb.Request) proto.Message {
 	return nil
 }
 
-// requestIn returns the call that a message asks for. It means nothing if there is a problem.
-func (d *Door) requestIn(caller domain.TerminalID, m proto.Message) (call.Request, *domain.Problem) {
-	on := func(r *pb.Resource) call.OnResource { return call.OnResource{Resource: resourceIn(caller, r)} }
+// RequestIn returns the call that a message asks for. It means nothing if there is a problem.
+func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (call.Request, *domain.Problem) {
+	on := func(r *pb.Resource) call.OnResource { return call.OnResource{Resource: ResourceIn(caller, r)} }
 	account := func(id uint64) call.OnAccount { return call.OnAccount{Account: domain.AccountID(id)} }
 
 	switch m := m.(type) {
 	case *pb.PayRequest:
 		id, p := idIn(caller, m.Id)
-		return &call.Pay{ID: id, Terms: termsIn(caller, m.Terms), Wait: m.Wait}, p
+		return &call.Pay{ID: id, Terms: TermsIn(caller, m.Terms), Wait: m.Wait}, p
 	case *pb.VoteRequest:
 		id, p := idIn(caller, m.Id)
 		vote := &call.Vote{ID: id, Yes: m.Yes, Wait: m.Wait}
@@ -94,7 +96,7 @@ func (d *Door) requestIn(caller domain.TerminalID, m proto.Message) (call.Reques
 		}
 		return &call.Statement{OnAccount: account(m.Account), Cursor: cursor, Limit: int(m.Limit)}, nil
 	case *pb.FeedRequest:
-		return feedIn(m, d.Topology.Shards())
+		return feedIn(m, t.Shards())
 
 	case *pb.AcquireRequest:
 		return &call.Acquire{OnResource: on(m.Resource), Ticket: domain.Ticket(m.Ticket), Serial: domain.Serial(m.Serial),
@@ -114,15 +116,15 @@ func (d *Door) requestIn(caller domain.TerminalID, m proto.Message) (call.Reques
 	case *pb.GetRequest:
 		return &call.Get{OnResource: on(m.Resource)}, nil
 	case *pb.CheckTokenRequest:
-		return &call.CheckToken{OnResource: on(m.Resource), Token: domain.Token(m.Token), Holder: terminalIn(m.Holder)}, nil
+		return &call.CheckToken{OnResource: on(m.Resource), Token: domain.Token(m.Token), Holder: TerminalIn(m.Holder)}, nil
 
 	case *pb.EndLeaseRequest:
 		return &call.EndLease{OnResource: on(m.Resource), Token: domain.Token(m.Token)}, nil
 	case *pb.SurveyRequest:
-		on, p := d.shardIn(m.Shard)
+		on, p := shardIn(t, m.Shard)
 		return &call.Survey{OnShard: on, Limit: int(m.Limit)}, p
 	case *pb.ListActsRequest:
-		on, p := d.shardIn(m.Shard)
+		on, p := shardIn(t, m.Shard)
 		acts := &call.ListActs{OnShard: on, After: m.After}
 		if m.ByMembers {
 			acts.List = call.ByMembers
@@ -132,8 +134,8 @@ func (d *Door) requestIn(caller domain.TerminalID, m proto.Message) (call.Reques
 	return nil, domain.Refuse(domain.Malformed, "the request has no body that this server knows: set one, or upgrade the server")
 }
 
-func (d *Door) shardIn(number uint32) (call.OnShard, *domain.Problem) {
-	if shards := d.Topology.Shards(); number >= uint32(shards) {
+func shardIn(t *domain.Topology, number uint32) (call.OnShard, *domain.Problem) {
+	if shards := t.Shards(); number >= uint32(shards) {
 		return call.OnShard{}, domain.Refuse(domain.Malformed, "there is no shard %d: they are numbered from 0 to %d", number, shards-1)
 	}
 	return call.OnShard{To: domain.ShardID(number)}, nil
@@ -146,32 +148,36 @@ func idIn(caller domain.TerminalID, in *pb.PaymentId) (id domain.PaymentID, _ *d
 	if len(in.Key) != len(id.Key) {
 		return id, domain.Refuse(domain.Malformed, "a key of %d bytes: use exactly %d, such as a UUID's", len(in.Key), len(id.Key))
 	}
-	return domain.PaymentID{Proposer: cmp.Or(terminalIn(in.Proposer), caller), Anchor: domain.AccountID(in.Anchor), Key: [16]byte(in.Key)}, nil
+	return domain.PaymentID{Proposer: cmp.Or(TerminalIn(in.Proposer), caller), Anchor: domain.AccountID(in.Anchor), Key: [16]byte(in.Key)}, nil
 }
 
-func termsIn(caller domain.TerminalID, in *pb.Terms) domain.Terms {
+// TermsIn converts terms that caller proposes.
+func TermsIn(caller domain.TerminalID, in *pb.Terms) domain.Terms {
 	return domain.Terms{
 		Legs: each(in.GetLegs(), func(l *pb.Leg) domain.Leg {
-			return domain.Leg{Account: domain.AccountID(l.Account), Amount: l.Amount, Currency: domain.CurrencyOf(l.Currency), Signer: terminalIn(l.Signer)}
+			return domain.Leg{Account: domain.AccountID(l.Account), Amount: l.Amount, Currency: domain.CurrencyOf(l.Currency), Signer: TerminalIn(l.Signer)}
 		}),
 		Fences: each(in.GetFences(), func(f *pb.Fence) domain.Fence {
-			return domain.Fence{Resource: resourceIn(caller, f.Resource), Token: domain.Token(f.Token), Holder: terminalIn(f.Holder)}
+			return domain.Fence{Resource: ResourceIn(caller, f.Resource), Token: domain.Token(f.Token), Holder: TerminalIn(f.Holder)}
 		}),
-		Voters:      each(in.GetVoters(), terminalIn),
+		Voters:      each(in.GetVoters(), TerminalIn),
 		VoteTimeout: millisIn(in.GetVoteTimeoutMs()),
 		Memo:        in.GetMemo(),
 		VoteLater:   in.GetVoteLater(),
 	}
 }
 
-// resourceIn fills in a name's owner, which the door needs to find its shard.
-func resourceIn(caller domain.TerminalID, in *pb.Resource) domain.Resource {
+// ResourceIn fills in a name's owner, which the door needs to find its shard.
+func ResourceIn(caller domain.TerminalID, in *pb.Resource) domain.Resource {
 	r := domain.Resource{Account: domain.AccountID(in.GetAccount()), Owner: domain.MemberID(in.GetOwner()), Name: in.GetName()}
 	if r.Name != "" {
 		r.Owner = cmp.Or(r.Owner, caller.Member())
 	}
 	return r
 }
+
+// RunsIn converts the accounts that an operator opens.
+func RunsIn(in []*pb.AccountRun) []domain.AccountRun { return each(in, runIn) }
 
 func runIn(in *pb.AccountRun) domain.AccountRun {
 	return domain.AccountRun{
@@ -182,7 +188,8 @@ func runIn(in *pb.AccountRun) domain.AccountRun {
 	}
 }
 
-func terminalIn(in *pb.Terminal) domain.TerminalID {
+// TerminalIn returns zero for nil.
+func TerminalIn(in *pb.Terminal) domain.TerminalID {
 	return domain.Terminal(domain.MemberID(in.GetMember()), in.GetNumber())
 }
 

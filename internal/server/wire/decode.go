@@ -1,4 +1,4 @@
-package door
+package wire
 
 import (
 	"cmp"
@@ -16,34 +16,37 @@ import (
 // bytes to calls, if they are written in the usual way. All else goes through
 // the generated code and in.go. FuzzBatch checks that the two ways agree.
 
-// A batch is a ClientBatch, as calls.
-type batch struct {
-	hello *pb.Hello
-	asks  []ask
+// MaxBatch is the most requests that a ClientBatch may have.
+const MaxBatch = 1024
+
+// A Batch is a ClientBatch, as calls.
+type Batch struct {
+	Hello *pb.Hello
+	Asks  []Ask
 }
 
-// An ask is a call, or the reason why a request makes none.
-type ask struct {
-	tag     uint64
-	call    call.Request
-	problem *domain.Problem
+// An Ask is a call, or the reason why a request makes none.
+type Ask struct {
+	Tag     uint64
+	Call    call.Request
+	Problem *domain.Problem
 }
 
-// batchIn keeps no reference to data.
-func (d *Door) batchIn(caller domain.TerminalID, data []byte) (b batch, _ *domain.Problem) {
+// BatchIn reads a ClientBatch. It keeps no reference to data.
+func BatchIn(t *domain.Topology, caller domain.TerminalID, data []byte) (b Batch, _ *domain.Problem) {
 	var rest []byte
 	for len(data) > 0 {
 		number, kind, size := protowire.ConsumeField(data)
 		if size < 0 {
-			return b, undecodable("ClientBatch")
+			return b, Undecodable("ClientBatch")
 		}
 		field := data[:size]
 		if data = data[size:]; number != 2 || kind != protowire.BytesType {
 			rest = append(rest, field...)
 			continue
 		}
-		if len(b.asks) == maxBatch {
-			return b, domain.Refuse(domain.TooLarge, "too many requests in a batch: send at most %d at a time", maxBatch)
+		if len(b.Asks) == MaxBatch {
+			return b, domain.Refuse(domain.TooLarge, "too many requests in a batch: send at most %d at a time", MaxBatch)
 		}
 		_, _, size = protowire.ConsumeTag(field)
 		request, _ := protowire.ConsumeBytes(field[size:])
@@ -51,51 +54,52 @@ func (d *Door) batchIn(caller domain.TerminalID, data []byte) (b batch, _ *domai
 		if !usual {
 			in := new(pb.Request)
 			if proto.Unmarshal(request, in) != nil {
-				return b, undecodable("Request")
+				return b, Undecodable("Request")
 			}
-			a.tag = in.Tag
-			a.call, a.problem = d.requestIn(caller, bodyOf(in))
+			a.Tag = in.Tag
+			a.Call, a.Problem = RequestIn(t, caller, BodyOf(in))
 		}
-		if b.asks == nil { // a guess, that the rest are like the first
-			b.asks = make([]ask, 0, min(1+len(data)/len(field), maxBatch))
+		if b.Asks == nil { // a guess, that the rest are like the first
+			b.Asks = make([]Ask, 0, min(1+len(data)/len(field), MaxBatch))
 		}
-		b.asks = append(b.asks, a)
+		b.Asks = append(b.Asks, a)
 	}
 	if len(rest) > 0 {
 		in := new(pb.ClientBatch)
 		if proto.Unmarshal(rest, in) != nil {
-			return b, undecodable("ClientBatch")
+			return b, Undecodable("ClientBatch")
 		}
-		b.hello = in.Hello
+		b.Hello = in.Hello
 	}
 	return b, nil
 }
 
-func undecodable(message string) *domain.Problem {
+// Undecodable refuses bytes that are not the named message.
+func Undecodable(message string) *domain.Problem {
 	return domain.Refuse(domain.Malformed, "these bytes are not a %s: encode it as the proto files say", message)
 }
 
-func usualAsk(caller domain.TerminalID, data []byte) (a ask, usual bool) {
+func usualAsk(caller domain.TerminalID, data []byte) (a Ask, usual bool) {
 	r := reader{data: data}
-	a.tag = r.uint(1)
+	a.Tag = r.uint(1)
 	switch {
 	case r.has(2):
 		m := r.enter(2)
-		a.call = &call.Pay{ID: m.id(1, caller), Terms: m.terms(2), Wait: m.uint(3) != 0}
+		a.Call = &call.Pay{ID: m.id(1, caller), Terms: m.terms(2), Wait: m.uint(3) != 0}
 		r.leave(&m)
 	case r.has(3):
 		m := r.enter(3)
 		vote := &call.Vote{ID: m.id(1, caller)}
 		m.exactly(2, vote.Digest[:])
 		m.unusual = m.unusual || vote.Digest == domain.Digest{}
-		vote.Yes, vote.Wait, a.call = m.uint(3) != 0, m.uint(4) != 0, vote
+		vote.Yes, vote.Wait, a.Call = m.uint(3) != 0, m.uint(4) != 0, vote
 		r.leave(&m)
 	case r.has(5):
 		m := r.enter(5)
-		a.call = &call.Status{ID: m.id(1, caller), Wait: m.uint(2) != 0, Detail: m.uint(3) != 0}
+		a.Call = &call.Status{ID: m.id(1, caller), Wait: m.uint(2) != 0, Detail: m.uint(3) != 0}
 		r.leave(&m)
 	}
-	return a, a.call != nil && r.finished()
+	return a, a.Call != nil && r.finished()
 }
 
 // A reader reads a message whose fields are numbered under 16 and come in order.

@@ -1,0 +1,26 @@
+package door
+
+import "github.com/tollgate-clearing/tollgate/internal/server/wire"
+
+// An encoder holds the bytes of one batch, for a carrier to send.
+type encoder struct {
+	wire.Encoder
+	framed []byte // the batch, behind its frame's header
+}
+
+func (e *encoder) batch(m *mail) {
+	e.Reset()
+	if m.welcome != nil {
+		e.Welcome(m.welcome)
+	}
+	for _, r := range m.responses {
+		e.Response(r.tag, r.answer)
+	}
+	for _, i := range m.invitations {
+		e.Invitation(i)
+	}
+	for _, p := range m.outcomes {
+		e.Outcome(p)
+	}
+	e.Signals(m.leave, m.takeOver)
+}
