@@ -9,12 +9,12 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// voteMemory is how long a finished ballot is kept, so that an invitation
-// that was delayed on its way is still known for a repeat.
+// voteMemory is how long a finished vote is remembered, so that an invitation
+// that was delayed on its way is recognised as a repeat.
 const voteMemory = 10 * time.Second
 
-// ballots are the invitations that the client has taken up. The cluster bounds
-// how many are open; finished ones are forgotten as new ones come.
+// voteStates tracks the invitations that the client is answering or has answered. The
+// cluster bounds how many are open. Finished ones are forgotten as new ones come.
 type voteStates struct {
 	mu       sync.Mutex
 	of       map[PaymentID]voteState
@@ -34,43 +34,43 @@ type finishedVote struct {
 	at time.Time
 }
 
-// take returns the ballot as it was, and opens one if there was none.
-func (bs *voteStates) take(id PaymentID, now time.Time) voteState {
-	bs.mu.Lock()
-	defer bs.mu.Unlock()
-	for len(bs.finished) > 0 && now.Sub(bs.finished[0].at) > voteMemory {
-		delete(bs.of, bs.finished[0].id)
-		bs.finished = bs.finished[1:]
+// take returns a vote's state. If it has none, take returns zero and sets it to thinking.
+func (vs *voteStates) take(id PaymentID, now time.Time) voteState {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	for len(vs.finished) > 0 && now.Sub(vs.finished[0].at) > voteMemory {
+		delete(vs.of, vs.finished[0].id)
+		vs.finished = vs.finished[1:]
 	}
-	if bs.of == nil {
-		bs.of = map[PaymentID]voteState{}
+	if vs.of == nil {
+		vs.of = map[PaymentID]voteState{}
 	}
-	b, known := bs.of[id]
+	b, known := vs.of[id]
 	if !known {
-		bs.of[id] = thinking
+		vs.of[id] = thinking
 	}
 	return b
 }
 
-func (bs *voteStates) mark(id PaymentID, yes bool) {
-	bs.mu.Lock()
-	defer bs.mu.Unlock()
-	bs.of[id] = votedNo
+func (vs *voteStates) mark(id PaymentID, yes bool) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.of[id] = votedNo
 	if yes {
-		bs.of[id] = votedYes
+		vs.of[id] = votedYes
 	}
 }
 
-func (bs *voteStates) abandon(id PaymentID) {
-	bs.mu.Lock()
-	defer bs.mu.Unlock()
-	delete(bs.of, id)
+func (vs *voteStates) abandon(id PaymentID) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	delete(vs.of, id)
 }
 
-func (bs *voteStates) finish(id PaymentID) {
-	bs.mu.Lock()
-	defer bs.mu.Unlock()
-	bs.finished = append(bs.finished, finishedVote{id, time.Now()})
+func (vs *voteStates) finish(id PaymentID) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.finished = append(vs.finished, finishedVote{id, time.Now()})
 }
 
 // invited never asks the handler twice, for it might answer differently, and a

@@ -6,7 +6,7 @@
 #
 # For a new cluster, first run it once with `format --bundle /bundle` at the end.
 # User 65532 must be able to read the bundle and write the data folder.
-# Share the host's /dev/shm: without its witness, every restart counts as a
+# Share the host's /dev/shm: without its sync marker, every restart counts as a
 # reboot, and the replica waits for all the others of its shard.
 
 FROM golang:1.26 AS build

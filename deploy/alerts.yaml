@@ -37,13 +37,13 @@ groups:
           summary: "Server {{ $labels.server }} runs, but does not count towards its shard's majority."
           runbook: docs/runbook.md#replicaoutofservice
 
-      - alert: ServerInTrouble
+      - alert: ServerUnhealthy
         expr: tollgate_health_problems > 0
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "Server {{ $labels.server }} reports a trouble. `tollgate status` says which."
-          runbook: docs/runbook.md#serverintrouble
+          summary: "Server {{ $labels.server }} reports a health problem. `tollgate status` says which."
+          runbook: docs/runbook.md#serverunhealthy
 
       - alert: ReplicaLagging
         expr: max by (shard) (tollgate_applied_index offset 1m) > on (shard) group_right tollgate_applied_index

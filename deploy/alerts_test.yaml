@@ -52,7 +52,7 @@ tests:
       - {series: 'tollgate_health_problems{server="1",shard="0"}', values: 1x6}
       - {series: 'tollgate_health_problems{server="2",shard="0"}', values: 1 0x5}
     promql_expr_test:
-      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="ServerInTrouble", alertstate="firing"})
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="ServerUnhealthy", alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{server="1",shard="0"}', value: 1}]
 

@@ -30,10 +30,10 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Skipping prepares](skipping-prepares.md) | Not asking about a credit that cannot be refused | Always asking |
 | [Early invitations](early-invitations.md) | Inviting once the terms are logged | 3 ms, which broke a promise |
 | [Wake-ups, batching and packets](wake-ups.md) | A batch interval of 2 ms; doors straight to leaders | Other intervals; sharing the links' packets; gateways that route by shard |
-| [Reading at a poll interval](beats.md) | One goroutine reads every connection | A goroutine for each; rationed threads |
+| [Reading at a poll interval](poll-interval.md) | One goroutine reads every connection | A goroutine for each; rationed threads |
 | [The worst ten seconds](stalls.md) | Silent paths and CPU steal, found by watching each machine | Three wrong guesses about the servers |
 | [Which payer anchors](anchors.md) | The one who signs later | The first |
-| [Leaders short of CPU](starved-leaders.md) | Handing over by the host's steal time; serving before terminals are filed | Measuring lateness; moving terminals; hedging packets |
+| [Leaders short of CPU](cpu-steal.md) | Handing over by the host's steal time; serving before terminals are filed | Measuring lateness; moving terminals; hedging packets |
 | [From 4 shards to 64](scale.md) | What limits a large cluster | A grid of leaders |
 | [Storage](storage.md) | Segment files for the log; accounts in pages | Pebble for the log; a row for each account |
 | [The terminals' transport](terminal-transport.md) | Plain frames beside gRPC | gRPC alone |

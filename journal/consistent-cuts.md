@@ -24,7 +24,7 @@ Taking a part is a checkpoint and a Pebble snapshot. Twenty audits each, of 4 sh
 The first row was a surprise: on one machine the request reaches every leader sooner than a message can be logged and applied.
 So a drill that passes says little about this rule. The simulator, which delays each shard's request by up to 200 ms, checks it.
 
-**What we got wrong.** At first only link packets carried the number. Then leaders began to assure each other that an account
+**What we got wrong.** At first only link packets carried the number. Then leaders began to tell each other that an account
 exists, outside the links, so that a credit can skip its prepare. An account could be opened after its shard's part, and be
 paid before the coordinator's. The restored shard would have stopped on a credit to no account. Review found that, and no test
 had. The rule is: whatever a leader learns from another shard brings that shard's cut.

@@ -27,4 +27,4 @@ Every clean payment committed, and no run broke a promise.
 Part of the worse p99 may be the generator's, which ran later on the fuller machine.
 
 **What this does not show.** We did not profile these runs, or try separate machines or other rates. The likely cause is wake-ups: under gRPC a packet passes through two more goroutines to leave, and two to arrive.
-A frame is written by whoever flushes it, and read [at the poll interval](beats.md). gRPC owns its sockets, so it gives up that polling too, and these figures do not tell the two losses apart.
+A frame is written by whoever flushes it, and read [at the poll interval](poll-interval.md). gRPC owns its sockets, so it gives up that polling too, and these figures do not tell the two losses apart.

@@ -21,7 +21,7 @@ The best rate is the highest step whose median second had a p99 under 250 ms.
 - **The fee account's shard comes next.** It takes half of all payments' credits, so its work grows with the cluster. Among 64 its leader was the busiest process, at 0.6 of a core against 0.2 to 0.56, and it took about 220,000 credits a second at the most.
   Even on quiet hosts 64 shards at 11,000 each would ask 350,000 of it. A network of that size should open a fee account on each of several shards.
 
-**Tried.** Shared packets and a longer batch interval, which with [the poll interval](beats.md) took 16 shards from 2,500 a shard to 15,000, though that was also on quieter hosts. Flushing a leader's links once a round and not twice (`7abb553`): no gain that showed through the noise.
+**Tried.** Shared packets and a longer batch interval, which with [the poll interval](poll-interval.md) took 16 shards from 2,500 a shard to 15,000, though that was also on quieter hosts. Flushing a leader's links once a round and not twice (`7abb553`): no gain that showed through the noise.
 
 **A grid** (`5171502`, since removed) gave a leader 14 neighbours and not 63, at the price of a hop. It could be tried only on one slow machine, with all 192 servers: `scale-64.yaml --share-packets --followers`, with fewer accounts and gateways.
 

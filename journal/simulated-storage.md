@@ -1,6 +1,6 @@
 # Saves and flushes in the simulator
 
-**Problem.** A server writes each checkpoint's rows on another goroutine (a *save*), and Pebble makes them durable on its own (a *flush*). The log is cut behind the flushes, so
+**Problem.** A server writes each checkpoint's rows on another goroutine (a *save*), and Pebble makes them durable on its own (a *flush*). The log is compacted behind the flushes, so
 their order decides whether a crash loses data. [The simulator](simulator.md) waited for both, to keep its runs repeatable, and had a sync marker of its own. Three
 bugs were planted at once, and every test passed: calling rows durable before their flush ends, flushing without waiting for the last save, and believing a sync marker from another boot.
 

@@ -12,11 +12,11 @@ In 4 minutes no server, and no machine, paused for 100 ms. A sync took 0.4 ms at
    Real ones are not, so `1ef89cc` deals them evenly. That is a change to the measurement, and not to the system.
 2. **One machine loses CPU to its host.** In the next run a door lost 1.7 of its 4 cores in its worst second, and the p99 stood at 60 to 70 ms for 15 s. A door has a twentieth of the payments, so nothing else need be wrong.
 
-**What we did.** [Fewer wake-ups](beats.md) give a busy host fewer chances to be late. A server now logs `paused` when either of its sides stands still for 100 ms, which is the first thing to rule out.
+**What we did.** [Fewer wake-ups](poll-interval.md) give a busy host fewer chances to be late. A server now logs `paused` when either of its sides stands still for 100 ms, which is the first thing to rule out.
 
 The code as it then stood ran for 10 minutes on hosts that were busy throughout. There was no stall, and its worst 10 s was 124 ms, but its p99 was over 50 ms in every second.
 
-Later, [leadership was moved off machines with CPU steal](starved-leaders.md). Terminals are not, and late packets are not sent twice: that entry says why.
+Later, [leadership was moved off machines with CPU steal](cpu-steal.md). Terminals are not, and late packets are not sent twice: that entry says why.
 
 **A trap.** Two runs reported 32 and 168 violations, such as votes sent after the commit that counted them, and leases that overlapped by a few milliseconds. The load machines' clocks had drifted 62 ms apart, and the check allows 50 unless told otherwise.
 Their histories were not kept, so we could not check them again. With the clocks held together the same code had none, even at `--clock-error 10ms`. `bench` now measures the clocks itself.

@@ -3,7 +3,7 @@
 **Problem.** Every payment is applied on three replicas of two or three shards, and must be remembered for ever. Whatever a replica does for each one is multiplied by all that.
 
 **The shape,** from the start: the Raft log is the only write-ahead log. Accounts and open work are in memory. Once a second what has changed goes to Pebble in one unsynced batch
-with the applied index, and the log is cut behind Pebble's flushes. Most open payments come and go between two batches and never reach the disk. Replicas have identical rows
+with the applied index, and the log is compacted behind Pebble's flushes. Most open payments come and go between two batches and never reach the disk. Replicas have identical rows
 at the same index, which is what lets `tollgate audit` compare them.
 
 Each change below followed a profile. The machine was shared with other work, so compare only figures that were taken in turn.

@@ -16,7 +16,7 @@ Both carry the same messages to the same sessions, quotas and shedding. The TLS 
 
 - **gRPC.** Every language has it. Its send may block, so a pool of writers does the sending.
 - **Frames** ([the format](../docs/api.md#frames)). These are length-prefixed batches straight over TLS. When they were measured, each connection had one goroutine.
-  Now [one poller reads them all](beats.md), and an idle connection has none. The goroutine that read a leader's packet writes the answers itself, one write for each terminal. That write
+  Now [one poller reads them all](poll-interval.md), and an idle connection has none. The goroutine that read a leader's packet writes the answers itself, one write for each terminal. That write
   never blocks: if the kernel will not take it all, a writer takes the session over, and gRPC's bounds apply.
 
 All the runs were on one 32-core machine whose load average was 40 to 120 from other work, so the times are high and noisy. The two

@@ -58,7 +58,7 @@ The load generator does the same with `--followers`.
 On one machine a third of the servers' time is the kernel's TCP and epoll, and a tenth is syncs. On separate virtual machines the tail follows the hosts: on one cluster, where machines lost up to 60% of their time to other tenants,
 the p99 was 84 ms at a twentieth of the load.
 
-The next step was to [read at a poll interval](beats.md), which replaced the rationed threads and lazy timers above. The brief stalls of a long run have [an entry of their own](stalls.md).
+The next step was to [read at a poll interval](poll-interval.md), which replaced the rationed threads and lazy timers above. The brief stalls of a long run have [an entry of their own](stalls.md).
 
 ## Gateways that route by shard
 

@@ -14,7 +14,7 @@
 #include "common.pml"
 
 promise(NewIdsAreAccepted);     /* for a window, whatever the wall clocks do */
-promise(NoIdIsStranded);        /* an id from a door is never too far ahead to start or cancel */
+promise(EveryIdIsUsable);       /* an id from a door is never too far ahead to start or cancel */
 promise(LiveStateIsBounded);    /* the floor passes every accepted id in a window and a tick */
 
 #ifndef WINDOW
@@ -119,7 +119,7 @@ inline call() {
 	:: ACCEPTS -> accepted = true
 	:: else ->
 		check(NewIdsAreAccepted, origin == MadeUp || idAge > WINDOW);
-		check(NoIdIsStranded, origin == MadeUp || id < floor)
+		check(EveryIdIsUsable, origin == MadeUp || id < floor)
 	fi
 }
 

@@ -45,7 +45,7 @@ typedef Disk {
 	byte term;
 	byte vote;          /* the set voted for in term: one replica, or none */
 	byte log;
-	byte floor;         /* an END that the replica may once have acknowledged */
+	byte recoveryPoint; /* an END that the replica may once have acknowledged */
 	byte number[N];     /* every replica's incarnation, its own included */
 	byte nonce[N];      /* the attempt that each number came from */
 	bool rejoining;
@@ -131,7 +131,7 @@ inline propose() {
 
 inline onCampaign() {
 	if
-	:: (D.vote == 0 || D.vote == BIT(peer)) && m.value >= MAX(END(D.log), D.floor) ->
+	:: (D.vote == 0 || D.vote == BIT(peer)) && m.value >= MAX(END(D.log), D.recoveryPoint) ->
 		D.vote = BIT(peer);
 		send(Vote, 0)
 	:: else -> dropMessage()
@@ -155,7 +155,7 @@ inline onVote() {
 inline onAppend() {
 	stepDown();
 	when(!EXTENDS(D.log, m.value), D.log = m.value);
-	when(END(D.log) >= D.floor, D.floor = 0);
+	when(END(D.log) >= D.recoveryPoint, D.recoveryPoint = 0);
 	send(Ack, LENGTH(m.value))
 }
 
@@ -210,10 +210,10 @@ inline onAsk() {
 	if
 	:: m.toNumber == D.number[peer] && m.nonce == D.nonce[peer] ->
 		m.kind = Answer; m.term = D.term; m.lost = D.lost;
-#ifdef ANSWER_WITHOUT_FLOOR
+#ifdef ANSWER_WITHOUT_RECOVERY_POINT
 		m.value = END(D.log);
 #else
-		m.value = MAX(END(D.log), D.floor);
+		m.value = MAX(END(D.log), D.recoveryPoint);
 #endif
 		EACH(i) { m.number[i] = D.number[i] };
 #ifdef ANSWER_WITH_OLD_NUMBER
@@ -241,8 +241,8 @@ inline onAsk() {
 inline finishRejoining() {
 	D.term = MAX(D.term, M.bestTerm);
 	D.vote = BIT(r);
-#ifndef NO_FLOOR
-	when(M.bestEnd > END(D.log), D.floor = MAX(D.floor, M.bestEnd));
+#ifndef NO_RECOVERY_POINT
+	when(M.bestEnd > END(D.log), D.recoveryPoint = MAX(D.recoveryPoint, M.bestEnd));
 #endif
 	EACH(i) {
 		when(i != r && M.bestNumber[i] > D.number[i], D.number[i] = M.bestNumber[i]; D.nonce[i] = 0)
@@ -316,7 +316,7 @@ inline receive() {
 /* ---- Faults ---- */
 
 inline wipe() {
-	D.term = 0; D.vote = 0; D.log = 0; D.floor = 0;
+	D.term = 0; D.vote = 0; D.log = 0; D.recoveryPoint = 0;
 	EACH(i) { D.number[i] = 0; D.nonce[i] = 0 }
 }
 
@@ -333,11 +333,11 @@ inline restart() {
 	:: !unnoticed || STILL_A_MINORITY ->
 		if
 		:: wipe()
-		:: r == 0 && nempty(oldCopy) -> oldCopy ? <D>   /* the witness shows it up */
+		:: r == 0 && nempty(oldCopy) -> oldCopy ? <D>   /* the sync marker shows it up */
 		fi;
 		D.lost = true; forgot = forgot | BIT(r)
 	:: r == 0 && len(oldCopy) > 0 && STILL_A_MINORITY ->
-		oldCopy ? <D>;                              /* with a reboot, so no witness */
+		oldCopy ? <D>;                              /* with a reboot, so no sync marker */
 		unnoticed = true; forgot = forgot | BIT(r)
 	fi;
 	when(restarts == RESTARTS && len(oldCopy) > 0, oldCopy ? discarded);
@@ -354,7 +354,7 @@ active proctype shard() {
 		select (r : 0 .. N - 1);
 		select (peer : 0 .. N - 1);
 		if
-		:: r == peer && !D.rejoining && D.term < TERMS && END(D.log) >= D.floor ->
+		:: r == peer && !D.rejoining && D.term < TERMS && END(D.log) >= D.recoveryPoint ->
 			stepDown(); D.term++; D.vote = BIT(r); M.votes = BIT(r)
 		:: r == peer && M.leader            -> propose()
 		:: r != peer && M.votes != 0        -> send(Campaign, END(D.log))

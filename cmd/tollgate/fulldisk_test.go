@@ -16,7 +16,7 @@ func TestAServerOnAFullDiskSaysSoAndRecovers(t *testing.T) {
 		mkdir disk; mount -t tmpfs -o size=8m none disk
 		export TOLLGATE_CLUSTER=disk/c
 		up() { tollgate up "$@" >out 2>&1 & until grep -qs Ctrl-C out || ! kill -0 $!; do sleep 0.05; done; }
-		serve() { timeout 60 tollgate server --bundle disk/c/servers/1 --sync-marker witness --log-level error; }
+		serve() { timeout 60 tollgate server --bundle disk/c/servers/1 --sync-marker markers --log-level error; }
 
 		up --dir disk/c --shards 1 --replicas 1 --port 0
 		tollgate account open 1 --owner 1 --currency EUR --balance 1000

@@ -163,7 +163,7 @@ $ tollgate acts | awk '/vouch|drain/ { print $2, $3, $5 }' | sort
 
 func TestARevokedOperatorCannotReadACutFromAServerThatMissedIt(t *testing.T) {
 	t.Parallel()
-	c, ctx := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3, Cuttable: true}), t.Context()
+	c, ctx := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3, Partitionable: true}), t.Context()
 	config := operatorConfig(t, c, 2)
 	config.Servers = config.Servers[:2]
 	other, err := client.Dial(ctx, config)

@@ -8,7 +8,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 )
 
-// Describe returns the replica's status and the shard's figures. It belongs to the replica's side.
+// Describe returns the replica's status and the shard's metrics. It belongs to the replica's side.
 func (n *Node) Describe() (replica.Status, map[string]int64) {
 	status := n.Replica.Status()
 	if n.leader != nil {

@@ -36,7 +36,7 @@ func (s *server) leaders() (ids []uint32) {
 // postedCallTimeout keeps an operator's call from hanging on a stalled disk.
 const postedCallTimeout = 1500 * time.Millisecond
 
-// onReplica runs f on the replica's side.
+// onReplica posts f to the replica's goroutine, and waits for its result.
 func onReplica[T any](ctx context.Context, s *server, f func() T) (none T, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, postedCallTimeout)
 	defer cancel()
@@ -103,7 +103,8 @@ func (s *server) resignLeadership(ctx context.Context) error {
 	return s.awaitSuccessor(ctx)
 }
 
-// shun reports whether a hand-over has started. With nobody to take over there is nothing to wait for.
+// drainReplica starts or ends draining, and reports whether a handover has started.
+// If no replica can take over, none starts, and there is nothing to wait for.
 func (s *server) drainReplica(on bool) (handing bool) {
 	s.node.Replica.SetDraining(on)
 	return on && s.node.Replica.HandOver(0) == nil

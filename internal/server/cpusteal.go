@@ -8,13 +8,13 @@ import (
 )
 
 const (
-	// stealWindow is how many seconds are looked at together.
+	// stealWindow is how many seconds CPU steal is averaged over.
 	stealWindow = 3
 	// leastWanted, in cores, keeps a few ticks stolen from an idle machine from looking like much.
 	leastWanted = 0.25
 )
 
-// watchHost tells the replica how starved its machine is. Where the system does not say, it never is.
+// watchHost tells the replica its machine's CPU steal every second. If the system does not report it, it stays 0.
 func (s *server) watchHost(ctx context.Context) {
 	proc, err := procfs.NewDefaultFS()
 	var past []procfs.CPUStat
@@ -32,7 +32,7 @@ func (s *server) watchHost(ctx context.Context) {
 	}
 }
 
-// starved returns the percentage of the processor time that a machine wanted which its host gave to others.
+// cpuSteal returns the percentage of the processor time that a machine wanted which its host gave to others.
 func cpuSteal(from, to procfs.CPUStat) uint8 {
 	busy := func(t procfs.CPUStat) float64 { return t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ }
 	stolen := max(to.Steal-from.Steal, 0)

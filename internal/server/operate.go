@@ -63,7 +63,7 @@ func (s *server) Operate(ctx context.Context, operator domain.TerminalID, act ca
 		handing bool
 	}
 	tried := make(chan struct{})
-	// One errand does it all. Otherwise this process could stand still after the
+	// One call posted to the replica does it all. Otherwise this process could stand still after the
 	// check, or the caller could give up before the record.
 	o, err := onReplica(ctx, s, func() (o outcome) {
 		if o.problem = s.admit(act); o.problem != nil {

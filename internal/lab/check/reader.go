@@ -70,14 +70,14 @@ type stream struct {
 // read asks until every request of a batch is settled.
 func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict) error {
 	for began := time.Now(); ; {
-		responses, trouble := s.exchange(ctx, batch)
+		responses, lastErr := s.exchange(ctx, batch)
 		late := time.Since(began) > s.patience
 		var again []*pb.Request
 		for i, request := range batch {
 			switch problem := responses[i].GetProblem(); {
 			case responses[i] == nil:
 			case problem != nil && !definite(request, problem):
-				trouble = fmt.Errorf("%v: %s", problem.Code, problem.Message)
+				lastErr = fmt.Errorf("%v: %s", problem.Code, problem.Message)
 			case settled(request, responses[i]) || s.weary.Load():
 				continue
 			case late:
@@ -90,11 +90,11 @@ func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict)
 			return nil
 		}
 		if late {
-			return fmt.Errorf("no answer to %s in %v: %w", brief(batch[0]), s.patience, trouble)
+			return fmt.Errorf("no answer to %s in %v: %w", brief(batch[0]), s.patience, lastErr)
 		}
 		select {
 		case <-ctx.Done():
-			return errors.Join(context.Cause(ctx), trouble)
+			return errors.Join(context.Cause(ctx), lastErr)
 		case <-time.After(rereadAfter):
 		}
 	}

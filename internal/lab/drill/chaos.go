@@ -20,7 +20,7 @@ func chaos(r *run) {
 	w.Leases.Payments, w.Pools.Write = 0.1, 0.5
 	w.Pools.Count, w.Pools.Slots = sized(r, 4, 40), 2
 	w.Pools.Rate = workload.Steady(sized(r, 20.0, 400))
-	r.start(w, localcluster.Options{Cuttable: true}, 0)
+	r.start(w, localcluster.Options{Partitionable: true}, 0)
 
 	r.strikeFor(sized(r, 20*time.Second, 75*time.Second), sized(r, 2, 4))
 	report := r.finish().Report
@@ -93,10 +93,10 @@ func (r *run) passingFaults(random *rand.Rand) []fault {
 			some = append(some, id)
 		}
 	}
-	cut := func(told string, cut func(id, other domain.ServerID), others []domain.ServerID) fault {
+	partition := func(told string, partition func(id, other domain.ServerID), others []domain.ServerID) fault {
 		return fault{told, func(id domain.ServerID) error {
 			for _, other := range others {
-				cut(id, other)
+				partition(id, other)
 			}
 			return nil
 		}, func(id domain.ServerID) error { c.Reconnect(id, others...); return nil }}
@@ -106,10 +106,10 @@ func (r *run) passingFaults(random *rand.Rand) []fault {
 		{"killed", always(c.Kill), r.restart},
 		{"stopped", func(id domain.ServerID) error { return c.Stop(id) }, r.restart},
 		{"frozen", always(c.Freeze), always(c.Thaw)},
-		cut("cut off", both, c.Servers()),
-		cut("cut off from a third of the servers", both, some),
-		cut("mute", func(id, other domain.ServerID) { c.PartitionOneWay(id, other) }, c.Servers()),
-		cut("deaf", func(id, other domain.ServerID) { c.PartitionOneWay(other, id) }, c.Servers()),
+		partition("cut off", both, c.Servers()),
+		partition("cut off from a third of the servers", both, some),
+		partition("mute", func(id, other domain.ServerID) { c.PartitionOneWay(id, other) }, c.Servers()),
+		partition("deaf", func(id, other domain.ServerID) { c.PartitionOneWay(other, id) }, c.Servers()),
 	}
 }
 

@@ -39,7 +39,7 @@ func emptyDisk(r *run) {
 func (r *run) startDiskDrill() domain.ShardID {
 	w := r.workload()
 	w.Size.Shards = sized(r, 2, w.Size.Shards)
-	r.start(w, localcluster.Options{Cuttable: true}, 0)
+	r.start(w, localcluster.Options{Partitionable: true}, 0)
 	r.prober()
 	return r.busiest(w)
 }
@@ -91,7 +91,7 @@ func (r *run) loseTheSecondCopy(shard domain.ShardID, told string, fault diskFau
 
 	r.must(fault(b))
 	cluster.Isolate(a)
-	// What the cut held back would reach C when it heals, unless C's connections end first.
+	// What the partition held back would reach C when it heals, unless C's connections end first.
 	cluster.Kill(c)
 	cluster.Reconnect(c, slices.DeleteFunc(cluster.Servers(), func(id domain.ServerID) bool { return id == a })...)
 	r.must(cluster.Restart(b, c))

@@ -42,7 +42,7 @@ func (r *run) blows(shard domain.ShardID) []blow {
 func failover(r *run) {
 	w := r.workload()
 	w.SetRate(cmp.Or(r.Rate, sized(r, 200.0, 40_000)))
-	r.start(w, localcluster.Options{Cuttable: true}, 10*time.Second)
+	r.start(w, localcluster.Options{Partitionable: true}, 10*time.Second)
 	shard := r.busiest(w)
 
 	spans := map[string]span{}

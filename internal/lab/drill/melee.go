@@ -24,7 +24,7 @@ func melee(r *run) {
 	w.Size.Shards, w.Size.Terminals = 4, sized(r, 40, 100)
 	w.SetAccounts(sized(r, 20_000, 200_000))
 	w.SetRate(50)
-	r.start(w, localcluster.Options{Cuttable: true}, 0)
+	r.start(w, localcluster.Options{Partitionable: true}, 0)
 
 	a := &arena{run: r, accounts: slices.Concat(r.open(lessor, sized(r, 3, 8))...)}
 	owner := r.gateway(lessor, 1)

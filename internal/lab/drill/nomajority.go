@@ -13,7 +13,7 @@ func noMajority(r *run) {
 	w := r.workload()
 	w.Liars.Terminals = 0 // a liar that hangs up would count as unanswered
 	length := sized(r, 3*time.Second, 10*time.Second)
-	r.start(w, localcluster.Options{Cuttable: true}, 2*length+5*time.Second)
+	r.start(w, localcluster.Options{Partitionable: true}, 2*length+5*time.Second)
 	c, shard := r.cluster, r.busiest(w)
 
 	var spans []span

@@ -98,7 +98,7 @@ func (r *run) open(owner domain.MemberID, perShard int) [][]uint64 {
 	return byShard
 }
 
-// A caller sends requests until they are answered. It is a client here, or in a puppet.
+// A caller sends requests until they are answered. It is a client here, or in a scripted process.
 type caller interface {
 	Do(context.Context, *pb.Request) (*pb.Response, error)
 }

@@ -78,7 +78,7 @@ func (c *Cluster) CorruptDisk(id domain.ServerID) error {
 	return err
 }
 
-// DropSyncMarker kills a server and removes its witness, as a reboot would.
+// DropSyncMarker kills a server and removes its sync marker, as a reboot would.
 func (c *Cluster) DropSyncMarker(id domain.ServerID) error {
 	c.Kill(id)
 	return os.RemoveAll(c.syncMarker(id))
@@ -90,7 +90,7 @@ func (c *Cluster) syncMarker(id domain.ServerID) string {
 
 // newSyncMarkerFolder prefers memory. Any folder is sound, since none is used again after Close.
 func newSyncMarkerFolder() (string, error) {
-	const pattern = "tollgate-witnesses-"
+	const pattern = "tollgate-sync-markers-"
 	if dir, err := os.MkdirTemp("/dev/shm", pattern); err == nil {
 		return dir, nil
 	}

@@ -42,8 +42,8 @@ type Options struct {
 	Env []string
 	// OneCore keeps each server to one core.
 	OneCore bool
-	// Cuttable sends traffic between servers through proxies, which Cut needs.
-	Cuttable bool
+	// Partitionable sends traffic between servers through proxies, which Partition needs.
+	Partitionable bool
 }
 
 // A Cluster is a running local cluster. Its methods may be called concurrently.
@@ -97,7 +97,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.addServers(); err != nil {
 		return err
 	}
-	if c.options.Cuttable {
+	if c.options.Partitionable {
 		if err := c.addProxies(); err != nil {
 			return err
 		}

@@ -36,7 +36,7 @@ func (c *Cluster) addProxies() error {
 // them, until either end gives up on their connection: a new one needs both ways.
 func (c *Cluster) PartitionOneWay(from domain.ServerID, to ...domain.ServerID) {
 	if c.proxies == nil {
-		panic("local: cutting a cluster that was not started as Cuttable")
+		panic("localcluster: partitioning a cluster that was not started as Partitionable")
 	}
 	for _, other := range to {
 		switch {
@@ -59,7 +59,7 @@ func (c *Cluster) Partition(id domain.ServerID, others ...domain.ServerID) {
 // Isolate cuts a server off from all others.
 func (c *Cluster) Isolate(id domain.ServerID) { c.Partition(id, c.Servers()...) }
 
-// Reconnect ends the cuts between a server and the others.
+// Reconnect ends the partitions between a server and the others.
 func (c *Cluster) Reconnect(id domain.ServerID, others ...domain.ServerID) {
 	for _, other := range others {
 		if p := c.proxies[[2]domain.ServerID{min(id, other), max(id, other)}]; p != nil {
@@ -68,7 +68,7 @@ func (c *Cluster) Reconnect(id domain.ServerID, others ...domain.ServerID) {
 	}
 }
 
-// Heal ends every cut.
+// Heal ends every partition.
 func (c *Cluster) Heal() {
 	for _, p := range c.proxies {
 		p.heal()

@@ -32,7 +32,7 @@ func TestAOneWayPartitionIsSilentUntilHealed(t *testing.T) {
 	dialler.Close()
 	callee.SetReadDeadline(time.Now().Add(50 * time.Millisecond))
 	if _, err := callee.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Fatalf("something crossed the cut: %v", err)
+		t.Fatalf("something crossed the partition: %v", err)
 	}
 
 	p.heal()

@@ -67,7 +67,7 @@ func (c *Cluster) Clearing() []pb.ClearingClient {
 	return clients
 }
 
-// Describe asks a server for its state and figures.
+// Describe asks a server for its state and metrics.
 func (c *Cluster) Describe(ctx context.Context, id domain.ServerID) (*pb.ServerState, error) {
 	if !c.Awake(id) {
 		return nil, fmt.Errorf("server %d is down or frozen", id)
@@ -92,7 +92,7 @@ func (c *Cluster) States(ctx context.Context, ids ...domain.ServerID) []*pb.Serv
 	return states
 }
 
-// Sum adds up a figure over the servers that answer.
+// Sum adds up a metric over the servers that answer.
 func (c *Cluster) Sum(ctx context.Context, metric string) (sum int64) {
 	for _, state := range c.States(ctx, c.Servers()...) {
 		sum += state.GetMetrics()[metric]

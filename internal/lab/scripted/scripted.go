@@ -30,7 +30,7 @@ type Process struct {
 	orders *rpc.Client
 }
 
-// Start starts a puppet for the cluster, which records in the given history.
+// Start starts a scripted process for the cluster, which records in the given history.
 func Start(c *localcluster.Cluster, historyDir string) (*Process, error) {
 	cmd := exec.Command(c.Binary, "puppet", c.Dir, historyDir)
 	cmd.Stderr = os.Stderr
@@ -44,22 +44,22 @@ func Start(c *localcluster.Cluster, historyDir string) (*Process, error) {
 	}
 	process, err := localcluster.Spawn(cmd)
 	if err != nil {
-		return nil, fmt.Errorf("start a puppet: %w", err)
+		return nil, fmt.Errorf("start a scripted process: %w", err)
 	}
 	return &Process{process, rpc.NewClient(pipes{replies, orders})}, nil
 }
 
-// A Terminal is one identity in a puppet. It connects at its first request.
+// A Terminal is one identity in a scripted process. It connects at its first request.
 type Terminal struct {
 	process *Process
 	who     identity.Identity
 }
 
-// As returns the puppet's terminal with the given identity.
+// As returns the process's terminal with the given identity.
 func (p *Process) As(who identity.Identity) Terminal { return Terminal{p, who} }
 
-// Do is client.Client's, carried out in the puppet. An order cannot be called
-// back, so Do returns only when the puppet answers or dies.
+// Do is client.Client's, carried out in the process. An order cannot be called
+// back, so Do returns only when the process answers or dies.
 func (t Terminal) Do(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -69,8 +69,8 @@ func (t Terminal) Do(ctx context.Context, request *pb.Request) (*pb.Response, er
 		return nil, err
 	}
 	var reply Reply
-	if err := t.process.orders.Call("Puppet.Do", Order{t.who, encoded}, &reply); err != nil {
-		return nil, fmt.Errorf("puppet %v: %w", t.who, err)
+	if err := t.process.orders.Call("Scripted.Do", Order{t.who, encoded}, &reply); err != nil {
+		return nil, fmt.Errorf("scripted terminal %v: %w", t.who, err)
 	}
 	if reply.Code != 0 {
 		return nil, &client.Error{Code: client.Code(reply.Code), Message: reply.Message, Unknown: reply.Unknown}
@@ -79,7 +79,7 @@ func (t Terminal) Do(ctx context.Context, request *pb.Request) (*pb.Response, er
 	return response, proto.Unmarshal(reply.Response, response)
 }
 
-// An Order is a request for a puppet to send.
+// An Order is a request for a scripted process to send.
 type Order struct {
 	Who     identity.Identity
 	Request []byte
@@ -93,19 +93,19 @@ type Reply struct {
 	Unknown  bool
 }
 
-// Serve is the puppet's side. It follows orders until they end.
+// Serve is the scripted process's side. It follows orders until they end.
 func Serve(ctx context.Context, clusterDir, historyDir string, orders io.Reader, replies io.WriteCloser) error {
 	folder, err := provision.Open(clusterDir)
 	if err != nil {
 		return err
 	}
-	// It is never closed, since a puppet's end is to be killed.
+	// It is never closed, since a scripted process ends by being killed.
 	record, err := recording.Create(historyDir, "puppet")
 	if err != nil {
 		return err
 	}
 	server := rpc.NewServer()
-	if err := server.RegisterName("Puppet", &host{ctx: ctx, folder: folder, record: record}); err != nil {
+	if err := server.RegisterName("Scripted", &host{ctx: ctx, folder: folder, record: record}); err != nil {
 		return err
 	}
 	server.ServeConn(pipes{orders, replies})

@@ -45,7 +45,7 @@ func (n *nemesis) oldDisk(s *server) func() {
 	return n.rollBack(s, pick(n.world, n.backups[s]...))
 }
 
-// rollBack is loseDisk with an old disk. If the machine reboots for it, its witness goes back too.
+// rollBack is loseDisk with an old disk. If the machine reboots for it, its sync marker goes back too.
 func (n *nemesis) rollBack(s *server, old backup) func() {
 	boot := s.boot
 	start := n.loseDisk(s, func() image { return old.files })
@@ -142,7 +142,7 @@ func (n *nemesis) slowRows(s *server) func() {
 }
 
 // crashInFlush lets saves and flushes fall behind, and then ends the process in the next
-// flush. That is just after the log was cut behind the one before.
+// flush. That is just after the log was compacted behind the one before.
 func (n *nemesis) crashInFlush(s *server) func() {
 	speedUp := n.slowRows(s)
 	return func() {

@@ -143,11 +143,11 @@ func TestHandoversThatFailCostLittle(t *testing.T) {
 }
 
 func TestALogThatStandsStillIsReported(t *testing.T) {
-	const trouble = "has stood still"
+	const problem = "has stood still"
 	s := newStory(t, calm(1, 3))
 	leader, followers := s.cast(0)
 	s.runFor(3 * time.Second)
-	if s.says(leader, trouble) {
+	if s.says(leader, problem) {
 		t.Fatal("an idle log is reported")
 	}
 
@@ -158,19 +158,19 @@ func TestALogThatStandsStillIsReported(t *testing.T) {
 	needing(pay, s.bob)
 	s.expect("unknown", s.once(s.alice, leader, pay))
 	s.runFor(time.Second)
-	if !s.says(leader, trouble) {
+	if !s.says(leader, problem) {
 		t.Fatal("a call waits, and the leader reports nothing")
 	}
 
 	losing = false
 	s.runFor(3 * time.Second)
-	if s.says(leader, trouble) || s.says(followers[0], trouble) {
+	if s.says(leader, problem) || s.says(followers[0], problem) {
 		t.Fatal("a log that moves is reported")
 	}
 
 	losing = true
 	s.runFor(2500 * time.Millisecond)
-	if !s.says(leader, trouble) || !s.says(followers[0], trouble) {
+	if !s.says(leader, problem) || !s.says(followers[0], problem) {
 		t.Fatalf("a deadline is running, and the leader says %+v, and a follower %+v", leader.status(), followers[0].status())
 	}
 }

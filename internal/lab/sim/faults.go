@@ -18,14 +18,14 @@ type fault struct {
 // lasting are the faults that a replicated shard must work through, however long one lasts.
 var lasting = []fault{
 	{"isolation", func(n *nemesis, s *server) func() { return n.network.isolate(s) }},
-	{"cut from its shard", func(n *nemesis, s *server) func() { return n.network.partition(only(s), n.replicasOf(s.shard)) }},
-	{"cut from other shards", func(n *nemesis, s *server) func() {
+	{"partition from its shard", func(n *nemesis, s *server) func() { return n.network.partition(only(s), n.replicasOf(s.shard)) }},
+	{"partition from other shards", func(n *nemesis, s *server) func() {
 		return n.network.partition(only(s), except(n.servers, n.replicasOf(s.shard)...))
 	}},
 	{"deafness", func(n *nemesis, s *server) func() { return n.network.partitionOneWay(n.servers, only(s)) }},
 	{"dumbness", func(n *nemesis, s *server) func() { return n.network.partitionOneWay(only(s), n.servers) }},
-	{"cut between two", func(n *nemesis, s *server) func() { return n.network.partition(only(s), only(n.victim())) }},
-	{"one-way cut between two", func(n *nemesis, s *server) func() { return n.network.partitionOneWay(only(s), only(n.victim())) }},
+	{"partition between two", func(n *nemesis, s *server) func() { return n.network.partition(only(s), only(n.victim())) }},
+	{"one-way partition between two", func(n *nemesis, s *server) func() { return n.network.partitionOneWay(only(s), only(n.victim())) }},
 	{"pause", func(n *nemesis, s *server) func() { return n.pause(s, false) }},
 	{"kill", func(_ *nemesis, s *server) func() { s.kill(); return s.start }},
 	{"power loss", func(n *nemesis, s *server) func() { return n.blackout(only(s)) }},

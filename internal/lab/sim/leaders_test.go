@@ -23,10 +23,10 @@ func TestADegradedLeaderHandsOver(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, calm(1, 3))
-			unfit, followers := s.cast(0)
+			degraded, followers := s.cast(0)
 			s.repeat(10*time.Millisecond, func() { s.alice.send(followers[0], s.transfer(s.alice, s.account(0, 0), s.account(0, 1)), ignore) })
-			test.harm(s, unfit)
-			successor := s.awaitSuccessor(test.within, unfit)
+			test.harm(s, degraded)
+			successor := s.awaitSuccessor(test.within, degraded)
 			s.throughout(3*time.Second, "the successor leads", func() bool { return s.leaderOf(0) == successor })
 			s.expect("committed", s.clear(successor))
 		})
@@ -36,27 +36,27 @@ func TestADegradedLeaderHandsOver(t *testing.T) {
 func TestALeaderWithCPUStealHandsOverOnlyToOneWithLess(t *testing.T) {
 	s := newStory(t, calm(1, 3))
 	first, followers := s.cast(0)
-	starve := func(who *server, percent uint8) { who.post(func(n *node.Node) { n.Replica.NoteCPUSteal(percent) }) }
+	steal := func(who *server, percent uint8) { who.post(func(n *node.Node) { n.Replica.NoteCPUSteal(percent) }) }
 	leads := func(who *server) func() bool { return func() bool { return s.leaderOf(0) == who } }
 
-	starve(first, 50)
-	starve(followers[0], 30)
+	steal(first, 50)
+	steal(followers[0], 30)
 	followers[1].post(func(n *node.Node) { n.Replica.SetDraining(true) })
-	s.throughout(20*time.Second, "with no better heir, the first leads", leads(first))
+	s.throughout(20*time.Second, "with no better transferee, the first leads", leads(first))
 
 	followers[0].slowness = 100 * time.Millisecond
 	s.expect("committed", s.clear(first))
 	s.throughout(time.Second, "the first leads", leads(first))
-	starve(followers[0], 10)
-	s.throughout(2*time.Second, "the only heir's disk is slow, so the first leads", leads(first))
+	steal(followers[0], 10)
+	s.throughout(2*time.Second, "the only transferee's disk is slow, so the first leads", leads(first))
 
 	followers[0].slowness = 0
 	s.expect("committed", s.clear(first))
 	if transferee := s.awaitSuccessor(time.Second, first); transferee != followers[0] {
 		t.Fatalf("%v took over", transferee)
 	}
-	starve(followers[0], 90)
-	starve(first, 0)
+	steal(followers[0], 90)
+	steal(first, 0)
 	s.throughout(10*time.Second, "a new leader stays a while", leads(followers[0]))
 	s.expect("committed", s.clear(s.awaitSuccessor(6*time.Second, followers[0])))
 }

@@ -83,10 +83,10 @@ func TestALinkThatHasLostDataStopsAndSaysSo(t *testing.T) {
 
 // Two leaders cannot reach each other. Each reaches its followers, so no election will help.
 func TestAPartitionBetweenTwoLeadersLeavesNothingStuck(t *testing.T) {
-	for _, cut := range []func(*network, []*server, []*server) func(){(*network).partition, (*network).partitionOneWay} {
+	for _, partition := range []func(*network, []*server, []*server) func(){(*network).partition, (*network).partitionOneWay} {
 		s := newStory(t, calm(2, 3))
 		one, other := s.leaderOf(0), s.leaderOf(1)
-		cut(&s.network, only(one), only(other))
+		partition(&s.network, only(one), only(other))
 		s.expect("committed", s.alice.await(s.transfer(s.alice, s.account(0, 0), s.account(1, 0))))
 		s.runFor(time.Second)
 		s.expect("committed", s.clear(other))

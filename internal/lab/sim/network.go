@@ -21,9 +21,9 @@ type weather struct{ loss, duplication, reordering float64 }
 
 // A path runs one way between two servers.
 type path struct {
-	cuts    int
-	delay   time.Duration
-	clearAt time.Duration // when its last packet arrives
+	partitions int
+	delay      time.Duration
+	clearAt    time.Duration // when its last packet arrives
 }
 
 func newNetwork(w *world) network { return network{world: w, paths: map[[2]domain.ServerID]*path{}} }
@@ -48,7 +48,7 @@ func (n *network) send(from, to *server, packet []byte) {
 		w.after(10*time.Microsecond, arrive)
 		return
 	}
-	if p.cuts > 0 || w.chance(n.loss) {
+	if p.partitions > 0 || w.chance(n.loss) {
 		return
 	}
 	if w.chance(n.duplication) {
@@ -64,10 +64,10 @@ func (n *network) send(from, to *server, packet []byte) {
 
 // partitionOneWay loses whatever the senders send to the receivers, until heal is called.
 func (n *network) partitionOneWay(senders, receivers []*server) (heal func()) {
-	add := func(cuts int) {
+	add := func(partitions int) {
 		for _, from := range senders {
 			for _, to := range receivers {
-				n.path(from, to).cuts += cuts
+				n.path(from, to).partitions += partitions
 			}
 		}
 	}

@@ -272,7 +272,7 @@ func (p *process) openSyncMarker() replica.SyncMarker {
 	return w
 }
 
-// A syncMarkerFile is the witness as one process sees it.
+// A syncMarkerFile is the sync marker as one process sees it.
 type syncMarkerFile struct{ *process }
 
 func (f syncMarkerFile) ReadAt(into []byte, at int64) (int, error) {

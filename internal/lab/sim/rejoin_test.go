@@ -22,8 +22,8 @@ func (s *story) restartOn(server *server, files image) {
 	s.within(time.Second, "it has opened its disk", func() bool { return server.status().Role != "opening" })
 }
 
-// strand leaves a leader cut off, with entries that nobody else has.
-func (s *story) strand(leader *server) (heal func()) {
+// isolateWithTail leaves a leader cut off, with entries that nobody else has.
+func (s *story) isolateWithTail(leader *server) (heal func()) {
 	heal = s.network.isolate(leader)
 	for range 12 {
 		s.alice.send(leader, s.transfer(s.alice, s.account(0, 0), s.account(0, 1)), ignore)
@@ -63,7 +63,7 @@ func TestAForgottenVoteIsNotGivenAgain(t *testing.T) {
 func TestAnOldTailIsNotCommittedByAHeartbeat(t *testing.T) {
 	s := newStory(t, calm(1, 3))
 	a, _ := s.cast(0)
-	heal := s.strand(a)
+	heal := s.isolateWithTail(a)
 	old, tail := a.disk.image(), a.status().LastIndex
 
 	leader := s.awaitSuccessor(2*time.Second, a)
@@ -135,7 +135,7 @@ func TestAMajorityThatForgotRefuses(t *testing.T) {
 	}
 }
 
-// The same, but B's whole machine is restored, so its old witness agrees with its old disk.
+// The same, but B's whole machine is restored, so its old sync marker agrees with its old disk.
 func TestASyncMarkerFromAnotherBootIsNotBelieved(t *testing.T) {
 	s := newStory(t, calm(1, 3))
 	a, followers := s.cast(0)
@@ -206,7 +206,7 @@ func atEveryStep(t *testing.T, shape shape, tell func(s *story, arm func(*server
 func TestACrashAtEveryStepOfRejoining(t *testing.T) {
 	atEveryStep(t, calm(1, 3), func(s *story, arm func(*server, string)) {
 		longest, _ := s.cast(0)
-		heal := s.strand(longest)
+		heal := s.isolateWithTail(longest)
 		for _, server := range s.servers {
 			server.powerOff()
 			server.start()
@@ -238,11 +238,11 @@ func TestACrashAtEveryStepOfASnapshot(t *testing.T) {
 
 // All reboot, and wait for entries that only A has. A is elected, and loses its
 // disk before it has passed them on. The others once went on believing in A, so
-// they reported no trouble and ignored the operator.
+// they reported no problem and ignored the operator.
 func TestReplicasThatWaitForALostLeaderCanBeVouchedFor(t *testing.T) {
 	s := newStory(t, calm(1, 3))
 	a, others := s.cast(0)
-	heal := s.strand(a)
+	heal := s.isolateWithTail(a)
 	for _, server := range s.servers {
 		server.powerOff()
 		server.start()

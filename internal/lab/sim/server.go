@@ -25,7 +25,7 @@ type server struct {
 	release version.Release
 	disk    disk
 	boot    uint64 // how often it has lost power
-	// witness is its file's contents. They outlast a reboot, as they would in a folder that is not in memory.
+	// syncMarker is the contents of the marker's file. They outlast a reboot, as they would in a folder that is not in memory.
 	syncMarker  []byte
 	skew        time.Duration // of its wall clock
 	clockJumped bool
@@ -66,7 +66,7 @@ func (s *server) start() {
 	}
 }
 
-// kill ends the process where it stands. What it wrote survives, and so does the witness.
+// kill ends the process where it stands. What it wrote survives, and so does the sync marker.
 func (s *server) kill() {
 	if p := s.process; p != nil {
 		s.world.note("%v is killed", s)
@@ -148,7 +148,7 @@ func (s *server) hasSynced(at domain.Position) bool {
 	return false
 }
 
-// errand has f run on the replica's side, if the process lives that long.
+// post has f run on the replica's side, if the process lives that long.
 func (s *server) post(f func(*node.Node)) {
 	if p := s.process; p != nil {
 		p.posted = append(p.posted, f)

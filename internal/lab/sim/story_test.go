@@ -131,7 +131,7 @@ func needing(pay *call.Pay, voter *terminal) *call.Vote {
 	return &call.Vote{ID: pay.ID, Digest: pay.Terms.Digest(pay.ID), Yes: true}
 }
 
-func (s *story) says(server *server, trouble string) bool {
+func (s *story) says(server *server, problem string) bool {
 	var problems []string
 	asked := false
 	server.post(func(n *node.Node) {
@@ -139,7 +139,7 @@ func (s *story) says(server *server, trouble string) bool {
 		problems, asked = status.HealthProblems, true
 	})
 	s.runUntil(time.Second, func() bool { return asked })
-	return strings.Contains(strings.Join(problems, "\n"), trouble)
+	return strings.Contains(strings.Join(problems, "\n"), problem)
 }
 
 // overhear counts the messages of one type that are sent from now on.

@@ -17,11 +17,11 @@ type Plan struct {
 	merchants, businesses zipf
 }
 
-// Each kind of draw has its own dice.
+// Each kind of draw has its own rng.
 const (
 	paymentTimes = iota
 	paymentTerms
-	ballots
+	votes
 	poolTimes
 	poolTerms
 	statusTimes
@@ -73,7 +73,7 @@ func Number(key [16]byte) uint64 { return binary.BigEndian.Uint64(key[8:]) }
 
 // Vote returns how long an honest voter thinks about payment n, and its vote.
 func (p *Plan) Vote(n uint64, voter Party) (think time.Duration, yes bool) {
-	d := p.rng(ballots, n).with(uint64(voter))
+	d := p.rng(votes, n).with(uint64(voter))
 	return p.Voters.Think.draw(&d), !d.chance(p.Voters.Decline)
 }
 

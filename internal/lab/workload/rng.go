@@ -6,11 +6,11 @@ import (
 	"time"
 )
 
-// Dice are SplitMix64. They cost nothing to seed, so each payment and each vote
+// An rng is a SplitMix64 generator. It costs nothing to seed, so each payment and each vote
 // has its own and can be drawn without drawing those before it.
 type rng uint64
 
-// with returns other dice, which depend on d and on salt.
+// with returns another rng, which depends on d and on salt.
 func (d rng) with(salt uint64) rng {
 	d = rng(d.next() ^ salt)
 	return rng(d.next())

@@ -50,8 +50,8 @@ func (k *knowledge) has(f fact) bool {
 
 func blockOf(account domain.AccountID) domain.AccountID { return account - account%blockSize }
 
-// markCertain notes in a proposal which credits need no prepare, and enquires
-// about the rest for next time. The choice is logged with the proposal.
+// markCertain notes in a proposal which credits need no prepare, because their accounts
+// are known to exist. It looks the others up for next time. The choice is logged with the proposal.
 func (l *Leader) markCertain(r *call.Pay) {
 	r.Certain = 0
 	if r.Terms.VoteLater {
@@ -76,7 +76,7 @@ func (l *Leader) markCertain(r *call.Pay) {
 	}
 }
 
-// answerLookup needs no proof of leadership: whatever has been applied is true for ever.
+// answerLookup needs no proof of leadership, because an account that exists does so for ever.
 func (l *Leader) answerLookup(from domain.ServerID, m *peer.AccountLookup) {
 	if !l.exists(m.Account, m.Currency) {
 		return
@@ -89,8 +89,8 @@ func (l *Leader) exists(account domain.AccountID, currency domain.Currency) bool
 	return l.shard.Ledger.Check(domain.Leg{Account: account, Amount: 1, Currency: currency}) == domain.OK
 }
 
-// hasBlock reports whether all of this shard's accounts in a block exist. It remembers, because
-// a new leader enquires for each payment of its backlog, and the looking would stop this one for seconds.
+// hasBlock reports whether all of this shard's accounts in a block exist. It caches a yes: a new leader
+// of another shard sends a lookup for each payment of its backlog, and checking each would take seconds.
 func (l *Leader) hasBlock(around domain.AccountID, currency domain.Currency) bool {
 	block := fact{blockOf(around), l.shard.Self, currency, true}
 	if l.known.has(block) {

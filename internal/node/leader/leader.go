@@ -62,7 +62,7 @@ type Config struct {
 type Tally struct {
 	Committed, Aborted int64
 	// Messages counts, before batching: link messages sent or sent again, the
-	// acknowledgement of each decision, enquiries and assurances,
+	// acknowledgement of each decision, account lookups and their replies,
 	// invitations, votes, and what voters are told.
 	Messages int64
 	Entries  int64

@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
-// A ballot is one voter's yes, or its no, on one payment.
+// A voteKey identifies one voter's yes, or its no, on one payment.
 type voteKey struct {
 	payment domain.PaymentID
 	voter   domain.TerminalID

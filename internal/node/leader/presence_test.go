@@ -47,7 +47,7 @@ func TestAVoterAtADoorThatWasOnlySlowIsNotForgotten(t *testing.T) {
 	}
 }
 
-// A site that came back after a cut lost them this way.
+// A site that came back after a partition lost them this way.
 func TestADoorThatComesBackDoesNotTakeAVoterThatHasLeftIt(t *testing.T) {
 	r, here := newRig(), []domain.TerminalID{honest}
 	r.Receive(2, &peer.Presence{Term: 1, Arrived: here})

@@ -6,18 +6,20 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// lately is enough for a ping from every server that works, and too little for
-// the packets from before a cut to count when the first server seems silent.
+// A server heard from within lately counts as reachable. That is long enough for a ping from every
+// working server, and short enough that packets from before a partition no longer count
+// by the time that the first server seems silent.
 const lately = 400 * time.Millisecond
 
-// A FailureDetector tells another server's silence from this one's deafness. It is for one goroutine.
+// A FailureDetector finds servers that have gone silent, and does not blame them
+// when it is this server that is isolated. It is not safe for concurrent use.
 type FailureDetector struct {
 	mesh *Mesh
-	// inTouch is since when a majority has always been heard from lately.
+	// looked is when Silent was last called. Since inTouch, a majority has been reachable at every call.
 	looked, inTouch time.Duration
 }
 
-// NewFailureDetector returns a lookout that has yet to hear anyone.
+// NewFailureDetector returns a detector that has yet to hear anyone.
 func NewFailureDetector(m *Mesh) *FailureDetector {
 	now := m.clock.Now()
 	return &FailureDetector{mesh: m, looked: now, inTouch: now}
@@ -26,8 +28,8 @@ func NewFailureDetector(m *Mesh) *FailureDetector {
 // Silent returns the servers that have said nothing for a time throughout which
 // a majority was heard. So a server that is cut off, was frozen or has just
 // started blames nobody. Call it many times a second.
-func (l *FailureDetector) Silent() (silent []domain.ServerID) {
-	m := l.mesh
+func (d *FailureDetector) Silent() (silent []domain.ServerID) {
+	m := d.mesh
 	now, heard := m.clock.Now(), 0
 	for i := range m.paths {
 		p, id := &m.paths[i], domain.ServerID(i+1)
@@ -38,10 +40,10 @@ func (l *FailureDetector) Silent() (silent []domain.ServerID) {
 			silent = append(silent, id)
 		}
 	}
-	if 2*heard <= len(m.paths) || now-l.looked > lately {
-		l.inTouch = now
+	if 2*heard <= len(m.paths) || now-d.looked > lately {
+		d.inTouch = now
 	}
-	if l.looked = now; now-l.inTouch < silence {
+	if d.looked = now; now-d.inTouch < silence {
 		return nil
 	}
 	return silent

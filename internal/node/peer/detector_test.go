@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// blamed runs the network, and returns every server that the lookout called silent.
+// blamed runs the network, and returns every server that the detector called silent.
 func (n *network) blamed(l *FailureDetector, d time.Duration) string {
 	var all []domain.ServerID
 	for end := n.now + d; n.now < end; {
@@ -21,11 +21,11 @@ func (n *network) blamed(l *FailureDetector, d time.Duration) string {
 }
 
 // isolate parts some servers from the rest, or joins them again.
-func (n *network) isolate(cut bool, site ...domain.ServerID) {
+func (n *network) isolate(blocked bool, site ...domain.ServerID) {
 	for _, in := range site {
 		for out := range n.meshes {
 			if !slices.Contains(site, out) {
-				n.blocked[[2]domain.ServerID{in, out}], n.blocked[[2]domain.ServerID{out, in}] = cut, cut
+				n.blocked[[2]domain.ServerID{in, out}], n.blocked[[2]domain.ServerID{out, in}] = blocked, blocked
 			}
 		}
 	}
@@ -36,7 +36,7 @@ func TestOnlyTheMajorityBlamesALostSite(t *testing.T) {
 		n := newNetwork(t)
 		l := NewFailureDetector(n.meshes[server])
 		n.blamed(l, time.Second)
-		// The cut falls between two servers' pings, so they do not fall silent together.
+		// The partition falls between two servers' pings, so they do not fall silent together.
 		n.run(200 * time.Millisecond)
 		for _, from := range []domain.ServerID{2, 4, 5} {
 			n.meshes[from].Send(3, &LinkQuery{})

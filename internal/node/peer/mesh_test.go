@@ -134,14 +134,14 @@ func TestARestartIsALossAndOldPacketsStayOld(t *testing.T) {
 }
 
 func TestAnotherReplicaRelaysRoundABrokenPath(t *testing.T) {
-	for name, cuts := range map[string][][2]domain.ServerID{
+	for name, blocked := range map[string][][2]domain.ServerID{
 		"both ways":           {{1, 4}, {4, 1}},
 		"one way":             {{1, 4}},
 		"and from every peer": {{1, 4}, {1, 5}, {1, 6}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
-			for _, path := range cuts {
+			for _, path := range blocked {
 				n.blocked[path] = true
 			}
 			n.run(3 * silence)

@@ -96,10 +96,10 @@ type (
 		Account  domain.AccountID
 		Currency domain.Currency
 	}
-	// AccountFound is the yes.
+	// AccountFound answers an AccountLookup for an account that exists.
 	AccountFound struct {
 		AccountLookup
-		Block bool   // so do all the sender's accounts in the same block
+		Block bool   // all the sender's accounts in the same block exist too
 		Cut   uint64 // the sender's latest
 	}
 )

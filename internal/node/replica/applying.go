@@ -10,13 +10,13 @@ import (
 )
 
 const (
-	// No answer waits for a follower to apply an entry. So it lets them gather until
-	// its next tick: after the first, the rest find the processor's caches warm. But
-	// it acknowledges nothing while it applies, so that must take only about a millisecond.
+	// No answer waits for a follower to apply an entry, so a follower applies them in a batch at
+	// its next tick, which keeps the processor's caches warm. It acknowledges nothing while
+	// it applies, so a batch is limited to maxGathered bytes: about a millisecond of work.
 	maxGathered = 32 << 10
-	// After a restart there may be seconds of entries to apply, and their size does not
-	// say how many: a short one can open thousands of accounts. They go in stints,
-	// with heartbeats and votes in between, unless they take up over maxUnapplied.
+	// After a restart there may be seconds of entries to apply, and a short entry can be slow:
+	// it may open thousands of accounts. So entries are applied in time slices, with heartbeats
+	// and votes in between, unless more than maxUnapplied bytes are waiting.
 	sliceTime, sliceEntries = tick / 2, 64
 	maxUnapplied            = 8 << 20
 )
@@ -26,7 +26,7 @@ type unapplied struct {
 	// Invariant: a replica that is leading has none.
 	entries []*raftpb.Entry
 	bytes   int
-	overdue bool // a stint left them
+	overdue bool // the last time slice ended before they were applied
 }
 
 // apply takes replicated entries.

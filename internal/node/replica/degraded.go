@@ -6,27 +6,27 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// A disk may turn slow, and a virtual machine's host may keep its processors from it for
-// minutes on end. A follower like that costs little, since a majority need not include it. A
-// leader slows every payment that touches its shard, so it gives way to a replica that is better off.
+// A machine is degraded when its disk turns slow, or when its hypervisor gives its processor time
+// to others (CPU steal). A degraded follower costs little, since a majority need not include it.
+// A degraded leader slows every payment on its shard, so it hands over to a healthier replica.
 const (
-	// A disk is slow once several syncs running have each taken slowSync, and together slowFor.
-	// One that has stalled needs no rule: its leader is stuck in fsync, and sends no heartbeats.
+	// A disk is slow once slowSyncs syncs in a row have each taken slowSync, and together slowFor.
+	// A disk that has stalled needs no rule: its leader is stuck in fsync, and sends no heartbeats.
 	slowSync  = 40 * time.Millisecond
 	slowSyncs = 3
 	slowFor   = 800 * time.Millisecond
-	// A leader stays unless it is starved of over maxSteal percent, and of twice what its heir is.
+	// A leader hands over if its CPU steal is over maxSteal percent, and over twice the transferee's.
 	maxSteal = 15
 	// Each handover holds payments up for a moment, so a leader stays for at least this long.
 	settleFor = 15 * time.Second
 )
 
-// fitness is how well this machine has lately been working.
+// health is how well this machine has lately been working.
 type health struct {
 	cpuSteal  uint8 // percent
-	slowSyncs int   // running
+	slowSyncs int   // in a row
 	slowFor   time.Duration
-	settledAt time.Duration // when it began to lead, or last tried to give way
+	settledAt time.Duration // when it began to lead, or last tried to hand over
 }
 
 func (r *Replica) noteSync(took time.Duration) {
@@ -36,10 +36,11 @@ func (r *Replica) noteSync(took time.Duration) {
 	}
 }
 
-// NoteCPUSteal says what percentage of the processor time that this machine lately wanted it did not get.
+// NoteCPUSteal records the percentage of the processor time that this machine lately wanted and did not get.
 func (r *Replica) NoteCPUSteal(percent uint8) { r.health.cpuSteal = percent }
 
-// unfitness is what the replica tells the others. None should choose one that would only give way again.
+// degradation is how poor a leader this replica would make, from 0 to 100. It is sent
+// to the other replicas, so that none hands over to one that would only hand over again.
 func (r *Replica) degradation() uint8 {
 	if r.health.slowSyncs > 0 {
 		return 100
@@ -54,7 +55,7 @@ func (r *Replica) handOverIfDegraded(now time.Duration) {
 	case f.slowSyncs >= slowSyncs && f.slowFor >= slowFor:
 		why, limit = "its disk is slow", 100
 	case f.cpuSteal > maxSteal && now-f.settledAt >= settleFor:
-		why, limit = "its host is starving it", f.cpuSteal/2
+		why, limit = "its CPU steal is high", f.cpuSteal/2
 	default:
 		return
 	}

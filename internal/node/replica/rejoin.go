@@ -15,10 +15,10 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// A replica cannot tell an old copy of its disk from the true one, and Raft
-// trusts the disk. So one that starts must first establish that it has forgotten
-// nothing, or act as if it had. The witness does the first; this file does the
-// second. spec/ has the model.
+// A replica cannot tell an old copy of its disk from the true one, and Raft trusts
+// the disk. So a replica that starts must either show that it has forgotten nothing,
+// which the sync marker does, or act as if it had, which this file does.
+// spec/rejoin.pml is the model.
 
 const askEvery = 100 * time.Millisecond
 
@@ -72,7 +72,7 @@ func (r *Replica) recall() bool {
 	}
 	r.memory.Lost = r.memory.Lost || log.End().Index == 0 || seen.Serial > log.Serial
 	log.Serial = max(log.Serial, seen.Serial)
-	r.Log.Info("rejoining", "witnessed", marked, "lost", r.memory.Lost)
+	r.Log.Info("rejoining", "has_sync_marker", marked, "lost", r.memory.Lost)
 	r.beginRejoining(r.incarnation().Number + 1)
 	return false
 }
@@ -139,7 +139,7 @@ func (r *Replica) resume() {
 	r.Store.Log.Vote = uint64(r.Self) // it may have voted in this term, so it gives no vote now
 	r.memory.Rejoining, r.memory.Lost = false, false
 	r.remember()
-	r.Log.Info("rejoined", "incarnation", r.incarnation().Number, "term", r.Store.Log.Head.Term, "floor", r.memory.RecoveryPoint)
+	r.Log.Info("rejoined", "incarnation", r.incarnation().Number, "term", r.Store.Log.Head.Term, "recovery_point", r.memory.RecoveryPoint)
 	r.startRaft()
 }
 
@@ -221,7 +221,7 @@ func (r *Replica) caughtUp() bool { return r.memory.RecoveryPoint == domain.Posi
 // Sound reports whether the replica has every entry that it ever helped to replicate.
 func (r *Replica) Sound() bool { return r.raft != nil && r.caughtUp() }
 
-// mayConsider keeps from Raft the messages that the floor forbids it to agree to.
+// mayConsider keeps from Raft the messages that the recovery point forbids it to agree to.
 func (r *Replica) mayConsider(m *raftpb.Message) bool {
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:

@@ -306,7 +306,7 @@ func (r *Replica) step() {
 	r.checkRecoveryPoint()
 }
 
-// sync writes the head and any entries, and then tells the witness. Nothing
+// sync writes the head and any entries, and then updates the sync marker. Nothing
 // that depends on them is sent before both are done.
 func (r *Replica) sync(entries []*raftpb.Entry) {
 	began := r.Clock.Now()

@@ -8,7 +8,7 @@ import (
 )
 
 // Checkpoints copy the machine's changes into the store, flushes make them
-// durable, and the log is cut behind the flushes. None of it is waited for by any answer.
+// durable, and the log is compacted behind the flushes. None of it is waited for by any answer.
 const (
 	checkpointEvery = time.Second
 	// A checkpoint is due early after Config.EnoughPending changes. At maxPendingFactor

@@ -24,8 +24,8 @@ type Status struct {
 func (r *Replica) Status() Status {
 	s := Status{Role: "rejoining", Term: r.Store.Log.Head.Term, LastIndex: r.Store.Log.End().Index, AppliedIndex: r.applied.Index}
 	s.Incarnation = r.incarnation().Number
-	if trouble := r.waitingFor(); trouble != "" {
-		s.HealthProblems = append(s.HealthProblems, trouble)
+	if problem := r.waitingFor(); problem != "" {
+		s.HealthProblems = append(s.HealthProblems, problem)
 	}
 	if r.raft == nil {
 		return s

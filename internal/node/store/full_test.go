@@ -73,7 +73,7 @@ func mustNotBeSetAside(t *testing.T, files vfs.FS, room int) {
 }
 
 // The disk fills before each operation in turn, while a replica starts, logs,
-// saves, flushes, cuts its log, installs a snapshot and stops.
+// saves, flushes, compacts its log, installs a snapshot and stops.
 func TestAFullDiskLosesNothing(t *testing.T) {
 	old, fresh := rows.Memory{"xold": {1}}, rows.Memory{"xnew": {2}}
 	logged, freshAt := domain.Position{Term: 1, Index: 2}, domain.Position{Term: 3, Index: 50}

@@ -20,7 +20,7 @@ const (
 
 // Head is what a replica must remember besides its entries. It is written with every sync.
 type Head struct {
-	// Serial counts syncs. The witness compares it.
+	// Serial counts syncs. The sync marker compares it.
 	Serial     uint64
 	Term, Vote uint64
 	// Rejoin is the replica's own record of incarnations.
@@ -77,7 +77,7 @@ func (l *Log) replay(in *segment, offset int64, body []byte) {
 	l.Fields(c)
 	l.Rejoin = slices.Clone(l.Rejoin)
 	if l.records != previous+1 {
-		l.places = nil // what came before may have been cut; if it was needed, openLog will see
+		l.places = nil // what came before may have been compacted; if it was needed, openLog will see
 	}
 	var added []place
 	for len(c.Buffer()) > 0 {

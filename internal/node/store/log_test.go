@@ -22,7 +22,7 @@ func logOn(fs vfs.FS) (l *Log, err error) {
 	return l, nil
 }
 
-// The log must be what a plain slice would be, across any appends, overwrites, cuts, resets and crashes.
+// The log must be what a plain slice would be, across any appends, overwrites, compactions, resets and crashes.
 func TestLogMatchesASliceAcrossCrashes(t *testing.T) {
 	for seed := range uint64(100) {
 		random, fs := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()

@@ -157,7 +157,7 @@ func (g *segments) removeBefore(keep *segment) {
 	for g.list[0] != keep {
 		old := g.list[0]
 		g.list = g.list[1:]
-		g.store.check("cut the log", errors.Join(old.file.Close(), g.store.FS.Remove(g.path(old))))
+		g.store.check("compact the log", errors.Join(old.file.Close(), g.store.FS.Remove(g.path(old))))
 	}
 }
 

@@ -28,7 +28,7 @@ type State struct {
 	saving  chan error // of the last Save, until it is known to be done
 
 	// Invariant (durability): a crash would leave the rows at this index or a later
-	// one. The log is cut behind it, so nothing else could rebuild them.
+	// one. The log is compacted behind it, so nothing else could rebuild them.
 	durable uint64
 	// The flush that is running, if any, and the index that it makes durable. That
 	// Save was written before the flush began: one still on its way would miss it.

@@ -28,7 +28,7 @@ func (l *lazyScheduler) Yield(func() bool) {
 	}
 }
 
-// The log is cut behind Durable, so a crash must never leave the rows short of it.
+// The log is compacted behind Durable, so a crash must never leave the rows short of it.
 func TestACrashKeepsWhatIsCalledDurable(t *testing.T) {
 	fs, scheduler, mayWriteTables := formatted(t, nil), new(lazyScheduler), make(chan struct{})
 	o := on(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {

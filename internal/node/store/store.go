@@ -3,7 +3,7 @@
 //
 // The Raft log is the only write-ahead log. Rows are written in atomic batches
 // that carry the applied position, are never synced, and become durable when
-// Pebble flushes them; the log is cut only behind that.
+// Pebble flushes them; the log is compacted only behind that.
 //
 // A Store never guesses. After a failed write, sync or checksum it panics with a
 // rows.Failure, which stops the replica.

@@ -39,8 +39,8 @@ type clusterStatus struct {
 func statusCommand() *cobra.Command {
 	return configured(&cobra.Command{
 		Use:     "status",
-		Short:   "Show every server's role, lag and troubles",
-		Long:    "Show every server's role, lag and troubles. The exit code is 1 if a shard has no leader, or its log stands still while work waits.",
+		Short:   "Show every server's role, lag and health problems",
+		Long:    "Show every server's role, lag and health problems. The exit code is 1 if a shard has no leader, or its log stands still while work waits.",
 		Example: "  tollgate status",
 		Args:    cobra.NoArgs,
 	}, func(r *run) error {
@@ -55,7 +55,7 @@ func statusCommand() *cobra.Command {
 			return exit{exitFailed, errors.New("no server answered: see that the cluster is running")}
 		}
 		if len(s.Leaderless) == 0 {
-			return exit{exitFailed, fmt.Errorf("the log of shard %s stands still, so its payments are not decided: see its leader's trouble", list(s.Stalled))}
+			return exit{exitFailed, fmt.Errorf("the log of shard %s stands still, so its payments are not decided: see its leader's health problem", list(s.Stalled))}
 		}
 		return exit{exitFailed, fmt.Errorf("shard %s has no leader, so its payments are refused: start its servers that are down", list(s.Leaderless))}
 	})
@@ -190,8 +190,8 @@ func (s *clusterStatus) write(w io.Writer) {
 		if server.Down != "" {
 			fmt.Fprintf(w, "server %d: %s\n", server.Server, server.Down)
 		}
-		for _, trouble := range server.HealthProblems {
-			fmt.Fprintf(w, "server %d: %s\n", server.Server, trouble)
+		for _, problem := range server.HealthProblems {
+			fmt.Fprintf(w, "server %d: %s\n", server.Server, problem)
 		}
 	}
 }

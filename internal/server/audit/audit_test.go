@@ -21,7 +21,7 @@ import (
 
 var payer, voter = domain.Terminal(1, 1), domain.Terminal(2, 1)
 
-// payments is more than a sieve lists, so finding one takes a prefix.
+// payments is more than RangeChecksums lists, so finding one takes a prefix.
 const payments = 600
 
 // A scene is two shards, after many payments from an account on the first to one on the second.

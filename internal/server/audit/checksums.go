@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxListed is the most items that a sieve lists. Each byte of prefix leaves a 256th of them.
+	// maxListed is the most items that RangeChecksums lists. Each byte of prefix leaves a 256th of them.
 	maxListed = 256
 	maxPrefix = 7
 )
@@ -96,10 +96,10 @@ func (s checksummer) add(hash uint64, text func() string) {
 }
 
 func describeRow(key, value []byte) string {
-	var accountPage ledger.AccountPage
-	if rows.Table(key[0]) == rows.Accounts && rows.Reader(value).All(&accountPage) == nil {
+	var page ledger.AccountPage
+	if rows.Table(key[0]) == rows.Accounts && rows.Reader(value).All(&page) == nil {
 		var accounts []string
-		for _, a := range accountPage {
+		for _, a := range page {
 			accounts = append(accounts, fmt.Sprintf("account %d (member %d's, balance %s at posting %d)", a.ID, a.Owner, a.Balance, a.LastPosting))
 		}
 		return strings.Join(accounts, ", ")

@@ -22,7 +22,7 @@ type list struct {
 
 func (l *list) same(other *list) bool { return slices.Equal(l.whole.Buckets, other.whole.Buckets) }
 
-// sift returns nil if the server does not answer.
+// rangeChecksums returns nil if the server does not answer.
 func (a *auditor) rangeChecksums(l *list, prefix []byte) *pb.CutChecksums {
 	if len(prefix) == 0 && l.whole != nil {
 		return l.whole

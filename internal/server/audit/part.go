@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxHolds is how many of a shard's holds are checked. One that has been
-	// stranded soon becomes the oldest.
+	// stuck soon becomes the oldest.
 	maxHolds = 1024
 	// maxFindings is how many of a shard's findings are put into words.
 	maxFindings = 20

@@ -96,7 +96,7 @@ func (c *Config) checkFolders() error {
 		}
 		if s.SyncMarker != "" {
 			if within, err := filepath.Rel(s.Data, s.SyncMarker); err == nil && filepath.IsLocal(within) {
-				return fmt.Errorf("server %d's witness is in its data folder, where it could not tell an old copy: use /dev/shm", s.ID)
+				return fmt.Errorf("server %d's sync marker is in its data folder, where it could not tell an old copy: use /dev/shm", s.ID)
 			}
 		}
 		place := [2]string{host(s.Peer), filepath.Clean(s.Data)}

@@ -57,7 +57,7 @@ func TestBrokenFilesSayWhatToDo(t *testing.T) {
 		{"a:5", "0.0.0.0:5", "write a host:port"},
 		{", data: one", "", "no data folder"},
 		{"data: one", "data: /two/", "give each its own"},
-		{"data: one", "data: one, sync_marker: one/w", "witness is in its data folder"},
+		{"data: one", "data: one, sync_marker: one/w", "sync marker is in its data folder"},
 	} {
 		_, err := parse([]byte(strings.Replace(twoShards, test[0], test[1], 1)))
 		if err == nil || !strings.Contains(err.Error(), test[2]) {

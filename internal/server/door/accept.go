@@ -64,7 +64,7 @@ type metered struct {
 	queue   *netpoll.Queue // takes the writes, if the connection carries frames
 	drained bool           // the last read took all that there was
 	debt    time.Duration  // for the last read
-	halted  bool           // reads are dry until repay is called
+	halted  bool           // reads return ErrWouldBlock until repay is called
 	closed  atomic.Bool
 }
 
@@ -118,7 +118,7 @@ type conn struct {
 
 func (c *conn) caller() *caller { return c.under.caller }
 
-// cut closes the connection without a word, so it cannot block.
+// drop closes the connection without a word, so it cannot block.
 func (c *conn) drop() {
 	c.under.Close()
 	if c.caller().disconnect(c) {

@@ -80,7 +80,7 @@ func (f *frames) rest(do func(), task *netpoll.Task) {
 	task.Wake()
 }
 
-// takeBatches goes on until the connection is dry, or must rest.
+// takeBatches goes on until a read would block, or must rest.
 func (f *frames) takeBatches() (rest func()) {
 	for rest == nil {
 		if f.kind, f.message, f.err = f.in.Next(); f.err == netpoll.ErrWouldBlock {

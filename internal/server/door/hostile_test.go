@@ -156,7 +156,7 @@ func TestTerminalThatNeverReadsIsBoundedAndDropped(t *testing.T) {
 		}
 		doomed := c.sweep(r.door.now() + 2*stuckAfter)
 		if len(doomed) != 1 {
-			t.Fatalf("%d connections are to be cut", len(doomed))
+			t.Fatalf("%d connections are to be dropped", len(doomed))
 		}
 		doomed[0].drop()
 		r.eventually("its session ends", func() bool { return len(c.allSessions()) == 0 })
@@ -247,7 +247,7 @@ func TestExpiredCertificateLosesItsConnection(t *testing.T) {
 	r.connect(alice, false)
 	c := r.door.caller(alice.Terminal)
 	if early, late := c.sweep(identity.DefaultValidity-time.Hour), c.sweep(identity.DefaultValidity+time.Hour); len(early) != 0 || len(late) != 1 {
-		t.Errorf("%d connections are cut before the expiry, and %d after", len(early), len(late))
+		t.Errorf("%d connections are dropped before the expiry, and %d after", len(early), len(late))
 	}
 }
 

@@ -14,14 +14,14 @@ var WaitBounds = [...]time.Duration{
 	100 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond, time.Second, 2 * time.Second,
 }
 
-// These figures make a histogram of the wait: the time from a payment's last
+// These metrics make a histogram of the wait: the time from a payment's last
 // yes reaching this door to its answer. No terminal's think time is in it.
 const (
 	WaitCount = "wait_count_total"
 	WaitSum   = "wait_us_total"
 )
 
-// WaitBucket names the figure that counts waits of at most bound.
+// WaitBucket names the metric that counts waits of at most bound.
 func WaitBucket(bound time.Duration) string {
 	return fmt.Sprintf("wait_le_%dms_total", bound.Milliseconds())
 }
@@ -48,7 +48,7 @@ func (h *histogram) add(d time.Duration) {
 // Connections returns how many connections the door has admitted and not yet closed.
 func (d *Door) Connections() int { return int(d.counts.connections.Load()) }
 
-// Metrics returns the door's figures by name. Those that end in _total count up.
+// Metrics returns the door's metrics by name. Those that end in _total count up.
 func (d *Door) Metrics() map[string]int64 {
 	c := &d.counts
 	metrics := map[string]int64{

@@ -50,7 +50,7 @@ func TestARevokedCallerKeepsNeitherAConnectionNorItsRate(t *testing.T) {
 	r.clearing(gateway).Pay(t.Context(), pay(1))
 	c, now := r.door.caller(gateway.Terminal), r.door.now()
 	if doomed := c.sweep(now + time.Minute); len(doomed) != 1 {
-		t.Errorf("%d connections are to be cut", len(doomed))
+		t.Errorf("%d connections are to be dropped", len(doomed))
 	}
 	if debt := c.chargeBytes(maxMessage, now); debt < time.Second {
 		t.Errorf("a megabyte costs it only %v", debt)

@@ -72,7 +72,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	emit("leading", "1 if this replica leads its shard.", oneIf(state.Role == "leader"))
 	emit("in_service", "1 if this replica leads, or follows a leader.", oneIf(state.Leader != 0 && (state.Role == "leader" || state.Role == "follower")))
 	emit("rejoining", "1 if this replica waits to hear from the others before it takes part.", oneIf(state.Role == "rejoining"))
-	emit("health_problems", "How many troubles `tollgate status` shows for this server.", float64(len(state.HealthProblems)))
+	emit("health_problems", "How many health problems `tollgate status` shows for this server.", float64(len(state.HealthProblems)))
 	emit("term", "The Raft term.", float64(state.Term))
 	emit("last_index", "The last entry in this replica's log.", float64(state.LastIndex))
 	emit("applied_index", "The last entry that this replica has applied.", float64(state.AppliedIndex))

@@ -13,11 +13,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A Notifier wakes one goroutine. A channel would wake its thread, and then another
-// to look for work. A bell's sleeper has a processor of its own, and only it wakes.
+// A Notifier wakes one goroutine, more cheaply than a channel. A channel wakes the goroutine's
+// thread and then a second thread, which looks for work. A goroutine that waits on a
+// Notifier keeps a processor of its own, so only its thread wakes.
 type Notifier struct {
 	state atomic.Int32
-	files []unix.PollFd // the bell's own comes first
+	files []unix.PollFd // the eventfd comes first
 
 	closing sync.RWMutex
 	fd      int // -1 once closed
@@ -29,7 +30,7 @@ const (
 	notified
 )
 
-// NewNotifier returns a bell, which must be closed.
+// NewNotifier returns a notifier, which must be closed.
 func NewNotifier() (*Notifier, error) {
 	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	if err != nil {
@@ -40,35 +41,35 @@ func NewNotifier() (*Notifier, error) {
 }
 
 // Notify ends the present Wait, or else the next. It does not block.
-func (b *Notifier) Notify() {
-	if b.state.Swap(notified) == asleep {
-		b.count(unix.SYS_WRITE)
+func (n *Notifier) Notify() {
+	if n.state.Swap(notified) == asleep {
+		n.count(unix.SYS_WRITE)
 	}
 }
 
-// Wait returns when the bell is rung or d has passed, and sometimes sooner.
-func (b *Notifier) Wait(d time.Duration) {
-	if d > 0 && b.state.CompareAndSwap(awake, asleep) {
-		if sleepOn(b.files, d); b.files[0].Revents != 0 {
-			b.count(unix.SYS_READ)
+// Wait returns when Notify is called or d has passed, and sometimes sooner.
+func (n *Notifier) Wait(d time.Duration) {
+	if d > 0 && n.state.CompareAndSwap(awake, asleep) {
+		if sleepOn(n.files, d); n.files[0].Revents != 0 {
+			n.count(unix.SYS_READ)
 		}
 	}
-	b.state.Store(awake)
+	n.state.Store(awake)
 }
 
 // count adds one to the kernel's counter, or empties it.
-func (b *Notifier) count(trap uintptr) {
-	b.closing.RLock()
-	defer b.closing.RUnlock()
+func (n *Notifier) count(trap uintptr) {
+	n.closing.RLock()
+	defer n.closing.RUnlock()
 	one := uint64(1)
-	syscall.RawSyscall(trap, uintptr(b.fd), uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one))
+	syscall.RawSyscall(trap, uintptr(n.fd), uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one))
 }
 
-// Close must follow the last Wait. The bell may still be rung.
-func (b *Notifier) Close() {
-	b.closing.Lock()
-	defer b.closing.Unlock()
-	unix.Close(b.fd)
-	b.fd = -1
+// Close must follow the last Wait. Notify may still be called.
+func (n *Notifier) Close() {
+	n.closing.Lock()
+	defer n.closing.Unlock()
+	unix.Close(n.fd)
+	n.fd = -1
 	reserve(-1)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// burst is how many passes a quiet poller makes without waiting for the beat.
+	// burst is how many passes a quiet poller makes without waiting for the poll interval.
 	burst = 12
 	// A pass reads untrusted connections for as long as all else took, within these bounds.
 	// With a fixed slice, a burst of answers to write would leave votes and pings unread.
@@ -22,7 +22,7 @@ const (
 )
 
 // A Poller runs tasks on one goroutine, in passes. A quiet one makes a pass as
-// soon as there is a task. A busy one makes one each beat.
+// soon as there is a task. A busy one makes one each poll interval.
 type Poller struct {
 	interval time.Duration
 	notifier *Notifier

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// This is the same API on goroutines and channels. Reads wait, and are never dry.
+// This is the same API on goroutines and channels. Reads wait, and never return ErrWouldBlock.
 // Ranks count for nothing, and tasks may run at the same time as each other.
 // The tag "portable" chooses it on Linux too, so that it can be tested there.
 
@@ -20,27 +20,27 @@ func send(fd uintptr, b []byte) (int, error)    { return syscall.Write(int(fd), 
 // A Notifier wakes one goroutine.
 type Notifier struct{ notified chan struct{} }
 
-// NewNotifier returns a bell.
+// NewNotifier returns a notifier.
 func NewNotifier() (*Notifier, error) { return &Notifier{make(chan struct{}, 1)}, nil }
 
 // Notify ends the present Wait, or else the next. It does not block.
-func (b *Notifier) Notify() {
+func (n *Notifier) Notify() {
 	select {
-	case b.notified <- struct{}{}:
+	case n.notified <- struct{}{}:
 	default:
 	}
 }
 
-// Wait returns when the bell is rung or d has passed.
-func (b *Notifier) Wait(d time.Duration) {
+// Wait returns when Notify is called or d has passed.
+func (n *Notifier) Wait(d time.Duration) {
 	select {
-	case <-b.notified:
+	case <-n.notified:
 	case <-time.After(d):
 	}
 }
 
 // Close has nothing to give back.
-func (b *Notifier) Close() {}
+func (n *Notifier) Close() {}
 
 // A Poller gives each task a goroutine.
 type Poller struct {
@@ -72,7 +72,7 @@ func newTask() *Task {
 // Wake makes the task run once more. It does not block.
 func (t *Task) Wake() { t.notifier.Notify() }
 
-// Deferred returns a task that runs at most once a beat.
+// Deferred returns a task that runs at most once each poll interval.
 func (p *Poller) Deferred(run func()) *Task {
 	task := newTask()
 	go func() {

@@ -4,13 +4,13 @@ package netpoll
 type Rank int
 
 const (
-	// Prompt connections do not wait for the beat.
+	// Prompt connections do not wait for the poll interval.
 	Prompt Rank = iota
-	// Trusted connections are all read on each beat.
+	// Trusted connections are all read on each pass.
 	Trusted
-	// Untrusted connections take turns for a slice of each beat, so that no crowd of them keeps the others waiting.
+	// Untrusted connections take turns for a slice of each pass, so that no crowd of them keeps the others waiting.
 	Untrusted
-	// Chores come last, and send what the reading has left to be sent.
+	// Deferred tasks come last, and send what the reading has left to be sent.
 	deferred
 	ranks
 )

@@ -5,17 +5,17 @@ import (
 	"time"
 )
 
-// stint is how long handshakes keep a thread before all else that is ready has run.
+// timeSlice is how long handshakes keep a thread before all else that is ready has run.
 const timeSlice = 20 * time.Millisecond
 
 // Turns keep a storm of handshakes from holding up a process's other work. Go
 // runs what is ready in order, so a heartbeat that came behind two thousand
-// handshakes would wait a second. With turns it waits for one stint.
+// handshakes would wait a second. With turns it waits for one time slice.
 //
 // A handshake holds a turn while it computes, and never while it waits for the
 // other end, so a staller holds none.
 type Turns struct {
-	free chan time.Duration // each with how much of its stint is used
+	free chan time.Duration // each with how much of its time slice is used
 	// Only one new handshake at a time queues with those that have begun.
 	// Otherwise all would be half done when their callers gave up.
 	entrance chan struct{}
@@ -42,7 +42,7 @@ func (t *Turns) Busy() bool { return len(t.entrance) > 0 }
 type Turn struct {
 	Of          *Turns
 	begun, held bool
-	since       time.Time // when the stint would have begun, had it been unbroken
+	since       time.Time // when the time slice would have begun, had it been unbroken
 }
 
 // Take waits for a turn.

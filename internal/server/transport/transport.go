@@ -47,7 +47,7 @@ type Config struct {
 	AcceptTLS *tls.Config
 	DialTLS   func(domain.ServerID) *tls.Config
 	Identify  func(tls.ConnectionState) (domain.ServerID, error)
-	// Poller reads the connections. Those to Mates, the shard's other replicas, do not wait for its beat.
+	// Poller reads the connections. Those to Mates, the shard's other replicas, do not wait for its poll interval.
 	Poller *netpoll.Poller
 	Mates  []domain.ServerID
 	Log    *slog.Logger

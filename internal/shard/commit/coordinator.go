@@ -64,7 +64,7 @@ func LoadCoordinator(env *Env, dirty *rows.DirtySet) *Coordinator {
 	return c
 }
 
-// Checkpoint gives w the counters. The journal has the rest.
+// Checkpoint gives w the counters. The dirty set has the rest.
 func (c *Coordinator) Checkpoint(w rows.Writer) { c.dirty.Write(w, coordinatorKey, c) }
 
 func (c *Coordinator) track(p *Payment) {

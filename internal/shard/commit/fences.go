@@ -41,7 +41,7 @@ func (s *Participant) Unblock(account domain.AccountID) {
 	delete(s.blocked, account)
 }
 
-// mayTie objects to a part whose member has its share of ties.
+// mayTie rejects a part whose member has its share of ties.
 func (s *Participant) mayTie(p *part) bool {
 	admitted := s.ties.Admits(p.ID.Proposer.Member(), maxTies)
 	if !admitted {

@@ -71,8 +71,8 @@ type (
 		ID    domain.PaymentID
 		Items items
 	}
-	// PrepareRejected asks for an abort: a part cannot be prepared, or its lease has
-	// ended. It comes too late if the payment is decided.
+	// PrepareRejected is a participant's no: a part cannot be prepared, or its lease
+	// has ended. It has no effect if the payment is already decided.
 	PrepareRejected struct {
 		ID      domain.PaymentID
 		Reason  domain.Code

@@ -87,7 +87,7 @@ func LoadParticipant(env *Env, dirty *rows.DirtySet, accounts *ledger.Ledger) *P
 	return s
 }
 
-// Checkpoint gives w the counter. The journal has the rest.
+// Checkpoint gives w the counter. The dirty set has the rest.
 func (s *Participant) Checkpoint(w rows.Writer) { s.dirty.Write(w, participantKey, s) }
 
 func (s *Participant) track(p *part) {
@@ -103,8 +103,8 @@ func (s *Participant) track(p *part) {
 	last.next = p
 }
 
-// Prepare takes on a part. If it objects halfway, what it has taken stays until
-// the abort arrives, which an objection always brings.
+// Prepare takes on a part. If it rejects the part halfway, what it has taken stays until
+// the abort arrives, which a rejection always brings.
 func (s *Participant) Prepare(m *Prepare) {
 	if !s.byMember.Admits(m.ID.Proposer.Member(), s.Limits.OpenPayments) {
 		s.reject(m.ID, domain.Overloaded, 0)

@@ -101,7 +101,7 @@ func Load(dirty *rows.DirtySet, now *domain.Stamp, limits *domain.ShardLimits, a
 	return t
 }
 
-// Checkpoint gives w the counters. The journal has the rest.
+// Checkpoint gives w the counters. The dirty set has the rest.
 func (t *Table) Checkpoint(w rows.Writer) { t.dirty.Write(w, countersKey, t) }
 
 // Restore gives w the changes that a backup's rows need, since the lost cluster

@@ -8,14 +8,14 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// A payment does not write its accounts to the disk: its postings say it all, and
-// they only append. Accounts are stored in sheets of consecutive places, and for
-// each sheetful of postings the next sheet in turn is written afresh. So a sheet
-// is never more postings behind than there are accounts, and loading adds those.
-// What is written depends only on the log, so replicas' rows stay identical.
+// A payment appends postings to the disk, and does not rewrite its accounts there.
+// Accounts are stored in pages of accountsPerPage, in the order in which they were
+// opened. After every accountsPerPage postings one page is rewritten, round robin.
+// So no page is more postings out of date than there are accounts, and Load replays
+// those. What is written depends only on the log, so replicas' rows stay identical.
 const accountsPerPage = 64
 
-// A AccountPage is a row of accounts, as they were when it was written.
+// An AccountPage is a row of accounts, as they were when it was written.
 type AccountPage []AccountRow
 
 func (s *AccountPage) Fields(c *codec.Coder) { codec.Slice(c, (*[]AccountRow)(s)) }
@@ -40,8 +40,8 @@ func (r *AccountRow) Fields(c *codec.Coder) {
 }
 
 type accountPages struct {
-	next    int   // in turn
-	changed []int // by this call, other than by a posting
+	next    int   // the page to rewrite next
+	changed []int // pages that this call changed, other than by a posting
 	scratch AccountPage
 }
 
@@ -56,11 +56,11 @@ func (l *Ledger) row(a *account) AccountRow {
 }
 
 func (l *Ledger) writeAccountPage(number int) {
-	accountPage := l.accountPages.scratch[:0]
+	page := l.accountPages.scratch[:0]
 	for place := number * accountsPerPage; place < min((number+1)*accountsPerPage, l.count); place++ {
-		accountPage = append(accountPage, l.row(l.at(place)))
+		page = append(page, l.row(l.at(place)))
 	}
-	l.accountPages.scratch = accountPage
+	l.accountPages.scratch = page
 	l.dirty.Put(rows.Accounts.Key(uint64(number)), &l.accountPages.scratch)
 }
 
@@ -87,8 +87,8 @@ func (l *Ledger) WriteChanged() {
 func Load(dirty *rows.DirtySet) *Ledger {
 	l := &Ledger{dirty: dirty}
 	dirty.Get(accountPagesKey, &l.accountPages)
-	rows.Load(dirty.Disk(), rows.Accounts, func(accountPage *AccountPage) {
-		for _, row := range *accountPage {
+	rows.Load(dirty.Disk(), rows.Accounts, func(page *AccountPage) {
+		for _, row := range *page {
 			l.add(account{id: row.ID, AccountSettings: row.AccountSettings, balance: row.Balance,
 				lastPosting: row.LastPosting, delegates: l.delegates.retain(row.Delegates), delegatesVersion: row.DelegatesVersion})
 		}
@@ -103,7 +103,7 @@ func Load(dirty *rows.DirtySet) *Ledger {
 	return l
 }
 
-// Checkpoint gives w the counters. The journal has the rest.
+// Checkpoint gives w the counters. The dirty set has the rest.
 func (l *Ledger) Checkpoint(w rows.Writer) {
 	l.dirty.Write(w, accountPagesKey, &l.accountPages)
 	l.postings.checkpoint(w)

@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// Sheets lag behind the postings by design, also while accounts are being opened.
+// Account pages lag behind the postings by design, also while accounts are being opened.
 func TestALoadedLedgerHasEveryPosting(t *testing.T) {
 	random, disk, euro := rand.New(rand.NewPCG(1, 2)), rows.Memory{}, domain.CurrencyOf("EUR")
 	dirty := rows.NewDirtySet(disk)

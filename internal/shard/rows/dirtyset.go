@@ -16,16 +16,16 @@ type Live interface {
 	DirtyMark() *Mark
 }
 
-// A Mark is the journal's note on a live row.
+// A Mark is what the dirty set knows about a live row.
 type Mark struct {
-	dirty       int32 // its place in the journal's list, from 1
+	dirty       int32 // its place in DirtySet.live, from 1; 0 if it is unchanged
 	saved, gone bool
 	// A row is written at the version of its last change, and not of the
 	// checkpoint, which replicas take at different times.
 	version version.Number
 }
 
-// DirtyMark is for the journal alone.
+// DirtyMark is for DirtySet alone.
 func (m *Mark) DirtyMark() *Mark { return m }
 
 // A DirtySet gathers the changes since the last checkpoint. Most open work comes
@@ -38,7 +38,7 @@ type DirtySet struct {
 
 	disk    Disk
 	live    []Live // nil where a row has come and gone
-	passed  int    // how many of those
+	passed  int    // how many are nil
 	changes uint64
 
 	// History written since the last checkpoint, and before that: the last
@@ -49,7 +49,7 @@ type DirtySet struct {
 	key   []byte
 }
 
-// NewDirtySet returns a journal of changes to disk.
+// NewDirtySet returns an empty set of changes to disk.
 func NewDirtySet(disk Disk) *DirtySet {
 	return &DirtySet{disk: disk}
 }

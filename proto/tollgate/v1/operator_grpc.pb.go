@@ -70,10 +70,11 @@ type OperatorClient interface {
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*Done, error)
 	// ReadCut returns the next rows.
 	ReadCut(ctx context.Context, in *ReadCutRequest, opts ...grpc.CallOption) (*CutChunk, error)
+	// SummariseCut returns what the other shards need for their SumCut.
 	SummariseCut(ctx context.Context, in *SummariseCutRequest, opts ...grpc.CallOption) (*CutSummary, error)
 	// SumCut checks what a shard can check alone, and sums the rest.
 	SumCut(ctx context.Context, in *SumCutRequest, opts ...grpc.CallOption) (*CutSums, error)
-	// ChecksumCut splits a list's fingerprint, to find where two lists differ.
+	// ChecksumCut checksums a list in 256 ranges, to find where two lists differ.
 	ChecksumCut(ctx context.Context, in *ChecksumCutRequest, opts ...grpc.CallOption) (*CutChecksums, error)
 }
 
@@ -269,10 +270,11 @@ type OperatorServer interface {
 	Drain(context.Context, *DrainRequest) (*Done, error)
 	// ReadCut returns the next rows.
 	ReadCut(context.Context, *ReadCutRequest) (*CutChunk, error)
+	// SummariseCut returns what the other shards need for their SumCut.
 	SummariseCut(context.Context, *SummariseCutRequest) (*CutSummary, error)
 	// SumCut checks what a shard can check alone, and sums the rest.
 	SumCut(context.Context, *SumCutRequest) (*CutSums, error)
-	// ChecksumCut splits a list's fingerprint, to find where two lists differ.
+	// ChecksumCut checksums a list in 256 ranges, to find where two lists differ.
 	ChecksumCut(context.Context, *ChecksumCutRequest) (*CutChecksums, error)
 	mustEmbedUnimplementedOperatorServer()
 }

@@ -42,8 +42,8 @@ export interface Config {
   error?(error: unknown): void;
 }
 
-// A finished ballot is kept this long, so that a delayed invitation is known for a repeat.
-const ballotMemoryMs = 10_000;
+// A finished vote is remembered this long, so that a delayed invitation is recognised as a repeat.
+const voteMemoryMs = 10_000;
 
 /**
  * One terminal's way into a cluster. Calls are repeated, on another server if need be,
@@ -51,7 +51,7 @@ const ballotMemoryMs = 10_000;
  */
 export class Client {
   readonly #session: Session;
-  readonly #ballots = new Set<string>();
+  readonly #votes = new Set<string>();
 
   private constructor(private readonly config: Config) {
     const invited = (invitation: Invitation) => void this.#participate(invitation);
@@ -165,9 +165,9 @@ export class Client {
   // A repeat needs no answer of its own: the first vote is sent until it is logged.
   async #participate(invitation: Invitation): Promise<void> {
     const { id, digest } = invitation;
-    const ballot = formatId(id!);
-    if (this.#ballots.has(ballot)) return;
-    this.#ballots.add(ballot);
+    const voteKey = formatId(id!);
+    if (this.#votes.has(voteKey)) return;
+    this.#votes.add(voteKey);
     let yes: boolean | undefined;
     try {
       yes = await this.#chooseVote(invitation);
@@ -176,8 +176,8 @@ export class Client {
     } catch (error) {
       if (!this.#session.closed.aborted) (this.config.error ?? warn)(error);
     }
-    if (yes === undefined) this.#ballots.delete(ballot);
-    else setTimeout(() => this.#ballots.delete(ballot), ballotMemoryMs).unref();
+    if (yes === undefined) this.#votes.delete(voteKey);
+    else setTimeout(() => this.#votes.delete(voteKey), voteMemoryMs).unref();
   }
 
   /** Asks the application, and turns a yes that would give away too much into a no. */

@@ -3,7 +3,7 @@
 import {drawChart, span} from './chart.js';
 import {showFound} from './found.js';
 import {amount, awaited, count, duration, html, link, meter, paymentLink, pill, resource, soft, table, terminal} from './parts.js';
-import {figure, sample, sum} from './rates.js';
+import {metric, sample, sum} from './rates.js';
 
 const $ = id => document.getElementById(id);
 const show = (id, ...children) => $(id).replaceChildren(...children.flat());
@@ -38,13 +38,13 @@ function drawHealth(shards) {
   else if (leaderless.length) setHealth('bad', `No leader on shard ${leaderless.join(', ')} · ${servers}`);
   else setHealth(up < view.servers.length ? 'warn' : 'good', `${known.length} of ${known.length} shards serving · ${servers}`);
 
-  const troubles = view.servers.flatMap(s => s.state?.healthProblems.map(text => html('li', {}, `Server ${s.id}: ${text}`)) ?? []);
-  $('troubles').hidden = !troubles.length;
-  show('troubles', troubles);
+  const problems = view.servers.flatMap(s => s.state?.healthProblems.map(text => html('li', {}, `Server ${s.id}: ${text}`)) ?? []);
+  $('problems').hidden = !problems.length;
+  show('problems', problems);
 }
 
 function drawFigures(leaders, last) {
-  const total = (servers, name) => count(sum(servers, s => figure(s, name)));
+  const total = (servers, name) => count(sum(servers, s => metric(s, name)));
   show('figures', [
     ['Committed', last ? count(last.committed) : '–', 'a second'],
     ['Median wait', duration(last?.p50 ?? NaN), `p99 ${duration(last?.p99 ?? NaN)}`],
@@ -56,7 +56,7 @@ function drawFigures(leaders, last) {
 }
 
 function replicaRow(server, leader) {
-  const role = !server.state ? 'down' : figure(server, 'draining') ? 'draining' : server.state.role;
+  const role = !server.state ? 'down' : metric(server, 'draining') ? 'draining' : server.state.role;
   const tone = {leader: 'good', follower: '', down: 'bad'}[role] ?? 'warn';
   const lag = server.state && leader && server !== leader && Math.max(leader.state.applied_index - server.state.applied_index, 0);
   const cells = [
@@ -74,7 +74,7 @@ function replicaRow(server, leader) {
 function drawShards(shards, last) {
   show('shards', shards.map(({id, replicas, leader}) => html('section', {class: leader ? '' : 'bad'},
     html('h2', {}, id === null ? 'Not heard from' : `Shard ${id}`,
-      html('small', {}, leader ? `${count(last?.committedOn(id) ?? 0)} a second · ${count(figure(leader, 'open_payments'))} open` : 'no leader')),
+      html('small', {}, leader ? `${count(last?.committedOn(id) ?? 0)} a second · ${count(metric(leader, 'open_payments'))} open` : 'no leader')),
     table(null, replicas.map(server => replicaRow(server, leader))))));
 }
 

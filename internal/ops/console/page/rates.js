@@ -1,14 +1,14 @@
 // Servers report totals. Rates and waits come from the growth between two views.
 
-export const figure = (server, name) => Number(server.state?.metrics[name] ?? 0);
+export const metric = (server, name) => Number(server.state?.metrics[name] ?? 0);
 export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
 
 // sample describes the time between two views. A server counts only if it ran throughout.
 export function sample(before, after) {
   const seconds = (after.at_ms - before.at_ms) / 1000;
   const pairs = after.servers.map((server, i) => [before.servers[i], server])
-    .filter(([was, is]) => was.state && is.state && figure(is, 'requests_total') >= figure(was, 'requests_total'));
-  const growth = (name, of = pairs) => sum(of, ([was, is]) => Math.max(figure(is, name) - figure(was, name), 0));
+    .filter(([was, is]) => was.state && is.state && metric(is, 'requests_total') >= metric(was, 'requests_total'));
+  const growth = (name, of = pairs) => sum(of, ([was, is]) => Math.max(metric(is, name) - metric(was, name), 0));
 
   const buckets = Object.keys(pairs[0]?.[1].state.metrics ?? {})
     .map(name => name.match(/^wait_le_(\d+)ms_total$/)).filter(Boolean)
