@@ -3,11 +3,9 @@
 package door
 
 import (
-	"context"
-
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	"github.com/tollgate-clearing/tollgate/internal/server/operator"
 )
 
 // A Backend is the rest of the server. Its methods may be called from any goroutine.
@@ -26,11 +24,5 @@ type Backend interface {
 	// Revoked reports whether this server's replica has applied the revocation.
 	Revoked(domain.TerminalID) bool
 
-	// The errors of these are *domain.Problem.
-	Describe(context.Context) (*pb.ServerState, error)
-	// ConfirmOperator fails unless the cluster, and not only this server's replica, knows of no revocation.
-	ConfirmOperator(context.Context, domain.TerminalID) error
-	// Operate confirms the operator, does the act to this server if the version is current, and has it recorded.
-	Operate(context.Context, domain.TerminalID, call.ServerAct) error
-	Cuts
+	operator.Backend
 }

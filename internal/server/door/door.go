@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
@@ -159,6 +160,17 @@ func sleep(ctx context.Context, d time.Duration) bool {
 
 // Leaving reports whether the door is draining or stopping.
 func (d *Door) Leaving() bool { return d.draining.Load() || d.stopping.Err() != nil }
+
+// SetDraining asks terminals to leave, or ends that. Those that stay are still served.
+func (d *Door) SetDraining(on bool) {
+	d.draining.Store(on)
+	serving := healthpb.HealthCheckResponse_SERVING
+	if on {
+		serving = healthpb.HealthCheckResponse_NOT_SERVING
+		d.SayLeave()
+	}
+	d.health.SetServingStatus("", serving)
+}
 
 // SayLeave asks the terminals that are here now to move to another door.
 func (d *Door) SayLeave() {

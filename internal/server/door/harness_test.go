@@ -22,6 +22,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
+	"github.com/tollgate-clearing/tollgate/internal/server/operator"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -30,13 +31,13 @@ import (
 var (
 	alice    = identity.Terminal(domain.Terminal(1, 1))
 	bob      = identity.Terminal(domain.Terminal(2, 1))
-	operator = identity.Operator(1)
+	admin    = identity.Operator(1)
 	topology = domain.NewTopology([]domain.ShardID{0, 1, 2, 3})
 )
 
 // A fakeBackend checks calls as the real one does, and lets a test answer them.
 type fakeBackend struct {
-	Cuts
+	operator.Cuts
 	mu       sync.Mutex
 	answer   func(call.Call) call.Answer // a nil answer holds the call until release
 	held     []func(call.Answer)

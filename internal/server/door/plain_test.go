@@ -84,7 +84,7 @@ func TestOnlyOperatorsOperate(t *testing.T) {
 		}
 	}
 
-	ops := pb.NewOperatorClient(r.dial(operator))
+	ops := pb.NewOperatorClient(r.dial(admin))
 	_, err := ops.Survey(t.Context(), &pb.SurveyRequest{Shard: 1 << 16})
 	wantRefusal(t, problemIn(err), pb.Code_CODE_MALFORMED)
 	_, err = ops.HandOver(t.Context(), &pb.HandOverRequest{To: 1<<16 + 1})
@@ -93,7 +93,7 @@ func TestOnlyOperatorsOperate(t *testing.T) {
 
 func TestOpenAccountsChangesNothingOnAConflict(t *testing.T) {
 	r := newRig(t)
-	ops := pb.NewOperatorClient(r.dial(operator))
+	ops := pb.NewOperatorClient(r.dial(admin))
 	request := &pb.OpenAccountsRequest{Runs: []*pb.AccountRun{{First: 1, Count: 9, Owner: 1, Currency: "EUR"}}}
 	for _, conflict := range []bool{true, false} {
 		var opens atomic.Int64
@@ -124,7 +124,7 @@ func TestPartialRevocationIsUnknown(t *testing.T) {
 			}
 			return &domain.Done{}
 		})
-		_, err := pb.NewOperatorClient(r.dial(operator)).Revoke(t.Context(), &pb.RevokeRequest{Terminal: wire.TerminalOut(bob.Terminal)})
+		_, err := pb.NewOperatorClient(r.dial(admin)).Revoke(t.Context(), &pb.RevokeRequest{Terminal: wire.TerminalOut(bob.Terminal)})
 		wantProblem(t, problemIn(err), fate, pb.Code_CODE_UNAVAILABLE)
 	}
 }

@@ -103,7 +103,7 @@ func TestStopAnswersWhatItTook(t *testing.T) {
 
 func TestDrain(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
-		s, conn := r.connect(alice, true), r.dial(operator)
+		s, conn := r.connect(alice, true), r.dial(admin)
 		for _, on := range []bool{true, false} {
 			r.door.SetDraining(on)
 			if on && !must(s.Recv()).Leave {

@@ -1,4 +1,4 @@
-package door
+package operator
 
 import (
 	"context"
@@ -26,22 +26,22 @@ type Cuts interface {
 // number. So each part is taken after the operator asked, and has all that anyone had
 // been told by then. This server's own replica may lag, and would name an old cut.
 // Two operators who choose the same number share a cut that is new to both.
-func (d *Door) takeCut(c *caller) (proto.Message, *domain.Problem) {
-	answers := d.askAll(c, func(s call.OnShard) call.Request { return &call.LastCut{OnShard: s} })
-	if p := firstProblem(answers); p != nil {
+func (o *Service) takeCut(c Caller) (proto.Message, *domain.Problem) {
+	answers, p := c.AskAll(func(s call.OnShard) call.Request { return &call.LastCut{OnShard: s} })
+	if p != nil {
 		return nil, p
 	}
 	var number uint64
 	for _, answer := range answers {
 		number = max(number, answer.(*domain.CutNumber).Number+1)
 	}
-	d.Log.Info("taking a cut", "operator", c.id, "number", number)
-	return d.Backend.DescribeCut(number), d.changeAll(c, func(s call.OnShard) call.Request { return &call.Cut{OnShard: s, Number: number} })
+	o.Log.Info("taking a cut", "operator", c.ID(), "number", number)
+	return o.Backend.DescribeCut(number), changeAll(c, func(s call.OnShard) call.Request { return &call.Cut{OnShard: s, Number: number} })
 }
 
 // readCut serves a call that no shard sees, and so none would refuse to a revoked operator.
-func readCut[In, Out proto.Message](ctx context.Context, d *Door, c *caller, read func(context.Context, In) (Out, error), in In) (proto.Message, *domain.Problem) {
-	if err := d.Backend.ConfirmOperator(ctx, c.id); err != nil {
+func readCut[In, Out proto.Message](ctx context.Context, o *Service, c Caller, read func(context.Context, In) (Out, error), in In) (proto.Message, *domain.Problem) {
+	if err := o.Backend.ConfirmOperator(ctx, c.ID()); err != nil {
 		return nil, problemOf(err)
 	}
 	out, err := read(ctx, in)

@@ -1,0 +1,133 @@
+// Package operator serves the Operator service, to callers that the door has
+// authenticated as operators.
+package operator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A Backend is the server that the operator has reached. Its methods may be
+// called from any goroutine, and their errors are *domain.Problem.
+type Backend interface {
+	Describe(context.Context) (*pb.ServerState, error)
+	// ConfirmOperator fails unless the cluster, and not only this server's replica, knows of no revocation.
+	ConfirmOperator(context.Context, domain.TerminalID) error
+	// Operate confirms the operator, does the act to this server if the version is current, and has it recorded.
+	Operate(context.Context, domain.TerminalID, call.ServerAct) error
+	Cuts
+}
+
+// A Caller is an operator, with the means to call shards in its name.
+type Caller interface {
+	ID() domain.TerminalID
+	// Forward serves a call that one shard answers.
+	Forward(context.Context, proto.Message) (proto.Message, *domain.Problem)
+	// AskAll returns every shard's answer, by shard, and the gravest problem among them.
+	AskAll(func(call.OnShard) call.Request) ([]call.Answer, *domain.Problem)
+}
+
+// A Service answers operators at one server.
+type Service struct {
+	Topology *domain.Topology
+	Backend  Backend
+	Log      *slog.Logger
+}
+
+// Serve answers any of the service's requests.
+func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.Message, *domain.Problem) {
+	done := new(pb.Done)
+	switch in := in.(type) {
+	case *pb.OpenAccountsRequest:
+		return done, openAccounts(c, wire.RunsIn(in.Runs))
+	case *pb.RevokeRequest:
+		target := wire.TerminalIn(in.Terminal)
+		o.Log.Info("revoking", "operator", c.ID(), "terminal", target)
+		return done, changeAll(c, func(s call.OnShard) call.Request { return &call.Revoke{OnShard: s, Terminal: target} })
+	case *pb.EndLeaseRequest:
+		o.Log.Info("ending a lease", "operator", c.ID(), "resource", wire.ResourceIn(c.ID(), in.Resource), "token", in.Token)
+	case *pb.UpgradeRequest:
+		if in.Version == 0 || in.Version > math.MaxUint8 {
+			return nil, domain.Refuse(domain.Malformed, "there is no version %d: see tollgate version", in.Version)
+		}
+		return done, changeAll(c, func(s call.OnShard) call.Request {
+			return &call.Upgrade{OnShard: s, Version: version.Number(in.Version)}
+		})
+	case *pb.SurveyRequest:
+		out, p := c.Forward(ctx, in)
+		if p == nil {
+			out.(*pb.ShardSurvey).Shard = in.Shard
+		}
+		return out, p
+	case *pb.DescribeRequest:
+		state, err := o.Backend.Describe(ctx)
+		return state, problemOf(err)
+	case *pb.VouchRequest:
+		return done, problemOf(o.Backend.Operate(ctx, c.ID(), &call.Vouch{OnServer: call.OnServer{Version: in.StateVersion}}))
+	case *pb.HandOverRequest:
+		if in.To > uint32(o.Topology.Servers()) {
+			return nil, domain.Refuse(domain.Malformed, "there is no server %d: they are numbered from 1 to %d", in.To, o.Topology.Servers())
+		}
+		return done, problemOf(o.Backend.Operate(ctx, c.ID(), &call.HandOver{OnServer: call.OnServer{Version: in.StateVersion}, Successor: domain.ServerID(in.To)}))
+	case *pb.DrainRequest:
+		return done, problemOf(o.Backend.Operate(ctx, c.ID(), &call.Drain{OnServer: call.OnServer{Version: in.StateVersion}, Undo: in.Undo}))
+	case *pb.TakeCutRequest:
+		return o.takeCut(c)
+	case *pb.ReadCutRequest:
+		return readCut(ctx, o, c, o.Backend.ReadCut, in)
+	case *pb.SummariseCutRequest:
+		return readCut(ctx, o, c, o.Backend.SummariseCut, in)
+	case *pb.SumCutRequest:
+		return readCut(ctx, o, c, o.Backend.SumCut, in)
+	case *pb.ChecksumCutRequest:
+		return readCut(ctx, o, c, o.Backend.ChecksumCut, in)
+	}
+	return c.Forward(ctx, in)
+}
+
+// openAccounts asks every shard first, so that a conflict on one changes none.
+func openAccounts(c Caller, runs []domain.AccountRun) *domain.Problem {
+	_, p := c.AskAll(func(s call.OnShard) call.Request {
+		return &call.OpenAccounts{OnShard: s, Runs: runs, CheckOnly: true}
+	})
+	if p != nil {
+		refusal := *p
+		refusal.Unknown = false
+		return &refusal
+	}
+	return changeAll(c, func(s call.OnShard) call.Request { return &call.OpenAccounts{OnShard: s, Runs: runs} })
+}
+
+// changeAll makes a change on every shard. It is refused only if every shard refused it.
+func changeAll(c Caller, request func(call.OnShard) call.Request) *domain.Problem {
+	answers, p := c.AskAll(request)
+	if p == nil {
+		return nil
+	}
+	for _, answer := range answers {
+		if other, failed := answer.(*domain.Problem); !failed || other.Unknown {
+			return p.InDoubt()
+		}
+	}
+	return p
+}
+
+func problemOf(err error) *domain.Problem {
+	if err == nil {
+		return nil
+	}
+	if p, ok := errors.AsType[*domain.Problem](err); ok {
+		return p
+	}
+	return domain.Refuse(domain.Unavailable, "%v: ask again", err).InDoubt()
+}
