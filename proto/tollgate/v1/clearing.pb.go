@@ -1847,7 +1847,11 @@ type ServerBatch struct {
 	Leave bool `protobuf:"varint,5,opt,name=leave,proto3" json:"leave,omitempty"`
 	// To a standby, once: the server that it stands by for has fallen silent.
 	// Listen here, and send here whatever that server has not answered.
-	TakeOver      bool `protobuf:"varint,6,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
+	TakeOver bool `protobuf:"varint,6,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
+	// Unless zero: from now on, keep at most this many new calls unanswered on this
+	// stream, and hold the rest back. Calls that finish work do not count: Vote,
+	// Cancel, Await, Renew, Release, and a Pay that has fences.
+	Window        uint32 `protobuf:"varint,7,opt,name=window,proto3" json:"window,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1922,6 +1926,13 @@ func (x *ServerBatch) GetTakeOver() bool {
 		return x.TakeOver
 	}
 	return false
+}
+
+func (x *ServerBatch) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
 }
 
 type Welcome struct {
@@ -2019,7 +2030,11 @@ type Response struct {
 	//	*Response_Released
 	//	*Response_Resource
 	//	*Response_Value
-	Body          isResponse_Body `protobuf_oneof:"body"`
+	Body isResponse_Body `protobuf_oneof:"body"`
+	// Set on a pending payment, for a request with wait. A second response with this
+	// tag will bring the outcome, however long that takes, unless the stream ends
+	// first. So do not ask again. The request no longer counts as unanswered.
+	More          bool `protobuf:"varint,15,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2147,6 +2162,13 @@ func (x *Response) GetValue() *Value {
 		}
 	}
 	return nil
+}
+
+func (x *Response) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 type isResponse_Body interface {
@@ -2406,20 +2428,21 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x03get\x18\x11 \x01(\v2\x17.tollgate.v1.GetRequestH\x00R\x03get\x12A\n" +
 	"\vcheck_token\x18\x12 \x01(\v2\x1e.tollgate.v1.CheckTokenRequestH\x00R\n" +
 	"checkTokenB\x06\n" +
-	"\x04body\"\x92\x02\n" +
+	"\x04body\"\xaa\x02\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
 	"\tresponses\x18\x02 \x03(\v2\x15.tollgate.v1.ResponseR\tresponses\x129\n" +
 	"\vinvitations\x18\x03 \x03(\v2\x17.tollgate.v1.InvitationR\vinvitations\x120\n" +
 	"\boutcomes\x18\x04 \x03(\v2\x14.tollgate.v1.PaymentR\boutcomes\x12\x14\n" +
 	"\x05leave\x18\x05 \x01(\bR\x05leave\x12\x1b\n" +
-	"\ttake_over\x18\x06 \x01(\bR\btakeOver\"\x9a\x01\n" +
+	"\ttake_over\x18\x06 \x01(\bR\btakeOver\x12\x16\n" +
+	"\x06window\x18\a \x01(\rR\x06window\"\x9a\x01\n" +
 	"\aWelcome\x12'\n" +
 	"\x03you\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\x03you\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x18\n" +
 	"\aleaders\x18\x04 \x03(\rR\aleaders\x12\x1a\n" +
-	"\bstandbys\x18\x05 \x03(\rR\bstandbys\"\xee\x03\n" +
+	"\bstandbys\x18\x05 \x03(\rR\bstandbys\"\x82\x04\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\aproblem\x18\x02 \x01(\v2\x14.tollgate.v1.ProblemH\x00R\aproblem\x120\n" +
@@ -2431,7 +2454,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\breleased\x18\b \x01(\v2\x15.tollgate.v1.ReleasedH\x00R\breleased\x128\n" +
 	"\bresource\x18\t \x01(\v2\x1a.tollgate.v1.ResourceStateH\x00R\bresource\x12*\n" +
 	"\x05value\x18\n" +
-	" \x01(\v2\x12.tollgate.v1.ValueH\x00R\x05valueB\x06\n" +
+	" \x01(\v2\x12.tollgate.v1.ValueH\x00R\x05value\x12\x12\n" +
+	"\x04more\x18\x0f \x01(\bR\x04moreB\x06\n" +
 	"\x04body\"\x99\x01\n" +
 	"\n" +
 	"Invitation\x12&\n" +
