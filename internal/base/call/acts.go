@@ -1,6 +1,8 @@
 package call
 
 import (
+	"cmp"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
@@ -35,7 +37,10 @@ type ListActs struct {
 	After uint64 // the number of the last act that the caller has
 }
 
-func (r *ListActs) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
+func (r *ListActs) Check(caller domain.TerminalID) *domain.Problem {
+	return cmp.Or(operatorsOnly(caller),
+		refuseIf(r.List > ByMembers, domain.Malformed, "there is no such list: ask for the operators' or the members'"))
+}
 
 // OnServer reports what an operator did to one server. The server has done it
 // already, perhaps while no shard had a leader, so a shard only keeps the record.

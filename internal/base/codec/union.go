@@ -22,6 +22,15 @@ func NewUnion[I Value](members ...I) *Union[I] {
 	return u
 }
 
+// Members returns a new, empty value of each type in the union, in the order of their tags.
+func (u *Union[I]) Members() []I {
+	members := make([]I, len(u.types))
+	for tag, t := range u.types {
+		members[tag] = reflect.New(t).Interface().(I)
+	}
+	return members
+}
+
 // Fields writes or reads *v.
 func (u *Union[I]) Fields(c *Coder, v *I) {
 	if c.reading {

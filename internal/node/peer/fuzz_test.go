@@ -1,0 +1,39 @@
+package peer
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+)
+
+// FuzzPacket checks that a mesh refuses, relays or delivers any bytes, and that it delivers only whole messages.
+func FuzzPacket(f *testing.F) {
+	for _, message := range Messages.Members() {
+		switch m := message.(type) {
+		case *Ask:
+			m.Call.Request = &call.Pay{}
+		case *Reply:
+			m.Answer = &domain.Payment{}
+		}
+		c := codec.Writer(nil)
+		header := Header{Version: version.This.Newest, Newest: version.This.Newest, From: 1, To: 4, Boot: 2, Number: 1}
+		header.Fields(c)
+		Messages.Fields(c, &message)
+		f.Add(c.Buffer())
+	}
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		n := newNetwork(t)
+		var delivered []Message
+		err := n.meshes[4].Receive(1, packet, func(d Delivery) { delivered = slices.Concat(delivered, d.Messages) })
+		if err != nil && len(delivered) > 0 {
+			t.Errorf("%d messages were delivered from a packet that was refused: %v", len(delivered), err)
+		}
+		for _, message := range delivered {
+			Messages.Fields(codec.Writer(nil), &message) // panics if a part is missing
+		}
+	})
+}
