@@ -49,6 +49,11 @@ func TestServerExportsEveryMetricInUse(t *testing.T) {
 	}
 	defer response.Body.Close()
 	metrics, _ := io.ReadAll(response.Body)
+	for _, family := range regexp.MustCompile(`(?m)^# TYPE (tollgate_\w+)`).FindAllSubmatch(metrics, -1) {
+		if !regexp.MustCompile(`(?m)^# HELP ` + string(family[1]) + ` \w.* .*\.$`).Match(metrics) {
+			t.Errorf("%s has no help: say in a sentence what it means", family[1])
+		}
+	}
 	for _, path := range []string{"alerts.yaml", "dashboard.json"} {
 		for _, name := range matches(t, `(tollgate_\w+)`, path) {
 			if !strings.Contains(string(metrics), "\n"+name+"{") {

@@ -4,12 +4,13 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/metric"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 )
 
 // Describe returns the replica's status and the shard's metrics. It belongs to the replica's side.
-func (n *Node) Describe() (replica.Status, map[string]int64) {
+func (n *Node) Describe() (replica.Status, []metric.Reading) {
 	status := n.Replica.Status()
 	if n.leader != nil {
 		status.HealthProblems = append(status.HealthProblems, n.leader.HealthProblems()...)
@@ -26,23 +27,37 @@ func (n *Node) Describe() (replica.Status, map[string]int64) {
 		status.HealthProblems = append(status.HealthProblems, n.divergence())
 	}
 	leases, waiters := n.Shard.Leases.Count()
-	return status, map[string]int64{
-		"accounts":        int64(n.Shard.Ledger.Len()),
-		"open_payments":   int64(n.Shard.Coordinator.Open()),
-		"open_parts":      int64(n.Shard.Participant.Open()),
-		"leases":          int64(leases),
-		"waiters":         int64(waiters),
-		"outbox_messages": int64(n.Shard.Ends.Backlog()),
-		"log_stalled_ms":  stalled.Milliseconds(),
-		"diverged":        diverged,
-		"disk_free_bytes": n.store.FreeBytes(),
-
-		"committed_total":         n.tally.Committed,
-		"aborted_total":           n.tally.Aborted,
-		"protocol_messages_total": n.tally.Messages,
-		"entries_total":           n.tally.Entries,
-		"leader_shed_total":       n.tally.Shed,
-		"decide_overrun_max_ms":   n.tally.Overrun.Milliseconds(),
+	return status, []metric.Reading{
+		{Name: "accounts", Value: int64(n.Shard.Ledger.Len()),
+			Help: "Accounts on this shard."},
+		{Name: "open_payments", Value: int64(n.Shard.Coordinator.Open()),
+			Help: "Payments that this shard coordinates, and whose outcome some shard has yet to apply."},
+		{Name: "open_parts", Value: int64(n.Shard.Participant.Open()),
+			Help: "Payments that have legs or fences on this shard, and whose outcome it has yet to apply."},
+		{Name: "leases", Value: int64(leases),
+			Help: "Leases that are held on this shard's resources."},
+		{Name: "waiters", Value: int64(waiters),
+			Help: "Requests that are queued for a lease on this shard's resources."},
+		{Name: "outbox_messages", Value: int64(n.Shard.Ends.Backlog()),
+			Help: "Messages from this shard that other shards have yet to acknowledge."},
+		{Name: "log_stalled_ms", Value: stalled.Milliseconds(),
+			Help: "How long work has waited with no log entry applied, or 0 if that is not unusually long."},
+		{Name: "diverged", Value: diverged,
+			Help: "1 if this replica's checksum has differed from its leader's, so that one of them has applied the log wrongly."},
+		{Name: "disk_free_bytes", Value: n.store.FreeBytes(),
+			Help: "The room left on the data folder's disk, or -1 if it is not known."},
+		{Name: "committed_total", Value: n.tally.Committed,
+			Help: "Payments that committed, counted by their coordinator's leader once every shard has applied the outcome."},
+		{Name: "aborted_total", Value: n.tally.Aborted,
+			Help: "Payments that aborted, counted by their coordinator's leader once every shard has applied the outcome."},
+		{Name: "protocol_messages_total", Value: n.tally.Messages,
+			Help: "Messages of two-phase commit between this server, while it led, and other shards and voters. They are counted before batching."},
+		{Name: "entries_total", Value: n.tally.Entries,
+			Help: "Log entries that this server proposed while it led."},
+		{Name: "leader_shed_total", Value: n.tally.Shed,
+			Help: "Calls that this server refused while it led, because its queues were full or their member had used its share of reading."},
+		{Name: "decide_overrun_max_ms", Value: n.tally.Overrun.Milliseconds(),
+			Help: "The longest time from a vote deadline until every shard had applied the abort, while this server led."},
 	}
 }
 

@@ -2,16 +2,11 @@ package server
 
 import (
 	"context"
-	"fmt"
-	"maps"
-	"os"
-	"syscall"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
-	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // This is the server as its door sees it.
@@ -58,40 +53,6 @@ func onReplica[T any](ctx context.Context, s *server, f func() T) (none T, _ err
 	case <-ctx.Done():
 		return none, stuck.InDoubt()
 	}
-}
-
-func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
-	state, err := onReplica(ctx, s, func() *pb.ServerState {
-		status, metrics := s.node.Describe()
-		return &pb.ServerState{Server: uint32(s.self.ID), Shard: uint32(s.self.Shard), Role: status.Role, Term: status.Term,
-			Leader: uint32(status.Leader), LastIndex: status.LastIndex, AppliedIndex: status.AppliedIndex,
-			HealthProblems: status.HealthProblems, Metrics: metrics, StateVersion: s.stateVersion(status),
-			Versions: &pb.Versions{Release: s.Release.Name, Newest: uint32(s.Release.Newest),
-				Current: uint32(s.node.Shard.Version), OldestNeeded: uint32(s.node.OldestVersion())}}
-	})
-	if err != nil {
-		return nil, err
-	}
-	maps.Copy(state.Metrics, s.door.Metrics())
-	state.Metrics["peer_bytes_sent_total"] = s.transport.BytesSent.Load()
-	state.Metrics["peer_packets_sent_total"] = s.transport.PacketsSent.Load()
-	state.Metrics["cpu_steal_percent"] = s.cpuSteal.Load()
-	state.Metrics["cpu_us_total"], state.Metrics["rss_bytes"] = processUsage()
-	return state, nil
-}
-
-func processorTime() time.Duration {
-	var usage syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-func processUsage() (cpuMicros, residentBytes int64) {
-	var size, resident int64
-	if pages, err := os.ReadFile("/proc/self/statm"); err == nil {
-		fmt.Sscan(string(pages), &size, &resident)
-	}
-	return processorTime().Microseconds(), resident * int64(os.Getpagesize())
 }
 
 // resignLeadership gives leadership up for good.

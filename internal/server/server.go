@@ -21,6 +21,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/door"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	"github.com/tollgate-clearing/tollgate/internal/server/monitor"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	"github.com/tollgate-clearing/tollgate/internal/server/transport"
@@ -46,6 +47,7 @@ type server struct {
 	door      *door.Door
 	transport *transport.Transport
 	gate      *accept.Gate
+	registry  *metrics.Registry
 
 	poller *netpoll.Poller // is the door's side
 	flush  *netpoll.Task
@@ -77,7 +79,7 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 		return err
 	}
 	defer syncMarker.Close()
-	s := &server{bundle: b, posted: make(chan func(), maxPosted)}
+	s := &server{bundle: b, registry: metrics.NewRegistry(), posted: make(chan func(), maxPosted)}
 	if s.notifier, err = netpoll.NewNotifier(); err != nil {
 		return err
 	}
@@ -132,7 +134,8 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 	limits := s.current().Limits
 	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, TLS: s.keeper.DoorTLS(),
 		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders,
-		Standbys: s.current().Standbys(s.self.ID), Files: files, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log})
+		Standbys: s.current().Standbys(s.self.ID), Files: files, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log, Registry: s.registry})
+	s.declareMetrics(s.registry)
 	s.flush = s.poller.Deferred(func() {
 		if s.node.Mesh.FlushPaced() {
 			s.flush.Wake()

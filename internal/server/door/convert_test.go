@@ -3,7 +3,6 @@ package door
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -75,7 +74,7 @@ func FuzzRequest(f *testing.F) {
 		if proto.Unmarshal(data, in) != nil {
 			return
 		}
-		d := &Door{started: time.Now(), stopping: t.Context(), shedder: newShedder(topology.Shards())}
+		d := bareDoor(t)
 		d.Topology, d.Backend = topology, &fakeBackend{answer: commitAll}
 		c := &caller{id: alice.Terminal, limits: domain.DefaultLimits().Terminal}
 		reply := make(chan call.Answer, 1)

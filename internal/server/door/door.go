@@ -18,6 +18,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
+	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
 )
@@ -47,6 +48,8 @@ type Config struct {
 	Poller  *netpoll.Poller
 	Backend Backend
 	Log     *slog.Logger
+	// Registry is given the door's metrics.
+	Registry *metrics.Registry
 }
 
 // A Door serves terminals and operators on one port.
@@ -100,6 +103,7 @@ func New(config Config) *Door {
 	d.sender = sender{pace: config.Pace, work: make(chan *outbox), stop: d.stopping.Done()}
 	d.sender.pacer = d.Poller.Deferred(d.sender.keepPace)
 	d.grpc, d.http = d.newGRPC(), d.newHTTP()
+	d.declareMetrics(config.Registry)
 	return d
 }
 

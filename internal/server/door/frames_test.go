@@ -27,7 +27,7 @@ func TestBadFramesEndTheStream(t *testing.T) {
 		c.Write(slices.Concat(documentedHello, header[:], make([]byte, 50_000)))
 		wantRefusal(t, problemIn(stream{batches: c}.end()), code)
 	}
-	r.eventually("the door hangs up", func() bool { return r.door.Metrics()["connections"] == 0 })
+	r.eventually("the door hangs up", func() bool { return r.metric("connections") == 0 })
 }
 
 func TestADribblerHoldsUpNobodyAndIsAnswered(t *testing.T) {
@@ -70,7 +70,7 @@ func TestPushingToATerminalThatNeverReadsDoesNotBlock(t *testing.T) {
 	var full encoder
 	full.batch(&mail{invitations: slices.Repeat([]*domain.Invitation{invitation}, maxSent)})
 	stuck := func() bool { return queue.Backlog() > 0 && len(c.sweep(r.door.now()+2*stuckAfter)) == 1 }
-	for r.door.Metrics()["notices_dropped_total"] < 10_000 || !stuck() {
+	for r.metric("notices_dropped_total") < 10_000 || !stuck() {
 		r.door.Hold()
 		for range 100 {
 			r.door.Invite(alice.Terminal, invitation)

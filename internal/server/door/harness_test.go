@@ -21,6 +21,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	"github.com/tollgate-clearing/tollgate/internal/server/operator"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
@@ -142,7 +143,7 @@ func must[T any](v T, err error) T {
 func newRig(t testing.TB, change ...func(*Config)) *rig {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	r := &rig{TB: t, backend: &fakeBackend{answer: commitAll}, authority: must(identity.NewAuthority("test")), address: l.Addr().String()}
-	config := Config{
+	config := Config{Registry: metrics.NewRegistry(),
 		Server: 1, Topology: topology, Addresses: func() []string { return []string{r.address} }, Limits: domain.DefaultLimits(), Pace: 2 * time.Millisecond,
 		TLS: must(r.authority.Issue(identity.Server(1))).Keeper().DoorTLS(), Backend: r.backend, Log: slog.New(slog.DiscardHandler),
 	}
@@ -306,6 +307,25 @@ func wantProblem(t testing.TB, got *pb.Problem, fate pb.Fate, code pb.Code) {
 func wantRefusal(t testing.TB, got *pb.Problem, code pb.Code) {
 	t.Helper()
 	wantProblem(t, got, pb.Fate_FATE_REFUSED, code)
+}
+
+func (r *rig) metric(name string) int64 {
+	state := new(pb.ServerState)
+	if err := r.door.Registry.View().Fill(state); err != nil {
+		panic(err)
+	}
+	value, ok := state.Metrics[name]
+	if !ok {
+		panic("there is no metric " + name)
+	}
+	return value
+}
+
+// bareDoor returns a door that takes requests, and has no port.
+func bareDoor(t *testing.T) *Door {
+	d := &Door{started: time.Now(), stopping: t.Context(), shedder: newShedder(topology.Shards())}
+	d.declareMetrics(metrics.NewRegistry())
+	return d
 }
 
 func paymentID(proposer identity.Identity, n int) domain.PaymentID {

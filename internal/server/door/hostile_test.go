@@ -27,7 +27,7 @@ func TestRateQuotaOutlivesTheConnection(t *testing.T) {
 	c := r.dial(alice)
 	must(pb.NewClearingClient(c).Pay(t.Context(), pay(1)))
 	c.Close()
-	r.eventually("the connection closes", func() bool { return r.door.Metrics()["connections"] == 0 })
+	r.eventually("the connection closes", func() bool { return r.metric("connections") == 0 })
 	caller := r.door.caller(alice.Terminal)
 	caller.mu.Lock()
 	caller.requests += bucket(time.Hour) // so that the test's own pace does not matter
@@ -171,7 +171,7 @@ func TestStrangersCannotCrowdOutAnInvitation(t *testing.T) {
 				r.door.Invite(bob.Terminal, invitation(paymentID(identity.Terminal(domain.Terminal(10+stranger, 1)), n)))
 			}
 		}
-		if r.door.Metrics()["notices_dropped_total"] == 0 {
+		if r.metric("notices_dropped_total") == 0 {
 			t.Fatal("the flood filled nothing")
 		}
 		r.door.Invite(bob.Terminal, invitation(paymentID(alice, 1)))
@@ -237,7 +237,7 @@ func TestStalledHandshakesHoldNoTurn(t *testing.T) {
 		c.Write([]byte{0x16, 3, 1, 1})
 	}
 	r.wantServed(alice)
-	if n := r.door.Metrics()["handshakes_failed_total"]; n != 0 {
+	if n := r.metric("handshakes_failed_total"); n != 0 {
 		t.Errorf("the terminal was served only once %d stallers had timed out", n)
 	}
 }
@@ -259,7 +259,7 @@ func TestInventedVotesSlowOnlyACallerThatIsBeingRefused(t *testing.T) {
 		s.do(voteRequest(paymentID(bob, n)))
 	}
 	c := r.door.caller(alice.Terminal)
-	if shed := r.door.Metrics()["shed_total"]; shed != 0 {
+	if shed := r.metric("shed_total"); shed != 0 {
 		t.Errorf("%d were shed, though there was room for all", shed)
 	}
 	if debt := c.chargeRefusals(1, 0, began); debt < time.Second/2 {

@@ -1,82 +1,48 @@
 package door
 
 import (
-	"fmt"
-	"slices"
 	"sync/atomic"
-	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 )
-
-// WaitBounds are the upper bounds of the wait's histogram.
-var WaitBounds = [...]time.Duration{
-	1 * time.Millisecond, 2 * time.Millisecond, 3 * time.Millisecond, 5 * time.Millisecond, 7 * time.Millisecond,
-	10 * time.Millisecond, 15 * time.Millisecond, 20 * time.Millisecond, 30 * time.Millisecond, 50 * time.Millisecond,
-	100 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond, time.Second, 2 * time.Second,
-}
-
-// These metrics make a histogram of the wait: the time from a payment's last
-// yes reaching this door to its answer. No terminal's think time is in it.
-const (
-	WaitCount = "wait_count_total"
-	WaitSum   = "wait_us_total"
-)
-
-// WaitBucket names the metric that counts waits of at most bound.
-func WaitBucket(bound time.Duration) string {
-	return fmt.Sprintf("wait_le_%dms_total", bound.Milliseconds())
-}
 
 type counts struct {
 	connections, sessions, inFlight          atomic.Int64
 	requests, shed, overQuota, unavailable   atomic.Int64
 	invitations, dropped, connectionsDropped atomic.Int64
 	standbys, takeOvers                      atomic.Int64
-	waits                                    histogram
-}
-
-type histogram struct {
-	buckets [len(WaitBounds) + 1]atomic.Int64
-	sum     atomic.Int64
-}
-
-func (h *histogram) add(d time.Duration) {
-	i, _ := slices.BinarySearch(WaitBounds[:], d)
-	h.buckets[i].Add(1)
-	h.sum.Add(d.Microseconds())
+	waits                                    prometheus.Observer
 }
 
 // Connections returns how many connections the door has admitted and not yet closed.
 func (d *Door) Connections() int { return int(d.counts.connections.Load()) }
 
-// Metrics returns the door's metrics by name. Those that end in _total count up.
-func (d *Door) Metrics() map[string]int64 {
+func (d *Door) declareMetrics(r *metrics.Registry) {
 	c := &d.counts
-	metrics := map[string]int64{
-		"connections":               c.connections.Load(),
-		"sessions":                  c.sessions.Load(),
-		"standbys":                  c.standbys.Load(),
-		"take_overs_total":          c.takeOvers.Load(),
-		"requests_in_flight":        c.inFlight.Load(),
-		"requests_total":            c.requests.Load(),
-		"shed_total":                c.shed.Load(),
-		"over_quota_total":          c.overQuota.Load(),
-		"unavailable_total":         c.unavailable.Load(),
-		"invitations_total":         c.invitations.Load(),
-		"notices_dropped_total":     c.dropped.Load(),
-		"connections_dropped_total": c.connectionsDropped.Load(),
-		"handshakes_failed_total":   d.port.Refused(),
-		"narrowest_window":          int64(d.shedder.narrowest()),
-		"draining":                  0,
-		WaitSum:                     c.waits.sum.Load(),
-	}
-	if d.Leaving() {
-		metrics["draining"] = 1
-	}
-	for i := range c.waits.buckets {
-		metrics[WaitCount] += c.waits.buckets[i].Load()
-		if i < len(WaitBounds) {
-			metrics[WaitBucket(WaitBounds[i])] = metrics[WaitCount]
+	r.Func("connections", "Connections of terminals and operators that are open at this door.", c.connections.Load)
+	r.Func("sessions", "Streams that terminals have open at this door.", c.sessions.Load)
+	r.Func("standbys", "Streams that wait here to take over if their terminal's own server falls silent.", c.standbys.Load)
+	r.Func("take_overs_total", "Standby streams that were told to take over, because their terminal's own server fell silent.", c.takeOvers.Load)
+	r.Func("requests_in_flight", "Requests that this door has taken and not yet answered.", c.inFlight.Load)
+	r.Func("requests_total", "Well-formed requests that reached this door, including those that it refused.", c.requests.Load)
+	r.Func("shed_total", "Requests that this door refused because a shard was overloaded.", c.shed.Load)
+	r.Func("over_quota_total", "Requests and streams that this door refused because their terminal was over its own limits.", c.overQuota.Load)
+	r.Func("unavailable_total", "Requests that were admitted and then answered as unavailable, as when their shard has no leader.", c.unavailable.Load)
+	r.Func("invitations_total", "Invitations to vote that were queued for terminals that listen here.", c.invitations.Load)
+	r.Func("notices_dropped_total", "Invitations and outcomes that were dropped because too many were waiting for their terminal to read.", c.dropped.Load)
+	r.Func("connections_dropped_total", "Connections that this door closed: they did not read, their certificate was no longer good, or there were too many.", c.connectionsDropped.Load)
+	r.Func("handshakes_failed_total", "Connections to this door that were refused before they were admitted as a terminal's or an operator's.", d.port.Refused)
+	r.Func("narrowest_window", "The lowest of this door's limits on requests in flight to one shard. It falls when that shard is overloaded.", func() int64 {
+		return int64(d.shedder.narrowest())
+	})
+	r.Func("draining", "1 if this door is asking terminals to leave, because it was drained or is stopping.", func() int64 {
+		if d.Leaving() {
+			return 1
 		}
-	}
-	return metrics
+		return 0
+	})
+	c.waits = r.Histogram("wait_seconds", "The time from a payment's last yes reaching this door to its answer. No terminal's time to think is in it.",
+		[]float64{.001, .002, .003, .005, .007, .01, .015, .02, .03, .05, .1, .2, .5, 1, 2}).WithLabelValues()
 }

@@ -250,7 +250,7 @@ func (r *request) measure(answer call.Answer) {
 		return // a refusal may never have queued
 	case *domain.Payment:
 		if r.held && !r.mayHaveWaited && a.State != domain.Aborted {
-			d.counts.waits.add(r.delay())
+			d.counts.waits.Observe(r.delay().Seconds())
 		}
 		// If a hold ran out, the shard has logged the request and waits for another, which may be dead.
 		telling = telling && !(r.held && a.State == domain.Pending)

@@ -93,7 +93,7 @@ func FuzzShards(f *testing.F) {
 }
 
 func sendToShards(t *testing.T, c *shardtest.Cluster, from domain.TerminalID, data []byte) {
-	d := &Door{started: time.Now(), stopping: t.Context(), shedder: newShedder(topology.Shards())}
+	d := bareDoor(t)
 	d.Topology, d.Backend = topology, &fakeBackend{answer: c.Call}
 	b, p := wire.BatchIn(d.Topology, from, data)
 	if p != nil {

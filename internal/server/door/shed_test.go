@@ -9,6 +9,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 )
 
@@ -203,6 +204,7 @@ func TestInventedVotesLeaveRoomForOthersProposals(t *testing.T) {
 
 func TestDeadShardNarrowsNoOtherWindow(t *testing.T) {
 	d := &Door{Config: Config{Topology: topology}, shedder: newShedder(topology.Shards())}
+	d.declareMetrics(metrics.NewRegistry())
 	id, terms := paymentID(alice, 1), wire.TermsIn(alice.Terminal, pay(1).Terms)
 	if topology.ShardOfAccount(terms.Legs[1].Account) == topology.ShardOfAccount(id.Anchor) {
 		t.Fatal("the payment must involve a second shard")

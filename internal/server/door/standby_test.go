@@ -47,8 +47,8 @@ func TestAStandbyIsToldOnceAndIsPresentOnlyWhenItListens(t *testing.T) {
 
 		a.CloseSend()
 		b.CloseSend()
-		r.eventually("both are gone", func() bool { return r.door.Metrics()["standbys"] == 0 && r.backend.saw("arrive", "depart") })
-		if r.door.TakeOver(3); r.door.Metrics()["take_overs_total"] != 1 {
+		r.eventually("both are gone", func() bool { return r.metric("standbys") == 0 && r.backend.saw("arrive", "depart") })
+		if r.door.TakeOver(3); r.metric("take_overs_total") != 1 {
 			t.Error("a standby that had gone was still filed")
 		}
 	})
@@ -81,7 +81,7 @@ func TestStandbysGiveWayWhenFilesRunShort(t *testing.T) {
 	listen(16)
 	listen(17)
 	standby.end()
-	r.eventually("only listeners remain", func() bool { return r.door.Metrics()["connections"] == 18 })
+	r.eventually("only listeners remain", func() bool { return r.metric("connections") == 18 })
 }
 
 func TestADoorThatIsCutOffForgetsOnlyThoseItSentAway(t *testing.T) {

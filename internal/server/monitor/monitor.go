@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -24,7 +25,8 @@ const describeTimeout = 2 * time.Second
 
 // A Subject is the server that is monitored.
 type Subject interface {
-	Describe(context.Context) (*pb.ServerState, error)
+	// Measure returns the server's state, and its metrics apart.
+	Measure(context.Context) (*pb.ServerState, metrics.View, error)
 	Revoked(domain.TerminalID) bool
 }
 
@@ -42,7 +44,7 @@ func Serve(ctx context.Context, l net.Listener, gate *accept.Gate, subject Subje
 	m.state = shared(func() (*pb.ServerState, error) { return m.describe(ctx) })
 
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", m.metrics())
+	mux.Handle("GET /metrics", m.metricsPage())
 	mux.HandleFunc("GET /healthz", m.probe(func(*pb.ServerState) string { return "" }))
 	mux.HandleFunc("GET /readyz", m.probe(whyNotReady))
 	mux.HandleFunc("/debug/pprof/", m.operatorsOnly(pprof.Index))
@@ -74,9 +76,17 @@ func Serve(ctx context.Context, l net.Listener, gate *accept.Gate, subject Subje
 }
 
 func (m *monitor) describe(ctx context.Context) (*pb.ServerState, error) {
+	state, view, err := m.measure(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return state, view.Fill(state)
+}
+
+func (m *monitor) measure(ctx context.Context) (*pb.ServerState, metrics.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
-	return m.subject.Describe(ctx)
+	return m.subject.Measure(ctx)
 }
 
 // probe answers 200, or 503 with the reason.

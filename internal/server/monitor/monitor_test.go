@@ -11,9 +11,12 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -30,10 +33,23 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// A fixed subject has the state's metrics as readings, and two instruments.
 type fixed struct{ state *pb.ServerState }
 
-func (f fixed) Describe(context.Context) (*pb.ServerState, error) { return f.state, nil }
-func (fixed) Revoked(id domain.TerminalID) bool                   { return id == revoked.Terminal }
+func (f fixed) Measure(context.Context) (*pb.ServerState, metrics.View, error) {
+	r := metrics.NewRegistry()
+	for name, value := range f.state.Metrics {
+		r.Func(name, "A reading.", func() int64 { return value })
+	}
+	r.Counter("refused_total", "Refusals.", "reason").WithLabelValues("quota").Inc()
+	waits := r.Histogram("wait_seconds", "Waits.", []float64{0.005}).WithLabelValues()
+	for i := range 9 {
+		waits.Observe(0.002 * float64(i))
+	}
+	return proto.CloneOf(f.state), r.View(), nil
+}
+
+func (fixed) Revoked(id domain.TerminalID) bool { return id == revoked.Terminal }
 
 // public is a listener that claims not to be on loopback.
 type public struct{ net.Listener }
@@ -67,13 +83,14 @@ func get(url string, as identity.Identity) (int, string) {
 
 func TestMetrics(t *testing.T) {
 	address := serve(t, &pb.ServerState{Server: 4, Shard: 1, Role: "leader", Leader: 4, Metrics: map[string]int64{
-		"cpu_us_total": 2_500_000, "open_payments": 7, "wait_le_5ms_total": 3, "wait_count_total": 9,
+		"cpu_us_total": 2_500_000, "open_payments": 7,
 	}}, true)
 	_, body := get("http://"+address+"/metrics", identity.Identity{})
 	for _, want := range []string{
 		`# TYPE tollgate_cpu_seconds_total counter`,
 		`tollgate_cpu_seconds_total{server="4",shard="1"} 2.5`,
 		`tollgate_open_payments{server="4",shard="1"} 7`,
+		`tollgate_refused_total{reason="quota",server="4",shard="1"} 1`,
 		`tollgate_leading{server="4",shard="1"} 1`,
 		`tollgate_wait_seconds_bucket{server="4",shard="1",le="0.005"} 3`,
 		`tollgate_wait_seconds_count{server="4",shard="1"} 9`,

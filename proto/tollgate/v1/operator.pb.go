@@ -858,22 +858,15 @@ type ServerState struct {
 	// What is wrong or awaited, and what an operator can do. Empty if all is well.
 	HealthProblems []string `protobuf:"bytes,8,rep,name=health_problems,json=healthProblems,proto3" json:"health_problems,omitempty"`
 	// Metrics by name. Those that end in _total count up from the process's start.
-	// Among them, for the process:
-	//
-	//	cpu_us_total, rss_bytes, peer_bytes_sent_total, peer_packets_sent_total, sessions
-	//
-	// for the shard, on every replica:
-	//
-	//	accounts, open_payments, open_parts, leases, waiters, outbox_messages
-	//
-	// and for what it did while leading:
-	//
-	//	committed_total, aborted_total, protocol_messages_total, decide_overrun_max_ms
+	// One with labels is named as Prometheus would: name{label="value"}.
+	// The monitor port's /metrics says what each means.
 	Metrics map[string]int64 `protobuf:"bytes,9,rep,name=metrics,proto3" json:"metrics,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Changes with every Vouch, HandOver and Drain, with a restart, and with the
 	// term or the leader. It has no order.
-	StateVersion  uint64    `protobuf:"varint,10,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
-	Versions      *Versions `protobuf:"bytes,11,opt,name=versions,proto3" json:"versions,omitempty"`
+	StateVersion uint64    `protobuf:"varint,10,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	Versions     *Versions `protobuf:"bytes,11,opt,name=versions,proto3" json:"versions,omitempty"`
+	// Distributions since the process's start, named as metrics are.
+	Histograms    map[string]*Histogram `protobuf:"bytes,12,rep,name=histograms,proto3" json:"histograms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +978,127 @@ func (x *ServerState) GetVersions() *Versions {
 	return nil
 }
 
+func (x *ServerState) GetHistograms() map[string]*Histogram {
+	if x != nil {
+		return x.Histograms
+	}
+	return nil
+}
+
+type Histogram struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In rising order. Values above the last bound are only in count and sum.
+	Buckets       []*Bucket `protobuf:"bytes,1,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	Count         uint64    `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Sum           float64   `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Histogram) Reset() {
+	*x = Histogram{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Histogram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Histogram) ProtoMessage() {}
+
+func (x *Histogram) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
+func (*Histogram) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Histogram) GetBuckets() []*Bucket {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+func (x *Histogram) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Histogram) GetSum() float64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+type Bucket struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	UpperBound float64                `protobuf:"fixed64,1,opt,name=upper_bound,json=upperBound,proto3" json:"upper_bound,omitempty"`
+	// How many values were at most upper_bound, so it includes the buckets before it.
+	Count         uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bucket) Reset() {
+	*x = Bucket{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bucket) ProtoMessage() {}
+
+func (x *Bucket) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
+func (*Bucket) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Bucket) GetUpperBound() float64 {
+	if x != nil {
+		return x.UpperBound
+	}
+	return 0
+}
+
+func (x *Bucket) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type VouchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StateVersion  uint64                 `protobuf:"varint,1,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
@@ -994,7 +1108,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1120,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1133,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VouchRequest) GetStateVersion() uint64 {
@@ -1040,7 +1154,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1166,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1179,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HandOverRequest) GetTo() uint32 {
@@ -1092,7 +1206,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1218,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1231,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainRequest) GetUndo() bool {
@@ -1195,7 +1309,7 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\rR\x06newest\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\rR\acurrent\x12#\n" +
-	"\roldest_needed\x18\x04 \x01(\rR\foldestNeeded\"\xbd\x03\n" +
+	"\roldest_needed\x18\x04 \x01(\rR\foldestNeeded\"\xde\x04\n" +
 	"\vServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
@@ -1209,10 +1323,24 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\ametrics\x18\t \x03(\v2%.tollgate.v1.ServerState.MetricsEntryR\ametrics\x12#\n" +
 	"\rstate_version\x18\n" +
 	" \x01(\x04R\fstateVersion\x121\n" +
-	"\bversions\x18\v \x01(\v2\x15.tollgate.v1.VersionsR\bversions\x1a:\n" +
+	"\bversions\x18\v \x01(\v2\x15.tollgate.v1.VersionsR\bversions\x12H\n" +
+	"\n" +
+	"histograms\x18\f \x03(\v2(.tollgate.v1.ServerState.HistogramsEntryR\n" +
+	"histograms\x1a:\n" +
 	"\fMetricsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"3\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aU\n" +
+	"\x0fHistogramsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.tollgate.v1.HistogramR\x05value:\x028\x01\"b\n" +
+	"\tHistogram\x12-\n" +
+	"\abuckets\x18\x01 \x03(\v2\x13.tollgate.v1.BucketR\abuckets\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x01R\x03sum\"?\n" +
+	"\x06Bucket\x12\x1f\n" +
+	"\vupper_bound\x18\x01 \x01(\x01R\n" +
+	"upperBound\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"3\n" +
 	"\fVouchRequest\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\"F\n" +
 	"\x0fHandOverRequest\x12\x0e\n" +
@@ -1250,7 +1378,7 @@ func file_tollgate_v1_operator_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_operator_proto_rawDescData
 }
 
-var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*Done)(nil),                // 0: tollgate.v1.Done
 	(*AccountRun)(nil),          // 1: tollgate.v1.AccountRun
@@ -1267,77 +1395,83 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*DescribeRequest)(nil),     // 12: tollgate.v1.DescribeRequest
 	(*Versions)(nil),            // 13: tollgate.v1.Versions
 	(*ServerState)(nil),         // 14: tollgate.v1.ServerState
-	(*VouchRequest)(nil),        // 15: tollgate.v1.VouchRequest
-	(*HandOverRequest)(nil),     // 16: tollgate.v1.HandOverRequest
-	(*DrainRequest)(nil),        // 17: tollgate.v1.DrainRequest
-	nil,                         // 18: tollgate.v1.Act.DetailsEntry
-	nil,                         // 19: tollgate.v1.ServerState.MetricsEntry
-	(*Terminal)(nil),            // 20: tollgate.v1.Terminal
-	(*Resource)(nil),            // 21: tollgate.v1.Resource
-	(*Payment)(nil),             // 22: tollgate.v1.Payment
-	(*ResourceState)(nil),       // 23: tollgate.v1.ResourceState
-	(*PaymentId)(nil),           // 24: tollgate.v1.PaymentId
-	(*TakeCutRequest)(nil),      // 25: tollgate.v1.TakeCutRequest
-	(*ReadCutRequest)(nil),      // 26: tollgate.v1.ReadCutRequest
-	(*SummariseCutRequest)(nil), // 27: tollgate.v1.SummariseCutRequest
-	(*SumCutRequest)(nil),       // 28: tollgate.v1.SumCutRequest
-	(*ChecksumCutRequest)(nil),  // 29: tollgate.v1.ChecksumCutRequest
-	(*Released)(nil),            // 30: tollgate.v1.Released
-	(*Cut)(nil),                 // 31: tollgate.v1.Cut
-	(*CutChunk)(nil),            // 32: tollgate.v1.CutChunk
-	(*CutSummary)(nil),          // 33: tollgate.v1.CutSummary
-	(*CutSums)(nil),             // 34: tollgate.v1.CutSums
-	(*CutChecksums)(nil),        // 35: tollgate.v1.CutChecksums
+	(*Histogram)(nil),           // 15: tollgate.v1.Histogram
+	(*Bucket)(nil),              // 16: tollgate.v1.Bucket
+	(*VouchRequest)(nil),        // 17: tollgate.v1.VouchRequest
+	(*HandOverRequest)(nil),     // 18: tollgate.v1.HandOverRequest
+	(*DrainRequest)(nil),        // 19: tollgate.v1.DrainRequest
+	nil,                         // 20: tollgate.v1.Act.DetailsEntry
+	nil,                         // 21: tollgate.v1.ServerState.MetricsEntry
+	nil,                         // 22: tollgate.v1.ServerState.HistogramsEntry
+	(*Terminal)(nil),            // 23: tollgate.v1.Terminal
+	(*Resource)(nil),            // 24: tollgate.v1.Resource
+	(*Payment)(nil),             // 25: tollgate.v1.Payment
+	(*ResourceState)(nil),       // 26: tollgate.v1.ResourceState
+	(*PaymentId)(nil),           // 27: tollgate.v1.PaymentId
+	(*TakeCutRequest)(nil),      // 28: tollgate.v1.TakeCutRequest
+	(*ReadCutRequest)(nil),      // 29: tollgate.v1.ReadCutRequest
+	(*SummariseCutRequest)(nil), // 30: tollgate.v1.SummariseCutRequest
+	(*SumCutRequest)(nil),       // 31: tollgate.v1.SumCutRequest
+	(*ChecksumCutRequest)(nil),  // 32: tollgate.v1.ChecksumCutRequest
+	(*Released)(nil),            // 33: tollgate.v1.Released
+	(*Cut)(nil),                 // 34: tollgate.v1.Cut
+	(*CutChunk)(nil),            // 35: tollgate.v1.CutChunk
+	(*CutSummary)(nil),          // 36: tollgate.v1.CutSummary
+	(*CutSums)(nil),             // 37: tollgate.v1.CutSums
+	(*CutChecksums)(nil),        // 38: tollgate.v1.CutChecksums
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
-	20, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
-	21, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
-	22, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
-	23, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
+	23, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
+	24, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
+	25, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
+	26, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
 	7,  // 5: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
-	20, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
-	24, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
+	23, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
+	27, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
 	10, // 8: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
-	20, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
-	18, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
-	19, // 11: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
+	23, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
+	20, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
+	21, // 11: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
 	13, // 12: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
-	2,  // 13: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
-	3,  // 14: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
-	4,  // 15: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
-	5,  // 16: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
-	8,  // 17: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
-	25, // 18: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
-	11, // 19: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
-	12, // 20: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	15, // 21: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	16, // 22: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	17, // 23: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	26, // 24: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	27, // 25: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
-	28, // 26: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	29, // 27: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
-	0,  // 28: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
-	0,  // 29: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	30, // 30: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	6,  // 31: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	9,  // 32: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	31, // 33: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	0,  // 34: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
-	14, // 35: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	0,  // 36: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 37: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 38: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	32, // 39: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	33, // 40: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
-	34, // 41: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	35, // 42: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
-	28, // [28:43] is the sub-list for method output_type
-	13, // [13:28] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	22, // 13: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
+	16, // 14: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
+	15, // 15: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
+	2,  // 16: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
+	3,  // 17: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
+	4,  // 18: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
+	5,  // 19: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
+	8,  // 20: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
+	28, // 21: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	11, // 22: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
+	12, // 23: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	17, // 24: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	18, // 25: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	19, // 26: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	29, // 27: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	30, // 28: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
+	31, // 29: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	32, // 30: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
+	0,  // 31: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
+	0,  // 32: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	33, // 33: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	6,  // 34: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	9,  // 35: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	34, // 36: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	0,  // 37: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
+	14, // 38: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	0,  // 39: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 40: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 41: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	35, // 42: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	36, // 43: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
+	37, // 44: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	38, // 45: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
+	31, // [31:46] is the sub-list for method output_type
+	16, // [16:31] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_operator_proto_init() }
@@ -1354,7 +1488,7 @@ func file_tollgate_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_operator_proto_rawDesc), len(file_tollgate_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

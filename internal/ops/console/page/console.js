@@ -38,7 +38,7 @@ function drawHealth(shards) {
   else if (leaderless.length) setHealth('bad', `No leader on shard ${leaderless.join(', ')} · ${servers}`);
   else setHealth(up < view.servers.length ? 'warn' : 'good', `${known.length} of ${known.length} shards serving · ${servers}`);
 
-  const problems = view.servers.flatMap(s => s.state?.healthProblems.map(text => html('li', {}, `Server ${s.id}: ${text}`)) ?? []);
+  const problems = view.servers.flatMap(s => s.state?.health_problems.map(text => html('li', {}, `Server ${s.id}: ${text}`)) ?? []);
   $('problems').hidden = !problems.length;
   show('problems', problems);
 }

@@ -8,12 +8,14 @@ export function sample(before, after) {
   const seconds = (after.at_ms - before.at_ms) / 1000;
   const pairs = after.servers.map((server, i) => [before.servers[i], server])
     .filter(([was, is]) => was.state && is.state && metric(is, 'requests_total') >= metric(was, 'requests_total'));
-  const growth = (name, of = pairs) => sum(of, ([was, is]) => Math.max(metric(is, name) - metric(was, name), 0));
+  const growthOf = (read, of = pairs) => sum(of, ([was, is]) => Math.max(read(is) - read(was), 0));
+  const growth = (name, of) => growthOf(server => metric(server, name), of);
 
-  const buckets = Object.keys(pairs[0]?.[1].state.metrics ?? {})
-    .map(name => name.match(/^wait_le_(\d+)ms_total$/)).filter(Boolean)
-    .map(([name, ms]) => ({ms: Number(ms), waits: growth(name)})).sort((a, b) => a.ms - b.ms);
-  const waits = growth('wait_count_total');
+  const histogram = server => server?.state.histograms.wait_seconds ?? {buckets: [], count: 0};
+  const buckets = histogram(pairs[0]?.[1]).buckets.map((bucket, i) => ({
+    ms: 1000 * bucket.upper_bound, waits: growthOf(server => Number(histogram(server).buckets[i]?.count ?? 0)),
+  }));
+  const waits = growthOf(server => Number(histogram(server).count));
   return {
     at: after.at_ms,
     committed: growth('committed_total') / seconds,

@@ -1,0 +1,64 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/metric"
+	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
+	state, view, err := s.Measure(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return state, view.Fill(state)
+}
+
+// Measure returns the server's state, and its metrics apart.
+func (s *server) Measure(ctx context.Context) (*pb.ServerState, metrics.View, error) {
+	type description struct {
+		state    *pb.ServerState
+		readings []metric.Reading
+	}
+	d, err := onReplica(ctx, s, func() description {
+		status, readings := s.node.Describe()
+		state := &pb.ServerState{Server: uint32(s.self.ID), Shard: uint32(s.self.Shard), Role: status.Role, Term: status.Term,
+			Leader: uint32(status.Leader), LastIndex: status.LastIndex, AppliedIndex: status.AppliedIndex,
+			HealthProblems: status.HealthProblems, StateVersion: s.stateVersion(status),
+			Versions: &pb.Versions{Release: s.Release.Name, Newest: uint32(s.Release.Newest),
+				Current: uint32(s.node.Shard.Version), OldestNeeded: uint32(s.node.OldestVersion())}}
+		return description{state, readings}
+	})
+	if err != nil {
+		return nil, metrics.View{}, err
+	}
+	return d.state, s.registry.View(d.readings...), nil
+}
+
+func (s *server) declareMetrics(r *metrics.Registry) {
+	r.Func("peer_bytes_sent_total", "Bytes that this server has sent to other servers, before encryption.", s.transport.BytesSent.Load)
+	r.Func("peer_packets_sent_total", "Packets that this server has sent to other servers. Each is a batch of messages.", s.transport.PacketsSent.Load)
+	r.Func("cpu_steal_percent", "The share of the processor time that this virtual machine lately wanted which its host gave to others.", s.cpuSteal.Load)
+	r.Func("cpu_us_total", "Processor time that this process has used, in user and system mode.", func() int64 { return processorTime().Microseconds() })
+	r.Func("rss_bytes", "This process's resident memory, or 0 where the system does not report it.", residentBytes)
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func residentBytes() int64 {
+	var size, resident int64
+	if pages, err := os.ReadFile("/proc/self/statm"); err == nil {
+		fmt.Sscan(string(pages), &size, &resident)
+	}
+	return resident * int64(os.Getpagesize())
+}
