@@ -1,6 +1,8 @@
 // Package quota shares out what strangers can fill.
 package quota
 
+import "maps"
+
 // A Tally counts things by key, and spends no memory on a key with none.
 type Tally[K comparable] struct {
 	by    map[K]int32
@@ -25,6 +27,9 @@ func (t *Tally[K]) Of(key K) int { return int(t.by[key]) }
 
 // Total returns the sum of the counts.
 func (t *Tally[K]) Total() int { return t.total }
+
+// Equal reports whether two tallies have the same counts.
+func (t *Tally[K]) Equal(other *Tally[K]) bool { return maps.Equal(t.by, other.by) }
 
 // Admits reports whether key may have one more of a shared capacity.
 func (t *Tally[K]) Admits(key K, capacity int) bool { return Admits(t.Of(key), t.total, capacity) }

@@ -145,6 +145,9 @@ func (o *oracle) apply(t *truth, data []byte) {
 	o.leases.applied(t, &entry, results)
 	o.late.applied(t, &entry, results)
 	o.checkClocks(t, &entry)
+	if err := t.CheckInvariants(); err != nil {
+		o.world.fail("invariants", "shard %d: %v", t.Self, err)
+	}
 }
 
 // checkRows compares a replica's rows, and those of the cut that it keeps, with the truth at the same index.

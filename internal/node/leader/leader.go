@@ -9,6 +9,7 @@ package leader
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -80,24 +81,37 @@ type Leader struct {
 
 	// Lease time is the monotonic clock plus offset. It goes on from the last
 	// entry, so the time between leaders is lost: no election shortens a lease.
-	offset    time.Duration
-	stamped   domain.LeaseTime // of the last entry proposed
-	pace      pacer
-	next      round
-	urgent    bool     // next has something that should not wait for a tick
-	handover  bool     // a release is queued that a waiter may be waiting for
-	inFlight  []*round // oldest first
-	queues    queues
-	voting    map[voteKey]bool // votes that are queued or in flight
-	links     []linkState      // by shard
-	presence  presence
-	known     knowledge
-	clocks    [5]domain.WallTime // scratch space
+	offset time.Duration
+	// Invariant (exclusion): the stamp of the last entry proposed never falls.
+	stamped domain.LeaseTime
+
+	pace     pacer
+	next     round
+	urgent   bool // next has something that should not wait for a tick
+	handover bool // a release is queued that a waiter may be waiting for
+	// Invariant (durability): the shard applies these entries in order, oldest first,
+	// and no others while this Leader lives. So each ask gets its own call's result.
+	inFlight []*round
+	queues   queues
+	// Invariant (termination): a vote is here only while it is queued or in flight.
+	// One that was left behind would be kept out of the log for the rest of the term.
+	voting map[voteKey]bool
+
+	links    []linkState // by shard
+	presence presence
+	known    knowledge
+	clocks   [5]domain.WallTime // scratch space
+
+	// Invariant (termination): between calls of the Leader's methods, every ask in
+	// onPayment or onLease has its timer in held, so it is answered even if nothing happens.
 	held      timers.Queue[*ask]
 	arrivals  uint64
 	onPayment map[domain.PaymentID]*ask // held asks, chained
 	onLease   map[lease.Key]*ask
-	waiters   map[lease.Key]domain.LeaseTime // when each was last heard from
+
+	// When each waiter was last heard from. Invariant (fairness): a waiter is dropped
+	// only after a whole grace period of silence under this leader.
+	waiters   map[lease.Key]domain.LeaseTime
 	sweptAt   domain.LeaseTime
 	briskTill domain.LeaseTime // see queueMoving
 
@@ -197,7 +211,11 @@ func (l *Leader) Propose() *shard.Entry {
 	}
 	r := new(round)
 	*r, l.next, l.urgent = l.next, round{entry: shard.Entry{Cut: l.next.entry.Cut}}, false
-	l.stamped = l.now()
+	now := l.now()
+	if now < l.stamped { // such an entry would stop every replica
+		panic(fmt.Sprintf("leader: lease time ran back from %d to %d", l.stamped, now))
+	}
+	l.stamped = now
 	l.pace.spend(l.stamped)
 	l.handover = false
 	r.entry.Stamp = domain.Stamp{Lease: l.stamped, Wall: l.wall(l.stamped)}
@@ -229,6 +247,10 @@ func (l *Leader) Oldest() *shard.Entry { return &l.inFlight[0].entry }
 // Applied says that the oldest entry in flight has been applied, with these results.
 func (l *Leader) Applied(results []shard.Result) {
 	r := l.inFlight[0]
+	if l.shard.Now != r.entry.Stamp || len(results) != len(r.asks) {
+		panic(fmt.Sprintf("leader: the shard applied %d calls at %+v, and the oldest entry in flight has %d at %+v",
+			len(results), l.shard.Now, len(r.asks), r.entry.Stamp))
+	}
 	l.inFlight[0], l.inFlight = nil, l.inFlight[1:]
 	l.pace.observe(l.now().Sub(r.entry.Lease))
 

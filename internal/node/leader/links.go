@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -22,11 +23,15 @@ const (
 type linkState struct {
 	peer peer.Leader // that the cursors below are about
 
-	// Outgoing: ackLogged <= acked <= sent.
+	// Outgoing. Invariant (durability): trimmed <= ackLogged <= acked <= sent <= last,
+	// where trimmed and last are the outbox's. So "committed" is told, and a message is
+	// forgotten, only on the other shard's word that it has applied what was really sent.
 	sent, acked, ackLogged uint64
 	movedAt                domain.LeaseTime
 
-	// Incoming.
+	// Incoming. Invariant (atomicity): told <= applied <= logged, where applied is the shard's.
+	// Otherwise: we acknowledge a message that is only logged, the sender forgets it,
+	// and an election here loses the entry.
 	logged uint64 // is in an entry, applied or not
 	told   uint64 // has been acknowledged
 	retell bool
@@ -114,6 +119,7 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 		if to == l.shard.Self || leader.Server == 0 || k.broken != "" {
 			continue
 		}
+		l.checkCursors(to)
 		if leader != k.peer {
 			k.peer, k.sent, k.retell = leader, k.acked, true
 		} else if k.sent > k.acked && now.Sub(k.movedAt) > resendAfter && l.Network.Alive(leader.Server) {
@@ -132,6 +138,16 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 		}
 		k.told, k.retell = m.Applied, false
 		l.Network.Send(leader.Server, new(m))
+	}
+}
+
+// checkCursors stops the server before it sends anything from cursors that are out of order.
+func (l *Leader) checkCursors(shard domain.ShardID) {
+	k, ends := &l.links[shard], l.shard.Ends
+	outgoing := [...]uint64{ends.Trimmed(shard), k.ackLogged, k.acked, k.sent, ends.Last(shard)}
+	incoming := [...]uint64{k.told, ends.Applied(shard), k.logged}
+	if !slices.IsSorted(outgoing[:]) || !slices.IsSorted(incoming[:]) {
+		panic(fmt.Sprintf("leader: the cursors for shard %d are out of order: outgoing %d, incoming %d", shard, outgoing, incoming))
 	}
 }
 

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -65,7 +66,11 @@ func (l *Leader) tellable(p *commit.Payment) bool {
 	return p.State == domain.Aborted || p.Delivered(l.acknowledged)
 }
 
+// view returns a payment as terminals are shown it. Every outcome that is told comes through here.
 func (l *Leader) view(p *commit.Payment, detail bool) *domain.Payment {
+	if p.Final() && !l.tellable(p) {
+		panic(fmt.Sprintf("leader: payment %s would be told as committed before shards %v have applied it", p.ID, p.Detail(l.acknowledged).AwaitedShards))
+	}
 	v := &domain.Payment{ID: p.ID, Outcome: p.Outcome}
 	if detail {
 		v.Detail = p.Detail(l.acknowledged)

@@ -33,11 +33,14 @@ type Coordinator struct {
 	open     index[*Payment]
 	byMember quota.Tally[domain.MemberID]
 
+	// Invariant (termination): an open payment either is undecided and in deadlines,
+	// or is decided and in owed for each shard that has not acknowledged that.
 	deadlines timers.Queue[*Payment]
-	invited   invitations
 	owed      [][]owed // by shard, in order of number
-	evidence  evidence
-	settled   settled
+
+	invited  invitations
+	evidence evidence
+	settled  settled
 
 	batch  []*Payment // scratch space
 	warmed uint64
@@ -256,7 +259,7 @@ func (c *Coordinator) advance(p *Payment) {
 		p.asked |= part
 		c.Links.Send(shard, p.prepare(part))
 	}
-	if !p.allSaidYes() || p.prepared|p.certain != p.allItems() {
+	if !p.mayCommit() {
 		return
 	}
 	// Otherwise a thief could leave payments open, for an accomplice to finish after the revocation.

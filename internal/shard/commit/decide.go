@@ -20,6 +20,9 @@ func (c *Coordinator) decide(p *Payment, outcome domain.Outcome) {
 	if p.Final() {
 		panic(fmt.Sprintf("commit: payment %s is %+v and would become %+v", p.ID, p.Outcome, outcome))
 	}
+	if outcome.State == domain.Committed && !p.mayCommit() {
+		panic(fmt.Sprintf("commit: payment %s would commit with %s", p.ID, p.progress()))
+	}
 	p.Outcome, p.Decided = outcome, c.Now.Wall
 	c.deadlines.Stop(p)
 	c.invited.remove(p)

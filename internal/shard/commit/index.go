@@ -2,6 +2,7 @@ package commit
 
 import (
 	"hash/maphash"
+	"iter"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
@@ -89,6 +90,17 @@ func (x *index[T]) remove(id domain.PaymentID) {
 	}
 	x.slots[hole] = indexSlot[T]{}
 	x.count--
+}
+
+// all visits the items in an order that differs between replicas.
+func (x *index[T]) all() iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for _, slot := range x.slots {
+			if slot.hash != 0 && !yield(slot.item) {
+				return
+			}
+		}
+	}
 }
 
 func (x *index[T]) len() int { return x.count }

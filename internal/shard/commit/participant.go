@@ -33,7 +33,8 @@ type Participant struct {
 	parts    index[*part] // the first of each payment's
 	byMember quota.Tally[domain.MemberID]
 
-	// Both are in order of arrival.
+	// Both are in order of arrival, and list exactly the parts' pinned fences and waiting legs.
+	// Invariant (termination): a debit is blocked only while its account is leased, so a hand-over will free it.
 	pins    map[domain.Token][]*part
 	blocked map[domain.AccountID][]*part
 	ties    quota.Tally[domain.MemberID] // the entries of both, by proposing member; see maxTies

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"fmt"
 	"iter"
 	"math/bits"
 	"slices"
@@ -38,6 +39,8 @@ type Payment struct {
 	timers.Timer // on the coordinator's deadline clock
 	rows.Mark
 
+	// Invariant (atomicity): only what is signed is asked, and only what is asked is
+	// prepared. A payment commits only with every yes, and every item prepared or certain.
 	asked, prepared items
 	certain         items // credits that nobody is asked about, and that travel with the commit
 	// Invariant (durability): nobody is told "committed" until each of these
@@ -90,6 +93,13 @@ func (p *Payment) Final() bool { return p.State != domain.Pending }
 
 func (p *Payment) allItems() items  { return 1<<len(p.shards) - 1 }
 func (p *Payment) allSaidYes() bool { return p.Yes == 1<<len(p.parties)-1 }
+
+func (p *Payment) mayCommit() bool { return p.allSaidYes() && p.prepared|p.certain == p.allItems() }
+
+func (p *Payment) progress() string {
+	return fmt.Sprintf("yes %b and no %b of %d parties; asked %b, prepared %b and certain %b of %d items",
+		p.Yes, p.No, len(p.parties), p.asked, p.prepared, p.certain, len(p.shards))
+}
 
 // bit returns a terminal's bit among the parties, or 0 for a stranger.
 func (p *Payment) bit(terminal domain.TerminalID) uint32 {

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"fmt"
 	"math/bits"
 	"slices"
 	"time"
@@ -18,20 +19,25 @@ type pool struct {
 	resource domain.Resource
 	declaration
 
-	// Invariant (exclusion): each slot has at most one claim. In order of token.
+	// Invariant (exclusion): each lease has a slot of its own, and taken has a bit
+	// for exactly those slots. A pool that has shrunk may have more leases than
+	// slots, and grants none until it has fewer.
+	// Invariant (fairness): leases are in order of arrival, which is also the order
+	// of their tokens, and each arrived before everyone who waits.
 	leases []*claim
-	taken  []uint64 // a bit for each slot
+	taken  []uint64
 
 	// Invariant (fairness): if anyone waits, no slot is free.
 	// Otherwise: A waits, B releases, C arrives and overtakes A.
 	// In order of arrival. When full, newcomers are refused; nobody is evicted.
 	waiters []*claim
-	queued  quota.Tally[domain.MemberID]
+	queued  quota.Tally[domain.MemberID] // counts the waiters
 }
 
 // A claim is a waiter, which becomes a lease, which may have to drain.
 type claim struct {
 	// Due is when a waiter gives up or a lease expires.
+	// Invariant (exclusion): a lease's Due never moves earlier, since its holder counts on it.
 	timers.Timer
 	claimKey
 	serial  domain.Serial // the highest of its attempts
@@ -43,6 +49,7 @@ type claim struct {
 	// fenced can land any more. Otherwise: the fence is on shard F and the debit
 	// on D; the commit reaches F first; F grants the next token; its holder
 	// reads D; and then the old token's write lands there.
+	// Invariant (termination): a draining lease is pinned, so its last payment will end it.
 	draining bool
 	rows.Mark
 }
@@ -54,6 +61,10 @@ type claimKey struct {
 }
 
 func (c *claim) key() Key { return Key{c.pool.resource, c.terminal, c.ticket} }
+
+func (c *claim) String() string {
+	return fmt.Sprintf("%s's claim on %s (arrival %d, token %d, slot %d)", c.terminal, c.pool.resource, c.Arrival, c.token, c.slot)
+}
 
 func (c *claim) AppendKey(b []byte) []byte { return rows.Claims.AppendKey(b, c.Arrival) }
 
@@ -81,6 +92,10 @@ func (p *pool) wanted(c *claim) bool {
 	return len(p.waiters) > 0 && indexOf(p.leases, c) < len(p.waiters)+len(p.leases)-int(p.slots)
 }
 
+func (p *pool) isTaken(slot uint32) bool {
+	return int(slot/64) < len(p.taken) && p.taken[slot/64]&(1<<(slot%64)) != 0
+}
+
 func (p *pool) lowestFreeSlot() uint32 {
 	for i, word := range p.taken {
 		if ^word != 0 {
@@ -102,7 +117,10 @@ func (p *pool) dequeue(c *claim) {
 
 // indexOf finds c among claims that are in order of arrival.
 func indexOf(claims []*claim, c *claim) int {
-	i, _ := slices.BinarySearchFunc(claims, c, func(a, b *claim) int { return cmp.Compare(a.Arrival, b.Arrival) })
+	i, found := slices.BinarySearchFunc(claims, c, func(a, b *claim) int { return cmp.Compare(a.Arrival, b.Arrival) })
+	if !found {
+		panic(fmt.Sprintf("lease: %s is not in its place among %d", c, len(claims)))
+	}
 	return i
 }
 

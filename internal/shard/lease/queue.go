@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -60,6 +61,12 @@ func (t *Table) Acquire(k Key, serial domain.Serial, ttl, waitLimit time.Duratio
 }
 
 func (t *Table) grant(c *claim) {
+	if !c.pool.hasRoom() {
+		panic(fmt.Sprintf("lease: %s would be granted with %d leases on %d slots", c, len(c.pool.leases), c.pool.slots))
+	}
+	if waiters := c.pool.waiters; len(waiters) > 0 && waiters[0].Arrival < c.Arrival {
+		panic(fmt.Sprintf("lease: %s would overtake %s", c, waiters[0]))
+	}
 	t.lastToken++
 	c.token, c.granted, c.slot = t.lastToken, t.now.Lease, c.pool.lowestFreeSlot()
 	t.seat(c)
@@ -162,7 +169,11 @@ func (t *Table) leaveQueue(c *claim) {
 
 // Unpinned says that the last payment fenced by a token is out of the way.
 func (t *Table) Unpinned(token domain.Token) {
-	if c := t.leases[token]; c.draining {
+	c := t.leases[token]
+	if c == nil {
+		panic(fmt.Sprintf("lease: token %d gave up its slot while a payment was fenced by it", token))
+	}
+	if c.draining {
 		t.handOver(c)
 	}
 }

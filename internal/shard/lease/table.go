@@ -58,11 +58,17 @@ type Table struct {
 	// Invariant (fairness): every claim is numbered in the order of the log, and this is the last number.
 	arrivals uint64
 
-	active     map[domain.Resource]*pool
-	claims     map[claimKey]*claim
-	leases     map[domain.Token]*claim // current or draining
-	timers     timers.Queue[*claim]
-	serials    serials
+	// Invariant (exclusion): a resource is here exactly while it has a lease, current
+	// or draining. That is what makes a debit of its account need a token.
+	active map[domain.Resource]*pool
+	claims map[claimKey]*claim // the leases and waiters of those pools
+	// Invariant (exclusion): a token stays here while any payment fenced by it may yet land.
+	leases map[domain.Token]*claim
+	// Invariant (termination): every claim's timer runs, unless it is draining.
+	timers  timers.Queue[*claim]
+	serials serials
+
+	// Both count the claims.
 	byTerminal quota.Tally[domain.TerminalID]
 	byMember   quota.Tally[domain.MemberID]
 
@@ -155,12 +161,18 @@ func (t *Table) seat(c *claim) {
 	for int(c.slot/64) >= len(p.taken) {
 		p.taken = append(p.taken, 0)
 	}
+	if p.isTaken(c.slot) || t.leases[c.token] != nil {
+		panic(fmt.Sprintf("lease: %s has another lease's slot or token", c))
+	}
 	p.taken[c.slot/64] |= 1 << (c.slot % 64)
 	p.leases = append(p.leases, c)
 	t.leases[c.token] = c
 }
 
 func (t *Table) unseat(c *claim) {
+	if t.payments.Pinned(c.token) {
+		panic(fmt.Sprintf("lease: %s would give up its slot while a payment is fenced by it", c))
+	}
 	p := c.pool
 	p.taken[c.slot/64] &^= 1 << (c.slot % 64)
 	p.leases = without(p.leases, c)

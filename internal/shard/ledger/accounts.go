@@ -14,7 +14,8 @@ type account struct {
 	// Invariant: balance - held >= Floor. A debit that was prepared can
 	// therefore always commit.
 	balance domain.Sum
-	// Held and incoming are not stored. They are rebuilt from the prepared parts.
+	// Invariant (atomicity): these are the sums of the prepared debits and credits.
+	// They are not stored, but rebuilt from the prepared parts.
 	held, incoming domain.Sum
 
 	lastPosting      uint64

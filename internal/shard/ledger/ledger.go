@@ -141,4 +141,7 @@ func (a *account) reserve(leg domain.Leg, sign int64) {
 	} else {
 		a.incoming = a.incoming.Plus(domain.SumOf(sign * leg.Amount))
 	}
+	if a.held.Less(domain.Sum{}) || a.incoming.Less(domain.Sum{}) {
+		panic(fmt.Sprintf("ledger: %+v was finished without being prepared on account %+v", leg, *a))
+	}
 }

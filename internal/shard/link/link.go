@@ -8,6 +8,7 @@
 package link
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -57,9 +58,14 @@ type end struct {
 	// two full shards would wait for each other. The outbox is bounded because
 	// each message belongs to a payment that counts against its coordinator's
 	// limit, and new payments that need a stalled link are refused.
+	// Invariant (atomicity): outbox[i] is message trimmed+i+1, and a number is never given twice.
+	// Invariant (termination): times and versions never fall along it, so the first
+	// message shows whether the link is stalled, and which version it still needs.
 	outbox []message
 
 	// The disk holds the messages after savedFrom, through savedThrough.
+	// Invariant (durability): savedFrom <= trimmed and savedThrough <= last(), so
+	// a checkpoint has only to delete at one end and append at the other.
 	savedFrom, savedThrough uint64
 }
 
@@ -152,10 +158,15 @@ func (b Batch) After(n uint64) [][]byte {
 
 // Trim forgets the messages that have been acknowledged.
 func (l *Ends) Trim(a Ack) {
-	if e := &l.ends[a.From]; a.Through > e.trimmed {
+	e := &l.ends[a.From]
+	if a.Through > e.last() {
+		panic(fmt.Sprintf("link: shard %d acknowledges message %d, and only %d were sent", a.From, a.Through, e.last()))
+	}
+	if a.Through > e.trimmed {
 		n := a.Through - e.trimmed
 		clear(e.outbox[:n])
-		e.outbox, e.trimmed = e.outbox[n:], a.Through
+		e.outbox = e.outbox[n:]
+		e.trimmed = a.Through
 	}
 }
 
@@ -171,6 +182,9 @@ func (l *Ends) Last(to domain.ShardID) uint64 { return l.ends[to].last() }
 // Unacknowledged returns the messages numbered from first through last.
 func (l *Ends) Unacknowledged(to domain.ShardID, first, last uint64) [][]byte {
 	e := &l.ends[to]
+	if first <= e.trimmed || last > e.last() {
+		panic(fmt.Sprintf("link: messages %d to %d are wanted for shard %d, and %d to %d are kept", first, last, to, e.trimmed+1, e.last()))
+	}
 	bodies := make([][]byte, 0, last-first+1)
 	for _, m := range e.outbox[first-e.trimmed-1 : last-e.trimmed] {
 		bodies = append(bodies, m.body)

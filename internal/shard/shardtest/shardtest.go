@@ -34,7 +34,7 @@ type Link struct{ From, To domain.ShardID }
 
 // A Cluster keeps two replicas of each shard. One never restarts. The other is
 // loaded again from its checkpoint after every entry, and the test fails if
-// they ever differ in an answer or a row.
+// they ever differ in an answer or a row, or if an entry breaks an invariant.
 type Cluster struct {
 	Topology *domain.Topology
 	Version  version.Number
@@ -158,6 +158,9 @@ func (c *Cluster) Apply(id domain.ShardID, e shard.Entry) (answers []call.Answer
 	steady, restless := r.steady.Apply(c.logged(&e)), r.restless.Apply(c.logged(&e))
 	for i := range steady {
 		answers = append(answers, c.agreed(r, steady[i], restless[i]))
+	}
+	if err := r.steady.CheckInvariants(); err != nil {
+		c.t.Fatalf("shard %d: %v", id, err)
 	}
 	if r.restless.Diverged != 0 {
 		c.t.Fatalf("shard %d has another checksum for having restarted", id)

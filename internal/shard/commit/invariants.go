@@ -1,0 +1,143 @@
+package commit
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/quota"
+)
+
+// CheckInvariants reports an invariant of the coordinator that does not hold, given which messages are still in the outboxes.
+func (c *Coordinator) CheckInvariants(inOutbox func(to domain.ShardID, number uint64) bool) error {
+	timed := map[*Payment]bool{}
+	for p := range c.deadlines.All() {
+		if c.open.get(p.ID) != p {
+			return fmt.Errorf("payment %s is settled, and its deadline still runs", p.ID)
+		}
+		timed[p] = true
+	}
+	queued := map[decisionSent]*Payment{}
+	for shard, queue := range c.owed {
+		for i, o := range queue {
+			if !inOutbox(domain.ShardID(shard), o.number) || i > 0 && o.number <= queue[i-1].number {
+				return fmt.Errorf("payment %s waits for message %d to shard %d, which is gone or out of order", o.payment.ID, o.number, shard)
+			}
+			queued[decisionSent{domain.ShardID(shard), o.number}] = o.payment
+		}
+	}
+
+	var byMember quota.Tally[domain.MemberID]
+	var invited quota.Tally[pair]
+	for p := range c.open.all() {
+		if err := p.checkProgress(); err != nil {
+			return err
+		}
+		if p.Final() == timed[p] || p.Final() != (len(p.owed) > 0) {
+			return fmt.Errorf("payment %s is open and %v, with %d decisions owed (deadline running: %t)", p.ID, p.State, len(p.owed), timed[p])
+		}
+		for _, sent := range p.owed {
+			if queued[sent] != p {
+				return fmt.Errorf("payment %s will not hear when shard %d acknowledges message %d", p.ID, sent.to, sent.number)
+			}
+		}
+		byMember.Add(p.ID.Proposer.Member(), 1)
+		for _, voter := range p.parties[1:] {
+			if !p.Final() && p.Yes&p.bit(voter) == 0 {
+				invited.Add(pair{voter, p.ID.Proposer.Member()}, 1)
+			}
+		}
+	}
+	switch {
+	case !byMember.Equal(&c.byMember):
+		return fmt.Errorf("the open payments are %v by member, and the quota counts %v", byMember, c.byMember)
+	case !invited.Equal(&c.invited.byPair):
+		return fmt.Errorf("the awaited votes are %v, and the invitations %v", invited, c.invited.byPair)
+	}
+	return nil
+}
+
+func (p *Payment) checkProgress() error {
+	var wrong string
+	switch {
+	case p.asked&^p.signed() != 0:
+		wrong = "asked for what is not signed"
+	case p.prepared&^p.asked != 0:
+		wrong = "prepared what was not asked for"
+	case p.State == domain.Committed && !p.mayCommit():
+		wrong = "committed too early"
+	case !p.Final() && (p.No != 0 || p.mayCommit()):
+		wrong = "not been decided when it could be"
+	case !p.Final() && p.signed()&^p.certain != p.asked:
+		wrong = "not asked for all that is signed"
+	default:
+		return nil
+	}
+	return fmt.Errorf("payment %s has %s: %s", p.ID, wrong, p.progress())
+}
+
+// CheckInvariants reports an invariant of the participant that does not hold.
+func (s *Participant) CheckInvariants() error {
+	var byMember, ties quota.Tally[domain.MemberID]
+	pins := map[domain.Token][]*part{}
+	blocked := map[domain.AccountID][]*part{}
+	for _, p := range s.partsInOrder() {
+		if p.held&p.waiting != 0 {
+			return fmt.Errorf("payment %s has legs %b both held and blocked", p.ID, p.held&p.waiting)
+		}
+		byMember.Add(p.ID.Proposer.Member(), 1)
+		ties.Add(p.ID.Proposer.Member(), int32(bits.OnesCount32(uint32(p.pinned))+bits.OnesCount32(uint32(p.waiting))))
+		for i, fence := range p.Fences {
+			if p.pinned.has(i) {
+				pins[fence.Token] = append(pins[fence.Token], p)
+			}
+		}
+		for i, leg := range p.Legs {
+			if !p.waiting.has(i) {
+				continue
+			}
+			if !s.Leases.Leased(leg.Account) {
+				return fmt.Errorf("payment %s is blocked on account %d, which is not leased", p.ID, leg.Account)
+			}
+			blocked[leg.Account] = append(blocked[leg.Account], p)
+		}
+	}
+	switch {
+	case !maps.EqualFunc(pins, s.pins, slices.Equal):
+		return fmt.Errorf("the parts pin tokens %v, and the lists for %v say otherwise", slices.Sorted(maps.Keys(pins)), s.PinnedTokens())
+	case !maps.EqualFunc(blocked, s.blocked, slices.Equal):
+		return fmt.Errorf("the parts are blocked on accounts %v, and the lists for %v say otherwise",
+			slices.Sorted(maps.Keys(blocked)), slices.Sorted(maps.Keys(s.blocked)))
+	case !byMember.Equal(&s.byMember) || !ties.Equal(&s.ties):
+		return fmt.Errorf("the parts and ties are %v and %v by member, and the quotas count %v and %v", byMember, ties, s.byMember, s.ties)
+	}
+	return nil
+}
+
+// HeldLegs returns the legs that are prepared in the ledger.
+func (s *Participant) HeldLegs() (legs []domain.Leg) {
+	for _, p := range s.partsInOrder() {
+		for i, leg := range p.Legs {
+			if p.held.has(i) {
+				legs = append(legs, leg)
+			}
+		}
+	}
+	return legs
+}
+
+// PinnedTokens returns the tokens that fence a payment that may yet land somewhere.
+func (s *Participant) PinnedTokens() []domain.Token { return slices.Sorted(maps.Keys(s.pins)) }
+
+func (s *Participant) partsInOrder() (parts []*part) {
+	for first := range s.parts.all() {
+		for p := first; p != nil; p = p.next {
+			parts = append(parts, p)
+		}
+	}
+	slices.SortFunc(parts, func(a, b *part) int { return cmp.Compare(a.arrival, b.arrival) })
+	return parts
+}

@@ -1,0 +1,22 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+)
+
+// CheckInvariants reports what is wrong with the whole state, between two entries. The
+// invariants are stated beside the data. It reads everything in memory, so it is for
+// tests and the simulator; servers make only the cheap checks, which panic.
+func (s *Shard) CheckInvariants() error {
+	if len(s.local) > 0 {
+		return fmt.Errorf("%d messages to the shard itself are undelivered", len(s.local))
+	}
+	return errors.Join(
+		s.Ledger.CheckInvariants(s.Participant.HeldLegs()),
+		s.Leases.CheckInvariants(s.Participant.PinnedTokens()),
+		s.Participant.CheckInvariants(),
+		s.Coordinator.CheckInvariants(s.Ends.Keeps),
+		s.Ends.CheckInvariants(s.Self),
+	)
+}
