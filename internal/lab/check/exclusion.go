@@ -24,6 +24,23 @@ func (w *worker) checkTokens(r *resource) (rising bool) {
 	return true
 }
 
+// checkSerials checks that no attempt was granted twice, however many copies of it arrived.
+func (w *worker) checkSerials(r *resource) {
+	for _, t := range r.tickets {
+		if len(t.leases) < 2 {
+			continue
+		}
+		serials := map[uint64]bool{}
+		for _, e := range t.acquires {
+			serials[e.Request.GetAcquire().Serial] = true
+		}
+		if len(t.leases) > len(serials) {
+			w.report.breach(NoCause, r.id, []*event{t.leases[0].grant, t.leases[len(t.leases)-1].grant},
+				"%v was granted %d leases for one ticket, whose attempts had %d serials", t.waiter, len(t.leases), len(serials))
+		}
+	}
+}
+
 // checkExclusion checks that each lease had its slot to itself for as long as promised.
 func (w *worker) checkExclusion(r *resource) {
 	most := r.mostSlots(0, never)

@@ -93,7 +93,7 @@ func (w *worker) noteLease(r *resource, shown *pb.Lease, e *event) {
 
 // findEnds notes the requests that may have ended or extended each lease, and
 // the answers that show that it had ended.
-func (r *resource) findEnds() {
+func (r *resource) findEnds(known *setup) {
 	r.blindReleases = map[terminal][]*event{}
 	for _, e := range r.events {
 		release := e.Request.GetRelease()
@@ -120,12 +120,33 @@ func (r *resource) findEnds() {
 			l.renewals = append(l.renewals, e)
 		}
 		// Until a lease is granted, its token is stale without having ended. So it is to a writer with no
-		// right to the resource, and only the holder's member and a token's checker are sure to have one.
-		informed := e.Terminal.Member() == l.holder.Member() || e.Request.GetCheckToken() != nil
+		// right to the resource. A token's checker would be refused in another way.
+		informed := e.Terminal.Member() == l.holder.Member() || e.Request.GetCheckToken() != nil || r.surelyPermits(known, e)
 		if l.seenAt < e.Start && (releases && e.succeeded() || informed && e.refusedAs(pb.Code_CODE_STALE_TOKEN)) {
 			l.end(e.End, e)
 		}
 	}
+}
+
+// surelyPermits reports whether an attempt's sender had a right to the resource throughout it.
+func (r *resource) surelyPermits(known *setup, e *event) bool {
+	member := e.Terminal.Member()
+	if r.id.account != 0 {
+		run := known.opening(r.id.account)
+		_, changed := known.delegates[r.id.account]
+		return run != nil && (member == run.Owner || !changed && slices.Contains(run.Delegates, member))
+	}
+	if member == r.id.owner {
+		return true
+	}
+	shared := false
+	for _, d := range r.declarations {
+		if d.Start <= e.End && !slices.Contains(d.Request.GetDeclarePool().SharedWith, member) {
+			return false
+		}
+		shared = shared || d.succeeded() && d.End < e.Start
+	}
+	return shared
 }
 
 func tokenOf(e *event) uint64 {

@@ -29,8 +29,8 @@ type ticketID struct {
 	number uint64
 }
 
-// A ticket is one acquisition. If an Acquire is repeated after its ticket has
-// left the queue, the ticket joins again, so it can have several leases.
+// A ticket is one acquisition. If an Acquire is repeated with a higher serial after
+// its ticket has left the queue, the ticket joins again, so it can have several leases.
 type ticket struct {
 	ticketID
 	acquires    []*event // that were not refused
@@ -59,7 +59,8 @@ func (w *worker) checkResource(r *resource) {
 	if !w.checkTokens(r) {
 		return // all else takes the order of grants from their tokens
 	}
-	r.findEnds()
+	w.checkSerials(r)
+	r.findEnds(&w.setup)
 	r.findSuccessors()
 	if w.Stall > 0 {
 		r.findExpiries(w.Stall)

@@ -60,6 +60,38 @@ func TestExclusion(t *testing.T) {
 			s.do(alice, s.acquire(1), granted(1))
 			s.do(either(s, bob, alice), s.put(1, 1, "a"), stale)
 		}},
+		{"a token is called stale early to the name's owner", FullTerm, func(s *story) {
+			s.do(bob, s.acquire(1), granted(1))
+			s.do(either(s, carol, alice), s.put(1, 1, "a"), stale)
+		}},
+		{"a token is called stale early to a member that shares the name", FullTerm, func(s *story) {
+			s.declare(1, 2)
+			s.declare(1, either[uint32](s, 3, 2))
+			s.do(alice, s.acquire(1), granted(1))
+			s.do(bob, s.put(1, 1, "a"), stale)
+		}},
+		{"a token is called stale early to the account's owner", FullTerm, func(s *story) {
+			s.resource = &pb.Resource{Account: 10}
+			s.Opened(&pb.AccountRun{First: 10, Count: 1, Owner: 1, Delegates: []uint32{2}, Currency: "EUR"})
+			s.do(bob, s.acquire(1), granted(1))
+			s.do(either(s, carol, alice), s.put(1, 1, "a"), stale)
+		}},
+		{"a token is called stale early to the account's delegate", FullTerm, func(s *story) {
+			s.resource = &pb.Resource{Account: 10}
+			s.Opened(&pb.AccountRun{First: 10, Count: 1, Owner: 1, Delegates: []uint32{2}, Currency: "EUR"})
+			if !s.planted {
+				s.do(alice, &pb.Request{Body: &pb.Request_SetDelegates{SetDelegates: &pb.SetDelegatesRequest{Account: 10}}}, unknown)
+			}
+			s.do(alice, s.acquire(1), granted(1))
+			s.do(bob, s.put(1, 1, "a"), stale)
+		}},
+		{"a late copy of an attempt takes the lease again", NoCause, func(s *story) {
+			first, second := s.acquire(1), s.acquire(1)
+			first.GetAcquire().Serial, second.GetAcquire().Serial = 1, either[uint64](s, 2, 1)
+			s.do(alice, first, granted(1))
+			s.wait(time.Minute)
+			s.do(alice, second, granted(2))
+		}},
 		{"a lease ends early", FullTerm, func(s *story) {
 			s.do(alice, s.acquire(1), granted(1))
 			s.wait(either(s, 10*time.Second, 9*time.Second))

@@ -192,8 +192,8 @@ func (s *story) release(token uint64) *pb.Request {
 	return &pb.Request{Body: &pb.Request_Release{Release: &pb.ReleaseRequest{Resource: s.resource, Token: token}}}
 }
 
-func (s *story) declare(slots uint32) {
-	s.do(alice, &pb.Request{Body: &pb.Request_DeclarePool{DeclarePool: &pb.DeclarePoolRequest{Resource: s.resource, Slots: slots}}},
+func (s *story) declare(slots uint32, sharedWith ...uint32) {
+	s.do(alice, &pb.Request{Body: &pb.Request_DeclarePool{DeclarePool: &pb.DeclarePoolRequest{Resource: s.resource, Slots: slots, SharedWith: sharedWith}}},
 		&pb.Response{Body: &pb.Response_Resource{Resource: &pb.ResourceState{Slots: slots}}})
 }
 

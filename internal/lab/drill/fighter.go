@@ -70,7 +70,8 @@ func (f *fighter) send(request *pb.Request) *pb.Response {
 func (f *fighter) insist(request *pb.Request) *pb.Response {
 	for range 10 {
 		response, err := f.try(request)
-		if !errors.Is(err, client.ErrUnknown) && !errors.Is(err, client.Unavailable) {
+		// A fighter's acquisitions overtake each other, and the next try has a higher serial.
+		if !errors.Is(err, client.ErrUnknown) && !errors.Is(err, client.Unavailable) && !errors.Is(err, client.StaleSerial) {
 			return response
 		}
 		f.pause(50 * time.Millisecond)

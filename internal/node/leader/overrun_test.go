@@ -10,18 +10,34 @@ import (
 )
 
 func TestAJumpOfTheWallClockAbortsNothingAndHidesNoOverrun(t *testing.T) {
-	r := newRig()
-	propose := func(key uint64) {
-		r.ask(shardtest.Transfer(hostile, key, 1, 2, 1, honest), time.Second)
-		r.pass(0)
-	}
-	propose(1)
-	r.jump = time.Hour
-	if r.pass(tickEvery); r.Tally.Aborted != 0 || r.Tally.Overrun != 0 {
-		t.Errorf("after a jump, the tally is %+v, want no abort and no overrun", *r.Tally)
-	}
-	if r.pass(17*time.Second - tickEvery); r.Tally.Overrun != 7*time.Second {
-		t.Errorf("a payment was aborted 7 s late, and the overrun is %v", r.Tally.Overrun)
+	// A leader that is alone in jumping leaves it out of its stamps, so only the second case tries the deadlines.
+	for _, othersJump := range []bool{false, true} {
+		r := newRig()
+		if othersJump {
+			r.OtherClocks = func(clocks []domain.WallTime) []domain.WallTime { return append(clocks, r.Wall(), r.Wall()) }
+		}
+		propose := func(key uint64) {
+			r.ask(shardtest.Transfer(hostile, key, 1, 2, 1, honest), time.Second)
+			r.pass(0)
+		}
+		propose(1)
+		r.jump = time.Hour
+		r.pass(tickEvery)
+		if stamped := time.Duration(r.shard.Now.Wall) > time.Hour; stamped != othersJump {
+			t.Errorf("with othersJump %v, the stamp is %v", othersJump, time.Duration(r.shard.Now.Wall))
+		}
+		if r.Tally.Aborted != 0 || r.Tally.Overrun != 0 {
+			t.Errorf("after a jump, the tally is %+v, want no abort and no overrun", *r.Tally)
+		}
+		r.pass(17*time.Second - tickEvery)
+		if r.Tally.Overrun != 7*time.Second {
+			t.Errorf("a payment from before the jump was aborted 7 s late, and the overrun is %v", r.Tally.Overrun)
+		}
+		propose(2)
+		r.pass(19 * time.Second)
+		if r.Tally.Overrun != 9*time.Second {
+			t.Errorf("a payment from after the jump was aborted 9 s late, and the overrun is %v", r.Tally.Overrun)
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/cut/cuttest"
@@ -179,6 +180,18 @@ func TestDamagedBackupsAreRefused(t *testing.T) {
 		_, err = backup.Filler(dir, config, 1)
 		refuses(t, err, test.phrase)
 	}
+}
+
+func TestABackupOfALaterVersionIsRefusedByName(t *testing.T) {
+	dir := t.TempDir()
+	taken, _ := cuttest.New(busy(t).Rows(), 1)
+	taken.Version = version.Trial
+	_, err := backup.Take(t.Context(), taken, dir)
+	check(t, err)
+	_, err = backup.Verify(dir)
+	refuses(t, err, "is at version trial")
+	_, err = backup.Filler(dir, newCluster(t, 2), 0)
+	refuses(t, err, "is at version trial")
 }
 
 func TestWrongClustersAreRefused(t *testing.T) {
