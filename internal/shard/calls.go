@@ -45,7 +45,9 @@ func (s *Shard) Barred(c call.Call) *domain.Problem {
 
 // execute carries out a call that was logged, and records it if it is an act.
 func (s *Shard) execute(c call.Call) Result {
-	if problem := s.Barred(c); problem != nil {
+	// An upgrade that its leader admitted has raised the entry's version, so it is too late to refuse it.
+	_, upgraded := c.Request.(*call.Upgrade)
+	if problem := s.Barred(c); problem != nil && !upgraded {
 		return Result{Answer: problem}
 	}
 	if !isAct(c) {
