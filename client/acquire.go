@@ -31,14 +31,14 @@ type LeaseOptions struct {
 func (c *Client) Acquire(ctx context.Context, resource Resource, options LeaseOptions) (*Lease, error) {
 	for {
 		ticket := 1 + rand.Uint64N(math.MaxUint64)
-		granted, err := c.queue(ctx, resource, ticket, options)
+		granted, serial, err := c.queue(ctx, resource, ticket, options)
 		switch {
 		case err == nil:
 			return c.hold(resource, granted, options), nil
 		case errors.Is(err, NotWaiting):
 			// This process was silent for so long that it lost its place. It queues afresh.
 		case errors.Is(err, ErrUnknown):
-			c.withdraw(resource, ticket)
+			c.withdraw(resource, ticket, serial)
 			return nil, err
 		default:
 			return nil, err
@@ -46,8 +46,9 @@ func (c *Client) Acquire(ctx context.Context, resource Resource, options LeaseOp
 	}
 }
 
-// queue returns the attempt whose answer was the grant.
-func (c *Client) queue(ctx context.Context, resource Resource, ticket uint64, options LeaseOptions) (*Attempt, error) {
+// queue returns the attempt whose answer was the grant. Even with an error, it returns
+// the ticket's highest serial, or zero if its last Acquire did not succeed.
+func (c *Client) queue(ctx context.Context, resource Resource, ticket uint64, options LeaseOptions) (granted *Attempt, serial uint64, _ error) {
 	acquire := &pb.AcquireRequest{Resource: resource.Proto(), Ticket: ticket, TtlMs: millis(options.TTL), WaitLimitMs: math.MaxUint32}
 	if options.Try {
 		acquire.WaitLimitMs = 0
@@ -56,8 +57,9 @@ func (c *Client) queue(ctx context.Context, resource Resource, ticket uint64, op
 	}
 	a, err := c.call(ctx, &pb.Request{Body: &pb.Request_Acquire{Acquire: acquire}})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
+	serial = a.Request.GetAcquire().Serial
 
 	await := &pb.Request{Body: &pb.Request_Await{Await: &pb.AwaitRequest{Resource: acquire.Resource, Ticket: ticket, Wait: true}}}
 	for a.Response.GetStanding().GetLease() == nil {
@@ -74,20 +76,21 @@ func (c *Client) queue(ctx context.Context, resource Resource, ticket uint64, op
 				busy.cause = context.Cause(ctx)
 				err = busy
 			}
-			return nil, afterEffect(err)
+			return nil, serial, afterEffect(err)
 		}
 	}
-	return a, nil
+	return a, serial, nil
 }
 
 // withdraw gives up a ticket, and its lease if the grant came first. It waits
 // only a moment, in case the program is about to exit, and then carries on alone.
-// If it fails, the cluster drops the silent waiter by itself.
-func (c *Client) withdraw(resource Resource, ticket uint64) {
+// If it fails, the cluster drops the silent waiter by itself. A serial of zero stands
+// for a new one, which also refuses any other attempt that the terminal has on its way.
+func (c *Client) withdraw(resource Resource, ticket, serial uint64) {
 	ctx, done := context.WithTimeout(c.ctx, 5*time.Second)
 	go func() {
 		defer done()
-		c.Do(ctx, releaseRequest(&pb.ReleaseRequest{Resource: resource.Proto(), Ticket: ticket}))
+		c.Do(ctx, releaseRequest(&pb.ReleaseRequest{Resource: resource.Proto(), Ticket: ticket, Serial: serial}))
 	}()
 	c.sleep(ctx, 100*time.Millisecond)
 }

@@ -207,3 +207,21 @@ func TestSeveralResourcesAreAllOrNone(t *testing.T) {
 		f.is(err, client.ErrRefused, client.QueueFull)
 	})
 }
+
+// A higher serial would also refuse the attempts that the terminal has made since, for other resources.
+func TestAWaiterWithdrawsOnlyItsOwnSerials(t *testing.T) {
+	withFake(t, func(f *fake) {
+		ctx, giveUp := context.WithCancel(f.Context())
+		result := acquire(ctx, f.dial(), client.LeaseOptions{})
+		asked := f.next("acquire")
+		asked.queued()
+		f.next("await")
+		giveUp()
+		withdrawal := f.next("release")
+		withdrawal.released()
+		result()
+		if got, want := withdrawal.GetRelease().Serial, asked.GetAcquire().Serial; got != want {
+			f.Errorf("it asked with serial %d, and withdrew through %d", want, got)
+		}
+	})
+}
