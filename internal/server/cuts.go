@@ -7,7 +7,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
-	"github.com/tollgate-clearing/tollgate/internal/server/audit"
+	"github.com/tollgate-clearing/tollgate/internal/server/cutpart"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -50,8 +50,8 @@ func (s *server) ChecksumCut(ctx context.Context, in *pb.ChecksumCutRequest) (*p
 	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutChecksums, error) { return s.part(view).RangeChecksums(in) })
 }
 
-func (s *server) part(disk rows.Disk) audit.Part {
-	return audit.Part{Shard: s.self.Shard, Topology: s.topology, Disk: disk}
+func (s *server) part(disk rows.Disk) cutpart.Part {
+	return cutpart.Part{Shard: s.self.Shard, Topology: s.topology, Disk: disk}
 }
 
 // readCut runs read on the caller's goroutine, once this replica has the cut.

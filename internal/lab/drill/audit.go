@@ -3,8 +3,7 @@ package drill
 import (
 	"context"
 
-	"github.com/tollgate-clearing/tollgate/internal/server/audit"
-	"github.com/tollgate-clearing/tollgate/internal/server/cut"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cut"
 )
 
 func (r *run) takeCut() *cut.Cut {
@@ -16,8 +15,8 @@ func (r *run) takeCut() *cut.Cut {
 	return c
 }
 
-func (r *run) audit(c *cut.Cut, which string) *audit.Report {
-	report := audit.Run(r.ctx, c)
+func (r *run) audit(c *cut.Cut, which string) *cut.AuditReport {
+	report := c.Audit(r.ctx)
 	if r.must(nil); !report.Passed() {
 		r.violate("the %s cluster fails its audit:\n%s", which, report)
 	}

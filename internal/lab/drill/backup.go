@@ -10,9 +10,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cut"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
-	"github.com/tollgate-clearing/tollgate/internal/server/audit"
-	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
@@ -74,7 +73,7 @@ func backupRestore(r *run) {
 }
 
 // backUp takes a backup under load, and returns the audit of the same cut.
-func (r *run) backUp(dir string) *audit.Report {
+func (r *run) backUp(dir string) *cut.AuditReport {
 	c := r.takeCut()
 	began := time.Now()
 	report := r.audit(c, "loaded")
@@ -85,7 +84,7 @@ func (r *run) backUp(dir string) *audit.Report {
 	r.cluster.Kill(victim)
 	r.inject("killed server %d, which the backup would have read", victim)
 	began = time.Now()
-	m, err := backup.Take(r.ctx, c, dir)
+	m, err := c.BackUp(r.ctx, dir)
 	r.must(err)
 	r.figure("backup_s", time.Since(began).Seconds())
 	r.figure("backup_mb", float64(m.Bytes())/1e6)

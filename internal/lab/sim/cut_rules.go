@@ -4,7 +4,7 @@ import (
 	"maps"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/server/cut/cuttest"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cut/cuttest"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 

@@ -6,9 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tollgate-clearing/tollgate/internal/server/audit"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cut"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
-	"github.com/tollgate-clearing/tollgate/internal/server/cut"
 )
 
 // withCut runs a command on a new cut. Only taking the cut is bound by --timeout.
@@ -35,7 +34,7 @@ The exit code is 1 if anything differs, and 4 if nothing does but a server could
 		Example: "  tollgate audit",
 		Args:    cobra.NoArgs,
 	}, func(r *run, c *cut.Cut) error {
-		report := audit.Run(r.cmd.Context(), c)
+		report := c.Audit(r.cmd.Context())
 		switch err := r.print(report, func(w io.Writer) { io.WriteString(w, report.String()) }); {
 		case err != nil || report.Passed():
 			return err
@@ -57,7 +56,7 @@ To start a new cluster from it, use tollgate init --restore. To rehearse that, u
 		Example: "  tollgate backup /backups/monday\n  tollgate backup verify /backups/monday",
 		Args:    cobra.ExactArgs(1),
 	}, func(r *run, c *cut.Cut) error {
-		m, err := backup.Take(r.cmd.Context(), c, r.args[0])
+		m, err := c.BackUp(r.cmd.Context(), r.args[0])
 		if err != nil {
 			return err
 		}

@@ -8,9 +8,9 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cut/cuttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
-	"github.com/tollgate-clearing/tollgate/internal/server/cut/cuttest"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
@@ -46,7 +46,7 @@ func (c *tiny) backUp(t *testing.T) (dir string) {
 	taken, _ := cuttest.New(c.shard.Rows(), 1)
 	taken.Number, taken.Origin, taken.Generation = 1<<62, c.Config.Origin(), c.Config.Generation()
 	dir = t.TempDir()
-	must(backup.Take(t.Context(), taken, dir))
+	must(taken.BackUp(t.Context(), dir))
 	return dir
 }
 

@@ -1,5 +1,5 @@
-// Package backup copies a cut of a running cluster to files, and starts a new
-// cluster from them.
+// Package backup is the format of a backup, and fills a new replica from one.
+// Package cut takes them.
 //
 // A backup is a folder with a file for each shard and a manifest. The manifest
 // is written last, so a folder without one is not a backup.
@@ -61,7 +61,8 @@ func (m *Manifest) Bytes() (n int64) {
 	return n
 }
 
-func shardFile(dir string, shard domain.ShardID) string {
+// ShardFile returns the path of a shard's file.
+func ShardFile(dir string, shard domain.ShardID) string {
 	return filepath.Join(dir, fmt.Sprintf("shard-%d.rows.zst", shard))
 }
 
@@ -71,7 +72,8 @@ func (m Manifest) checksum() string {
 	return fmt.Sprintf("%.16x", sha256.Sum256(text))
 }
 
-func (m *Manifest) write(dir string) error {
+// Write sets the ID and makes the backup durable. The shards' files must be synced already.
+func (m *Manifest) Write(dir string) error {
 	m.ID = m.checksum()
 	text, _ := json.MarshalIndent(m, "", "  ")
 	if err := atomicfile.Write(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600); err != nil {
@@ -117,7 +119,7 @@ func Verify(dir string) (*Manifest, error) {
 }
 
 func (m *Manifest) verify(dir string, shard domain.ShardID) error {
-	f, err := os.Open(shardFile(dir, shard))
+	f, err := os.Open(ShardFile(dir, shard))
 	if err != nil {
 		return fmt.Errorf("the backup is not complete: %w", err)
 	}

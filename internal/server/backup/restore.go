@@ -57,7 +57,7 @@ func Filler(dir string, config *clusterfile.Config, shard domain.ShardID) (func(
 	}
 	return func(w rows.Writer) error {
 		leases := rows.Memory{}
-		err := scan(shardFile(dir, shard), func(key, value []byte) {
+		err := scan(ShardFile(dir, shard), func(key, value []byte) {
 			if table := rows.Table(key[0]); table == rows.Claims || table == rows.Globals {
 				leases.Set(key, value)
 			}

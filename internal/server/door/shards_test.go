@@ -10,7 +10,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/server/cut/cuttest"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cut/cuttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire/wiretest"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"

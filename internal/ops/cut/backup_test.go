@@ -1,4 +1,4 @@
-package backup_test
+package cut_test
 
 import (
 	"bytes"
@@ -12,9 +12,9 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cut/cuttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
-	"github.com/tollgate-clearing/tollgate/internal/server/cut/cuttest"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
@@ -52,7 +52,7 @@ func busy(t *testing.T) *shardtest.Cluster {
 func take(t *testing.T, c *shardtest.Cluster) (dir string) {
 	dir = t.TempDir()
 	taken, _ := cuttest.New(c.Rows(), 1)
-	_, err := backup.Take(t.Context(), taken, dir)
+	_, err := taken.BackUp(t.Context(), dir)
 	check(t, err)
 	return dir
 }
@@ -135,7 +135,7 @@ func TestBackupGoesOnFromAnotherReplica(t *testing.T) {
 	check(t, err)
 	taken, servers := cuttest.New(c.Rows(), 3)
 	servers[0].CallsLeft, servers[1].CallsLeft = 2, 1
-	m, err := backup.Take(t.Context(), taken, t.TempDir())
+	m, err := taken.BackUp(t.Context(), t.TempDir())
 	check(t, err)
 	if m.Shards[0] != whole.Shards[0] || m.Shards[0].Rows != int64(len(c.Rows()[0])) {
 		t.Fatalf("got %+v from three replicas, and %+v from one", m.Shards[0], whole.Shards[0])
@@ -143,7 +143,7 @@ func TestBackupGoesOnFromAnotherReplica(t *testing.T) {
 
 	servers[2].CallsLeft = 1
 	dir := t.TempDir()
-	_, err = backup.Take(t.Context(), taken, dir)
+	_, err = taken.BackUp(t.Context(), dir)
 	refuses(t, err, "no replica of shard 0")
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		t.Fatalf("a failed backup left %v", left)
@@ -186,7 +186,7 @@ func TestABackupOfALaterVersionIsRefusedByName(t *testing.T) {
 	dir := t.TempDir()
 	taken, _ := cuttest.New(busy(t).Rows(), 1)
 	taken.Version = version.Trial
-	_, err := backup.Take(t.Context(), taken, dir)
+	_, err := taken.BackUp(t.Context(), dir)
 	check(t, err)
 	_, err = backup.Verify(dir)
 	refuses(t, err, "is at version trial")
@@ -208,7 +208,7 @@ func TestWrongClustersAreRefused(t *testing.T) {
 	refuses(t, err, "give every server that one")
 
 	taken, _ := cuttest.New(busy(t).Rows(), 1)
-	_, err = backup.Take(t.Context(), taken, dir)
+	_, err = taken.BackUp(t.Context(), dir)
 	refuses(t, err, "not empty")
 }
 

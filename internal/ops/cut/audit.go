@@ -1,10 +1,4 @@
-// Package audit checks a cut of a running cluster: that replicas agree, that each
-// balance is the sum of its postings, that shards agree on every outcome, and that
-// there is exactly the money that operators are on record as having created.
-//
-// The rows stay on the servers. Each sums its own Part, Run compares the sums,
-// and only where they differ does it ask for more.
-package audit
+package cut
 
 import (
 	"context"
@@ -16,7 +10,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/amount"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/server/cut"
+	"github.com/tollgate-clearing/tollgate/internal/server/cutpart"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -25,16 +19,16 @@ const (
 	// since each takes a few more passes over both.
 	maxExplained = 4
 	// maxHoldsSent keeps a request to one coordinator within the door's limit.
-	maxHoldsSent = 16 * maxHolds
+	maxHoldsSent = 16 * cutpart.MaxHolds
 )
 
 type auditor struct {
-	*cut.Cut
+	*Cut
 	ctx    context.Context
 	shards []shard
 
 	mu     sync.Mutex
-	report Report
+	report AuditReport
 }
 
 // A shard is what has been learnt from one, a step at a time.
@@ -46,10 +40,15 @@ type shard struct {
 	sums    *pb.CutSums
 }
 
-// Run audits a cut. What it could not read, the report lists as unchecked.
-func Run(ctx context.Context, c *cut.Cut) *Report {
+// Audit checks that replicas agree, that each balance is the sum of its postings, that
+// shards agree on every outcome, and that there is exactly the money that operators are
+// on record as having created. What it could not read, the report lists as unchecked.
+//
+// The rows stay on the servers. Each sums its own cutpart.Part, Audit compares the
+// sums, and only where they differ does it ask for more.
+func (c *Cut) Audit(ctx context.Context) *AuditReport {
 	a := &auditor{Cut: c, ctx: ctx, shards: make([]shard, c.Topology.Shards())}
-	a.report = Report{Cut: c.Number, Shards: len(a.shards), Money: map[string]*Money{}, Differences: []string{}, Unchecked: []string{}}
+	a.report = AuditReport{Cut: c.Number, Shards: len(a.shards), Money: map[string]*Money{}, Differences: []string{}, Unchecked: []string{}}
 	for i := range a.shards {
 		a.shards[i].id = domain.ShardID(i)
 	}
@@ -87,7 +86,7 @@ func (a *auditor) answered(server domain.ServerID, err error) bool {
 	if err != nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.report.Unchecked = append(a.report.Unchecked, fmt.Sprintf("server %d of shard %d: %v", server, a.Topology.ShardOfServer(server), cut.Plain(err)))
+		a.report.Unchecked = append(a.report.Unchecked, fmt.Sprintf("server %d of shard %d: %v", server, a.Topology.ShardOfServer(server), plain(err)))
 	}
 	return err == nil
 }

@@ -1,4 +1,4 @@
-package audit
+package cut
 
 import (
 	"fmt"
@@ -12,8 +12,8 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// A Report is what an audit read and what it found.
-type Report struct {
+// An AuditReport is what an audit read and what it found.
+type AuditReport struct {
 	Cut       uint64            `json:"cut"`
 	Shards    int               `json:"shards"`
 	Replicas  int               `json:"replicas"` // that were read
@@ -72,9 +72,9 @@ func addDecimal(total *big.Int, text string) {
 }
 
 // Passed reports whether everything was checked and nothing differs.
-func (r *Report) Passed() bool { return len(r.Differences)+len(r.Unchecked) == 0 }
+func (r *AuditReport) Passed() bool { return len(r.Differences)+len(r.Unchecked) == 0 }
 
-func (r *Report) String() string {
+func (r *AuditReport) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "Cut %d: %d shards, %d replicas, %d accounts, %d payments (%d committed), %d postings.\n",
 		r.Cut, r.Shards, r.Replicas, r.Accounts, r.Payments, r.Committed, r.Postings)

@@ -12,8 +12,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
-	"github.com/tollgate-clearing/tollgate/internal/server/audit"
-	"github.com/tollgate-clearing/tollgate/internal/server/cut"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cut"
+	"github.com/tollgate-clearing/tollgate/internal/server/cutpart"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -27,7 +27,7 @@ type Server struct {
 	CallsLeft int
 
 	pb.OperatorClient
-	part audit.Part
+	part cutpart.Part
 }
 
 // New returns a cut with a copy of each shard's rows on each of its replicas.
@@ -41,7 +41,7 @@ func New(shards []rows.Memory, replicas int) (*cut.Cut, []*Server) {
 	var servers []*Server
 	for _, shard := range shardOf {
 		disk := maps.Clone(shards[shard])
-		servers = append(servers, &Server{Rows: disk, CallsLeft: -1, part: audit.Part{Shard: shard, Topology: topology, Disk: disk}})
+		servers = append(servers, &Server{Rows: disk, CallsLeft: -1, part: cutpart.Part{Shard: shard, Topology: topology, Disk: disk}})
 	}
 	return &cut.Cut{Number: 1, Cluster: "test", Version: version.This.Newest, Topology: topology,
 		Server: func(id domain.ServerID) pb.OperatorClient { return servers[id-1] }}, servers
@@ -84,7 +84,7 @@ func (s *Server) ChecksumCut(_ context.Context, in *pb.ChecksumCutRequest, _ ...
 }
 
 // Audit audits shards of one replica each.
-func Audit(shards []rows.Memory) *audit.Report {
+func Audit(shards []rows.Memory) *cut.AuditReport {
 	c, _ := New(shards, 1)
-	return audit.Run(context.Background(), c)
+	return c.Audit(context.Background())
 }

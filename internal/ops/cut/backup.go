@@ -1,4 +1,4 @@
-package backup
+package cut
 
 import (
 	"context"
@@ -16,13 +16,13 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
-	"github.com/tollgate-clearing/tollgate/internal/server/cut"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// Take copies a cut into a folder, which must be new or empty. If it fails, it
+// BackUp copies the cut into a folder, which must be new or empty. If it fails, it
 // leaves no file behind.
-func Take(ctx context.Context, c *cut.Cut, dir string) (*Manifest, error) {
+func (c *Cut) BackUp(ctx context.Context, dir string) (*backup.Manifest, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -31,25 +31,25 @@ func Take(ctx context.Context, c *cut.Cut, dir string) (*Manifest, error) {
 	} else if len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty: give each backup a folder of its own", dir)
 	}
-	m := &Manifest{Layout: Layout, Version: c.Version, Cluster: c.Cluster, Cut: c.Number, Origin: c.Origin, Generation: c.Generation,
-		Taken: time.Now().UTC().Truncate(time.Second), Shards: make([]File, c.Topology.Shards())}
+	m := &backup.Manifest{Layout: backup.Layout, Version: c.Version, Cluster: c.Cluster, Cut: c.Number, Origin: c.Origin, Generation: c.Generation,
+		Taken: time.Now().UTC().Truncate(time.Second), Shards: make([]backup.File, c.Topology.Shards())}
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range domain.ShardID(len(m.Shards)) {
 		group.Go(func() (err error) {
-			m.Shards[shard], err = save(ctx, c, shard, shardFile(dir, shard))
+			m.Shards[shard], err = save(ctx, c, shard, backup.ShardFile(dir, shard))
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		for shard := range domain.ShardID(len(m.Shards)) {
-			os.Remove(shardFile(dir, shard))
+			os.Remove(backup.ShardFile(dir, shard))
 		}
 		return nil, err
 	}
-	return m, m.write(dir)
+	return m, m.Write(dir)
 }
 
-func save(ctx context.Context, c *cut.Cut, shard domain.ShardID, path string) (file File, err error) {
+func save(ctx context.Context, c *Cut, shard domain.ShardID, path string) (file backup.File, err error) {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return file, err
@@ -71,13 +71,13 @@ func save(ctx context.Context, c *cut.Cut, shard domain.ShardID, path string) (f
 
 // fetch reads from one replica. Replicas hold the same rows, so if it fails the
 // next goes on from the same key.
-func fetch(ctx context.Context, c *cut.Cut, shard domain.ShardID, out io.Writer) (rows int64, _ error) {
+func fetch(ctx context.Context, c *Cut, shard domain.ShardID, out io.Writer) (rows int64, _ error) {
 	request := &pb.ReadCutRequest{Cut: c.Number}
 	var failures []error
 	for replicas := c.Topology.Replicas(shard); len(replicas) > 0; {
 		chunk, err := c.Server(replicas[0]).ReadCut(ctx, request)
 		if err != nil {
-			failures, replicas = append(failures, fmt.Errorf("server %d: %w", replicas[0], cut.Plain(err))), replicas[1:]
+			failures, replicas = append(failures, fmt.Errorf("server %d: %w", replicas[0], plain(err))), replicas[1:]
 			continue
 		}
 		request.After = store.EachRow(chunk.Rows, func(_, _ []byte) { rows++ })

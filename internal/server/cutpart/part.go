@@ -1,4 +1,6 @@
-package audit
+// Package cutpart is a server's share of an audit. It checks and sums one replica's
+// part of a cut, so that the rows stay where they are. Package cut compares the sums.
+package cutpart
 
 import (
 	"fmt"
@@ -14,9 +16,9 @@ import (
 )
 
 const (
-	// maxHolds is how many of a shard's holds are checked. One that has been
+	// MaxHolds is how many of a shard's holds are checked. One that has been
 	// stuck soon becomes the oldest.
-	maxHolds = 1024
+	MaxHolds = 1024
 	// maxFindings is how many of a shard's findings are put into words.
 	maxFindings = 20
 )
@@ -35,7 +37,7 @@ func (p Part) Summary() *pb.CutSummary {
 		out.Links = append(out.Links, &pb.LinkCursors{Applied: ends.Applied(other), Acknowledged: ends.Trimmed(other), Queued: ends.Last(other)})
 	}
 	commit.ScanHolds(p.Disk, func(id domain.PaymentID) {
-		if len(out.Holds) < maxHolds {
+		if len(out.Holds) < MaxHolds {
 			out.Holds = append(out.Holds, &pb.Hold{Shard: uint32(p.Shard), Payment: codec.Append(nil, &id)})
 		}
 	})

@@ -1,4 +1,4 @@
-package audit
+package cutpart
 
 import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"

@@ -1,4 +1,4 @@
-package audit_test
+package cut_test
 
 import (
 	"fmt"
@@ -10,8 +10,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
-	"github.com/tollgate-clearing/tollgate/internal/server/audit"
-	"github.com/tollgate-clearing/tollgate/internal/server/cut/cuttest"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cut"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cut/cuttest"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
@@ -70,7 +70,7 @@ func enrich(disk rows.Memory) {
 }
 
 // expect wants one difference for each phrase, and no other.
-func expect(t *testing.T, r *audit.Report, phrases ...string) {
+func expect(t *testing.T, r *cut.AuditReport, phrases ...string) {
 	t.Helper()
 	for _, phrase := range phrases {
 		if !slices.ContainsFunc(r.Differences, func(d string) bool { return strings.Contains(d, phrase) }) {
@@ -175,7 +175,7 @@ func TestPlantedDifferences(t *testing.T) {
 		c, servers := cuttest.New(s.Rows(), 3)
 		edit(servers[0].Rows, settled, func(r *commit.Record) { r.State = domain.Aborted })
 		enrich(servers[3].Rows)
-		expect(t, audit.Run(t.Context(), c), // and the odd ones out do not speak for their shards
+		expect(t, c.Audit(t.Context()), // and the odd ones out do not speak for their shards
 			fmt.Sprintf("has row %x of table 's'", settled[1:]),
 			fmt.Sprintf("shard 1: replicas differ: only server 4 has account %d (member 2's, balance 4033 at posting 576", s.to))
 	})
@@ -197,7 +197,7 @@ func TestUnreadServersNeverPass(t *testing.T) {
 	for calls := range 3 { // the speaker dies before each of its steps
 		c, servers := cuttest.New(disks, 3)
 		servers[0].CallsLeft = calls
-		if r := audit.Run(t.Context(), c); r.Passed() || len(r.Differences) > 0 || !strings.Contains(r.String(), "server 1 of shard 0: it is down") {
+		if r := c.Audit(t.Context()); r.Passed() || len(r.Differences) > 0 || !strings.Contains(r.String(), "server 1 of shard 0: it is down") {
 			t.Errorf("after %d calls:\n%s", calls, r)
 		}
 	}

@@ -1,5 +1,5 @@
-// Package cut is an operator's hold on a picture of the whole cluster that is
-// consistent across shards. Audits and backups read one.
+// Package cut is the operator's side of audits and backups. Both read a cut: a
+// picture of the whole cluster that is consistent across shards.
 package cut
 
 import (
@@ -48,7 +48,7 @@ func Take(ctx context.Context, servers []string, operator *tls.Config) (*Cut, er
 			case <-ctx.Done():
 			}
 		}
-		return nil, fmt.Errorf("take a cut: %w", Plain(err))
+		return nil, fmt.Errorf("take a cut: %w", plain(err))
 	}
 }
 
@@ -94,5 +94,5 @@ func (c *Cut) Close() {
 	}
 }
 
-// Plain returns a call's error without gRPC's wrapping.
-func Plain(err error) error { return errors.New(status.Convert(err).Message()) }
+// plain returns a call's error without gRPC's wrapping.
+func plain(err error) error { return errors.New(status.Convert(err).Message()) }

@@ -1,4 +1,4 @@
-package audit
+package cut
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/cutpart"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -41,12 +42,12 @@ func (a *auditor) rangeChecksums(l *list, prefix []byte) *pb.CutChecksums {
 // explain names items that one list has and the other has not. It follows one
 // bucket that differs, until both sides are few enough to list.
 func (a *auditor) explain(l, m *list) string {
-	for prefix := []byte{}; len(prefix) <= maxPrefix; {
+	for prefix := []byte{}; len(prefix) <= cutpart.MaxPrefix; {
 		ours, theirs := a.rangeChecksums(l, prefix), a.rangeChecksums(m, prefix)
 		if ours == nil || theirs == nil {
 			break
 		}
-		if max(ours.Count, theirs.Count) <= maxListed {
+		if max(ours.Count, theirs.Count) <= cutpart.MaxListed {
 			examples := slices.Concat(surplus(l.name, ours, theirs), surplus(m.name, theirs, ours))
 			text := strings.Join(examples[:min(len(examples), maxExamples)], "; ")
 			if n := max(len(examples), len(differing(l.whole, m.whole))); n > min(len(examples), maxExamples) {

@@ -1,4 +1,4 @@
-package audit
+package cutpart
 
 import (
 	"bytes"
@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// maxListed is the most items that RangeChecksums lists. Each byte of prefix leaves a 256th of them.
-	maxListed = 256
-	maxPrefix = 7
+	// MaxListed is the most items that RangeChecksums lists. Each byte of prefix leaves a 256th of them.
+	MaxListed = 256
+	// MaxPrefix leaves one byte of a hash to choose the bucket.
+	MaxPrefix = 7
 )
 
 // A leg is what a committed payment's coordinator and the account's shard must both have.
@@ -54,7 +55,7 @@ type checksummer struct {
 func (p Part) RangeChecksums(in *pb.ChecksumCutRequest) (*pb.CutChecksums, error) {
 	s, other := checksummer{&pb.CutChecksums{Buckets: make([]uint64, 256)}, in.Prefix}, domain.ShardID(in.Shard)
 	switch {
-	case len(in.Prefix) > maxPrefix:
+	case len(in.Prefix) > MaxPrefix:
 		return nil, malformed("prefix")
 	case in.List == pb.CutList_CUT_LIST_ROWS:
 		p.Disk.Scan(nil, func(key, value []byte) {
@@ -78,7 +79,7 @@ func (p Part) RangeChecksums(in *pb.ChecksumCutRequest) (*pb.CutChecksums, error
 	default:
 		return nil, malformed("list")
 	}
-	if s.Count > maxListed {
+	if s.Count > MaxListed {
 		s.Items = nil
 	}
 	return s.CutChecksums, nil
@@ -90,7 +91,7 @@ func (s checksummer) add(hash uint64, text func() string) {
 		return
 	}
 	s.Buckets[b[len(s.prefix)]] += hash
-	if s.Count++; s.Count <= maxListed {
+	if s.Count++; s.Count <= MaxListed {
 		s.Items = append(s.Items, &pb.CutItem{Hash: hash, Text: text()})
 	}
 }
