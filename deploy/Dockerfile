@@ -14,7 +14,7 @@ WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 go build -trimpath -o /tollgate ./cmd/tollgate
+RUN CGO_ENABLED=0 go build -tags release -trimpath -o /tollgate ./cmd/tollgate
 
 FROM scratch
 COPY --from=build /tollgate /tollgate

@@ -1,16 +1,14 @@
+//go:build !release
+
 package main
 
 import (
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/demo"
-	"github.com/tollgate-clearing/tollgate/internal/ops/cli"
 )
 
 func demoCommand() *cobra.Command {
@@ -50,24 +48,4 @@ func demoCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
-}
-
-// suggest points the command line at a local cluster, until the result is called,
-// and prints commands to try.
-func suggest(out io.Writer, context, dir string, suggestions []string) (forget func()) {
-	program := os.Args[0]
-	if strings.Contains(program, "go-build") {
-		program = "go run ./cmd/tollgate"
-	}
-	if err := cli.SaveContext(context, cli.Context{Cluster: dir}); err != nil {
-		program = "TOLLGATE_CLUSTER=" + dir + " " + program
-	} else {
-		fmt.Fprintf(out, "It is now the current context, %q. ", context)
-	}
-	fmt.Fprint(out, "In another shell, try:\n\n")
-	for _, arguments := range suggestions {
-		fmt.Fprintf(out, "  %s %s\n", program, arguments)
-	}
-	fmt.Fprintln(out)
-	return func() { _ = cli.RemoveContext(context) } // it may never have been saved
 }

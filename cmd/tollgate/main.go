@@ -41,18 +41,21 @@ func rootCommand() *cobra.Command {
 	}
 	root.SetFlagErrorFunc(explainFlag)
 	group := func(title string, commands ...*cobra.Command) {
+		if len(commands) == 0 {
+			return
+		}
 		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
 		for _, c := range commands {
 			c.GroupID = title
 		}
 		root.AddCommand(commands...)
 	}
-	group("Start here", demoCommand(), upCommand(), cli.VersionCommand())
+	group("Start here", append(demoCommands(), upCommand(), cli.VersionCommand())...)
 	group("Payments", cli.PaymentCommands()...)
 	group("Leases", cli.LeaseCommands()...)
 	group("Deploying", initCommand(), formatCommand(), serverCommand(), enrolCommand(), renewCommand(), moveCommand(), restoreCommand())
 	group("Operating", cli.OperatorCommands()...)
-	group("Testing", benchCommand(), drillCommand(), terminalCommand(), checkCommand(), scriptedCommand())
+	group("Testing", testingCommands()...)
 	return root
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/server"
 )
 
@@ -36,7 +35,7 @@ it on an empty folder, and it copies from the others.`,
 func serverCommand() *cobra.Command {
 	var o server.Options
 	var level slog.Level
-	var asJSON, trial bool
+	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "server --bundle DIR",
 		Short: "Run one server",
@@ -50,9 +49,6 @@ Ctrl-C it hands its leadership and its terminals to others before it stops.`,
 			if asJSON {
 				o.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
 			}
-			if trial {
-				o.Release = version.This.Next()
-			}
 			return server.Run(cmd.Context(), o)
 		},
 	}
@@ -60,8 +56,7 @@ Ctrl-C it hands its leadership and its terminals to others before it stops.`,
 	cmd.Flags().StringVar(&o.SyncMarker, "sync-marker", "", "a memory-backed folder (default: the cluster file's, or /dev/shm)")
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	cmd.Flags().BoolVar(&asJSON, "log-json", false, "write the log as JSON lines")
-	cmd.Flags().BoolVar(&trial, "trial-release", false, "for drills: stand in for the next release, whose rules and formats differ")
-	cmd.Flags().MarkHidden("trial-release")
+	trialReleaseFlag(cmd, &o)
 	return cmd
 }
 

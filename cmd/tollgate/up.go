@@ -3,10 +3,14 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
+	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cli"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
@@ -57,4 +61,24 @@ With --restore alone it is a rehearsal, which grants no leases.`,
 		return errors.Join(c.Crashes(), c.Close())
 	}
 	return cmd
+}
+
+// suggest points the command line at a local cluster, until the result is called,
+// and prints commands to try.
+func suggest(out io.Writer, context, dir string, suggestions []string) (forget func()) {
+	program := os.Args[0]
+	if strings.Contains(program, "go-build") {
+		program = "go run ./cmd/tollgate"
+	}
+	if err := cli.SaveContext(context, cli.Context{Cluster: dir}); err != nil {
+		program = "TOLLGATE_CLUSTER=" + dir + " " + program
+	} else {
+		fmt.Fprintf(out, "It is now the current context, %q. ", context)
+	}
+	fmt.Fprint(out, "In another shell, try:\n\n")
+	for _, arguments := range suggestions {
+		fmt.Fprintf(out, "  %s %s\n", program, arguments)
+	}
+	fmt.Fprintln(out)
+	return func() { _ = cli.RemoveContext(context) } // it may never have been saved
 }

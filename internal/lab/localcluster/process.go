@@ -59,9 +59,6 @@ func (p *Process) Wait() error {
 	return p.err
 }
 
-// Freeze stops the process where it is, with its connections open.
-func (p *Process) Freeze() { p.signal(syscall.SIGSTOP) }
-
 // Thaw lets a frozen process go on.
 func (p *Process) Thaw() { p.signal(syscall.SIGCONT) }
 

@@ -161,23 +161,6 @@ func (c *Cluster) end(ids []domain.ServerID, how func(*Process) error) error {
 	})
 }
 
-// Freeze pauses the servers, with their connections left open.
-func (c *Cluster) Freeze(ids ...domain.ServerID) { c.setFrozen(ids, true, (*Process).Freeze) }
-
-// Thaw wakes frozen servers.
-func (c *Cluster) Thaw(ids ...domain.ServerID) { c.setFrozen(ids, false, (*Process).Thaw) }
-
-func (c *Cluster) setFrozen(ids []domain.ServerID, frozen bool, signal func(*Process)) {
-	for _, id := range ids {
-		c.with(id, func(s *server) {
-			if s.process != nil {
-				s.frozen = frozen
-				signal(s.process)
-			}
-		})
-	}
-}
-
 // Awake reports whether a server is running and not frozen.
 func (c *Cluster) Awake(id domain.ServerID) (awake bool) {
 	c.with(id, func(s *server) { awake = s.process != nil && s.process.Running() && !s.frozen })

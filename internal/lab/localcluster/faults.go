@@ -1,0 +1,143 @@
+//go:build !release
+
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// A release build keeps this package for `tollgate up`, and leaves this file out.
+
+// Freeze pauses the servers, with their connections left open.
+func (c *Cluster) Freeze(ids ...domain.ServerID) { c.setFrozen(ids, true, (*Process).Freeze) }
+
+// Thaw wakes frozen servers.
+func (c *Cluster) Thaw(ids ...domain.ServerID) { c.setFrozen(ids, false, (*Process).Thaw) }
+
+func (c *Cluster) setFrozen(ids []domain.ServerID, frozen bool, signal func(*Process)) {
+	for _, id := range ids {
+		c.with(id, func(s *server) {
+			if s.process != nil {
+				s.frozen = frozen
+				signal(s.process)
+			}
+		})
+	}
+}
+
+// Freeze stops the process where it is, with its connections open.
+func (p *Process) Freeze() { p.signal(syscall.SIGSTOP) }
+
+// PartitionOneWay stops what one server sends from reaching the others. It still hears
+// them, until either end gives up on their connection: a new one needs both ways.
+func (c *Cluster) PartitionOneWay(from domain.ServerID, to ...domain.ServerID) {
+	if c.proxies == nil {
+		panic("localcluster: partitioning a cluster that was not started as Partitionable")
+	}
+	for _, other := range to {
+		switch {
+		case from < other:
+			c.proxies[[2]domain.ServerID{from, other}].out.shut()
+		case from > other:
+			c.proxies[[2]domain.ServerID{other, from}].back.shut()
+		}
+	}
+}
+
+// Partition stops traffic both ways between a server and the others. Terminals still reach it.
+func (c *Cluster) Partition(id domain.ServerID, others ...domain.ServerID) {
+	for _, other := range others {
+		c.PartitionOneWay(id, other)
+		c.PartitionOneWay(other, id)
+	}
+}
+
+// Isolate cuts a server off from all others.
+func (c *Cluster) Isolate(id domain.ServerID) { c.Partition(id, c.Servers()...) }
+
+// Reconnect ends the partitions between a server and the others.
+func (c *Cluster) Reconnect(id domain.ServerID, others ...domain.ServerID) {
+	for _, other := range others {
+		if p := c.proxies[[2]domain.ServerID{min(id, other), max(id, other)}]; p != nil {
+			p.heal()
+		}
+	}
+}
+
+// Heal ends every partition.
+func (c *Cluster) Heal() {
+	for _, p := range c.proxies {
+		p.heal()
+	}
+}
+
+func (c *Cluster) copyDir(id domain.ServerID) string { return filepath.Join(c.Bundle(id), "old-data") }
+
+// CopyDisk keeps a copy of a server's data for RollBackDisk. The server must be
+// down or frozen.
+func (c *Cluster) CopyDisk(id domain.ServerID) error {
+	if c.Awake(id) {
+		return fmt.Errorf("copy the disk of server %d: it is running", id)
+	}
+	return replaceFolder(c.copyDir(id), c.DataDir(id))
+}
+
+// RollBackDisk kills a server and puts back the data that CopyDisk kept.
+func (c *Cluster) RollBackDisk(id domain.ServerID) error {
+	c.Kill(id)
+	return replaceFolder(c.DataDir(id), c.copyDir(id))
+}
+
+func replaceFolder(to, from string) error {
+	if err := os.RemoveAll(to); err != nil {
+		return err
+	}
+	return os.CopyFS(to, os.DirFS(from))
+}
+
+// WipeDisk kills a server and empties its data folder.
+func (c *Cluster) WipeDisk(id domain.ServerID) error {
+	c.Kill(id)
+	return errors.Join(os.RemoveAll(c.DataDir(id)), os.Mkdir(c.DataDir(id), 0o700))
+}
+
+// CorruptDisk kills a server and inverts a byte in every 4 KiB of its larger
+// files. Small files stay whole, so that the folder still looks like its own.
+// If the server later stops itself, that is no crash, and it is started once more.
+func (c *Cluster) CorruptDisk(id domain.ServerID) error {
+	const page = 4096
+	c.Kill(id)
+	c.with(id, func(s *server) { s.corrupt, s.data = true, c.DataDir(id) })
+	damaged := false
+	err := filepath.WalkDir(c.DataDir(id), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if err != nil || len(data) < page {
+			return err
+		}
+		for i := page / 2; i < len(data); i += page {
+			data[i] ^= 0xff
+		}
+		damaged = true
+		return os.WriteFile(path, data, 0o600)
+	})
+	if err == nil && !damaged {
+		return fmt.Errorf("corrupt the disk of server %d: it holds too little", id)
+	}
+	return err
+}
+
+// DropSyncMarker kills a server and removes its sync marker, as a reboot would.
+func (c *Cluster) DropSyncMarker(id domain.ServerID) error {
+	c.Kill(id)
+	return os.RemoveAll(c.syncMarker(id))
+}
