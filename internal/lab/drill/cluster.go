@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"path/filepath"
 
 	"github.com/tollgate-clearing/tollgate/client"
@@ -11,7 +12,7 @@ import (
 
 // startCluster starts the run's cluster.
 func (r *run) startCluster(options localcluster.Options) {
-	options.Binary = r.Binary
+	options.Binary = cmp.Or(options.Binary, r.Binary)
 	if r.Dir != "" {
 		options.Dir = filepath.Join(r.Dir, "cluster")
 	}

@@ -37,6 +37,8 @@ var All = []Drill{
 	{"pile-up", "a coordinator restarts while it holds a mass of payments whose voters are dead", pileUp},
 	{"storm", "three times the load that the cluster can take, and a hostile gateway", storm},
 	{"backup-restore", "a cluster is backed up under load, lost, and restored as a new one", backupRestore},
+	{"late-calls", "abandoned attempts of every call arrive after their clients have moved on", lateCalls},
+	{"upgrade", "a loaded cluster rolls to a release with other rules, back, and forward, and finishes", upgrade},
 	{"chaos", "every fault, at random", chaos},
 	{"hot-account", "thousands wait for one account, which is being paid, while its leader is killed", hotAccount},
 	{"dead-waiters", "a holder and 5,000 waiters die or freeze ahead of a live one", deadWaiters},
@@ -60,6 +62,9 @@ type Options struct {
 	Dir string
 	// Binary is the tollgate program; empty for the one that is running.
 	Binary string
+	// OldBinary is an earlier release for the upgrade drill to start from. If it is empty, that
+	// drill starts from Binary, which also stands in for the next release.
+	OldBinary string
 	// Log is told the story as it happens.
 	Log io.Writer
 }

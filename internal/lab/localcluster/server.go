@@ -25,6 +25,7 @@ type server struct {
 	mu      sync.Mutex
 	process *Process // nil if it was ended on purpose, so one that has exited crashed
 	frozen  bool
+	release Release
 	// corrupt excuses one exit. A server that meets a bad checksum stops itself,
 	// and is started again as a service manager would.
 	corrupt bool
@@ -53,7 +54,7 @@ func (c *Cluster) addServers() error {
 			return err
 		}
 		c.held = append(c.held, conn)
-		servers[i] = &server{conn: conn}
+		servers[i] = &server{conn: conn, release: Release{Binary: c.Binary}}
 	}
 	c.servers = servers
 	return nil
@@ -92,6 +93,7 @@ func (c *Cluster) Restart(ids ...domain.ServerID) error {
 	})
 }
 
+// spawn needs the server locked.
 func (c *Cluster) spawn(id domain.ServerID) (*Process, error) {
 	log, err := os.OpenFile(c.LogPath(id), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	if err != nil {
@@ -105,7 +107,11 @@ func (c *Cluster) spawn(id domain.ServerID) (*Process, error) {
 	cores := runtime.GOMAXPROCS(0)
 	threads := max(2, min(cores, 2*cores/len(c.servers)))
 
-	cmd := exec.Command(c.Binary, "server", "--bundle", c.Bundle(id), "--sync-marker", c.syncMarker(id))
+	release := c.servers[id-1].release
+	cmd := exec.Command(release.Binary, "server", "--bundle", c.Bundle(id), "--sync-marker", c.syncMarker(id))
+	if release.Trial {
+		cmd.Args = append(cmd.Args, "--trial-release")
+	}
 	cmd.Env = slices.Concat(os.Environ(), []string{fmt.Sprint("GOMAXPROCS=", threads)}, c.options.Env)
 	cmd.Stdout, cmd.Stderr = log, log
 	start := cmd.Start
