@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
@@ -111,9 +112,10 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 	}
 }
 
-// explainStop leaves a full disk to store.Supervise: emptying it would be the wrong remedy.
+// explainStop adds nothing for a full disk or the wrong release: emptying the disk would be the wrong remedy.
 func explainStop(err error) error {
-	if store.IsFull(err) {
+	_, wrongRelease := errors.AsType[version.Mismatch](err)
+	if wrongRelease || store.IsFull(err) {
 		return err
 	}
 	return fmt.Errorf("this replica has stopped, and the others carry on; mend or empty its disk and start it again: %w", err)

@@ -52,18 +52,23 @@ func (r Release) Next() Release {
 // Applies reports whether the release has a version's rules.
 func (r Release) Applies(n Number) bool { return n == r.Oldest || n == r.Newest }
 
-// Check returns an error that names both versions, unless the release can go on
+// A Mismatch says that something is at a version which a release does not have. It names both, and the remedy.
+type Mismatch string
+
+func (m Mismatch) Error() string { return string(m) }
+
+// Check returns a Mismatch, unless the release can go on
 // from something that is at version n.
 func (r Release) Check(what string, n Number) error {
 	switch {
 	case n == 0 || r.Applies(n):
 		return nil
 	case n < r.Oldest:
-		return fmt.Errorf("%s is at version %v, and release %s begins at version %v: run the release before, and finish that upgrade first",
-			what, n, r.Name, r.Oldest)
+		return Mismatch(fmt.Sprintf("%s is at version %v, and release %s begins at version %v: run the release before, and finish that upgrade first",
+			what, n, r.Name, r.Oldest))
 	}
-	return fmt.Errorf("%s is at version %v, and release %s ends at version %v: install the release that the cluster was upgraded to",
-		what, n, r.Name, r.Newest)
+	return Mismatch(fmt.Sprintf("%s is at version %v, and release %s ends at version %v: install the release that the cluster was upgraded to",
+		what, n, r.Name, r.Newest))
 }
 
 // buildName is the linker's name for the release, or else the commit that it was built from.
