@@ -45,6 +45,23 @@ groups:
           summary: "Server {{ $labels.server }} reports a health problem. `tollgate status` says which."
           runbook: docs/runbook.md#serverunhealthy
 
+      # It stays for an hour, since a restart clears the metric until the next comparison.
+      - alert: ReplicaDiverged
+        expr: max_over_time(tollgate_diverged[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Server {{ $labels.server }} and a leader of shard {{ $labels.shard }} have applied the same log differently."
+          runbook: docs/runbook.md#replicadiverged
+
+      # The window bridges restarts and missed scrapes, which would begin the week again.
+      - alert: UpgradeUnfinished
+        expr: max(last_over_time(tollgate_newest_version[1h])) > min(last_over_time(tollgate_version[1h]) > 0)
+        for: 7d
+        labels: {severity: ticket}
+        annotations:
+          summary: "A release with version {{ $value }} has run for a week, and the cluster is not yet at that version."
+          runbook: docs/runbook.md#upgradeunfinished
+
       - alert: ReplicaLagging
         expr: max by (shard) (tollgate_applied_index offset 1m) > on (shard) group_right tollgate_applied_index
         for: 5m

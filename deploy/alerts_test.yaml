@@ -147,3 +147,28 @@ tests:
       - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="CertificateExpiring", alertstate="firing"})
         eval_time: 1m
         exp_samples: [{labels: '{server="1",shard="0"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_diverged{server="1",shard="0"}', values: 0 1 0x10}
+      - {series: 'tollgate_diverged{server="2",shard="0"}', values: 0x12}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="ReplicaDiverged", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{server="1",shard="0"}', value: 1}]
+
+  # One server has the new release from the start, and the upgrade is finished after 170 hours.
+  - interval: 30m
+    input_series:
+      - {series: 'tollgate_newest_version{server="1",shard="0"}', values: 2x350}
+      - {series: 'tollgate_version{server="1",shard="0"}', values: 1x339 2x10}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="UpgradeUnfinished", alertstate="firing"})
+        eval_time: 167h
+        exp_samples: []
+      - expr: count(ALERTS{alertname="UpgradeUnfinished", alertstate="firing"})
+        eval_time: 169h
+        exp_samples: [{labels: '{}', value: 1}]
+      - expr: count(ALERTS{alertname="UpgradeUnfinished", alertstate="firing"})
+        eval_time: 171h
+        exp_samples: []
