@@ -67,6 +67,7 @@ func upgrade(r *run) {
 	_, follower, _ := r.replicas(0)
 	r.cluster.Kill(follower)
 	r.inject("server %d is killed", follower)
+	r.must(r.cluster.CopyDisk(follower))
 	r.sleep(2 * time.Second) // the others take a moment to notice
 	u.expectNoFinish("a server is down")
 	r.must(r.cluster.Restart(follower))
@@ -75,7 +76,8 @@ func upgrade(r *run) {
 
 	u.finishUpgrade()
 	u.check("")
-	u.expectOldReleaseRefuses(follower)
+	u.expectOldReleaseRefuses(follower, "its own disk", func(id domain.ServerID) error { return r.cluster.Stop(id) })
+	u.expectOldReleaseRefuses(follower, "a disk from before the finish", r.cluster.RollBackDisk)
 	for site := range sites { // each applies its log's tail again
 		u.install(u.new, site, "killed", r.cluster.Kill)
 	}
@@ -169,17 +171,17 @@ func (u *rollout) expectNoFinish(because string) {
 }
 
 // expectOldReleaseRefuses starts the old release on a server of the upgraded cluster.
-func (u *rollout) expectOldReleaseRefuses(id domain.ServerID) {
+func (u *rollout) expectOldReleaseRefuses(id domain.ServerID, disk string, end diskFault) {
 	if u.from == u.to {
 		return
 	}
-	u.must(u.cluster.Stop(id))
+	u.must(end(id))
 	u.cluster.Install(u.old, id)
 	ctx, cancel := context.WithTimeout(u.ctx, 30*time.Second)
 	defer cancel()
 	log, err := u.cluster.RunUntilExit(ctx, id)
 	u.must(nil)
-	u.inject("server %d was started on the old release", id)
+	u.inject("server %d was started on the old release, with %s", id, disk)
 	_, exited := errors.AsType[*exec.ExitError](err)
 	named := strings.Contains(log, fmt.Sprint("is at version ", u.to)) && strings.Contains(log, fmt.Sprint("ends at version ", u.from))
 	if !exited || !named || strings.Contains(log, "panic") {
