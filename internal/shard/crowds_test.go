@@ -48,7 +48,8 @@ func TestAYesAfterTheDeadlineIsLateThoughItsSliceHasNotCome(t *testing.T) {
 	if due, _ := c.Shard(0).NextDue(); p.Reason != domain.TimedOut || c.Shard(0).Coordinator.Open() == 0 || due > c.Now.Lease {
 		t.Fatalf("the vote gave %+v, with %d payments left to expire at %d", p.Outcome, c.Shard(0).Coordinator.Open(), due)
 	}
-	if c.Advance(0); c.Shard(0).Coordinator.Open() != 0 {
+	c.Advance(0)
+	if c.Shard(0).Coordinator.Open() != 0 {
 		t.Fatal("a third entry did not expire the rest")
 	}
 }
@@ -107,7 +108,8 @@ func TestPagesMissNoPostingAndRepeatNone(t *testing.T) {
 		statement := readAll(member, func(cursor uint64) call.Request {
 			return &call.Statement{OnAccount: call.OnAccount{Account: domain.AccountID(member)}, Cursor: cursor}
 		})
-		if slices.Reverse(statement); !slices.Equal(feed, want) || !slices.Equal(statement, want) {
+		slices.Reverse(statement)
+		if !slices.Equal(feed, want) || !slices.Equal(statement, want) {
 			t.Errorf("member %d has %d postings, its feed %d and its statement %d, or others", member, len(want), len(feed), len(statement))
 		}
 	}

@@ -65,7 +65,8 @@ func TestAMemberCanTieOnlyItsShareOfPaymentsToLeases(t *testing.T) {
 				calls[len(calls)-1].Request.(*call.Pay).Terms.Fences = fences
 			}
 			before := s.Coordinator.Open()
-			if s.Apply(&shard.Entry{Limits: &limits, Calls: calls}); s.Coordinator.Open()-before != share {
+			s.Apply(&shard.Entry{Limits: &limits, Calls: calls})
+			if s.Coordinator.Open()-before != share {
 				t.Fatalf("%s: %d of %d were taken, want %d", name, s.Coordinator.Open()-before, tries, share)
 			}
 		}

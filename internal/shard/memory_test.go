@@ -51,7 +51,9 @@ func liveHeap() float64 {
 func bytesEach(tb testing.TB, count int, calls func(n int) []call.Call) float64 {
 	s := shard.Load(0, domain.NewTopology([]domain.ShardID{0}), rows.Memory{})
 	limits := domain.DefaultLimits().Shard
-	limits.Claims, limits.WaitersPerResource, limits.OpenPayments = 4*count, 4*count, 4*count
+	limits.Claims = 4 * count
+	limits.WaitersPerResource = 4 * count
+	limits.OpenPayments = 4 * count
 	s.Apply(&shard.Entry{Limits: &limits, Calls: []call.Call{{Caller: shardtest.Operator,
 		Request: &call.OpenAccounts{Runs: []domain.AccountRun{{First: 1, Count: 2, AccountSettings: shardtest.Euros(1, 1<<40)}}}}}})
 

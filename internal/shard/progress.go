@@ -57,7 +57,9 @@ func (s *Shard) advance(results []Result) {
 	}
 	s.Progress = Progress{s.Progress.Entries + 1, xxhash.Sum64(b)}
 	s.remember()
-	s.summed, s.sent, s.dirty.Checksum = b, 0, 0
+	s.summed = b
+	s.sent = 0
+	s.dirty.Checksum = 0
 }
 
 // appendSummary leaves out a problem's words and its hint, which a release may change freely.

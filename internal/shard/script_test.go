@@ -32,7 +32,8 @@ func TestStories(t *testing.T) {
 		s := &story{Cluster: shardtest.New(t, 3), t: t, limits: domain.DefaultLimits().Shard, payments: map[string]domain.PaymentID{}}
 		s.Applied = s.observe
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
-			s.line, s.events = d, nil
+			s.line = d
+			s.events = nil
 			answer := s.run()
 			s.Flow()
 			return strings.TrimSpace(answer + "\n" + strings.Join(s.events, "\n"))

@@ -145,11 +145,15 @@ func (s *Shard) Apply(e *Entry) []Result {
 	}
 	s.Version, s.dirty.Version = e.Version, e.Version
 	s.compare(e.Leader)
-	s.results, s.NewlyRevoked, s.Leases.Moved = reset(s.results), reset(s.NewlyRevoked), reset(s.Leases.Moved)
-	s.Coordinator.Proposed, s.Coordinator.Decided = reset(s.Coordinator.Proposed), reset(s.Coordinator.Decided)
+	s.results = reset(s.results)
+	s.NewlyRevoked = reset(s.NewlyRevoked)
+	s.Leases.Moved = reset(s.Leases.Moved)
+	s.Coordinator.Proposed = reset(s.Coordinator.Proposed)
+	s.Coordinator.Decided = reset(s.Coordinator.Decided)
 
 	s.Coordinator.Advance(e.Stamp, e.NewLeader)
-	s.Now, s.Cut = e.Stamp, max(s.Cut, e.Cut)
+	s.Now = e.Stamp
+	s.Cut = max(s.Cut, e.Cut)
 	if e.Limits != nil {
 		s.Limits = *e.Limits
 	}
@@ -251,7 +255,8 @@ func (s *Shard) warm(calls []call.Call) {
 func (s *Shard) decode(body []byte) (m commit.Message) {
 	s.reader.Reset(body)
 	s.reader.Begin(new(version.Number))
-	if commit.Messages.Fields(s.reader, &m); s.reader.Err() != nil {
+	commit.Messages.Fields(s.reader, &m)
+	if s.reader.Err() != nil {
 		panic(fmt.Sprintf("shard: another shard sent %x", body))
 	}
 	return m

@@ -107,8 +107,11 @@ func (s *story) showMemory() string {
 	for id := range domain.ShardID(s.Topology.Shards()) {
 		one := s.Shard(id)
 		l, w := one.Leases.Count()
-		leases, waiters = leases+l, waiters+w
-		payments, parts, messages = payments+one.Coordinator.Open(), parts+one.Participant.Open(), messages+one.Ends.Backlog()
+		leases += l
+		waiters += w
+		payments += one.Coordinator.Open()
+		parts += one.Participant.Open()
+		messages += one.Ends.Backlog()
 	}
 	return fmt.Sprintf("payments=%d parts=%d leases=%d waiters=%d messages=%d", payments, parts, leases, waiters, messages)
 }

@@ -61,13 +61,15 @@ func BenchmarkPayment(b *testing.B) {
 				e.Acks = append(e.Acks, link.Ack{From: other.Self, Through: other.Ends.Applied(s.Self)})
 			}
 			e.Stamp = now
-			encoded[i], *e = codec.Append(nil, e), shard.Entry{}
+			encoded[i] = codec.Append(nil, e)
+			*e = shard.Entry{}
 		}
 		b.StartTimer()
 		for i, s := range shards {
 			var e shard.Entry
 			rows.Decode(nil, encoded[i], &e)
-			if s.Apply(&e); round%128 == 0 {
+			s.Apply(&e)
+			if round%128 == 0 {
 				s.Checkpoint(nowhere{})
 			}
 		}

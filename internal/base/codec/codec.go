@@ -65,7 +65,10 @@ func (c *Coder) Begin(v *version.Number) {
 func (c *Coder) Buffer() []byte { return c.buf }
 
 // Reset makes the Coder go on with b.
-func (c *Coder) Reset(b []byte) { c.buf, c.failed = b, false }
+func (c *Coder) Reset(b []byte) {
+	c.buf = b
+	c.failed = false
+}
 
 // Reading reports whether the Coder reads.
 func (c *Coder) Reading() bool { return c.reading }
@@ -79,7 +82,10 @@ func (c *Coder) Err() error {
 }
 
 // Fail marks what is being read as malformed.
-func (c *Coder) Fail() { c.buf, c.failed = nil, true }
+func (c *Coder) Fail() {
+	c.buf = nil
+	c.failed = true
+}
 
 func (c *Coder) readUint() uint64 {
 	v, n := binary.Uvarint(c.buf)
@@ -154,7 +160,8 @@ func (c *Coder) Fixed(v []byte) {
 func (c *Coder) Bytes(v *[]byte) {
 	n := c.length(len(*v))
 	if c.reading {
-		*v, c.buf = c.buf[:n:n], c.buf[n:]
+		*v = c.buf[:n:n]
+		c.buf = c.buf[n:]
 	} else {
 		c.buf = append(c.buf, *v...)
 	}
@@ -164,7 +171,8 @@ func (c *Coder) Bytes(v *[]byte) {
 func (c *Coder) String(v *string) {
 	n := c.length(len(*v))
 	if c.reading {
-		*v, c.buf = string(c.buf[:n]), c.buf[n:]
+		*v = string(c.buf[:n])
+		c.buf = c.buf[n:]
 	} else {
 		c.buf = append(c.buf, *v...)
 	}
@@ -202,7 +210,8 @@ func Optional[T any, P pointerTo[T]](c *Coder, v **T) {
 	present := *v != nil
 	c.Bool(&present)
 	if c.reading {
-		if *v = nil; present {
+		*v = nil
+		if present {
 			*v = new(T)
 		}
 	}

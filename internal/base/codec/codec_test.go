@@ -38,7 +38,8 @@ func (s *sample) Fields(c *Coder) {
 
 // samples have no empty slices, which are read back as nil.
 var samples = rapid.Map(rapid.Make[sample](), func(s sample) sample {
-	s.Numbers, s.Points = append([]uint16(nil), s.Numbers...), append([]point(nil), s.Points...)
+	s.Numbers = append([]uint16(nil), s.Numbers...)
+	s.Points = append([]point(nil), s.Points...)
 	return s
 })
 
@@ -78,7 +79,8 @@ func TestAFalseLengthAllocatesNothing(t *testing.T) {
 	Uint(c, new(uint64(math.MaxInt64)))
 	var points []point
 	c = Reader(c.Buffer())
-	if Slice(c, &points); c.Err() == nil || points != nil {
+	Slice(c, &points)
+	if c.Err() == nil || points != nil {
 		t.Fatalf("read %d points, error %v", len(points), c.Err())
 	}
 }
@@ -88,11 +90,13 @@ func TestUnionKeepsTheType(t *testing.T) {
 	var written, read Value = &point{-3}, nil
 	c := Writer(nil)
 	both.Fields(c, &written)
-	if both.Fields(Reader(c.Buffer()), &read); !reflect.DeepEqual(read, written) {
+	both.Fields(Reader(c.Buffer()), &read)
+	if !reflect.DeepEqual(read, written) {
 		t.Errorf("read %#v", read)
 	}
 	c = Reader(c.Buffer())
-	if one.Fields(c, &read); c.Err() == nil {
+	one.Fields(c, &read)
+	if c.Err() == nil {
 		t.Error("a tag beyond the union was read")
 	}
 }

@@ -46,7 +46,8 @@ func (s *slot[T]) before(t *slot[T]) bool {
 // Set starts item's timer, or moves it.
 func (q *Queue[T]) Set(item T, due domain.LeaseTime) {
 	t := item.timer()
-	if t.Due = due; t.place == 0 {
+	t.Due = due
+	if t.place == 0 {
 		q.heap = append(q.heap, slot[T]{})
 		t.place = len(q.heap)
 	}
@@ -61,7 +62,9 @@ func (q *Queue[T]) Stop(item T) {
 	}
 	hole, end := t.place-1, len(q.heap)-1
 	last := q.heap[end]
-	t.place, q.heap[end], q.heap = 0, slot[T]{}, q.heap[:end]
+	t.place = 0
+	q.heap[end] = slot[T]{}
+	q.heap = q.heap[:end]
 	if hole < end {
 		q.settle(hole, last)
 	}
@@ -89,7 +92,10 @@ func (q *Queue[T]) settle(hole int, s slot[T]) {
 	q.put(hole, s)
 }
 
-func (q *Queue[T]) put(at int, s slot[T]) { q.heap[at], s.item.timer().place = s, at+1 }
+func (q *Queue[T]) put(at int, s slot[T]) {
+	q.heap[at] = s
+	s.item.timer().place = at + 1
+}
 
 // First returns the item with the earliest deadline.
 func (q *Queue[T]) First() (item T, ok bool) {

@@ -122,8 +122,10 @@ func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms, certain u
 	}
 	timeout := terms.VoteTimeout
 	c.arrivals++
-	p.State, p.Timer = domain.Pending, timers.Timer{Due: c.clock.Add(timeout), Arrival: c.arrivals}
-	p.Proposed, p.Deadline = c.Now.Wall, c.Now.Wall+domain.WallTime(timeout)
+	p.State = domain.Pending
+	p.Timer = timers.Timer{Due: c.clock.Add(timeout), Arrival: c.arrivals}
+	p.Proposed = c.Now.Wall
+	p.Deadline = c.Now.Wall + domain.WallTime(timeout)
 	c.track(p)
 	c.Proposed = append(c.Proposed, p)
 	c.advance(p)
@@ -246,7 +248,8 @@ func (c *Coordinator) undecided(id domain.PaymentID) *Payment {
 	if p == nil {
 		return nil
 	}
-	if c.expireIfDue(p); p.Final() {
+	c.expireIfDue(p)
+	if p.Final() {
 		return nil
 	}
 	return p

@@ -30,7 +30,11 @@ func (c *Coordinator) Overdue(p *Payment, now domain.LeaseTime) time.Duration {
 // due together do not stall the live ones.
 func (c *Coordinator) Expire(limit int) {
 	due := c.batch[:0]
-	for p, ok := c.deadlines.First(); ok && p.Due <= c.clock && len(due) < limit; p, ok = c.deadlines.First() {
+	for len(due) < limit {
+		p, ok := c.deadlines.First()
+		if !ok || p.Due > c.clock {
+			break
+		}
 		c.deadlines.Stop(p)
 		due = append(due, p)
 	}
@@ -61,7 +65,8 @@ func (c *Coordinator) Urgent(limit int) []*Payment {
 	var urgent []*Payment
 	for p := range c.deadlines.All() {
 		// The top of the heap holds nearly all of the earliest, and spares the leader a long sort.
-		if urgent = append(urgent, p); len(urgent) == 16*limit {
+		urgent = append(urgent, p)
+		if len(urgent) == 16*limit {
 			break
 		}
 	}

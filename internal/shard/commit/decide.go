@@ -23,7 +23,8 @@ func (c *Coordinator) decide(p *Payment, outcome domain.Outcome) {
 	if outcome.State == domain.Committed && !p.mayCommit() {
 		panic(fmt.Sprintf("commit: payment %s would commit with %s", p.ID, p.progress()))
 	}
-	p.Outcome, p.Decided = outcome, c.Now.Wall
+	p.Outcome = outcome
+	p.Decided = c.Now.Wall
 	c.deadlines.Stop(p)
 	c.invited.remove(p)
 	c.dirty.Touch(p)
@@ -40,7 +41,8 @@ func (c *Coordinator) decide(p *Payment, outcome domain.Outcome) {
 			p.owed = append(p.owed, decisionSent{shard, number})
 		}
 	}
-	if c.noteOwed(p); len(p.owed) == 0 {
+	c.noteOwed(p)
+	if len(p.owed) == 0 {
 		c.settle(p)
 	}
 }
@@ -70,7 +72,10 @@ func (c *Coordinator) Owed(to domain.ShardID, after, last uint64) iter.Seq[*Paym
 	return func(yield func(*Payment) bool) {
 		queue := c.owed[to]
 		i, _ := slices.BinarySearchFunc(queue, after+1, func(o owed, n uint64) int { return cmp.Compare(o.number, n) })
-		for ; i < len(queue) && queue[i].number <= last && yield(queue[i].payment); i++ {
+		for _, o := range queue[i:] {
+			if o.number > last || !yield(o.payment) {
+				return
+			}
 		}
 	}
 }
@@ -78,13 +83,16 @@ func (c *Coordinator) Owed(to domain.ShardID, after, last uint64) iter.Seq[*Paym
 // Acknowledged settles the payments whose last decision a shard has now applied.
 func (c *Coordinator) Acknowledged(from domain.ShardID, through uint64) {
 	queue, applied := c.owed[from], c.batch[:0]
-	for ; len(queue) > 0 && queue[0].number <= through; queue = queue[1:] {
-		applied, queue[0].payment = append(applied, queue[0].payment), nil
+	for len(queue) > 0 && queue[0].number <= through {
+		applied = append(applied, queue[0].payment)
+		queue[0].payment = nil
+		queue = queue[1:]
 	}
 	c.owed[from] = queue
 	c.forEach(applied, func(p *Payment) {
 		p.owed = slices.DeleteFunc(p.owed, func(d decisionSent) bool { return d.to == from })
-		if c.dirty.Touch(p); len(p.owed) == 0 {
+		c.dirty.Touch(p)
+		if len(p.owed) == 0 {
 			c.settle(p)
 		}
 	})

@@ -28,7 +28,8 @@ func (a *accusation) AppendKey(b []byte) []byte {
 }
 
 func (e *evidence) load(dirty *rows.DirtySet) {
-	e.dirty, e.against = dirty, map[domain.TerminalID]*accusation{}
+	e.dirty = dirty
+	e.against = map[domain.TerminalID]*accusation{}
 	rows.Load(dirty.Disk(), rows.Evidence, func(a *accusation) { e.against[a.Terminal] = a })
 }
 
@@ -42,7 +43,8 @@ func (e *evidence) note(liar domain.TerminalID, payment domain.PaymentID, at dom
 		a = &accusation{Evidence: domain.Evidence{Terminal: liar}}
 		e.against[liar] = a
 	}
-	a.LastPayment, a.LastAt = payment, at
+	a.LastPayment = payment
+	a.LastAt = at
 	e.dirty.Touch(a)
 	return &a.Evidence
 }

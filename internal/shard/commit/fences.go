@@ -66,7 +66,8 @@ func untie[K comparable](s *Participant, lists map[K][]*part, key K, p *part) (e
 	}
 	i, _ := slices.BinarySearchFunc(list, p, func(a, b *part) int { return cmp.Compare(a.arrival, b.arrival) })
 	if i == 0 { // the usual case, which must not cost the list's length
-		list[0], lists[key] = nil, list[1:]
+		list[0] = nil
+		lists[key] = list[1:]
 	} else {
 		lists[key] = slices.Delete(list, i, i+1)
 	}

@@ -57,7 +57,8 @@ func (x *index[T]) get(id domain.PaymentID) (item T) {
 
 // add takes an item whose id is not there.
 func (x *index[T]) add(item T) {
-	if x.count++; 4*x.count > 3*len(x.slots) {
+	x.count++
+	if 4*x.count > 3*len(x.slots) {
 		old := x.slots
 		x.slots = make([]indexSlot[T], max(2*len(old), 8))
 		for _, slot := range old {
@@ -85,7 +86,8 @@ func (x *index[T]) remove(id domain.PaymentID) {
 	}
 	for i := x.wrap(hole + 1); x.slots[i].hash != 0; i = x.wrap(i + 1) {
 		if fromHome := x.wrap(i - int(x.slots[i].hash)); fromHome >= x.wrap(i-hole) {
-			x.slots[hole], hole = x.slots[i], i
+			x.slots[hole] = x.slots[i]
+			hole = i
 		}
 	}
 	x.slots[hole] = indexSlot[T]{}

@@ -13,7 +13,8 @@ func TestIDsThatShareAFingerprintAreKeptApart(t *testing.T) {
 	for anchor := domain.AccountID(1); first == nil; anchor++ {
 		second = &Record{ID: domain.PaymentID{Anchor: anchor}}
 		key := hashOf(second.ID)
-		first, seen[key] = seen[key], second
+		first = seen[key]
+		seen[key] = second
 	}
 	for _, order := range [][2]*Record{{first, second}, {second, first}} {
 		var x index[*Record]
@@ -24,7 +25,8 @@ func TestIDsThatShareAFingerprintAreKeptApart(t *testing.T) {
 			}
 		}
 		x.add(first)
-		if x.remove(second.ID); x.get(second.ID) != nil {
+		x.remove(second.ID)
+		if x.get(second.ID) != nil {
 			t.Fatal("one was taken for the other")
 		}
 		x.add(second)

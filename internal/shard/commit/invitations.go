@@ -70,7 +70,8 @@ func (v *invitations) answered(p *Payment, voter domain.TerminalID) {
 		list.newest = gone.older
 	}
 	*gone = invitation{}
-	if list.count--; list.count == 0 {
+	list.count--
+	if list.count == 0 {
 		delete(v.byVoter, voter)
 	} else {
 		v.byVoter[voter] = list
@@ -87,7 +88,10 @@ func (v *invitations) remove(p *Payment) {
 // Awaiting visits the payments that wait for a voter, newest first.
 func (c *Coordinator) Awaiting(voter domain.TerminalID) iter.Seq[*Payment] {
 	return func(yield func(*Payment) bool) {
-		for i := c.invited.byVoter[voter].newest; i != nil && yield(i.payment); i = i.older {
+		for i := c.invited.byVoter[voter].newest; i != nil; i = i.older {
+			if !yield(i.payment) {
+				return
+			}
 		}
 	}
 }

@@ -142,7 +142,8 @@ func (p *Payment) byShard(set items) iter.Seq2[domain.ShardID, items] {
 					here |= 1 << j
 				}
 			}
-			if set &^= here; !yield(shard, here) {
+			set &^= here
+			if !yield(shard, here) {
 				return
 			}
 		}

@@ -87,7 +87,8 @@ func (s *settled) get(id domain.PaymentID, now domain.WallTime) *Record {
 			return nil
 		}
 		if record := new(Record); at != onDisk {
-			if record.Fields(rows.Reader(r.records[at:])); record.ID == id {
+			record.Fields(rows.Reader(r.records[at:]))
+			if record.ID == id {
 				return record
 			}
 		}

@@ -50,7 +50,8 @@ func (c *Coordinator) warm(payments []*Payment) {
 
 // Warm is called before message i is delivered. It reads the parts that those ahead will finish.
 func (s *Participant) Warm(messages []Message, i int) {
-	if messages = toWarm(messages, i); messages == nil {
+	messages = toWarm(messages, i)
+	if messages == nil {
 		return
 	}
 	found := make([]*part, 0, warmAtOnce)

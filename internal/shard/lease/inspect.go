@@ -33,7 +33,10 @@ func (t *Table) describe(p *pool, listed int) *domain.ResourceState {
 	for _, c := range p.leases {
 		if c.draining || c.Due <= t.now.Lease {
 			s.Draining++
-		} else if s.HolderCount++; len(s.Holders) < listed {
+			continue
+		}
+		s.HolderCount++
+		if len(s.Holders) < listed {
 			s.Holders = append(s.Holders, *c.lease(t.now.Lease))
 		}
 	}

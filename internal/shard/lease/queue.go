@@ -68,7 +68,9 @@ func (t *Table) grant(c *claim) {
 		panic(fmt.Sprintf("lease: %s would overtake %s", c, waiters[0]))
 	}
 	t.lastToken++
-	c.token, c.granted, c.slot = t.lastToken, t.now.Lease, c.pool.lowestFreeSlot()
+	c.token = t.lastToken
+	c.granted = t.now.Lease
+	c.slot = c.pool.lowestFreeSlot()
 	t.seat(c)
 	t.timers.Set(c, t.now.Lease.Add(c.ttl))
 	t.dirty.Touch(c)

@@ -97,7 +97,8 @@ func Load(dirty *rows.DirtySet) *Ledger {
 	behind := min(l.postings.count, uint64(l.accountPageCount()+1)*accountsPerPage)
 	l.postings.scanAfter(l.postings.count-behind, func(p *domain.Posting) {
 		if a := l.find(p.Account); a != nil && p.Number > a.lastPosting {
-			a.balance, a.lastPosting = a.balance.Plus(domain.SumOf(p.Amount)), p.Number
+			a.balance = a.balance.Plus(domain.SumOf(p.Amount))
+			a.lastPosting = p.Number
 		}
 	})
 	return l

@@ -128,7 +128,10 @@ func (l *Ledger) post(a *account, p domain.Posting) {
 	if a.balance.Minus(a.held).Less(domain.SumOf(a.Floor)) {
 		panic(fmt.Sprintf("ledger: payment %s took account %+v below its floor", p.Payment, *a))
 	}
-	p.Previous, p.Account, p.Currency, p.Balance = a.lastPosting, a.id, a.Currency, a.balance
+	p.Previous = a.lastPosting
+	p.Account = a.id
+	p.Currency = a.Currency
+	p.Balance = a.balance
 	a.lastPosting = l.postings.append(p)
 	if a.lastPosting%accountsPerPage == 0 {
 		l.writeNextAccountPage()

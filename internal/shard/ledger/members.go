@@ -43,7 +43,8 @@ func (m *memberSets) retain(members []domain.MemberID) setID {
 	id := m.ids[keyOf(members)]
 	if id == 0 {
 		if n := len(m.free); n > 0 {
-			id, m.free = m.free[n-1], m.free[:n-1]
+			id = m.free[n-1]
+			m.free = m.free[:n-1]
 		} else {
 			m.sets = append(m.sets, memberSet{})
 			id = setID(len(m.sets))
@@ -63,7 +64,8 @@ func (m *memberSets) release(id setID) {
 		return
 	}
 	set := &m.sets[id-1]
-	if set.accounts--; set.accounts == 0 {
+	set.accounts--
+	if set.accounts == 0 {
 		delete(m.ids, keyOf(set.members))
 		set.members = nil
 		m.free = append(m.free, id)

@@ -45,7 +45,8 @@ func (p *postings) checkpoint(w rows.Writer) { p.dirty.Write(w, postingsKey, p) 
 func (p *postings) append(posting domain.Posting) (number uint64) {
 	p.count++
 	posting.Number = p.count
-	if p.tail = append(p.tail, posting); len(p.tail) == pageSize {
+	p.tail = append(p.tail, posting)
+	if len(p.tail) == pageSize {
 		p.dirty.Put(rows.Postings.Key(pageOf(p.count)), &p.tail)
 		p.tail = p.tail[:0]
 	}
@@ -64,7 +65,8 @@ type reader struct {
 // at returns a posting that exists, or nil if this request has read enough.
 func (r *reader) at(number uint64) *domain.Posting {
 	if len(r.page) == 0 || pageOf(r.page[0].Number) != pageOf(number) {
-		if r.pages++; r.pages > maxPages {
+		r.pages++
+		if r.pages > maxPages {
 			return nil
 		}
 		if pageOf(number) == r.count/pageSize {
@@ -94,7 +96,8 @@ func (l *Ledger) Statement(id domain.AccountID, cursor uint64, limit int) *domai
 		if posting.Account != id {
 			return nil
 		}
-		out.Postings, out.Cursor = append(out.Postings, *posting), posting.Previous
+		out.Postings = append(out.Postings, *posting)
+		out.Cursor = posting.Previous
 	}
 	out.More = out.Cursor != 0
 	return out
@@ -110,7 +113,8 @@ func (l *Ledger) Feed(owner domain.MemberID, cursor uint64, limit int) *domain.P
 		if posting == nil {
 			break
 		}
-		if out.Cursor++; owner == 0 || l.find(posting.Account).Owner == owner {
+		out.Cursor++
+		if owner == 0 || l.find(posting.Account).Owner == owner {
 			out.Postings = append(out.Postings, *posting)
 		}
 	}

@@ -112,7 +112,8 @@ func Load(dirty *rows.DirtySet, shards int) *Ends {
 			rows.Decode(key, slices.Clone(value), &m)
 			e.outbox = append(e.outbox, m)
 		})
-		e.savedFrom, e.savedThrough = e.trimmed, e.last()
+		e.savedFrom = e.trimmed
+		e.savedThrough = e.last()
 	}
 	return l
 }
@@ -129,7 +130,8 @@ func (l *Ends) Checkpoint(w rows.Writer) {
 			m := &e.outbox[n-e.trimmed-1]
 			l.dirty.WriteAt(m.version(), w, rows.Outboxes.Key(uint64(shard), n), m)
 		}
-		e.savedFrom, e.savedThrough = e.trimmed, e.last()
+		e.savedFrom = e.trimmed
+		e.savedThrough = e.last()
 	}
 }
 

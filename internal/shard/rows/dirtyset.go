@@ -72,7 +72,8 @@ func (d *DirtySet) Touch(row Live) {
 func (d *DirtySet) Drop(row Live) {
 	d.Touch(row)
 	m := row.DirtyMark()
-	if m.gone = true; !m.saved {
+	m.gone = true
+	if !m.saved {
 		d.live[m.dirty-1] = nil
 		d.passed++
 	}
@@ -132,18 +133,21 @@ func (d *DirtySet) Checkpoint(w Writer) {
 			continue
 		}
 		m := row.DirtyMark()
-		if d.key = row.AppendKey(d.key[:0]); m.gone {
+		d.key = row.AppendKey(d.key[:0])
+		if m.gone {
 			w.Delete(d.key)
 		} else {
 			d.WriteAt(m.version, w, d.key, row)
 		}
-		m.dirty, m.saved = 0, true
+		m.dirty = 0
+		m.saved = true
 	}
 	for key, value := range d.fresh.all() {
 		w.Set(key, value)
 	}
 	clear(d.live)
-	d.live, d.passed = d.live[:0], 0
+	d.live = d.live[:0]
+	d.passed = 0
 	d.saving.reset()
 	d.fresh, d.saving = d.saving, d.fresh
 }

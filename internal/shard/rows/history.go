@@ -27,7 +27,8 @@ var seed = maphash.MakeSeed()
 
 func (h *history) put(key, value []byte) {
 	at := len(h.bytes)
-	h.bytes, h.rows = Room(h.bytes, len(key)+len(value)), Room(h.rows, 1)
+	h.bytes = Room(h.bytes, len(key)+len(value))
+	h.rows = Room(h.rows, 1)
 	h.bytes = append(append(h.bytes, key...), value...)
 	h.rows = append(h.rows, historyRow{key: at, value: at + len(key), end: len(h.bytes)})
 }
@@ -40,7 +41,8 @@ func (h *history) get(key []byte) []byte {
 	for ; h.indexed < len(h.rows); h.indexed++ {
 		row := &h.rows[h.indexed]
 		hash := maphash.Bytes(seed, h.bytes[row.key:row.value])
-		row.older, h.newest[hash] = h.newest[hash], int32(h.indexed+1)
+		row.older = h.newest[hash]
+		h.newest[hash] = int32(h.indexed + 1)
 	}
 	for n := h.newest[maphash.Bytes(seed, key)]; n != 0; n = h.rows[n-1].older {
 		if row := h.rows[n-1]; bytes.Equal(key, h.bytes[row.key:row.value]) {
@@ -67,7 +69,9 @@ func (h *history) reset() {
 		*h = history{}
 	}
 	clear(h.newest)
-	h.bytes, h.rows, h.indexed = h.bytes[:0], h.rows[:0], 0
+	h.bytes = h.bytes[:0]
+	h.rows = h.rows[:0]
+	h.indexed = 0
 }
 
 // Room makes room for n more, by doubling. Append grows a long list by only a

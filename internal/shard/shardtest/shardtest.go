@@ -76,8 +76,10 @@ func Load(t T, disks []rows.Memory) *Cluster {
 	c := &Cluster{Version: version.This.Newest, Topology: domain.NewTopology(ids), Delayed: map[Link]bool{}, t: t}
 	for _, id := range ids {
 		r := &replicas{steadyDisk: maps.Clone(disks[id]), restlessDisk: maps.Clone(disks[id])}
-		r.steady, r.restless = shard.Load(id, c.Topology, r.steadyDisk), shard.Load(id, c.Topology, r.restlessDisk)
-		c.shards, c.Now = append(c.shards, r), domain.Stamp{Lease: max(c.Now.Lease, r.steady.Now.Lease), Wall: max(c.Now.Wall, r.steady.Now.Wall)}
+		r.steady = shard.Load(id, c.Topology, r.steadyDisk)
+		r.restless = shard.Load(id, c.Topology, r.restlessDisk)
+		c.shards = append(c.shards, r)
+		c.Now = domain.Stamp{Lease: max(c.Now.Lease, r.steady.Now.Lease), Wall: max(c.Now.Wall, r.steady.Now.Wall)}
 	}
 	return c
 }
@@ -104,7 +106,8 @@ func (c *Cluster) Rows() (disks []rows.Memory) {
 // Account returns the nth account, from 1, of those that a shard would own.
 func (c *Cluster) Account(on domain.ShardID, nth int) (id domain.AccountID) {
 	for nth > 0 {
-		if id++; c.Topology.ShardOfAccount(id) == on {
+		id++
+		if c.Topology.ShardOfAccount(id) == on {
 			nth--
 		}
 	}
@@ -153,7 +156,9 @@ func (c *Cluster) Call(k call.Call) call.Answer {
 func (c *Cluster) Apply(id domain.ShardID, e shard.Entry) (answers []call.Answer) {
 	c.t.Helper()
 	r := c.shards[id]
-	e.Version, e.Stamp, e.Leader = c.Version, c.Now, r.steady.Progress
+	e.Version = c.Version
+	e.Stamp = c.Now
+	e.Leader = r.steady.Progress
 	r.log = append(r.log, codec.Append(nil, &e))
 	steady, restless := r.steady.Apply(c.logged(&e)), r.restless.Apply(c.logged(&e))
 	for i := range steady {
@@ -251,7 +256,8 @@ func (c *Cluster) Flow() {
 // Advance moves both clocks, and gives every shard an entry.
 func (c *Cluster) Advance(d time.Duration) {
 	c.t.Helper()
-	c.Now.Lease, c.Now.Wall = c.Now.Lease.Add(d), c.Now.Wall+domain.WallTime(d)
+	c.Now.Lease = c.Now.Lease.Add(d)
+	c.Now.Wall += domain.WallTime(d)
 	for id := range c.shards {
 		c.Apply(domain.ShardID(id), shard.Entry{})
 	}
