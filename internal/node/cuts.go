@@ -59,7 +59,8 @@ func (n *Node) keepCut(number uint64) {
 func (n *Node) expireCuts() {
 	n.cuts.drop(func(c *cut) bool {
 		if reads := c.view.Reads.Load(); reads != c.reads {
-			c.reads, c.usedAt = reads, n.Clock.Now()
+			c.reads = reads
+			c.usedAt = n.Clock.Now()
 		}
 		return n.Clock.Now()-c.usedAt > keepCutFor
 	})

@@ -29,9 +29,12 @@ func (in *inbox) put(d peer.Delivery) {
 		} else if in.dropped == nil {
 			in.dropped = map[domain.ServerID]bool{}
 		}
-		in.dropped[d.From], d.Messages, d.Lost = true, nil, true
+		in.dropped[d.From] = true
+		d.Messages = nil
+		d.Lost = true
 	}
-	in.waiting, in.messages = append(in.waiting, d), in.messages+1+len(d.Messages)
+	in.waiting = append(in.waiting, d)
+	in.messages = in.messages + 1 + len(d.Messages)
 }
 
 // take returns what has arrived. It is good until the next call.
@@ -39,6 +42,8 @@ func (in *inbox) take() []peer.Delivery {
 	clear(in.taken)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.taken, in.waiting, in.messages, in.dropped = in.waiting, in.taken[:0], 0, nil
+	in.taken, in.waiting = in.waiting, in.taken[:0] // the two buffers take turns
+	in.messages = 0
+	in.dropped = nil
 	return in.taken
 }

@@ -94,7 +94,8 @@ func Open(cfg Config) (*Node, error) {
 	n := &Node{Config: cfg}
 	n.Mesh = peer.NewMesh(n.Self, n.Rand.Uint32(), n.Topology, n.Clock, n.Wire)
 	n.Mesh.Release = n.Release
-	n.Mesh.Shared, n.Mesh.Gap = n.SharePackets, n.Pace/2
+	n.Mesh.Shared = n.SharePackets
+	n.Mesh.Gap = n.Pace / 2
 	if n.SharePackets {
 		n.Mesh.Gap = n.Pace * 5 / 4 // long enough for calls to leave with Raft's acknowledgements
 	}
@@ -139,7 +140,8 @@ func (n *Node) deliver(d peer.Delivery) {
 	if d.Lost || d.NewLeader {
 		n.Router.Resync(d.From)
 	}
-	if d.Messages = rest; len(rest) > 0 || d.Lost || d.NewLeader {
+	d.Messages = rest
+	if len(rest) > 0 || d.Lost || d.NewLeader {
 		n.inbox.put(d)
 		if !n.resting.Load() || slices.ContainsFunc(rest, peer.ForReplica) {
 			n.Wake()

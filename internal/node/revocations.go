@@ -72,7 +72,9 @@ func (q *Inquiry) Verdict() Verdict {
 	defer q.mu.Unlock()
 	verdict, topology := TooFew, q.node.Topology
 	for id := range domain.ShardID(topology.Shards()) {
-		replicas, heard, sound := topology.Replicas(id), 0, 0
+		replicas := topology.Replicas(id)
+		heard := 0
+		sound := 0
 		for _, replica := range replicas {
 			report := q.reports[replica]
 			if report == nil {

@@ -32,7 +32,8 @@ type knowledge struct{ newer, older map[fact]struct{} }
 
 func (k *knowledge) learn(f fact) {
 	if k.newer == nil || len(k.newer) >= maxKnown/2 {
-		k.newer, k.older = map[fact]struct{}{}, k.newer
+		k.older = k.newer
+		k.newer = map[fact]struct{}{}
 	}
 	k.newer[f] = struct{}{}
 }

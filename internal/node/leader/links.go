@@ -85,7 +85,9 @@ func (l *Leader) receiveLink(from domain.ShardID, m *peer.Link) {
 func (l *Leader) acknowledge(from domain.ShardID, through uint64) {
 	k := &l.links[from]
 	before := k.acked
-	k.acked, k.sent, k.movedAt = through, max(k.sent, through), l.now()
+	k.acked = through
+	k.sent = max(k.sent, through)
+	k.movedAt = l.now()
 	for p := range l.shard.Coordinator.Owed(from, before, through) {
 		l.Tally.Messages++
 		if p.Delivered(l.acknowledged) {
@@ -106,7 +108,8 @@ func (l *Leader) acksToLog() bool {
 func (l *Leader) takeAcks() (acks []link.Ack) {
 	for i := range l.links {
 		if k := &l.links[i]; k.acked > k.ackLogged {
-			acks, k.ackLogged = append(acks, link.Ack{From: domain.ShardID(i), Through: k.acked}), k.acked
+			acks = append(acks, link.Ack{From: domain.ShardID(i), Through: k.acked})
+			k.ackLogged = k.acked
 		}
 	}
 	return acks
@@ -121,7 +124,9 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 		}
 		l.checkCursors(to)
 		if leader != k.peer {
-			k.peer, k.sent, k.retell = leader, k.acked, true
+			k.peer = leader
+			k.sent = k.acked
+			k.retell = true
 		} else if k.sent > k.acked && now.Sub(k.movedAt) > resendAfter && l.Network.Alive(leader.Server) {
 			k.sent = k.acked
 		}
@@ -131,12 +136,14 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 			if k.sent == k.acked {
 				k.movedAt = now
 			}
-			m.Messages, k.sent = l.shard.Ends.Unacknowledged(to, m.First, last), last
+			m.Messages = l.shard.Ends.Unacknowledged(to, m.First, last)
+			k.sent = last
 			l.Tally.Messages += int64(len(m.Messages))
 		} else if m.Applied == k.told && !k.retell {
 			continue
 		}
-		k.told, k.retell = m.Applied, false
+		k.told = m.Applied
+		k.retell = false
 		l.Network.Send(leader.Server, new(m))
 	}
 }
@@ -164,7 +171,10 @@ func (l *Leader) doubt(shard domain.ShardID) {
 }
 
 // whenProved runs f once an entry stamped from now on has been applied.
-func (l *Leader) whenProved(f func()) { l.next.after, l.urgent = append(l.next.after, f), true }
+func (l *Leader) whenProved(f func()) {
+	l.next.after = append(l.next.after, f)
+	l.urgent = true
+}
 
 func (l *Leader) answerQuery(from domain.ServerID, m *peer.LinkQuery) {
 	l.whenProved(func() {

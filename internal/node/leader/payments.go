@@ -79,7 +79,8 @@ func (l *Leader) view(p *commit.Payment, detail bool) *domain.Payment {
 }
 
 func (l *Leader) holdForPayment(a *ask, p *commit.Payment) {
-	if a.payment, a.next = p, l.onPayment[p.ID]; a.next != nil {
+	a.payment, a.next = p, l.onPayment[p.ID]
+	if a.next != nil {
 		a.next.prev = a
 	}
 	l.onPayment[p.ID] = a

@@ -110,7 +110,8 @@ func (l *Leader) dropSilentWaiters(now domain.LeaseTime) {
 	slices.SortFunc(silent, compareKeys)
 	for _, k := range silent[:min(len(silent), maxDropped)] {
 		delete(l.waiters, k)
-		l.next.entry.Silent, l.urgent = append(l.next.entry.Silent, k), true
+		l.next.entry.Silent = append(l.next.entry.Silent, k)
+		l.urgent = true
 	}
 }
 

@@ -43,7 +43,8 @@ func (d *FailureDetector) Silent() (silent []domain.ServerID) {
 	if 2*heard <= len(m.paths) || now-d.looked > lately {
 		d.inTouch = now
 	}
-	if d.looked = now; now-d.inTouch < silence {
+	d.looked = now
+	if now-d.inTouch < silence {
 		return nil
 	}
 	return silent

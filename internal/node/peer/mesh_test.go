@@ -78,7 +78,8 @@ func (n *network) arrive(flights ...flight) {
 }
 
 func (n *network) take() (flights []flight) {
-	flights, n.inFlight = n.inFlight, nil
+	flights = n.inFlight
+	n.inFlight = nil
 	return flights
 }
 
@@ -155,7 +156,8 @@ func TestAnotherReplicaRelaysRoundABrokenPath(t *testing.T) {
 
 			clear(n.blocked)
 			n.run(3 * pingEvery)
-			if n.send(2); n.inFlight[0].to != 4 {
+			n.send(2)
+			if n.inFlight[0].to != 4 {
 				t.Errorf("once the path is mended, packets still go by server %d", n.inFlight[0].to)
 			}
 		})
@@ -167,7 +169,8 @@ func TestASilentServerIsNotAlive(t *testing.T) {
 	for id := range domain.ServerID(6) {
 		n.blocked[[2]domain.ServerID{1, id + 1}] = true
 	}
-	if n.run(silence + pingEvery); n.meshes[4].Alive(1) || !n.meshes[4].Alive(2) {
+	n.run(silence + pingEvery)
+	if n.meshes[4].Alive(1) || !n.meshes[4].Alive(2) {
 		t.Fatal("server 1 should be dead to server 4, and server 2 alive")
 	}
 }
@@ -180,7 +183,8 @@ func TestTheHighestTermLeads(t *testing.T) {
 		want   Leader
 	}{{1, 5, Leader{1, 5}}, {2, 6, Leader{2, 6}}, {2, 0, Leader{0, 6}}, {1, 0, Leader{0, 6}}, {1, 7, Leader{1, 7}}} {
 		n.meshes[step.server].Lead(step.term)
-		if n.run(time.Second); n.meshes[4].Leader(0) != step.want {
+		n.run(time.Second)
+		if n.meshes[4].Leader(0) != step.want {
 			t.Fatalf("after %+v the leader is %+v", step, n.meshes[4].Leader(0))
 		}
 	}

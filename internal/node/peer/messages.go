@@ -167,7 +167,8 @@ func (m *Raft) Fields(c *codec.Coder) {
 	if !c.Reading() {
 		body, _ = proto.Marshal(m.Message) // fails only on bad UTF-8, and there are no strings
 	}
-	if c.Bytes(&body); c.Reading() {
+	c.Bytes(&body)
+	if c.Reading() {
 		m.Message = new(raftpb.Message)
 		if proto.Unmarshal(body, m.Message) != nil {
 			c.Fail()

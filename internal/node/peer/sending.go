@@ -69,7 +69,10 @@ func (m *Mesh) flush(servers []domain.ServerID, paced bool) (left bool) {
 		if p := m.path(to); p.written.Load() {
 			if busy(to) {
 				left = true
-			} else if p.written.Swap(false) {
+				continue
+			}
+			wasWritten := p.written.Swap(false)
+			if wasWritten {
 				m.wire.Flush(to)
 				p.chargeFlush(now, m.Gap)
 			}

@@ -33,7 +33,8 @@ type unapplied struct {
 func (r *Replica) apply(entries []*raftpb.Entry, status raft.BasicStatus) {
 	u := &r.unapplied
 	for _, e := range entries {
-		u.entries, u.bytes = append(u.entries, e), u.bytes+len(e.Data)
+		u.entries = append(u.entries, e)
+		u.bytes += len(e.Data)
 	}
 	if status.RaftState != raft.StateFollower || u.bytes >= maxGathered {
 		r.applySlice(status)
@@ -77,7 +78,8 @@ func (r *Replica) applyWhile(more func(done int) bool) {
 		if len(e.Data) > 0 {
 			r.Machine.Apply(e.Data)
 		}
-		r.applied, u.bytes = at, u.bytes-len(e.Data)
+		r.applied = at
+		u.bytes -= len(e.Data)
 	}
 	u.entries = slices.Delete(u.entries, 0, done)
 	u.overdue = len(u.entries) > 0

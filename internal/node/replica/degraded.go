@@ -31,7 +31,9 @@ type health struct {
 
 func (r *Replica) noteSync(took time.Duration) {
 	f := &r.health
-	if f.slowSyncs, f.slowFor = f.slowSyncs+1, f.slowFor+took; took < slowSync {
+	f.slowSyncs++
+	f.slowFor += took
+	if took < slowSync {
 		f.slowSyncs, f.slowFor = 0, 0
 	}
 }
@@ -50,7 +52,9 @@ func (r *Replica) degradation() uint8 {
 
 // handOverIfDegraded is called on a leader's ticks, unless it is resting from a handover.
 func (r *Replica) handOverIfDegraded(now time.Duration) {
-	f, why, limit := &r.health, "", uint8(0)
+	f := &r.health
+	why := ""
+	limit := uint8(0)
 	switch {
 	case f.slowSyncs >= slowSyncs && f.slowFor >= slowFor:
 		why, limit = "its disk is slow", 100
@@ -66,7 +70,9 @@ func (r *Replica) handOverIfDegraded(now time.Duration) {
 		}
 	}
 	if transferee != 0 && r.HandOver(transferee) == nil {
-		f.settledAt, f.slowFor = now, 0 // in case it fails
+		// Start afresh, in case the handover fails.
+		f.settledAt = now
+		f.slowFor = 0
 		r.Log.Warn("handing leadership over", "because", why, "to", transferee, "cpu_steal_percent", f.cpuSteal)
 	}
 }

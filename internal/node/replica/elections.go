@@ -57,7 +57,8 @@ func (r *Replica) noteForElections(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if r.raft.BasicStatus().Lead == m.GetFrom() {
-			r.elections.lastLeader, r.elections.attempts = domain.ServerID(m.GetFrom()), 0
+			r.elections.lastLeader = domain.ServerID(m.GetFrom())
+			r.elections.attempts = 0
 			r.postponeCampaign()
 		}
 	case raftpb.MsgTimeoutNow:
@@ -72,7 +73,8 @@ func (r *Replica) tickElections(now time.Duration) {
 	if status.RaftState == raft.StateLeader {
 		// One tick however many were missed: followers must have time to answer.
 		r.raft.Tick()
-		e.lastLeader, e.attempts = r.Self, 0
+		e.lastLeader = r.Self
+		e.attempts = 0
 		r.postponeCampaign()
 		return
 	}

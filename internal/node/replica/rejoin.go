@@ -85,7 +85,8 @@ func (r *Replica) beginRejoining(number uint64) {
 	r.memory.Rejoining = true
 	*r.incarnation() = peer.Incarnation{Number: number, Nonce: r.Rand.Uint64() | 1}
 	r.remember()
-	r.rejoining.answers, r.rejoining.askAt = map[domain.ServerID]*peer.RejoinAnswer{}, 0
+	r.rejoining.answers = map[domain.ServerID]*peer.RejoinAnswer{}
+	r.rejoining.askAt = 0
 }
 
 func (r *Replica) keepRejoining(now time.Duration) {
@@ -253,7 +254,8 @@ func (r *Replica) Vouch() *domain.Problem {
 	}
 	r.Log.Warn("an operator has vouched for this disk")
 	r.drain()
-	r.memory.RecoveryPoint, r.rejoining.vouched = domain.Position{}, true
+	r.memory.RecoveryPoint = domain.Position{}
+	r.rejoining.vouched = true
 	if r.raft == nil {
 		r.resume()
 	} else {

@@ -180,7 +180,8 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 		return
 	}
 	o := r.others[from]
-	o.heardAt, o.degradation = r.Clock.Now(), envelope.Degradation
+	o.heardAt = r.Clock.Now()
+	o.degradation = envelope.Degradation
 	o.wall = envelope.Wall
 	r.noteWilling(from, envelope.Willing)
 	switch m.GetType() {
@@ -277,7 +278,8 @@ func (r *Replica) step() {
 	}
 	log := r.Store.Log
 	newVote := status.GetTerm() != log.Head.Term || status.GetVote() != log.Vote
-	log.Head.Term, log.Vote = status.GetTerm(), status.GetVote()
+	log.Head.Term = status.GetTerm()
+	log.Vote = status.GetVote()
 	mustSync := newVote || len(ready.Entries) > 0
 
 	// A leader's messages promise nothing about its own disk, so its fsync can

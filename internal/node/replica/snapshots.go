@@ -88,7 +88,8 @@ func (r *Replica) fetchSnapshot(from domain.ServerID, offer *peer.Raft) (started
 	}
 	r.stopFetching()
 	r.Log.Info("fetching a snapshot", "from", from, "index", f.index())
-	f.arrival, r.snapshots.fetching = r.Store.Receive(), f
+	f.arrival = r.Store.Receive()
+	r.snapshots.fetching = f
 	r.askForChunk(f)
 	return true
 }
@@ -105,7 +106,8 @@ func (r *Replica) receiveChunk(from domain.ServerID, m *peer.Chunk) {
 	if f == nil || f.from != from || f.index() != m.Index || !bytes.Equal(f.arrival.After, m.After) || !f.arrival.Add(m.Rows, m.Checksum) {
 		return
 	}
-	f.movedAt, f.askAt = r.Clock.Now(), 0
+	f.movedAt = r.Clock.Now()
+	f.askAt = 0
 	if m.Last {
 		r.drain()
 		if r.current(from, f.offer) { // either end may have rejoined since the offer
@@ -162,7 +164,8 @@ func (r *Replica) tickSnapshots(now time.Duration) {
 	case now-f.movedAt > giveUpAfter:
 		r.stopFetching()
 	default:
-		if f.asksLeft = chunksPerTick; now >= f.askAt {
+		f.asksLeft = chunksPerTick
+		if now >= f.askAt {
 			r.askForChunk(f)
 		}
 	}

@@ -23,11 +23,15 @@ type change struct {
 	delete          bool
 }
 
-func (c *changes) reset() { c.bytes, c.list = c.bytes[:0], c.list[:0] }
+func (c *changes) reset() {
+	c.bytes = c.bytes[:0]
+	c.list = c.list[:0]
+}
 
 func (c *changes) Set(key, value []byte) {
 	at := len(c.bytes)
-	c.bytes, c.list = rows.Room(c.bytes, len(key)+len(value)), rows.Room(c.list, 1)
+	c.bytes = rows.Room(c.bytes, len(key)+len(value))
+	c.list = rows.Room(c.list, 1)
 	c.bytes = append(append(c.bytes, key...), value...)
 	c.list = append(c.list, change{key: at, value: at + len(key), end: len(c.bytes)})
 }

@@ -73,7 +73,9 @@ func openLog(s *Store) *Log {
 }
 
 func (l *Log) replay(in *segment, offset int64, body []byte) {
-	previous, oldEnd, c := l.records, l.end.Index, codec.Reader(body)
+	previous := l.records
+	oldEnd := l.end.Index
+	c := codec.Reader(body)
 	l.Fields(c)
 	l.Rejoin = slices.Clone(l.Rejoin)
 	if l.records != previous+1 {
@@ -112,7 +114,8 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 	end := l.end
 	if len(entries) > 0 {
 		if entries[0].GetIndex() <= l.end.Index {
-			l.recent, l.recentSize = nil, 0
+			l.recent = nil
+			l.recentSize = 0
 		}
 		last := entries[len(entries)-1]
 		end = domain.Position{Term: last.GetTerm(), Index: last.GetIndex()}
@@ -123,9 +126,11 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 // Reset empties the log, which goes on from a snapshot's position.
 func (l *Log) Reset(at domain.Position) {
 	if l.Head.Term < at.Term {
-		l.Head.Term, l.Vote = at.Term, 0
+		l.Head.Term = at.Term
+		l.Vote = 0
 	}
-	l.recent, l.recentSize = nil, 0
+	l.recent = nil
+	l.recentSize = 0
 	l.write(at, at, nil)
 }
 
@@ -144,7 +149,10 @@ func (l *Log) Compact(index uint64) {
 
 func (l *Log) write(start, end domain.Position, entries []*raftpb.Entry) *segment {
 	oldEnd, c := l.end.Index, &l.coder
-	l.start, l.end, l.records, l.Serial = start, end, l.records+1, l.Serial+1
+	l.start = start
+	l.end = end
+	l.records++
+	l.Serial++
 	c.Reset(append(c.Buffer()[:0], make([]byte, frameSize)...))
 	l.Fields(c)
 	added := make([]place, len(entries))
@@ -156,17 +164,20 @@ func (l *Log) write(start, end domain.Position, entries []*raftpb.Entry) *segmen
 	}
 	in, at := l.files.write(c.Buffer())
 	for i := range added {
-		added[i].segment, added[i].offset = in, added[i].offset+at
+		added[i].segment = in
+		added[i].offset += at
 	}
 	l.index(oldEnd, added)
 	return in
 }
 
 func (l *Log) remember(e *raftpb.Entry) {
-	l.recent, l.recentSize = append(l.recent, e), l.recentSize+len(e.Data)
+	l.recent = append(l.recent, e)
+	l.recentSize += len(e.Data)
 	for len(l.recent) > recentEntries || l.recentSize > recentBytes && len(l.recent) > 1 {
 		l.recentSize -= len(l.recent[0].Data)
-		l.recent[0], l.recent = nil, l.recent[1:]
+		l.recent[0] = nil
+		l.recent = l.recent[1:]
 	}
 }
 
@@ -194,7 +205,8 @@ func (l *Log) Entries(from, to, maxSize uint64) (entries []*raftpb.Entry, _ erro
 		return nil, raft.ErrUnavailable
 	}
 	for index, size := from, uint64(0); index < to; index++ {
-		if size += uint64(l.places[index-l.start.Index-1].length) + 32; size > maxSize && len(entries) > 0 {
+		size += uint64(l.places[index-l.start.Index-1].length) + 32
+		if size > maxSize && len(entries) > 0 {
 			break
 		}
 		entries = append(entries, l.entry(index))
@@ -208,7 +220,8 @@ func (l *Log) entry(index uint64) *raftpb.Entry {
 	}
 	p := l.places[index-l.start.Index-1]
 	data := make([]byte, p.length)
-	if l.files.read(p.segment, data, p.offset); crc32.Checksum(data, castagnoli) != p.checksum {
+	l.files.read(p.segment, data, p.offset)
+	if crc32.Checksum(data, castagnoli) != p.checksum {
 		l.files.store.check("read the log", fmt.Errorf("%w: entry %d has a bad checksum", errDamaged, index))
 	}
 	return &raftpb.Entry{Term: new(p.term), Index: new(index), Data: data}

@@ -33,16 +33,19 @@ func TestLogMatchesASliceAcrossCrashes(t *testing.T) {
 			switch n := random.IntN(len(want) + 1); random.IntN(12) {
 			case 0:
 				if n > 0 {
-					start, want = domain.Position{Term: want[n-1].GetTerm(), Index: want[n-1].GetIndex()}, want[n:]
+					start = domain.Position{Term: want[n-1].GetTerm(), Index: want[n-1].GetIndex()}
+					want = want[n:]
 					l.Compact(start.Index)
 				}
 			case 1:
-				start, want = domain.Position{Term: term, Index: start.Index + random.Uint64N(40)}, nil
+				start = domain.Position{Term: term, Index: start.Index + random.Uint64N(40)}
+				want = nil
 				l.Reset(start)
 			case 2, 3:
 				var err error
 				fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
-				if l, err = logOn(fs); err != nil {
+				l, err = logOn(fs)
+				if err != nil {
 					t.Fatalf("seed %d: %v", seed, err)
 				}
 			case 4:

@@ -90,7 +90,8 @@ func (s *segment) records(data []byte, visit func(*segment, int64, []byte)) erro
 		if next < 0 {
 			return nil
 		}
-		if rest = rest[next:]; s.unframe(rest) != nil {
+		rest = rest[next:]
+		if s.unframe(rest) != nil {
 			return fmt.Errorf("%w: a bad checksum at byte %d", errDamaged, offset)
 		}
 	}
@@ -101,7 +102,9 @@ func (s *segment) unframe(data []byte) []byte {
 	if len(data) < frameSize || binary.BigEndian.Uint32(data) != s.marker {
 		return nil
 	}
-	length, checksum, body := binary.BigEndian.Uint32(data[4:]), binary.BigEndian.Uint32(data[8:]), data[frameSize:]
+	length := binary.BigEndian.Uint32(data[4:])
+	checksum := binary.BigEndian.Uint32(data[8:])
+	body := data[frameSize:]
 	if length == 0 || int64(length) > int64(len(body)) || crc32.Checksum(body[:length], castagnoli) != checksum {
 		return nil
 	}
@@ -126,11 +129,14 @@ func (g *segments) write(record []byte) (*segment, int64) {
 	if g.size == 0 || g.offset >= full {
 		g.begin()
 	}
-	s, at, body := g.list[len(g.list)-1], g.offset, record[frameSize:]
+	s := g.list[len(g.list)-1]
+	at := g.offset
+	body := record[frameSize:]
 	binary.BigEndian.PutUint32(record, s.marker)
 	binary.BigEndian.PutUint32(record[4:], uint32(len(body)))
 	binary.BigEndian.PutUint32(record[8:], crc32.Checksum(body, castagnoli))
-	if g.offset += int64(len(record)); g.offset > g.size {
+	g.offset += int64(len(record))
+	if g.offset > g.size {
 		g.size = g.offset + full/growthSteps
 		record = append(record, make([]byte, full/growthSteps)...)
 	}
@@ -148,7 +154,9 @@ func (g *segments) begin() {
 	var err error
 	s.file, err = g.store.FS.OpenReadWrite(g.path(s), vfs.WriteCategoryUnspecified)
 	g.store.check("begin a log file", err)
-	g.list, g.offset, g.size = append(g.list, s), 0, 0
+	g.list = append(g.list, s)
+	g.offset = 0
+	g.size = 0
 	g.store.syncDir(g.store.path(logDir))
 }
 

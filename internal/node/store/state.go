@@ -87,7 +87,10 @@ func (s *Store) scan(from pebble.Reader, lower, upper []byte, visit func(key, va
 	it, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	s.check("read", err)
 	defer it.Close()
-	for it.First(); it.Valid() && visit(it.Key(), it.Value()); it.Next() {
+	for valid := it.First(); valid; valid = it.Next() {
+		if !visit(it.Key(), it.Value()) {
+			break
+		}
 	}
 	s.check("read", it.Error())
 }
@@ -115,7 +118,8 @@ func (s *State) Save(applied domain.Position, gather func(rows.Writer)) {
 	gather(gathered)
 	gathered.Set(appliedKey, rows.Encode(version.First, &applied))
 	done := make(chan error, 1)
-	s.applied, s.saving = applied, done
+	s.applied = applied
+	s.saving = done
 	s.store.Scheduler.Go(func() {
 		var err error
 		defer func() { done <- err }()
@@ -150,7 +154,8 @@ func (w directWriter) Delete(key []byte) {
 
 // Flush starts making what has been saved durable, unless that is under way.
 func (s *State) Flush() {
-	if s.Durable(); s.flushed != nil {
+	s.Durable()
+	if s.flushed != nil {
 		return
 	}
 	s.settle()
@@ -175,7 +180,8 @@ func (s *State) flushRuns() bool {
 // Durable returns an index through which the log is no longer needed here.
 func (s *State) Durable() uint64 {
 	if s.flushed != nil && !s.flushRuns() {
-		s.durable, s.flushed = s.flushing, nil
+		s.durable = s.flushing
+		s.flushed = nil
 	}
 	return s.durable
 }

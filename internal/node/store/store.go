@@ -223,7 +223,8 @@ func (s *Store) openRows(dir string) *pebble.DB {
 	o := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
 	// Payments that settle late make each flush overlap the last, and open work leaves
 	// tombstones. Compacting as soon as Pebble would rewrites recent history many times.
-	o.L0CompactionThreshold, o.Experimental.TombstoneDenseCompactionThreshold = 12, -1
+	o.L0CompactionThreshold = 12
+	o.Experimental.TombstoneDenseCompactionThreshold = -1
 	o.Levels[0].BlockSize = 16 << 10
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // nearly every payment id that is looked up is new
 	// Each table gets files of its own. History only appends, so its files then
@@ -231,11 +232,15 @@ func (s *Store) openRows(dir string) *pebble.DB {
 	o.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, prefixEnd(key[:min(1, len(key))]), nil
 	}
-	o.FS, o.Cache, o.Logger = orderedFS{s.FS, s.halt}, s.cache, pebbleLogger{s}
+	o.FS = orderedFS{s.FS, s.halt}
+	o.Cache = s.cache
+	o.Logger = pebbleLogger{s}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6
 	o.MaxOpenFiles = 500 // most of the process's files are terminals' sockets
 	if s.Simulated {
-		o.DisableAutomaticCompactions, o.DisableTableStats, o.L0StopWritesThreshold = true, true, math.MaxInt32
+		o.DisableAutomaticCompactions = true
+		o.DisableTableStats = true
+		o.L0StopWritesThreshold = math.MaxInt32
 		o.MemTableSize = 2 << 20 // a simulation opens thousands
 	}
 	o.EventListener = &pebble.EventListener{

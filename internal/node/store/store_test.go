@@ -70,7 +70,11 @@ func formatted(t *testing.T, with rows.Memory) *vfs.MemFS {
 
 // reopen returns what a replica would find when it starts.
 func reopen(o store.Options) (found rows.Memory, applied, logEnd domain.Position, _ error) {
-	s, err := store.Open(o, func(s *store.Store) { found, applied, logEnd = read(s.State), s.State.Applied(), s.Log.End() })
+	s, err := store.Open(o, func(s *store.Store) {
+		found = read(s.State)
+		applied = s.State.Applied()
+		logEnd = s.Log.End()
+	})
 	if err == nil {
 		err = s.Close()
 	}
