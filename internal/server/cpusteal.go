@@ -20,10 +20,12 @@ func (s *server) watchHost(ctx context.Context) {
 	var past []procfs.CPUStat
 	for ticks := time.Tick(time.Second); err == nil && ctx.Err() == nil; <-ticks {
 		var stat procfs.Stat
-		if stat, err = proc.Stat(); err != nil {
+		stat, err = proc.Stat()
+		if err != nil {
 			return
 		}
-		if past = append(past, stat.CPUTotal); len(past) > stealWindow {
+		past = append(past, stat.CPUTotal)
+		if len(past) > stealWindow {
 			percent := cpuSteal(past[0], past[stealWindow])
 			past = past[1:]
 			s.cpuSteal.Store(int64(percent))

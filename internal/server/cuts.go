@@ -24,7 +24,8 @@ const (
 func (s *server) DescribeCut(number uint64) *pb.Cut {
 	config := s.current()
 	cut := &pb.Cut{Number: number, Cluster: s.keeper.Cluster(), Version: uint32(s.node.Mesh.Version())}
-	cut.Origin, cut.Generation = config.Origin(), uint32(config.Generation())
+	cut.Origin = config.Origin()
+	cut.Generation = uint32(config.Generation())
 	for _, server := range config.Servers {
 		cut.Servers = append(cut.Servers, &pb.CutHolder{Shard: uint32(server.Shard), Address: server.Door})
 	}
@@ -57,11 +58,13 @@ func (s *server) part(disk rows.Disk) cutpart.Part {
 // readCut runs read on the caller's goroutine, once this replica has the cut.
 func readCut[T any](ctx context.Context, s *server, number uint64, read func(*pacedView) (*T, error)) (_ *T, err error) {
 	view, err := s.node.Cut(number)
-	for deadline := time.Now().Add(cutWithin); err != nil; view, err = s.node.Cut(number) {
+	deadline := time.Now().Add(cutWithin)
+	for err != nil {
 		if time.Now().After(deadline) || ctx.Err() != nil {
 			return nil, domain.Refuse(domain.NotFound, "server %d does not hold cut %d: it lags, has restarted or has let it go, so take a new one", s.self.ID, number)
 		}
 		time.Sleep(10 * time.Millisecond)
+		view, err = s.node.Cut(number)
 	}
 	defer store.Recover(&err)
 	paced := &pacedView{View: view, ctx: ctx, turn: &s.readingCut}
@@ -93,7 +96,8 @@ func (v *pacedView) rest() {
 func (v *pacedView) Scan(prefix []byte, visit func(key, value []byte)) {
 	v.View.Scan(prefix, func(key, value []byte) {
 		visit(key, value)
-		if v.rows++; v.rows%32 != 0 || time.Since(v.began) < readSlice {
+		v.rows++
+		if v.rows%32 != 0 || time.Since(v.began) < readSlice {
 			return
 		}
 		v.rest()

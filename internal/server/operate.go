@@ -66,10 +66,12 @@ func (s *server) Operate(ctx context.Context, operator domain.TerminalID, act ca
 	// One call posted to the replica does it all. Otherwise this process could stand still after the
 	// check, or the caller could give up before the record.
 	o, err := onReplica(ctx, s, func() (o outcome) {
-		if o.problem = s.admit(act); o.problem != nil {
+		o.problem = s.admit(act)
+		if o.problem != nil {
 			return o
 		}
-		if o.handing, o.problem = s.carryOut(act); o.problem != nil {
+		o.handing, o.problem = s.carryOut(act)
+		if o.problem != nil {
 			return o
 		}
 		s.acts++
@@ -125,7 +127,8 @@ func (s *server) carryOut(act call.ServerAct) (handing bool, _ *domain.Problem) 
 func (s *server) record(operator domain.TerminalID, act call.ServerAct, tried chan<- struct{}) {
 	defer s.unrecorded.Add(-1)
 	where := act.Where()
-	where.Server, where.DoneAt = s.self.ID, s.node.Clock.Wall()
+	where.Server = s.self.ID
+	where.DoneAt = s.node.Clock.Wall()
 	kind, details := call.Describe(act)
 	s.Log.Info("an operator has acted", "operator", operator, "act", kind, "details", details)
 

@@ -81,10 +81,12 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 	}
 	defer syncMarker.Close()
 	s := &server{bundle: b, registry: metrics.NewRegistry(), posted: make(chan func(), maxPosted)}
-	if s.notifier, err = netpoll.NewNotifier(); err != nil {
+	s.notifier, err = netpoll.NewNotifier()
+	if err != nil {
 		return err
 	}
-	if s.poller, err = netpoll.NewPoller(s.current().Pace / pollsPerPace); err != nil {
+	s.poller, err = netpoll.NewPoller(s.current().Pace / pollsPerPace)
+	if err != nil {
 		return err
 	}
 	if err := s.assemble(disk, syncMarker); err != nil {
@@ -191,7 +193,9 @@ func (s *server) runReplica(ctx context.Context) error {
 }
 
 func (s *server) tickDoor(ctx context.Context) {
-	wasIsolated, detector, last := false, peer.NewFailureDetector(s.node.Mesh), time.Now()
+	wasIsolated := false
+	detector := peer.NewFailureDetector(s.node.Mesh)
+	last := time.Now()
 	for ticks := time.Tick(node.DoorTick); ctx.Err() == nil; <-ticks {
 		s.notePause("door", time.Since(last)-node.DoorTick)
 		last = time.Now()

@@ -101,7 +101,8 @@ func (a *auditor) compareReplicas(s *shard) bool {
 		group.Go(func() { a.rangeChecksums(l, nil) })
 	}
 	group.Wait()
-	if lists = slices.DeleteFunc(lists, func(l *list) bool { return l.whole == nil }); len(lists) == 0 {
+	lists = slices.DeleteFunc(lists, func(l *list) bool { return l.whole == nil })
+	if len(lists) == 0 {
 		return false
 	}
 	agreeing := func(l *list) (n int) {
@@ -176,7 +177,8 @@ func (a *auditor) compareOutcomes() {
 				continue
 			}
 			why := "mend the other differences, and audit again to see how"
-			if explained++; explained <= maxExplained {
+			explained++
+			if explained <= maxExplained {
 				why = a.explain(
 					&list{server: from.speaker, name: "the coordinator", request: &pb.ChecksumCutRequest{
 						Cut: a.Number, List: pb.CutList_CUT_LIST_LEGS, Shard: uint32(to.id), Delivered: from.request.Delivered}},
@@ -191,8 +193,10 @@ func (a *auditor) compareOutcomes() {
 func (a *auditor) addUp() {
 	r := &a.report
 	for _, s := range a.shards {
-		r.Accounts, r.Postings = r.Accounts+s.sums.Accounts, r.Postings+s.sums.Postings
-		r.Payments, r.Committed = r.Payments+s.sums.Payments, r.Committed+s.sums.Committed
+		r.Accounts += s.sums.Accounts
+		r.Postings += s.sums.Postings
+		r.Payments += s.sums.Payments
+		r.Committed += s.sums.Committed
 		for _, m := range s.sums.Money {
 			if r.Money[m.Currency] == nil {
 				r.Money[m.Currency] = newMoney()

@@ -77,7 +77,8 @@ func fetch(ctx context.Context, c *Cut, shard domain.ShardID, out io.Writer) (ro
 	for replicas := c.Topology.Replicas(shard); len(replicas) > 0; {
 		chunk, err := c.Server(replicas[0]).ReadCut(ctx, request)
 		if err != nil {
-			failures, replicas = append(failures, fmt.Errorf("server %d: %w", replicas[0], plain(err))), replicas[1:]
+			failures = append(failures, fmt.Errorf("server %d: %w", replicas[0], plain(err)))
+			replicas = replicas[1:]
 			continue
 		}
 		request.After = store.EachRow(chunk.Rows, func(_, _ []byte) { rows++ })

@@ -134,7 +134,8 @@ func TestBackupGoesOnFromAnotherReplica(t *testing.T) {
 	whole, err := backup.Verify(take(t, c))
 	check(t, err)
 	taken, servers := cuttest.New(c.Rows(), 3)
-	servers[0].CallsLeft, servers[1].CallsLeft = 2, 1
+	servers[0].CallsLeft = 2
+	servers[1].CallsLeft = 1
 	m, err := taken.BackUp(t.Context(), t.TempDir())
 	check(t, err)
 	if m.Shards[0] != whole.Shards[0] || m.Shards[0].Rows != int64(len(c.Rows()[0])) {
@@ -172,7 +173,8 @@ func TestDamagedBackupsAreRefused(t *testing.T) {
 		config, path := adopt(t, dir, 1), filepath.Join(dir, test.file)
 		content, err := os.ReadFile(path)
 		check(t, err)
-		if check(t, os.Remove(path)); test.change != nil {
+		check(t, os.Remove(path))
+		if test.change != nil {
 			check(t, os.WriteFile(path, test.change(content), 0o600))
 		}
 		_, err = backup.Verify(dir)

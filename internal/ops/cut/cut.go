@@ -66,7 +66,8 @@ func takeThrough(ctx context.Context, address string, operator *tls.Config) (*pb
 
 func open(taken *pb.Cut, operator *tls.Config) (*Cut, error) {
 	c := &Cut{Number: taken.Number, Cluster: taken.Cluster, Version: version.Number(taken.Version)}
-	c.Origin, c.Generation = taken.Origin, domain.Generation(taken.Generation)
+	c.Origin = taken.Origin
+	c.Generation = domain.Generation(taken.Generation)
 	c.Server = func(id domain.ServerID) pb.OperatorClient { return pb.NewOperatorClient(c.conns[id-1]) }
 	var shardOf []domain.ShardID
 	for _, server := range taken.Servers {
@@ -75,7 +76,8 @@ func open(taken *pb.Cut, operator *tls.Config) (*Cut, error) {
 			c.Close()
 			return nil, err
 		}
-		c.conns, shardOf = append(c.conns, conn), append(shardOf, domain.ShardID(server.Shard))
+		c.conns = append(c.conns, conn)
+		shardOf = append(shardOf, domain.ShardID(server.Shard))
 	}
 	c.Topology = domain.NewTopology(shardOf)
 	return c, nil

@@ -80,7 +80,8 @@ func surplus(name string, ours, theirs *pb.CutChecksums) (examples []string) {
 		matched[item.Hash]++
 	}
 	for _, item := range ours.Items {
-		if matched[item.Hash]--; matched[item.Hash] < 0 {
+		matched[item.Hash]--
+		if matched[item.Hash] < 0 {
 			examples = append(examples, fmt.Sprintf("only %s has %s", name, item.Text))
 		}
 	}

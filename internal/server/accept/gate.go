@@ -157,7 +157,8 @@ func (p *Port) closeAll() {
 }
 
 func (p *Port) noteRefusal(from net.Addr, why error) {
-	total, now := p.refused.Add(1), p.gate.now()
+	total := p.refused.Add(1)
+	now := p.gate.now()
 	p.mu.Lock()
 	due := now >= p.nextReport
 	if due {

@@ -43,7 +43,8 @@ func (s *sums) openBooks(act call.Act, request *call.OpenAccounts, accounts *led
 		if accounts.Conflicts(id, run.AccountSettings) {
 			s.find("account %d has other settings than act %d opened it with", id, act.Number)
 		}
-		books[place].act, books[place].opening = act.Number, run.Opening
+		books[place].act = act.Number
+		books[place].opening = run.Opening
 
 		m := s.in(run.Currency)
 		if m.created[act.Caller] == nil {

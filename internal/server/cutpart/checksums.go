@@ -87,11 +87,13 @@ func (p Part) RangeChecksums(in *pb.ChecksumCutRequest) (*pb.CutChecksums, error
 
 func (s checksummer) add(hash uint64, text func() string) {
 	var b [8]byte
-	if binary.BigEndian.PutUint64(b[:], hash); !bytes.HasPrefix(b[:], s.prefix) {
+	binary.BigEndian.PutUint64(b[:], hash)
+	if !bytes.HasPrefix(b[:], s.prefix) {
 		return
 	}
 	s.Buckets[b[len(s.prefix)]] += hash
-	if s.Count++; s.Count <= MaxListed {
+	s.Count++
+	if s.Count <= MaxListed {
 		s.Items = append(s.Items, &pb.CutItem{Hash: hash, Text: text()})
 	}
 }

@@ -94,7 +94,8 @@ func malformed(field string) error {
 }
 
 func (s *sums) find(format string, args ...any) {
-	if s.FindingCount++; len(s.Findings) < maxFindings {
+	s.FindingCount++
+	if len(s.Findings) < maxFindings {
 		s.Findings = append(s.Findings, fmt.Sprintf(format, args...))
 	}
 }
@@ -122,7 +123,8 @@ func (s *sums) sumPayments(delivered []uint64) {
 // scanLegs visits the legs of the payments that this shard has committed.
 func (p Part) scanLegs(delivered []uint64, visit func(l leg, on domain.ShardID, onItsWay bool)) (payments, committed uint64) {
 	commit.ScanPayments(p.Disk, func(to domain.ShardID) uint64 { return delivered[to] }, func(r *commit.Record, awaited []domain.ShardID) {
-		if payments++; r.State != domain.Committed {
+		payments++
+		if r.State != domain.Committed {
 			return
 		}
 		committed++

@@ -37,7 +37,8 @@ func TestBadRequestsAreRefusedAndTheStreamGoesOn(t *testing.T) {
 	s := newRig(t).connect(alice, false)
 	for _, bad := range wiretest.BadRequests {
 		p := s.do(wiretest.Parse(new(pb.Request), bad.Request)).GetProblem()
-		if wantRefusal(t, p, bad.Code); !strings.Contains(p.GetMessage(), bad.Says) {
+		wantRefusal(t, p, bad.Code)
+		if !strings.Contains(p.GetMessage(), bad.Says) {
 			t.Errorf("%s: the message is %q", bad.Request, p.GetMessage())
 		}
 	}

@@ -40,14 +40,16 @@ func (d *Door) serveFrames(c *conn) {
 	raw := c.under.Conn.(*netpoll.Conn)
 	c.under.queue = netpoll.NewQueue(raw)
 	var p *domain.Problem
-	if f.done, p = c.caller().open(true); p == nil {
+	f.done, p = c.caller().open(true)
+	if p == nil {
 		f.session = d.newSession(c, f)
 	} else {
 		d.counts.overQuota.Add(1)
 		f.refuse(p)
 	}
 	if err := d.Poller.Watch(raw, netpoll.Untrusted, f.read); err != nil {
-		if c.drop(); p == nil {
+		c.drop()
+		if p == nil {
 			f.done()
 		}
 	}
@@ -83,7 +85,8 @@ func (f *frames) rest(do func(), task *netpoll.Task) {
 // takeBatches goes on until a read would block, or must rest.
 func (f *frames) takeBatches() (rest func()) {
 	for rest == nil {
-		if f.kind, f.message, f.err = f.in.Next(); f.err == netpoll.ErrWouldBlock {
+		f.kind, f.message, f.err = f.in.Next()
+		if f.err == netpoll.ErrWouldBlock {
 			return nil
 		} else if len(f.message) > maxInline {
 			return f.stepAside
@@ -111,7 +114,8 @@ func (f *frames) stepAside() {
 	c := f.conn.caller()
 	c.aside.Lock()
 	rest := f.step()
-	if c.aside.Unlock(); rest != nil {
+	c.aside.Unlock()
+	if rest != nil {
 		rest()
 	}
 }
@@ -137,7 +141,9 @@ func (f *frames) drain() (finished bool) {
 }
 
 func (f *frames) receive(decode func([]byte) *domain.Problem) error {
-	kind, message, err := f.kind, f.message, f.err
+	kind := f.kind
+	message := f.message
+	err := f.err
 	if err != nil {
 		if _, ok := errors.AsType[frame.TooLarge](err); ok {
 			return domain.Refuse(domain.TooLarge, "%v", err)

@@ -35,7 +35,8 @@ func TestADribblerHoldsUpNobodyAndIsAnswered(t *testing.T) {
 	c := r.dialFrames(alice)
 	all := frame.Append(documentedHello, frame.Batch, must(proto.Marshal(&pb.ClientBatch{Requests: payRequests(1)})))
 	for i := range all {
-		if c.Write(all[i : i+1]); i%20 == 10 {
+		c.Write(all[i : i+1])
+		if i%20 == 10 {
 			r.wantServed(bob)
 		}
 	}

@@ -77,7 +77,8 @@ type libraries struct {
 
 func (l libraries) RegisterService(original *grpc.ServiceDesc, impl any) {
 	desc := *original
-	desc.Methods, desc.Streams = nil, slices.Clone(original.Streams)
+	desc.Methods = nil
+	desc.Streams = slices.Clone(original.Streams)
 	for _, m := range original.Methods {
 		desc.Streams = append(desc.Streams, asStream(m))
 	}

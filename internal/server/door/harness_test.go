@@ -283,7 +283,8 @@ func (r *rig) eventually(what string, holds func() bool) {
 	r.Helper()
 	ctx, cancel := context.WithTimeout(r.Context(), 30*time.Second)
 	defer cancel()
-	if pollUntil(ctx, holds); !holds() {
+	pollUntil(ctx, holds)
+	if !holds() {
 		r.Fatalf("never happened: %s", what)
 	}
 }

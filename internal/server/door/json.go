@@ -111,7 +111,8 @@ var httpStatus = map[codes.Code]int{
 func writeJSON(w http.ResponseWriter, out proto.Message, p *domain.Problem) {
 	code := http.StatusOK
 	if p != nil {
-		out, code = wire.ProblemOut(p), httpStatus[grpcCode(p)]
+		out = wire.ProblemOut(p)
+		code = httpStatus[grpcCode(p)]
 		if p.RetryAfter > 0 {
 			w.Header().Set("Retry-After", strconv.Itoa(int((p.RetryAfter+time.Second-1)/time.Second)))
 		}

@@ -140,8 +140,10 @@ func (d *Door) awaitOutcome(ctx context.Context, c *caller, payment *domain.Paym
 				return payment
 			}
 		}
-		answer, noVoter = <-held, nil
-		if payment, ok = answer.(*domain.Payment); !ok {
+		answer = <-held
+		noVoter = nil
+		payment, ok = answer.(*domain.Payment)
+		if !ok {
 			return answer
 		}
 		if payment.State == domain.Pending {

@@ -37,7 +37,8 @@ func TestPlainPayWaitsOnlyForVoters(t *testing.T) {
 				if status, ok := k.Request.(*call.Status); ok && status.Detail {
 					pending.Detail = &domain.PaymentDetail{AwaitedVoters: c.awaited}
 				} else if ok {
-					if holds++; holds == 5 {
+					holds++
+					if holds == 5 {
 						return c.finally
 					}
 				}
@@ -59,7 +60,8 @@ func TestPlainPayWaitsOnlyForVoters(t *testing.T) {
 func TestPlainAwaitWaitsForTheGrant(t *testing.T) {
 	r, position, began := newRig(t), uint32(4), time.Now()
 	r.backend.answerWith(func(call.Call) call.Answer {
-		if position--; position > 0 {
+		position--
+		if position > 0 {
 			return &domain.Standing{Position: position}
 		}
 		return &domain.Standing{Lease: &domain.Lease{Token: 7}}
@@ -79,7 +81,8 @@ func TestOnlyOperatorsOperate(t *testing.T) {
 	conn := r.dial(alice)
 	for m := range methodsOf(operatorService) {
 		err := conn.Invoke(t.Context(), "/tollgate.v1.Operator/"+string(m.Name()), m.input.New().Interface(), new(pb.Done))
-		if wantRefusal(t, problemIn(err), pb.Code_CODE_NOT_PERMITTED); status.Code(err) != codes.PermissionDenied {
+		wantRefusal(t, problemIn(err), pb.Code_CODE_NOT_PERMITTED)
+		if status.Code(err) != codes.PermissionDenied {
 			t.Errorf("%s: %v", m.Name(), err)
 		}
 	}
@@ -136,7 +139,8 @@ func TestFeedGivesEachPostingOnceThoughAShardFails(t *testing.T) {
 		asked := 0
 		r.backend.answerWith(func(c call.Call) call.Answer {
 			f := c.Request.(*call.Feed)
-			if asked++; asked%7 == 0 {
+			asked++
+			if asked%7 == 0 {
 				return domain.Refuse(domain.Unavailable, "an election")
 			}
 			page := &domain.Postings{Shard: f.To, Cursor: f.Cursor}
@@ -153,11 +157,13 @@ func TestFeedGivesEachPostingOnceThoughAShardFails(t *testing.T) {
 			if err != nil && passing(&domain.Problem{Reason: domain.Code(problemIn(err).GetCode())}) {
 				continue
 			}
-			if page = must(next, err); len(page.Postings) > int(limit) {
+			page = must(next, err)
+			if len(page.Postings) > int(limit) {
 				t.Fatalf("%d postings, over the limit of %d", len(page.Postings), limit)
 			}
 			for _, p := range page.Postings {
-				if seen[p.Shard]++; p.Number != seen[p.Shard] {
+				seen[p.Shard]++
+				if p.Number != seen[p.Shard] {
 					t.Fatalf("limit %d: shard %d gave posting %d in place of %d", limit, p.Shard, p.Number, seen[p.Shard])
 				}
 			}
@@ -202,7 +208,8 @@ func TestJSON(t *testing.T) {
 		request.Header.Set("Origin", c.origin)
 		response := must(client.Do(request))
 		body := string(must(io.ReadAll(response.Body)))
-		if response.Body.Close(); response.StatusCode != c.status || !strings.Contains(body, c.says) {
+		response.Body.Close()
+		if response.StatusCode != c.status || !strings.Contains(body, c.says) {
 			t.Errorf("%s %.40s: got %d %s", c.path, c.body, response.StatusCode, body)
 		}
 	}

@@ -94,7 +94,8 @@ func FuzzShards(f *testing.F) {
 
 func sendToShards(t *testing.T, c *shardtest.Cluster, from domain.TerminalID, data []byte) {
 	d := bareDoor(t)
-	d.Topology, d.Backend = topology, &fakeBackend{answer: c.Call}
+	d.Topology = topology
+	d.Backend = &fakeBackend{answer: c.Call}
 	b, p := wire.BatchIn(d.Topology, from, data)
 	if p != nil {
 		return

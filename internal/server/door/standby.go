@@ -37,7 +37,8 @@ func (d *Door) checkStandby(hello *pb.Hello) *domain.Problem {
 
 // standBy files a session as a standby for a server, unless that is zero.
 func (d *Door) standBy(s *session, server domain.ServerID) {
-	if s.standbyFor = server; server == 0 {
+	s.standbyFor = server
+	if server == 0 {
 		return
 	}
 	d.counts.standbys.Add(1)

@@ -48,7 +48,8 @@ func TestAStandbyIsToldOnceAndIsPresentOnlyWhenItListens(t *testing.T) {
 		a.CloseSend()
 		b.CloseSend()
 		r.eventually("both are gone", func() bool { return r.metric("standbys") == 0 && r.backend.saw("arrive", "depart") })
-		if r.door.TakeOver(3); r.metric("take_overs_total") != 1 {
+		r.door.TakeOver(3)
+		if r.metric("take_overs_total") != 1 {
 			t.Error("a standby that had gone was still filed")
 		}
 	})

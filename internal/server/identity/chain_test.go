@@ -15,7 +15,8 @@ import (
 func below(parent *Authority, name string) *Authority {
 	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 	template := newTemplate(name, &url.URL{Scheme: scheme, Host: "c1"}, time.Hour)
-	template.IsCA, template.KeyUsage = true, x509.KeyUsageCertSign
+	template.IsCA = true
+	template.KeyUsage = x509.KeyUsageCertSign
 	signer, signerKey := template, key
 	if parent != nil {
 		signer, signerKey = parent.trust.root, parent.key

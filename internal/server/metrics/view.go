@@ -62,7 +62,8 @@ func (v View) Fill(state *pb.ServerState) error {
 	if err != nil {
 		return fmt.Errorf("gather the metrics: %w", err)
 	}
-	state.Metrics, state.Histograms = map[string]int64{}, map[string]*pb.Histogram{}
+	state.Metrics = map[string]int64{}
+	state.Histograms = map[string]*pb.Histogram{}
 	for _, r := range v.readings {
 		state.Metrics[key(r.Name, r.Labels)] = r.Value
 	}

@@ -50,7 +50,8 @@ func (n *Notifier) Notify() {
 // Wait returns when Notify is called or d has passed, and sometimes sooner.
 func (n *Notifier) Wait(d time.Duration) {
 	if d > 0 && n.state.CompareAndSwap(awake, asleep) {
-		if sleepOn(n.files, d); n.files[0].Revents != 0 {
+		sleepOn(n.files, d)
+		if n.files[0].Revents != 0 {
 			n.count(unix.SYS_READ)
 		}
 	}

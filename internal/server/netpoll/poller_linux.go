@@ -74,7 +74,8 @@ func (t *Task) Wake() {
 
 func (t *Task) queue() {
 	if !t.due {
-		t.due, t.poller.due[t.rank] = true, append(t.poller.due[t.rank], t)
+		t.due = true
+		t.poller.due[t.rank] = append(t.poller.due[t.rank], t)
 	}
 }
 
@@ -132,7 +133,9 @@ func (p *Poller) collect(events []unix.EpollEvent) (due bool) {
 func (p *Poller) runDue(rank Rank, within time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	due, began, ran := &p.due[rank], time.Now(), 0
+	due := &p.due[rank]
+	began := time.Now()
+	ran := 0
 	for n := len(*due); ran < n && (ran == 0 || time.Since(began) < within); ran++ {
 		task := (*due)[ran]
 		task.due = false
@@ -148,7 +151,8 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 func (p *Poller) close() {
 	p.mu.Lock()
 	watches := p.watches
-	p.watches, p.stopped = nil, true
+	p.watches = nil
+	p.stopped = true
 	p.mu.Unlock()
 	for _, w := range watches {
 		w.Close()

@@ -21,7 +21,8 @@ func TestACrowdOfSlowReadsDoesNotKeepATrustedOneWaiting(t *testing.T) {
 	var sinks []*sink
 	for range crowd {
 		sinks = append(sinks, newSink(t, p, Untrusted, writerFunc(func([]byte) {
-			if <-queued; served.Add(1) == 3 {
+			<-queued
+			if served.Add(1) == 3 {
 				trusted.far.Write([]byte{1})
 			}
 			time.Sleep(2 * minSlice)

@@ -33,7 +33,8 @@ func (q *Queue) Write(b []byte) (int, error) {
 	if q.err != nil || taken == len(b) {
 		return taken, q.err
 	}
-	q.waiting, q.backlog = append(q.waiting, b[taken:]...), q.backlog+len(b)-taken
+	q.waiting = append(q.waiting, b[taken:]...)
+	q.backlog = q.backlog + len(b) - taken
 	if idle {
 		go q.drain()
 	}
@@ -49,9 +50,11 @@ func (q *Queue) drain() {
 		q.mu.Unlock()
 		_, err := q.Conn.Write(b)
 		q.mu.Lock()
-		q.backlog, q.err = q.backlog-len(b), err
+		q.backlog -= len(b)
+		q.err = err
 	}
-	q.waiting, q.backlog = nil, 0
+	q.waiting = nil
+	q.backlog = 0
 	q.drained.Broadcast()
 }
 

@@ -37,7 +37,8 @@ func TestAQueueKeepsWhatTheKernelWillNotTake(t *testing.T) {
 	q, peer, want := fill(t)
 	got := make([]byte, len(want))
 	must(io.ReadFull(peer, got))
-	if q.Wait(); !bytes.Equal(got, want) {
+	q.Wait()
+	if !bytes.Equal(got, want) {
 		t.Error("the bytes arrived changed or out of order")
 	}
 }

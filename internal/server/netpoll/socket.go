@@ -50,8 +50,10 @@ type transfer struct {
 func Wrap(tcp *net.TCPConn) *Conn {
 	raw, _ := tcp.SyscallConn() // fails only for a nil connection
 	c := &Conn{Conn: tcp}
-	c.read.poll, c.read.attempt = raw.Read, c.read.reading
-	c.write.poll, c.write.attempt = raw.Write, c.write.writing
+	c.read.poll = raw.Read
+	c.read.attempt = c.read.reading
+	c.write.poll = raw.Write
+	c.write.attempt = c.write.writing
 	return c
 }
 
@@ -91,9 +93,13 @@ func (c *Conn) Close() error {
 func (t *transfer) run(b []byte, once bool) (int, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.buf, t.n, t.err, t.once = b, 0, nil, once
+	t.buf = b
+	t.n = 0
+	t.err = nil
+	t.once = once
 	err := t.poll(t.attempt)
-	if t.buf = nil; err != nil {
+	t.buf = nil
+	if err != nil {
 		return t.n, err
 	}
 	return t.n, t.err

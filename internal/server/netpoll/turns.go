@@ -56,7 +56,9 @@ func (t *Turn) Take() {
 		used = 0
 		runtime.Gosched()
 	}
-	t.begun, t.held, t.since = true, true, time.Now().Add(-used)
+	t.begun = true
+	t.held = true
+	t.since = time.Now().Add(-used)
 }
 
 // Give gives the turn back, if it is held.

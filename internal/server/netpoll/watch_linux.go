@@ -45,7 +45,9 @@ func (p *Poller) Watch(c *Conn, rank Rank, read func(*Task) (finished bool)) err
 		w.allowed = turn[rank]
 		finished = finished || read(&w.Task)
 	}}
-	c.watched, c.read.poll, c.write.poll = w, w.read, w.write
+	c.watched = w
+	c.read.poll = w.read
+	c.write.poll = w.write
 	if err := p.add(w); err != nil {
 		unix.Close(fd)
 		w.fd = -1
@@ -82,7 +84,8 @@ func (p *Poller) add(w *watch) error {
 func (p *Poller) remove(w *watch) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if w.queue(); !p.stopped {
+	w.queue()
+	if !p.stopped {
 		unix.EpollCtl(int(p.sets[w.rank].Fd), unix.EPOLL_CTL_DEL, w.fd, nil)
 		delete(p.watches, int32(w.fd))
 	}
@@ -124,7 +127,8 @@ func (w *watch) read(attempt func(uintptr) bool) error {
 		return ErrWouldBlock
 	}
 	got := &w.conn.read
-	w.readable, w.allowed = got.n == len(got.buf) || w.ending, w.allowed-got.n
+	w.readable = got.n == len(got.buf) || w.ending
+	w.allowed -= got.n
 	return nil
 }
 

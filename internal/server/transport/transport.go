@@ -196,7 +196,9 @@ func (t *Transport) greet(secure *tls.Conn) (domain.ServerID, error) {
 // keepReading has the poller read a connection, and returns when that fails or falls silent.
 func (t *Transport) keepReading(from domain.ServerID, c *conn) error {
 	var heard atomic.Bool
-	in, failed, rank := packets{from: c.secure}, make(chan error, 1), netpoll.Trusted
+	in := packets{from: c.secure}
+	failed := make(chan error, 1)
+	rank := netpoll.Trusted
 	if slices.Contains(t.Mates, from) {
 		rank = netpoll.Prompt
 	}
@@ -219,7 +221,9 @@ func (t *Transport) keepReading(from domain.ServerID, c *conn) error {
 		select {
 		case err = <-failed:
 		case <-ticks:
-			if quiet++; heard.Swap(false) {
+			quiet++
+			wasHeard := heard.Swap(false)
+			if wasHeard {
 				quiet = 0
 			} else if quiet == 3 {
 				err = os.ErrDeadlineExceeded
@@ -251,13 +255,15 @@ func (p *packets) next() (packet []byte, _ error) {
 	if err := p.fill(p.packet); err != nil {
 		return nil, err
 	}
-	packet, p.packet = p.packet, nil
+	packet = p.packet
+	p.packet = nil
 	return packet, nil
 }
 
 func (p *packets) fill(b []byte) error {
 	n, err := io.ReadFull(p.from, b[p.got:])
-	if p.got += n; err == nil {
+	p.got += n
+	if err == nil {
 		p.got = 0
 	}
 	return err
@@ -288,7 +294,8 @@ func (c *conn) flush() {
 	if _, err := c.secure.Write(c.frames); err != nil {
 		c.Close()
 	}
-	if c.frames = c.frames[:0]; cap(c.frames) > maxKept {
+	c.frames = c.frames[:0]
+	if cap(c.frames) > maxKept {
 		c.frames = nil
 	}
 }

@@ -112,7 +112,8 @@ func TestAnotherProtocolVersionIsRefused(t *testing.T) {
 	defer conn.Close()
 	must(conn.Write([]byte{framing + 1, 0, 0, 0, 1, 'x'}))
 	p.await(p.logged, "run the same release on both", func() {})
-	if io.ReadAll(conn); len(p.packets) > 0 {
+	io.ReadAll(conn)
+	if len(p.packets) > 0 {
 		t.Fatalf("%s", <-p.packets)
 	}
 }

@@ -41,7 +41,8 @@ func BatchIn(t *domain.Topology, caller domain.TerminalID, data []byte) (b Batch
 			return b, Undecodable("ClientBatch")
 		}
 		field := data[:size]
-		if data = data[size:]; number != 2 || kind != protowire.BytesType {
+		data = data[size:]
+		if number != 2 || kind != protowire.BytesType {
 			rest = append(rest, field...)
 			continue
 		}
@@ -92,7 +93,9 @@ func usualAsk(caller domain.TerminalID, data []byte) (a Ask, usual bool) {
 		vote := &call.Vote{ID: m.id(1, caller)}
 		m.exactly(2, vote.Digest[:])
 		m.unusual = m.unusual || vote.Digest == domain.Digest{}
-		vote.Yes, vote.Wait, a.Call = m.uint(3) != 0, m.uint(4) != 0, vote
+		vote.Yes = m.uint(3) != 0
+		vote.Wait = m.uint(4) != 0
+		a.Call = vote
 		r.leave(&m)
 	case r.has(5):
 		m := r.enter(5)
@@ -120,7 +123,8 @@ func (r *reader) has(field byte) bool { return r.next(field, protowire.BytesType
 // skip passes a tag and a value of the given size, which is negative if the value is broken.
 func (r *reader) skip(size int) {
 	if size < 0 {
-		r.data, r.unusual = nil, true
+		r.data = nil
+		r.unusual = true
 		return
 	}
 	r.data = r.data[1+size:]
@@ -186,7 +190,9 @@ func (r *reader) terms(field byte) (t domain.Terms) {
 	for m.has(2) {
 		t.Voters = append(t.Voters, m.terminal(2))
 	}
-	t.VoteTimeout, t.Memo, t.VoteLater = millisIn(uint32(m.uint(4))), string(m.bytes(5)), m.uint(6) != 0
+	t.VoteTimeout = millisIn(uint32(m.uint(4)))
+	t.Memo = string(m.bytes(5))
+	t.VoteLater = m.uint(6) != 0
 	m.unusual = m.unusual || !utf8.ValidString(t.Memo)
 	r.leave(&m)
 	return t

@@ -138,7 +138,8 @@ func (e *Encoder) terminal(field byte, t domain.TerminalID) {
 func (e *Encoder) generated(field byte, m proto.Message) {
 	defer e.end(e.begin(field))
 	var err error
-	if e.data, err = (proto.MarshalOptions{}).MarshalAppend(e.data, m); err != nil {
+	e.data, err = (proto.MarshalOptions{}).MarshalAppend(e.data, m)
+	if err != nil {
 		panic(err) // only a string that is not UTF-8 can fail, and none gets in
 	}
 }

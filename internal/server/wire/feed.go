@@ -39,12 +39,14 @@ func feedIn(in *pb.FeedRequest, shards int) (call.Request, *domain.Problem) {
 		if size <= 0 {
 			break
 		}
-		numbers, b = append(numbers, number), b[size:]
+		numbers = append(numbers, number)
+		b = b[size:]
 	}
 	if len(b) > 0 || len(numbers) != shards+2 || numbers[0] != feedCursorVersion || numbers[1] >= uint64(shards) {
 		return nil, badCursor()
 	}
-	f.first, f.cursors = int(numbers[1]), numbers[2:]
+	f.first = int(numbers[1])
+	f.cursors = numbers[2:]
 	return f, nil
 }
 

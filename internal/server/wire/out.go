@@ -110,7 +110,8 @@ func paymentOut(p *domain.Payment) *pb.Payment {
 			DecidedAtUs: microsOut(d.Decided), SettledAtUs: microsOut(d.Settled),
 		}
 		if len(d.Terms.Legs) > 0 {
-			out.Detail.Terms, out.Detail.Digest = termsOut(&d.Terms), d.Digest[:]
+			out.Detail.Terms = termsOut(&d.Terms)
+			out.Detail.Digest = d.Digest[:]
 		}
 	}
 	return out
