@@ -87,7 +87,8 @@ func selfMade(certificates int) *tls.Certificate {
 		template := &x509.Certificate{SerialNumber: big.NewInt(int64(i + 1)), Subject: issuer.Subject,
 			NotAfter: time.Now().Add(24 * time.Hour), IsCA: true, BasicConstraintsValid: true}
 		if i == 0 {
-			template.Subject, template.IsCA = pkix.Name{CommonName: "outsider"}, false
+			template.Subject = pkix.Name{CommonName: "outsider"}
+			template.IsCA = false
 			chain.PrivateKey = key
 		}
 		chain.Certificate = append(chain.Certificate, must(x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), signer)))
@@ -138,7 +139,10 @@ func Reflection(ctx context.Context, door string, as *tls.Config) int {
 			return 0
 		}
 		go func() {
-			for stream.Send(request) == nil {
+			for {
+				if err := stream.Send(request); err != nil {
+					return
+				}
 			}
 		}()
 		for {

@@ -70,7 +70,9 @@ type Load struct {
 func Run(ctx context.Context, options Options) (result *Result, err error) {
 	if options.Cluster == "" {
 		fresh, size := options.Fresh, options.Workload.Size
-		fresh.Shards, fresh.Replicas, fresh.Binary = size.Shards, size.Replicas, options.Binary
+		fresh.Shards = size.Shards
+		fresh.Replicas = size.Replicas
+		fresh.Binary = options.Binary
 		if options.Dir != "" {
 			fresh.Dir = filepath.Join(options.Dir, "cluster")
 		}
@@ -103,15 +105,18 @@ func Start(ctx context.Context, options Options) (*Load, error) {
 }
 
 func (l *Load) start(ctx context.Context) (err error) {
-	if l.temporary = l.options.Dir == ""; l.temporary {
-		if l.options.Dir, err = os.MkdirTemp("", "tollgate-bench-"); err != nil {
+	l.temporary = l.options.Dir == ""
+	if l.temporary {
+		l.options.Dir, err = os.MkdirTemp("", "tollgate-bench-")
+		if err != nil {
 			return err
 		}
 	}
 	if old, _ := load.RecordFiles(l.History()); len(old) > 0 {
 		return fmt.Errorf("%s holds the records of another run: choose a new folder", l.options.Dir)
 	}
-	if l.target, err = load.OpenTarget(l.options.Cluster); err != nil {
+	l.target, err = load.OpenTarget(l.options.Cluster)
+	if err != nil {
 		return err
 	}
 	if err := l.openAccounts(ctx); err != nil {
@@ -217,7 +222,8 @@ func (l *Load) result() (*Result, error) {
 	l.log("done")
 	result := newResult(tally, l.meter, report)
 	text, err := l.plan.Text()
-	result.Workload, result.Origin = string(text), l.origin
+	result.Workload = string(text)
+	result.Origin = l.origin
 	return result, err
 }
 
@@ -230,7 +236,8 @@ func (l *Load) Close() (err error) {
 		l.meter.stop()
 	}
 	if l.target != nil {
-		err, l.target = l.target.Close(), nil
+		err = l.target.Close()
+		l.target = nil
 	}
 	if l.temporary {
 		err = errors.Join(err, os.RemoveAll(l.options.Dir))

@@ -48,7 +48,8 @@ func requireSound(t *testing.T, r *bench.Result, err error) {
 
 func TestTerminalsTellEveryLieWhenToldAndHurtNoCleanPayment(t *testing.T) {
 	o := options(t)
-	o.Parts, o.Workload.Duration = 2, time.Hour
+	o.Parts = 2
+	o.Workload.Duration = time.Hour
 	load, err := bench.Start(t.Context(), o)
 	if err != nil {
 		t.Fatal(err)

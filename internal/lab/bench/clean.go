@@ -105,8 +105,8 @@ func (j *judge) misbehaved(party workload.Party, from, to time.Duration) bool {
 // leasedByAnother reports whether another payment held or queued for an account at any time between from and to.
 func (j *judge) leasedByAnother(account domain.AccountID, payment uint64, from, to time.Duration) bool {
 	leases := j.leases[account]
-	i := sort.Search(len(leases), func(i int) bool { return leases[i].from > to })
-	for i--; i >= 0 && leases[i].latest >= from; i-- {
+	later := sort.Search(len(leases), func(i int) bool { return leases[i].from > to })
+	for i := later - 1; i >= 0 && leases[i].latest >= from; i-- {
 		if leases[i].to >= from && leases[i].payment != payment {
 			return true
 		}

@@ -21,7 +21,8 @@ type clocks struct {
 func (c *clocks) note(asked, told, answered time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.behind, c.ahead = max(c.behind, asked.Sub(told)), max(c.ahead, told.Sub(answered))
+	c.behind = max(c.behind, asked.Sub(told))
+	c.ahead = max(c.ahead, told.Sub(answered))
 }
 
 func (c *clocks) apart() time.Duration { return c.behind + c.ahead }

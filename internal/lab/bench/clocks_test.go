@@ -17,7 +17,8 @@ func TestTheCheckAllowsOnlyForClocksThatAreSurelyApart(t *testing.T) {
 		for _, offset := range []time.Duration{c.offset, -c.offset} {
 			l.clocks.note(asked, asked.Add(c.roundTrip/2+offset), asked.Add(c.roundTrip))
 		}
-		if l.allowForClocks(); l.options.Check.ClockError != c.want {
+		l.allowForClocks()
+		if l.options.Check.ClockError != c.want {
 			t.Errorf("%s: it allows %v, want %v", name, l.options.Check.ClockError, c.want)
 		}
 	}

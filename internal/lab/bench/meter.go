@@ -76,5 +76,6 @@ func (g *gauge) note(second int, now map[string]int64) {
 		}
 	}
 	g.rss[second] = now["rss_bytes"]
-	g.last, g.lastAt = now, second
+	g.last = now
+	g.lastAt = second
 }

@@ -72,7 +72,8 @@ func (l *Load) spawnParts(ctx context.Context) error {
 func (l *Load) spawn(file string, which load.Part) (err error) {
 	binary := l.options.Binary
 	if binary == "" {
-		if binary, err = os.Executable(); err != nil {
+		binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
@@ -88,15 +89,18 @@ func (l *Load) spawn(file string, which load.Part) (err error) {
 		return err
 	}
 	defer log.Close()
-	if p.orders, err = cmd.StdinPipe(); err != nil {
+	p.orders, err = cmd.StdinPipe()
+	if err != nil {
 		return err
 	}
 	reports, err := cmd.StdoutPipe()
 	if err != nil {
 		return err
 	}
-	cmd.Stderr, p.reports = log, bufio.NewReader(reports)
-	if p.process, err = localcluster.Spawn(cmd); err != nil {
+	cmd.Stderr = log
+	p.reports = bufio.NewReader(reports)
+	p.process, err = localcluster.Spawn(cmd)
+	if err != nil {
 		return err
 	}
 	l.parts = append(l.parts, p)

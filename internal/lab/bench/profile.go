@@ -15,7 +15,9 @@ import (
 
 // profile fetches a CPU profile of the timed part of the run, or of its first 30 s, from every server at once.
 func (l *Load) profile(ctx context.Context) error {
-	dir, target, seconds := l.options.Profiles, l.target, min(max(1, int(l.plan.Duration.Seconds())), 30)
+	dir := l.options.Profiles
+	target := l.target
+	seconds := min(max(1, int(l.plan.Duration.Seconds())), 30)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}

@@ -98,15 +98,19 @@ func newResult(t *tally, m *meter, report *check.Report) *Result {
 	var offered, committed, serverCPU, messages float64
 	for i := range r.Seconds {
 		s, cpu := &r.Seconds[i], 0.0
-		s.Second, s.Waits = i, waitsOf(t.waits[i])
+		s.Second = i
+		s.Waits = waitsOf(t.waits[i])
 		s.Next10sP999MS = quantile(0.999, t.waits[i:min(i+10, len(t.waits))]...)
 		for _, g := range m.gauges {
 			cpu += g.cpu[i]
 			s.ServerRSSMaxMB = max(s.ServerRSSMaxMB, float64(g.rss[i]>>20))
 		}
 		s.ServerCores = ratio(cpu, 1e6)
-		offered, committed, serverCPU = offered+float64(s.Offered), committed+float64(s.Committed), serverCPU+cpu
-		r.Clean, r.CleanFailed = r.Clean+s.Clean, r.CleanFailed+s.Failed
+		offered += float64(s.Offered)
+		committed += float64(s.Committed)
+		serverCPU += cpu
+		r.Clean += s.Clean
+		r.CleanFailed += s.Failed
 	}
 	for _, g := range m.gauges {
 		messages += float64(g.messages)
@@ -115,17 +119,25 @@ func newResult(t *tally, m *meter, report *check.Report) *Result {
 		}
 	}
 
-	r.Violations, r.Committed = report.Violations, report.Committed
-	r.WarmupS, r.DurationS = t.plan.Warmup.Seconds(), t.end.Seconds()
-	r.OfferedPerS, r.CommittedPerS = ratio(offered, r.DurationS), ratio(committed, r.DurationS)
+	r.Violations = report.Violations
+	r.Committed = report.Committed
+	r.WarmupS = t.plan.Warmup.Seconds()
+	r.DurationS = t.end.Seconds()
+	r.OfferedPerS = ratio(offered, r.DurationS)
+	r.CommittedPerS = ratio(committed, r.DurationS)
 	r.CleanCommitShare = float64(r.Clean-r.CleanFailed) / float64(max(r.Clean, 1))
-	r.Waits, r.Worst10sP99MS, r.SendLagP99MS = waitsOf(t.waits...), worstP99(t.waits), quantile(0.99, t.lag)
-	r.ServerCPUUSPerCommit, r.ServerCores = ratio(serverCPU, committed), ratio(serverCPU/1e6, r.DurationS)
+	r.Waits = waitsOf(t.waits...)
+	r.Worst10sP99MS = worstP99(t.waits)
+	r.SendLagP99MS = quantile(0.99, t.lag)
+	r.ServerCPUUSPerCommit = ratio(serverCPU, committed)
+	r.ServerCores = ratio(serverCPU/1e6, r.DurationS)
 	r.GeneratorCPUUSPerCommit = ratio(float64(t.generatorCPU.Microseconds()), committed)
 	r.GeneratorCores = ratio(t.generatorCPU.Seconds(), r.DurationS)
 	r.MessagesPerCommit = ratio(messages, float64(r.Committed))
 	r.Plain2PCMessagesPerCommit = ratio(float64(t.plainMessages), float64(r.Committed))
-	r.Unclean, r.Lies, r.P99MSByClass = t.unclean, t.lies, map[string]float64{}
+	r.Unclean = t.unclean
+	r.Lies = t.lies
+	r.P99MSByClass = map[string]float64{}
 	for name, class := range t.classes {
 		r.P99MSByClass[name] = quantile(0.99, *class)
 	}

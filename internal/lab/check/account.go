@@ -12,7 +12,8 @@ import (
 
 // checkAccounts compares each account's reads with the legs that name it.
 func (w *worker) checkAccounts(part int) {
-	legs, reads := w.legs.take(part), w.accountReads.take(part)
+	legs := w.legs.take(part)
+	reads := w.accountReads.take(part)
 	slices.SortFunc(legs, func(a, b leg) int { return cmp.Compare(a.account, b.account) })
 	slices.SortFunc(reads, func(a, b entry) int { return cmp.Compare(a.key, b.key) })
 	for len(legs) > 0 || len(reads) > 0 {
@@ -54,7 +55,10 @@ func (w *worker) checkReads(a *account) {
 			wellFormed = wellFormed && ok
 			return amount
 		}
-		balance, held, available, incoming := parse(shown.Balance), parse(shown.Held), parse(shown.Available), parse(shown.Incoming)
+		balance := parse(shown.Balance)
+		held := parse(shown.Held)
+		available := parse(shown.Available)
+		incoming := parse(shown.Incoming)
 		final := e.Kind == recording.KindFinal && i == len(a.reads)-1
 		switch {
 		case !wellFormed || held.high < 0 || incoming.high < 0 || available != balance.minus(held):
@@ -78,7 +82,8 @@ func (w *worker) checkReads(a *account) {
 func (w *worker) checkBalances(a *account) {
 	starts, ends := make([]instant, len(a.reads)), make([]instant, len(a.reads))
 	for i, e := range a.reads {
-		starts[i], ends[i] = e.Start, e.End
+		starts[i] = e.Start
+		ends[i] = e.End
 	}
 	slices.Sort(ends)
 	certain := totalsBefore(starts, a.legs, func(l leg) instant { return l.by })
@@ -144,7 +149,8 @@ func (w *worker) checkOverdraft(a *account) {
 	}
 	slices.SortFunc(a.legs, func(a, b leg) int { return cmp.Compare(kindest(a), kindest(b)) })
 	for _, l := range a.legs {
-		if balance = balance.plus(sumOf(l.amount)); l.amount < 0 && l.by != never && balance.less(floor) {
+		balance = balance.plus(sumOf(l.amount))
+		if l.amount < 0 && l.by != never && balance.less(floor) {
 			w.report.breach(Floor, a.id, nil, "a debit of %d that had committed by %v left at most %v, and its floor is %v", -l.amount, l.by, balance, floor)
 			return
 		}

@@ -108,6 +108,7 @@ func (w *worker) read(ref recording.Ref) (event, bool) {
 		w.failed = err
 		return event{}, false
 	}
-	e.Start, e.End = e.Start.Add(-w.ClockError/2), e.End.Add(w.ClockError/2)
+	e.Start = e.Start.Add(-w.ClockError / 2)
+	e.End = e.End.Add(w.ClockError / 2)
 	return event{e}, true
 }

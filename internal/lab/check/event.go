@@ -68,7 +68,8 @@ func brief(m proto.Message) string {
 		if pay := m.GetPay(); pay != nil {
 			pay.Id = nil
 		} else if vote := m.GetVote(); vote != nil {
-			vote.Id, vote.Digest = nil, fmt.Appendf(nil, "%.4x", vote.Digest)
+			vote.Id = nil
+			vote.Digest = fmt.Appendf(nil, "%.4x", vote.Digest)
 		} else if status := m.GetStatus(); status != nil {
 			status.Id = nil
 		}

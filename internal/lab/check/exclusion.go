@@ -101,7 +101,8 @@ func (r *resource) peakHolders() (peak int) {
 	var starts, ends []instant
 	for _, l := range r.leases {
 		if l.seenAt < l.heldTo() {
-			starts, ends = append(starts, l.seenAt), append(ends, l.heldTo())
+			starts = append(starts, l.seenAt)
+			ends = append(ends, l.heldTo())
 		}
 	}
 	slices.Sort(starts)

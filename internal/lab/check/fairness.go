@@ -35,7 +35,9 @@ func (w *worker) checkWaiter(r *resource, t *ticket, later arrivals) {
 				w.report.breach(Served, r.id, []*event{joined, last, e}, "%v kept asking, and lost its place", t.waiter)
 				return
 			}
-			joined, front, last = nil, nil, nil
+			joined = nil
+			front = nil
+			last = nil
 			continue
 		}
 		// Only a further Acquire can put a waiter that has left back in the queue.

@@ -30,7 +30,8 @@ func (s shelf[T]) put(w *worker, key uint64, item T) {
 func (s shelf[T]) take(part int) []T {
 	piles := make([][]T, len(s))
 	for i := range s {
-		piles[i], s[i][part] = s[i][part], nil
+		piles[i] = s[i][part]
+		s[i][part] = nil
 	}
 	return slices.Concat(piles...)
 }
@@ -95,7 +96,8 @@ func scan(h *recording.History, file int, batches chan<- []recording.Ref) error 
 		if err != nil {
 			return err
 		}
-		if batch = append(batch, ref); len(batch) == 1024 {
+		batch = append(batch, ref)
+		if len(batch) == 1024 {
 			batches <- batch
 			batch = make([]recording.Ref, 0, 1024)
 		}
@@ -151,7 +153,11 @@ func (r *run) eachPart(do func(w *worker, part int)) {
 	var working sync.WaitGroup
 	for _, w := range r.workers {
 		working.Go(func() {
-			for part := next.Add(1) - 1; part < parts; part = next.Add(1) - 1 {
+			for {
+				part := next.Add(1) - 1
+				if part >= parts {
+					break
+				}
 				do(w, int(part))
 			}
 		})

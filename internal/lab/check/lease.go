@@ -33,7 +33,8 @@ func (l *lease) heldTo() instant { return min(l.promisedTo, l.givenUpAt) }
 
 func (l *lease) end(by instant, shown *event) {
 	if by < l.endedBy {
-		l.endedBy, l.ending = by, shown
+		l.endedBy = by
+		l.ending = shown
 	}
 }
 
@@ -57,7 +58,8 @@ func (w *worker) findLeases(r *resource) {
 			tickets = []*ticket{l.ticket}
 		}
 		for _, t := range tickets {
-			l.askedAt, l.givenUpAt = min(l.askedAt, t.askedAt()), min(l.givenUpAt, t.withdrawnAt)
+			l.askedAt = min(l.askedAt, t.askedAt())
+			l.givenUpAt = min(l.givenUpAt, t.withdrawnAt)
 		}
 	}
 }
@@ -81,10 +83,12 @@ func (w *worker) noteLease(r *resource, shown *pb.Lease, e *event) {
 		return
 	}
 	if t != l.ticket {
-		l.ticket, t.leases = t, append(t.leases, l)
+		l.ticket = t
+		t.leases = append(t.leases, l)
 	}
 	if e.End < l.seenAt {
-		l.seenAt, l.grant = e.End, e
+		l.seenAt = e.End
+		l.grant = e
 	}
 	if shown.ValidForUs > 0 {
 		l.promisedTo = max(l.promisedTo, e.Start.Add(lessDrift(time.Duration(shown.ValidForUs)*time.Microsecond)))
@@ -161,7 +165,8 @@ func (r *resource) findSuccessors() {
 	for _, l := range slices.Backward(r.leases) {
 		next := firstSeen[l.slot]
 		if next != nil {
-			l.succeededBy, l.succession = next.seenAt, next.grant
+			l.succeededBy = next.seenAt
+			l.succession = next.grant
 			l.end(next.seenAt, next.grant)
 		}
 		if next == nil || l.seenAt < next.seenAt {

@@ -25,7 +25,8 @@ func TestAtomicity(t *testing.T) {
 		}},
 		{"defaults do not make other terms, but order does", OneTerms, func(s *story) {
 			again := transfer(1, 2, 10)
-			again.Legs[0].Signer, again.VoteTimeoutMs = alice, 10_000
+			again.Legs[0].Signer = alice
+			again.VoteTimeoutMs = 10_000
 			if s.planted {
 				again.Legs[0], again.Legs[1] = again.Legs[1], again.Legs[0]
 			}

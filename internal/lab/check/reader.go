@@ -50,7 +50,8 @@ func (r *reader) readAll(ctx context.Context, batches iter.Seq[[]*pb.Request], s
 		})
 	}
 	for batch := range batches {
-		if queue <- batch; ctx.Err() != nil {
+		queue <- batch
+		if ctx.Err() != nil {
 			break
 		}
 	}
@@ -86,7 +87,8 @@ func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict)
 			}
 			again = append(again, request)
 		}
-		if batch = again; len(batch) == 0 {
+		batch = again
+		if len(batch) == 0 {
 			return nil
 		}
 		if late {
@@ -112,7 +114,8 @@ func (s *stream) exchange(ctx context.Context, batch []*pb.Request) (responses [
 	defer func() {
 		if err != nil {
 			s.hangUp()
-			s.conn, s.door = nil, s.door+1
+			s.conn = nil
+			s.door++
 		}
 	}()
 	if err := ctx.Err(); err != nil {
@@ -126,7 +129,8 @@ func (s *stream) exchange(ctx context.Context, batch []*pb.Request) (responses [
 	watchdog := time.AfterFunc(3*answerWithin, s.hangUp)
 	defer watchdog.Stop()
 	if s.conn == nil {
-		if s.conn, err = s.doors[s.door%len(s.doors)].Connect(ctx); err != nil {
+		s.conn, err = s.doors[s.door%len(s.doors)].Connect(ctx)
+		if err != nil {
 			return responses, err
 		}
 	}

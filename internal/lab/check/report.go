@@ -136,7 +136,8 @@ func (r *Report) breach(rule Rule, subject fmt.Stringer, events []*event, format
 		r.Broken = map[Rule]int{}
 	}
 	r.Violations++
-	if r.Broken[rule]++; r.Broken[rule] > examplesPerRule {
+	r.Broken[rule]++
+	if r.Broken[rule] > examplesPerRule {
 		return
 	}
 	b := Breach{Rule: rule, Subject: subject.String(), Detail: fmt.Sprintf(format, args...)}
@@ -158,7 +159,8 @@ func (r *Report) merge(o *Report) {
 	}
 	shown := maps.Clone(r.Broken)
 	for _, example := range o.Examples {
-		if shown[example.Rule]++; shown[example.Rule] <= examplesPerRule {
+		shown[example.Rule]++
+		if shown[example.Rule] <= examplesPerRule {
 			r.Examples = append(r.Examples, example)
 		}
 	}

@@ -73,9 +73,12 @@ func (w *worker) checkResource(r *resource) {
 }
 
 func (r *resource) findTickets() {
-	r.tickets, r.byTerminal = map[ticketID]*ticket{}, map[terminal][]*ticket{}
+	r.tickets = map[ticketID]*ticket{}
+	r.byTerminal = map[terminal][]*ticket{}
 	for _, e := range r.events {
-		acquire, await, release := e.Request.GetAcquire(), e.Request.GetAwait(), e.Request.GetRelease()
+		acquire := e.Request.GetAcquire()
+		await := e.Request.GetAwait()
+		release := e.Request.GetRelease()
 		if e.Request.GetDeclarePool() != nil && !e.refused() {
 			r.declarations = append(r.declarations, e)
 		}

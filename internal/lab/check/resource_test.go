@@ -87,7 +87,8 @@ func TestExclusion(t *testing.T) {
 		}},
 		{"a late copy of an attempt takes the lease again", NoCause, func(s *story) {
 			first, second := s.acquire(1), s.acquire(1)
-			first.GetAcquire().Serial, second.GetAcquire().Serial = 1, either[uint64](s, 2, 1)
+			first.GetAcquire().Serial = 1
+			second.GetAcquire().Serial = either[uint64](s, 2, 1)
 			s.do(alice, first, granted(1))
 			s.wait(time.Minute)
 			s.do(alice, second, granted(2))

@@ -57,7 +57,8 @@ func settle(ctx context.Context, r *reader, payments []statusQuestion, accounts 
 		// "Not found" is not final: a proposal may still have been on its way. The
 		// balances stand only if none arrived while they were read.
 		before := len(missing)
-		if missing, err = readStatuses(ctx, r, missing); err == nil && len(missing) == before {
+		missing, err = readStatuses(ctx, r, missing)
+		if err == nil && len(missing) == before {
 			return nil
 		}
 	}

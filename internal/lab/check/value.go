@@ -41,10 +41,13 @@ func gatherPuts(r *resource) (puts []*put) {
 		p := known[k]
 		if p == nil {
 			p = &put{value: k.value, writer: k.writer, first: e, from: e.Start, by: never}
-			known[k], puts = p, append(puts, p)
+			known[k] = p
+			puts = append(puts, p)
 		}
 		if !e.refused() && !p.possible {
-			p.possible, p.first, p.from = true, e, e.Start
+			p.possible = true
+			p.first = e
+			p.from = e.Start
 			byValue[p.value] = append(byValue[p.value], p)
 		}
 		p.by = min(p.by, e.doneBy())
@@ -149,7 +152,8 @@ func chainOfWrites(r *resource, puts []*put, reads []*access) (chain []*access, 
 	var highest uint64
 	rivals, seenBy := map[uint64][]*put{}, map[uint64]instant{}
 	see := func(version uint64, by instant) {
-		highest, seenBy[version] = max(highest, version), min(by, cmp.Or(seenBy[version], never))
+		highest = max(highest, version)
+		seenBy[version] = min(by, cmp.Or(seenBy[version], never))
 	}
 	for _, p := range puts {
 		if p.possible {
@@ -184,7 +188,8 @@ func chainOfWrites(r *resource, puts []*put, reads []*access) (chain []*access, 
 			if l := r.byToken[p.token]; l != nil && p.from <= l.endedBy {
 				by = l.endedBy
 			}
-			write.from, write.by = min(write.from, p.from), max(write.by, by)
+			write.from = min(write.from, p.from)
+			write.by = max(write.by, by)
 		}
 		chain = append(chain, write)
 	}
@@ -193,7 +198,8 @@ func chainOfWrites(r *resource, puts []*put, reads []*access) (chain []*access, 
 	by := never
 	for _, write := range slices.Backward(chain[1:]) {
 		by = min(by, write.by, cmp.Or(seenBy[write.version], never))
-		if write.by = by; by < write.from {
+		write.by = by
+		if by < write.from {
 			return nil, fmt.Sprintf("version %d had been reached by %v, before it was sent", write.version, by), []*event{write.shown}
 		}
 	}

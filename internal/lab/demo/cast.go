@@ -37,13 +37,15 @@ type cast struct {
 }
 
 func (c *cast) enter(ctx context.Context) (err error) {
-	if c.record, err = recording.Create(c.crowd.History(), "cast"); err != nil {
+	c.record, err = recording.Create(c.crowd.History(), "cast")
+	if err != nil {
 		return err
 	}
 	account := uint64(0)
 	for i, a := range []*actor{&c.alice, &c.shop, &c.courier, &c.eve} {
 		// Each account is on a shard of its own.
-		for account++; c.shardOf(account) != domain.ShardID(i); {
+		account++
+		for c.shardOf(account) != domain.ShardID(i) {
 			account++
 		}
 		member := domain.MemberID(11 + i)
@@ -52,7 +54,8 @@ func (c *cast) enter(ctx context.Context) (err error) {
 		if err := c.open(ctx, run); err != nil {
 			return err
 		}
-		if *a, err = c.enrol(ctx, domain.Terminal(member, 1), account); err != nil {
+		*a, err = c.enrol(ctx, domain.Terminal(member, 1), account)
+		if err != nil {
 			return err
 		}
 	}

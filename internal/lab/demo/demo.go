@@ -37,13 +37,17 @@ func Start(ctx context.Context, binary string, out io.Writer) (*Demo, error) {
 	if err != nil {
 		return nil, err
 	}
-	traffic.Warmup, traffic.Duration = 0, time.Hour
-	traffic.Size.FirstAccount, traffic.Size.Terminals, traffic.Liars.Terminals = 1000, 100, 0
+	traffic.Warmup = 0
+	traffic.Duration = time.Hour
+	traffic.Size.FirstAccount = 1000
+	traffic.Size.Terminals = 100
+	traffic.Liars.Terminals = 0
 	traffic.SetAccounts(10_000)
 	traffic.SetRate(100)
 
 	d := &Demo{out: out, traffic: traffic}
-	if d.Cluster, err = localcluster.Start(ctx, localcluster.Options{Shards: shards, Replicas: replicas, Binary: binary}); err != nil {
+	d.Cluster, err = localcluster.Start(ctx, localcluster.Options{Shards: shards, Replicas: replicas, Binary: binary})
+	if err != nil {
 		return nil, err
 	}
 	d.say("Made certificates and started %d shards x %d replicas: %d processes, with their disks in %s.", shards, replicas, shards*replicas, d.Dir)
@@ -80,7 +84,9 @@ func (d *Demo) verify(ctx context.Context) error {
 func (d *Demo) KeepBusy(ctx context.Context) error {
 	d.traffic.Size.FirstAccount += d.traffic.Size.Accounts
 	// A lock that is often contended gives the console a queue to show.
-	d.traffic.Pools.Count, d.traffic.Pools.Slots, d.traffic.Pools.Rate = 1, 1, workload.Steady(10)
+	d.traffic.Pools.Count = 1
+	d.traffic.Pools.Slots = 1
+	d.traffic.Pools.Rate = workload.Steady(10)
 	if err := d.crowd.Close(); err != nil {
 		return err
 	}

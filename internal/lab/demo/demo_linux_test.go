@@ -24,7 +24,9 @@ func TestDemo(t *testing.T) {
 	}
 	defer reader.Close()
 	cmd := exec.Command(binary, "demo")
-	cmd.Args[0], cmd.Stdout, cmd.Stderr = "tollgate", writer, writer
+	cmd.Args[0] = "tollgate"
+	cmd.Stdout = writer
+	cmd.Stderr = writer
 	demo, err := localcluster.Spawn(cmd)
 	if err != nil {
 		t.Fatal(err)
@@ -40,7 +42,8 @@ func TestDemo(t *testing.T) {
 		if arguments, ok := strings.CutPrefix(lines.Text(), "  tollgate "); ok {
 			tried++
 			output, err := exec.Command(binary, strings.Fields(arguments)...).CombinedOutput()
-			if t.Logf("%s", output); err != nil {
+			t.Logf("%s", output)
+			if err != nil {
 				t.Error(err)
 			}
 		}

@@ -107,7 +107,8 @@ func (c *cast) liar(ctx context.Context) error {
 	var votes errgroup.Group
 	for i, door := range []domain.ServerID{yesDoor, noDoor} {
 		config := c.eve.config
-		config.Servers, config.OnlyThese = []string{c.Config.Server(door).Door}, true
+		config.Servers = []string{c.Config.Server(door).Door}
+		config.OnlyThese = true
 		face, err := c.dial(ctx, config)
 		if err != nil {
 			return err
@@ -127,7 +128,8 @@ func (c *cast) liar(ctx context.Context) error {
 	if err := votes.Wait(); err != nil {
 		return err
 	}
-	if payment, err = c.shop.Wait(ctx, id); err != nil {
+	payment, err = c.shop.Wait(ctx, id)
+	if err != nil {
 		return err
 	}
 	if told[0].State != payment.State || told[1].State != payment.State {
@@ -147,7 +149,8 @@ func (c *cast) vanish(ctx context.Context) error {
 		return err
 	}
 	terms := client.Transfer(c.alice.account, c.shop.account, 40_00, currency)
-	terms.VoteLater, terms.VoteTimeout = true, 3*time.Second
+	terms.VoteLater = true
+	terms.VoteTimeout = 3 * time.Second
 	c.abandoned = card.NewID(terms)
 	if _, err := card.Propose(ctx, c.abandoned, terms); err != nil {
 		return err

@@ -17,7 +17,8 @@ func (r *run) takeCut() *cut.Cut {
 
 func (r *run) audit(c *cut.Cut, which string) *cut.AuditReport {
 	report := c.Audit(r.ctx)
-	if r.must(nil); !report.Passed() {
+	r.must(nil)
+	if !report.Passed() {
 		r.violate("the %s cluster fails its audit:\n%s", which, report)
 	}
 	r.say("audited the %s cluster: %d payments, %d committed", which, report.Payments, report.Committed)

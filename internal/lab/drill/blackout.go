@@ -51,8 +51,9 @@ func (r *run) stampede(callers int) {
 	var greeted atomic.Int64
 	r.each(callers, min(callers, netpoll.MaxFiles()*3/4), func(i int) {
 		conn, err := net.DialTimeout("tcp", doors[i%len(doors)], patience)
-		for ; err != nil && r.ctx.Err() == nil; conn, err = net.DialTimeout("tcp", doors[i%len(doors)], patience) {
+		for err != nil && r.ctx.Err() == nil {
 			time.Sleep(200 * time.Millisecond)
+			conn, err = net.DialTimeout("tcp", doors[i%len(doors)], patience)
 		}
 		if err != nil {
 			return

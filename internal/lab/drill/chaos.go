@@ -17,8 +17,10 @@ func chaos(r *run) {
 	w.Size.Shards = sized(r, 4, w.Size.Shards)
 	w.Liars.Terminals = 0.1
 	w.Liars.Lies = append(w.Liars.Lies, workload.DieHolding, workload.DieWaiting, workload.Forge)
-	w.Leases.Payments, w.Pools.Write = 0.1, 0.5
-	w.Pools.Count, w.Pools.Slots = sized(r, 4, 40), 2
+	w.Leases.Payments = 0.1
+	w.Pools.Write = 0.5
+	w.Pools.Count = sized(r, 4, 40)
+	w.Pools.Slots = 2
 	w.Pools.Rate = workload.Steady(sized(r, 20.0, 400))
 	r.start(w, localcluster.Options{Partitionable: true}, 0)
 

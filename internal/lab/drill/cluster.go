@@ -61,7 +61,8 @@ func (r *run) busiest(w *workload.Workload) (busiest domain.ShardID) {
 		payment := plan.Payment(n)
 		for _, leg := range payment.Legs() {
 			shard := r.cluster.Topology.ShardOfAccount(leg.Account)
-			if legs[shard]++; legs[shard] > legs[busiest] {
+			legs[shard]++
+			if legs[shard] > legs[busiest] {
 				busiest = shard
 			}
 		}

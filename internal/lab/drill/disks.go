@@ -171,7 +171,8 @@ func (r *run) vouch(id domain.ServerID) {
 func (r *run) expectWaiting(id domain.ServerID) {
 	var state *pb.ServerState
 	r.must(localcluster.Poll(r.ctx, func() (err error) {
-		if state, err = r.cluster.Describe(r.ctx, id); err == nil && state.Role == "rejoining" && len(state.HealthProblems) == 0 {
+		state, err = r.cluster.Describe(r.ctx, id)
+		if err == nil && state.Role == "rejoining" && len(state.HealthProblems) == 0 {
 			return fmt.Errorf("server %d does not say what it waits for", id)
 		}
 		return err

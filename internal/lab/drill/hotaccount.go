@@ -18,7 +18,9 @@ import (
 // releases at once, and queues again.
 func hotAccount(r *run) {
 	r.startForLeases(nil)
-	few, many, length := sized(r, 10, 100), sized(r, 200, 5000), sized(r, 2*time.Second, 10*time.Second)
+	few := sized(r, 10, 100)
+	many := sized(r, 200, 5000)
+	length := sized(r, 2*time.Second, 10*time.Second)
 	accounts := r.open(lessor, 2)
 	q := &hotQueue{run: r, owner: r.gateway(lessor, 1), account: client.Resource{Account: accounts[0][0]}, supplier: accounts[1][1]}
 	waiters := r.terminals(lessor, 2, many)
@@ -92,7 +94,8 @@ func (q *hotQueue) circulate(waiters []*client.Client, measure func()) {
 		for last := false; !last; {
 			lease := q.take(waiters[i], q.account, 0)
 			t := turn{token: lease.Token, granted: q.now()}
-			if last = lastRound.Load(); last && i%10 == 0 {
+			last = lastRound.Load()
+			if last && i%10 == 0 {
 				q.writeNext(waiters[i], q.account, lease.Token)
 				q.debit(waiters[i], client.Fence{Resource: q.account, Token: lease.Token})
 			}
@@ -110,7 +113,8 @@ func (q *hotQueue) circulate(waiters []*client.Client, measure func()) {
 
 	lastRound.Store(true)
 	stopDebits := q.repeat(20*time.Millisecond, func() {
-		if q.debits.Add(1); !q.debit(q.owner) {
+		q.debits.Add(1)
+		if !q.debit(q.owner) {
 			q.debitsFailed.Add(1)
 		}
 	})

@@ -25,10 +25,12 @@ const electionStall = 8 * time.Second
 // checker's figures about leases are the script's own.
 func (r *run) startForLeases(limits *domain.Limits) {
 	w := r.workload()
-	w.Size.Shards, w.Size.Terminals = sized(r, 2, 4), sized(r, 40, 500)
+	w.Size.Shards = sized(r, 2, 4)
+	w.Size.Terminals = sized(r, 40, 500)
 	w.SetAccounts(sized(r, 20_000, 200_000))
 	w.SetRate(cmp.Or(r.Rate, sized(r, 50.0, 1000)))
-	w.Liars.Terminals, w.Pools.Rate = 0, workload.Steady(0)
+	w.Liars.Terminals = 0
+	w.Pools.Rate = workload.Steady(0)
 	r.start(w, localcluster.Options{Limits: limits}, electionStall)
 }
 

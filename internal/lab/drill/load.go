@@ -28,7 +28,9 @@ type load struct {
 func (r *run) workload() *workload.Workload {
 	w, err := workload.Parse(sized(r, workloads.Small, workloads.Peak))
 	r.must(err)
-	w.Seed, w.Warmup, w.Duration = r.Seed, time.Second, time.Hour
+	w.Seed = r.Seed
+	w.Warmup = time.Second
+	w.Duration = time.Hour
 	w.Size.Shards = sized(r, 3, 16)
 	w.Size.Terminals = sized(r, 120, 10_000)
 	w.SetAccounts(sized(r, 20_000, 2_000_000))
@@ -40,7 +42,8 @@ func (r *run) workload() *workload.Workload {
 
 // start starts a cluster and puts the workload on it. See startLoad for stall.
 func (r *run) start(w *workload.Workload, options localcluster.Options, stall time.Duration) {
-	options.Shards, options.Replicas = w.Size.Shards, w.Size.Replicas
+	options.Shards = w.Size.Shards
+	options.Replicas = w.Size.Replicas
 	r.startCluster(options)
 	r.startLoad(w, stall)
 }
@@ -62,7 +65,8 @@ func (r *run) startLoad(w *workload.Workload, stall time.Duration) {
 	var err error
 	l.Load, err = bench.Start(r.ctx, options)
 	r.must(err)
-	r.load, r.cleanups = l, append(r.cleanups, l.Close)
+	r.load = l
+	r.cleanups = append(r.cleanups, l.Close)
 	r.sleep(time.Until(l.Origin()))
 	r.say("%d terminals and %d gateways are paying", w.Size.Terminals, w.Size.Gateways)
 }

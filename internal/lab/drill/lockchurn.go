@@ -48,10 +48,12 @@ func lockChurn(r *run) {
 			busy.Add(1)
 			return
 		}
-		if r.must(err); !abandon {
+		r.must(err)
+		if !abandon {
 			r.do(c, releaseRequest(lock, response.GetStanding().GetLease().GetToken()))
 		}
-		if n := int(taken.Add(1)); n%(locks/4) == 0 {
+		n := int(taken.Add(1))
+		if n%(locks/4) == 0 {
 			r.say("%d locks have come and gone", n)
 		}
 	})
@@ -70,7 +72,8 @@ func lockChurn(r *run) {
 		r.must(errors.New("the servers did not report their memory"))
 	}
 	// A small run ends before any cache has filled, so its ratio has no target.
-	if r.figure("memory_growth_ratio", growth); r.Full {
+	r.figure("memory_growth_ratio", growth)
+	if r.Full {
 		r.atMost("memory_growth_ratio", growth, 1.1)
 	}
 	r.figure("server_rss_max_mb", most/(1<<20))

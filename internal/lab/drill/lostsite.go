@@ -19,7 +19,8 @@ func lostSite(r *run) {
 
 	freeze := func(standby bool) (frozen, thawed timeline) {
 		w := *w
-		if w.Standby = standby; standby {
+		w.Standby = standby
+		if standby {
 			w.Size.FirstAccount += w.Size.Accounts
 			w.Seed++
 		}

@@ -21,7 +21,8 @@ import (
 // mid-write, and read everything the moment that a promise is made about it.
 func melee(r *run) {
 	w := r.workload()
-	w.Size.Shards, w.Size.Terminals = 4, sized(r, 40, 100)
+	w.Size.Shards = 4
+	w.Size.Terminals = sized(r, 40, 100)
 	w.SetAccounts(sized(r, 20_000, 200_000))
 	w.SetRate(50)
 	r.start(w, localcluster.Options{Partitionable: true}, 0)

@@ -51,7 +51,8 @@ func noMajority(r *run) {
 	var due, committed timeline
 	bystanders := r.load.clean.avoiding(shard)
 	for _, s := range spans {
-		due, committed = append(due, bystanders.dueIn(s)...), append(committed, bystanders.committedIn(s)...)
+		due = append(due, bystanders.dueIn(s)...)
+		committed = append(committed, bystanders.committedIn(s)...)
 	}
 	r.atLeast("bystander_pace_ratio", float64(len(committed))/float64(max(1, len(due))), 0.95)
 	r.atMost("bystander_failed", float64(due.failed()), 0)

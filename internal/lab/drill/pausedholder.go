@@ -44,7 +44,9 @@ func pausedHolder(r *run) {
 	r.startForLeases(nil)
 	ttl, overstay := sized(r, 4*time.Second, 10*time.Second), sized(r, time.Second, 30*time.Second)
 	id := domain.Terminal(lessor, 1)
-	process, rival, voter := r.startScripted(), r.gateway(lessor, 2), r.gateway(lessor, 3)
+	process := r.startScripted()
+	rival := r.gateway(lessor, 2)
+	voter := r.gateway(lessor, 3)
 	accounts := r.open(lessor, 7)
 
 	var leases []*pausedLease
@@ -98,7 +100,8 @@ func (l *pausedLease) begin(ttl time.Duration, voter client.Terminal) {
 	if l.leftOpen {
 		// The payee's shard coordinates, so the recall has to cross a link.
 		terms := l.terms(l.token)
-		terms.Voters, terms.VoteTimeout = []client.Terminal{voter}, patience
+		terms.Voters = []client.Terminal{voter}
+		terms.VoteTimeout = patience
 		l.open = client.PaymentID{Proposer: l.holderID, Anchor: l.payee, Key: client.NewKey()}
 		l.do(l.holder, payRequest(l.open, terms))
 	}

@@ -47,7 +47,8 @@ func pileUp(r *run) {
 	for member := ownMember + 1; member <= ownMember+pileGateways; member++ {
 		config := r.config(identity.Gateway(domain.Terminal(member, 1)))
 		config.Pace = time.Millisecond
-		p.gateways, p.accounts = append(p.gateways, r.dial(config)), append(p.accounts, r.open(member, 64))
+		p.gateways = append(p.gateways, r.dial(config))
+		p.accounts = append(p.accounts, r.open(member, 64))
 	}
 	passes := []pass{
 		r.pass(p, "its leader", func() []domain.ServerID { return []domain.ServerID{r.leader(p.shard)} }),
@@ -98,7 +99,8 @@ func (r *run) pass(p *pile, told string, victims func() []domain.ServerID) (resu
 	r.ready()
 
 	r.sleep(time.Until(due))
-	result.restart.to, result.expiry.from = max(r.now(), result.restart.from+2*trafficWindow), r.now()
+	result.restart.to = max(r.now(), result.restart.from+2*trafficWindow)
+	result.expiry.from = r.now()
 	r.must(localcluster.Poll(r.ctx, func() error {
 		state, err := c.Describe(r.ctx, r.leader(p.shard))
 		if open := state.GetMetrics()["open_payments"]; open > int64(p.size/10) {
@@ -120,7 +122,11 @@ func (r *run) pileOn(p *pile, due time.Time) {
 	for worker := range sized(r, 64, 4096) {
 		g := worker % len(p.gateways)
 		defer r.spawn(func() {
-			for n := int(next.Add(1)); n <= p.size; n = int(next.Add(1)) {
+			for {
+				n := int(next.Add(1))
+				if n > p.size {
+					break
+				}
 				terms := p.terms(p.accounts[g], n)
 				terms.VoteTimeout = max(time.Until(due), time.Second)
 				_, err := p.gateways[g].Propose(ctx, p.gateways[g].NewID(terms), terms)

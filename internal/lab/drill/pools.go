@@ -55,7 +55,8 @@ func pools(r *run) {
 	r.inject("a process that holds all %d slots is killed", k)
 	reached := r.holdAll(gateways, pool, k)
 	r.figure("recovery_s", time.Since(died).Seconds())
-	if r.figure("slots_reached", float64(reached)); reached < k {
+	r.figure("slots_reached", float64(reached))
+	if reached < k {
 		r.violate("only %d of %d slots could be held after their holders died", reached, k)
 	}
 

@@ -126,7 +126,11 @@ func (r *run) crowd(n int, part func(i int)) (wait func()) {
 func (r *run) each(n, width int, do func(i int)) {
 	var next atomic.Int64
 	r.crowd(width, func(int) {
-		for i := int(next.Add(1) - 1); i < n; i = int(next.Add(1) - 1) {
+		for {
+			i := int(next.Add(1) - 1)
+			if i >= n {
+				break
+			}
 			do(i)
 		}
 	})()

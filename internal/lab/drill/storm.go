@@ -60,7 +60,8 @@ func (r *run) stormWorkload() *workload.Workload {
 	w := r.workload()
 	w.SetAccounts(sized(r, 20_000, 500_000))
 	w.Size.Terminals = sized(r, 120, 4000)
-	w.Pools.Rate, w.Reads = nil, workload.Reads{}
+	w.Pools.Rate = nil
+	w.Reads = workload.Reads{}
 	// If nobody gave up, each second of the storm would leave nearly three of backlog, whatever the servers did.
 	w.Patience = 5 * time.Second
 	return w
@@ -85,7 +86,8 @@ func (r *run) roughCapacity() float64 {
 	const first, growth, ceiling = 1000, 1.4, 300_000
 	w := r.stormWorkload()
 	w.Payments.Rate = nil
-	for at, rate := time.Duration(0), float64(first); rate < ceiling; at, rate = at+time.Second, rate*growth {
+	for rate := float64(first); rate < ceiling; rate *= growth {
+		at := time.Duration(len(w.Payments.Rate)) * time.Second
 		w.Payments.Rate = append(w.Payments.Rate, workload.Point{At: at, PerSecond: rate})
 	}
 	r.startLoad(w, 0)
@@ -93,7 +95,8 @@ func (r *run) roughCapacity() float64 {
 		began, before := r.now(), r.cluster.Sum(r.ctx, "committed_total")
 		r.sleep(time.Second / 2)
 		committed := float64(r.cluster.Sum(r.ctx, "committed_total")-before) / (r.now() - began).Seconds()
-		if behind++; committed > 0.7*w.Payments.Rate.At(began) && began < w.Payments.Rate[len(w.Payments.Rate)-1].At {
+		behind++
+		if committed > 0.7*w.Payments.Rate.At(began) && began < w.Payments.Rate[len(w.Payments.Rate)-1].At {
 			behind = 0
 		}
 	}

@@ -66,7 +66,9 @@ func (r *run) dismissClients() (err error) {
 	if r.recorder != nil {
 		err = r.recorder.Close()
 	}
-	r.clients, r.recorder, r.probe = nil, nil, nil
+	r.clients = nil
+	r.recorder = nil
+	r.probe = nil
 	return err
 }
 
@@ -79,7 +81,8 @@ func (r *run) open(owner domain.MemberID, perShard int) [][]uint64 {
 	for short := len(byShard); short > 0; run.Count++ {
 		account := run.First + uint64(run.Count)
 		shard := r.cluster.Topology.ShardOfAccount(domain.AccountID(account))
-		if byShard[shard] = append(byShard[shard], account); len(byShard[shard]) == perShard {
+		byShard[shard] = append(byShard[shard], account)
+		if len(byShard[shard]) == perShard {
 			short--
 		}
 	}

@@ -86,14 +86,17 @@ func Connect(ctx context.Context, options Options) (_ *Host, err error) {
 		return nil, fmt.Errorf("this part needs %d connections, and may open %d files: use more parts, or raise ulimit -n", need, netpoll.MaxFiles())
 	}
 	if options.Followers {
-		if h.doors, err = options.Target.followers(ctx); err != nil {
+		h.doors, err = options.Target.followers(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}
-	if h.history, err = recording.Create(options.Records, "part"); err != nil {
+	h.history, err = recording.Create(options.Records, "part")
+	if err != nil {
 		return nil, err
 	}
-	if h.records, err = NewRecorder(options.Records); err != nil {
+	h.records, err = NewRecorder(options.Records)
+	if err != nil {
 		return nil, errors.Join(err, h.history.Close())
 	}
 	h.agenda = loadclient.NewAgenda()

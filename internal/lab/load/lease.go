@@ -13,7 +13,9 @@ import (
 // underLease calls use while it holds a lease, if it gets one. It returns a time
 // after which it neither held nor queued for the resource.
 func (t *terminal) underLease(op *operation, resource *pb.Resource, use func(*pb.Fence)) time.Duration {
-	h, terms, ticket := t.host, t.host.plan.Leases, rand.Uint64()|1
+	h := t.host
+	terms := t.host.plan.Leases
+	ticket := rand.Uint64() | 1
 	response := acquire(op.line, &pb.AcquireRequest{Resource: resource, Ticket: ticket, TtlMs: millis(terms.TTL), WaitLimitMs: millis(terms.WaitLimit)})
 	if op.lie == workload.DieWaiting {
 		t.vanish(op.lie)

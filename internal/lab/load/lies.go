@@ -31,7 +31,8 @@ func (t *terminal) propose(op *operation, request *pb.PayRequest) {
 	id, terms := request.Id, request.Terms
 	switch op.lie {
 	case workload.Vanish:
-		terms.VoteLater, request.Wait = true, false
+		terms.VoteLater = true
+		request.Wait = false
 		op.line.Do(payRequest(request))
 		op.end(Unknown)
 		t.vanish(op.lie)
@@ -40,7 +41,8 @@ func (t *terminal) propose(op *operation, request *pb.PayRequest) {
 		if len(terms.Fences) > 0 {
 			break // it has stalled already, past its lease
 		}
-		terms.VoteLater, request.Wait = true, false
+		terms.VoteLater = true
+		request.Wait = false
 		op.line.Do(payRequest(request))
 		t.host.sleep(around(t.host.plan.Voters.Timeout))
 		t.lied(op.lie)
@@ -100,7 +102,8 @@ func (t *terminal) sendElsewhere(lie workload.Lie, request loadclient.Request) {
 	t.mu.Lock()
 	if own := t.line.Load(); own != nil && t.second == nil {
 		config, doors := t.config(), len(t.host.doors)
-		config.Invited, config.First = nil, (own.Door()+1+rand.N(max(1, doors-1)))%doors
+		config.Invited = nil
+		config.First = (own.Door() + 1 + rand.N(max(1, doors-1))) % doors
 		t.second = loadclient.New(config)
 	}
 	second := t.second

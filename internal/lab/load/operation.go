@@ -15,7 +15,10 @@ type operation struct {
 }
 
 // end stops the operation's clock.
-func (op *operation) end(result Result) { op.Result, op.Done = result, op.host.now() }
+func (op *operation) end(result Result) {
+	op.Result = result
+	op.Done = op.host.now()
+}
 
 // finish records the operation. Liars' payments are recorded to be counted, and the rest of what they do is not.
 func (op *operation) finish() {

@@ -86,7 +86,9 @@ func (h *Host) payRequest(planned *workload.Payment, due time.Duration) *pb.PayR
 	terms := &pb.Terms{Legs: make([]*pb.Leg, len(legs)), VoteTimeoutMs: millis(h.plan.Voters.Timeout)}
 	for i, planLeg := range planned.Legs() {
 		leg := &legs[i]
-		leg.Account, leg.Amount, leg.Currency = uint64(planLeg.Account), planLeg.Amount, workload.Currency
+		leg.Account = uint64(planLeg.Account)
+		leg.Amount = planLeg.Amount
+		leg.Currency = workload.Currency
 		if leg.Amount < 0 && planLeg.Signer != planned.Proposer {
 			leg.Signer = wireName(size.Terminal(planLeg.Signer))
 		}

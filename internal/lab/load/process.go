@@ -26,7 +26,8 @@ type Process struct {
 // Run connects the terminals and runs them under orders. If Records is empty, none are kept.
 func (p Process) Run(ctx context.Context, orders io.Reader, reports, complaints io.Writer) (err error) {
 	if p.Records == "" {
-		if p.Records, err = os.MkdirTemp("", "tollgate-terminal-"); err != nil {
+		p.Records, err = os.MkdirTemp("", "tollgate-terminal-")
+		if err != nil {
 			return err
 		}
 		defer os.RemoveAll(p.Records)

@@ -77,7 +77,8 @@ func (h *Host) follow(s schedule) {
 			return
 		}
 		op := &operation{Record{Kind: s.kind, Number: n, Due: due, Sent: h.now(), Result: Unsent}, h, t.line.Load(), t.behaviour()}
-		if h.open.Add(1) > maxOpen || op.line == nil {
+		open := h.open.Add(1)
+		if open > maxOpen || op.line == nil {
 			op.finish()
 		} else {
 			s.do(t, op)

@@ -28,13 +28,16 @@ type Target struct {
 // OpenTarget reads a cluster's folder, of which it needs only the cluster file and the authority.
 func OpenTarget(dir string) (t *Target, err error) {
 	t = new(Target)
-	if t.Config, err = clusterfile.Load(filepath.Join(dir, clusterfile.FileName)); err != nil {
+	t.Config, err = clusterfile.Load(filepath.Join(dir, clusterfile.FileName))
+	if err != nil {
 		return nil, err
 	}
-	if t.Authority, err = identity.LoadAuthority(filepath.Join(dir, "authority")); err != nil {
+	t.Authority, err = identity.LoadAuthority(filepath.Join(dir, "authority"))
+	if err != nil {
 		return nil, err
 	}
-	if t.Operator, err = t.Authority.Issue(identity.Operator(1)); err != nil {
+	t.Operator, err = t.Authority.Issue(identity.Operator(1))
+	if err != nil {
 		return nil, err
 	}
 	// A restarted server should be seen again at once.

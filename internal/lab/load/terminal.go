@@ -134,7 +134,8 @@ func (t *terminal) vanish(lie workload.Lie) {
 // hangUp reports whether the terminal was connected.
 func (t *terminal) hangUp() bool {
 	t.mu.Lock()
-	l, second := t.line.Swap(nil), t.second
+	l := t.line.Swap(nil)
+	second := t.second
 	t.second = nil
 	t.mu.Unlock()
 	if second != nil {

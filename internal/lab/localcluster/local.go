@@ -74,7 +74,8 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.Binary == "" {
-		if c.Binary, err = os.Executable(); err != nil {
+		c.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
@@ -88,10 +89,12 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	c.Topology = c.Config.Topology()
-	if c.Operator, err = c.Authority.Issue(identity.Operator(1)); err != nil {
+	c.Operator, err = c.Authority.Issue(identity.Operator(1))
+	if err != nil {
 		return err
 	}
-	if c.syncMarkers, err = newSyncMarkerFolder(); err != nil {
+	c.syncMarkers, err = newSyncMarkerFolder()
+	if err != nil {
 		return err
 	}
 	if err := c.addServers(); err != nil {
@@ -143,11 +146,13 @@ func (c *Cluster) create() error {
 	}
 	dir := c.options.Dir
 	if dir == "" {
-		if dir, err = os.MkdirTemp("", "tollgate-"); err != nil {
+		dir, err = os.MkdirTemp("", "tollgate-")
+		if err != nil {
 			return err
 		}
 	}
-	if dir, err = filepath.Abs(dir); err != nil {
+	dir, err = filepath.Abs(dir)
+	if err != nil {
 		return err
 	}
 	if c.options.Restore == (provision.Restore{}) {
@@ -166,7 +171,8 @@ func (c *Cluster) reopen() error {
 	if err != nil {
 		return err
 	}
-	if c.Folder, err = provision.Open(dir); err != nil {
+	c.Folder, err = provision.Open(dir)
+	if err != nil {
 		return err
 	}
 	if err := checkPorts(c.Config); err != nil {

@@ -38,7 +38,8 @@ func (c *Cluster) reservePorts(config *clusterfile.Config) error {
 			continue
 		}
 		c.held = append(c.held, guard)
-		if unplaced = unplaced[1:]; len(unplaced) == 0 {
+		unplaced = unplaced[1:]
+		if len(unplaced) == 0 {
 			return nil
 		}
 	}

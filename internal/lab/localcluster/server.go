@@ -133,7 +133,8 @@ func (c *Cluster) supervise(id domain.ServerID, process *Process) {
 		}
 		s.corrupt = false
 		if next, err := c.spawn(id); err == nil { // otherwise the exit counts as a crash
-			s.process, s.frozen = next, false
+			s.process = next
+			s.frozen = false
 		}
 	})
 }
@@ -155,7 +156,9 @@ func (c *Cluster) end(ids []domain.ServerID, how func(*Process) error) error {
 			if s.crashed() {
 				c.crashes.Store(id, c.crash(id, s.process))
 			}
-			process, s.process, s.frozen = s.process, nil, false
+			process = s.process
+			s.process = nil
+			s.frozen = false
 		})
 		if process == nil || !process.Running() {
 			return nil

@@ -103,7 +103,8 @@ func (c *Cluster) Sum(ctx context.Context, metric string) (sum int64) {
 // Leader waits until a shard has a leader that a majority follows, and returns it.
 func (c *Cluster) Leader(ctx context.Context, shard domain.ShardID) (leader domain.ServerID, err error) {
 	err = Poll(ctx, func() error {
-		if leader = leaderOf(c.States(ctx, c.Topology.Replicas(shard)...)); leader == 0 {
+		leader = leaderOf(c.States(ctx, c.Topology.Replicas(shard)...))
+		if leader == 0 {
 			return fmt.Errorf("shard %d has no leader", shard)
 		}
 		return nil

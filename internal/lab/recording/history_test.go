@@ -101,7 +101,8 @@ func TestKilledWriterLeavesAllThatItSent(t *testing.T) {
 	}
 	sent := 0
 	for lines := bufio.NewScanner(wire); lines.Scan(); {
-		if sent, _ = strconv.Atoi(lines.Text()); sent == 5000 {
+		sent, _ = strconv.Atoi(lines.Text())
+		if sent == 5000 {
 			child.Process.Kill()
 		}
 	}

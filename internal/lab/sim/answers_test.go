@@ -90,7 +90,8 @@ func TestNoWriteLandsAfterANewerGrant(t *testing.T) {
 	first := s.queue(s.alice, door, &call.Acquire{OnResource: on(lock), Ticket: 1})
 	s.within(time.Second, "Alice holds the lease", first.granted)
 	pay := s.transfer(s.alice, s.account(d, 0), s.account(coordinator, 0))
-	pay.ID.Anchor, pay.Terms.Fences = s.account(coordinator, 0), []domain.Fence{{Resource: lock, Token: first.lease.Token}}
+	pay.ID.Anchor = s.account(coordinator, 0)
+	pay.Terms.Fences = []domain.Fence{{Resource: lock, Token: first.lease.Token}}
 	vote := needing(pay, s.carol)
 	s.expect("pending", s.once(s.alice, door, pay))
 	s.runFor(100 * time.Millisecond)

@@ -29,7 +29,8 @@ func TestALongLogIsAppliedInSlices(t *testing.T) {
 	applied, end, most := restarted.status().AppliedIndex, leader.status().AppliedIndex, uint64(0)
 	s.within(5*time.Second, "it has applied its log", func() bool {
 		now := restarted.status().AppliedIndex // as of its last Work
-		applied, most = now, max(most, now-applied)
+		most = max(most, now-applied)
+		applied = now
 		return applied >= end
 	})
 	if most > 256 {

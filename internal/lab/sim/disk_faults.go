@@ -62,7 +62,8 @@ func (n *nemesis) forgetfulMajority(s *server) func() {
 	n.rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	old, heal := s.backUp(), n.network.isolate(others[:n.replicas/2]...)
 	return func() {
-		if heal(); !n.stopped && n.rollBack(s, old) != nil {
+		heal()
+		if !n.stopped && n.rollBack(s, old) != nil {
 			s.start()
 			n.briefly(n.network.isolate(others[n.replicas/2:]...))
 		}
@@ -106,7 +107,10 @@ func (n *nemesis) corruptDisk(s *server) func() {
 	return n.loseDisk(s, func() image {
 		s.corrupted = true
 		files, pattern := s.disk.image(), pick(n.world, "log/*", "log/*", "state/*.sst", "state/MANIFEST-*", "label.json")
-		paths, which, where, how := files.matching(pattern), n.rand.Float64(), n.rand.Float64(), n.rand.IntN(4)
+		paths := files.matching(pattern)
+		which := n.rand.Float64()
+		where := n.rand.Float64()
+		how := n.rand.IntN(4)
 		if len(paths) == 0 {
 			return files
 		}

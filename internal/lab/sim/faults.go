@@ -129,7 +129,8 @@ func (n *nemesis) slowPaths(s *server) func() {
 	var slowed []*path
 	for _, other := range n.servers {
 		if p := pick(n.world, n.network.path(s, other), n.network.path(other, s), nil); p != nil {
-			p.delay, slowed = n.between(0, pick(n.world, 100*time.Millisecond, 2*time.Second)), append(slowed, p)
+			p.delay = n.between(0, pick(n.world, 100*time.Millisecond, 2*time.Second))
+			slowed = append(slowed, p)
 		}
 	}
 	return func() {

@@ -46,7 +46,8 @@ func (w *world) deliverHeld(after time.Duration) {
 // another, as a client does. Each change names a higher member, so that their order can be checked.
 func (l *load) changeSettings() {
 	account, pool := call.OnAccount{Account: l.account(0, accountsPerShard)}, on(domain.Resource{Owner: l.prober.id.Member(), Name: "changing"})
-	l.oracle.late.account, l.oracle.late.pool = account.Account, pool.Resource
+	l.oracle.late.account = account.Account
+	l.oracle.late.pool = pool.Resource
 	next := func(call.Answer) { l.soon(300*time.Millisecond, l.changeSettings) }
 	if l.stopped {
 		return

@@ -202,7 +202,8 @@ func (r *leaseRules) checkQueue(t *truth, res *resource, state *domain.ResourceS
 			r.world.counts["waiters granted"]++
 		}
 	}
-	if res.queue = waiting; len(waiting) > 0 && state.HolderCount+state.Draining < state.Slots {
+	res.queue = waiting
+	if len(waiting) > 0 && state.HolderCount+state.Draining < state.Slots {
 		r.world.fail("fairness", "%+v waits while a slot is free: %+v", waiting[0].Key, state)
 	}
 }
@@ -218,11 +219,13 @@ func (r *leaseRules) checkHolders(t *truth, res *resource, state *domain.Resourc
 		if g.ended || l.Slot >= state.Slots || slices.ContainsFunc(res.current, func(o *grant) bool { return o.Slot == l.Slot }) {
 			r.world.fail("exclusion", "%+v has come back, or has no slot of its own: %+v", l, state)
 		}
-		g.expiry, res.current = t.Now.Lease.Add(l.ValidFor), append(res.current, g)
+		g.expiry = t.Now.Lease.Add(l.ValidFor)
+		res.current = append(res.current, g)
 	}
 	for _, g := range before {
 		if !slices.Contains(res.current, g) {
-			g.ended, g.endedAt = true, r.world.now
+			g.ended = true
+			g.endedAt = r.world.now
 			r.checkTrust(g)
 		}
 	}
@@ -242,7 +245,8 @@ func (r *leaseRules) granted(res *resource, l domain.Lease) *grant {
 	for _, old := range res.grants {
 		old.succeeded = old.succeeded || old.Slot == l.Slot
 	}
-	res.newest, res.grants[l.Token] = l.Token, &grant{Lease: l}
+	res.newest = l.Token
+	res.grants[l.Token] = &grant{Lease: l}
 	r.world.counts["leases"]++
 	return res.grants[l.Token]
 }

@@ -151,7 +151,9 @@ func (l *load) pay(t *terminal, fence *domain.Fence) {
 	pay := l.transfer(t, accounts[0], accounts[1:2+l.rand.IntN(2)]...)
 	terms, scale := &pay.Terms, pick[int64](l.world, 1, 7, 50, 400)
 	if legs := terms.Legs; len(legs) == 3 && l.chance(0.5) { // two payers
-		legs[0].Amount, legs[1].Amount, legs[2].Amount = -1, -1, 2
+		legs[0].Amount = -1
+		legs[1].Amount = -1
+		legs[2].Amount = 2
 		if fence == nil || fence.Resource.Account != legs[1].Account {
 			legs[1].Signer = l.anyone().id
 		}
@@ -179,7 +181,9 @@ func (l *load) pay(t *terminal, fence *domain.Fence) {
 	if l.chance(0.2) {
 		pay.ID.Anchor = pick(l.world, accounts...)
 	}
-	terms.VoteTimeout, terms.VoteLater, pay.Wait = l.between(50*time.Millisecond, maxVoteTimeout), l.chance(0.1), l.chance(0.8)
+	terms.VoteTimeout = l.between(50*time.Millisecond, maxVoteTimeout)
+	terms.VoteLater = l.chance(0.1)
+	pay.Wait = l.chance(0.8)
 	l.ask(t, pay, ignore)
 	if terms.VoteLater {
 		l.soon(300*time.Millisecond, func() { l.ask(t, &call.Vote{ID: pay.ID, Yes: true, Wait: true}, ignore) })

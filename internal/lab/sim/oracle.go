@@ -47,7 +47,8 @@ type logged struct {
 
 func newOracle(w *world) *oracle {
 	o := &oracle{world: w}
-	o.payments, o.leases = newPaymentRules(o), newLeaseRules(o)
+	o.payments = newPaymentRules(o)
+	o.leases = newLeaseRules(o)
 	o.late = newLateRules(o)
 	for id := range domain.ShardID(w.shards) {
 		t := &truth{rows: summedRows{Memory: rows.Memory{}}, log: []logged{{term: store.Origin.Term}},

@@ -76,7 +76,9 @@ func (r *paymentRules) sent(a *attempt) (judge func(call.Answer)) {
 }
 
 func (r *paymentRules) proposing(request *call.Pay) func(call.Answer) {
-	p, digest, judge := r.payment(request.ID), request.Terms.Digest(request.ID), r.asking(request.ID.Proposer, request.ID)
+	p := r.payment(request.ID)
+	digest := request.Terms.Digest(request.ID)
+	judge := r.asking(request.ID.Proposer, request.ID)
 	p.unrefused[digest]++
 	if !request.Terms.VoteLater {
 		p.yes[yes{p.id.Proposer, digest}] = true
@@ -171,7 +173,9 @@ func (r *paymentRules) applied(t *truth) {
 		if p.proposed || p.outcome.State != 0 {
 			r.world.fail("atomicity", "%v was started twice", p.id)
 		}
-		p.proposed, p.terms, p.digest = true, logged.Terms, logged.Terms.Digest(p.id)
+		p.proposed = true
+		p.terms = logged.Terms
+		p.digest = logged.Terms.Digest(p.id)
 		p.deadline = t.Now.Lease.Add(p.terms.VoteTimeout)
 		r.checkRefusals(p)
 	}
@@ -187,7 +191,8 @@ func (r *paymentRules) applied(t *truth) {
 				r.posted(posting, t.Ledger.Account(posting.Account))
 			}
 		}
-		r.postings[t.Self], more = page.Cursor, page.More
+		r.postings[t.Self] = page.Cursor
+		more = page.More
 	}
 }
 
@@ -234,7 +239,8 @@ func (r *paymentRules) posted(posting domain.Posting, account *domain.Account) {
 	case balance != posting.Balance || balance.Less(domain.SumOf(account.Floor)):
 		r.world.fail("money", "%+v should leave %v, above a floor of %d", posting, balance, account.Floor)
 	}
-	p.posted, r.balances[id] = append(p.posted, id), append(r.balances[id], balance)
+	p.posted = append(p.posted, id)
+	r.balances[id] = append(r.balances[id], balance)
 	r.leases.landed(p)
 }
 

@@ -99,7 +99,8 @@ func (p *process) live(cfg node.Config) error {
 			err = n.Guard(func() { post(n) })
 		}
 		var wait time.Duration
-		if p.woken = len(p.posted) > 0; err == nil {
+		p.woken = len(p.posted) > 0
+		if err == nil {
 			wait, err = n.Work()
 		}
 		if err != nil || p.dead {

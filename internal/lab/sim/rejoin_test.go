@@ -40,7 +40,10 @@ func TestAForgottenVoteIsNotGivenAgain(t *testing.T) {
 	old := a.disk.image()
 
 	var heal func()
-	x.trip = func(string) { x.trip, heal = nil, s.network.isolate(a, x) } // as it writes down its new term
+	x.trip = func(string) {
+		heal = s.network.isolate(a, x)
+		x.trip = nil
+	} // as it writes down its new term
 	leader.post(func(n *node.Node) { n.Replica.HandOver(x.id) })
 	s.within(time.Second, "A has voted for X", func() bool { return a.status().Term == term+1 })
 	heal()

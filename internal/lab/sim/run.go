@@ -56,9 +56,13 @@ func randomShape(rng *rand.Rand) shape {
 	s.saveTime = time.Duration(choose(1, 20, 80)) * time.Millisecond
 	s.flushTime = time.Duration(choose(10, 200, 1000)) * time.Millisecond
 	s.enoughPending = choose(1, 1, 8, 1<<14)
-	s.limits.MaxVoteTimeout, s.limits.MaxLease, s.limits.MaxHold = maxVoteTimeout, maxLease, maxLease
+	s.limits.MaxVoteTimeout = maxVoteTimeout
+	s.limits.MaxLease = maxLease
+	s.limits.MaxHold = maxLease
 	if choose(0, 0, 0, 1) == 1 {
-		s.limits.OpenPayments, s.limits.InvitationsPerVoter, s.limits.WaitersPerResource = 16, 4, 4
+		s.limits.OpenPayments = 16
+		s.limits.InvitationsPerVoter = 4
+		s.limits.WaitersPerResource = 4
 	}
 	return s
 }

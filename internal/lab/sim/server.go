@@ -97,10 +97,12 @@ func (s *server) powerOff() {
 func (s *server) tripAt(part string, n int, f func()) {
 	counting := false
 	s.trip = func(path string) {
-		if counting = counting || strings.Contains(path, part); !counting {
+		counting = counting || strings.Contains(path, part)
+		if !counting {
 			return
 		}
-		if n--; n < 0 {
+		n--
+		if n < 0 {
 			s.trip = nil
 			s.world.after(0, f)
 		}
@@ -108,7 +110,10 @@ func (s *server) tripAt(part string, n int, f func()) {
 }
 
 // swapDisk gives a server that is down another disk.
-func (s *server) swapDisk(files image) { s.disk, s.forgot = files.disk(), true }
+func (s *server) swapDisk(files image) {
+	s.disk = files.disk()
+	s.forgot = true
+}
 
 // A backup is a copy of a whole machine.
 type backup struct {

@@ -126,7 +126,9 @@ func (s *story) clear(door *server) call.Answer {
 
 // needing makes a payment wait, and long, for another's vote, which it returns.
 func needing(pay *call.Pay, voter *terminal) *call.Vote {
-	pay.Terms.Voters, pay.Terms.VoteTimeout, pay.Wait = []domain.TerminalID{voter.id}, time.Minute, false
+	pay.Terms.Voters = []domain.TerminalID{voter.id}
+	pay.Terms.VoteTimeout = time.Minute
+	pay.Wait = false
 	pay.Check(pay.ID.Proposer)
 	return &call.Vote{ID: pay.ID, Digest: pay.Terms.Digest(pay.ID), Yes: true}
 }

@@ -45,7 +45,8 @@ func (t *terminal) listen(door *server) {
 	if old := t.listensAt; old != nil {
 		old.whenAwake(func() { old.node.Router.SetPresent(t.id, false) })
 	}
-	if t.listensAt = nil; door.node() != nil {
+	t.listensAt = nil
+	if door.node() != nil {
 		p := door.process
 		p.whenAwake(func() { p.node.Router.SetPresent(t.id, true) })
 		t.listensAt = p
@@ -113,7 +114,9 @@ func (t *terminal) numbered(request call.Request) call.Request {
 }
 
 func (p *process) submit(a *attempt, done func(call.Answer)) {
-	w, pauses, answered := p.world, p.pauses, false
+	w := p.world
+	pauses := p.pauses
+	answered := false
 	p.after(answerWithin, func() {
 		if !answered && p.pauses == pauses {
 			w.fail("termination", "%v left %s unanswered for %v", p.server, describe(a.Request), answerWithin)

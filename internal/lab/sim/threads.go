@@ -97,7 +97,8 @@ func (p *process) park() {
 	p.beginning.Lock()
 	t := p.running
 	p.beginning.Unlock()
-	if t.asleep.Swap(true) {
+	wasAsleep := t.asleep.Swap(true)
+	if wasAsleep {
 		panic("sim: Pebble uses the disk of its own accord, so the run cannot repeat")
 	}
 	t.yield <- struct{}{}

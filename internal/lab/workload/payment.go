@@ -75,7 +75,8 @@ func (p *Plan) Proposer(n uint64) Party {
 }
 
 func (p *Plan) principals(d *rng) (proposer Party, payer, payee place, byPayee bool) {
-	payer, payee = p.payer(d), p.Size.merchant(p.merchants.draw(d))
+	payer = p.payer(d)
+	payee = p.Size.merchant(p.merchants.draw(d))
 	if d.chance(p.Payments.ByPayee) {
 		return p.party(p.Size.owner(payee), d), payer, payee, true
 	}
@@ -142,7 +143,8 @@ func (p *Plan) voterCount(signers int, d *rng) int {
 	below := [...]float64{0, (1 - a) * (1 - b), 1 - a*b, 1} // the share with fewer signers than the index
 	spot := below[signers] + d.fraction()*(below[signers+1]-below[signers])
 	for count, share := range p.Voters.Shares {
-		if spot -= share; spot < 0 {
+		spot -= share
+		if spot < 0 {
 			return count
 		}
 	}
@@ -155,7 +157,8 @@ func (p *Plan) Think(pay *Payment) (longest time.Duration, allYes bool) {
 	allYes = true
 	for _, voter := range pay.Voters() {
 		think, yes := p.Vote(pay.Number, voter)
-		longest, allYes = max(longest, think), allYes && yes
+		longest = max(longest, think)
+		allYes = allYes && yes
 	}
 	return longest, allYes && longest < p.Voters.Timeout
 }

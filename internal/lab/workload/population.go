@@ -87,7 +87,8 @@ func (s *Size) account(p place) domain.AccountID {
 func (w *Workload) Lie(p Party) Lie {
 	i, share := int(p), w.Liars.Gateways
 	if !w.Size.IsGateway(p) {
-		i, share = i-w.Size.Gateways, w.Liars.Terminals
+		i -= w.Size.Gateways
+		share = w.Liars.Terminals
 	}
 	if share == 0 {
 		return Honest

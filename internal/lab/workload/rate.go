@@ -78,13 +78,16 @@ func (r Rate) arrivals(kind Arrivals, d rng, from, to time.Duration) iter.Seq2[u
 		if peak == 0 {
 			return
 		}
-		d, at, owed := d, float64(from), 0.0
+		d := d
+		at := float64(from)
+		owed := 0.0
 		for n := uint64(0); ; {
 			gap := float64(time.Second) / peak
 			if kind == Poisson {
 				gap *= -math.Log(1 - d.fraction())
 			}
-			if at += gap; at >= float64(to) {
+			at += gap
+			if at >= float64(to) {
 				return
 			}
 			share := r.At(time.Duration(at)) / peak
@@ -92,9 +95,11 @@ func (r Rate) arrivals(kind Arrivals, d rng, from, to time.Duration) iter.Seq2[u
 				if !d.chance(share) {
 					continue
 				}
-			} else if owed += share; owed < 1 {
-				continue
 			} else {
+				owed += share
+				if owed < 1 {
+					continue
+				}
 				owed--
 			}
 			if !yield(n, time.Duration(at)) {

@@ -63,7 +63,8 @@ func newZipf(n int, skew float64) zipf {
 	var light, heavy []int32
 	for i := range weights {
 		z[i].keep = 1
-		if weights[i] *= float64(n) / total; weights[i] < 1 {
+		weights[i] *= float64(n) / total
+		if weights[i] < 1 {
 			light = append(light, int32(i))
 		} else {
 			heavy = append(heavy, int32(i))
@@ -73,9 +74,12 @@ func newZipf(n int, skew float64) zipf {
 	for len(light) > 0 && len(heavy) > 0 {
 		l, h := light[0], heavy[0]
 		light = light[1:]
-		z[l].keep, z[l].alias = float32(weights[l]), h
-		if weights[h] -= 1 - weights[l]; weights[h] < 1 {
-			light, heavy = append(light, h), heavy[1:]
+		z[l].keep = float32(weights[l])
+		z[l].alias = h
+		weights[h] -= 1 - weights[l]
+		if weights[h] < 1 {
+			light = append(light, h)
+			heavy = heavy[1:]
 		}
 	}
 	return z

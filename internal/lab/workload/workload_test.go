@@ -89,7 +89,8 @@ func TestEveryShippedWorkloadPlansValidPayments(t *testing.T) {
 				if leg.Amount == 0 || seen[leg.Account] || leg.Amount < 0 && !owned || int(leg.Account) > plan.Size.Accounts {
 					t.Fatalf("%s: bad leg %+v in %+v", path, leg, pay)
 				}
-				sum, seen[leg.Account] = sum+leg.Amount, true
+				sum += leg.Amount
+				seen[leg.Account] = true
 			}
 			back, ok := plan.Size.Party(plan.Size.Terminal(pay.Proposer))
 			if sum != 0 || plan.Proposer(n) != pay.Proposer || !ok || back != pay.Proposer {
@@ -177,7 +178,9 @@ func TestTheDocumentedDefaultsAreTheDefaults(t *testing.T) {
 	text, _, _ = strings.Cut(text, "```")
 	got, err := Parse([]byte(text))
 	want := Default()
-	want.Payments.Rate, want.Pools.Rate, want.Reads = Steady(0), Steady(0), Reads{Steady(0), Steady(0)}
+	want.Payments.Rate = Steady(0)
+	want.Pools.Rate = Steady(0)
+	want.Reads = Reads{Steady(0), Steady(0)}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("documented: %+v, %v\n   default: %+v", got, err, want)
 	}
@@ -186,7 +189,8 @@ func TestTheDocumentedDefaultsAreTheDefaults(t *testing.T) {
 func TestASmallWorkloadHasItsShareOfEachLie(t *testing.T) {
 	for share, want := range map[float64][5]int{0.01: {594, 2, 2, 1, 1}, 1.0 / 3: {400, 50, 50, 50, 50}, 1: {0, 150, 150, 150, 150}} {
 		w := Default()
-		w.Size.Terminals, w.Liars.Terminals = 600, share
+		w.Size.Terminals = 600
+		w.Liars.Terminals = share
 		var got [5]int
 		for p := range Party(600) {
 			got[w.Lie(p)]++

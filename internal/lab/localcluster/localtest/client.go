@@ -90,7 +90,8 @@ func dial(t testing.TB, c *localcluster.Cluster, credentials string, cfg client.
 	t.Helper()
 	tls, err := client.LoadCredentials(credentials)
 	check(t, err)
-	cfg.TLS, cfg.Servers = tls, c.Config.Doors()
+	cfg.TLS = tls
+	cfg.Servers = c.Config.Doors()
 	connected, err := client.Dial(t.Context(), cfg)
 	check(t, err)
 	t.Cleanup(connected.Close)
