@@ -67,7 +67,8 @@ func (c *Client) queue(ctx context.Context, resource Resource, ticket uint64, op
 		if options.Queued != nil {
 			options.Queued(position)
 		}
-		if a, err = c.call(ctx, await); err != nil {
+		a, err = c.call(ctx, await)
+		if err != nil {
 			if deadline, ok := ctx.Deadline(); ok && !time.Now().Before(deadline) {
 				<-ctx.Done() // the cluster has the same limit, and its answer can beat the context's timer
 			}

@@ -133,7 +133,8 @@ func TestServerThatIsCutOffIsLeftButNotOften(t *testing.T) {
 		for server := uint32(1); time.Since(began) < time.Minute; {
 			r := f.next("pay")
 			if r.server != server {
-				server, moves = r.server, append(moves, time.Since(began))
+				server = r.server
+				moves = append(moves, time.Since(began))
 			}
 			r.refuse(client.Unavailable)
 		}
@@ -174,7 +175,8 @@ func TestServerThatPassesOnAShardsRefusalsIsKept(t *testing.T) {
 func TestDialPassesDeadAndFrozenServers(t *testing.T) {
 	withFake(t, func(f *fake) {
 		f.with(func() { f.down["s1"], f.frozen[2] = true, true })
-		f.config.Servers, f.config.First = addresses, "s2"
+		f.config.Servers = addresses
+		f.config.First = "s2"
 		c := f.dial()
 		f.equal(c.Server(), 3)
 		f.equal(c.Self(), "12.3")
@@ -185,7 +187,11 @@ func TestDialPassesDeadAndFrozenServers(t *testing.T) {
 func TestNoServerMeansRefused(t *testing.T) {
 	withFake(t, func(f *fake) {
 		c := f.dial()
-		f.with(func() { f.down["s1"], f.down["s2"], f.down["s3"] = true, true, true })
+		f.with(func() {
+			f.down["s1"] = true
+			f.down["s2"] = true
+			f.down["s3"] = true
+		})
 		f.newest().crash()
 		f.quietFor(time.Second)
 		_, err := c.Pay(f.within(5*time.Second), id, terms)

@@ -83,7 +83,8 @@ func TestRenewalsStopAtTheMaximumHold(t *testing.T) {
 			select {
 			case r := <-f.requests:
 				r.renewed(time.Until(end))
-				if renewals++; renewals > 20 {
+				renewals++
+				if renewals > 20 {
 					f.Fatal("it keeps renewing")
 				}
 			case <-l.Context().Done():

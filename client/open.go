@@ -53,7 +53,8 @@ func (c *Client) OpenInBulk(ctx context.Context, runs iter.Seq[AccountRun], prog
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if opened += accounts; progress != nil {
+			opened += accounts
+			if progress != nil {
 				progress(opened)
 			}
 			return nil
@@ -81,7 +82,9 @@ func openRequests(runs iter.Seq[AccountRun]) iter.Seq2[*pb.OpenAccountsRequest, 
 					First: run.First, Count: uint32(n), Owner: run.Owner, Delegates: run.Delegates,
 					Currency: run.Currency, Floor: run.Floor, OpeningBalance: run.OpeningBalance,
 				})
-				run.First, run.Count, accounts = run.First+n, run.Count-n, accounts+n
+				run.First += n
+				run.Count -= n
+				accounts += n
 				if accounts == maxOpenAccounts || len(request.Runs) == maxOpenRuns {
 					if !yield(request, accounts) {
 						return

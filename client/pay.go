@@ -119,7 +119,8 @@ func (c *Client) Wait(ctx context.Context, id PaymentID) (Payment, error) {
 func (c *Client) decide(ctx context.Context, id PaymentID, request *pb.Request) (Payment, error) {
 	p, err := c.payment(ctx, request)
 	if err == nil && !p.Decided() {
-		if p, err = c.follow(ctx, p.ID); err != nil {
+		p, err = c.follow(ctx, p.ID)
+		if err != nil {
 			err = afterEffect(err)
 		}
 	}

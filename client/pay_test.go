@@ -117,7 +117,8 @@ func TestNewIDIsAnchoredAtThePayerWhoSignsLaterAndOrderedByTime(t *testing.T) {
 		first := c.NewID(legs)
 		time.Sleep(time.Millisecond)
 		f.equal(first.Anchor, 2)
-		legs.Legs[1].Signer, legs.Legs[2].Signer = c.Self(), client.Terminal{Member: 77, Number: 1}
+		legs.Legs[1].Signer = c.Self()
+		legs.Legs[2].Signer = client.Terminal{Member: 77, Number: 1}
 		f.equal(c.NewID(legs).Anchor, 3)
 		f.equal(first.Key.String()[:13] < c.NewID(legs).Key.String()[:13], true)
 		f.equal(first.Key[6]>>4, 7)

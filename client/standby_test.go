@@ -124,7 +124,9 @@ func TestSomeClientsKeepNoStandby(t *testing.T) {
 	for _, config := range []client.Config{{}, {Listen: true, NoStandby: true}, {Listen: true, OnlyThese: true}} {
 		withFake(t, func(f *fake) {
 			f.with(func() { f.standbys = true })
-			f.config.Listen, f.config.NoStandby, f.config.OnlyThese = config.Listen, config.NoStandby, config.OnlyThese
+			f.config.Listen = config.Listen
+			f.config.NoStandby = config.NoStandby
+			f.config.OnlyThese = config.OnlyThese
 			f.dial()
 			time.Sleep(2 * time.Minute)
 			f.streamCount(1)

@@ -47,7 +47,8 @@ func etcdHandoffs(ctx context.Context, waiters int, length time.Duration) (float
 			if err = mutex.Lock(ctx); err != nil {
 				break
 			}
-			if holders.Add(1) > 1 {
+			holding := holders.Add(1)
+			if holding > 1 {
 				return errors.New("two holders at once")
 			}
 			handoffs.Add(1)

@@ -77,14 +77,16 @@ func (d *driver) offer(ctx context.Context, rate float64) (trial, error) {
 		if err != nil {
 			fail(err)
 		}
-		if swamped = open.Add(1) > mostOpen; swamped || ctx.Err() != nil {
+		swamped = open.Add(1) > mostOpen
+		if swamped || ctx.Err() != nil {
 			break
 		}
 		due := start.Add(at)
 		time.Sleep(time.Until(due))
 		measured := at >= 0
 		if measured {
-			if lags = append(lags, time.Since(due)); len(lags) == 1 {
+			lags = append(lags, time.Since(due))
+			if len(lags) == 1 {
 				paying.Go(func() { cpuBefore = d.yard.cpu() })
 			}
 		}

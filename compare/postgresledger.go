@@ -40,7 +40,8 @@ func startPostgresLedger(ctx context.Context, y *yard, w *workload.Workload) (sy
 	var starting errgroup.Group
 	for i := range l {
 		starting.Go(func() (err error) {
-			if l[i], err = p.startShard(ctx, ports[3*i:][:3]); err != nil {
+			l[i], err = p.startShard(ctx, ports[3*i:][:3])
+			if err != nil {
 				return err
 			}
 			fill := fmt.Sprintf("INSERT INTO accounts SELECT id, %d FROM generate_series(1, %d) id WHERE id %% %d = %d",

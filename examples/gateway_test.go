@@ -35,7 +35,10 @@ func TestGatewayKilledInDoubtAgreesWithEveryOutcome(t *testing.T) {
 	buyer := localtest.Dial(t, c, "1.1", client.Config{})
 	order := func(seat string, voteLater bool) (client.PaymentID, client.Terms) {
 		terms := client.Transfer(1, 2, 100, "EUR")
-		terms.Memo, terms.Voters, terms.VoteLater, terms.VoteTimeout = seat, []client.Terminal{theatre}, voteLater, 2*time.Minute
+		terms.Memo = seat
+		terms.Voters = []client.Terminal{theatre}
+		terms.VoteLater = voteLater
+		terms.VoteTimeout = 2 * time.Minute
 		return buyer.NewID(terms), terms
 	}
 	buy := func(seat string) client.Payment {

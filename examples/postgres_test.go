@@ -44,7 +44,9 @@ func startPostgres(t *testing.T, schema string) postgres {
 	}
 	command := func(name string, args ...string) *exec.Cmd {
 		cmd := exec.Command(filepath.Join(filepath.Dir(found[len(found)-1]), name), append(args, "-D", "data")...)
-		cmd.Dir, cmd.Stderr, cmd.SysProcAttr = dir, t.Output(), &syscall.SysProcAttr{Credential: owner}
+		cmd.Dir = dir
+		cmd.Stderr = t.Output()
+		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: owner}
 		return cmd
 	}
 	if err := command("initdb", "--username=test", "--auth=trust", "--no-locale", "--no-sync").Run(); err != nil {

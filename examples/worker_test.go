@@ -31,7 +31,8 @@ func TestFrozenWorkerIsFencedByTheDatabase(t *testing.T) {
 	program := build(t, c, "worker")
 	hire := func(terminal string) *worker { // returns once it has claimed a slot
 		w := &worker{Cmd: program(terminal, "-database", db.address, "-ttl", "3s")}
-		w.Writer, w.Stderr = must(w.StdinPipe()), &w.stderr
+		w.Writer = must(w.StdinPipe())
+		w.Stderr = &w.stderr
 		out := bufio.NewReader(must(w.StdoutPipe()))
 		if err := w.Start(); err != nil {
 			t.Fatal(err)

@@ -72,7 +72,8 @@ func TestHostileBytesChangeNothingAndCrashNothing(t *testing.T) {
 			fill(random, request.ProtoReflect())
 			_, err := conn.Do(t.Context(), request)
 			if e, ok := errors.AsType[*client.Error](err); ok {
-				if seen[e.Code] = true; e.Code == 0 || e.Message == "" || conn.Err() != nil {
+				seen[e.Code] = true
+				if e.Code == 0 || e.Message == "" || conn.Err() != nil {
 					t.Fatalf("%v got %v", request, err)
 				}
 			}
@@ -85,7 +86,8 @@ func TestHostileBytesChangeNothingAndCrashNothing(t *testing.T) {
 	owner := localtest.Dial(t, c, "7.1", client.Config{})
 	for account := range uint64(3) {
 		a, err := owner.Account(t.Context(), account+1)
-		if noError(t, err); a.Available.Int64() != 100 || a.Balance.Int64() != 100 || len(a.Delegates) > 0 {
+		noError(t, err)
+		if a.Available.Int64() != 100 || a.Balance.Int64() != 100 || len(a.Delegates) > 0 {
 			t.Errorf("changed: %+v", a)
 		}
 	}

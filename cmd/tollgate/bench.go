@@ -44,7 +44,8 @@ file and the figures.`,
 	flags.BoolVar(&options.Followers, "followers", false, "connect terminals only to servers that do not lead")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if options.Workload, err = loadWorkload(args[0]); err != nil {
+		options.Workload, err = loadWorkload(args[0])
+		if err != nil {
 			return err
 		}
 		if *openOnly {

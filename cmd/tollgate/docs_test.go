@@ -76,7 +76,8 @@ func (sh *shell) leaveRunning(s step) (stop func()) {
 	_, out, stop := sh.start("exec " + s.command)
 	var got []string
 	for out.Scan() {
-		if got = append(got, out.Text()); strings.Contains(out.Text(), "Ctrl-C") {
+		got = append(got, out.Text())
+		if strings.Contains(out.Text(), "Ctrl-C") {
 			sh.compare(s, got)
 			return stop
 		}

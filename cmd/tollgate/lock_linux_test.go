@@ -100,7 +100,8 @@ func TestLockLeavesNothingRunningUnderTheNextHolder(t *testing.T) {
 func startHolder(sh *shell, onTerminal bool) *holder {
 	h := &holder{shell: sh}
 	h.lock = exec.Command("bash", "-c", `exec tollgate lock --as 1.1 $LOCK --ttl 3s -- sh -c "$0"`, stubbornJob)
-	h.lock.Dir, h.lock.Env = sh.dir, sh.env
+	h.lock.Dir = sh.dir
+	h.lock.Env = sh.env
 	if onTerminal {
 		h.keyboard = startOnTerminal(sh.t, h.lock)
 	} else {
@@ -172,7 +173,8 @@ func TestLockUnderAnInteractiveShell(t *testing.T) {
 		t.Parallel()
 		sh := newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "LOCK="+lock, "JOB="+stubbornJob, "HISTFILE=")
 		bash := exec.Command("bash", "--norc", "--noediting", "-i")
-		bash.Dir, bash.Env = sh.dir, sh.env
+		bash.Dir = sh.dir
+		bash.Env = sh.env
 		keyboard := startOnTerminal(t, bash)
 		t.Cleanup(func() {
 			bash.Process.Signal(syscall.SIGHUP)

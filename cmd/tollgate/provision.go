@@ -168,7 +168,8 @@ handshake, and keeps its connections. To renew a terminal or an operator, enrol 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		ids := make([]domain.ServerID, len(args))
 		for i, arg := range args {
-			if ids[i], err = parseServerID(arg); err != nil {
+			ids[i], err = parseServerID(arg)
+			if err != nil {
 				return err
 			}
 		}

@@ -38,10 +38,12 @@ While it runs, type an order and the terminals that it is for, as in
 	cmd.MarkFlagsMutuallyExclusive("collector", "records")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if process.Workload, err = loadWorkload(args[0]); err != nil {
+		process.Workload, err = loadWorkload(args[0])
+		if err != nil {
 			return err
 		}
-		if process.Target, err = load.OpenTarget(*cluster); err != nil {
+		process.Target, err = load.OpenTarget(*cluster)
+		if err != nil {
 			return err
 		}
 		defer process.Target.Close()

@@ -37,7 +37,8 @@ func parseSteps(transcript string) (steps []step) {
 
 func tidy(lines []string) (tidied []string) {
 	for _, line := range lines {
-		if line = strings.Join(strings.Fields(line), " "); line != "" {
+		line = strings.Join(strings.Fields(line), " ")
+		if line != "" {
 			tidied = append(tidied, line+"\n")
 		}
 	}
@@ -83,7 +84,9 @@ func newShell(t *testing.T, env ...string) *shell {
 // start runs a command until it is stopped or the test ends.
 func (sh *shell) start(command string) (in io.Writer, out *bufio.Scanner, stop func()) {
 	cmd := exec.Command("bash", "-c", command)
-	cmd.Dir, cmd.Env, cmd.SysProcAttr = sh.dir, sh.env, &syscall.SysProcAttr{Setpgid: true}
+	cmd.Dir = sh.dir
+	cmd.Env = sh.env
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	in, err := cmd.StdinPipe()
 	noError(sh.t, err)
 	output, err := cmd.StdoutPipe()

@@ -165,7 +165,9 @@ func (u *turmoil) changeDelegates(ctx context.Context, owner *client.Client) {
 	})
 	change := delegatesChange{member: uint32(100 + place), start: time.Now()}
 	account, err := owner.SetDelegates(ctx, 1, change.member)
-	change.end, change.version, change.err = time.Now(), account.DelegatesVersion, err
+	change.end = time.Now()
+	change.version = account.DelegatesVersion
+	change.err = err
 	u.record(func() { u.changes[place] = change })
 }
 
@@ -238,7 +240,8 @@ func (u *turmoil) checkDelegates() {
 			if versionOf[member] != 0 {
 				t.Errorf("one call took effect as versions %d and %d", versionOf[member], act.Number)
 			}
-			versionOf[member], count = uint32(act.Number), act.Number
+			versionOf[member] = uint32(act.Number)
+			count = act.Number
 		}
 	}
 	for _, change := range u.changes {

@@ -69,7 +69,8 @@ func (r *Reader) Next() (Kind, []byte, error) {
 		r.buffer = nil
 	}
 	n, err := io.ReadFull(r.From, r.header[r.got:])
-	if r.got += n; err != nil {
+	r.got += n
+	if err != nil {
 		return 0, nil, r.truncated(err)
 	}
 	size := int(binary.BigEndian.Uint32(r.header[:]) & MaxSize)
@@ -84,7 +85,8 @@ func (r *Reader) Next() (Kind, []byte, error) {
 	for b := *r.buffer; len(b) < size; b = *r.buffer {
 		b = slices.Grow(b, min(size-len(b), max(len(b), minGrowth)))
 		n, err := io.ReadFull(r.From, b[len(b):min(cap(b), size)])
-		if *r.buffer = b[:len(b)+n]; err != nil {
+		*r.buffer = b[:len(b)+n]
+		if err != nil {
 			return 0, nil, r.truncated(err)
 		}
 	}

@@ -50,7 +50,8 @@ type halting struct {
 }
 
 func (h *halting) Read(b []byte) (int, error) {
-	if h.halted = !h.halted; h.halted {
+	h.halted = !h.halted
+	if h.halted {
 		return 0, os.ErrDeadlineExceeded
 	}
 	return h.from.Read(b[:1])

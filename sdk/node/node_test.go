@@ -20,7 +20,8 @@ func TestTypeScriptClient(t *testing.T) {
 	run := func(name string, args ...string) {
 		t.Helper()
 		out, err := exec.CommandContext(t.Context(), name, args...).CombinedOutput()
-		if t.Logf("%s", out); err != nil {
+		t.Logf("%s", out)
+		if err != nil {
 			t.Fatal(name, args, err)
 		}
 	}

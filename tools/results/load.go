@@ -48,7 +48,8 @@ func drawLoad(from, to string) error {
 		ticks = append(ticks, plot.Tick{Value: x, Label: fmt.Sprint(x)})
 	}
 	p.X.Tick.Marker = ticks
-	p.X.Min, p.Y.Max = 0, topMS // an infinite wait leaves by the top
+	p.X.Min = 0
+	p.Y.Max = topMS // an infinite wait leaves by the top
 	return save(p, to)
 }
 

@@ -27,9 +27,13 @@ type waits struct {
 // newPlot returns an empty plot with the wait on a logarithmic axis that ends at topMS.
 func newPlot(title, xLabel string, topMS float64) *plot.Plot {
 	p := plot.New()
-	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = title, xLabel, "wait, ms"
-	p.Y.Scale, p.Y.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: -1}
-	p.Y.Min, p.Y.Max = 10, topMS
+	p.Title.Text = title
+	p.X.Label.Text = xLabel
+	p.Y.Label.Text = "wait, ms"
+	p.Y.Scale = plot.LogScale{}
+	p.Y.Tick.Marker = plot.LogTicks{Prec: -1}
+	p.Y.Min = 10
+	p.Y.Max = topMS
 	p.Legend.Top, p.Legend.Left = true, true
 	p.Add(plotter.NewGrid())
 	return p
@@ -41,8 +45,12 @@ func addLine(p *plot.Plot, name string, points plotter.XYs, colour, dashes int) 
 	if err != nil {
 		return err
 	}
-	line.Color, line.Dashes, line.Width = plotutil.DarkColors[colour], plotutil.Dashes(dashes), 1.5
-	dots.Color, dots.Shape, dots.Radius = line.Color, draw.CircleGlyph{}, 2
+	line.Color = plotutil.DarkColors[colour]
+	line.Dashes = plotutil.Dashes(dashes)
+	line.Width = 1.5
+	dots.Color = line.Color
+	dots.Shape = draw.CircleGlyph{}
+	dots.Radius = 2
 	p.Add(line, dots)
 	p.Legend.Add(name, line)
 	return nil

@@ -70,7 +70,9 @@ func (r record) satisfies(conditions []string) (bool, error) {
 		if parts == nil {
 			return false, fmt.Errorf("%q is not a condition", c)
 		}
-		value, operator, operand := r[parts[1]], parts[2], parts[3]
+		value := r[parts[1]]
+		operator := parts[2]
+		operand := parts[3]
 		switch operator {
 		case "=":
 			met = met && fmt.Sprint(value) == operand

@@ -27,7 +27,8 @@ func showCommand() *cobra.Command {
 		}
 		accounts := make([]client.Account, len(numbers))
 		for i, number := range numbers {
-			if accounts[i], err = r.Account(r.ctx, number); err != nil {
+			accounts[i], err = r.Account(r.ctx, number)
+			if err != nil {
 				return err
 			}
 		}

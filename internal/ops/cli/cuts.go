@@ -76,7 +76,8 @@ func verifyCommand() *cobra.Command {
 	p := addPrinter(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		m, err := backup.Verify(args[0])
-		if p.printError(err); err != nil {
+		p.printError(err)
+		if err != nil {
 			return err
 		}
 		return p.say(m, "Backup %s is whole: %d shards of cluster %s, taken at %s.", m.ID, len(m.Shards), m.Cluster, timestamp(m.Taken))

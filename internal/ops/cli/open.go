@@ -127,7 +127,9 @@ func readRuns(path string) ([]client.AccountRun, error) {
 	}
 	defer f.Close()
 	lines := csv.NewReader(f)
-	lines.Comment, lines.FieldsPerRecord, lines.TrimLeadingSpace = '#', -1, true
+	lines.Comment = '#'
+	lines.FieldsPerRecord = -1
+	lines.TrimLeadingSpace = true
 	var runs []client.AccountRun
 	for {
 		fields, err := lines.Read()

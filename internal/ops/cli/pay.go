@@ -52,7 +52,8 @@ the command with --id; without it, the command makes a second payment.`,
 		}
 		paymentID := r.NewID(terms)
 		if id != "" {
-			if paymentID, err = client.ParsePaymentID(id); err != nil {
+			paymentID, err = client.ParsePaymentID(id)
+			if err != nil {
 				return err
 			}
 		}
@@ -99,7 +100,8 @@ func (r *run) printUnknown(id client.PaymentID, err error) {
 
 func (t *termFlags) parse() (terms client.Terms, err error) {
 	terms = t.terms
-	if terms.Legs, err = parseAll(t.legs, t.parseLeg); err != nil {
+	terms.Legs, err = parseAll(t.legs, t.parseLeg)
+	if err != nil {
 		return terms, err
 	}
 	if len(t.legs) == 0 {
@@ -112,12 +114,14 @@ func (t *termFlags) parse() (terms client.Terms, err error) {
 		}
 		terms.Legs = client.Transfer(t.from, t.to, number, t.currency).Legs
 		if t.signer != "" {
-			if terms.Legs[0].Signer, err = client.ParseTerminal(t.signer); err != nil {
+			terms.Legs[0].Signer, err = client.ParseTerminal(t.signer)
+			if err != nil {
 				return terms, err
 			}
 		}
 	}
-	if terms.Voters, err = parseAll(t.voters, client.ParseTerminal); err != nil {
+	terms.Voters, err = parseAll(t.voters, client.ParseTerminal)
+	if err != nil {
 		return terms, err
 	}
 	terms.Fences, err = parseAll(t.fences, parseFence)
@@ -138,7 +142,8 @@ func (t *termFlags) parseLeg(s string) (leg client.Leg, err error) {
 		case "currency":
 			leg.Currency = value
 		case "signer":
-			if leg.Signer, err = client.ParseTerminal(value); err != nil {
+			leg.Signer, err = client.ParseTerminal(value)
+			if err != nil {
 				return leg, err
 			}
 		default:
@@ -157,7 +162,8 @@ func parseFence(s string) (fence client.Fence, err error) {
 	if i < 0 {
 		return fence, fmt.Errorf("%q is not a fence: write RESOURCE=TOKEN", s)
 	}
-	if fence.Resource, err = client.ParseResource(s[:i]); err != nil {
+	fence.Resource, err = client.ParseResource(s[:i])
+	if err != nil {
 		return fence, err
 	}
 	fence.Token, err = parseToken(s[i+1:])

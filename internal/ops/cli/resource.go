@@ -128,11 +128,13 @@ func putCommand() *cobra.Command {
   tollgate put settings "fee=6" --token 41 --version 2`,
 		Args: cobra.ExactArgs(2),
 	}, func(r *run, resource client.Resource) (err error) {
-		if token = cmp.Or(token, os.Getenv("TOLLGATE_TOKEN")); token == "" {
+		token = cmp.Or(token, os.Getenv("TOLLGATE_TOKEN"))
+		if token == "" {
 			return errors.New("a write needs a lease: run this under `tollgate lock`, or give --token")
 		}
 		fence := client.Fence{Resource: resource}
-		if fence.Token, err = parseToken(token); err != nil {
+		fence.Token, err = parseToken(token)
+		if err != nil {
 			return err
 		}
 		if version == 0 {
@@ -187,11 +189,13 @@ func checkTokenCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 	}, func(r *run, resource client.Resource) (err error) {
 		fence := client.Fence{Resource: resource}
-		if fence.Token, err = parseToken(r.args[1]); err != nil {
+		fence.Token, err = parseToken(r.args[1])
+		if err != nil {
 			return err
 		}
 		if holder != "" {
-			if fence.Holder, err = client.ParseTerminal(holder); err != nil {
+			fence.Holder, err = client.ParseTerminal(holder)
+			if err != nil {
 				return err
 			}
 		}

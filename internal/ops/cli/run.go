@@ -35,10 +35,12 @@ func configured(cmd *cobra.Command, do func(*run) error) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		defer func() { p.printError(err) }()
 		r := &run{printer: p, cmd: cmd, args: args, timeout: *timeout}
-		if r.chosen, err = t.choose(); err != nil {
+		r.chosen, err = t.choose()
+		if err != nil {
 			return err
 		}
-		if r.config, err = r.chosen.clientConfig(); err != nil {
+		r.config, err = r.chosen.clientConfig()
+		if err != nil {
 			return err
 		}
 		var cancel context.CancelFunc

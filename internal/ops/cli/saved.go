@@ -40,7 +40,8 @@ func SaveContext(name string, c Context) error {
 		*folder = absolute
 	}
 	return editContexts(func(f *contextFile) error {
-		f.Current, f.Contexts[name] = name, c
+		f.Current = name
+		f.Contexts[name] = c
 		return nil
 	})
 }

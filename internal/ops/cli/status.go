@@ -116,12 +116,15 @@ func (r *run) clusterStatus() (*clusterStatus, error) {
 			continue
 		}
 		if errors.Is(err, client.NotPermitted) {
-			if refusals++; refusals > len(errs)/2 {
+			refusals++
+			if refusals > len(errs)/2 {
 				return nil, err // the caller is at fault, and not the servers
 			}
 		}
 		down := &s.Servers[i]
-		down.Server, down.Role, down.Down = uint32(i+1), "down", err.Error()
+		down.Server = uint32(i + 1)
+		down.Role = "down"
+		down.Down = err.Error()
 		if e, ok := errors.AsType[*client.Error](err); ok {
 			down.Down = e.Message
 		}

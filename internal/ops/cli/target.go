@@ -68,7 +68,8 @@ func (t *target) choose() (Context, error) {
 	if c.Cluster == "" {
 		return c, errors.New("--as looks in a cluster's folder: give --cluster, or use --credentials")
 	}
-	if c.Credentials = operatorFolder(c.Cluster); t.as != "operator" {
+	c.Credentials = operatorFolder(c.Cluster)
+	if t.as != "operator" {
 		c.Credentials = filepath.Join(terminalsFolder(c.Cluster), t.as)
 	}
 	if _, err := os.Stat(c.Credentials); err != nil {

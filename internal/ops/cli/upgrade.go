@@ -60,7 +60,8 @@ func finishUpgrade(r *run) error {
 				version.Number(newest), context.Cause(r.ctx))}
 		}
 		time.Sleep(100 * time.Millisecond)
-		if status, err = r.clusterStatus(); err != nil {
+		status, err = r.clusterStatus()
+		if err != nil {
 			return err
 		}
 	}

@@ -88,7 +88,9 @@ func TestInABrowser(t *testing.T) {
 	alice, bob := dial(identity.Terminal(domain.Terminal(1, 1))), dial(identity.Terminal(domain.Terminal(1, 2)))
 	const markup = "<b>bold</b>"
 	terms := client.Transfer(1, 2, 1250, "EUR")
-	terms.Voters, terms.VoteTimeout, terms.Memo = []client.Terminal{{Member: 9, Number: 9}}, 5*time.Minute, markup+"\u202e\u009b\n"
+	terms.Voters = []client.Terminal{{Member: 9, Number: 9}}
+	terms.VoteTimeout = 5 * time.Minute
+	terms.Memo = markup + "\u202e\u009b\n"
 	id := alice.NewID(terms)
 	must(alice.Propose(ctx, id, terms))
 	alice.Propose(ctx, id, client.Transfer(1, 2, 1, "EUR")) // the same id with other terms

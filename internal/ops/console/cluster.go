@@ -111,7 +111,8 @@ func (s *serverView) refresh(server pb.OperatorClient) {
 		s.Down = status.Convert(err).Message()
 		return
 	}
-	s.Shard, s.State = &state.Shard, message{state}
+	s.Shard = &state.Shard
+	s.State = message{state}
 	if state.Role == "leader" {
 		if survey, err := server.Survey(ctx, &pb.SurveyRequest{Shard: state.Shard, Limit: listLength}); err == nil {
 			s.Survey = message{survey}

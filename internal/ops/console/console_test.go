@@ -35,10 +35,12 @@ func TestWhoMayUseIt(t *testing.T) {
 		{"another site's form", demo, "POST", "/api/kill/1", here, here, "", "cross-site", 403},
 	} {
 		r, w := httptest.NewRequest(c.method, c.path, nil), httptest.NewRecorder()
-		r.RemoteAddr, r.Host = c.from, c.host
+		r.RemoteAddr = c.from
+		r.Host = c.host
 		r.Header.Set("Authorization", "Bearer "+c.token)
 		r.Header.Set("Sec-Fetch-Site", c.site)
-		if c.console.ServeHTTP(w, r); w.Code != c.want {
+		c.console.ServeHTTP(w, r)
+		if w.Code != c.want {
 			t.Errorf("%s: got %d %s", c.name, w.Code, w.Body)
 		}
 	}

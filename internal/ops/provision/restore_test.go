@@ -44,7 +44,9 @@ func restoreTiny(t *testing.T, r Restore) (*tiny, error) {
 // backUp gives its cut a huge number, which must mean nothing to a restore.
 func (c *tiny) backUp(t *testing.T) (dir string) {
 	taken, _ := cuttest.New(c.shard.Rows(), 1)
-	taken.Number, taken.Origin, taken.Generation = 1<<62, c.Config.Origin(), c.Config.Generation()
+	taken.Number = 1 << 62
+	taken.Origin = c.Config.Origin()
+	taken.Generation = c.Config.Generation()
 	dir = t.TempDir()
 	must(taken.BackUp(t.Context(), dir))
 	return dir
@@ -71,7 +73,8 @@ func TestNoSeriesOfRestoresRepeatsAToken(t *testing.T) {
 		if token <= highest {
 			t.Fatalf("generation %d issued token %d after %d", running.Config.Generation(), token, highest)
 		}
-		highest, backups = token, append(backups, running.backUp(t))
+		highest = token
+		backups = append(backups, running.backUp(t))
 
 		from := backups[random.IntN(len(backups))]
 		if step%4 == 0 {
@@ -79,7 +82,8 @@ func TestNoSeriesOfRestoresRepeatsAToken(t *testing.T) {
 			if token := rehearsal.grant(1000); token != 0 {
 				t.Fatalf("a rehearsal issued token %d", token)
 			}
-			folders, backups = append(folders, rehearsal.Dir), append(backups, rehearsal.backUp(t))
+			folders = append(folders, rehearsal.Dir)
+			backups = append(backups, rehearsal.backUp(t))
 		}
 		for _, folder := range folders {
 			if folder == running.Dir {
