@@ -165,7 +165,8 @@ func (s *straggler) renewAndRelease() func() error {
 
 func (s *straggler) nobodyHolds() error {
 	state, err := s.own.Inspect(s.ctx, s.lock)
-	if s.must(err); state.HolderCount+state.WaiterCount > 0 {
+	s.must(err)
+	if state.HolderCount+state.WaiterCount > 0 {
 		return fmt.Errorf("the released lock has holders %v and waiters %v", state.Holders, state.Waiters)
 	}
 	return nil
@@ -196,7 +197,8 @@ func (s *straggler) putTwice() func() error {
 	s.done(lease.Put(s.ctx, 2, []byte("second")))
 	return func() error {
 		value, err := s.own.Get(s.ctx, s.lock)
-		if s.must(err); value.Version != 2 || string(value.Data) != "second" {
+		s.must(err)
+		if value.Version != 2 || string(value.Data) != "second" {
 			return fmt.Errorf("the value is %q, at version %d", value.Data, value.Version)
 		}
 		return nil

@@ -235,7 +235,8 @@ func (u *rollout) checkPast() {
 	p := u.prober()
 	for _, told := range u.told {
 		now, err := p.Status(u.ctx, told.ID)
-		if u.must(nil); now.State != told.State {
+		u.must(nil)
+		if now.State != told.State {
 			u.violate("%s was %v, and is now %v, with error %v", told.ID, told.State, now.State, err)
 		}
 	}

@@ -114,7 +114,10 @@ func (c *Cluster) WipeDisk(id domain.ServerID) error {
 func (c *Cluster) CorruptDisk(id domain.ServerID) error {
 	const page = 4096
 	c.Kill(id)
-	c.with(id, func(s *server) { s.corrupt, s.data = true, c.DataDir(id) })
+	c.with(id, func(s *server) {
+		s.corrupt = true
+		s.data = c.DataDir(id)
+	})
 	damaged := false
 	err := filepath.WalkDir(c.DataDir(id), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
