@@ -36,7 +36,7 @@ No message suggests a number for `--generation`. The obvious one, the backup's p
 That leaves 900 generations of 10^13 tokens for each shard: 31 years at 10,000 grants a second. A shard that reaches the end refuses new claims,
 and a restore gives it the next range. A power of ten lets an operator read the generation off any token in an outside database.
 
-**What remains.** Two mistakes cannot be detected: a `--generation` that is too low but above the backup's, and `--replaces` with a folder that lacks its mark,
+**What remains.** Three mistakes cannot be detected: `tollgate restore` run again on the emptied, restarted servers of a cluster that has run; a `--generation` that is too low but above the backup's; and `--replaces` with a folder that lacks its mark,
 because it is an earlier copy or was passed over with `--generation`. Nor does anything stop the old servers. [The procedure](../docs/deployment.md#restore) says so.
 
 `TestNoSeriesOfRestoresRepeatsAToken` plays an operator who restores any backup and names any folder, twenty times over.

@@ -40,7 +40,10 @@ func restoreCommand() *cobra.Command {
 once on each server. It needs the backup's manifest and that server's shard's file.
 
 Whatever happened after the backup was taken is lost. Every lease ends, and no
-fencing token is issued twice.`,
+fencing token is issued twice.
+
+Never run it again for a cluster that has run, which would repeat that cluster's tokens.
+If its disks are lost too, make another with tollgate init --restore.`,
 		Example: "  tollgate restore --bundle /etc/tollgate --from /backups/monday",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
