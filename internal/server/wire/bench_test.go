@@ -3,7 +3,6 @@ package wire
 import (
 	"fmt"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
@@ -98,21 +97,6 @@ var decoders = []struct {
 		}
 		return asksOf(in)
 	}},
-	{"vtprotobuf", func(data []byte) []Ask {
-		in := new(pb.ClientBatch)
-		if err := in.UnmarshalVT(data); err != nil {
-			panic(err)
-		}
-		return asksOf(in)
-	}},
-	{"vtprotobuf-pooled", func(data []byte) []Ask {
-		in := pb.ClientBatchFromVTPool()
-		defer in.ReturnToVTPool()
-		if err := in.UnmarshalVT(data); err != nil {
-			panic(err)
-		}
-		return asksOf(in)
-	}},
 }
 
 // Each encoder reuses e's memory, as a door does.
@@ -134,12 +118,6 @@ var encoders = []struct {
 	}},
 	{"standard", func(e *Encoder, r *reply) {
 		e.data = must(proto.MarshalOptions{}.MarshalAppend(e.data[:0], r.message()))
-	}},
-	{"vtprotobuf", func(e *Encoder, r *reply) {
-		out := r.message()
-		size := out.SizeVT()
-		e.data = slices.Grow(e.data[:0], size)[:size]
-		must(out.MarshalToSizedBufferVT(e.data))
 	}},
 }
 
