@@ -32,7 +32,7 @@ It also has two costs that are not speed:
 So we removed it. The benchmarks stay, with the other two ways. `FuzzBatch` and `TestEncodingMatchesTheGeneratedCode` hold the hand-written code to the standard code,
 which also handles every message that is not common.
 
-**What we guessed wrong.** That generated code would be about as fast. In decoding, with pools, it is near: 1.3 to 1.5 times as long, and the ranges overlap.
+**What we guessed wrong.** That generated code would be about as fast. In decoding, with pools, it is near: 1.3 to 1.5 times as long, and for a batch of 64 the ranges overlap.
 Without pools it allocates as often as the standard code.
 
 **What this does not show.** We did not run a cluster with it. The difference is about 0.6 µs a request, and a commit costs the servers well over 100 µs, so by arithmetic
