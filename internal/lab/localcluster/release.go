@@ -10,8 +10,8 @@ import (
 // A Release is a program for a server to run.
 type Release struct {
 	Binary string
-	// Trial has it stand in for the release after itself.
-	Trial bool
+	// Flag, if set, is added to its command line.
+	Flag string
 }
 
 // Install chooses what the servers run from their next start on.

@@ -109,8 +109,8 @@ func (c *Cluster) spawn(id domain.ServerID) (*Process, error) {
 
 	release := c.servers[id-1].release
 	cmd := exec.Command(release.Binary, "server", "--bundle", c.Bundle(id), "--sync-marker", c.syncMarker(id))
-	if release.Trial {
-		cmd.Args = append(cmd.Args, "--trial-release")
+	if release.Flag != "" {
+		cmd.Args = append(cmd.Args, release.Flag)
 	}
 	cmd.Env = slices.Concat(os.Environ(), []string{fmt.Sprint("GOMAXPROCS=", threads)}, c.options.Env)
 	cmd.Stdout, cmd.Stderr = log, log
