@@ -111,9 +111,9 @@ type Leader struct {
 
 	// When each waiter was last heard from. Invariant (fairness): a waiter is dropped
 	// only after a whole grace period of silence under this leader.
-	waiters   map[lease.Key]domain.LeaseTime
-	sweptAt   domain.LeaseTime
-	briskTill domain.LeaseTime // see queueMoving
+	waiters      map[lease.Key]domain.LeaseTime
+	sweptAt      domain.LeaseTime
+	unpacedUntil domain.LeaseTime // see queueMoving
 
 	readingPaidAt map[domain.MemberID]domain.LeaseTime // see readDear
 }

@@ -11,9 +11,9 @@ import (
 // gather between entries. An idle one may log a short burst at once, so that a
 // lone payment's rounds wait for nothing.
 const (
-	paceBurst = 4
-	maxPace   = 20 * time.Millisecond
-	briskFor  = 10 * time.Millisecond
+	paceBurst  = 4
+	maxPace    = 20 * time.Millisecond
+	unpacedFor = 10 * time.Millisecond
 )
 
 // A pacer spaces a busy leader's entries.
@@ -49,4 +49,4 @@ func (l *Leader) Resting() time.Duration {
 
 // queueMoving reports whether a lease was handed over just now. A queue moves one
 // place for each entry, however much is batched, so its releases skip the pace.
-func (l *Leader) queueMoving() bool { return l.now() < l.briskTill }
+func (l *Leader) queueMoving() bool { return l.now() < l.unpacedUntil }

@@ -74,7 +74,7 @@ func (l *Leader) waiterMoved(k lease.Key) {
 		delete(l.waiters, k)
 	}
 	if a := l.onLease[k]; a != nil {
-		l.briskTill = l.now().Add(briskFor)
+		l.unpacedUntil = l.now().Add(unpacedFor)
 		l.answerAwait(a, k)
 	}
 }
