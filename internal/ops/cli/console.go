@@ -42,7 +42,9 @@ func consoleCommand() *cobra.Command {
 		}
 		server := &http.Server{Handler: c, ReadHeaderTimeout: 10 * time.Second}
 		defer context.AfterFunc(r.cmd.Context(), func() { server.Close() })()
-		r.say(object{"url": c.URL(l.Addr())}, "The console is at %s", c.URL(l.Addr()))
+		if err := r.say(object{"url": c.URL(l.Addr())}, "The console is at %s", c.URL(l.Addr())); err != nil {
+			return errors.Join(err, l.Close())
+		}
 		if err := server.Serve(l); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}

@@ -63,7 +63,9 @@ A frozen machine can kill nothing, so pass the token with every write that matte
 		}
 		defer r.release(lease)
 		if r.json {
-			r.print(object{"resource": resource, "token": lease.Token, "slot": lease.Slot}, nil)
+			if err := r.print(object{"resource": resource, "token": lease.Token, "slot": lease.Slot}, nil); err != nil {
+				return err
+			}
 		}
 		return r.runUnder(lease, path)
 	})

@@ -153,7 +153,10 @@ do not name. Those limits are for each payment, and anyone may send any number o
 		r.config.Consent = func(context.Context, client.Invitation) (client.Consent, error) { return consent, nil }
 		r.config.Overruled = func(i client.Invitation, why error) { r.note("voting no on %s: %v\n%s", i.ID, why, consentRemedy) }
 		r.config.Vote = func(_ context.Context, i client.Invitation) (bool, error) {
-			r.say(object{"invitation": i}, "invited %s: %s", i.ID, summary(i.Terms))
+			if err := r.say(object{"invitation": i}, "invited %s: %s", i.ID, summary(i.Terms)); err != nil {
+				r.note("not voting on %s: %v", i.ID, err)
+				return false, err
+			}
 			if vote == "" {
 				return false, errors.New("left for a person to answer")
 			}
