@@ -139,7 +139,8 @@ func (l *Log) Compact(index uint64) {
 	if index <= l.start.Index {
 		return
 	}
-	term, _ := l.Term(index)
+	term, err := l.Term(index)
+	l.files.store.check("compact the log", err)
 	needed := l.write(domain.Position{Term: term, Index: index}, l.end, nil)
 	if len(l.places) > 0 {
 		needed = l.places[0].segment

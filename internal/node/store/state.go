@@ -47,13 +47,14 @@ func openState(s *Store) *State {
 
 func (s *State) close() error {
 	s.store.Scheduler.Yield(func() bool { return !s.Saving() && !s.flushRuns() }) // Pebble's Close waits for the flush
+	var err error
 	if s.saving != nil {
-		<-s.saving
+		err = <-s.saving
 	}
 	for view := range s.open {
 		view.Close()
 	}
-	return closeDB(s.db)
+	return errors.Join(err, closeDB(s.db))
 }
 
 // Applied returns the position of the last Save.
@@ -86,9 +87,11 @@ func (s *Store) get(from pebble.Reader, key []byte) []byte {
 func (s *Store) scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) {
 	it, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	s.check("read", err)
-	defer it.Close()
+	defer func() { _ = it.Close() }() // it would repeat it.Error
 	for valid := it.First(); valid; valid = it.Next() {
-		if !visit(it.Key(), it.Value()) {
+		value, err := it.ValueAndErr()
+		s.check("read", err)
+		if !visit(it.Key(), value) {
 			break
 		}
 	}
