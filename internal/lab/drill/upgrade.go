@@ -94,7 +94,9 @@ func (r *run) startRollout() *rollout {
 	this = cmp.Or(r.Binary, this)
 	u := &rollout{run: r, old: localcluster.Release{Binary: r.OldBinary}, new: localcluster.Release{Binary: this}, to: version.This.Newest}
 	if r.OldBinary == "" {
-		u.old.Binary, u.new.Flag, u.to = this, "--trial-release", version.Trial
+		u.old.Binary = this
+		u.new.Flag = "--trial-release"
+		u.to = version.Trial
 	}
 	w := r.workload()
 	w.Size.Shards = sized(r, 2, w.Size.Shards)

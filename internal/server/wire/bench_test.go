@@ -61,7 +61,8 @@ func sampleBatch(size int) (requests []byte, r reply) {
 			request.Body = &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: uint64(id.Anchor)}}
 			answer = &domain.Account{ID: id.Anchor}
 		}
-		batch.Requests, r.answers = append(batch.Requests, request), append(r.answers, answer)
+		batch.Requests = append(batch.Requests, request)
+		r.answers = append(r.answers, answer)
 	}
 	return must(proto.Marshal(batch)), r
 }

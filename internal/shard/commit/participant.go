@@ -213,7 +213,11 @@ func (s *Participant) Decision(m *Decision) {
 func (s *Participant) Settled(id domain.PaymentID) {
 	for p := s.parts.get(id); p != nil; p = p.next {
 		for i, fence := range p.Fences {
-			if p.pinned.has(i) && untie(s, s.pins, fence.Token, p) {
+			if !p.pinned.has(i) {
+				continue
+			}
+			wasLast := untie(s, s.pins, fence.Token, p)
+			if wasLast {
 				s.Leases.Unpinned(fence.Token)
 			}
 		}
