@@ -67,7 +67,9 @@ func BenchmarkPayment(b *testing.B) {
 		b.StartTimer()
 		for i, s := range shards {
 			var e shard.Entry
-			rows.Decode(nil, encoded[i], &e)
+			if err := codec.Decode(encoded[i], &e); err != nil {
+				b.Fatal(err)
+			}
 			s.Apply(&e)
 			if round%128 == 0 {
 				s.Checkpoint(nowhere{})
