@@ -91,7 +91,7 @@ func (c *Client) withdraw(resource Resource, ticket, serial uint64) {
 	ctx, done := context.WithTimeout(c.ctx, 5*time.Second)
 	go func() {
 		defer done()
-		c.Do(ctx, releaseRequest(&pb.ReleaseRequest{Resource: resource.Proto(), Ticket: ticket, Serial: serial}))
+		_, _ = c.Do(ctx, releaseRequest(&pb.ReleaseRequest{Resource: resource.Proto(), Ticket: ticket, Serial: serial})) // if this is lost, the wait limit or the lease runs out
 	}()
 	c.sleep(ctx, 100*time.Millisecond)
 }

@@ -83,7 +83,8 @@ func (c *Client) invited(m *pb.Invitation) {
 	switch b := c.voteStates.take(id, now); b {
 	case thinking:
 	case votedYes, votedNo:
-		go c.Do(c.ctx, voteRequest(id, m.Digest, b == votedYes, false))
+		vote := voteRequest(id, m.Digest, b == votedYes, false)
+		go func() { _, _ = c.Do(c.ctx, vote) }() // if the vote is lost, the invitation comes again or the payment times out
 	default:
 		deadline := now.Add(time.Duration(m.RemainingMs) * time.Millisecond)
 		go c.participate(Invitation{ID: id, Terms: termsFrom(m.Terms), Digest: m.Digest, Deadline: deadline}, m.Terms)
@@ -104,7 +105,7 @@ func (c *Client) participate(invitation Invitation, terms *pb.Terms) {
 
 	// A late vote is still sent: its answer is how the voter learns the outcome.
 	if c.cfg.Outcome == nil {
-		c.Do(c.ctx, voteRequest(id, invitation.Digest, yes, true))
+		_, _ = c.Do(c.ctx, voteRequest(id, invitation.Digest, yes, true)) // if the vote is lost, the invitation comes again or the payment times out
 	} else if p, err := c.decide(c.ctx, id, voteRequest(id, invitation.Digest, yes, true)); err == nil {
 		c.cfg.Outcome(invitation, p)
 	}

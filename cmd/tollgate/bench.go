@@ -80,7 +80,7 @@ func openWorkloadAccounts(cmd *cobra.Command, cluster string, w *workload.Worklo
 	if err != nil {
 		return err
 	}
-	defer target.Close()
+	defer func() { _ = target.Close() }() // only sockets
 	if err := bench.OpenAccounts(cmd.Context(), target, w); err != nil {
 		return err
 	}

@@ -57,6 +57,6 @@ If its disks are lost too, make another with tollgate init --restore.`,
 	}
 	bundleFlags(cmd, &o)
 	cmd.Flags().StringVar(&from, "from", "", "the backup's `folder`")
-	cmd.MarkFlagRequired("from")
+	cobra.CheckErr(cmd.MarkFlagRequired("from"))
 	return cmd
 }

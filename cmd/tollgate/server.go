@@ -63,5 +63,5 @@ Ctrl-C it hands its leadership and its terminals to others before it stops.`,
 func bundleFlags(cmd *cobra.Command, o *server.Options) {
 	cmd.Flags().StringVar(&o.Bundle, "bundle", "", "the server's folder from tollgate init")
 	cmd.Flags().StringVar(&o.Data, "data", "", "the data folder (default: the cluster file's)")
-	cmd.MarkFlagRequired("bundle")
+	cobra.CheckErr(cmd.MarkFlagRequired("bundle"))
 }

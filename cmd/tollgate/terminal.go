@@ -46,7 +46,7 @@ While it runs, type an order and the terminals that it is for, as in
 		if err != nil {
 			return err
 		}
-		defer process.Target.Close()
+		defer func() { _ = process.Target.Close() }() // only sockets
 		return process.Run(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr())
 	}
 	return cmd

@@ -29,7 +29,7 @@ func (s *server) watchHost(ctx context.Context) {
 			percent := cpuSteal(past[0], past[stealWindow])
 			past = past[1:]
 			s.cpuSteal.Store(int64(percent))
-			onReplica(ctx, s, func() bool { s.node.Replica.NoteCPUSteal(percent); return true }) // if it is stuck, the next will do
+			_, _ = onReplica(ctx, s, func() bool { s.node.Replica.NoteCPUSteal(percent); return true }) // if it is stuck, the next will do
 		}
 	}
 }

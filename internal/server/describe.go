@@ -51,14 +51,14 @@ func (s *server) declareMetrics(r *metrics.Registry) {
 
 func processorTime() time.Duration {
 	var usage syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func residentBytes() int64 {
 	var size, resident int64
 	if pages, err := os.ReadFile("/proc/self/statm"); err == nil {
-		fmt.Sscan(string(pages), &size, &resident)
+		_, _ = fmt.Sscan(string(pages), &size, &resident) // if it fails, the figure is zero
 	}
 	return resident * int64(os.Getpagesize())
 }

@@ -18,7 +18,7 @@ const hugeHeap = 1 << 30
 // given on a block that is never touched, whose addresses the heap then reuses.
 func useHugePages() {
 	block := make([]byte, hugeHeap)
-	unix.Madvise(block, unix.MADV_HUGEPAGE) // only advice
+	_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // only advice
 	runtime.KeepAlive(block)
 	debug.FreeOSMemory()
 }

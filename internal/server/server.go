@@ -168,8 +168,8 @@ func (s *server) serve(ctx context.Context) error {
 	}
 	go s.poller.Run(ctx, s.door.Hold, s.door.Release)
 	go s.transport.Run(ctx, listeners[0], s.node.Receive)
-	go s.door.Serve(listeners[1])
-	go monitor.Serve(ctx, listeners[2], s.gate, s, s.keeper)
+	go func() { _ = s.door.Serve(listeners[1]) }()                            // returns only when we close its listener
+	go func() { _ = monitor.Serve(ctx, listeners[2], s.gate, s, s.keeper) }() // returns only when we close its listener
 	return nil
 }
 

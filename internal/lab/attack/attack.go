@@ -50,11 +50,11 @@ func connect(ctx context.Context, address string, use func(net.Conn)) int {
 	if err != nil {
 		return 0
 	}
-	conn.(*net.TCPConn).SetLinger(0) // so that this machine does not run out of ports
+	_ = conn.(*net.TCPConn).SetLinger(0) // so that this machine does not run out of ports
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	use(conn)
-	io.Copy(io.Discard, conn)
+	_, _ = io.Copy(io.Discard, conn) // an attacker does not care
 	return 1
 }
 
@@ -71,7 +71,7 @@ func Chain(ctx context.Context, address string, certificates, perSecond int) int
 	return repeat(ctx, 20*perSecond, func() int {
 		select {
 		case <-ticks:
-			return connect(ctx, address, func(conn net.Conn) { tls.Client(conn, config).Handshake() })
+			return connect(ctx, address, func(conn net.Conn) { _ = tls.Client(conn, config).Handshake() }) // an attacker does not care
 		case <-ctx.Done():
 			return 0
 		}
@@ -107,7 +107,7 @@ func must[T any](v T, err error) T {
 // One that the server closes is opened again at once. It counts the connections.
 func Silence(ctx context.Context, address string, connections int, opening string) int {
 	return repeat(ctx, connections, func() int {
-		return connect(ctx, address, func(conn net.Conn) { io.WriteString(conn, opening) })
+		return connect(ctx, address, func(conn net.Conn) { _, _ = io.WriteString(conn, opening) }) // an attacker does not care
 	})
 }
 
@@ -121,7 +121,7 @@ func Scrape(ctx context.Context, url string, callers int) int {
 			return 0
 		}
 		defer response.Body.Close()
-		io.Copy(io.Discard, response.Body)
+		_, _ = io.Copy(io.Discard, response.Body) // an attacker does not care
 		return 1
 	})
 }

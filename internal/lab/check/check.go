@@ -48,7 +48,7 @@ func Run(dir string, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer r.history.Close()
+	defer func() { _ = r.history.Close() }() // it is only read
 
 	// Each stage leaves facts for the next. Payments say which fenced writes were
 	// accepted. Leases say by when those had landed. Balances must agree with both.

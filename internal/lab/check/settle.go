@@ -77,7 +77,7 @@ func questions(dir string) (payments []statusQuestion, accounts []uint64, err er
 	if err != nil {
 		return nil, nil, err
 	}
-	defer r.history.Close()
+	defer func() { _ = r.history.Close() }() // it is only read
 
 	var mu sync.Mutex
 	named := make(shelf[uint64], len(r.workers))

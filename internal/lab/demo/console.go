@@ -26,7 +26,7 @@ func (d *Demo) ServeConsole() (url string, err error) {
 		return "", err
 	}
 	server := &http.Server{Handler: page}
-	go server.Serve(listener)
+	go func() { _ = server.Serve(listener) }() // returns only when we close its listener
 	d.closers = append(d.closers, func() { server.Close() })
 	return page.URL(listener.Addr()), nil
 }

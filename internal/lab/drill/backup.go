@@ -41,7 +41,7 @@ func backupRestore(r *run) {
 
 	before := r.backUp(dir)
 	for _, shard := range r.shards() {
-		leases[shard].Release(r.ctx) // if this fails, the lease runs out
+		_ = leases[shard].Release(r.ctx) // if this fails, the lease runs out
 		pasts[shard].lastToken = r.leaseOn(p, shard).Token
 	}
 	r.finish()

@@ -42,7 +42,8 @@ func blackout(r *run) {
 // greeting, made in advance, which costs a door the dearer half of a handshake.
 func (r *run) stampede(callers int) {
 	ours, theirs := net.Pipe()
-	go tls.Client(ours, r.prober().config.TLS).Handshake()
+	caller := tls.Client(ours, r.prober().config.TLS)
+	go func() { _ = caller.Handshake() }() // only its first message is wanted
 	greeting := make([]byte, 16<<10)
 	n, err := theirs.Read(greeting)
 	r.must(errors.Join(err, theirs.Close()))
@@ -60,7 +61,7 @@ func (r *run) stampede(callers int) {
 		}
 		defer conn.Close()
 		conn.SetDeadline(time.Now().Add(time.Second)) // as a client's is, at first
-		conn.Write(greeting[:n])
+		_, _ = conn.Write(greeting[:n])               // a failure shows when the answer is read
 		if _, err := conn.Read(make([]byte, 1)); err == nil {
 			greeted.Add(1)
 		}

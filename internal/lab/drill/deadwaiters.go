@@ -55,7 +55,7 @@ func (r *run) outliveQueue(live *client.Client, resource client.Resource, meanwh
 	defer giveUp()
 	gone := r.crowd(deadWaiterCount, func(i int) {
 		who := sized(r, identity.Gateway(domain.Terminal(lessor, uint32(10+i%20))), identity.Terminal(domain.Terminal(lessor, uint32(10+i))))
-		takeTurn(ctx, []*scripted.Process{killed, frozen}[i%2].As(who), resource, domain.DefaultLease)
+		_, _ = takeTurn(ctx, []*scripted.Process{killed, frozen}[i%2].As(who), resource, domain.DefaultLease) // these waiters are meant to die
 	})
 	r.awaitQueue(live, resource, deadWaiterCount)
 	var granted time.Time

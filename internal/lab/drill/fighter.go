@@ -48,7 +48,7 @@ func (a *arena) newFighter(number uint32) *fighter {
 func (f *fighter) try(request *pb.Request) (*pb.Response, error) {
 	request = numbered(request)
 	if oneIn(30) {
-		f.loose.Go(func() { f.pause(time.Second); f.try(request) })
+		f.loose.Go(func() { f.pause(time.Second); _, _ = f.try(request) }) // the checker judges the answer
 	}
 	conn := f.doors[rand.N(len(f.doors))].Load()
 	if conn == nil {

@@ -74,5 +74,5 @@ func (r *run) take(c caller, resource client.Resource, ttl time.Duration) *pb.Le
 // writeNext reads a resource's value and tries to write the next version.
 func (r *run) writeNext(c caller, resource client.Resource, token uint64) {
 	version := r.do(c, getRequest(resource)).GetValue().GetVersion()
-	c.Do(r.ctx, putRequest(resource, token, version+1)) // the checker judges the answer
+	_, _ = c.Do(r.ctx, putRequest(resource, token, version+1)) // the checker judges the answer
 }

@@ -37,7 +37,7 @@ func melee(r *run) {
 	for i := range len(a.accounts) {
 		a.resources = append(a.resources, client.Resource{Name: "lock-" + strconv.Itoa(i)})
 	}
-	stopResizing := r.repeat(time.Second, func() { owner.DeclarePool(r.ctx, pool, 1+rand.Uint32N(3)) })
+	stopResizing := r.repeat(time.Second, func() { _, _ = owner.DeclarePool(r.ctx, pool, 1+rand.Uint32N(3)) }) // the checker judges the answer
 	for i := range sized(r, 10, 32) {
 		a.fighters = append(a.fighters, a.newFighter(uint32(2+i)))
 	}

@@ -105,7 +105,7 @@ func (l *pausedLease) begin(ttl time.Duration, voter client.Terminal) {
 		l.open = client.PaymentID{Proposer: l.holderID, Anchor: l.payee, Key: client.NewKey()}
 		l.do(l.holder, payRequest(l.open, terms))
 	}
-	l.holder.Do(l.ctx, renewRequest(l.account, l.token, ttl))
+	_, _ = l.holder.Do(l.ctx, renewRequest(l.account, l.token, ttl)) // the checker judges the answer
 }
 
 func (l *pausedLease) terms(token uint64) client.Terms {
@@ -159,12 +159,12 @@ func (l *pausedLease) carryOn(rival, voter *client.Client) {
 	for _, token := range tokens {
 		write := func() {
 			requests := []*pb.Request{putRequest(l.account, token, version), l.payment(token, l.holderID)}
-			l.each(len(requests), len(requests), func(i int) { l.holder.Do(l.ctx, requests[i]) })
+			l.each(len(requests), len(requests), func(i int) { _, _ = l.holder.Do(l.ctx, requests[i]) }) // the checker judges the answer
 		}
 		write()
-		l.holder.Do(l.ctx, renewRequest(l.account, token, 0))
+		_, _ = l.holder.Do(l.ctx, renewRequest(l.account, token, 0)) // the checker judges the answer
 		write()
-		l.holder.Do(l.ctx, releaseRequest(l.account, token))
+		_, _ = l.holder.Do(l.ctx, releaseRequest(l.account, token)) // the checker judges the answer
 	}
 
 	if l.leftOpen {

@@ -68,7 +68,7 @@ func (r *run) setTrap(call string, caller identity.Identity, server domain.Serve
 		grpc.WithTransportCredentials(credentials.NewTLS(asCaller.ClientTLS())))
 	r.must(err)
 	t.front = grpc.NewServer(grpc.Creds(credentials.NewTLS(asServer.Keeper().DoorTLS())), grpc.UnknownServiceHandler(t.pass))
-	go t.front.Serve(listener)
+	go func() { _ = t.front.Serve(listener) }() // returns only when we close its listener
 	context.AfterFunc(r.ctx, func() {
 		t.front.Stop()
 		t.server.Close()

@@ -30,7 +30,7 @@ func (p Process) Run(ctx context.Context, orders io.Reader, reports, complaints 
 		if err != nil {
 			return err
 		}
-		defer os.RemoveAll(p.Records)
+		defer func() { _ = os.RemoveAll(p.Records) }() // tidying up
 	}
 	host, err := Connect(ctx, p.Options)
 	if err != nil {

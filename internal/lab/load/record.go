@@ -85,7 +85,7 @@ func (w *Recorder) Add(r Record) {
 		(r.Sent - r.Due).Microseconds(), (r.Done - r.Due).Microseconds(), r.Leased.Microseconds()} {
 		b = binary.AppendVarint(b, n)
 	}
-	w.out.Write(b)
+	_, _ = w.out.Write(b) // Flush reports the error
 }
 
 // Flush writes what has been added, so that it survives the process.

@@ -49,7 +49,7 @@ func newGRPCStream(secure secured, authority string) *grpcStream {
 		{":method", "POST"}, {":scheme", "https"}, {":path", pb.Clearing_Connect_FullMethodName}, {":authority", authority},
 		{"content-type", "application/grpc"}, {"te", "trailers"},
 	} {
-		encoder.WriteField(hpack.HeaderField{Name: h[0], Value: h[1]})
+		_ = encoder.WriteField(hpack.HeaderField{Name: h[0], Value: h[1]}) // to memory
 	}
 	s.frames.WriteString(http2.ClientPreface)
 	s.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: math.MaxInt32})
@@ -80,7 +80,7 @@ func (s *grpcStream) write(change func()) {
 		s.connWindow, s.granted = s.connWindow-n, s.granted-n
 	}
 	if s.frames.Len() > 0 {
-		s.tls.Write(s.frames.Bytes())
+		_, _ = s.tls.Write(s.frames.Bytes()) // if it fails, so does the next read
 		s.frames.Reset()
 	}
 }

@@ -223,7 +223,7 @@ func (l *Line) startSearch() {
 	l.cancelSearch, l.hurry = cancel, hurry
 	go func(stay bool) {
 		defer cancel()
-		l.search(ctx, idle, stay) // fails only if the line is closed
+		_ = l.search(ctx, idle, stay) // fails only if the line is closed
 	}(!l.used)
 }
 

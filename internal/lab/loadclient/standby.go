@@ -167,7 +167,7 @@ var lastDoors sync.Map
 
 func readWelcome(encoded []byte) (server uint32, standbys *doors) {
 	w := new(pb.Welcome)
-	proto.Unmarshal(encoded, w) // one that makes no sense offers no standby
+	_ = proto.Unmarshal(encoded, w) // one that makes no sense offers no standby
 	if last, ok := lastDoors.Load(w.Server); ok {
 		if d := last.(*doors); slices.Equal(d.servers, w.Standbys) && slices.Equal(d.addresses, w.Servers) {
 			return w.Server, d

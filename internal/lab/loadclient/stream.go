@@ -35,7 +35,7 @@ type secured struct {
 }
 
 func (s secured) close()                       { s.tcp.Close() }
-func (s secured) keepAlive(idle time.Duration) { s.tcp.SetKeepAlivePeriod(idle) }
+func (s secured) keepAlive(idle time.Duration) { _ = s.tcp.SetKeepAlivePeriod(idle) } // the connection works without it
 
 // dialStream uses frames if the server offers them, unless told to use gRPC.
 func dialStream(ctx context.Context, address string, config *Config) (stream, error) {
@@ -70,14 +70,14 @@ type frameStream struct {
 // send leaves it to the receiver to find that the socket has failed.
 func (s *frameStream) send(message []byte) {
 	s.out = frame.Append(s.out[:0], frame.Batch, message)
-	s.tls.Write(s.out)
+	_, _ = s.tls.Write(s.out) // if it fails, so does the next read
 }
 
 func (s *frameStream) receive() ([]byte, error) {
 	kind, message, err := s.in.Next()
 	if kind != frame.Batch {
 		problem := new(pb.Problem)
-		proto.Unmarshal(message, problem) // if it makes no sense, the stream has still ended
+		_ = proto.Unmarshal(message, problem) // if it makes no sense, the stream has still ended
 		return nil, fmt.Errorf("the server ended the stream: %v", problem)
 	}
 	return message, err

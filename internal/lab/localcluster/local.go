@@ -161,7 +161,7 @@ func (c *Cluster) create() error {
 		c.Folder, err = provision.InitFromBackup(dir, config, c.options.Restore)
 	}
 	if err != nil && c.options.Dir == "" {
-		os.RemoveAll(dir)
+		_ = os.RemoveAll(dir) // tidying up
 	}
 	return err
 }

@@ -44,7 +44,7 @@ func (d disk) read(path string, into image) {
 		}
 	} else if f, err := d.Open(path); err == nil {
 		into[path] = make([]byte, info.Size())
-		io.ReadFull(f, into[path])
+		_, _ = io.ReadFull(f, into[path]) // from memory
 		f.Close()
 	}
 }

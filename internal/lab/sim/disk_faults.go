@@ -98,7 +98,7 @@ func (n *nemesis) vouching(s *server) func() {
 	s.start()
 	return func() {
 		if !s.forgot && !s.corrupted {
-			s.post(func(n *node.Node) { n.Replica.Vouch() })
+			s.post(func(n *node.Node) { _ = n.Replica.Vouch() }) // it may refuse, as it may refuse an operator
 		}
 	}
 }

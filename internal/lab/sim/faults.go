@@ -187,6 +187,6 @@ func (n *nemesis) leaveDrained() {
 
 func (n *nemesis) handOver(s *server) func() {
 	transferee := pick(n.world, domain.ServerID(0), pick(n.world, n.replicasOf(s.shard)...).id)
-	s.post(func(n *node.Node) { n.Replica.HandOver(transferee) })
+	s.post(func(n *node.Node) { _ = n.Replica.HandOver(transferee) }) // it may refuse, as it may refuse an operator
 	return func() {}
 }

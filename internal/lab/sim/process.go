@@ -84,7 +84,7 @@ func (p *process) live(cfg node.Config) error {
 	if err != nil {
 		return err
 	}
-	defer n.Close()
+	defer func() { _ = n.Close() }() // a simulated disk may have failed on purpose
 	p.node = n
 	if end := n.Replica.Store.Log.End(); !p.dead && !p.forgot && !p.corrupted && end.Behind(p.logEnd) {
 		p.world.fail("durability", "%v had synced its log through %+v, and starts on the same disk at %+v", p.server, p.logEnd, end)

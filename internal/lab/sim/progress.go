@@ -51,11 +51,11 @@ func (w *world) awaitRecovery() {
 func (w *world) vouchIfStuck() (vouched bool) {
 	for _, s := range w.servers {
 		var recoveryPoint domain.Position
-		fmt.Sscanf(strings.Join(s.status().HealthProblems, ""), "it waits for a leader that has entry %d of term %d", &recoveryPoint.Index, &recoveryPoint.Term)
+		_, _ = fmt.Sscanf(strings.Join(s.status().HealthProblems, ""), "it waits for a leader that has entry %d of term %d", &recoveryPoint.Index, &recoveryPoint.Term) // with no match, it stays zero
 		lostOne := slices.ContainsFunc(w.replicasOf(s.shard), func(r *server) bool { return r.forgot })
 		oneHasIt := slices.ContainsFunc(w.replicasOf(s.shard), func(r *server) bool { return !r.logEnd.Behind(recoveryPoint) })
 		if lostOne && !oneHasIt && !s.forgot {
-			s.post(func(n *node.Node) { n.Replica.Vouch() })
+			s.post(func(n *node.Node) { _ = n.Replica.Vouch() }) // it may refuse, as it may refuse an operator
 			w.counts["vouched for"]++
 			vouched = true
 		}

@@ -86,12 +86,12 @@ func (r *Replica) tickElections(now time.Duration) {
 	switch {
 	case now < e.campaignAt:
 	case !r.caughtUp():
-		r.raft.ForgetLeader() // as campaigning would, so that it says what it waits for and can be vouched for
+		_ = r.raft.ForgetLeader() // as campaigning would, so that it says what it waits for and can be vouched for
 	default:
 		if status.RaftState == raft.StateCandidate {
 			e.attempts++
 		}
-		r.raft.Campaign()
+		_ = r.raft.Campaign() // if Raft declines, the next timeout tries again
 		r.postponeCampaign()
 	}
 }

@@ -100,7 +100,7 @@ func (r *Replica) tickHandovers(now time.Duration) {
 		}
 	case h.worked < h.rest:
 	case r.elections.draining:
-		r.HandOver(0) // if none is willing now, the next tick looks again
+		_ = r.HandOver(0) // if none is willing now, the next tick looks again
 	default:
 		r.handOverIfDegraded(now)
 	}

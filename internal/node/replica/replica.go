@@ -194,7 +194,7 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 			return
 		}
 	}
-	r.raft.Step(m) // an error means that it ignored the message
+	_ = r.raft.Step(m) // an error means that it ignored the message
 	r.noteForElections(m)
 }
 

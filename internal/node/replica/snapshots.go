@@ -111,8 +111,8 @@ func (r *Replica) receiveChunk(from domain.ServerID, m *peer.Chunk) {
 	if m.Last {
 		r.drain()
 		if r.current(from, f.offer) { // either end may have rejoined since the offer
-			r.raft.Step(f.offer.Message)
-			r.drain() // which installs it, if Raft still wants it
+			_ = r.raft.Step(f.offer.Message) // an error means that Raft ignored the offer
+			r.drain()                        // which installs it, if Raft still wants it
 		}
 		r.stopFetching()
 	} else if f.asksLeft > 0 {

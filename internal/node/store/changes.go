@@ -51,9 +51,9 @@ func (c *changes) commit(db *pebble.DB) error {
 		switch {
 		case i+1 < len(c.list) && bytes.Equal(key(one), key(c.list[i+1])):
 		case one.delete:
-			batch.Delete(key(one), nil)
+			_ = batch.Delete(key(one), nil)
 		default:
-			batch.Set(key(one), c.bytes[one.value:one.end], nil)
+			_ = batch.Set(key(one), c.bytes[one.value:one.end], nil)
 		}
 	}
 	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())

@@ -43,7 +43,7 @@ func (v *View) Close() {
 	v.state.store.views.Lock()
 	defer v.state.store.views.Unlock()
 	if v.snapshot != nil {
-		v.snapshot.Close()
+		_ = v.snapshot.Close() // it is only read
 		v.snapshot = nil
 		delete(v.state.open, v)
 	}

@@ -119,7 +119,7 @@ func Open(o Options, load func(*Store)) (*Store, error) {
 	if isDamage(err) {
 		s.Options.Log.Error("the data folder is damaged; setting it aside and copying from the other replicas",
 			"error", err, "aside", s.path(damagedDir))
-		s.closeDatabases()
+		_ = s.closeDatabases() // they are damaged, and about to be set aside
 		s.failure.Store(nil)
 		s.markDamaged(err)
 		err = s.open(load)

@@ -35,7 +35,7 @@ The exit code is 1 if anything differs, and 4 if nothing does but a server could
 		Args:    cobra.NoArgs,
 	}, func(r *run, c *cut.Cut) error {
 		report := c.Audit(r.cmd.Context())
-		switch err := r.print(report, func(w io.Writer) { io.WriteString(w, report.String()) }); {
+		switch err := r.print(report, func(w io.Writer) { _, _ = io.WriteString(w, report.String()) }); {
 		case err != nil || report.Passed():
 			return err
 		case len(report.Differences) > 0:

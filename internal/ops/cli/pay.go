@@ -95,7 +95,7 @@ the command with --id; without it, the command makes a second payment.`,
 // printUnknown gives a script the id that it must ask about.
 func (r *run) printUnknown(id client.PaymentID, err error) {
 	problem, _ := errors.AsType[*client.Error](err)
-	r.say(object{"id": id, "state": "unknown", "error": problem}, "unknown %s", id)
+	_ = r.say(object{"id": id, "state": "unknown", "error": problem}, "unknown %s", id) // the exit code still says that it failed
 }
 
 func (t *termFlags) parse() (terms client.Terms, err error) {

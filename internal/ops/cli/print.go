@@ -54,7 +54,7 @@ func (p *printer) printError(err error) {
 	if e, ok := errors.AsType[*client.Error](err); ok {
 		problem = *e
 	}
-	p.print(object{"error": problem}, nil)
+	_ = p.print(object{"error": problem}, nil) // the exit code still says that it failed
 }
 
 type object = map[string]any

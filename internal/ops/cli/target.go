@@ -32,10 +32,10 @@ func (t *target) addFlags(cmd *cobra.Command) {
 	f.StringSliceVar(&t.Servers, "servers", nil, "some servers' `addresses` ($TOLLGATE_SERVERS)")
 	f.StringVar(&t.Credentials, "credentials", "", "a `folder` made by enrol ($TOLLGATE_CREDENTIALS)")
 	cmd.MarkFlagsMutuallyExclusive("as", "credentials")
-	cmd.MarkFlagDirname("cluster")
-	cmd.MarkFlagDirname("credentials")
-	cmd.RegisterFlagCompletionFunc("context", completeContexts)
-	cmd.RegisterFlagCompletionFunc("as", t.completeTerminals)
+	cobra.CheckErr(cmd.MarkFlagDirname("cluster"))
+	cobra.CheckErr(cmd.MarkFlagDirname("credentials"))
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("context", completeContexts))
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("as", t.completeTerminals))
 }
 
 // choose merges the flags, the environment and the saved context.

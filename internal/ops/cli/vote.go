@@ -162,7 +162,7 @@ do not name. Those limits are for each payment, and anyone may send any number o
 			}
 			return yes, nil
 		}
-		r.config.Outcome = func(_ client.Invitation, p client.Payment) { r.say(object{"outcome": p}, "%s", headline(p)) }
+		r.config.Outcome = func(_ client.Invitation, p client.Payment) { _ = r.say(object{"outcome": p}, "%s", headline(p)) } // the outcome stands, and there is nowhere else to say it
 		if err := r.connect(r.ctx); err != nil {
 			return err
 		}
@@ -172,7 +172,7 @@ do not name. Those limits are for each payment, and anyone may send any number o
 	})
 	named.addFlags(cmd)
 	cmd.Flags().StringVar(&vote, "vote", "", "answer every invitation with yes or no")
-	cmd.RegisterFlagCompletionFunc("vote", cobra.FixedCompletions([]string{"yes", "no"}, cobra.ShellCompDirectiveNoFileComp))
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("vote", cobra.FixedCompletions([]string{"yes", "no"}, cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
 }
 

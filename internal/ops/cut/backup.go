@@ -42,7 +42,7 @@ func (c *Cut) BackUp(ctx context.Context, dir string) (*backup.Manifest, error) 
 	}
 	if err := group.Wait(); err != nil {
 		for shard := range domain.ShardID(len(m.Shards)) {
-			os.Remove(backup.ShardFile(dir, shard))
+			_ = os.Remove(backup.ShardFile(dir, shard)) // tidying up
 		}
 		return nil, err
 	}

@@ -125,7 +125,7 @@ func startSupervisor() (*exec.Cmd, *os.File, error) {
 	}
 	// The supervisor inherits its end under the number that it has here.
 	// ExtraFiles would put it at 3, over a file that may be meant for the command.
-	defer syscall.Close(ends[1])
+	defer func() { _ = syscall.Close(ends[1]) }() // only a socket
 	syscall.CloseOnExec(ends[0])
 	socket := os.NewFile(uintptr(ends[0]), "supervisor")
 	supervisor := &exec.Cmd{
@@ -147,8 +147,8 @@ func sendOrders(until, interrupt context.Context, socket *os.File, supervisor *o
 	// A write fails only if the supervisor has gone, which Run sees for itself.
 	encoder := gob.NewEncoder(socket)
 	send := func(message any) {
-		supervisor.Signal(syscall.SIGCONT) // in case someone has stopped it
-		encoder.Encode(message)
+		_ = supervisor.Signal(syscall.SIGCONT) // in case someone has stopped it
+		_ = encoder.Encode(message)
 	}
 	send(command)
 	lead := min(maxKillLead, time.Until(lease.Expiry())/10)

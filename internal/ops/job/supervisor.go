@@ -30,7 +30,7 @@ func Supervise(descriptor string) error {
 		r.CannotStart = err.Error()
 	}
 	killDescendants(nil)
-	gob.NewEncoder(socket).Encode(r) // which fails if the holder has gone
+	_ = gob.NewEncoder(socket).Encode(r) // which fails if the holder has gone
 	return nil
 }
 
@@ -75,7 +75,7 @@ func watch(command Command, orders <-chan order) (report, error) {
 		}
 		if current.Terminate && !terminated {
 			terminated = true
-			signalDescendants(syscall.SIGTERM, nil)
+			_, _ = signalDescendants(syscall.SIGTERM, nil) // if it fails, they are killed when time runs out
 			continue
 		}
 		select {

@@ -30,7 +30,7 @@ func descendants(spared []int) ([]int, error) {
 func signalDescendants(s syscall.Signal, spared []int) ([]int, error) {
 	pids, err := descendants(spared)
 	for _, pid := range pids {
-		syscall.Kill(pid, s)
+		_ = syscall.Kill(pid, s) // it may have exited
 	}
 	return pids, err
 }
@@ -48,7 +48,7 @@ func killDescendants(spared []int) {
 		}
 		time.Sleep(pause)
 		for _, pid := range pids {
-			syscall.Wait4(pid, nil, syscall.WNOHANG, nil)
+			_, _ = syscall.Wait4(pid, nil, syscall.WNOHANG, nil) // it may be another's child
 		}
 	}
 }

@@ -62,7 +62,7 @@ func (s *Stranger) Handshake(config *tls.Config, then net.Conn) (*tls.Conn, erro
 func (s *Stranger) Refuse(why error) {
 	s.Rest()
 	s.port.noteRefusal(s.RemoteAddr(), why)
-	s.Close()
+	_ = s.Close() // only a socket
 }
 
 // Rest gives the turn back. Call it before anything that may wait.

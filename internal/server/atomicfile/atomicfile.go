@@ -20,7 +20,7 @@ func Write(path string, data []byte, mode os.FileMode) error {
 		err = os.Rename(temp.Name(), path)
 	}
 	if err != nil {
-		os.Remove(temp.Name())
+		_ = os.Remove(temp.Name()) // tidying up
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil

@@ -61,7 +61,7 @@ func (p Part) RangeChecksums(in *pb.ChecksumCutRequest) (*pb.CutChecksums, error
 		p.Disk.Scan(nil, func(key, value []byte) {
 			var d xxhash.Digest
 			d.ResetWithSeed(xxhash.Sum64(key))
-			d.Write(value)
+			_, _ = d.Write(value) // never fails
 			s.add(d.Sum64(), func() string { return describeRow(key, value) })
 		})
 	case in.List == pb.CutList_CUT_LIST_LEGS && len(in.Delivered) == p.Topology.Shards():

@@ -120,7 +120,7 @@ func (c *conn) caller() *caller { return c.under.caller }
 
 // drop closes the connection without a word, so it cannot block.
 func (c *conn) drop() {
-	c.under.Close()
+	_ = c.under.Close() // only a socket
 	if c.caller().disconnect(c) {
 		c.under.door.counts.connections.Add(-1)
 	}

@@ -113,8 +113,8 @@ func (d *Door) now() time.Duration { return time.Since(d.started) }
 // Serve admits connections until Stop, and then returns nil. Call it once,
 // with a TCP listener.
 func (d *Door) Serve(l net.Listener) error {
-	go d.grpc.Serve(d.grpcConns)
-	go d.http.Serve(d.httpConns)
+	go func() { _ = d.grpc.Serve(d.grpcConns) }() // returns only when we close its listener
+	go func() { _ = d.http.Serve(d.httpConns) }() // returns only when we close its listener
 	go d.sweep()
 	return d.port.Serve(d.stopping, l, d.greet)
 }
@@ -131,7 +131,7 @@ func (d *Door) Stop(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	gone.Go(d.grpc.GracefulStop)
-	gone.Go(func() { d.http.Shutdown(ctx) })
+	gone.Go(func() { _ = d.http.Shutdown(ctx) }) // fails only if ctx ends first
 	pollUntil(ctx, func() bool { return d.counts.inFlight.Load() == 0 })
 	defer time.AfterFunc(linger, cancel).Stop()
 	pollUntil(ctx, func() bool { return d.counts.connections.Load() == 0 })

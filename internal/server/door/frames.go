@@ -172,7 +172,7 @@ func (f *frames) Context() context.Context { return context.Background() }
 // refuse says why the stream ends, and gives the terminal a moment to hang up.
 // Closing with its bytes unread would reset the connection, and might lose the reason.
 func (f *frames) refuse(p *domain.Problem) {
-	message, _ := proto.Marshal(wire.ProblemOut(p)) // wire.ProblemOut makes only valid messages
-	f.conn.Write(frame.Append(nil, frame.Problem, message))
+	message, _ := proto.Marshal(wire.ProblemOut(p))                // wire.ProblemOut makes only valid messages
+	_, _ = f.conn.Write(frame.Append(nil, frame.Problem, message)) // a courtesy, before closing
 	time.AfterFunc(linger, func() { f.conn.Close() })
 }

@@ -16,6 +16,6 @@ const (
 
 // noticeDeath is best effort: without it a dead connection only lasts longer.
 func noticeDeath(c *net.TCPConn) {
-	c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeAfter, Interval: probeEvery, Count: probes})
+	_ = c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeAfter, Interval: probeEvery, Count: probes}) // the connection works without it
 	setUserTimeout(c, probeAfter+probes*probeEvery)
 }

@@ -63,7 +63,7 @@ func Serve(ctx context.Context, l net.Listener, gate *accept.Gate, subject Subje
 	}
 	server.SetKeepAlivesEnabled(false)
 	requests, config := accept.NewHandover(), keeper.MonitorTLS()
-	go server.Serve(requests)
+	go func() { _ = server.Serve(requests) }() // returns only when we close its listener
 	defer requests.Close()
 	return gate.Port(accept.Monitor).Serve(ctx, l, func(s *accept.Stranger) {
 		r, err := readRequest(s, config)

@@ -45,7 +45,7 @@ const maxSleep = 20 * time.Millisecond
 // processor it sends a signal, which ends the sleep.
 func sleepOn(files []unix.PollFd, d time.Duration) {
 	timeout := unix.NsecToTimespec(int64(min(max(d, 0), maxSleep)))
-	syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&files[0])), uintptr(len(files)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	_, _, _ = syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&files[0])), uintptr(len(files)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0) // if it is interrupted, the caller looks again
 }
 
 var (

@@ -63,7 +63,7 @@ func (n *Notifier) count(trap uintptr) {
 	n.closing.RLock()
 	defer n.closing.RUnlock()
 	one := uint64(1)
-	syscall.RawSyscall(trap, uintptr(n.fd), uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one))
+	_, _, _ = syscall.RawSyscall(trap, uintptr(n.fd), uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one)) // fails only if there is nothing to do
 }
 
 // Close must follow the last Wait. Notify may still be called.

@@ -155,7 +155,7 @@ func (p *Poller) close() {
 	p.stopped = true
 	p.mu.Unlock()
 	for _, w := range watches {
-		w.Close()
+		_ = w.Close() // only a socket
 	}
 	for rank := range deferred {
 		p.runDue(rank, time.Hour)

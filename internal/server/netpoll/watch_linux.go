@@ -86,7 +86,7 @@ func (p *Poller) remove(w *watch) {
 	defer p.mu.Unlock()
 	w.queue()
 	if !p.stopped {
-		unix.EpollCtl(int(p.sets[w.rank].Fd), unix.EPOLL_CTL_DEL, w.fd, nil)
+		_ = unix.EpollCtl(int(p.sets[w.rank].Fd), unix.EPOLL_CTL_DEL, w.fd, nil) // fails only if it is not in the set
 		delete(p.watches, int32(w.fd))
 	}
 	p.notifier.Notify()
