@@ -1,0 +1,191 @@
+package clientcore
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const (
+	// idleSpread spreads out the idle listeners that lose a server together.
+	idleSpread = 200 * time.Millisecond
+	// A few dead servers are no reason to slow down. But a client that finds more is not alone, and
+	// all will be back in the same second. So those with nothing to send pause for up to maxIdlePause,
+	// and all allow queuedLimit for a handshake: one given up half done costs as much as one finished.
+	freeFailures = 3
+	maxIdlePause = 2 * time.Second
+	queuedLimit  = 3 * time.Second
+	// Each timeout adds half to the time allowed, up to maxLimit.
+	maxLimit = 16 * time.Second
+)
+
+// A search tries one server at a time until one welcomes the client.
+type search struct {
+	stream   *Stream // nil during a pause
+	at       Time    // when the pause ends
+	idle     bool    // no call has needed it yet
+	failures int
+	limit    time.Duration // for the next attempt
+}
+
+// Connect looks for a server now, if there is none, without waiting for a call to need one.
+func (c *Client) Connect() {
+	if c.main == nil && !c.closed {
+		c.needServer()
+	}
+}
+
+// Adopt makes a stream that the driver has opened the main stream of a new Client.
+func (c *Client) Adopt(now Time, s *Stream, welcome *pb.Welcome) {
+	s.welcome = welcome
+	c.use(now, s)
+}
+
+func (c *Client) searchIdly(now Time) {
+	c.search = &search{at: now + c.between(0, idleSpread), idle: true, limit: c.config.Silence}
+}
+
+// needServer starts a search, or hurries one that was idle.
+func (c *Client) needServer() {
+	if c.search != nil && !c.search.idle {
+		return
+	}
+	if c.search == nil {
+		c.search = &search{limit: c.config.Silence}
+	}
+	c.search.idle = false
+	if c.search.stream == nil {
+		c.tryServer(c.nextAddress())
+	}
+}
+
+func (c *Client) tryServer(address string) {
+	c.tried = address
+	c.search.stream, c.search.at = &Stream{Address: address}, never
+	c.out.Connect(c.search.stream, c.search.limit)
+}
+
+// nextAddress starts at a random server, and then takes them in turn. It starts in
+// another site if it can, since whatever was wrong may be wrong with the whole site.
+func (c *Client) nextAddress() string {
+	if c.search.failures == 0 {
+		if c.tried == "" && c.config.First != "" {
+			return c.config.First
+		}
+		if elsewhere := c.otherSites(); len(elsewhere) > 0 {
+			return c.pick(elsewhere)
+		}
+	}
+	all := slices.Clone(c.config.Servers)
+	for _, address := range c.welcome.GetServers() {
+		if !c.config.OnlyThese && !slices.Contains(all, address) {
+			all = append(all, address)
+		}
+	}
+	last := slices.Index(all, c.tried)
+	if c.search.failures > 0 || len(all) == 1 {
+		return all[(last+1)%len(all)]
+	}
+	if last >= 0 {
+		all = slices.Delete(all, last, last+1)
+	}
+	return c.pick(all)
+}
+
+// addresses returns those of the last welcome's servers that are wanted, and may be used.
+func (c *Client) addresses(wanted func(server uint32) bool) (addresses []string) {
+	for i, address := range c.welcome.GetServers() {
+		if wanted(uint32(i+1)) && (!c.config.OnlyThese || slices.Contains(c.config.Servers, address)) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+func (c *Client) otherSites() []string {
+	return c.addresses(func(server uint32) bool { return slices.Contains(c.welcome.Standbys, server) })
+}
+
+// Opened takes a stream's first batch, which has a welcome and does not say leave.
+func (c *Client) Opened(now Time, s *Stream, welcome *pb.Welcome, window uint32) {
+	if s.closed {
+		return
+	}
+	s.welcome, s.window = welcome, window
+	switch {
+	case s == c.standby:
+		c.openedStandby(now)
+	case c.welcome == nil && c.leaveLeader(now, s):
+	default:
+		c.search = nil
+		c.use(now, s)
+	}
+	c.settle(now)
+}
+
+// leaveLeader tries a follower if a listener's first server leads. Leaders carry the log and the
+// links, and followers have time to spare. Later on, any server that answers is good enough.
+func (c *Client) leaveLeader(now Time, s *Stream) bool {
+	leads := func(server uint32) bool { return slices.Contains(s.welcome.Leaders, server) }
+	if !c.config.Listens || s.Address == c.config.First || !leads(s.welcome.Server) {
+		return false
+	}
+	c.welcome = s.welcome
+	followers := c.addresses(func(server uint32) bool { return !leads(server) })
+	if len(followers) == 0 {
+		return false
+	}
+	c.closeStream(now, s)
+	c.tryServer(c.pick(followers))
+	return true
+}
+
+func (c *Client) use(now Time, s *Stream) {
+	first := !c.used
+	c.main, c.welcome, c.tried, c.used = s, s.welcome, s.Address, true
+	s.quietSince, s.idleAfter, s.doubtedAt = now, c.between(idleFrom, idleUntil), never
+	c.planStandby(now, first)
+}
+
+// Failed says that a stream could not be opened. The problem is the reason, if one is known.
+func (c *Client) Failed(now Time, s *Stream, problem *pb.Problem, timedOut bool) {
+	if s.closed {
+		return
+	}
+	standby := s == c.standby
+	c.closeStream(now, s)
+	switch {
+	case standby:
+	case c.barred(problem):
+		c.search = nil
+		c.endHeld(problem)
+	default:
+		c.searchOn(now, timedOut)
+	}
+	c.settle(now)
+}
+
+// barred reports whether trying on is pointless. Once one server has accepted the
+// client's credentials, another's refusal of them is taken for that server's fault.
+func (c *Client) barred(problem *pb.Problem) bool {
+	return problem != nil && (problem.Code == pb.Code_CODE_REVOKED || c.welcome == nil && !Passing(problem.Code))
+}
+
+func (c *Client) searchOn(now Time, timedOut bool) {
+	search := c.search
+	search.stream, search.at = nil, now
+	search.failures++
+	if timedOut {
+		search.limit = max(search.limit, min(search.limit*3/2, maxLimit))
+	}
+	if search.failures <= freeFailures {
+		return
+	}
+	longest := maxPause
+	if search.idle {
+		longest = maxIdlePause
+	}
+	search.at += c.backoff(search.failures-freeFailures-1, longest)
+	search.limit = max(search.limit, queuedLimit)
+}

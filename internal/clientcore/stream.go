@@ -1,0 +1,183 @@
+package clientcore
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A Stream is one connection to one server.
+type Stream struct {
+	Address string
+	// StandbyFor is the server that its hello names, or 0.
+	StandbyFor uint32
+	// Data is the driver's own.
+	Data any
+
+	welcome *pb.Welcome // nil until it is open
+	closed  bool
+
+	// open[i] is the call whose attempt has the tag answeredTo+1+i, or nil once that is answered.
+	// Invariant: open[0] is not nil.
+	open       []*Call
+	answeredTo uint64
+	following  map[uint64]*Call // by tag; only the main stream has any
+	// inWindow counts the open attempts that are not finishing. A window of 0 is no limit.
+	inWindow, window uint32
+
+	watch
+
+	usefulAt  Time // of its last useful answer
+	doubtedAt Time // since when it has said only its own "unavailable"
+}
+
+// Call returns the call that a response is for, or nil, and whether this is the attempt's first response.
+func (s *Stream) Call(tag uint64) (call *Call, first bool) {
+	if i := tag - s.answeredTo - 1; i < uint64(len(s.open)) && s.open[i] != nil {
+		return s.open[i], true
+	}
+	return s.following[tag], false
+}
+
+func (s *Stream) add(now Time, call *Call) (tag uint64) {
+	s.expect(now)
+	if call.rank() != finishing {
+		s.inWindow++
+	}
+	s.open = append(s.open, call)
+	return s.answeredTo + uint64(len(s.open))
+}
+
+func (s *Stream) follow(call *Call) {
+	if s.following == nil {
+		s.following = map[uint64]*Call{}
+	}
+	s.following[call.tag] = call
+}
+
+// take forgets a tag, and returns its call or nil.
+func (s *Stream) take(tag uint64) *Call {
+	call, first := s.Call(tag)
+	if !first {
+		delete(s.following, tag)
+		return call
+	}
+	if call.rank() != finishing {
+		s.inWindow--
+	}
+	s.open[tag-s.answeredTo-1] = nil
+	oldest := slices.IndexFunc(s.open, func(call *Call) bool { return call != nil })
+	if oldest < 0 {
+		s.answeredTo += uint64(len(s.open))
+		s.open = s.open[:0] // keeps the room for the next
+	} else {
+		s.answeredTo += uint64(oldest)
+		s.open = s.open[oldest:]
+	}
+	return call
+}
+
+// A Batch is what a Client needs to know of a server's batch, apart from its responses.
+type Batch struct {
+	Window          uint32
+	Leave, TakeOver bool
+}
+
+// Heard takes each batch after a stream's first, even an empty one.
+func (c *Client) Heard(now Time, s *Stream, b Batch) {
+	s.heard(now)
+	if b.Window != 0 {
+		s.window = b.Window
+	}
+	switch {
+	case s == c.standby && b.Leave:
+		c.closeStream(now, s)
+	case s == c.standby && b.TakeOver:
+		c.closeStream(now, c.main)
+	case s == c.main && b.Leave:
+		c.retire(now)
+		c.closeIfDrained(now, s)
+	}
+	c.settle(now)
+}
+
+// Broken says that an open stream has ended.
+func (c *Client) Broken(now Time, s *Stream) {
+	c.closeStream(now, s)
+	c.settle(now)
+}
+
+// A server that says only its own "unavailable" may be cut off from the others, so the
+// client moves. If a shard is down, moving cures nothing, so each further move waits twice as long.
+const (
+	firstDoubt   = 1500 * time.Millisecond
+	maxDoublings = 4
+)
+
+func ownOutage(problem *pb.Problem) bool {
+	return problem.GetCode() == pb.Code_CODE_UNAVAILABLE && !problem.FromShard
+}
+
+// judge decides, from an answer, whether to stay with the server in use.
+func (c *Client) judge(now Time, s *Stream, call *Call, problem *pb.Problem) {
+	switch {
+	case s != c.main || call.once:
+	case ownOutage(problem):
+		since := now
+		if call.rank() == finishing {
+			// A place in a queue, a lease or a vote is running out, and has been since it was sent.
+			since = max(call.since, s.usefulAt)
+		}
+		s.doubtedAt = min(s.doubtedAt, since)
+		if now-s.doubtedAt >= firstDoubt<<min(c.moves, maxDoublings) {
+			c.moves++
+			c.retire(now)
+		}
+	case !Passing(problem.GetCode()) || problem.FromShard:
+		s.usefulAt, s.doubtedAt, c.moves = now, never, 0
+	}
+}
+
+// retire stops using the main stream, which may still answer what it has taken.
+func (c *Client) retire(now Time) {
+	s := c.main
+	c.main = nil
+	c.retired = append(c.retired, s)
+	for _, tag := range slices.Sorted(maps.Keys(s.following)) {
+		c.askAgain(now, s.take(tag))
+	}
+	if c.standby != nil && c.standby.welcome != nil {
+		c.promoteStandby(now)
+		return
+	}
+	c.dropStandby()
+	if c.config.Listens && !c.closed {
+		c.searchIdly(now)
+	}
+}
+
+func (c *Client) closeIfDrained(now Time, s *Stream) {
+	if s != c.main && len(s.open) == 0 {
+		c.closeStream(now, s)
+	}
+}
+
+func (c *Client) closeStream(now Time, s *Stream) {
+	if s.closed {
+		return
+	}
+	s.closed = true
+	c.out.Close(s)
+	switch s {
+	case c.standby:
+		c.lostStandby(now)
+	case c.main:
+		c.retire(now)
+	}
+	c.retired = slices.DeleteFunc(c.retired, func(other *Stream) bool { return other == s })
+	for len(s.open) > 0 {
+		c.lose(now, s, s.take(s.answeredTo+1))
+	}
+}
