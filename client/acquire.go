@@ -28,22 +28,21 @@ type LeaseOptions struct {
 // Acquire takes a lease on a resource, or on one slot of a pool. It waits its
 // turn until the context ends, which it reports as Busy. The context bounds only
 // the wait: the lease lasts until it is released or lost.
+//
+// A waiter that the cluster has not heard from for 6 s loses its place. That is
+// reported as NotWaiting: acquire again to join the back of the queue.
 func (c *Client) Acquire(ctx context.Context, resource Resource, options LeaseOptions) (*Lease, error) {
-	for {
-		ticket := 1 + rand.Uint64N(math.MaxUint64)
-		granted, serial, err := c.queue(ctx, resource, ticket, options)
-		switch {
-		case err == nil:
-			return c.hold(resource, granted, options), nil
-		case errors.Is(err, NotWaiting):
-			// This process was silent for so long that it lost its place. It queues afresh.
-		case errors.Is(err, ErrUnknown):
-			c.withdraw(resource, ticket, serial)
-			return nil, err
-		default:
-			return nil, err
-		}
+	ticket := 1 + rand.Uint64N(math.MaxUint64)
+	granted, serial, err := c.queue(ctx, resource, ticket, options)
+	switch {
+	case err == nil:
+		return c.hold(resource, granted, options), nil
+	case errors.Is(err, NotWaiting):
+		return nil, refusal(NotWaiting, "lost its place in the queue for %s, since the cluster did not hear from it in time: acquire again", resource)
+	case errors.Is(err, ErrUnknown):
+		c.withdraw(resource, ticket, serial)
 	}
+	return nil, err
 }
 
 // queue returns the attempt whose answer was the grant. Even with an error, it returns
@@ -93,7 +92,10 @@ func (c *Client) withdraw(resource Resource, ticket, serial uint64) {
 		defer done()
 		_, _ = c.Do(ctx, releaseRequest(&pb.ReleaseRequest{Resource: resource.Proto(), Ticket: ticket, Serial: serial})) // if this is lost, the wait limit or the lease runs out
 	}()
-	c.sleep(ctx, 100*time.Millisecond)
+	select {
+	case <-ctx.Done():
+	case <-time.After(100 * time.Millisecond):
+	}
 }
 
 func releaseRequest(r *pb.ReleaseRequest) *pb.Request {

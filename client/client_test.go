@@ -77,6 +77,8 @@ func TestRetryAfterIsHonouredUntilTheDeadline(t *testing.T) {
 		_, err := result()
 		f.is(err, client.ErrRefused, client.Quota, context.DeadlineExceeded)
 		f.equal(time.Since(began), 3*time.Second)
+		f.equal(strings.Contains(err.Error(), "retry after 2s"), true)
+		f.equal(err.(*client.Error).RetryAfter, 2*time.Second)
 	})
 }
 

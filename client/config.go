@@ -71,12 +71,13 @@ type Config struct {
 // An Observer sees what crosses the wire. Its functions are optional. They are
 // called from many goroutines, and must neither block nor change what they see.
 type Observer struct {
-	// Sending is called before an attempt can reach the server.
+	// Sending is called before an attempt can reach the server. It must not make a call of its own.
 	Sending func(*Attempt)
 	// Answered is called once for every attempt that Sending saw, with the same
 	// pointer, even if the caller has stopped waiting or no answer ever came.
 	Answered func(*Attempt)
-	// Invited and Notified see every invitation and outcome that is pushed.
+	// Invited and Notified see every invitation and outcome that is pushed. An outcome
+	// that comes after its attempt has been answered, or given up, counts as pushed.
 	Invited  func(invitation *pb.Invitation, received time.Time)
 	Notified func(outcome *pb.Payment, received time.Time)
 }
@@ -93,14 +94,9 @@ type Attempt struct {
 	Received time.Time
 	// Mark is the observer's own: Sending may set it for Answered to read.
 	Mark uint64
-
-	done chan struct{}
-	lost error // why Response is nil
 }
 
 func (cfg *Config) listens() bool { return cfg.Listen || cfg.Vote != nil }
-
-func (cfg *Config) silence() time.Duration { return cmp.Or(cfg.Silence, time.Second) }
 
 func (cfg *Config) keepAlive() time.Duration { return cmp.Or(cfg.KeepAlive, 5*time.Second) }
 

@@ -4,109 +4,91 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/internal/clientcore"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// A Conn is one stream to one server. It batches requests, matches answers to
-// them and notices a silent server. It never retries, and never reconnects.
-// Most programs want a Client.
-type Conn struct {
-	cfg     *Config
-	address string
-	welcome *pb.Welcome
-	owner   owner
-	stream  stream
-	tcp     atomic.Pointer[net.TCPConn] // under the stream; nil if Config.Dial made it
-	done    chan struct{}
+var errLeft = errors.New("the server fell silent, or was left for another")
 
-	mu      sync.Mutex
-	channel *grpc.ClientConn // for an operator's plain calls; nil until the first
-	lastTag uint64
-	open    map[uint64]*Attempt // by tag; each has one caller, which bounds them
+// A Conn is one stream to one server. It batches requests, matches answers to
+// them and notices a silent server. It never retries, never reconnects, and
+// ignores the server's window. Most programs want a Client.
+type Conn struct {
+	client *Client
+	state  *clientcore.Stream
+	tcp    atomic.Pointer[net.TCPConn] // under the stream; nil if Config.Dial made it
+	done   chan struct{}
+
+	// These are set once, when it opens.
+	stream  stream
+	welcome *pb.Welcome
+
+	// The client's lock guards the rest.
+	cancel  context.CancelFunc // ends the attempt to open it
+	channel *grpc.ClientConn   // for an operator's plain calls; nil until the first
 	outbox  outbox
-	hurry   chan struct{} // the outbox has something that must not gather
-	watch   watch
-	retired bool  // takes no new requests, and closes after its last answer
 	err     error // why it closed
 }
 
-// An owner hears what a Conn is told without having asked.
-type owner interface {
-	invited(*pb.Invitation)
-	notified(*pb.Payment)
-	// lost says that the Conn takes no more requests. It may be said twice.
-	lost(*Conn)
-	// takeOver says that the server for which the Conn stands by has fallen silent.
-	takeOver(*Conn)
-	// throttled reports whether requests should gather, to spare an overloaded cluster.
-	throttled() bool
+func (c *Client) newConn(state *clientcore.Stream) *Conn {
+	conn := &Conn{client: c, state: state, done: make(chan struct{})}
+	state.Data = conn
+	return conn
 }
-
-type nobody struct{}
-
-func (nobody) throttled() bool        { return false }
-func (nobody) invited(*pb.Invitation) {}
-func (nobody) notified(*pb.Payment)   {}
-func (nobody) lost(*Conn)             {}
-func (nobody) takeOver(*Conn)         {}
 
 // Connect opens a stream to the server at address. The context bounds only that.
 // Invitations and outcomes go to cfg.Observer, if cfg.Listen is set.
 func Connect(ctx context.Context, address string, cfg Config) (*Conn, error) {
-	c, first, err := connect(ctx, address, &cfg, nobody{})
+	cfg.Listen, cfg.Vote = cfg.listens(), nil
+	owner := newClient(cfg, false)
+	c := owner.newConn(&clientcore.Stream{Address: address})
+	stream, first, err := c.greet(ctx)
 	if err != nil {
 		return nil, err
 	}
+	c.stream, c.welcome = stream, first.Welcome
+	owner.step(func(now clientcore.Time) { owner.core.Adopt(now, c.state, first.Welcome) })
 	go c.read(first)
 	return c, nil
 }
 
-// connect returns a Conn that is not reading yet, and the server's first batch.
-func connect(ctx context.Context, address string, cfg *Config, owner owner) (*Conn, *pb.ServerBatch, error) {
-	return connectWith(ctx, &pb.Hello{Listen: cfg.listens()}, address, cfg, owner)
-}
-
-func connectWith(ctx context.Context, hello *pb.Hello, address string, cfg *Config, owner owner) (*Conn, *pb.ServerBatch, error) {
-	c := &Conn{cfg: cfg, address: address, owner: owner, done: make(chan struct{}), hurry: make(chan struct{}, 1)}
-	first, err := c.greet(ctx, hello)
+// greet opens a stream, says hello and returns the server's first batch.
+func (c *Conn) greet(ctx context.Context) (stream, *pb.ServerBatch, *Error) {
+	cfg, address := c.client.cfg, c.state.Address
+	if cfg.Dial == nil {
+		cfg.Dial = c.dial
+	}
+	hello := &pb.Hello{Listen: cfg.listens() && c.state.StandbyFor == 0, StandbyFor: c.state.StandbyFor}
+	var first *pb.ServerBatch
+	stream, err := cfg.openStream(ctx, address)
+	if err == nil {
+		stop := context.AfterFunc(ctx, stream.close)
+		_ = stream.send(encodeHello(hello)) // if it fails, receiving says why
+		first, err = stream.receive()
+		if !stop() {
+			err = ctx.Err()
+		}
+	}
 	switch {
 	case err == nil && first.Welcome != nil && !first.Leave:
-		c.welcome = first.Welcome
-		return c, first, nil
+		return stream, first, nil
 	case err == nil:
 		err = refusal(Unavailable, "%s is stopping or draining", address)
 	case ctx.Err() != nil:
 		err = refusal(Unavailable, "%s did not answer in time", address)
 	}
-	if c.stream != nil {
-		c.stream.close()
+	if stream != nil {
+		stream.close()
 	}
 	e := statusError(address, err)
 	e.Unknown = false // no request was sent
 	return nil, nil, e
-}
-
-func (c *Conn) greet(ctx context.Context, hello *pb.Hello) (first *pb.ServerBatch, err error) {
-	cfg := *c.cfg
-	if cfg.Dial == nil {
-		cfg.Dial = c.dial
-	}
-	if c.stream, err = cfg.openStream(ctx, c.address); err != nil {
-		return nil, err
-	}
-	stop := context.AfterFunc(ctx, c.stream.close)
-	_ = c.stream.send(encodeHello(hello)) // if it fails, receiving says why
-	if first, err = c.stream.receive(); !stop() {
-		return nil, ctx.Err()
-	}
-	return first, err
 }
 
 func encodeHello(hello *pb.Hello) []byte {
@@ -115,24 +97,38 @@ func encodeHello(hello *pb.Hello) []byte {
 }
 
 func (c *Conn) dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := c.cfg.dial(ctx, address)
+	conn, err := c.client.cfg.dial(ctx, address)
 	if err == nil {
 		c.tcp.Store(conn.(*net.TCPConn))
 	}
 	return conn, err
 }
 
+func (c *Conn) ended() *Error {
+	return refusal(Unavailable, "the stream to %s has ended", c.state.Address)
+}
+
 // plain returns a channel to the same server, which closes with the stream.
 func (c *Conn) plain() (_ *grpc.ClientConn, err error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.client.mu.Lock()
+	defer c.client.mu.Unlock()
 	if c.err != nil {
-		return nil, refusal(Unavailable, "the stream to %s has ended", c.address)
+		return nil, c.ended()
 	}
 	if c.channel == nil {
-		c.channel, err = c.cfg.channel(c.address)
+		c.channel, err = c.client.cfg.channel(c.state.Address)
 	}
 	return c.channel, err
+}
+
+func (c *Conn) runPlain(call *call, tag uint64) {
+	result, err := call.plain(c)
+	c.client.step(func(now clientcore.Time) {
+		if open, _ := c.state.Call(tag); open != nil {
+			call.result = result
+			c.client.core.Answered(now, c.state, tag, clientcore.Answer{Problem: err.problem()})
+		}
+	})
 }
 
 // Welcome returns what the server first said.
@@ -143,22 +139,34 @@ func (c *Conn) Done() <-chan struct{} { return c.done }
 
 // Err says why the stream ended, or is nil.
 func (c *Conn) Err() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.client.mu.Lock()
+	defer c.client.mu.Unlock()
 	return c.err
 }
 
 // Close ends the stream. The fate of unanswered attempts is unknown.
 func (c *Conn) Close() { c.fail(ErrClosed) }
 
-// Do sends a request once and waits for its result. A Problem is returned as an
-// *Error. The request's tag is ignored.
+func (c *Conn) fail(err error) {
+	c.client.step(func(now clientcore.Time) {
+		if c.err == nil {
+			c.err = err
+			c.client.core.Broken(now, c.state)
+		}
+	})
+}
+
+// Do sends a request once and waits for its first response. A Problem is returned as an
+// *Error. The request's tag is ignored. A second response goes to [Observer.Notified].
 func (c *Conn) Do(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	a, err := c.attempt(ctx, request)
+	call, err := c.start(request)
 	if err != nil {
 		return nil, err
 	}
-	return a.Response, nil
+	if err := c.client.await(ctx, call); err != nil {
+		return nil, err
+	}
+	return call.response, nil
 }
 
 // Send sends a request once without waiting. Only the observer sees the answer.
@@ -167,156 +175,66 @@ func (c *Conn) Send(request *pb.Request) error {
 	return err
 }
 
-func (c *Conn) attempt(ctx context.Context, request *pb.Request) (*Attempt, error) {
-	a, err := c.start(request)
+func (c *Conn) start(request *pb.Request) (*call, error) {
+	call, err := newCall(request)
 	if err != nil {
 		return nil, err
 	}
-	select {
-	case <-a.done:
-	case <-ctx.Done():
-		return nil, unanswered(c.address, context.Cause(ctx))
-	}
-	if a.Response == nil {
-		return nil, unanswered(c.address, a.lost)
-	}
-	if p := a.Response.GetProblem(); p != nil {
-		return nil, problemError(p)
-	}
-	return a, nil
-}
-
-func (c *Conn) start(request *pb.Request) (*Attempt, error) {
-	c.mu.Lock()
-	c.lastTag++
-	tag, usable := c.lastTag, c.err == nil && !c.retired
-	c.mu.Unlock()
-	if !usable {
-		return nil, refusal(Unavailable, "the stream to %s has ended", c.address)
-	}
-
-	a := &Attempt{Server: c.welcome.Server, Request: &pb.Request{Tag: tag, Body: request.Body}, done: make(chan struct{})}
-	encoded, err := encode(a.Request)
-	if err != nil {
-		return nil, err
-	}
-	a.Sent = time.Now()
-	if observe := c.cfg.Observer.Sending; observe != nil {
-		observe(a)
-	}
-
-	c.mu.Lock()
-	if err = c.err; err == nil {
-		if !c.owes() {
-			c.startWatch(a.Sent)
+	call.Numbered = false
+	c.client.step(func(now clientcore.Time) {
+		if !c.client.core.StartOnce(now, c.state, &call.Call) {
+			err = c.ended()
 		}
-		if c.open == nil {
-			c.open = map[uint64]*Attempt{}
-		}
-		c.open[tag] = a
-		c.post(encoded, mayGather(request))
-	}
-	c.mu.Unlock()
-	if err != nil {
-		a.lost = err
-		c.finish(a, time.Now())
-	}
-	return a, nil
-}
-
-// finish is called by whoever took the attempt out of c.open.
-func (c *Conn) finish(a *Attempt, now time.Time) {
-	a.Received = now
-	if observe := c.cfg.Observer.Answered; observe != nil {
-		observe(a)
-	}
-	close(a.done)
+	})
+	return call, err
 }
 
 // read is a Conn's only lasting goroutine.
 func (c *Conn) read(batch *pb.ServerBatch) {
-	for {
+	var err error
+	for err == nil {
 		c.receive(batch, time.Now())
-		var err error
-		if batch, err = c.stream.receive(); err != nil {
-			c.fail(errors.New(statusError(c.address, err).Message))
-			return
-		}
+		batch, err = c.stream.receive()
 	}
+	c.fail(errors.New(statusError(c.state.Address, err).Message))
 }
 
-func (c *Conn) receive(batch *pb.ServerBatch, now time.Time) {
-	if batch.TakeOver && !batch.Leave {
-		c.owner.takeOver(c)
-	}
-	answered := make([]*Attempt, 0, 8)
-	c.mu.Lock()
-	c.watch.heard(now)
-	for _, response := range batch.Responses {
-		if a := c.open[response.Tag]; a != nil {
-			delete(c.open, response.Tag)
-			a.Response = response
-			answered = append(answered, a)
+func (c *Conn) receive(batch *pb.ServerBatch, received time.Time) {
+	client, outcomes := c.client, batch.Outcomes
+	client.step(func(now clientcore.Time) {
+		client.core.Heard(now, c.state, clientcore.Batch{Window: batch.Window, Leave: batch.Leave, TakeOver: batch.TakeOver})
+		for _, response := range batch.Responses {
+			state, first := c.state.Call(response.Tag)
+			payment := response.GetPayment()
+			pending := payment.GetState() == pb.State_STATE_PENDING
+			if !first && payment != nil && !pending {
+				outcomes = append(outcomes, payment)
+			}
+			if state == nil {
+				continue
+			}
+			call := state.Data.(*call)
+			if first {
+				client.finish(call.attempt, response, received)
+			}
+			if response.GetProblem() == nil && call.err == nil {
+				call.response = response
+			}
+			client.core.Answered(now, c.state, response.Tag, clientcore.Answer{Problem: response.GetProblem(), Pending: pending, More: response.More})
 		}
-	}
-	retired := c.retired
-	c.mu.Unlock()
-
-	if batch.Leave || retired {
-		c.retire() // first, so that those who are woken below go elsewhere
-	}
-	for _, a := range answered {
-		c.finish(a, now)
-	}
+		// The observer hears of an outcome before the caller that waits for it does.
+		if observe := client.cfg.Observer.Notified; observe != nil && len(outcomes) > 0 {
+			client.later = append([]func(){func() {
+				for _, outcome := range outcomes {
+					observe(outcome, received)
+				}
+			}}, client.later...)
+		}
+	})
 	for _, invitation := range batch.Invitations {
-		if observe := c.cfg.Observer.Invited; observe != nil {
-			observe(invitation, now)
+		if observe := client.cfg.Observer.Invited; observe != nil {
+			observe(invitation, received)
 		}
-		c.owner.invited(invitation)
-	}
-	for _, outcome := range batch.Outcomes {
-		if observe := c.cfg.Observer.Notified; observe != nil {
-			observe(outcome, now)
-		}
-		c.owner.notified(outcome)
-	}
-}
-
-var errRetired = errors.New("the stream was left for another server")
-
-// retire takes no more requests, and closes the stream if no answer is owed.
-func (c *Conn) retire() {
-	c.mu.Lock()
-	c.retired = true
-	idle := len(c.open) == 0
-	c.mu.Unlock()
-	c.owner.lost(c)
-	if idle {
-		c.fail(errRetired)
-	}
-}
-
-func (c *Conn) fail(err error) {
-	c.mu.Lock()
-	if c.err != nil {
-		c.mu.Unlock()
-		return
-	}
-	open, channel := c.open, c.channel
-	c.err, c.open = err, nil
-	c.watch.stop()
-	c.mu.Unlock()
-
-	c.owner.lost(c)
-	now := time.Now()
-	for _, a := range open {
-		a.lost = err
-		c.finish(a, now)
-	}
-	close(c.done)
-	// Closing can wait seconds for a frozen server to take its last bytes.
-	go c.stream.close()
-	if channel != nil {
-		go channel.Close()
+		client.invited(invitation)
 	}
 }

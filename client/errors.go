@@ -84,16 +84,18 @@ type Error struct {
 	Message string `json:"message"`
 	// Unknown is set if any of the call's attempts may have had effect.
 	Unknown bool `json:"unknown"`
+	// RetryAfter, unless zero, is the server's hint: asking again sooner is pointless.
+	RetryAfter time.Duration `json:"retry_after_ns,omitzero"`
 
-	retryAfter time.Duration
-	shedBy     *pb.Shard
-	fromShard  bool
-	current    uint64
-	cause      error
+	fromShard bool
+	cause     error
 }
 
 func (e *Error) Error() string {
 	text := fmt.Sprintf("%v (%s): %s", e.fate(), e.Code.String(), e.Message)
+	if e.RetryAfter > 0 {
+		text += fmt.Sprintf(" (retry after %v)", e.RetryAfter)
+	}
 	if e.cause != nil {
 		text += ": " + e.cause.Error()
 	}
@@ -119,18 +121,8 @@ func (e *Error) fate() error {
 	return ErrRefused
 }
 
-// passing reports whether asking again may get another answer.
-func (e *Error) passing() bool {
-	return e.Code == Unavailable || e.Code == Overloaded || e.Code == Quota
-}
-
 func refusal(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
-}
-
-// unanswered is the error of an attempt that was sent and has no answer.
-func unanswered(server string, cause error) *Error {
-	return &Error{Code: Unavailable, Unknown: true, Message: "no answer from " + server, cause: cause}
 }
 
 // afterEffect returns err for a call that has had effect already, and so must
@@ -149,11 +141,21 @@ func problemError(p *pb.Problem) *Error {
 		Code:       Code(p.Code),
 		Message:    p.Message,
 		Unknown:    p.Fate != pb.Fate_FATE_REFUSED,
-		retryAfter: time.Duration(p.RetryAfterMs) * time.Millisecond,
-		shedBy:     p.ShedBy,
+		RetryAfter: time.Duration(p.RetryAfterMs) * time.Millisecond,
 		fromShard:  p.FromShard,
-		current:    p.Current,
 	}
+}
+
+// problem is the reverse of problemError. It returns nil for nil.
+func (e *Error) problem() *pb.Problem {
+	if e == nil {
+		return nil
+	}
+	p := &pb.Problem{Fate: pb.Fate_FATE_REFUSED, Code: pb.Code(e.Code), Message: e.Message, RetryAfterMs: millis(e.RetryAfter), FromShard: e.fromShard}
+	if e.Unknown {
+		p.Fate = pb.Fate_FATE_UNKNOWN
+	}
+	return p
 }
 
 // statusError explains the failure of a plain call, or of a whole stream.

@@ -12,12 +12,12 @@ func (l *Lease) StopTimers() {
 func (c *Client) HasStandby() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.standby.conn != nil
+	return c.core.Standby() != nil && connOf(c.core.Standby()).welcome != nil
 }
 
 // Socket returns what lies under the Conn in use.
 func (c *Client) Socket() *net.TCPConn {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.conn.tcp.Load()
+	return connOf(c.core.Main()).tcp.Load()
 }

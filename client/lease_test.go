@@ -163,15 +163,28 @@ func TestAWaitThatTheClusterEndsFirstIsBusyToo(t *testing.T) {
 	})
 }
 
-func TestDroppedWaiterQueuesAfresh(t *testing.T) {
+func TestDroppedWaiterIsTold(t *testing.T) {
 	withFake(t, func(f *fake) {
 		result := acquire(f.Context(), f.dial(), client.LeaseOptions{})
-		first := f.next("acquire")
-		first.queued()
+		f.next("acquire").queued()
 		f.next("await").refuse(client.NotWaiting)
-		second := f.next("acquire")
-		f.equal(second.GetAcquire().Ticket == first.GetAcquire().Ticket, false)
-		second.grant(9, time.Second)
+		f.quietFor(time.Minute)
+		_, err := result()
+		f.is(err, client.ErrRefused, client.NotWaiting)
+	})
+}
+
+// A door that is cut off from the other sites holds a request for 1.5 s before it gives up.
+func TestWaiterLeavesASiteThatIsCutOffAtItsFirstFailure(t *testing.T) {
+	withFake(t, func(f *fake) {
+		result := acquire(f.Context(), f.dial(), client.LeaseOptions{})
+		f.next("acquire").queued()
+		held := f.next("await")
+		time.Sleep(1500 * time.Millisecond)
+		held.problem(&pb.Problem{Fate: pb.Fate_FATE_UNKNOWN, Code: pb.Code_CODE_UNAVAILABLE})
+		moved := f.next("await")
+		f.equal(moved.server == held.server, false)
+		moved.grant(9, time.Second)
 		f.equal(must(result()).Token, 9)
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/tollgate-clearing/tollgate/internal/clientcore"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -103,19 +104,21 @@ func (c *Client) Survey(ctx context.Context, shard, limit uint32) (Survey, error
 type operatorCall[In, Out any] func(pb.OperatorClient, context.Context, In, ...grpc.CallOption) (Out, error)
 
 // operate makes a plain call beside the stream, and retries it as Do would.
-func operate[In, Out any](ctx context.Context, c *Client, call operatorCall[In, Out], in In) (out Out, err error) {
-	err = c.retry(ctx, nil, func(conn *Conn) (err error) {
-		// No pings watch a plain call, so a server that lets one wait so long is left.
-		defer time.AfterFunc(answerLimit, conn.Close).Stop()
+func operate[In, Out any](ctx context.Context, c *Client, call operatorCall[In, Out], in In) (Out, error) {
+	result, err := c.runPlain(ctx, func(conn *Conn) (any, *Error) {
+		// The stream's pings do not show that the channel works, so a server that lets a call wait so long is left.
+		defer time.AfterFunc(clientcore.AnswerLimit, conn.Close).Stop()
 		channel, err := conn.plain()
 		if err != nil {
-			return err
+			return nil, asError(err)
 		}
-		out, err = call(pb.NewOperatorClient(channel), ctx, in)
+		// As on the stream, an attempt outlasts a caller that gives up.
+		out, err := call(pb.NewOperatorClient(channel), context.WithoutCancel(ctx), in)
 		if err != nil {
-			return statusError(conn.address, err)
+			return nil, statusError(conn.state.Address, err)
 		}
-		return nil
+		return out, nil
 	})
+	out, _ := result.(Out)
 	return out, err
 }

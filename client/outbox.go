@@ -3,16 +3,14 @@ package client
 import (
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/tollgate-clearing/tollgate/internal/clientcore/throttle"
-	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// The server's bounds on a batch.
+// The server's bounds on a batch. One request must leave room for its tag, its serial and its length.
 const (
 	maxBatchRequests = 1024
 	maxBatchBytes    = 1 << 20
+	maxRequestBytes  = maxBatchBytes - 32
 )
 
 // An outbox holds what has yet to be written. Whatever arrives during one write
@@ -27,22 +25,18 @@ type encodedBatch struct {
 	requests int
 }
 
-// encode returns a batch of one request. Such batches can be joined by
-// appending their bytes. Encoding each alone means that a bad request fails its
-// own caller, and not the stream that others share.
-func encode(request *pb.Request) ([]byte, error) {
-	b, err := proto.Marshal(&pb.ClientBatch{Requests: []*pb.Request{request}})
-	if err != nil {
-		return nil, refusal(Malformed, "the request cannot be sent: %v", err)
-	}
-	if len(b) > maxBatchBytes {
-		return nil, refusal(TooLarge, "the request has %d bytes: send at most %d", len(b), maxBatchBytes)
-	}
-	return b, nil
+// tagged returns a batch of one encoded request. Such batches can be joined by appending their bytes.
+func tagged(request []byte, tag uint64) []byte {
+	const batchRequests, requestTag = 2, 1 // their numbers in the proto file
+	size := protowire.SizeTag(requestTag) + protowire.SizeVarint(tag) + len(request)
+	b := make([]byte, 0, protowire.SizeTag(batchRequests)+protowire.SizeBytes(size))
+	b = protowire.AppendVarint(protowire.AppendTag(b, batchRequests, protowire.BytesType), uint64(size))
+	b = protowire.AppendVarint(protowire.AppendTag(b, requestTag, protowire.VarintType), tag)
+	return append(b, request...)
 }
 
-// post queues an encoded request, or a ping if it is empty. The caller holds c.mu.
-func (c *Conn) post(encoded []byte, mayGather bool) {
+// post queues an encoded batch, or a ping if it is empty. The caller holds the client's lock.
+func (c *Conn) post(encoded []byte) {
 	o := &c.outbox
 	if n := len(o.batches); n > 0 && o.batches[n-1].hasRoom(encoded) {
 		last := &o.batches[n-1]
@@ -50,12 +44,6 @@ func (c *Conn) post(encoded []byte, mayGather bool) {
 		last.requests++
 	} else {
 		o.batches = append(o.batches, encodedBatch{encoded, 1})
-	}
-	if !mayGather || o.batches[0].requests >= throttle.GatherUpTo || len(o.batches) > 1 {
-		select {
-		case c.hurry <- struct{}{}:
-		default:
-		}
 	}
 	if !o.writing {
 		o.writing = true
@@ -69,14 +57,10 @@ func (b encodedBatch) hasRoom(encoded []byte) bool {
 
 func (c *Conn) write() {
 	for {
-		c.mu.Lock()
+		c.client.mu.Lock()
 		batches := c.outbox.batches
 		c.outbox = outbox{writing: len(batches) > 0}
-		select {
-		case <-c.hurry:
-		default:
-		}
-		c.mu.Unlock()
+		c.client.mu.Unlock()
 		if len(batches) == 0 {
 			return
 		}
@@ -85,12 +69,6 @@ func (c *Conn) write() {
 				return // the reader learns why, and fails the Conn
 			}
 		}
-		time.Sleep(c.cfg.Pace)
-		if c.owner.throttled() {
-			select {
-			case <-time.After(throttle.GatherFor):
-			case <-c.hurry:
-			}
-		}
+		time.Sleep(c.client.cfg.Pace)
 	}
 }

@@ -115,19 +115,17 @@ func (c *Client) Wait(ctx context.Context, id PaymentID) (Payment, error) {
 	return c.decide(ctx, id, statusRequest(&pb.StatusRequest{Id: id.Proto(), Wait: true}))
 }
 
-// decide sends a request, and follows the payment if the answer is not yet its outcome.
+// decide sends a request, and follows the payment until its outcome.
 func (c *Client) decide(ctx context.Context, id PaymentID, request *pb.Request) (Payment, error) {
-	p, err := c.payment(ctx, request)
-	if err == nil && !p.Decided() {
-		p, err = c.follow(ctx, p.ID)
-		if err != nil {
-			err = afterEffect(err)
-		}
-	}
+	call, err := newCall(request)
 	if err != nil {
 		return Payment{ID: id}, err
 	}
-	return p, nil
+	call.Follows = true
+	if err := c.run(ctx, call); err != nil {
+		return Payment{ID: id}, err
+	}
+	return paymentFrom(call.response.GetPayment()), nil
 }
 
 func (c *Client) payment(ctx context.Context, request *pb.Request) (Payment, error) {

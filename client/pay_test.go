@@ -22,24 +22,25 @@ func TestPendingPaymentIsNeverRefused(t *testing.T) {
 	})
 }
 
-func TestLongWaitPollsLittleAndEndsAtAPush(t *testing.T) {
+func TestLongWaitAsksOnceForEachStream(t *testing.T) {
 	withFake(t, func(f *fake) {
-		f.config.Listen = true
+		notified := make(chan *pb.Payment, 1)
+		f.config.Observer.Notified = func(p *pb.Payment, _ time.Time) { notified <- p }
+		more := func(r request) {
+			r.reply(&pb.Response{More: true, Body: &pb.Response_Payment{Payment: &pb.Payment{Id: id.Proto(), State: pb.State_STATE_PENDING}}})
+		}
 		result := pay(f.Context(), f.dial())
-		f.next("pay").state(client.Pending)
-		polls := 0
-		for began := time.Now(); time.Since(began) < time.Minute; polls++ {
-			r := f.next("status")
-			time.Sleep(time.Second)
-			r.state(client.Pending)
-		}
-		if polls > 24 {
-			f.Fatalf("%d polls in a minute", polls)
-		}
-		pushed := time.Now()
-		f.newest().send(&pb.ServerBatch{Outcomes: []*pb.Payment{{Id: id.Proto(), State: pb.State_STATE_COMMITTED}}})
+		first := f.next("pay")
+		more(first)
+		f.quietFor(5 * time.Minute)
+		first.crash()
+		second := f.next("status")
+		f.equal(second.GetStatus(), &pb.StatusRequest{Id: id.Proto(), Wait: true})
+		more(second)
+		f.quietFor(5 * time.Minute)
+		second.state(client.Committed)
 		f.equal(must(result()).State, client.Committed)
-		f.equal(time.Since(pushed), "0s")
+		f.equal(len(notified), 1)
 	})
 }
 
@@ -126,15 +127,13 @@ func TestNewIDIsAnchoredAtThePayerWhoSignsLaterAndOrderedByTime(t *testing.T) {
 	})
 }
 
-func TestShedClientHoldsBackProposalsButNotWhatFinishesThem(t *testing.T) {
+func TestTheWindowHoldsBackProposalsButNotWhatFinishesThem(t *testing.T) {
 	withFake(t, func(f *fake) {
 		c := f.dial()
-		shed := &pb.Problem{Fate: pb.Fate_FATE_REFUSED, Code: pb.Code_CODE_OVERLOADED, RetryAfterMs: 60_000, ShedBy: &pb.Shard{Of: 1}}
-		pay(f.Context(), c)
-		f.next("pay").problem(shed)
+		f.newest().send(&pb.ServerBatch{Window: 1})
 		f.quietFor(time.Millisecond)
 		pay(f.Context(), c)
-		tried := f.next("pay")
+		open := f.next("pay")
 
 		_, err := pay(f.within(100*time.Millisecond), c)()
 		f.is(err, client.ErrRefused, client.Overloaded, context.DeadlineExceeded)
@@ -143,14 +142,34 @@ func TestShedClientHoldsBackProposalsButNotWhatFinishesThem(t *testing.T) {
 		start(func() (client.Payment, error) { return c.Capture(f.Context(), id) })
 		f.next("vote")
 
-		tried.state(client.Committed)
+		open.state(client.Committed)
 		served := time.Now()
 		f.next("pay")
-		f.equal(time.Since(served), "100ms") // since the vote was written just now
+		f.equal(time.Since(served), "0s")
 
-		// What is about a lease does not gather.
-		go c.Acquire(f.Context(), client.Resource{Name: "lock"}, client.LeaseOptions{})
-		f.next("acquire")
-		f.equal(time.Since(served), "100ms")
+		// A raw request is not held back.
+		f.is(must(c.Conn(f.Context())).Send(&pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{}}}))
+		f.next("get")
+	})
+}
+
+// Its door has stopped answering calls. However often its callers give up and try again, it adds none.
+func TestABusyTerminalIsRefusedThroughAnOutageAndRecovers(t *testing.T) {
+	withFake(t, func(f *fake) {
+		c := f.dial()
+		f.newest().send(&pb.ServerBatch{Window: 2})
+		f.quietFor(time.Millisecond)
+		for i := range 100 {
+			_, err := pay(f.within(20*time.Millisecond), c)()
+			if i >= 2 {
+				f.is(err, client.ErrRefused, client.Overloaded)
+			}
+		}
+		f.equal(len(f.requests), 2)
+		f.next("pay").refuse(client.Unavailable)
+		f.next("pay").refuse(client.Unavailable)
+		result := pay(f.Context(), c)
+		f.next("pay").state(client.Committed)
+		must(result())
 	})
 }

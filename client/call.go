@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/clientcore"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A call is a request and its caller. Until done is closed, the client's lock guards it.
+type call struct {
+	clientcore.Call
+	request *pb.Request
+	encoded []byte
+	// plain, if set, makes each attempt instead, beside the stream.
+	plain func(*Conn) (any, *Error)
+
+	conn     *Conn        // of the latest attempt
+	attempt  *Attempt     // the latest, unless the call is plain
+	response *pb.Response // the latest
+	result   any          // of plain
+	err      *Error
+	done     chan struct{}
+}
+
+// newCall encodes a request by itself, so that a bad one fails its own caller, and not the stream that others share.
+func newCall(request *pb.Request) (*call, error) {
+	encoded, err := proto.Marshal(&pb.Request{Body: request.Body})
+	if err != nil {
+		return nil, refusal(Malformed, "the request cannot be sent: %v", err)
+	}
+	if len(encoded) > maxRequestBytes {
+		return nil, refusal(TooLarge, "the request has %d bytes: send at most %d", len(encoded), maxRequestBytes)
+	}
+	c := &call{request: request, encoded: encoded, done: make(chan struct{})}
+	c.Kind, c.Data = clientcore.KindOf(request), c
+	return c, nil
+}
+
+// message returns what the next attempt sends.
+func (c *call) message() (*pb.Request, []byte) {
+	var request *pb.Request
+	switch {
+	case c.Pending:
+		request = statusRequest(&pb.StatusRequest{Id: c.response.GetPayment().GetId(), Wait: true})
+	case c.Numbered:
+		request = withSerial(c.request, c.Serial)
+	default:
+		return c.request, c.encoded
+	}
+	encoded, _ := proto.Marshal(request) // its text has been encoded or decoded before
+	return request, encoded
+}
+
+// Do sends a raw request until it has a result, is refused for a lasting
+// reason, or the context ends. If the request has a place for a serial and leaves it
+// empty, each attempt is given one.
+func (c *Client) Do(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	a, err := c.call(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return a.Response, nil
+}
+
+// call is Do, but returns the attempt that succeeded.
+func (c *Client) call(ctx context.Context, request *pb.Request) (*Attempt, error) {
+	call, err := newCall(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.run(ctx, call); err != nil {
+		return nil, err
+	}
+	return call.attempt, nil
+}
+
+// Conn returns the stream in use, for sending a raw request just once.
+func (c *Client) Conn(ctx context.Context) (*Conn, error) {
+	conn, err := c.runPlain(ctx, func(conn *Conn) (any, *Error) { return conn, nil })
+	if err != nil {
+		asError(err).Unknown = false // nothing was sent
+		return nil, err
+	}
+	return conn.(*Conn), nil
+}
+
+// runPlain repeats an attempt that is not made on the stream, by the same rules. It is outside the window.
+func (c *Client) runPlain(ctx context.Context, attempt func(*Conn) (any, *Error)) (any, error) {
+	call := &call{plain: attempt, done: make(chan struct{})}
+	call.Finishing, call.Data = true, call
+	if err := c.run(ctx, call); err != nil {
+		return nil, err
+	}
+	return call.result, nil
+}
+
+func (c *Client) run(ctx context.Context, call *call) error {
+	if cause := c.ended(ctx); cause != nil {
+		return &Error{Code: Unavailable, Message: "not sent", cause: cause}
+	}
+	c.step(func(now clientcore.Time) { c.core.Start(now, &call.Call) })
+	return c.await(ctx, call)
+}
+
+func (c *Client) await(ctx context.Context, call *call) error {
+	select {
+	case <-call.done:
+	case <-ctx.Done():
+		c.step(func(clientcore.Time) { c.core.Cancel(&call.Call) })
+		<-call.done
+	}
+	if call.err == nil {
+		return nil
+	}
+	if cause := c.ended(ctx); cause != nil {
+		call.err.cause = cause
+	}
+	return call.err
+}
+
+// explain returns the error of a call that has ended without a result. The caller holds c.mu.
+func (c *Client) explain(call *call) *Error {
+	e := problemError(call.Problem)
+	e.Unknown = call.Unknown
+	switch {
+	case call.Problem == clientcore.Unanswered:
+		e.Message += " from " + call.conn.state.Address
+		e.cause = call.conn.err
+	case call.Problem == clientcore.NoServer && c.failure != nil:
+		e.Message += " (" + c.failure.Message + ")"
+	}
+	return e
+}

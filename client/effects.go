@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/clientcore"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// effects does what the core asks. The client's lock is held.
+type effects struct{ *Client }
+
+func connOf(s *clientcore.Stream) *Conn { return s.Data.(*Conn) }
+
+func (c effects) Connect(s *clientcore.Stream, limit time.Duration) {
+	conn := c.newConn(s)
+	ctx, cancel := context.WithTimeout(c.ctx, limit)
+	conn.cancel = cancel
+	go func() {
+		defer cancel()
+		stream, first, err := conn.greet(ctx)
+		c.step(func(now clientcore.Time) {
+			switch {
+			case conn.err != nil && err == nil:
+				go stream.close()
+			case err != nil:
+				if s.StandbyFor == 0 && conn.err == nil {
+					c.failure = err
+				}
+				c.core.Failed(now, s, err.problem(), ctx.Err() != nil)
+			default:
+				conn.stream, conn.welcome, c.failure = stream, first.Welcome, nil
+				c.core.Opened(now, s, first.Welcome, first.Window)
+				// A new goroutine, so that the stack that the handshake needed is freed.
+				c.later = append(c.later, func() { go conn.read(first) })
+			}
+		})
+	}()
+}
+
+func (c effects) Send(s *clientcore.Stream, tag uint64, state *clientcore.Call) {
+	call, conn := state.Data.(*call), connOf(s)
+	call.conn = conn
+	if call.plain != nil {
+		go conn.runPlain(call, tag)
+		return
+	}
+	request, encoded := call.message()
+	call.attempt = &Attempt{Server: conn.welcome.Server, Request: &pb.Request{Tag: tag, Body: request.Body}, Sent: time.Now()}
+	if observe := c.cfg.Observer.Sending; observe != nil {
+		observe(call.attempt)
+	}
+	conn.post(tagged(encoded, tag))
+}
+
+func (c effects) Lost(_ *clientcore.Stream, state *clientcore.Call) {
+	if a := state.Data.(*call).attempt; a != nil {
+		c.finish(a, nil, time.Now())
+	}
+}
+
+// finish completes an attempt, and has the observer told before the call's caller is.
+func (c *Client) finish(a *Attempt, response *pb.Response, received time.Time) {
+	a.Response, a.Received = response, received
+	if observe := c.cfg.Observer.Answered; observe != nil {
+		c.later = append(c.later, func() { observe(a) })
+	}
+}
+
+func (c effects) Done(state *clientcore.Call) {
+	call := state.Data.(*call)
+	if call.Problem != nil {
+		call.err = c.explain(call)
+	}
+	c.later = append(c.later, func() { close(call.done) })
+}
+
+func (c effects) Ping(s *clientcore.Stream) { connOf(s).post(nil) }
+
+func (c effects) Listen(s *clientcore.Stream) { connOf(s).post(encodeHello(&pb.Hello{Listen: true})) }
+
+func (c effects) KeepAlive(s *clientcore.Stream, times int) {
+	tcp, idle := connOf(s).tcp.Load(), c.cfg.keepAlive()
+	if tcp != nil && idle > 0 {
+		_ = tcp.SetKeepAlivePeriod(time.Duration(times) * idle) // if it fails, the connection is closed already
+	}
+}
+
+func (c effects) Close(s *clientcore.Stream) {
+	conn := connOf(s)
+	switch {
+	case conn.err != nil:
+	case c.ctx.Err() != nil:
+		conn.err = ErrClosed
+	default:
+		conn.err = errLeft
+	}
+	if conn.cancel != nil {
+		conn.cancel()
+	}
+	// Closing can wait seconds for a frozen server to take its last bytes.
+	if conn.stream != nil {
+		go conn.stream.close()
+	}
+	if conn.channel != nil {
+		go conn.channel.Close()
+	}
+	c.closed = append(c.closed, conn)
+}
+
+func (c effects) Wake(at clientcore.Time) {
+	wait := at - time.Since(c.started)
+	if c.timer == nil {
+		c.timer = time.AfterFunc(wait, c.tick)
+	} else {
+		c.timer.Reset(wait)
+	}
+}
