@@ -18,15 +18,6 @@ var beingReplaced = []string{
 	"client/standby.go",
 	"internal/clientcore/throttle/",
 	"internal/lab/loadclient/",
-	"internal/node/leader/hostile_test.go",
-	"internal/node/leader/overrun_test.go",
-	"internal/node/leader/presence.go",
-	"internal/node/router/",
-	"internal/server/door/hostile_test.go",
-	"internal/server/door/outbox.go",
-	"internal/server/door/sender.go",
-	"internal/server/door/shed.go",
-	"internal/server/door/shed_test.go",
 }
 
 // A reader takes the header of an if, a switch or a for as a question, and misses a change that is made there.

@@ -28,7 +28,7 @@ record why we decided, and are no evidence about the present code.
 
 ## The choice
 
-The narrowing was removed (`8c01587`), and `TestWhatALeaderRefusesOneMemberNarrowsNoWindow` forbids it. If a door is ever to refuse on a leader's behalf, it must refuse only the member that the leader refused.
+The narrowing was removed (`8c01587`). If a door is ever to refuse on a leader's behalf, it must refuse only the member that the leader refused.
 
 ## What we got wrong
 

@@ -55,7 +55,11 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 		{Name: "entries_total", Value: n.tally.Entries,
 			Help: "Log entries that this server proposed while it led."},
 		{Name: "leader_shed_total", Value: n.tally.Shed,
-			Help: "Calls that this server refused while it led, because its queues were full or their member had used its share of reading."},
+			Help: "Calls that this server refused while it led, because their member's calls had waited too long in the queue."},
+		{Name: "marked_total", Value: n.tally.Marked,
+			Help: "Calls that waited long in this leader's queue, so that their terminals were told to send less."},
+		{Name: "over_budget_total", Value: n.tally.OverBudget,
+			Help: "Calls that this server refused while it led, because their terminal or member could not pay the deposit."},
 		{Name: "decide_overrun_max_ms", Value: n.tally.Overrun.Milliseconds(),
 			Help: "The longest time from a vote deadline until every shard had applied the abort, while this server led."},
 	}

@@ -40,7 +40,7 @@ type Config struct {
 	Self     domain.ServerID
 	Release  version.Release
 	Topology *domain.Topology
-	Limits   domain.ShardLimits
+	Limits   domain.Limits
 	Pace     time.Duration // the least between a busy leader's entries
 	// SharePackets trades some wait for far fewer packets.
 	SharePackets bool

@@ -7,14 +7,19 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
+	"github.com/tollgate-clearing/tollgate/internal/node/router"
 )
 
 // This is the server as its door sees it.
 
-func (s *server) Submit(c call.Call, done func(call.Answer)) { s.node.Router.Submit(c, done) }
-func (s *server) Arrive(t domain.TerminalID)                 { s.node.Router.SetPresent(t, true) }
-func (s *server) Depart(t domain.TerminalID)                 { s.node.Router.SetPresent(t, false) }
-func (s *server) Revoked(t domain.TerminalID) bool           { return s.node.Revoked(t) }
+func (s *server) Submit(c call.Call, done router.Done) { s.node.Router.Submit(c, done) }
+func (s *server) Arrive(t domain.TerminalID)           { s.node.Router.SetPresent(t, true) }
+func (s *server) Depart(t domain.TerminalID)           { s.node.Router.SetPresent(t, false) }
+func (s *server) Revoked(t domain.TerminalID) bool     { return s.node.Revoked(t) }
+
+func (s *server) Watch(caller domain.TerminalID, id domain.PaymentID, done func(*domain.Payment)) {
+	s.node.Router.Watch(caller, id, done)
+}
 
 // Flush sends at the end of the poller's pass on a quiet path, and lets calls gather on a busy one.
 func (s *server) Flush() { s.flush.Wake() }

@@ -84,3 +84,16 @@ func (r *Status) Fields(c *codec.Coder) {
 	c.Bool(&r.Wait)
 	c.Bool(&r.Detail)
 }
+
+// Waits reports whether a request asks to be held for a payment's outcome.
+func Waits(request Request) bool {
+	switch r := request.(type) {
+	case *Pay:
+		return r.Wait
+	case *Vote:
+		return r.Wait
+	case *Status:
+		return r.Wait
+	}
+	return false
+}

@@ -24,6 +24,28 @@ type Limits struct {
 	Shard    ShardLimits  `yaml:"shard"`
 	Terminal CallerLimits `yaml:"terminal"`
 	Gateway  CallerLimits `yaml:"gateway"`
+	// Budget is each member's, and Total is for all members together.
+	Budget Budget      `yaml:"budget"`
+	Total  TotalBudget `yaml:"total"`
+}
+
+// A Budget is what a member may use of each shard in a second, through all doors together.
+// Work is counted in small payments; docs/admission.md has the cost of each call.
+type Budget struct {
+	Payments int `yaml:"payments"`
+	// OtherWork is for reads, acquisitions, writes of values and invitations sent again.
+	OtherWork int `yaml:"other_work"`
+	// KeptBytes is what may be left on disk by calls that commit nothing: for the
+	// member, and for each of its terminals and gateways.
+	KeptBytes         int `yaml:"kept_bytes"`
+	TerminalKeptBytes int `yaml:"terminal_kept_bytes"`
+	GatewayKeptBytes  int `yaml:"gateway_kept_bytes"`
+}
+
+// A TotalBudget is shared equally by the members that would together exceed it.
+type TotalBudget struct {
+	OtherWork int `yaml:"other_work"`
+	KeptBytes int `yaml:"kept_bytes"`
 }
 
 // ShardLimits bound a shard's replicated state. They take effect through the
@@ -68,7 +90,9 @@ func DefaultLimits() Limits {
 			ClaimsPerGateway:    20_000,
 			StoredPerMember:     100_000,
 		},
-		Terminal: CallerLimits{RequestsPerSecond: 2_000, InFlight: 512, Connections: 8},
+		Terminal: CallerLimits{RequestsPerSecond: 4_000, InFlight: 512, Connections: 8},
 		Gateway:  CallerLimits{RequestsPerSecond: 200_000, InFlight: 32_768, Connections: 64},
+		Budget:   Budget{Payments: 200_000, OtherWork: 20_000, KeptBytes: 1_000_000, TerminalKeptBytes: 3_200, GatewayKeptBytes: 800_000},
+		Total:    TotalBudget{OtherWork: 50_000, KeptBytes: 4_000_000},
 	}
 }

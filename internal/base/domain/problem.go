@@ -60,9 +60,6 @@ type Problem struct {
 	Reason     Code
 	Message    string // the facts, and what to do
 	RetryAfter time.Duration
-	// If Shards is not zero, the attempt was shed because ShedBy, one of so many, is overloaded.
-	ShedBy ShardID
-	Shards int
 	// FromShard is set at the door, on an Unavailable that a shard's leader gave.
 	FromShard bool
 	// Current is the present version, or the highest serial that is refused.
@@ -72,12 +69,6 @@ type Problem struct {
 // OutageRetry is how long new work should stay away from a shard that has been out for a time.
 // Callers gather all through an outage, and at a steady pace their retries would swamp the healthy shards.
 func OutageRetry(out time.Duration) time.Duration { return min(out/4, 3*time.Second) }
-
-// Shed returns the problem of an attempt for which a shard has no room.
-func Shed(t *Topology, shard ShardID, retryAfter time.Duration) *Problem {
-	return &Problem{Reason: Overloaded, RetryAfter: retryAfter, ShedBy: shard, Shards: t.Shards(),
-		Message: "a shard is overloaded, and your member has its share of it: wait, then ask again"}
-}
 
 // Refuse returns the problem of an attempt that had no effect.
 func Refuse(code Code, format string, args ...any) *Problem {
@@ -109,8 +100,6 @@ func (p *Problem) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.Reason)
 	c.String(&p.Message)
 	codec.Int(c, &p.RetryAfter)
-	codec.Uint(c, &p.ShedBy)
-	codec.Int(c, &p.Shards)
 	codec.Uint(c, &p.Current)
 }
 

@@ -67,8 +67,11 @@ func (p *process) config() node.Config {
 		log = slog.New(slog.NewTextHandler(logWriter{p}, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
 	}
 	disk := p.storeOptions(errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.useDisk)), log)
-	disk.Failed, disk.Scheduler = p.exit, scheduler{p}
-	return node.Config{Self: p.id, Release: p.release, Topology: w.topology, Limits: w.limits, Pace: w.pace, SharePackets: w.sharePackets, Store: disk, KeepEntries: w.keepEntries,
+	disk.Failed = p.exit
+	disk.Scheduler = scheduler{p}
+	limits := domain.DefaultLimits()
+	limits.Shard = w.limits
+	return node.Config{Self: p.id, Release: p.release, Topology: w.topology, Limits: limits, Pace: w.pace, SharePackets: w.sharePackets, Store: disk, KeepEntries: w.keepEntries,
 		EnoughPending: w.enoughPending, SyncMarker: p.openSyncMarker(), Wire: p, Terminals: p, Clock: p, Wake: p.wake, Log: log,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Observe: func(at domain.Position, entry []byte) {
@@ -150,7 +153,9 @@ func (p *process) die(leaving disk) {
 	if len(p.all) > 1 {
 		p.world.counts["crashes during a save or a flush"]++
 	}
-	p.dead, p.server.disk, p.server.process = true, leaving, nil
+	p.dead = true
+	p.server.disk = leaving
+	p.server.process = nil
 }
 
 func (p *process) wake() {
@@ -225,7 +230,8 @@ func (p *process) pause(stopClock bool) (resume func()) {
 			p.clockResumedAt = p.world.now
 		}
 		missed := p.missed
-		p.paused, p.missed = false, nil
+		p.paused = false
+		p.missed = nil
 		for _, do := range missed {
 			p.whenAwake(do)
 		}

@@ -122,7 +122,7 @@ func (p *process) submit(a *attempt, done func(call.Answer)) {
 			w.fail("termination", "%v left %s unanswered for %v", p.server, describe(a.Request), answerWithin)
 		}
 	})
-	p.node.Router.Submit(a.Call, func(answer call.Answer) {
+	p.node.Router.Submit(a.Call, func(answer call.Answer, _ bool) {
 		if answered {
 			w.fail("answers", "%v answered %s twice", p.server, describe(a.Request))
 		}

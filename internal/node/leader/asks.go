@@ -1,11 +1,10 @@
 package leader
 
 import (
-	"time"
+	"fmt"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/quota"
 	"github.com/tollgate-clearing/tollgate/internal/base/timers"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -21,55 +20,14 @@ type ask struct {
 	arrived      domain.LeaseTime
 	read         bool // it waits for an entry, but is not in it
 	answered     bool
+	claimed      bool // as finishing
+	marked       bool // its door is to slow its caller down
+	deposit      int32
+
+	reinvite *reinvitation // if it is no call, but a batch of invitations to send again
 
 	payment    *commit.Payment // that it is held for
 	prev, next *ask            // held for the same payment, which thousands may be
-}
-
-// Each queue is shared out by member. A member that has its share is refused.
-const (
-	maxNewWork = 8192  // proposals and reads
-	maxOldWork = 65536 // what finishes work already taken on
-	retryAfter = 50 * time.Millisecond
-)
-
-// queues hold the asks that wait for an entry. Under overload, finishing
-// payments and leases goes before starting more.
-type queues struct{ old, new queue }
-
-type queue struct {
-	asks     []*ask
-	byMember quota.Tally[domain.MemberID]
-}
-
-func (q *queues) len() int { return len(q.old.asks) + len(q.new.asks) }
-
-func (q *queue) add(a *ask, capacity int) bool {
-	if !q.byMember.Admits(a.call.Caller.Member(), capacity) {
-		return false
-	}
-	q.byMember.Add(a.call.Caller.Member(), 1)
-	q.asks = append(q.asks, a)
-	return true
-}
-
-func (q *queues) take(limit int) []*ask {
-	// New work keeps a quarter, so that no flood of the other kind can starve it.
-	reserved := min(len(q.new.asks), limit/4)
-	taken := q.old.take(make([]*ask, 0, min(limit, q.len())), limit-reserved)
-	return q.new.take(taken, limit-len(taken))
-}
-
-func (q *queue) take(taken []*ask, limit int) []*ask {
-	n := min(limit, len(q.asks))
-	for _, a := range q.asks[:n] {
-		q.byMember.Add(a.call.Caller.Member(), -1)
-	}
-	taken = append(taken, q.asks[:n]...)
-	left := copy(q.asks, q.asks[n:])
-	clear(q.asks[left:])
-	q.asks = q.asks[:left]
-	return taken
 }
 
 func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
@@ -82,23 +40,30 @@ func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 	}
 	switch r := a.call.Request.(type) {
 	case *call.Pay:
-		l.markCertain(r)
-		l.enqueue(a, false)
+		l.receivePay(a, r)
 	case *call.Vote:
 		l.Tally.Messages++
 		l.receiveVote(a, r)
+	case *call.Cancel:
+		l.receiveCancel(a, r)
 	case *call.Await:
 		l.receiveAwait(a, r)
-	case *call.Release:
-		holds := l.holds(a.call.Caller, r.Resource, r.Token, r.Ticket)
-		l.enqueue(a, holds)
-		l.handover = l.handover || holds && l.queueMoving()
 	case *call.Renew:
-		l.enqueue(a, l.holds(a.call.Caller, r.Resource, r.Token, 0))
+		l.enqueue(a, l.claim(a, l.renewalIsDue(a.call.Caller, r)))
+	case *call.Release:
+		class := l.claim(a, l.holds(a.call.Caller, r.Resource, r.Token, r.Ticket))
+		l.handover = l.handover || class == call.Finishing && l.queueMoving()
+		l.enqueue(a, class)
+	case *call.Put:
+		l.receivePut(a, r)
+	case *call.DeclarePool:
+		l.enqueueWithDeposit(a, call.Other, rowBytes+len(r.Resource.Name)+4*len(r.SharedWith))
+	case *call.SetDelegates:
+		l.enqueueWithDeposit(a, call.Other, rowBytes+4*len(r.Delegates))
 	case *call.Upgrade:
 		l.receiveUpgrade(a, r)
 	default:
-		l.enqueue(a, a.call.Caller.Operator() && !a.read)
+		l.enqueue(a, call.Other)
 	}
 }
 
@@ -109,18 +74,52 @@ func (l *Leader) receiveUpgrade(a *ask, r *call.Upgrade) {
 		l.reply(a, domain.Refuse(domain.Busy, "servers %v are down, or their newest version is not %v: start the new release on them first", lacking, r.Version))
 		return
 	}
-	l.enqueue(a, true)
+	l.enqueue(a, call.Control)
 }
 
-// enqueue queues an ask for an entry. finishes must be earned: a liar can invent
-// any number of votes and releases.
-func (l *Leader) enqueue(a *ask, finishes bool) {
-	if finishes && l.queues.old.add(a, maxOldWork) || l.queues.new.add(a, maxNewWork) {
-		return
+// A claim is what a finishing call would do. Only one copy of each is treated as finishing
+// at a time, so such calls are bounded by the payments and leases that were admitted.
+type claim struct {
+	caller  domain.TerminalID
+	payment domain.PaymentID
+	token   domain.Token
+	ticket  domain.Ticket
+	yes     bool // or to keep, and not to end
+}
+
+func claimOf(c call.Call) claim {
+	switch r := c.Request.(type) {
+	case *call.Vote:
+		return claim{caller: c.Caller, payment: r.ID, yes: r.Yes}
+	case *call.Pay: // one at a time for each lease that it names first
+		return claim{caller: c.Caller, payment: domain.PaymentID{Proposer: c.Caller}, token: r.Terms.Fences[0].Token}
+	case *call.Cancel:
+		return claim{caller: c.Caller, payment: r.ID}
+	case *call.Renew:
+		return claim{caller: c.Caller, token: r.Token, yes: true}
+	case *call.Await:
+		return claim{caller: c.Caller, ticket: r.Ticket, yes: true}
+	case *call.Release:
+		return claim{caller: c.Caller, token: r.Token, ticket: r.Ticket}
 	}
-	l.Tally.Shed++
-	l.forgetVote(a)
-	l.reply(a, domain.Shed(l.shard.Topology, l.shard.Self, retryAfter))
+	panic(fmt.Sprintf("leader: a %T makes no claim", c.Request))
+}
+
+// claim returns Finishing if the shard bears an ask's claim out, and no other copy is on its way to the log.
+func (l *Leader) claim(a *ask, borneOut bool) call.Class {
+	if !borneOut || l.claims[claimOf(a.call)] {
+		return call.Other
+	}
+	l.claims[claimOf(a.call)] = true
+	a.claimed = true
+	return call.Finishing
+}
+
+func (l *Leader) forgetClaim(a *ask) {
+	if a.claimed {
+		delete(l.claims, claimOf(a.call))
+		a.claimed = false
+	}
 }
 
 func (l *Leader) reply(a *ask, answer call.Answer) {
@@ -129,12 +128,13 @@ func (l *Leader) reply(a *ask, answer call.Answer) {
 	}
 	a.answered = true
 	l.held.Stop(a)
-	l.Network.Send(a.door, &peer.Reply{Tag: a.tag, Answer: answer})
+	l.Network.Send(a.door, &peer.Reply{Tag: a.tag, Marked: a.marked, Answer: answer})
 }
 
 // takeResult answers an ask, or holds it if it is about a payment.
 func (l *Leader) takeResult(a *ask, result shard.Result) {
-	l.forgetVote(a)
+	l.forgetClaim(a)
+	l.settleDeposit(a, result.Answer)
 	if result.Payment != nil {
 		l.holdForPayment(a, result.Payment)
 		return
@@ -147,13 +147,14 @@ func (l *Leader) takeResult(a *ask, result shard.Result) {
 
 // read answers an ask whose entry has been applied.
 func (l *Leader) read(a *ask) {
+	l.forgetClaim(a)
 	switch r := a.call.Request.(type) {
 	case *call.Vote:
 		l.rereadVote(a, r)
 	case *call.Await:
 		l.rereadAwait(a, r)
-	case *call.Statement, *call.Feed, *call.Inspect, *call.Get:
-		l.readDear(a)
+	case *call.Put:
+		l.rereadPut(a, r)
 	default:
 		l.takeResult(a, l.shard.Read(a.call))
 		l.answerIfReady(a)

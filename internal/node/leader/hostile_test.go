@@ -19,12 +19,13 @@ var hostile, honest = domain.Terminal(1, 1), domain.Terminal(2, 1)
 // A rig is a lone leader, and its clock and network.
 type rig struct {
 	*Leader
-	time, perReply time.Duration
-	jump           time.Duration          // of the wall clock
-	answers        map[uint64]call.Answer // by tag
-	invitations    map[domain.ServerID]int
-	tags           uint64
-	silent         domain.ServerID
+	time        time.Duration
+	jump        time.Duration          // of the wall clock
+	answers     map[uint64]call.Answer // by tag
+	invitations map[domain.ServerID]int
+	outcomes    int
+	tags        uint64
+	silent      domain.ServerID
 }
 
 type rigNetwork struct{ *rig }
@@ -41,9 +42,10 @@ func (n rigNetwork) Send(to domain.ServerID, message peer.Message) {
 			panic("a call was answered twice")
 		}
 		n.answers[m.Tag] = m.Answer
-		n.time += n.perReply
 	case *peer.Invite:
 		n.invitations[to]++
+	case *peer.Outcome:
+		n.outcomes++
 	}
 }
 
@@ -53,7 +55,8 @@ func newRig() *rig {
 	s := shard.Load(0, domain.NewTopology([]domain.ShardID{0, 0, 0}), rows.Memory{})
 	s.Ledger.Open(1, shardtest.Euros(1, 1e6), nil, 1, 0)
 	s.Ledger.Open(2, shardtest.Euros(2, 1e6), nil, 1, 0)
-	r.Leader = New(Config{Clock: r, OtherClocks: noOtherClocks, Network: rigNetwork{r}, Limits: domain.DefaultLimits().Shard, Tally: new(Tally)}, s, 1)
+	r.Leader = New(Config{Clock: r, OtherClocks: noOtherClocks, Network: rigNetwork{r}, Limits: domain.DefaultLimits(), Tally: new(Tally)}, s, 1)
+	r.Limits.Budget.TerminalKeptBytes = r.Limits.Budget.GatewayKeptBytes
 	return r
 }
 
@@ -72,37 +75,125 @@ func (r *rig) pass(d time.Duration) {
 	r.Tend()
 }
 
-func TestDearReadsTakeOnlyTheirMembersShare(t *testing.T) {
+func (r *rig) count(matches func(call.Answer) bool) (n int) {
+	for _, answer := range r.answers {
+		if matches(answer) {
+			n++
+		}
+	}
+	return n
+}
+
+func refusedAs(code domain.Code) func(call.Answer) bool {
+	return func(answer call.Answer) bool {
+		problem, ok := answer.(*domain.Problem)
+		return ok && problem.Reason == code
+	}
+}
+
+func (r *rig) passInSteps(d time.Duration) {
+	for range d / time.Millisecond {
+		r.pass(time.Millisecond)
+	}
+}
+
+// None of these may cost more than the member's budget, hold another member up, or reach the log.
+func TestFloodsTakeOnlyTheirMembersBudget(t *testing.T) {
+	lock := call.OnResource{Resource: domain.Resource{Account: 1}}
+	settled := shardtest.Transfer(hostile, 1, 1, 2, 1)
+	for name, request := range map[string]call.Request{
+		"statements":   &call.Statement{OnAccount: call.OnAccount{Account: 1}, Limit: domain.MaxPage},
+		"old votes":    &call.Vote{ID: settled.Request.(*call.Pay).ID, Yes: true},
+		"refused puts": &call.Put{OnResource: lock, Value: domain.Value{Version: 1, Token: 9, Data: make([]byte, domain.MaxValue)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig()
+			r.ask(settled, time.Second)
+			r.pass(0)
+			const flood = 40_000
+			for range flood {
+				r.ask(call.Call{Caller: hostile, Request: request}, time.Second)
+			}
+			others := []uint64{r.ask(call.Call{Caller: honest, Request: &call.Feed{Limit: 1}}, time.Second),
+				r.ask(call.Call{Caller: shardtest.Operator, Request: &call.Feed{Limit: 1}}, time.Second)}
+			entry := r.Propose()
+			r.Applied(r.shard.Apply(entry))
+			if len(entry.Calls) > 0 || r.answers[others[0]] == nil || r.answers[others[1]] == nil {
+				t.Errorf("the first entry has %d calls, and the others got %v and %v", len(entry.Calls), r.answers[others[0]], r.answers[others[1]])
+			}
+			r.passInSteps(time.Second)
+			served := flood - r.count(refusedAs(domain.Overloaded))
+			if most := r.Limits.Budget.OtherWork / r.cost(request); served == 0 || served > most || len(r.answers) != int(r.tags) {
+				t.Errorf("%d were served in a second, want 1 to %d; %d of %d were answered", served, most, len(r.answers), r.tags)
+			}
+		})
+	}
+}
+
+func TestOnlyPaymentsThatDoNotCommitUseUpABudget(t *testing.T) {
+	for name, from := range map[string]domain.AccountID{"its own": 1, "another's": 2} {
+		r := newRig()
+		r.Limits = domain.DefaultLimits()
+		for key := range uint64(10_000) {
+			r.ask(shardtest.Transfer(hostile, key, from, 3-from, 1), time.Second)
+			r.pass(time.Millisecond)
+		}
+		refused := r.count(refusedAs(domain.Quota))
+		if from == 1 && refused > 0 || from == 2 && refused < 8_500 {
+			t.Errorf("of 10,000 debits of %s account, %d were refused", name, refused)
+		}
+	}
+}
+
+func TestAVoteIsChargedToTheMemberThatAskedForIt(t *testing.T) {
 	r := newRig()
-	r.perReply = time.Millisecond
-	feed := func(caller domain.TerminalID) uint64 {
-		return r.ask(call.Call{Caller: caller, Request: &call.Feed{Limit: 1}}, time.Second)
-	}
-	served := func(tag uint64) bool {
-		_, page := r.answers[tag].(*domain.Postings)
-		return page
-	}
-	for range 1000 {
-		feed(hostile)
-	}
-	others := []uint64{feed(honest), feed(shardtest.Operator)}
+	pay := shardtest.Transfer(honest, 1, 2, 1, 1, hostile)
+	r.ask(pay, time.Second)
 	r.pass(0)
-	pages := 0
-	for tag := range uint64(1000) {
-		if served(tag + 1) {
-			pages++
-		}
+	for key := range uint64(5 * maxCost) {
+		flood := shardtest.Transfer(hostile, key, 1, 2, 1)
+		flood.Request.(*call.Pay).Terms.Fences = []domain.Fence{{Resource: domain.Resource{Account: 1}, Token: domain.Token(key), Holder: hostile}}
+		r.ask(flood, time.Second)
 	}
-	if most := int((r.time/readingShare+readingBurst)/r.perReply) + 1; pages == 0 || pages > most {
-		t.Errorf("%d pages were served in %v, want 1 to %d", pages, r.time, most)
+	proposal := pay.Request.(*call.Pay)
+	vote := r.ask(call.Call{Caller: hostile, Request: &call.Vote{ID: proposal.ID, Digest: proposal.Terms.Digest(proposal.ID), Yes: true}}, time.Second)
+	r.Applied(r.shard.Apply(r.Propose()))
+	if r.answers[vote] == nil {
+		t.Error("the vote waits behind its own member's flood")
 	}
-	r.pass(time.Second)
-	others = append(others, feed(hostile))
+}
+
+func TestAWatchedOutcomeIsSentOnceWheneverItIsAskedFor(t *testing.T) {
+	r := newRig()
+	pay := shardtest.Transfer(hostile, 1, 1, 2, 1, honest)
+	watch := &peer.Watch{Term: 1, Payments: []domain.PaymentID{pay.Request.(*call.Pay).ID}}
+	r.ask(pay, time.Second)
 	r.pass(0)
-	for _, tag := range others {
-		if !served(tag) {
-			t.Errorf("call %d got %v", tag, r.answers[tag])
-		}
+	r.Receive(1, watch)
+	r.Receive(1, watch)
+	before := r.outcomes
+	r.pass(time.Minute)
+	decided := r.outcomes
+	r.Receive(2, watch)
+	if before != 0 || decided != 1 || r.outcomes != 2 || len(r.watched) > 0 {
+		t.Errorf("outcomes sent: %d while pending, %d once decided, %d after a late watch; %d watches are left", before, decided, r.outcomes, len(r.watched))
+	}
+}
+
+// Otherwise a member could depose each new leader, by leaving payments open and connecting their voters.
+func TestInvitationsAreSentAgainWithinABudget(t *testing.T) {
+	const waiting = 9000
+	r := newRig()
+	for n := range uint64(waiting) {
+		r.ask(shardtest.Transfer(hostile, n, 1, 2, 1, domain.Terminal(1, 2)), time.Second)
+	}
+	r.passInSteps(time.Second)
+	r.Receive(2, &peer.Presence{Term: 1, Afresh: true, Arrived: []domain.TerminalID{domain.Terminal(1, 2)}})
+	r.pass(0)
+	atOnce := r.invitations[2]
+	r.passInSteps(time.Second)
+	if atOnce > waiting/3 || r.invitations[2] != waiting {
+		t.Errorf("%d invitations went at once, and %d of %d in a second", atOnce, r.invitations[2], waiting)
 	}
 }
 
@@ -116,16 +207,16 @@ func TestArrivingAgainAndAgainBringsFewInvitationsAndLosesNone(t *testing.T) {
 	arrive := func(door domain.ServerID) {
 		r.Receive(door, &peer.Presence{Term: 1, Arrived: []domain.TerminalID{honest}})
 	}
-	for range 50 {
+	arrive(2)
+	r.Applied(r.shard.Apply(r.Propose())) // so that sending has begun
+	for range 49 {
 		arrive(2)
 	}
 	arrive(3)
-	for range 3 {
-		r.pass(waiting * restEach)
-	}
+	r.passInSteps(time.Second)
 	// Either door may be the true one, so the first is served once more for its 49 later arrivals.
-	if first, last := r.invitations[2], r.invitations[3]; first != 2*waiting || last != waiting {
-		t.Errorf("the first door got %d invitations and the last %d, want %d and %d", first, last, 2*waiting, waiting)
+	if first, last := r.invitations[2], r.invitations[3]; first != 2*waiting || last < waiting || last >= 2*waiting {
+		t.Errorf("the first door got %d invitations and the last %d, want %d and a whole round of %d", first, last, 2*waiting, waiting)
 	}
 }
 
@@ -138,12 +229,14 @@ func TestCallsHeldForOnePaymentAreEachAnsweredOnce(t *testing.T) {
 	early := 1
 	for range 3000 {
 		hold := time.Duration(1+random.IntN(1000)) * time.Millisecond
-		if r.ask(call.Call{Caller: hostile, Request: &call.Status{ID: id, Wait: true}}, hold); hold <= 500*time.Millisecond {
+		r.ask(call.Call{Caller: hostile, Request: &call.Status{ID: id, Wait: true}}, hold)
+		if hold <= 500*time.Millisecond {
 			early++
 		}
 	}
 	r.pass(0)
-	if r.pass(500 * time.Millisecond); len(r.answers) != early {
+	r.pass(500 * time.Millisecond)
+	if len(r.answers) != early {
 		t.Fatalf("%d calls were answered, and %d were due", len(r.answers), early)
 	}
 	for a := r.onPayment[id]; a != nil; a = a.next {
@@ -152,7 +245,8 @@ func TestCallsHeldForOnePaymentAreEachAnsweredOnce(t *testing.T) {
 		}
 	}
 	r.ask(call.Call{Caller: hostile, Request: &call.Cancel{ID: id}}, time.Second)
-	if r.pass(0); len(r.answers) != int(r.tags) || len(r.onPayment) > 0 {
+	r.pass(0)
+	if len(r.answers) != int(r.tags) || len(r.onPayment) > 0 {
 		t.Errorf("%d of %d calls were answered, and %d payments have chains", len(r.answers), r.tags, len(r.onPayment))
 	}
 }
@@ -168,8 +262,9 @@ func TestAVoterAtEveryDoorIsInvitedAtFewWhileTheReportsAreUnfiled(t *testing.T) 
 		r.Receive(door+1, &peer.Presence{Term: 1, Afresh: true, Arrived: []domain.TerminalID{honest}})
 	}
 	clear(r.invitations)
-	if r.pass(tickEvery); len(r.invitations) == 0 || len(r.invitations) > maxPlaces {
-		t.Errorf("after its rest it was invited at %d doors", len(r.invitations))
+	r.pass(tickEvery)
+	if len(r.invitations) == 0 || len(r.invitations) > maxPlaces {
+		t.Errorf("it was invited at %d doors", len(r.invitations))
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/timers"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
@@ -27,13 +28,13 @@ const (
 	// most lease time that a leader takes with it when it dies.
 	tickEvery = 100 * time.Millisecond
 	// maxInFlight bounds the entries that are proposed and not yet applied.
-	// Beyond it, work gathers in the queues, which shed.
+	// Beyond it, work gathers in the queue.
 	maxInFlight = 16
 	// An entry that is full, of calls or of what is overdue, gains nothing by waiting.
 	// So many of those skip the pace, and share their packets and syncs.
 	fullInFlight = 4
-	// maxCalls bounds the calls in one entry, and so how long it takes to apply.
-	maxCalls = 1024
+	// maxCost bounds the cost of the calls in one entry, and so how long it takes to apply.
+	maxCost = 1024
 )
 
 // Network is the mesh as a leader uses it.
@@ -51,7 +52,7 @@ type Config struct {
 	// OtherClocks appends the wall clocks of the other replicas that have been heard.
 	OtherClocks func([]domain.WallTime) []domain.WallTime
 	Network     Network
-	Limits      domain.ShardLimits
+	Limits      domain.Limits
 	// Newest is the release's newest version, at which a new cluster starts.
 	Newest version.Number
 	Pace   time.Duration // the least between entries, when busy
@@ -67,7 +68,8 @@ type Tally struct {
 	// invitations, votes, and what voters are told.
 	Messages int64
 	Entries  int64
-	Shed     int64
+	// Marked counts calls that waited long in the queue, Shed those refused for that, and OverBudget those refused for want of a deposit.
+	Marked, Shed, OverBudget int64
 	// Overrun is the longest from a vote deadline until every shard had applied the abort.
 	Overrun time.Duration
 }
@@ -92,10 +94,10 @@ type Leader struct {
 	// Invariant (durability): the shard applies these entries in order, oldest first,
 	// and no others while this Leader lives. So each ask gets its own call's result.
 	inFlight []*round
-	queues   queues
-	// Invariant (termination): a vote is here only while it is queued or in flight.
-	// One that was left behind would be kept out of the log for the rest of the term.
-	voting map[voteKey]bool
+	queue    *admission.Queue[*ask]
+	// Invariant (termination): a claim is here only while its call is queued or in flight.
+	// A vote's that was left behind would keep it out of the log for the rest of the term.
+	claims map[claim]bool
 
 	links    []linkState // by shard
 	presence presence
@@ -106,7 +108,8 @@ type Leader struct {
 	// onPayment or onLease has its timer in held, so it is answered even if nothing happens.
 	held      timers.Queue[*ask]
 	arrivals  uint64
-	onPayment map[domain.PaymentID]*ask // held asks, chained
+	onPayment map[domain.PaymentID]*ask              // held asks, chained
+	watched   map[domain.PaymentID][]domain.ServerID // open payments, and the doors that wait for their outcomes
 	onLease   map[lease.Key]*ask
 
 	// When each waiter was last heard from. Invariant (fairness): a waiter is dropped
@@ -114,8 +117,6 @@ type Leader struct {
 	waiters      map[lease.Key]domain.LeaseTime
 	sweptAt      domain.LeaseTime
 	unpacedUntil domain.LeaseTime // see queueMoving
-
-	readingPaidAt map[domain.MemberID]domain.LeaseTime // see readDear
 }
 
 // A round is an entry and what waits for it to be applied.
@@ -133,12 +134,13 @@ type round struct {
 func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l := &Leader{Config: cfg, shard: s, term: term,
 		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
-		voting: map[voteKey]bool{}, onPayment: map[domain.PaymentID]*ask{},
-		onLease: map[lease.Key]*ask{}, waiters: map[lease.Key]domain.LeaseTime{},
-		readingPaidAt: map[domain.MemberID]domain.LeaseTime{}}
+		claims: map[claim]bool{}, watched: map[domain.PaymentID][]domain.ServerID{}, onPayment: map[domain.PaymentID]*ask{},
+		onLease: map[lease.Key]*ask{}, waiters: map[lease.Key]domain.LeaseTime{}}
+	l.queue = admission.NewQueue[*ask](budgets{l})
 	l.next.entry = shard.Entry{NewLeader: true, Cut: s.Cut}
-	if s.Limits != cfg.Limits {
-		l.next.entry.Limits, l.urgent = &l.Limits, true
+	if s.Limits != cfg.Limits.Shard {
+		l.next.entry.Limits = &l.Limits.Shard
+		l.urgent = true
 	}
 	l.version = cmp.Or(s.Version, cfg.Network.Version(), cfg.Newest)
 	l.presence.init(s.Topology.Servers())
@@ -162,6 +164,10 @@ func (l *Leader) Receive(from domain.ServerID, message peer.Message) {
 		if m.Term == l.term {
 			l.receivePresence(from, m)
 		}
+	case *peer.Watch:
+		if m.Term == l.term {
+			l.receiveWatch(from, m)
+		}
 	case *peer.Link:
 		l.receiveLink(l.shard.Topology.ShardOfServer(from), m)
 	case *peer.AccountLookup:
@@ -182,14 +188,15 @@ func (l *Leader) Lost(from domain.ServerID) { l.Network.Send(from, &peer.Resync{
 func (l *Leader) Due() time.Duration {
 	now := l.now()
 	wanted := tickEvery
+	queued := l.queue.Wait(l.Clock.Now())
 	switch due, timing := l.shard.NextDue(); {
 	case len(l.inFlight) >= maxInFlight:
 		return tickEvery
 	case l.handover && len(l.inFlight) <= 1:
 		return 0
-	case len(l.inFlight) < fullInFlight && (l.queues.len() >= maxCalls || timing && due <= l.shard.Now.Lease):
+	case len(l.inFlight) < fullInFlight && (queued == 0 && l.queue.Backlog() >= maxCost || timing && due <= l.shard.Now.Lease):
 		return 0
-	case l.urgent || l.queues.len() > 0 || l.Network.Version() > l.version:
+	case l.urgent || l.Network.Version() > l.version:
 		wanted = 0
 	case len(l.inFlight) > 0: // which will move the time on
 	case timing:
@@ -197,11 +204,11 @@ func (l *Leader) Due() time.Duration {
 	case l.acksToLog():
 		wanted = l.stamped.Add(tickEvery).Sub(now)
 	}
-	return max(wanted, l.pace.wait(now), 0)
+	return max(min(wanted, queued), l.pace.wait(now), 0)
 }
 
 // HasWork reports whether anything waits to be logged or applied.
-func (l *Leader) HasWork() bool { return l.urgent || l.queues.len() > 0 || len(l.inFlight) > 0 }
+func (l *Leader) HasWork() bool { return l.urgent || l.queue.Len() > 0 || len(l.inFlight) > 0 }
 
 // Propose returns the next entry, if one is due. The caller must append it to
 // the log, or else drop this Leader.
@@ -210,7 +217,9 @@ func (l *Leader) Propose() *shard.Entry {
 		return nil
 	}
 	r := new(round)
-	*r, l.next, l.urgent = l.next, round{entry: shard.Entry{Cut: l.next.entry.Cut}}, false
+	*r = l.next
+	l.next = round{entry: shard.Entry{Cut: l.next.entry.Cut}}
+	l.urgent = false
 	now := l.now()
 	if now < l.stamped { // such an entry would stop every replica
 		panic(fmt.Sprintf("leader: lease time ran back from %d to %d", l.stamped, now))
@@ -220,25 +229,46 @@ func (l *Leader) Propose() *shard.Entry {
 	l.handover = false
 	r.entry.Stamp = domain.Stamp{Lease: l.stamped, Wall: l.wall(l.stamped)}
 	r.entry.Acks = l.takeAcks()
-	for _, a := range l.queues.take(maxCalls) {
-		if a.read {
-			r.reads = append(r.reads, a)
-			continue
-		}
-		if cut, ok := a.call.Request.(*call.Cut); ok {
-			r.entry.Cut = max(r.entry.Cut, cut.Number)
-			l.next.entry.Cut = r.entry.Cut
-		}
-		if upgrade, ok := a.call.Request.(*call.Upgrade); ok {
-			l.version = max(l.version, upgrade.Version)
-		}
-		r.asks, r.entry.Calls = append(r.asks, a), append(r.entry.Calls, a.call)
-	}
+	l.queue.Take(l.Clock.Now(), maxCost, func(a *ask, verdict admission.Verdict) { l.take(r, a, verdict) })
+	l.queueReinvitations()
 	l.version = max(l.version, l.Network.Version())
-	r.entry.Version, r.entry.Leader = l.version, l.shard.Progress
+	r.entry.Version = l.version
+	r.entry.Leader = l.shard.Progress
 	l.inFlight = append(l.inFlight, r)
 	l.Tally.Entries++
 	return &r.entry
+}
+
+// take puts an ask that has left the queue into a round.
+func (l *Leader) take(r *round, a *ask, verdict admission.Verdict) {
+	if verdict == admission.Marked {
+		l.Tally.Marked++
+		a.marked = true
+	}
+	switch {
+	case a.reinvite != nil: // even if it was dropped, since nobody would ask again
+		l.reinviteSome(a.reinvite)
+	case verdict == admission.Dropped:
+		l.shed(a)
+	case a.read:
+		r.reads = append(r.reads, a)
+	default:
+		l.log(r, a)
+	}
+}
+
+func (l *Leader) log(r *round, a *ask) {
+	switch request := a.call.Request.(type) {
+	case *call.Pay:
+		l.markCertain(request)
+	case *call.Cut:
+		r.entry.Cut = max(r.entry.Cut, request.Number)
+		l.next.entry.Cut = r.entry.Cut
+	case *call.Upgrade:
+		l.version = max(l.version, request.Version)
+	}
+	r.asks = append(r.asks, a)
+	r.entry.Calls = append(r.entry.Calls, a.call)
 }
 
 // Oldest returns the oldest entry in flight, which is the next to be applied.
@@ -251,7 +281,8 @@ func (l *Leader) Applied(results []shard.Result) {
 		panic(fmt.Sprintf("leader: the shard applied %d calls at %+v, and the oldest entry in flight has %d at %+v",
 			len(results), l.shard.Now, len(r.asks), r.entry.Stamp))
 	}
-	l.inFlight[0], l.inFlight = nil, l.inFlight[1:]
+	l.inFlight[0] = nil
+	l.inFlight = l.inFlight[1:]
 	l.pace.observe(l.now().Sub(r.entry.Lease))
 
 	// Calls about payments are held first, so that a party whose call decided
@@ -288,6 +319,5 @@ func (l *Leader) Tend() {
 		l.holdEnded(a)
 	}
 	l.dropSilentWaiters(now)
-	l.endRests(now)
 	l.presence.fileSome()
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
@@ -60,13 +59,14 @@ func TestOnlyFullEntriesOfCallsSkipThePace(t *testing.T) {
 	r := newRig()
 	r.pace.least = time.Millisecond
 	const full = 2 * paceBurst
-	for key := range uint64(full*maxCalls + 1) {
-		r.ask(call.Call{Caller: domain.Terminal(domain.MemberID(1+key%50), 1), Request: &call.GetAccount{OnAccount: call.OnAccount{Account: 1}}}, time.Second)
-		if key%maxCalls == maxCalls-1 {
+	for key := range uint64(full*maxCost + 1) {
+		r.ask(shardtest.Transfer(domain.Terminal(domain.MemberID(1+key%50), 1), key, 1, 2, 1), time.Second)
+		if key%maxCost == maxCost-1 {
 			r.pass(0)
 		}
 	}
-	if r.pass(0); r.Tally.Entries != full || r.queues.len() != 1 {
-		t.Errorf("with the clock stopped there were %d entries and %d calls left, want %d and 1", r.Tally.Entries, r.queues.len(), full)
+	r.pass(0)
+	if r.Tally.Entries != full || r.queue.Len() != 1 {
+		t.Errorf("with the clock stopped there were %d entries and %d calls left, want %d and 1", r.Tally.Entries, r.queue.Len(), full)
 	}
 }

@@ -10,37 +10,43 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
-// A voteKey identifies one voter's yes, or its no, on one payment.
-type voteKey struct {
-	payment domain.PaymentID
-	voter   domain.TerminalID
-	yes     bool
+// receivePay takes no deposit for a repeat of an open payment, which can leave nothing new.
+func (l *Leader) receivePay(a *ask, r *call.Pay) {
+	if l.shard.Coordinator.FindOpen(r.ID) != nil {
+		l.enqueue(a, call.Other)
+		return
+	}
+	// A fence on another shard cannot be checked here. A false one aborts its payment, and so loses the deposit.
+	class := call.Proposal
+	if len(r.Terms.Fences) > 0 && l.claim(a, true) == call.Finishing {
+		class = call.Finishing
+	}
+	l.enqueueWithDeposit(a, class, paymentBytes(&r.Terms, r.ID.Proposer))
 }
 
-// receiveVote lets only an invited voter's first yes and first no into the log.
-// Any other vote is answered as a read.
+func (l *Leader) receiveCancel(a *ask, r *call.Cancel) {
+	if p := l.shard.Coordinator.FindOpen(r.ID); p != nil {
+		l.enqueue(a, l.claim(a, !p.Final()))
+	} else {
+		l.enqueueWithDeposit(a, call.Other, rowBytes)
+	}
+}
+
+// receiveVote lets only an invited voter's first yes and first no into the log, and charges them to the
+// member that invited it. Any other vote is answered as a read, and the disk is not looked at until its turn.
 func (l *Leader) receiveVote(a *ask, r *call.Vote) {
-	p, news, _ := l.shard.Coordinator.Weigh(a.call.Caller, r.ID, r.Digest, r.Yes)
-	switch {
-	case news && l.logVote(a, r):
-	case p != nil && l.tellable(p):
-		l.reply(a, l.view(p, false))
-	default:
-		a.read = true
-		l.enqueue(a, false)
+	if l.shard.Coordinator.FindOpen(r.ID) != nil {
+		_, news, _ := l.shard.Coordinator.Weigh(a.call.Caller, r.ID, r.Digest, r.Yes)
+		if l.claim(a, news) == call.Finishing {
+			l.enqueueFor(r.ID.Proposer.Member(), a, call.Finishing)
+			return
+		}
 	}
+	a.read = true
+	l.enqueue(a, call.Other)
 }
 
-func (l *Leader) logVote(a *ask, r *call.Vote) bool {
-	b := voteKey{r.ID, a.call.Caller, r.Yes}
-	if l.voting[b] {
-		return false
-	}
-	l.voting[b], a.read = true, false
-	l.enqueue(a, true)
-	return true
-}
-
+// rereadVote logs a vote that overtook its payment, or that contradicts one on a settled payment.
 func (l *Leader) rereadVote(a *ask, r *call.Vote) {
 	switch p, news, problem := l.shard.Coordinator.Weigh(a.call.Caller, r.ID, r.Digest, r.Yes); {
 	case problem != nil:
@@ -48,14 +54,10 @@ func (l *Leader) rereadVote(a *ask, r *call.Vote) {
 	case !news:
 		l.holdForPayment(a, p)
 		l.answerIfReady(a)
-	case !l.logVote(a, r): // it overtook its payment, and another copy is on its way to the log
-		l.enqueue(a, false)
-	}
-}
-
-func (l *Leader) forgetVote(a *ask) {
-	if r, ok := a.call.Request.(*call.Vote); ok && !a.read {
-		delete(l.voting, voteKey{r.ID, a.call.Caller, r.Yes})
+	default:
+		class := l.claim(a, true)
+		a.read = class != call.Finishing // if another copy is on its way to the log, this one looks again after it
+		l.enqueue(a, class)
 	}
 }
 
@@ -79,7 +81,8 @@ func (l *Leader) view(p *commit.Payment, detail bool) *domain.Payment {
 }
 
 func (l *Leader) holdForPayment(a *ask, p *commit.Payment) {
-	a.payment, a.next = p, l.onPayment[p.ID]
+	a.payment = p
+	a.next = l.onPayment[p.ID]
 	if a.next != nil {
 		a.next.prev = a
 	}
@@ -104,23 +107,11 @@ func (l *Leader) stopHolding(a *ask) {
 func (l *Leader) answerIfReady(a *ask) {
 	switch {
 	case a.answered:
-	case l.tellable(a.payment), !a.payment.Final() && !waits(a.call.Request):
+	case l.tellable(a.payment), !a.payment.Final() && !call.Waits(a.call.Request):
 		l.answerAboutPayment(a)
 	default:
 		l.held.Set(a, a.Due)
 	}
-}
-
-func waits(request call.Request) bool {
-	switch r := request.(type) {
-	case *call.Pay:
-		return r.Wait
-	case *call.Vote:
-		return r.Wait
-	case *call.Status:
-		return r.Wait
-	}
-	return false
 }
 
 func wantsDetail(a *ask) bool {
@@ -154,11 +145,26 @@ func (l *Leader) decided(p *commit.Payment) {
 func (l *Leader) delivered(p *commit.Payment) {
 	if p.State == domain.Committed {
 		l.Tally.Committed++
+		l.queue.Reward(p.ID.Proposer, paymentBytes(&p.Terms, p.ID.Proposer))
 		l.announce(p)
 		// A lease may be waiting to hear that this is settled.
 		l.urgent = l.urgent || len(p.Terms.Fences) > 0 && p.Settled == 0
 	} else if p.Reason == domain.TimedOut {
 		l.Tally.Overrun = max(l.Tally.Overrun, l.shard.Coordinator.Overdue(p, l.now()))
+	}
+}
+
+// receiveWatch tells a door each payment's outcome, now or when it may be told. An outcome
+// is final, so this needs no proof that this server still leads.
+func (l *Leader) receiveWatch(door domain.ServerID, m *peer.Watch) {
+	for _, id := range m.Payments {
+		switch p := l.shard.Coordinator.Find(id); {
+		case p == nil: // a door watches only what a leader has said is pending
+		case l.tellable(p):
+			l.Network.Send(door, &peer.Outcome{Payment: *l.view(p, false)})
+		case !slices.Contains(l.watched[id], door):
+			l.watched[id] = append(l.watched[id], door)
+		}
 	}
 }
 
@@ -178,6 +184,10 @@ func (l *Leader) announce(p *commit.Payment) {
 		}
 	}
 	delete(l.onPayment, p.ID)
+	for _, door := range l.watched[p.ID] {
+		l.Network.Send(door, &peer.Outcome{Payment: *outcome})
+	}
+	delete(l.watched, p.ID)
 	for i, party := range parties {
 		if told&(1<<i) != 0 {
 			continue

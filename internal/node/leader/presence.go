@@ -3,20 +3,17 @@ package leader
 import (
 	"iter"
 	"slices"
-	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/timers"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
 const (
-	// maxReinvited bounds the invitations that one arrival brings, newest first.
-	maxReinvited = 8192
-	// restEach is how long each of them puts off the next that an arrival brings.
-	// Otherwise a voter could keep a leader busy by connecting again and again.
-	restEach = 100 * time.Microsecond
+	// reinviteAtOnce is how many invitations a voter is sent again in one turn of its member.
+	reinviteAtOnce = 128
 	// fileAtOnce is how many terminals are filed between two bursts of work.
 	fileAtOnce = 256
 	// maxPlaces bounds the copies of what a terminal is sent, at however many doors it listens.
@@ -36,15 +33,18 @@ type presence struct {
 	// for a fifth of a second. So a door's report is searched as it came until it is filed.
 	unfiled []report
 
-	resting map[domain.TerminalID]*rest
-	rests   timers.Queue[*rest]
+	reinviting map[domain.TerminalID]*reinvitation
+	unqueued   []*reinvitation // that have more to send
 }
 
-// A rest is the time after a voter has been invited again, during which its arrivals bring no invitations.
-type rest struct {
-	timers.Timer
-	voter domain.TerminalID
-	moved bool // it arrived somewhere during the rest, so it is invited again at the end
+// A reinvitation sends a voter's open invitations again, because it has arrived at a door. That is
+// work like any other, and waits its turn. Otherwise: a member leaves thousands of payments
+// open with many voters; a new leader invites them all at once, and is deposed for its silence.
+type reinvitation struct {
+	voter   domain.TerminalID
+	left    []*commit.Payment // newest first
+	started bool
+	again   bool // the voter has arrived somewhere since it started
 }
 
 // A report is terminals that are at a door, in order.
@@ -69,8 +69,9 @@ type place struct {
 }
 
 func (p *presence) init(servers int) {
-	p.places, p.eras = map[domain.TerminalID][maxPlaces]place{}, make([]uint16, servers+1)
-	p.resting = map[domain.TerminalID]*rest{}
+	p.places = map[domain.TerminalID][maxPlaces]place{}
+	p.eras = make([]uint16, servers+1)
+	p.reinviting = map[domain.TerminalID]*reinvitation{}
 }
 
 // move records that a terminal is now at a door, or is not.
@@ -123,7 +124,8 @@ func (p *presence) fileSome() {
 	for _, terminal := range r.terminals[:n] {
 		p.move(terminal, r.door, true)
 	}
-	if r.terminals = r.terminals[n:]; len(r.terminals) == 0 {
+	r.terminals = r.terminals[n:]
+	if len(r.terminals) == 0 {
 		p.unfiled = slices.Delete(p.unfiled, 0, 1)
 	}
 }
@@ -132,7 +134,8 @@ func (p *presence) fileSome() {
 func (p *presence) note(door domain.ServerID, m *peer.Presence) {
 	i := slices.IndexFunc(p.unfiled, func(r report) bool { return r.door == door })
 	if m.Afresh {
-		if p.eras[door]++; i >= 0 {
+		p.eras[door]++
+		if i >= 0 {
 			p.unfiled = slices.Delete(p.unfiled, i, i+1)
 		}
 		p.unfiled = append(p.unfiled, report{door, m.Arrived})
@@ -153,39 +156,49 @@ func (p *presence) note(door domain.ServerID, m *peer.Presence) {
 func (l *Leader) receivePresence(door domain.ServerID, m *peer.Presence) {
 	l.presence.note(door, m)
 	for _, terminal := range m.Arrived {
-		l.inviteAgain(terminal, door)
+		l.inviteAgain(terminal)
+	}
+	l.queueReinvitations()
+}
+
+func (l *Leader) inviteAgain(voter domain.TerminalID) {
+	if r := l.presence.reinviting[voter]; r != nil {
+		r.again = r.started
+	} else if l.shard.Coordinator.Invitations(voter) > 0 {
+		r = &reinvitation{voter: voter}
+		l.presence.reinviting[voter] = r
+		l.presence.unqueued = append(l.presence.unqueued, r)
 	}
 }
 
-// inviteAgain sends a voter's open invitations to some doors, now or after its rest.
-func (l *Leader) inviteAgain(voter domain.TerminalID, doors ...domain.ServerID) {
-	if r := l.presence.resting[voter]; r != nil {
-		r.moved = true
+func (l *Leader) queueReinvitations() {
+	l.presence.unqueued = slices.DeleteFunc(l.presence.unqueued, func(r *reinvitation) bool {
+		work := admission.Work{Member: r.voter.Member(), Class: call.Other, Cost: min(1+l.shard.Coordinator.Invitations(r.voter), reinviteAtOnce)}
+		return l.queue.Add(&ask{reinvite: r}, work, l.Clock.Now())
+	})
+}
+
+func (l *Leader) reinviteSome(r *reinvitation) {
+	if !r.started {
+		r.left = slices.Collect(l.shard.Coordinator.Awaiting(r.voter))
+		r.started = true
+	}
+	n := min(len(r.left), reinviteAtOnce)
+	for door := range l.presence.doors(r.voter) {
+		for _, p := range r.left[:n] {
+			if !p.Final() {
+				l.invite(p, r.voter, door)
+			}
+		}
+	}
+	r.left = r.left[n:]
+	if len(r.left) > 0 {
+		l.presence.unqueued = append(l.presence.unqueued, r)
 		return
 	}
-	sent := 0
-	for p := range l.shard.Coordinator.Awaiting(voter) {
-		for _, door := range doors {
-			l.invite(p, voter, door)
-		}
-		if sent += len(doors); sent == maxReinvited*len(doors) {
-			break
-		}
-	}
-	if sent > 0 {
-		r := &rest{Timer: timers.Timer{Arrival: uint64(voter)}, voter: voter}
-		l.presence.resting[voter] = r
-		l.presence.rests.Set(r, l.now().Add(time.Duration(sent)*restEach))
-	}
-}
-
-func (l *Leader) endRests(now domain.LeaseTime) {
-	for r, ok := l.presence.rests.First(); ok && r.Due <= now; r, ok = l.presence.rests.First() {
-		l.presence.rests.Stop(r)
-		delete(l.presence.resting, r.voter)
-		if r.moved {
-			l.inviteAgain(r.voter, slices.Collect(l.presence.doors(r.voter))...)
-		}
+	delete(l.presence.reinviting, r.voter)
+	if r.again {
+		l.inviteAgain(r.voter)
 	}
 }
 

@@ -34,6 +34,34 @@ func (l *Leader) holds(terminal domain.TerminalID, r domain.Resource, token doma
 	return problem == nil
 }
 
+// renewalIsDue reports whether a renewal is its holder's, and asks for noticeably more than it has.
+func (l *Leader) renewalIsDue(holder domain.TerminalID, r *call.Renew) bool {
+	held, problem := l.shard.Leases.Check(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: holder})
+	if problem != nil {
+		return false
+	}
+	left := held.ValidFor - l.now().Sub(l.shard.Now.Lease)
+	return left < min(r.TTL, l.shard.Limits.MaxLease)*7/8
+}
+
+// receivePut keeps a value out of the log unless its token is good.
+func (l *Leader) receivePut(a *ask, r *call.Put) {
+	a.read = !l.holds(a.call.Caller, r.Resource, r.Token, 0)
+	if a.read {
+		l.enqueue(a, call.Other)
+	} else {
+		l.enqueueWithDeposit(a, call.Other, rowBytes+len(r.Resource.Name)+len(r.Data))
+	}
+}
+
+func (l *Leader) rereadPut(a *ask, r *call.Put) {
+	if problem := l.shard.Leases.Verify(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: a.call.Caller}); problem != nil {
+		l.reply(a, problem)
+	} else {
+		l.receivePut(a, r)
+	}
+}
+
 // heardFrom notes that a waiter is alive, and reports whether it is one.
 func (l *Leader) heardFrom(k lease.Key) bool {
 	waits := l.shard.Leases.Waits(k)
@@ -45,11 +73,17 @@ func (l *Leader) heardFrom(k lease.Key) bool {
 
 // receiveAwait holds a waiter's call without asking for an entry. Thousands of
 // waiters call every second, and a tick will come before the answer is due.
+// An Await that would only displace a fresh one takes its turn as Other work.
 func (l *Leader) receiveAwait(a *ask, r *call.Await) {
-	if k := keyOf(a, r.Resource, r.Ticket); l.heardFrom(k) && r.Wait {
+	k := keyOf(a, r.Resource, r.Ticket)
+	waits, earlier := l.heardFrom(k), l.onLease[k]
+	switch {
+	case waits && r.Wait && (earlier == nil || a.arrived.Sub(earlier.arrived) > tickEvery):
 		l.holdForLease(a, k)
-	} else {
-		l.enqueue(a, l.holds(k.Terminal, k.Resource, 0, k.Ticket))
+	case waits:
+		l.enqueue(a, call.Other)
+	default: // the grant may have come between two of its calls
+		l.enqueue(a, l.claim(a, l.holds(k.Terminal, k.Resource, 0, k.Ticket)))
 	}
 }
 
@@ -88,7 +122,7 @@ func (l *Leader) answerAwait(a *ask, k lease.Key) {
 	// between the stamp and the call, and the lease be long over.
 	if l.shard.Now.Lease < a.arrived {
 		l.held.Stop(a)
-		l.enqueue(a, true)
+		l.enqueue(a, call.Finishing)
 	} else if standing, problem := l.shard.Leases.Standing(k, a.arrived); problem != nil {
 		l.reply(a, problem)
 	} else {

@@ -21,6 +21,7 @@ var Messages = codec.NewUnion[Message](
 	&Ask{}, &Presence{}, &Reply{}, &Invite{}, &Notice{}, &Resync{},
 	&AccountLookup{}, &AccountFound{},
 	&RevocationQuery{}, &RevocationReport{},
+	&Watch{}, &Outcome{},
 )
 
 // Between the replicas of a shard.
@@ -128,6 +129,11 @@ type (
 		Hold      time.Duration
 		Call      call.Call
 	}
+	// Watch asks for an Outcome for each of these payments, which were pending.
+	Watch struct {
+		Term     uint64
+		Payments []domain.PaymentID
+	}
 	// Presence says which terminals listen at the door. Each list is in order, and no terminal is in both.
 	Presence struct {
 		Term              uint64
@@ -140,9 +146,13 @@ type (
 type (
 	// Reply answers an Ask.
 	Reply struct {
-		Tag    uint64
+		Tag uint64
+		// Marked means that the caller's member has more than its share, so the caller should send less.
+		Marked bool
 		Answer call.Answer
 	}
+	// Outcome answers a Watch.
+	Outcome struct{ Payment domain.Payment }
 	// Invite is for a voter at the door.
 	Invite struct {
 		To         domain.TerminalID
@@ -178,6 +188,7 @@ func (m *Raft) Fields(c *codec.Coder) {
 
 func (m *Reply) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Tag)
+	c.Bool(&m.Marked)
 	call.Answers.Fields(c, &m.Answer)
 }
 
@@ -269,3 +280,10 @@ func (m *AccountFound) Fields(c *codec.Coder) {
 	c.Bool(&m.Block)
 	codec.Uint(c, &m.Cut)
 }
+
+func (m *Watch) Fields(c *codec.Coder) {
+	codec.Uint(c, &m.Term)
+	codec.Slice(c, &m.Payments)
+}
+
+func (m *Outcome) Fields(c *codec.Coder) { m.Payment.Fields(c) }

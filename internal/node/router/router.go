@@ -25,6 +25,9 @@ const (
 	isolatedAfter = 300 * time.Millisecond
 )
 
+// Done takes the answer to a call, and whether a leader marked it. It must not block.
+type Done func(answer call.Answer, marked bool)
+
 // Terminals is the door, as the router pushes to it. Neither method may block.
 type Terminals interface {
 	Invite(to domain.TerminalID, invitation *domain.Invitation)
@@ -52,16 +55,17 @@ type Router struct {
 
 type pending struct {
 	call     call.Call
-	done     func(call.Answer)
+	done     Done
 	shard    domain.ShardID
 	deadline time.Duration
 	sends    int
 }
 
 type shardState struct {
-	leader peer.Leader   // that has been told our presence and calls
-	ledAt  time.Duration // when it last had a live leader
-	lapsed bool          // there may be calls that have not been sent
+	leader  peer.Leader   // that has been told our presence and calls
+	ledAt   time.Duration // when it last had a live leader
+	watches map[domain.PaymentID][]watch
+	lapsed  bool // there may be calls that have not been sent
 }
 
 // New returns a router. firstTag must be random, so that a reply to an earlier
@@ -76,10 +80,10 @@ func New(topology *domain.Topology, clock domain.Clock, mesh *peer.Mesh, termina
 }
 
 // Submit checks a call and queues it for its leader until the mesh is flushed.
-// done is called exactly once, and must not block.
-func (r *Router) Submit(c call.Call, done func(call.Answer)) {
+// done is called exactly once.
+func (r *Router) Submit(c call.Call, done Done) {
 	if problem := r.submit(c, done); problem != nil {
-		done(problem)
+		done(problem, false)
 	} else if _, release := c.Request.(*call.Release); release {
 		// A queue moves one place for each release, so a moment's gathering would slow all of it.
 		if leader := r.mesh.Leader(c.Request.Shard(r.topology)).Server; leader != 0 {
@@ -88,7 +92,7 @@ func (r *Router) Submit(c call.Call, done func(call.Answer)) {
 	}
 }
 
-func (r *Router) submit(c call.Call, done func(call.Answer)) *domain.Problem {
+func (r *Router) submit(c call.Call, done Done) *domain.Problem {
 	if problem := c.Request.Check(c.Caller); problem != nil {
 		return problem
 	}
@@ -148,6 +152,8 @@ func (r *Router) Receive(from domain.ServerID, message peer.Message) bool {
 	switch m := message.(type) {
 	case *peer.Reply:
 		r.reply(m)
+	case *peer.Outcome:
+		r.outcome(&m.Payment)
 	case *peer.Invite:
 		r.terminals.Invite(m.To, &m.Invitation)
 	case *peer.Notice:
@@ -164,7 +170,8 @@ func (r *Router) reply(m *peer.Reply) {
 	var p *pending
 	r.mu.Lock()
 	if i := m.Tag - r.firstTag; i < uint64(len(r.calls)) {
-		p, r.calls[i] = r.calls[i], nil
+		p = r.calls[i]
+		r.calls[i] = nil
 	}
 	r.mu.Unlock()
 	if p == nil {
@@ -178,7 +185,7 @@ func (r *Router) reply(m *peer.Reply) {
 			m.Answer = problem.InDoubt()
 		}
 	}
-	p.done(m.Answer)
+	p.done(m.Answer, m.Marked)
 }
 
 // Resync tells a server afresh who is here and what is unanswered, if it leads.
@@ -190,6 +197,7 @@ func (r *Router) Resync(server domain.ServerID) {
 	if leader.Server == server {
 		r.shards[shard].leader = leader
 		r.sendCalls(shard, true)
+		r.sendWatches(shard)
 		r.mesh.Send(server, &peer.Presence{Term: leader.Term, Afresh: true, Arrived: slices.Sorted(maps.Keys(r.present))})
 	}
 	r.mu.Unlock()
@@ -209,9 +217,9 @@ func (r *Router) sendCalls(shard domain.ShardID, again bool) {
 func (r *Router) Tick() {
 	for _, p := range r.tick() {
 		if p.sends == 0 {
-			p.done(leaderless(p.shard))
+			p.done(leaderless(p.shard), false)
 		} else {
-			p.done(domain.Refuse(domain.Unavailable, "shard %d did not answer in time: ask again with the same id", p.shard).InDoubt())
+			p.done(domain.Refuse(domain.Unavailable, "shard %d did not answer in time: ask again with the same id", p.shard).InDoubt(), false)
 		}
 	}
 }
@@ -222,9 +230,11 @@ func (r *Router) tick() (overdue []*pending) {
 	now := r.clock.Now()
 	for len(r.calls) > 0 && (r.calls[0] == nil || r.calls[0].deadline <= now) {
 		if r.calls[0] != nil {
-			overdue, r.calls[0] = append(overdue, r.calls[0]), nil
+			overdue = append(overdue, r.calls[0])
+			r.calls[0] = nil
 		}
-		r.calls, r.firstTag = r.calls[1:], r.firstTag+1
+		r.calls = r.calls[1:]
+		r.firstTag++
 	}
 	for i := range r.shards {
 		s, shard := &r.shards[i], domain.ShardID(i)
@@ -234,7 +244,9 @@ func (r *Router) tick() (overdue []*pending) {
 		if s.lapsed { // its leader was only quiet, and calls have gathered
 			r.sendCalls(shard, false)
 		}
-		s.ledAt, s.lapsed, r.everLed = now, false, true
+		s.ledAt = now
+		s.lapsed = false
+		r.everLed = true
 	}
 	r.tellPresence()
 	return overdue
@@ -267,7 +279,8 @@ func (r *Router) tellPresence() {
 	}
 	r.moved = r.moved[:0]
 	for _, s := range r.shards {
-		if m.Term = s.leader.Term; s.leader.Server != 0 {
+		m.Term = s.leader.Term
+		if s.leader.Server != 0 {
 			r.mesh.Send(s.leader.Server, &m)
 		}
 	}

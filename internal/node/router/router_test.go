@@ -89,7 +89,7 @@ func (r *rig) elect(server domain.ServerID, term uint64) {
 }
 
 func (r *rig) submit(request call.Request) {
-	r.Submit(call.Call{Caller: alice, Request: request}, func(answer call.Answer) {
+	r.Submit(call.Call{Caller: alice, Request: request}, func(answer call.Answer, _ bool) {
 		text := "done"
 		if p, ok := answer.(*domain.Problem); ok {
 			text = map[bool]string{false: "refused ", true: "unknown "}[p.Unknown] + p.Reason.String()
@@ -217,7 +217,7 @@ func TestLeadersAreToldWhoIsPresent(t *testing.T) {
 }
 
 func (r *rig) problemWith(request call.Request, meanwhile func()) (problem *domain.Problem) {
-	r.Submit(call.Call{Caller: alice, Request: request}, func(answer call.Answer) { problem = answer.(*domain.Problem) })
+	r.Submit(call.Call{Caller: alice, Request: request}, func(answer call.Answer, _ bool) { problem = answer.(*domain.Problem) })
 	meanwhile()
 	return problem
 }

@@ -59,19 +59,15 @@ func forgetCertificates(state tls.ConnectionState) { clear(state.PeerCertificate
 // A metered connection lies under TLS, and paces what is read.
 type metered struct {
 	net.Conn
-	door    *Door
-	caller  *caller        // set before the first read
-	queue   *netpoll.Queue // takes the writes, if the connection carries frames
-	drained bool           // the last read took all that there was
-	debt    time.Duration  // for the last read
-	halted  bool           // reads return ErrWouldBlock until repay is called
-	closed  atomic.Bool
+	door   *Door
+	caller *caller        // set before the first read
+	queue  *netpoll.Queue // takes the writes, if the connection carries frames
+	debt   time.Duration  // for the last read
+	halted bool           // reads return ErrWouldBlock until repay is called
+	closed atomic.Bool
 }
 
 func (s *metered) Read(b []byte) (int, error) {
-	if s.drained {
-		s.debt, s.drained = s.debt+s.caller.readPause(s.door.now()), false
-	}
 	if s.queue == nil {
 		s.repay()
 	} else if s.debt > 0 || s.queue.Backlog() > maxBacklog { // TLS answers some records by itself, which no outbox bounds
@@ -80,7 +76,7 @@ func (s *metered) Read(b []byte) (int, error) {
 	}
 	n, err := s.Conn.Read(b)
 	if n > 0 { // This slows every kind of flood, also those that never amount to a request.
-		s.debt, s.drained = s.caller.chargeBytes(n, s.door.now()), n < len(b)
+		s.debt = s.caller.chargeBytes(n, s.door.now())
 	}
 	return n, err
 }
@@ -94,7 +90,8 @@ func (s *metered) repay() {
 	if s.queue != nil {
 		s.queue.Wait()
 	}
-	s.debt, s.halted = 0, false
+	s.debt = 0
+	s.halted = false
 }
 
 func (s *metered) Close() error {

@@ -5,6 +5,7 @@ package door
 import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/router"
 	"github.com/tollgate-clearing/tollgate/internal/server/operator"
 )
 
@@ -12,8 +13,10 @@ import (
 type Backend interface {
 	// Submit checks a call and queues it for its shard's leader. done is called
 	// exactly once, within 2 s, perhaps before Submit returns. It must not block
-	// or call the Backend.
-	Submit(c call.Call, done func(call.Answer))
+	// or call Submit.
+	Submit(c call.Call, done router.Done)
+	// Watch is router.Router's.
+	Watch(caller domain.TerminalID, id domain.PaymentID, done func(*domain.Payment))
 	// Flush sends what Submit has queued. Call it once after each batch.
 	Flush()
 	// Arrive and Depart say that a terminal now listens at this door, or no

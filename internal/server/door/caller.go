@@ -4,51 +4,48 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
-	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 )
 
+// A caller has one budget at a door, which its requests, its bytes and their decoding all draw on.
+// One that is over it is read more slowly. That holds up no more than its window, so a caller that
+// keeps to that is still answered in time.
 const (
-	// A caller may send this many bytes for each request of its rate, and in
-	// any case a full batch a second.
+	// budgetBurst is how much of its budget a caller may use at once.
+	budgetBurst = time.Second
+	// bytesPerRequest is how many bytes cost as much as a request. A full batch never costs more than a second.
 	bytesPerRequest = 256
 	// revokedRate is the bytes a second of a revoked caller, whatever its role.
 	revokedRate = 64 << 10
 	// readCost is the least that one read is charged, since dribbled bytes cost a system call each.
 	readCost = 256
-	// Decoding a request is free up to freeDecoding. Beyond that a caller may take a
-	// thread's time over decodingShare. No byte takes dearestByte, unless the server stood still.
+	// refusalCost is how many requests are charged for what does no work: a ping, or a request that ignored the window.
+	refusalCost = 8
+	// Decoding a request is free up to freeDecoding. Beyond that a caller may have one part in decodingShare of a thread.
 	freeDecoding  = 10 * time.Microsecond
 	decodingShare = 10
-	dearestByte   = 250 * time.Nanosecond
-	// A caller may be refused at its rate over refusalCost, and in any case a full batch a second.
-	refusalCost = 32
-	// Each refusal of a defiant caller counts as this many.
-	defianceCost = 4
-	// A vote or release for an invented id has cost a shard, and counts as this many refusals.
-	inventionCost    = 100
-	maxInventionDebt = 2 * time.Second
-	// A gateway that is told to stay away is read after pauses of that time over
-	// gatherShare, but at most maxGather, until it has not been refused for gatherUntil.
-	gatherShare = 10
-	maxGather   = 100 * time.Millisecond
-	gatherUntil = time.Second
+	// Decoding time is capped at maxDecodeTimePerByte, so that a pause of ours is not charged to the caller.
+	maxDecodeTimePerByte = 250 * time.Nanosecond
 	// maxReceiving is how many plain calls of one caller are read at once. The
 	// others hold no more than their flow-control windows.
 	maxReceiving = 8
 )
 
 // A caller is one identity, over all its connections to this door. It outlives
-// them while it has calls in flight, passes or debts, so reconnecting resets nothing.
+// them while it has calls in flight or debts, so reconnecting resets nothing.
 type caller struct {
 	id        domain.TerminalID
 	gateway   bool
 	limits    domain.CallerLimits
 	receiving chan struct{}
-	aside     sync.Mutex // held while a long batch of frames is taken, so that they keep one thread at most
+	aside     sync.Mutex   // held while a long batch of frames is taken, so that they keep one thread at most
+	window    atomic.Int32 // the size of newWork, for its streams to be told
 
 	mu        sync.Mutex
 	revoked   bool       // as far as its connections have found
@@ -57,36 +54,57 @@ type caller struct {
 	listeners []*session // those that listen, oldest first
 	streams   int
 	calls     int // plain calls that are open
-	inFlight  int // by weight
-	requests  bucket
-	bytes     bucket
-	refusals  bucket
-	refusedAt time.Duration
-	gather    time.Duration // the pause between reads since then
-	passes    passes
+	watches   int // outcomes that it waits for; beyond backlog, it must ask again for them
+	budget    ratelimit.Bucket
+
+	// Finishing calls have a window of their own, so that they never wait behind new work.
+	newWork, finishing admission.Window[*request]
+	due, timing        bool // they are in the parking's list; a timer will put them there
 }
 
-// A bucket lets a second's worth through at once. It holds the time at which it will be full again.
-type bucket time.Duration
-
-// take charges for n and returns the debt: how long until that would have been allowed.
-func (b *bucket) take(n, perSecond int, now time.Duration) time.Duration {
-	full := max(time.Duration(*b), now) + time.Duration(n)*time.Second/time.Duration(perSecond)
-	*b = bucket(full)
-	return max(full-now-time.Second, 0)
-}
-
-// try is take, but charges nothing if there would be a debt.
-func (b *bucket) try(n, perSecond int, now time.Duration) time.Duration {
-	after := *b
-	debt := after.take(n, perSecond, now)
-	if debt == 0 {
-		*b = after
+func (d *Door) newCaller(who identity.Identity) *caller {
+	c := &caller{id: who.Terminal, gateway: who.Role == identity.RoleGateway, limits: d.Limits.Gateway, receiving: make(chan struct{}, maxReceiving)}
+	if who.Role == identity.RoleTerminal {
+		c.limits = d.Limits.Terminal
 	}
-	return debt
+	c.newWork = admission.NewWindow[*request](c.limits.InFlight)
+	c.finishing = admission.NewWindow[*request](c.backlog())
+	c.window.Store(int32(c.limits.InFlight))
+	return c
 }
 
-// chargeBytes returns how long a connection must wait before it moves more.
+// backlog bounds what others can make a caller have: its finishing calls, its watches,
+// and each list of its unsent invitations and outcomes.
+func (c *caller) backlog() int { return max(4096, 4*c.limits.InFlight) }
+
+func (c *caller) addWatch() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.watches >= c.backlog() {
+		return false
+	}
+	c.watches++
+	return true
+}
+
+func (c *caller) dropWatch() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.watches--
+}
+
+// charge returns how long the caller's connections must wait before they are read again.
+func (c *caller) charge(cost, now time.Duration) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.budget.Charge(now, cost)
+	return c.budget.Wait(now, budgetBurst)
+}
+
+func (c *caller) chargeRequests(n int, now time.Duration) time.Duration {
+	return c.charge(ratelimit.Cost(n, c.limits.RequestsPerSecond), now)
+}
+
 func (c *caller) chargeBytes(bytes int, now time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -94,7 +112,15 @@ func (c *caller) chargeBytes(bytes int, now time.Duration) time.Duration {
 	if c.revoked {
 		rate = revokedRate
 	}
-	return c.bytes.take(max(bytes, readCost), rate, now)
+	c.budget.Charge(now, ratelimit.Cost(max(bytes, readCost), rate))
+	return c.budget.Wait(now, budgetBurst)
+}
+
+// chargeDecoding is needed because some bytes cost a hundred times what others do.
+func (c *caller) chargeDecoding(bytes, requests int, began, now time.Duration) {
+	if took := min(now-began, time.Duration(bytes)*maxDecodeTimePerByte) - time.Duration(requests)*freeDecoding; took > 0 {
+		c.charge(took*decodingShare, now)
+	}
 }
 
 // restrict slows a revoked caller, and makes its connection expire. No call of its is served in
@@ -106,74 +132,13 @@ func (c *caller) restrict(conn *conn, expires time.Duration) {
 	conn.expires = expires
 }
 
-// chargeDecoding adds to the debt that the next read meets, since some bytes cost a hundred times what others do.
-func (c *caller) chargeDecoding(bytes, requests int, began, now time.Duration) {
-	if took := min(now-began, time.Duration(bytes)*dearestByte) - time.Duration(requests)*freeDecoding; took > 0 {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.bytes = bucket(max(time.Duration(c.bytes), now) + took*decodingShare)
-	}
-}
-
-// chargeRefusals returns how long a stream must go unread. Refusing costs the
-// door too, so a caller that ignores refusals is made to wait for them.
-func (c *caller) chargeRefusals(n int, retryAfter, now time.Duration) time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.gateway { // a terminal has too little to gather to pay for the pause
-		c.refusedAt, c.gather = now, min(retryAfter/gatherShare, maxGather)
-	}
-	if c.defiant(now) {
-		n *= defianceCost
-	}
-	return c.refusals.take(n, c.refusalRate(), now)
-}
-
-// chargeInvention adds to the debt that a caller meets when it is next refused,
-// so it costs nothing while there is room for all. The caller's lock is held.
-func (c *caller) chargeInvention(now time.Duration) {
-	if time.Duration(c.refusals) < now+maxInventionDebt {
-		c.refusals.take(inventionCost, c.refusalRate(), now)
-	}
-}
-
-// chargePing is chargeRefusals for an empty batch, which does no work either.
-func (c *caller) chargePing(now time.Duration) time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.refusals.take(1, c.refusalRate(), now)
-}
-
-// defiant reports whether a caller has used half of its allowance of refusals,
-// as one that holds back when it is shed does not. The caller's lock is held.
-func (c *caller) defiant(now time.Duration) bool {
-	return time.Duration(c.refusals)-now > time.Second/2
-}
-
-func (c *caller) refusalRate() int { return max(c.limits.RequestsPerSecond/refusalCost, wire.MaxBatch) }
-
-// readPause returns how long a connection rests between reads. While its requests
-// are being refused they gather, so that one read and one write serve many.
-func (c *caller) readPause(now time.Duration) time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if now-c.refusedAt > gatherUntil {
-		return 0
-	}
-	return c.gather
-}
-
 // connect files a connection under its caller.
 func (d *Door) connect(who identity.Identity, newest *conn) {
 	d.counts.connections.Add(1)
 	d.mu.Lock()
 	c := d.callers[who.Terminal]
 	if c == nil {
-		c = &caller{id: who.Terminal, gateway: who.Role == identity.RoleGateway, limits: d.Limits.Gateway}
-		if who.Role == identity.RoleTerminal {
-			c.limits = d.Limits.Terminal
-		}
-		c.receiving = make(chan struct{}, maxReceiving)
+		c = d.newCaller(who)
 		d.callers[c.id] = c
 	}
 	newest.under.caller = c
@@ -218,12 +183,14 @@ func (c *caller) hangUp() {
 func (c *caller) open(stream bool) (func(), *domain.Problem) {
 	count, most, what := &c.calls, min(c.limits.InFlight, maxOpenCalls), "plain calls"
 	if stream {
-		count, most, what = &c.streams, 2*c.limits.Connections, "streams"
+		count = &c.streams
+		most = 2 * c.limits.Connections
+		what = "streams"
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if *count >= most {
-		return nil, domain.Refuse(domain.Quota, "%s has %d %s open at this server: let one end first", c.id, most, what).After(retrySoon)
+		return nil, domain.Refuse(domain.Quota, "%s has %d %s open at this server: let one end first", c.id, most, what).After(admission.RetryAfter)
 	}
 	*count++
 	return func() {
@@ -239,11 +206,10 @@ func (c *caller) allSessions() []*session {
 	return slices.Clone(c.sessions)
 }
 
-// sweep drops expired passes, and returns the connections that must be cut.
+// sweep returns the connections that must be cut.
 func (c *caller) sweep(now time.Duration) (doomed []*conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.passes.expire(now)
 	for _, s := range c.sessions {
 		if s.out.stuck(now) {
 			doomed = append(doomed, s.conn)
@@ -263,8 +229,7 @@ func (d *Door) forgetIdle(now time.Duration) {
 	maps.DeleteFunc(d.callers, func(_ domain.TerminalID, c *caller) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return len(c.conns)+c.streams+c.calls+c.inFlight+len(c.passes.held) == 0 &&
-			time.Duration(max(c.requests, c.bytes, c.refusals)) <= now
+		return len(c.conns)+c.streams+c.calls+c.watches+c.newWork.Held()+c.finishing.Held() == 0 && c.budget.Used(now) == 0
 	})
 }
 
@@ -281,17 +246,17 @@ func (d *Door) allCallers() []*caller {
 }
 
 // listener returns a terminal's newest listening session, or nil.
-func (d *Door) listener(id domain.TerminalID) (*caller, *session) {
+func (d *Door) listener(id domain.TerminalID) *session {
 	c := d.caller(id)
 	if c == nil {
-		return nil, nil
+		return nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.listeners) == 0 {
-		return c, nil
+		return nil
 	}
-	return c, c.listeners[len(c.listeners)-1]
+	return c.listeners[len(c.listeners)-1]
 }
 
 func (d *Door) join(s *session, listen bool) {

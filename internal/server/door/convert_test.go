@@ -76,14 +76,15 @@ func FuzzRequest(f *testing.F) {
 			return
 		}
 		d := bareDoor(t)
-		d.Topology, d.Backend = topology, &fakeBackend{answer: commitAll}
-		c := &caller{id: alice.Terminal, limits: domain.DefaultLimits().Terminal}
+		d.Topology = topology
+		d.Limits = domain.DefaultLimits()
+		d.Backend = &fakeBackend{answer: commitAll}
+		c := d.newCaller(alice)
 		reply := make(chan call.Answer, 1)
 		k, p := wire.RequestIn(d.Topology, c.id, wire.BodyOf(in))
 		if p == nil {
-			p = (&request{door: d, caller: c, call: k, reply: reply}).submit(0)
-		}
-		if p != nil {
+			(&request{door: d, caller: c, call: k, reply: reply}).submit(0)
+		} else {
 			reply <- p
 		}
 		out := wire.ResponseOut(0, <-reply)
@@ -93,8 +94,8 @@ func FuzzRequest(f *testing.F) {
 		if _, err := proto.Marshal(out); err != nil {
 			t.Error(err)
 		}
-		if c.inFlight != 0 || len(d.shedder.held) != 0 {
-			t.Errorf("still counted: %d in flight, and %v", c.inFlight, d.shedder.held)
+		if held := c.newWork.Held() + c.finishing.Held(); held != 0 {
+			t.Errorf("%d are still counted as in flight", held)
 		}
 	})
 }

@@ -58,7 +58,7 @@ type Door struct {
 	started time.Time
 
 	port     *accept.Port
-	shedder  *shedder
+	parking  parking
 	counts   counts
 	sender   sender
 	standbys standbys
@@ -93,7 +93,6 @@ func New(config Config) *Door {
 		Config:    config,
 		started:   time.Now(),
 		port:      config.Gate.Port(accept.Door),
-		shedder:   newShedder(config.Topology.Shards()),
 		health:    health.NewServer(),
 		grpcConns: accept.NewHandover(),
 		httpConns: accept.NewHandover(),
@@ -102,6 +101,7 @@ func New(config Config) *Door {
 	d.stopping, d.beginStop = context.WithCancel(context.Background())
 	d.sender = sender{pace: config.Pace, work: make(chan *outbox), stop: d.stopping.Done()}
 	d.sender.pacer = d.Poller.Deferred(d.sender.keepPace)
+	d.parking.task = d.Poller.Deferred(d.tendParked)
 	d.grpc, d.http = d.newGRPC(), d.newHTTP()
 	d.declareMetrics(config.Registry)
 	return d
@@ -206,11 +206,10 @@ func (d *Door) SendAway(grace time.Duration) {
 // Invite passes an invitation to a terminal, if it listens here. The invitation
 // must not change afterwards.
 func (d *Door) Invite(to domain.TerminalID, invitation *domain.Invitation) {
-	c, s := d.listener(to)
+	s := d.listener(to)
 	if s == nil {
 		return
 	}
-	c.grantVote(invitation, d.now())
 	if s.out.invite(invitation) {
 		d.counts.invitations.Add(1)
 	} else {
@@ -221,7 +220,7 @@ func (d *Door) Invite(to domain.TerminalID, invitation *domain.Invitation) {
 // Notify passes an outcome to a terminal, if it listens here. The payment must
 // not change afterwards.
 func (d *Door) Notify(to domain.TerminalID, payment *domain.Payment) {
-	if _, s := d.listener(to); s != nil && !s.out.notify(payment) {
+	if s := d.listener(to); s != nil && !s.out.notify(payment) {
 		d.counts.dropped.Add(1)
 	}
 }

@@ -14,7 +14,7 @@ func (e *encoder) batch(m *mail) {
 		e.Welcome(m.welcome)
 	}
 	for _, r := range m.responses {
-		e.Response(r.tag, r.answer)
+		e.Response(r.tag, r.answer, r.more)
 	}
 	for _, i := range m.invitations {
 		e.Invitation(i)
@@ -22,5 +22,5 @@ func (e *encoder) batch(m *mail) {
 	for _, p := range m.outcomes {
 		e.Outcome(p)
 	}
-	e.Signals(m.leave, m.takeOver)
+	e.Signals(m.leave, m.takeOver, uint32(m.window))
 }

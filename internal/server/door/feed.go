@@ -7,11 +7,11 @@ import (
 
 // readFeed asks every shard. One that does not answer holds up only its own
 // postings, until the others have no more.
-func (d *Door) readFeed(c *caller, f *wire.Feed) call.Answer {
-	answers := d.askAll(c, f.Part)
+func (d *Door) readFeed(c *caller, f *wire.Feed) (_ call.Answer, marked bool) {
+	answers, marked := d.askAll(c, f.Part)
 	page, moved := f.Merge(answers)
 	if p := firstProblem(answers); p != nil && !moved {
-		return p
+		return p, marked
 	}
-	return page
+	return page, marked
 }

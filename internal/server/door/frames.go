@@ -102,7 +102,8 @@ func (f *frames) step() (rest func()) {
 		return func() { f.end(err) }
 	case pause > 0 || f.session.out.full():
 		return func() {
-			time.Sleep(pause)
+			f.conn.under.debt = pause
+			f.conn.under.repay()
 			f.session.out.awaitRoom()
 		}
 	}

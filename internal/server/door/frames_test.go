@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -51,7 +50,7 @@ func TestAFloodOfPingsIsSlowed(t *testing.T) {
 	c, began := r.dialFrames(alice), time.Now()
 	c.Write(documentedHello)
 	must(c.Recv())
-	rate := r.door.caller(alice.Terminal).refusalRate()
+	rate := r.door.Limits.Terminal.RequestsPerSecond / refusalCost
 	c.Write(bytes.Repeat([]byte{0, 0, 0, 0}, rate*3/2))
 	c.Send(&pb.ClientBatch{Requests: payRequests(1)})
 	r.wantServed(bob)
@@ -132,50 +131,4 @@ func TestTheLastAnswersDoNotWaitForThePace(t *testing.T) {
 		s.send(payRequests(100)...)
 		s.responses(100)
 	}, func(c *Config) { c.Pace = time.Hour })
-}
-
-func TestATimeoutDoesNotWaitForAShedSessionsPace(t *testing.T) {
-	overBoth(t, func(t *testing.T, r *rig) {
-		s := r.connect(alice, true)
-		_, session := r.door.listener(alice.Terminal)
-		session.out.mu.Lock()
-		session.out.shedUntil, session.out.shedPace = time.Hour, time.Hour
-		session.out.mu.Unlock()
-		r.backend.answerWith(func(call.Call) call.Answer { return domain.Refuse(domain.Unavailable, "too late") })
-		wantRefusal(t, s.do(payRequests(1)[0]).GetProblem(), pb.Code_CODE_UNAVAILABLE)
-	})
-}
-
-func TestALeaseDoesNotWaitForAShedSessionsPace(t *testing.T) {
-	lease := &domain.Lease{Token: 1, ValidFor: time.Second}
-	overBoth(t, func(t *testing.T, r *rig) {
-		s := r.connect(alice, true)
-		_, session := r.door.listener(alice.Terminal)
-		session.out.mu.Lock()
-		session.out.shedUntil, session.out.shedPace = time.Hour, time.Hour
-		session.out.mu.Unlock()
-		for _, answer := range []call.Answer{&domain.Standing{Lease: lease}, lease} {
-			r.backend.answerWith(func(call.Call) call.Answer { return answer })
-			if p := s.do(&pb.Request{Body: &pb.Request_Renew{Renew: &pb.RenewRequest{Resource: &pb.Resource{Account: 1}, Token: 1}}}).GetProblem(); p != nil {
-				t.Error(p)
-			}
-		}
-	})
-}
-
-func TestASessionThatIsBeingShedGetsFewBatches(t *testing.T) {
-	overBoth(t, func(t *testing.T, r *rig) {
-		s := r.connect(alice, true)
-		_, session := r.door.listener(alice.Terminal)
-		session.out.noteShed(time.Hour, retrySoon)
-		const notices, shedPace = 4, retrySoon / 2
-		began := time.Now()
-		for n := range notices {
-			r.door.Notify(alice.Terminal, payment(paymentID(bob, n), domain.Committed))
-			must(s.Recv())
-		}
-		if took := time.Since(began); took < (notices-1)*shedPace {
-			t.Errorf("%d batches came in %v", notices, took)
-		}
-	})
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/router"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
@@ -41,25 +42,31 @@ type fakeBackend struct {
 	operator.Cuts
 	mu       sync.Mutex
 	answer   func(call.Call) call.Answer // a nil answer holds the call until release
-	held     []func(call.Answer)
+	held     []router.Done
+	marking  bool
+	watches  []func(*domain.Payment)
 	presence []string
 	revoked  domain.TerminalID
 }
 
-func (b *fakeBackend) Submit(c call.Call, done func(call.Answer)) {
+func (b *fakeBackend) Submit(c call.Call, done router.Done) {
 	if p := c.Request.Check(c.Caller); p != nil {
-		done(p)
+		done(p, false)
 		return
 	}
 	b.mu.Lock()
-	answer := b.answer(c)
+	answer, marked := b.answer(c), b.marking
 	if answer == nil {
 		b.held = append(b.held, done)
 	}
 	b.mu.Unlock()
 	if answer != nil {
-		done(answer)
+		done(answer, marked)
 	}
+}
+
+func (b *fakeBackend) Watch(_ domain.TerminalID, _ domain.PaymentID, done func(*domain.Payment)) {
+	b.with(func() { b.watches = append(b.watches, done) })
 }
 
 func (b *fakeBackend) with(f func()) {
@@ -76,10 +83,13 @@ func (b *fakeBackend) holding() (n int) {
 }
 
 func (b *fakeBackend) release(answer call.Answer) {
-	var held []func(call.Answer)
-	b.with(func() { held, b.held = b.held, nil })
+	var held []router.Done
+	b.with(func() {
+		held = b.held
+		b.held = nil
+	})
 	for _, done := range held {
-		done(answer)
+		done(answer, false)
 	}
 }
 
@@ -324,7 +334,7 @@ func (r *rig) metric(name string) int64 {
 
 // bareDoor returns a door that takes requests, and has no port.
 func bareDoor(t *testing.T) *Door {
-	d := &Door{started: time.Now(), stopping: t.Context(), shedder: newShedder(topology.Shards())}
+	d := &Door{started: time.Now(), stopping: t.Context()}
 	d.declareMetrics(metrics.NewRegistry())
 	return d
 }

@@ -2,6 +2,7 @@ package door
 
 import (
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire/wiretest"
@@ -22,36 +24,18 @@ func (r *rig) wantServed(who identity.Identity) {
 	}
 }
 
-func TestRateQuotaOutlivesTheConnection(t *testing.T) {
-	r := newRig(t, func(c *Config) { c.Limits.Terminal.RequestsPerSecond = 1 })
+func TestADebtOutlivesTheConnection(t *testing.T) {
+	r := newRig(t)
 	c := r.dial(alice)
 	must(pb.NewClearingClient(c).Pay(t.Context(), pay(1)))
 	c.Close()
-	r.eventually("the connection closes", func() bool { return r.metric("connections") == 0 })
-	caller := r.door.caller(alice.Terminal)
-	caller.mu.Lock()
-	caller.requests += bucket(time.Hour) // so that the test's own pace does not matter
-	caller.mu.Unlock()
+	r.eventually("the connection closes", func() bool { return r.door.Connections() == 0 })
+	r.door.caller(alice.Terminal).charge(time.Hour, r.door.now())
 	r.door.forgetIdle(r.door.now())
-
-	_, err := r.clearing(alice).Pay(t.Context(), pay(2))
-	if wantRefusal(t, problemIn(err), pb.Code_CODE_QUOTA); problemIn(err).GetRetryAfterMs() == 0 {
-		t.Error("no retry-after")
+	if c := r.door.caller(alice.Terminal); c == nil || c.charge(0, r.door.now()) < time.Hour/2 {
+		t.Error("the debt was forgotten")
 	}
-	must(r.clearing(bob).Pay(t.Context(), pay(1)))
-}
-
-func TestBucket(t *testing.T) {
-	var b bucket
-	allowed := 0
-	for now := time.Duration(0); now < 10*time.Second; now += time.Millisecond {
-		if b.try(1, 100, now) == 0 {
-			allowed++
-		}
-	}
-	if allowed != 1099 {
-		t.Errorf("allowed %d in 10 s, want a second's burst and then 100 a second", allowed)
-	}
+	r.wantServed(bob)
 }
 
 func TestInFlightQuotaSparesInvitedVotes(t *testing.T) {
@@ -70,63 +54,117 @@ func TestInFlightQuotaSparesInvitedVotes(t *testing.T) {
 	}, func(c *Config) { c.Limits.Terminal.InFlight = 4 })
 }
 
-// overload fills every window so far that no rank finds room.
-func (r *rig) overload() {
-	r.door.shedder.mu.Lock()
-	defer r.door.shedder.mu.Unlock()
-	for i := range r.door.shedder.windows {
-		r.door.shedder.windows[i].inFlight = 1 << 30
+// overload shuts a terminal's window for new work down to one call, and fills it.
+func (r *rig) overload(s stream) {
+	r.backend.with(func() {
+		r.backend.marking = true
+		r.backend.answer = commitAll
+	})
+	s.do(payRequest(1))
+	r.backend.with(func() {
+		r.backend.marking = false
+		r.backend.answer = hold
+	})
+	s.send(payRequest(2))
+	r.eventually("the window is full", func() bool { return r.backend.holding() == 1 })
+}
+
+func TestAStreamIsToldItsWindow(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(alice, false)
+		if want := r.door.Limits.Terminal.InFlight; s.welcome.Window != uint32(want) {
+			t.Errorf("the first window is %d, want %d", s.welcome.Window, want)
+		}
+		r.backend.with(func() { r.backend.marking = true })
+		s.send(payRequest(1))
+		if got := must(s.Recv()).Window; got != 1 {
+			t.Errorf("after its only call was marked, the window is %d", got)
+		}
+	})
+}
+
+func TestACallBeyondTheWindowIsParkedAndThenSentOrRefused(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(alice, false)
+		r.overload(s)
+		began := time.Now()
+		problem := s.do(payRequest(3)).GetProblem()
+		wantRefusal(t, problem, pb.Code_CODE_OVERLOADED)
+		if took := time.Since(began); took < admission.ParkFor || problem.RetryAfterMs == 0 {
+			t.Errorf("it was refused after %v, with a hint of %d ms", took, problem.RetryAfterMs)
+		}
+
+		r.backend.answerWith(commitAll)
+		// A stall of this test could make the door refuse the call first. Then it is made again.
+		for tries, sent := 0, false; !sent; tries++ {
+			if tries == 10 {
+				t.Fatal("a parked call was never sent when there was room")
+			}
+			parked := r.door.counts.parked.Load()
+			s.send(payRequest(4))
+			r.eventually("it is parked", func() bool { return r.door.counts.parked.Load() > parked })
+			r.backend.release(payment(paymentID(alice, 2), domain.Committed))
+			sent = !slices.ContainsFunc(s.responses(2), func(r *pb.Response) bool { return r.GetPayment() == nil })
+			if !sent {
+				r.overload(s)
+				r.backend.answerWith(commitAll)
+			}
+		}
+	})
+}
+
+func TestFinishingCallsDoNotWaitBehindNewWork(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(alice, false)
+		r.overload(s)
+		r.backend.answerWith(func(call.Call) call.Answer { return &domain.Released{} })
+		requests := []*pb.Request{voteRequest(paymentID(bob, 1)), payRequest(3)}
+		requests[1].GetPay().Terms.Fences = []*pb.Fence{{Resource: &pb.Resource{Account: 1}, Token: 7}}
+		for _, text := range []string{`await {resource {name: "a"} ticket: 2}`, `renew {resource {name: "a"} token: 7}`, `release {resource {name: "a"} token: 7}`} {
+			requests = append(requests, wiretest.Parse(new(pb.Request), text))
+		}
+		for _, request := range requests {
+			if problem := s.do(request).GetProblem(); problem != nil {
+				t.Errorf("{%v} got {%v}", request, problem)
+			}
+		}
+	})
+}
+
+func TestALeadersRefusalForABudgetComesSlowly(t *testing.T) {
+	r := newRig(t)
+	s := r.connect(alice, false)
+	r.backend.with(func() {
+		r.backend.marking = true
+		r.backend.answer = func(call.Call) call.Answer { return domain.Refuse(domain.Quota, "over budget") }
+	})
+	began := time.Now()
+	wantRefusal(t, s.do(payRequest(1)).GetProblem(), pb.Code_CODE_QUOTA)
+	if took := time.Since(began); took < admission.ParkFor {
+		t.Errorf("it was refused after only %v", took)
 	}
 }
 
-func TestOverloadSparesOnlyWhatTheDoorHasSeen(t *testing.T) {
+func TestASlowOutcomeFollowsUnderTheSameTag(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
-		r.backend.answerWith(func(c call.Call) call.Answer {
-			switch k := c.Request.(type) {
-			case *call.Acquire:
-				if k.Ticket == 2 {
-					return &domain.Standing{Position: 1}
-				}
-				return &domain.Standing{Lease: &domain.Lease{Resource: k.Resource, Token: 7, ValidFor: time.Hour}}
-			case *call.Await:
-				return &domain.Standing{Position: 1}
-			case *call.Renew:
-				return &domain.Lease{Resource: k.Resource, Token: 7, ValidFor: time.Hour}
-			case *call.Release:
-				return &domain.Released{Ended: true}
-			}
-			return commitAll(c)
-		})
-		s := r.connect(alice, true)
-		onLock := func(call, fields string) *pb.Request {
-			return wiretest.Parse(new(pb.Request), call+` {resource {name: "a"} `+fields+`}`)
+		id := paymentID(alice, 7)
+		r.backend.answerWith(func(call.Call) call.Answer { return payment(id, domain.Pending) })
+		s, request := r.connect(alice, false), payRequest(7)
+		if s.do(request).More {
+			t.Error("more was promised to a call that did not wait")
 		}
-		s.do(onLock("acquire", "ticket: 1 serial: 1"))
-		s.do(onLock("acquire", "ticket: 2 serial: 2"))
-		r.door.Invite(alice.Terminal, invitation(paymentID(bob, 1)))
-		r.overload()
-
-		for _, step := range []struct {
-			request *pb.Request
-			shed    bool
-		}{
-			{payRequest(1), true},
-			{voteRequest(paymentID(bob, 2)), true}, // invented
-			{voteRequest(paymentID(bob, 1)), false},
-			{voteRequest(paymentID(bob, 1)), true}, // replayed
-			{onLock("await", "ticket: 2"), false},
-			{onLock("await", "ticket: 3"), true},
-			{onLock("renew", "token: 7"), false},
-			{onLock("renew", "token: 7"), false},
-			{onLock("release", "token: 8"), true},
-			{onLock("release", "token: 7"), false},
-			{onLock("release", "token: 7"), true},
-			{onLock("renew", "token: 7"), true},
-		} {
-			p := s.do(step.request).GetProblem()
-			if shed := p.GetCode() == pb.Code_CODE_OVERLOADED && p.RetryAfterMs > 0; shed != step.shed || !shed && p != nil {
-				t.Errorf("{%v} got {%v}, want shed %v", step.request, p, step.shed)
-			}
+		request.GetPay().Wait = true
+		if first := s.do(request); !first.More {
+			t.Fatalf("got {%v}, with no more to follow", first)
+		}
+		var watches []func(*domain.Payment)
+		r.eventually("it is watched", func() bool {
+			r.backend.with(func() { watches = r.backend.watches })
+			return len(watches) == 1
+		})
+		watches[0](payment(id, domain.Committed))
+		if second := s.responses(1)[0]; second.Tag != 7 || second.More || second.GetPayment().GetState() != pb.State_STATE_COMMITTED {
+			t.Errorf("the second response is {%v}", second)
 		}
 	})
 }
@@ -180,7 +218,8 @@ func TestStrangersCannotCrowdOutAnInvitation(t *testing.T) {
 				arrived = arrived || i.Id.Proposer.Member == 1
 			}
 		}
-		r.overload()
+		r.overload(s)
+		r.backend.answerWith(commitAll)
 		if got := s.do(voteRequest(paymentID(alice, 1))); got.GetPayment() == nil {
 			t.Errorf("the vote got {%v}", got)
 		}
@@ -251,18 +290,16 @@ func TestExpiredCertificateLosesItsConnection(t *testing.T) {
 	}
 }
 
-func TestInventedVotesSlowOnlyACallerThatIsBeingRefused(t *testing.T) {
-	r := newRig(t)
-	r.backend.answerWith(func(call.Call) call.Answer { return domain.Refuse(domain.NotFound, "no such payment") })
+func TestIgnoringTheWindowIsCharged(t *testing.T) {
+	r := newRig(t, func(c *Config) {
+		c.Limits.Terminal.InFlight = 1
+		c.Limits.Terminal.RequestsPerSecond = 100
+	})
+	r.backend.answerWith(hold)
 	s, began := r.connect(alice, false), r.door.now()
-	for n := range 30 {
-		s.do(voteRequest(paymentID(bob, n)))
-	}
-	c := r.door.caller(alice.Terminal)
-	if shed := r.metric("shed_total"); shed != 0 {
-		t.Errorf("%d were shed, though there was room for all", shed)
-	}
-	if debt := c.chargeRefusals(1, 0, began); debt < time.Second/2 {
-		t.Errorf("its first refusal costs it only %v", debt)
+	s.send(payRequests(51)...)
+	s.responses(50)
+	if debt := r.door.caller(alice.Terminal).charge(0, began); debt < 2*time.Second {
+		t.Errorf("50 refusals cost it only %v", debt)
 	}
 }

@@ -29,11 +29,12 @@ func (c *trailing) Write(b []byte) (int, error) {
 }
 
 // TLS looks ahead if an alert seems to follow a record. So one step can both
-// meet the debt for bytes and return a batch, which brings a longer debt of its own.
+// meet the debt for bytes and return a batch, which brings a debt of its own.
 func TestABatchThatComesWithAPauseEndsItsSessionOnce(t *testing.T) {
 	r := newRig(t)
 	config := must(r.authority.Issue(alice)).ClientTLS()
-	config.NextProtos, config.InsecureSkipVerify = []string{frame.Protocol}, true
+	config.NextProtos = []string{frame.Protocol}
+	config.InsecureSkipVerify = true
 	raw := &trailing{Conn: must(net.Dial("tcp", r.address))}
 	defer raw.Close()
 	secure := tls.Client(raw, config)
@@ -41,12 +42,10 @@ func TestABatchThatComesWithAPauseEndsItsSessionOnce(t *testing.T) {
 	c.Write(documentedHello)
 	must(c.Recv())
 
-	const short, long = 100 * time.Millisecond, 400 * time.Millisecond
+	const long = 400 * time.Millisecond
 	caller := r.door.caller(alice.Terminal)
-	caller.mu.Lock()
 	full := r.door.now() + time.Second
-	caller.bytes, caller.refusals = bucket(full+short), bucket(full+long)
-	caller.mu.Unlock()
+	caller.charge(time.Second+long, r.door.now())
 	const alert = 21
 	raw.trailer = []byte{alert}
 	c.Send(&pb.ClientBatch{})
@@ -65,9 +64,7 @@ func TestAClosedConnectionDoesNotSleepOffItsDebt(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
 		r.connect(alice, false)
 		caller := r.door.caller(alice.Terminal)
-		caller.mu.Lock()
-		caller.bytes = bucket(r.door.now() + time.Hour)
-		caller.mu.Unlock()
+		caller.charge(time.Hour, r.door.now())
 		sleepers := func() int {
 			stacks := make([]byte, 4<<20)
 			all := strings.Split(string(stacks[:runtime.Stack(stacks, true)]), "\n\n")
@@ -137,7 +134,7 @@ func TestBytesThatAreDearToDecodeAreCharged(t *testing.T) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		// No machine decodes it in 5 ms, and its bytes alone cost next to nothing.
-		if owed := time.Duration(c.bytes) - r.door.now(); owed < 5*time.Millisecond {
+		if owed := c.budget.Used(r.door.now()); owed < 5*time.Millisecond {
 			t.Errorf("it owes %v", owed)
 		}
 	}, func(c *Config) { c.Limits.Terminal.RequestsPerSecond = 1e8 })

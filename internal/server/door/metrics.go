@@ -9,11 +9,11 @@ import (
 )
 
 type counts struct {
-	connections, sessions, inFlight          atomic.Int64
-	requests, shed, overQuota, unavailable   atomic.Int64
-	invitations, dropped, connectionsDropped atomic.Int64
-	standbys, takeOvers                      atomic.Int64
-	waits                                    prometheus.Observer
+	connections, sessions, inFlight                atomic.Int64
+	requests, parked, shed, overQuota, unavailable atomic.Int64
+	invitations, dropped, connectionsDropped       atomic.Int64
+	standbys, takeOvers                            atomic.Int64
+	waits                                          prometheus.Observer
 }
 
 // Connections returns how many connections the door has admitted and not yet closed.
@@ -27,22 +27,20 @@ func (d *Door) declareMetrics(r *metrics.Registry) {
 	r.Func("take_overs_total", "Standby streams that were told to take over, because their terminal's own server fell silent.", c.takeOvers.Load)
 	r.Func("requests_in_flight", "Requests that this door has taken and not yet answered.", c.inFlight.Load)
 	r.Func("requests_total", "Well-formed requests that reached this door, including those that it refused.", c.requests.Load)
-	r.Func("shed_total", "Requests that this door refused because a shard was overloaded.", c.shed.Load)
+	r.Func("shed_total", "Requests that this door refused after it had parked them, because their terminal sent more than its window.", c.shed.Load)
 	r.Func("over_quota_total", "Requests and streams that this door refused because their terminal was over its own limits.", c.overQuota.Load)
 	r.Func("unavailable_total", "Requests that were admitted and then answered as unavailable, as when their shard has no leader.", c.unavailable.Load)
 	r.Func("invitations_total", "Invitations to vote that were queued for terminals that listen here.", c.invitations.Load)
 	r.Func("notices_dropped_total", "Invitations and outcomes that were dropped because too many were waiting for their terminal to read.", c.dropped.Load)
 	r.Func("connections_dropped_total", "Connections that this door closed: they did not read, their certificate was no longer good, or there were too many.", c.connectionsDropped.Load)
 	r.Func("handshakes_failed_total", "Connections to this door that were refused before they were admitted as a terminal's or an operator's.", d.port.Refused)
-	r.Func("narrowest_window", "The lowest of this door's limits on requests in flight to one shard. It falls when that shard is overloaded.", func() int64 {
-		return int64(d.shedder.narrowest())
-	})
+	r.Func("parked_total", "Requests that had to wait at this door, because their terminal sent more than its window.", c.parked.Load)
 	r.Func("draining", "1 if this door is asking terminals to leave, because it was drained or is stopping.", func() int64 {
 		if d.Leaving() {
 			return 1
 		}
 		return 0
 	})
-	c.waits = r.Histogram("wait_seconds", "The time from a payment's last yes reaching this door to its answer. No terminal's time to think is in it.",
+	c.waits = r.Histogram("wait_seconds", "The time from a proposal reaching this door to its outcome, for payments that need no vote.",
 		[]float64{.001, .002, .003, .005, .007, .01, .015, .02, .03, .05, .1, .2, .5, 1, 2}).WithLabelValues()
 }

@@ -29,7 +29,7 @@ func (o operatorCaller) Forward(ctx context.Context, in proto.Message) (proto.Me
 }
 
 func (o operatorCaller) AskAll(request func(call.OnShard) call.Request) ([]call.Answer, *domain.Problem) {
-	answers := o.door.askAll(o.caller, request)
+	answers, _ := o.door.askAll(o.caller, request)
 	return answers, firstProblem(answers)
 }
 

@@ -22,6 +22,7 @@ type response struct {
 	tag    uint64
 	weight int
 	answer call.Answer
+	more   bool // another follows, with the outcome
 }
 
 // mail is what waits to be sent.
@@ -29,6 +30,7 @@ type mail struct {
 	welcome   *pb.Welcome
 	leave     bool
 	takeOver  bool
+	window    int32 // if it has changed
 	responses []response
 	// Strangers cause these, so each is bounded and shared out by proposing
 	// member. What finds no room is dropped, which can only delay or abort its payment.
@@ -45,20 +47,21 @@ type outbox struct {
 	mu      sync.Mutex
 	changed sync.Cond // for the reader
 	mail
-	due       bool          // a batch is to be sent, even an empty one
-	urgent    bool          // and must not wait for any pace
-	writing   bool          // the sender has it
-	booked    bool          // the pacer will come
-	since     time.Duration // when the present batch was taken, or zero
-	last      time.Duration // when the last one was
-	shedUntil time.Duration
-	shedPace  time.Duration // between batches until then
-	unsent    int           // the weight of responses
-	expected  int           // responses that have yet to come
-	closed    bool
+	due      bool          // a batch is to be sent, even an empty one
+	writing  bool          // the sender has it
+	booked   bool          // the pacer will come
+	since    time.Duration // when the present batch was taken, or zero
+	last     time.Duration // when the last one was
+	told     int32         // the window, as the terminal last heard
+	unsent   int           // the weight of responses
+	expected int           // responses that have yet to come
+	closed   bool
 }
 
-func (o *outbox) init(s *session) { o.session, o.changed.L = s, &o.mu }
+func (o *outbox) init(s *session) {
+	o.session = s
+	o.changed.L = &o.mu
+}
 
 // unlockAndSend sees to it that the sender comes: at once, or at its pace.
 func (o *outbox) unlockAndSend() {
@@ -73,35 +76,15 @@ func (o *outbox) unlockAndSend() {
 
 // gather reports whether the next batch should wait for company, and if so books the pacer.
 func (o *outbox) gather() bool {
-	d, shed := o.session.door, o.shed()
-	if o.urgent || o.expected < busyFrom && !shed || max(o.unsent, len(o.invitations), len(o.outcomes)) >= maxSent {
+	d := o.session.door
+	if o.expected < busyFrom || max(o.unsent, len(o.invitations), len(o.outcomes)) >= maxSent {
 		return false
 	}
-	switch since := d.now() - o.last; {
-	case o.booked:
-	case shed && since < o.shedPace:
-		o.booked = true
-		time.AfterFunc(o.shedPace-since, func() { d.sender.book(o) })
-	case since < d.sender.pace:
+	if !o.booked && d.now()-o.last < d.sender.pace {
 		o.booked = true
 		d.sender.book(o)
 	}
 	return o.booked
-}
-
-// noteShed slows the session's batches for a while.
-func (o *outbox) noteShed(now, retryAfter time.Duration) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.shedUntil, o.shedPace = now+shedFor, min(retryAfter-retrySoon/2, maxShedPace)
-	if o.session.conn.caller().gateway {
-		o.shedPace = min(o.shedPace, maxGatewayShedPace)
-	}
-}
-
-// shed reports whether the session was shed lately, and the overload has not ended since.
-func (o *outbox) shed() bool {
-	return o.last < o.shedUntil && time.Duration(o.session.door.shedder.relievedAt.Load()) <= o.shedUntil-shedFor
 }
 
 // keepBooking reports whether the pacer, having come, is to write.
@@ -109,7 +92,8 @@ func (o *outbox) keepBooking() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	start := o.due && !o.writing && !o.closed
-	o.booked, o.writing = false, o.writing || start
+	o.booked = false
+	o.writing = o.writing || start
 	return start
 }
 
@@ -130,18 +114,7 @@ func (o *outbox) respond(r response) {
 	o.expected--
 	o.unsent += r.weight
 	o.responses = append(o.responses, r)
-	if p, ok := r.answer.(*domain.Problem); ok && p.Reason == domain.Unavailable {
-		o.urgent = true // it may have used nearly all the time in which an answer is promised
-	} else if o.shed() && givesLease(r.answer) {
-		o.urgent = true // the lease is running out, and others may be waiting for it
-	}
 	o.unlockAndSend()
-}
-
-func givesLease(answer call.Answer) bool {
-	_, renewed := answer.(*domain.Lease)
-	standing, ok := answer.(*domain.Standing)
-	return renewed || ok && standing.Lease != nil
 }
 
 func (o *outbox) invite(i *domain.Invitation) bool {
@@ -229,7 +202,8 @@ func (o *outbox) again() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.changed.Signal()
-	o.since, o.writing = 0, o.due && !o.closed && !o.gather()
+	o.since = 0
+	o.writing = o.due && !o.closed && !o.gather()
 	return o.writing
 }
 
@@ -238,12 +212,21 @@ func (o *outbox) take(m *mail) bool {
 	now := o.session.door.now()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.since = now; !o.due || o.closed {
+	o.since = now
+	if !o.due || o.closed {
 		return false
 	}
-	o.last, o.urgent = now, false
-	m.welcome, m.leave, o.welcome, o.leave = o.welcome, o.leave, nil, false
-	m.takeOver, o.takeOver = o.takeOver, false
+	o.last = now
+	m.window = 0
+	if window := o.session.conn.caller().window.Load(); window != o.told {
+		m.window, o.told = window, window
+	}
+	m.welcome = o.welcome
+	m.leave = o.leave
+	o.welcome = nil
+	o.leave = false
+	m.takeOver = o.takeOver
+	o.takeOver = false
 
 	n, weight := 0, 0
 	for ; n < len(o.responses) && weight < maxSent; n++ {
@@ -270,7 +253,9 @@ func move[T any](to, from *[]T, n int) {
 	clear((*from)[:n])
 	if n == len(*from) && cap(*from) <= maxSent {
 		*from = (*from)[:0]
-	} else if *from = (*from)[n:]; len(*from) == 0 {
+	} else if n == len(*from) {
 		*from = nil
+	} else {
+		*from = (*from)[n:]
 	}
 }

@@ -3,6 +3,7 @@ package door
 import (
 	"context"
 	"iter"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -67,9 +68,8 @@ func (d *Door) forward(ctx context.Context, c *caller, in proto.Message) (proto.
 		return nil, p
 	}
 	reply := make(chan call.Answer, 1)
-	if p := (&request{door: d, caller: c, call: k, reply: reply}).submit(d.now()); p != nil {
-		return nil, p
-	}
+	r := &request{door: d, caller: c, call: k, reply: reply}
+	r.submit(d.now())
 	d.Backend.Flush()
 	answer := <-reply
 	if w, ok := in.(interface{ GetWait() bool }); ok && w.GetWait() {
@@ -101,9 +101,6 @@ func (d *Door) awaitGrant(ctx context.Context, c *caller, await *call.Await, sta
 	for standing.Lease == nil && d.stopping.Err() == nil && ctx.Err() == nil {
 		asked, again := d.now(), *await
 		answer := <-d.ask(c, &again)
-		c.mu.Lock()
-		c.learn(await, answer, d.now())
-		c.mu.Unlock()
 		next, ok := answer.(*domain.Standing)
 		if !ok || next.Lease != nil {
 			return answer
@@ -155,9 +152,17 @@ func (d *Door) awaitOutcome(ctx context.Context, c *caller, payment *domain.Paym
 
 // ask submits a request that needs no admission.
 func (d *Door) ask(c *caller, r call.Request) <-chan call.Answer {
+	return d.askNoting(c, r, new(atomic.Bool))
+}
+
+// askNoting is ask, and sets anyMarked if the answer is marked.
+func (d *Door) askNoting(c *caller, r call.Request, anyMarked *atomic.Bool) <-chan call.Answer {
 	reply := make(chan call.Answer, 1)
 	d.counts.inFlight.Add(1)
-	d.Backend.Submit(c.makes(r), func(a call.Answer) {
+	d.Backend.Submit(c.makes(r), func(a call.Answer, marked bool) {
+		if marked {
+			anyMarked.Store(true)
+		}
 		reply <- a
 		d.counts.inFlight.Add(-1)
 	})
@@ -165,15 +170,16 @@ func (d *Door) ask(c *caller, r call.Request) <-chan call.Answer {
 	return reply
 }
 
-// askAll asks every shard at once, and returns the answers by shard.
-func (d *Door) askAll(c *caller, request func(call.OnShard) call.Request) []call.Answer {
+// askAll asks every shard at once, and returns the answers by shard, and whether any was marked.
+func (d *Door) askAll(c *caller, request func(call.OnShard) call.Request) ([]call.Answer, bool) {
+	var marked atomic.Bool
 	replies := make([]<-chan call.Answer, d.Topology.Shards())
 	for shard := range replies {
-		replies[shard] = d.ask(c, request(call.OnShard{To: domain.ShardID(shard)}))
+		replies[shard] = d.askNoting(c, request(call.OnShard{To: domain.ShardID(shard)}), &marked)
 	}
 	answers := make([]call.Answer, len(replies))
 	for shard, reply := range replies {
 		answers[shard] = <-reply
 	}
-	return answers
+	return answers, marked.Load()
 }

@@ -12,12 +12,6 @@ const (
 	// A session that is owed busyFrom answers or more is written to at the door's
 	// pace. Any other has little to gather, and never waits.
 	busyFrom = 4
-	// For shedFor after it is shed, or until the queue has gone, a session is written to less often still: for most
-	// of the time that it was told to stay away. Its calls wait anyway, and writes are a fifth of what a busy server does.
-	// A gateway fills a batch sooner, and most of its calls may be to other shards.
-	shedFor            = 3 * time.Second
-	maxShedPace        = 200 * time.Millisecond
-	maxGatewayShedPace = 40 * time.Millisecond
 	// maxIdleWriters is how many writers wait for more work, keeping their grown stacks.
 	maxIdleWriters = 32
 )
@@ -60,7 +54,8 @@ func (d *Door) Release() {
 // send writes an outbox now, or at the next Release.
 func (s *sender) send(o *outbox) {
 	s.mu.Lock()
-	if s.gathered = append(s.gathered, o); s.holders > 0 {
+	s.gathered = append(s.gathered, o)
+	if s.holders > 0 {
 		s.mu.Unlock()
 		return
 	}
@@ -86,7 +81,8 @@ func (s *sender) writeAndUnlock() {
 func (s *sender) book(o *outbox) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.booked = append(s.booked, o); len(s.booked) == 1 {
+	s.booked = append(s.booked, o)
+	if len(s.booked) == 1 {
 		s.pacer.Wake()
 	}
 }
@@ -101,7 +97,8 @@ func (s *sender) keepPace() {
 	}
 	w := scratches.Get().(*scratch)
 	defer scratches.Put(w)
-	w.outboxes, s.booked, s.pacerAt = s.booked, w.outboxes[:0], time.Now().Add(s.pace)
+	w.outboxes, s.booked = s.booked, w.outboxes[:0]
+	s.pacerAt = time.Now().Add(s.pace)
 	s.mu.Unlock()
 	for _, o := range w.outboxes {
 		if o.keepBooking() {
@@ -115,7 +112,8 @@ func (s *sender) keepPace() {
 // than the write. What remains is a writer's, so that no terminal keeps this goroutine.
 func (s *sender) write(o *outbox, w *scratch) {
 	if carrier := o.session.carrier; !carrier.mayBlock() {
-		if o.write(w); !carrier.mayBlock() && !o.again() {
+		o.write(w)
+		if !carrier.mayBlock() && !o.again() {
 			return
 		}
 	}

@@ -133,31 +133,19 @@ func (s *session) take() (pause time.Duration) {
 		if s.batch.Hello == nil {
 			s.out.post(func(*mail) {})
 		}
-		return c.chargePing(now)
+		return c.chargeRequests(refusalCost, now)
 	}
 
 	s.out.expect(len(s.batch.Asks))
-	refused, retryAfter, shed := 0, time.Duration(0), false
 	d.Hold()
 	for _, a := range s.batch.Asks {
 		if a.Problem == nil {
-			a.Problem = s.newRequest(a).submit(now)
-		}
-		if a.Problem != nil {
-			s.out.respond(response{a.Tag, 1, a.Problem})
-			refused, retryAfter = refused+1, max(retryAfter, a.Problem.RetryAfter)
-			shed = shed || a.Problem.Reason == domain.Overloaded
+			s.newRequest(a).submit(now)
+		} else {
+			s.out.respond(response{tag: a.Tag, weight: 1, answer: a.Problem})
 		}
 	}
-	if refused < len(s.batch.Asks) {
-		d.Backend.Flush()
-	}
+	d.Backend.Flush()
 	d.Release()
-	if shed {
-		s.out.noteShed(now, retryAfter)
-	}
-	if refused > 0 {
-		return c.chargeRefusals(refused, retryAfter, now)
-	}
-	return 0
+	return c.chargeRequests(len(s.batch.Asks), now)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/ops/cut/cuttest"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire/wiretest"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
@@ -104,9 +105,9 @@ func sendToShards(t *testing.T, c *shardtest.Cluster, from domain.TerminalID, da
 	for _, a := range b.Asks[:min(len(b.Asks), 16)] {
 		reply := make(chan call.Answer, 1)
 		if a.Problem == nil {
-			a.Problem = (&request{door: d, caller: &caller{id: from, limits: domain.DefaultLimits().Terminal}, call: a.Call, reply: reply}).submit(0)
-		}
-		if a.Problem != nil {
+			d.Limits = domain.DefaultLimits()
+			(&request{door: d, caller: d.newCaller(identity.Terminal(from)), call: a.Call, reply: reply}).submit(0)
+		} else {
 			reply <- a.Problem
 		}
 		m.responses = append(m.responses, response{tag: a.Tag, answer: <-reply})

@@ -108,7 +108,7 @@ var encoders = []struct {
 	{"hand", func(e *Encoder, r *reply) {
 		e.Reset()
 		for tag, answer := range r.answers {
-			e.Response(uint64(tag), answer)
+			e.Response(uint64(tag), answer, false)
 		}
 		for _, i := range r.invitations {
 			e.Invitation(i)

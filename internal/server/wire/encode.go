@@ -30,14 +30,15 @@ func (e *Encoder) Bytes() []byte { return e.data }
 // Welcome adds the answer to a hello.
 func (e *Encoder) Welcome(w *pb.Welcome) { e.generated(1, w) }
 
-// Response adds the answer to the request with that tag.
-func (e *Encoder) Response(tag uint64, answer call.Answer) {
+// Response adds the answer to the request with that tag. Only a payment can have more to follow.
+func (e *Encoder) Response(tag uint64, answer call.Answer, more bool) {
 	const field = 2
 	switch a := answer.(type) {
 	case *domain.Payment:
 		defer e.end(e.begin(field))
 		e.uint(1, tag)
 		e.payment(3, a)
+		e.flag(15, more)
 	case *domain.Problem:
 		defer e.end(e.begin(field))
 		e.uint(1, tag)
@@ -53,10 +54,11 @@ func (e *Encoder) Invitation(i *domain.Invitation) { e.invitation(3, i) }
 // Outcome adds the notice of a payment's outcome.
 func (e *Encoder) Outcome(p *domain.Payment) { e.payment(4, p) }
 
-// Signals sets the batch's flags.
-func (e *Encoder) Signals(leave, takeOver bool) {
+// Signals sets the batch's flags, and its window unless that is zero.
+func (e *Encoder) Signals(leave, takeOver bool, window uint32) {
 	e.flag(5, leave)
 	e.flag(6, takeOver)
+	e.uint(7, uint64(window))
 }
 
 func (e *Encoder) problem(field byte, p *domain.Problem) {
@@ -65,12 +67,6 @@ func (e *Encoder) problem(field byte, p *domain.Problem) {
 	e.uint(2, uint64(p.Reason))
 	appendBytes(e, 3, strings.ToValidUTF8(p.Message, "?"))
 	e.uint(4, uint64(millisOut(p.RetryAfter)))
-	if p.Shards > 0 {
-		shard := e.begin(5)
-		e.uint(1, uint64(p.ShedBy))
-		e.uint(2, uint64(p.Shards))
-		e.end(shard)
-	}
 	if p.FromShard {
 		e.uint(6, 1)
 	}

@@ -87,9 +87,6 @@ func AnswerOut(answer call.Answer) proto.Message {
 func ProblemOut(p *domain.Problem) *pb.Problem {
 	out := &pb.Problem{Fate: fateOut(p), Code: pb.Code(p.Reason), Message: strings.ToValidUTF8(p.Message, "?"), RetryAfterMs: millisOut(p.RetryAfter),
 		FromShard: p.FromShard, Current: p.Current}
-	if p.Shards > 0 {
-		out.ShedBy = &pb.Shard{Number: uint32(p.ShedBy), Of: uint32(p.Shards)}
-	}
 	return out
 }
 

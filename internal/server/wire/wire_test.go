@@ -94,9 +94,9 @@ func TestEncodingMatchesTheGeneratedCode(t *testing.T) {
 	id := domain.PaymentID{Proposer: alice, Anchor: 1, Key: [16]byte{77}}
 	aborted := &domain.Payment{ID: id, Outcome: domain.Outcome{State: domain.Aborted, Reason: domain.Declined, Culprit: bob, Account: 1 << 40}}
 	var e Encoder
-	want := &pb.ServerBatch{Welcome: &pb.Welcome{Server: 3}, Leave: true, TakeOver: true}
+	want := &pb.ServerBatch{Welcome: &pb.Welcome{Server: 3}, Leave: true, TakeOver: true, Window: 300}
 	e.Welcome(want.Welcome)
-	e.Signals(want.Leave, want.TakeOver)
+	e.Signals(want.Leave, want.TakeOver, want.Window)
 	for _, p := range []*domain.Payment{aborted, {ID: id, Outcome: domain.Outcome{State: domain.Committed}}} {
 		e.Outcome(p)
 		want.Outcomes = append(want.Outcomes, paymentOut(p))
@@ -107,14 +107,15 @@ func TestEncodingMatchesTheGeneratedCode(t *testing.T) {
 		want.Invitations = append(want.Invitations, invitationOut(i))
 	}
 	answers := []call.Answer{aborted, &domain.Payment{ID: id, Detail: &domain.PaymentDetail{}}, &domain.Released{}, domain.Refuse(domain.Quota, "\xff"),
-		&domain.Problem{Reason: domain.Unavailable, FromShard: true}, domain.Shed(topology, 0, time.Second), domain.Shed(topology, 1, time.Second)}
+		&domain.Problem{Reason: domain.Unavailable, FromShard: true}, domain.Refuse(domain.Overloaded, "shed").After(time.Second)}
 	for _, length := range []int{0, 120, 127, 128, 20_000} {
 		answers = append(answers, domain.Refuse(domain.Busy, "%s", strings.Repeat("x", length)).After(time.Second).InDoubt())
 	}
 	for i, answer := range answers {
-		e.Response(uint64(i)<<20, answer)
+		e.Response(uint64(i)<<20, answer, i == 0)
 		want.Responses = append(want.Responses, ResponseOut(uint64(i)<<20, answer))
 	}
+	want.Responses[0].More = true
 
 	got := new(pb.ServerBatch)
 	if err := proto.Unmarshal(e.Bytes(), got); err != nil || !proto.Equal(got, want) {

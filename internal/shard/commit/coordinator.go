@@ -81,6 +81,9 @@ func (c *Coordinator) track(p *Payment) {
 	}
 }
 
+// FindOpen returns a payment that is not settled, or nil. It never reads the disk.
+func (c *Coordinator) FindOpen(id domain.PaymentID) *Payment { return c.open.get(id) }
+
 // Find returns a payment, open or settled, or nil.
 func (c *Coordinator) Find(id domain.PaymentID) *Payment {
 	if p := c.open.get(id); p != nil {

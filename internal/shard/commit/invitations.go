@@ -85,6 +85,9 @@ func (v *invitations) remove(p *Payment) {
 	}
 }
 
+// Invitations returns how many payments wait for a voter.
+func (c *Coordinator) Invitations(voter domain.TerminalID) int { return c.invited.byVoter[voter].count }
+
 // Awaiting visits the payments that wait for a voter, newest first.
 func (c *Coordinator) Awaiting(voter domain.TerminalID) iter.Seq[*Payment] {
 	return func(yield func(*Payment) bool) {

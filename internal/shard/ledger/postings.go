@@ -103,6 +103,11 @@ func (l *Ledger) Statement(id domain.AccountID, cursor uint64, limit int) *domai
 	return out
 }
 
+// FeedScan returns how many postings Feed may look at, from a cursor.
+func (l *Ledger) FeedScan(cursor uint64) int {
+	return int(min(l.postings.count-min(cursor, l.postings.count), maxPages*pageSize))
+}
+
 // Feed returns the postings after the one numbered cursor, on the accounts of
 // one owner, or on all if owner is zero.
 func (l *Ledger) Feed(owner domain.MemberID, cursor uint64, limit int) *domain.Postings {

@@ -1,0 +1,58 @@
+// Package admission decides whose work a shard does next, and whose waits. It is the whole of
+// Tollgate's overload control, and has no clock, socket or goroutine. docs/admission.md explains it.
+//
+// A leader has one Queue, which serves members in turn and holds each to its budget. So a member
+// that sends too much delays only itself. The Queue marks the calls that were delayed.
+//
+// A door has a Window for each caller, which shrinks when that caller's calls are marked. So
+// the excess waits at the client, where it costs the servers nothing.
+package admission
+
+import "time"
+
+const (
+	// markAfter is the wait in a leader's queue beyond which a call is marked. It is
+	// several rounds of the log, so that windows never shrink enough to leave a leader idle.
+	markAfter = 100 * time.Millisecond
+	// dropAfter is the wait beyond which a call is refused. It leaves time to log the
+	// call and answer it before its door gives up.
+	dropAfter = 700 * time.Millisecond
+	// ParkFor is how long a door holds a call before it refuses it. With the router's
+	// 1.5 s, that is within the 2 s in which an answer is promised.
+	ParkFor = 300 * time.Millisecond
+	// RetryAfter is the hint that comes with a refusal.
+	RetryAfter = 500 * time.Millisecond
+)
+
+// A fifo is a queue that lets go of its memory when it is empty, unless that is small.
+type fifo[T any] struct {
+	items []T
+	head  int
+}
+
+func (f *fifo[T]) len() int  { return len(f.items) - f.head }
+func (f *fifo[T]) first() *T { return &f.items[f.head] }
+
+func (f *fifo[T]) push(item T) {
+	if len(f.items) == cap(f.items) && f.head > len(f.items)/2 {
+		n := copy(f.items, f.items[f.head:])
+		clear(f.items[n:])
+		f.items = f.items[:n]
+		f.head = 0
+	}
+	f.items = append(f.items, item)
+}
+
+func (f *fifo[T]) pop() T {
+	item := f.items[f.head]
+	clear(f.items[f.head : f.head+1])
+	f.head++
+	if f.len() == 0 {
+		f.items = f.items[:0]
+		f.head = 0
+		if cap(f.items) > 256 {
+			f.items = nil
+		}
+	}
+	return item
+}

@@ -1,0 +1,140 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
+)
+
+// An aborted payment is kept for ever, on every replica, and costs its proposer nothing. So a call that
+// may leave bytes behind pays a deposit, for its caller and for its member. The deposit comes back, with
+// interest, if the call proves useful. A caller that commits is therefore not limited here, and one that
+// commits nothing is held to its budget.
+
+const (
+	// savedFor is how much of its budget for deposits a caller can save up by waiting.
+	savedFor = 20 * time.Second
+	// mostEarned is how many times that it can save up by committing. That
+	// carries a busy caller through an outage in which its deposits are stuck.
+	mostEarned = 16
+	// interest is one part in so many. A caller can go on at any rate while one in five of its payments aborts.
+	interest = 4
+)
+
+// Budgets say what members may use. They may change at any time.
+type Budgets interface {
+	Of(domain.MemberID) domain.Budget
+	Total() domain.TotalBudget
+}
+
+// A Ledger keeps the accounts that deposits are paid from.
+type Ledger struct {
+	budgets Budgets
+	byOwner map[domain.MemberID]*account
+	// A caller that has been idle for savedFor is as good as new, and is forgotten:
+	// every savedFor, older is dropped and newer takes its place.
+	newer, older map[domain.TerminalID]*account
+	agedAt       time.Duration
+
+	spenders  int // members that have used over half of their savings, and so share the total
+	countedAt time.Duration
+}
+
+type account struct {
+	saved   ratelimit.Bucket
+	earned  int
+	gateway bool
+}
+
+func newLedger(budgets Budgets) Ledger {
+	return Ledger{budgets: budgets, byOwner: map[domain.MemberID]*account{}, newer: map[domain.TerminalID]*account{}}
+}
+
+// Deposit takes bytes from a caller and its member. If either is short, it takes nothing and says for how long.
+func (l *Ledger) Deposit(caller domain.TerminalID, gateway bool, bytes int, now time.Duration) (wait time.Duration) {
+	l.age(now)
+	own, member := l.accounts(caller)
+	own.gateway = gateway
+	ownRate, memberRate := l.rates(caller, gateway)
+	wait = max(own.short(bytes, now), member.short(bytes, now))
+	if wait == 0 {
+		own.pay(bytes, ownRate, now)
+		member.pay(bytes, memberRate, now)
+	}
+	return wait
+}
+
+// Return gives a deposit back, because its call was refused through no fault of its caller's.
+func (l *Ledger) Return(caller domain.TerminalID, bytes int) {
+	own, member := l.accounts(caller)
+	ownRate, memberRate := l.rates(caller, own.gateway)
+	own.earn(bytes, ownRate)
+	member.earn(bytes, memberRate)
+}
+
+// Reward gives a deposit back with interest, because its call was useful.
+func (l *Ledger) Reward(caller domain.TerminalID, bytes int) { l.Return(caller, bytes+bytes/interest) }
+
+// short allows one deposit of any size while there is no debt, so that no budget makes a call impossible.
+func (a *account) short(bytes int, now time.Duration) time.Duration {
+	if a.earned >= bytes {
+		return 0
+	}
+	return a.saved.Wait(now, savedFor)
+}
+
+func (a *account) pay(bytes, rate int, now time.Duration) {
+	if a.earned >= bytes {
+		a.earned -= bytes
+	} else {
+		a.saved.Charge(now, ratelimit.Cost(bytes, rate))
+	}
+}
+
+func (a *account) earn(bytes, rate int) {
+	a.earned = min(a.earned+bytes, mostEarned*rate*int(savedFor/time.Second))
+}
+
+func (l *Ledger) rates(caller domain.TerminalID, gateway bool) (own, member int) {
+	budget := l.budgets.Of(caller.Member())
+	member = shareOf(l.budgets.Total().KeptBytes, l.spenders, budget.KeptBytes)
+	if gateway {
+		return budget.GatewayKeptBytes, member
+	}
+	return budget.TerminalKeptBytes, member
+}
+
+func (l *Ledger) accounts(caller domain.TerminalID) (own, member *account) {
+	own = l.newer[caller]
+	member = l.byOwner[caller.Member()]
+	if own == nil {
+		own = l.older[caller]
+		if own == nil {
+			own = new(account)
+		}
+		l.newer[caller] = own
+	}
+	if member == nil {
+		member = new(account)
+		l.byOwner[caller.Member()] = member
+	}
+	return own, member
+}
+
+func (l *Ledger) age(now time.Duration) {
+	if now-l.agedAt >= savedFor {
+		l.newer, l.older = make(map[domain.TerminalID]*account, len(l.newer)), l.newer
+		l.agedAt = now
+	}
+	if now-l.countedAt < time.Second {
+		return
+	}
+	l.spenders = 0
+	l.countedAt = now
+	for _, member := range l.byOwner {
+		if member.saved.Used(now) > savedFor/2 {
+			l.spenders++
+		}
+	}
+}

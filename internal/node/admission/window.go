@@ -1,0 +1,109 @@
+package admission
+
+import "time"
+
+// A marked answer takes shrink from a window, and any other adds grow. So a window halves in
+// each round trip while all its calls are marked, and grows by a quarter while none is.
+const shrink, grow = 0.5, 0.25
+
+// A Window bounds the calls that a door has under way for one caller. The caller is told its
+// size. One that sends more gains nothing: the excess is parked, and is refused only after
+// ParkFor. So refusals come no faster than the limit allows in that time, polite or not.
+type Window[T any] struct {
+	// Invariant: the calls that are under way, parked or delayed are at most limit together.
+	limit int
+	size  float64 // from 1 to limit
+
+	underWay int
+	parked   fifo[waiting[T]] // for room
+	delayed  fifo[waiting[T]] // they are under way still, but have been refused
+}
+
+type waiting[T any] struct {
+	item  T
+	until time.Duration
+}
+
+// A Step is what a door must do with a call.
+type Step uint8
+
+// The steps.
+const (
+	None   Step = iota // keep it, for Next to give back
+	Send               // pass it on, and call Answered or Delay with its answer
+	Refuse             // it has not been passed on
+	Answer             // it was delayed: give its caller the answer now
+)
+
+// NewWindow returns a window that is fully open.
+func NewWindow[T any](limit int) Window[T] { return Window[T]{limit: limit, size: float64(limit)} }
+
+// Size returns how many calls may be under way.
+func (w *Window[T]) Size() int { return int(w.size) }
+
+// Held returns how many calls the window has not finished with.
+func (w *Window[T]) Held() int { return w.underWay + w.parked.len() }
+
+// Offer takes a new call.
+func (w *Window[T]) Offer(item T, now time.Duration) Step {
+	switch {
+	case w.Held() >= w.limit:
+		return Refuse
+	case w.parked.len() == 0 && w.underWay < w.Size():
+		w.underWay++
+		return Send
+	}
+	w.parked.push(waiting[T]{item, now + ParkFor})
+	return None
+}
+
+// Answered says that a call that was sent has its answer.
+func (w *Window[T]) Answered(marked bool) {
+	w.resize(marked)
+	w.underWay--
+}
+
+// Delay is Answered for a call that a leader refused for want of room or budget. It keeps its
+// place until ParkFor after it arrived, or else its caller could ask again at once, for ever.
+func (w *Window[T]) Delay(item T, arrived time.Duration) {
+	w.resize(true)
+	w.delayed.push(waiting[T]{item, arrived + ParkFor})
+}
+
+func (w *Window[T]) resize(marked bool) {
+	if marked { // room that is not in use would have to go before anything changed
+		w.size = max(min(w.size, float64(w.underWay+1))-shrink, 1)
+	} else {
+		w.size = min(w.size+grow, float64(w.limit))
+	}
+}
+
+// Next returns a call whose wait is over, and what to do with it. Call it until it says None.
+func (w *Window[T]) Next(now time.Duration) (item T, _ Step) {
+	switch {
+	case w.delayed.len() > 0 && w.delayed.first().until <= now:
+		w.underWay--
+		return w.delayed.pop().item, Answer
+	case w.parked.len() > 0 && w.parked.first().until <= now:
+		return w.parked.pop().item, Refuse
+	case w.parked.len() > 0 && w.underWay < w.Size():
+		w.underWay++
+		return w.parked.pop().item, Send
+	}
+	return item, None
+}
+
+// Due returns when Next must be called, if any call waits.
+func (w *Window[T]) Due(now time.Duration) (at time.Duration, waits bool) {
+	at = now + ParkFor
+	if w.delayed.len() > 0 {
+		at = min(at, w.delayed.first().until)
+	}
+	if w.parked.len() > 0 {
+		at = min(at, w.parked.first().until)
+		if w.underWay < w.Size() {
+			at = now
+		}
+	}
+	return at, w.delayed.len()+w.parked.len() > 0
+}

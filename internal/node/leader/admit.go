@@ -1,0 +1,126 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
+)
+
+// This file tells the queue what each call costs, and who pays.
+
+// budgets are those of the cluster file.
+type budgets struct{ *Leader }
+
+func (l budgets) Of(domain.MemberID) domain.Budget { return l.Limits.Budget }
+func (l budgets) Total() domain.TotalBudget        { return l.Limits.Total }
+
+// enqueue queues an ask for an entry, at its caller's expense.
+func (l *Leader) enqueue(a *ask, class call.Class) { l.enqueueFor(a.call.Caller.Member(), a, class) }
+
+func (l *Leader) enqueueFor(member domain.MemberID, a *ask, class call.Class) {
+	if a.call.Class() == call.Control {
+		class = call.Control
+	}
+	if !l.queue.Add(a, admission.Work{Member: member, Class: class, Cost: l.cost(a.call.Request)}, l.Clock.Now()) {
+		l.shed(a)
+	}
+}
+
+// enqueueWithDeposit is enqueue for a call that may leave so many bytes on the disk.
+func (l *Leader) enqueueWithDeposit(a *ask, class call.Class, bytes int) {
+	if a.call.Class() != call.Control {
+		wait := l.queue.Deposit(a.call.Caller, a.call.Gateway, bytes, l.Clock.Now())
+		if wait > 0 {
+			l.Tally.OverBudget++
+			l.forgetClaim(a)
+			a.marked = true
+			l.reply(a, &domain.Problem{Reason: domain.Quota, RetryAfter: min(max(wait, admission.RetryAfter), 3*time.Second),
+				Message: "too many of your payments, or your member's, are open or have aborted lately: wait, or ask an operator for a larger budget"})
+			return
+		}
+		a.deposit = int32(bytes)
+	}
+	l.enqueue(a, class)
+}
+
+func (l *Leader) shed(a *ask) {
+	l.Tally.Shed++
+	l.forgetClaim(a)
+	a.marked = true
+	if a.deposit > 0 {
+		l.queue.Return(a.call.Caller, int(a.deposit))
+	}
+	l.reply(a, &domain.Problem{Reason: domain.Overloaded, RetryAfter: admission.RetryAfter,
+		Message: "your member has its share of this shard: wait, then ask again"})
+}
+
+// settleDeposit gives back the deposit of a call that has been applied, if it is due now. A payment's is due when it commits.
+func (l *Leader) settleDeposit(a *ask, answer call.Answer) {
+	problem, refused := answer.(*domain.Problem)
+	switch {
+	case a.deposit == 0:
+	case refused && problem.Reason == domain.Unavailable:
+		l.queue.Return(a.call.Caller, int(a.deposit))
+	case !refused && overwrites(a.call.Request):
+		l.queue.Return(a.call.Caller, int(a.deposit))
+	}
+}
+
+func overwrites(request call.Request) bool {
+	switch r := request.(type) {
+	case *call.Put:
+		return r.Version > 1
+	case *call.DeclarePool:
+		return r.Replaces > 0
+	}
+	return false
+}
+
+// rowBytes is about what a row takes before its contents: its key, and its times.
+const rowBytes = 64
+
+// paymentBytes counts the terms once for each party, since each voter is sent them.
+func paymentBytes(t *domain.Terms, proposer domain.TerminalID) int {
+	bytes := rowBytes + 14*len(t.Legs) + 6*len(t.Voters) + len(t.Memo)
+	for _, fence := range t.Fences {
+		bytes += 16 + len(fence.Resource.Name)
+	}
+	return bytes * (1 + votersAtMost(t, proposer))
+}
+
+// votersAtMost counts a terminal twice if it is named twice, which saves making a list.
+func votersAtMost(t *domain.Terms, proposer domain.TerminalID) int {
+	voters := len(t.Voters)
+	for _, leg := range t.Legs {
+		if leg.Signer != 0 && leg.Signer != proposer {
+			voters++
+		}
+	}
+	for _, fence := range t.Fences {
+		if fence.Holder != proposer {
+			voters++
+		}
+	}
+	return voters
+}
+
+// cost returns roughly what a request costs a leader, counted in small payments.
+func (l *Leader) cost(request call.Request) int {
+	switch r := request.(type) {
+	case *call.Pay:
+		return 1 + (len(r.Terms.Legs)+len(r.Terms.Fences))/4 + votersAtMost(&r.Terms, r.ID.Proposer)/2
+	case *call.Put:
+		return 1 + len(r.Data)/64
+	case *call.Get, *call.DeclarePool:
+		return 4
+	case *call.Inspect:
+		return 32
+	case *call.Statement:
+		return 1 + r.Limit/2
+	case *call.Feed:
+		return 1 + l.shard.Ledger.FeedScan(r.Cursor)/16
+	}
+	return 1
+}
