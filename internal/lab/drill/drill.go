@@ -32,6 +32,8 @@ var All = []Drill{
 	{"lost-site", "a whole site freezes, with and without standbys", lostSite},
 	{"blackout", "every server is killed at once, and every terminal connects again", blackout},
 	{"no-majority", "a shard loses its majority in three ways", noMajority},
+	{"impatient", "busy terminals retry and poll without pause while a shard has no majority", impatient},
+	{"cut-site", "a site is cut from the others, but not from the holders and waiters that use it", cutSite},
 	{"old-disk", "replicas come back on old copies of their disks, or after a reboot", oldDisk},
 	{"empty-disk", "replicas come back on empty or corrupt disks", emptyDisk},
 	{"pile-up", "a coordinator restarts while it holds a mass of payments whose voters are dead", pileUp},
