@@ -1,0 +1,60 @@
+package segment
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"hash"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+)
+
+// A Hash stands for a segment's rows, however they are compressed or indexed.
+type Hash [sha256.Size]byte
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// A Hasher computes the Hash of rows that it is given one at a time: postings in order of
+// number, and payments in order of key. The two kinds may be interleaved in any way.
+//
+// The Hash is SHA-256 of the version, the postings' SHA-256 and the payments' SHA-256.
+// A posting is hashed as it is encoded at that version. A payment's key and row each follow their length.
+type Hasher struct {
+	coder              codec.Coder
+	posting            Posting // here so that encoding it allocates nothing
+	buffer             []byte
+	postings, payments hash.Hash
+}
+
+// NewHasher returns a Hasher for a segment that is written at a version.
+func NewHasher(at version.Number) *Hasher {
+	return &Hasher{coder: codec.Coder{Version: at}, postings: sha256.New(), payments: sha256.New()}
+}
+
+// AddPosting adds the next posting.
+func (h *Hasher) AddPosting(p Posting) { h.addPosting(p) }
+
+// addPosting also returns the posting's encoding, which is good until the next call.
+func (h *Hasher) addPosting(p Posting) []byte {
+	h.posting = p
+	h.coder.Reset(h.coder.Buffer()[:0])
+	h.posting.Fields(&h.coder)
+	h.postings.Write(h.coder.Buffer())
+	return h.coder.Buffer()
+}
+
+// AddPayment adds the next payment.
+func (h *Hasher) AddPayment(p Payment) {
+	h.buffer = appendWithLength(appendWithLength(h.buffer[:0], p.Key), p.Row)
+	h.payments.Write(h.buffer)
+}
+
+// Sum returns the Hash of the rows so far.
+func (h *Hasher) Sum() Hash {
+	return sha256.Sum256(h.payments.Sum(h.postings.Sum([]byte{byte(h.coder.Version)})))
+}
+
+func appendWithLength(b, value []byte) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(value))), value...)
+}

@@ -1,0 +1,136 @@
+package segment
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// Both indexes are lists of entries, sorted by group and then by order, and stored in pages. A page's
+// key is that of its last entry, so the first entry at or after any point is in the first page at or after it.
+const entriesPerPage = 128
+
+type entry struct {
+	group uint64 // a member, or an account
+	order uint64 // by member, the posting's place; by account, newestFirst of its time
+	place uint32 // of the posting in the segment, from 0
+}
+
+func (e entry) key(index byte) []byte {
+	b := append(make([]byte, 0, 17), index)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, e.group), e.order)
+}
+
+// code writes or reads the entry as its differences from the one before.
+func (e *entry) code(c *codec.Coder, index byte, before entry) {
+	group, order, place := e.group-before.group, int64(e.order-before.order), int64(e.place)-int64(before.place)
+	codec.Uint(c, &group)
+	codec.Int(c, &place)
+	if index == byMember {
+		order = place
+	} else {
+		codec.Int(c, &order)
+	}
+	*e = entry{before.group + group, before.order + uint64(order), before.place + uint32(place)}
+}
+
+// newestFirst turns a time into a number that is lower for later times.
+func newestFirst(t domain.WallTime) uint64 { return math.MaxInt64 - uint64(t) }
+
+// An indexer gathers both indexes while the postings are written, in 28 bytes for each.
+type indexer struct {
+	members  map[domain.MemberID][]uint32
+	accounts []entry
+}
+
+func (x *indexer) add(p *Posting) {
+	place := uint32(len(x.accounts))
+	x.members[p.Owner] = append(x.members[p.Owner], place)
+	x.accounts = append(x.accounts, entry{uint64(p.Account), newestFirst(p.At), place})
+}
+
+func (x *indexer) memberEntries(yield func(entry) bool) {
+	for _, member := range slices.Sorted(maps.Keys(x.members)) {
+		for _, place := range x.members[member] {
+			if !yield(entry{uint64(member), uint64(place), place}) {
+				return
+			}
+		}
+	}
+}
+
+// accountEntries leaves out a posting if the account has a later one whose time is no later, as it may
+// after a clock has been set back. That posting is never the newest at or before any time, and
+// the others are in the same order by time as by number.
+func (x *indexer) accountEntries(yield func(entry) bool) {
+	slices.SortFunc(x.accounts, func(a, b entry) int {
+		if a.group != b.group {
+			return cmp.Compare(a.group, b.group)
+		}
+		return cmp.Compare(b.place, a.place)
+	})
+	var last entry
+	for i, e := range x.accounts {
+		if i > 0 && e.group == last.group && e.order <= last.order {
+			continue
+		}
+		last = e
+		if !yield(e) {
+			return
+		}
+	}
+}
+
+func writeIndex(set setFunc, index byte, entries iter.Seq[entry]) error {
+	var page codec.Coder
+	var last entry
+	count := 0
+	for e := range entries {
+		if count == entriesPerPage {
+			if err := set(last.key(index), page.Buffer()); err != nil {
+				return err
+			}
+			page.Reset(page.Buffer()[:0])
+			last = entry{}
+			count = 0
+		}
+		e.code(&page, index, last)
+		last = e
+		count++
+	}
+	if count == 0 {
+		return nil
+	}
+	return set(last.key(index), page.Buffer())
+}
+
+// places yields the places in one group of an index, starting at an order.
+func (s *Segment) places(index byte, group, order uint64) iter.Seq2[uint32, error] {
+	return func(yield func(uint32, error) bool) {
+		for page, err := range s.table.scan(entry{group: group, order: order}.key(index), []byte{index + 1}) {
+			if err != nil {
+				yield(0, err)
+				return
+			}
+			var e entry
+			for c := codec.Reader(page.value); len(c.Buffer()) > 0; {
+				e.code(c, index, e)
+				switch {
+				case c.Err() != nil:
+					yield(0, damaged("a page of an index: %v", c.Err()))
+					return
+				case e.group > group:
+					return
+				case e.group == group && e.order >= order && !yield(e.place, nil):
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package segment
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// A Segment is one that is open for reading. Any number of goroutines may use it at once.
+// It keeps no block in memory, and has nothing to close: the io.ReaderAt stays the caller's.
+//
+// A method that yields rows yields an error last, if at all. What came before it is right, but not all there is.
+type Segment struct {
+	Summary
+	table table
+}
+
+// Open opens a file of so many bytes, with one read of its end. It cannot know that
+// this is the segment that was wanted: compare its Hash with the one that is expected.
+func Open(r io.ReaderAt, size int64) (*Segment, error) {
+	s := new(Segment)
+	if err := s.table.open(r, size, &s.Summary); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Payment returns the row of the payment with a key, if the segment has it.
+func (s *Segment) Payment(key []byte) (row []byte, found bool, err error) {
+	if !s.MayHavePayment(key) {
+		return nil, false, nil
+	}
+	c := s.table.cursor()
+	defer c.close()
+	row, found, err = c.get(append([]byte{paymentRows}, key...))
+	return bytes.Clone(row), found, err
+}
+
+// AllPayments yields the payments in order of key. The slices of each are good until the next.
+func (s *Segment) AllPayments() iter.Seq2[Payment, error] {
+	return func(yield func(Payment, error) bool) {
+		for r, err := range s.table.scan([]byte{paymentRows}, []byte{paymentRows + 1}) {
+			if err != nil {
+				yield(Payment{}, err)
+				return
+			}
+			if !yield(Payment{r.key[1:], r.value}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// Posting returns the posting with a number, which must be one for which HasPosting is true.
+func (s *Segment) Posting(number uint64) (Posting, error) {
+	if !s.HasPosting(number) {
+		return Posting{}, fmt.Errorf("posting %d is not among the %d from %d", number, s.Postings, s.FirstPosting)
+	}
+	r := s.postingReader()
+	defer r.close()
+	return r.read(number)
+}
+
+// PostingsAfter yields every posting with a number above the given one, in order.
+func (s *Segment) PostingsAfter(number uint64) iter.Seq2[Posting, error] {
+	return func(yield func(Posting, error) bool) {
+		r := s.postingReader()
+		defer r.close()
+		for place := s.placeAfter(number); place < s.Postings; place++ {
+			p, err := r.read(s.FirstPosting + place)
+			if !yield(p, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// MemberPostingsAfter yields one member's postings with a number above the given one, in order.
+// The cost is in proportion to how many are taken, however many others lie between them.
+func (s *Segment) MemberPostingsAfter(member domain.MemberID, number uint64) iter.Seq2[Posting, error] {
+	return func(yield func(Posting, error) bool) {
+		r := s.postingReader()
+		defer r.close()
+		for place, err := range s.places(byMember, uint64(member), s.placeAfter(number)) {
+			var p Posting
+			if err == nil {
+				p, err = r.read(s.FirstPosting + uint64(place))
+			}
+			if !yield(p, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// NewestAtOrBefore returns the highest-numbered of an account's postings whose time is not after t, if the segment has one.
+func (s *Segment) NewestAtOrBefore(account domain.AccountID, t domain.WallTime) (p Posting, found bool, err error) {
+	for place, err := range s.places(byAccount, uint64(account), newestFirst(t)) {
+		if err == nil {
+			p, err = s.Posting(s.FirstPosting + uint64(place))
+		}
+		return p, err == nil, err
+	}
+	return Posting{}, false, nil
+}
+
+// Verify reads the whole segment. It checks that the rows have the Summary, Hash
+// included, and that the indexes are those of the rows. It takes as much memory as Write.
+func (s *Segment) Verify() error {
+	stored := s.table.cursor()
+	defer stored.close()
+	compare := func(key, value []byte) error {
+		r, err := stored.next()
+		if err == nil && !(bytes.Equal(r.key, key) && bytes.Equal(r.value, value)) {
+			return damaged("what is stored at key %x does not follow from the rows", key)
+		}
+		return err
+	}
+	summary, err := build(compare, s.Version, s.PostingsAfter(0), s.AllPayments())
+	if err != nil {
+		return err
+	}
+	if err := compare(nil, nil); err != nil { // the table must end here
+		return err
+	}
+	if !bytes.Equal(codec.Append(nil, &summary), codec.Append(nil, &s.Summary)) {
+		return damaged("the rows have the summary %+v, and the trailer has %+v", summary, s.Summary)
+	}
+	return nil
+}
+
+// placeAfter returns the place of the first posting with a higher number, or how many there are.
+func (s *Segment) placeAfter(number uint64) uint64 {
+	if number < s.FirstPosting {
+		return 0
+	}
+	return min(number-s.FirstPosting+1, s.Postings)
+}
+
+// A postingReader reads postings in rising order of number, and no block twice.
+type postingReader struct {
+	*cursor
+	first uint64
+	page  codec.Coder // what is left of the present page
+	place uint64      // of the posting that begins it
+	coder codec.Coder
+}
+
+func (s *Segment) postingReader() *postingReader {
+	r := &postingReader{cursor: s.table.cursor(), first: s.FirstPosting, page: *codec.Reader(nil), coder: *codec.Reader(nil)}
+	r.coder.Version = s.Version
+	return r
+}
+
+func (r *postingReader) read(number uint64) (Posting, error) {
+	place := number - r.first
+	if page := place / postingsPerPage; len(r.page.Buffer()) == 0 || page != r.place/postingsPerPage {
+		value, _, err := r.get(pageKey(page))
+		if err != nil {
+			return Posting{}, err
+		}
+		r.page.Reset(value)
+		r.place = page * postingsPerPage
+	}
+	var encoded []byte
+	for ; r.place <= place; r.place++ {
+		r.page.Bytes(&encoded)
+	}
+	var p Posting
+	r.coder.Reset(encoded)
+	p.Fields(&r.coder)
+	if r.coder.Err() != nil || p.Number != number {
+		return Posting{}, damaged("posting %d is not in its page", number)
+	}
+	return p, nil
+}
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+}
