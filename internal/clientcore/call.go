@@ -114,6 +114,9 @@ func (c *Client) Cancel(call *Call) {
 	}
 }
 
+// Ended reports whether the driver has been told that the call is done.
+func (call *Call) Ended() bool { return call.state == ended }
+
 func (call *Call) bePatient(now Time) {
 	call.until = never
 	if call.Patience > 0 {

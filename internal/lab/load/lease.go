@@ -16,7 +16,8 @@ func (t *terminal) underLease(op *operation, resource *pb.Resource, use func(*pb
 	h := t.host
 	terms := t.host.plan.Leases
 	ticket := rand.Uint64() | 1
-	response := acquire(op.line, &pb.AcquireRequest{Resource: resource, Ticket: ticket, TtlMs: millis(terms.TTL), WaitLimitMs: millis(terms.WaitLimit)})
+	acquire := &pb.AcquireRequest{Resource: resource, Ticket: ticket, TtlMs: millis(terms.TTL), WaitLimitMs: millis(terms.WaitLimit)}
+	response := op.line.Do(loadclient.Encode(&pb.Request{Body: &pb.Request_Acquire{Acquire: acquire}}))
 	if op.lie == workload.DieWaiting {
 		t.vanish(op.lie)
 		response = nil
@@ -54,18 +55,6 @@ func (t *terminal) underLease(op *operation, resource *pb.Resource, use func(*pb
 		t.replay(releaseRequest(fence))
 	}
 	return h.now()
-}
-
-// acquire asks until its serial is high enough. A line's own retries keep the serial, so they can be overtaken.
-func acquire(l *loadclient.Line, request *pb.AcquireRequest) *pb.Response {
-	for stale := uint64(0); ; {
-		request.Serial = max(uint64(time.Now().UnixMicro()), stale+1)
-		response := l.Do(loadclient.Encode(&pb.Request{Body: &pb.Request_Acquire{Acquire: request}}))
-		if response.GetProblem().GetCode() != pb.Code_CODE_STALE_SERIAL {
-			return response
-		}
-		stale = response.GetProblem().Current
-	}
 }
 
 func (h *Host) keepRenewing(l *loadclient.Line, fence *pb.Fence, done *atomic.Bool) {

@@ -9,9 +9,6 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// minPollGap keeps a server that says pending at once from being asked in a tight loop.
-const minPollGap = 100 * time.Millisecond
-
 // pay makes the planned payment. The common kind needs no goroutine.
 func (t *terminal) pay(op *operation) {
 	planned := t.host.plan.Payment(op.Number)
@@ -33,14 +30,10 @@ func (t *terminal) pay(op *operation) {
 	})
 }
 
-// decide sends a request, asks for the status while the payment is pending, ends the operation and calls done.
+// decide sends a request, waits for the outcome, ends the operation and calls done.
 func (t *terminal) decide(op *operation, id *pb.PaymentId, request loadclient.Request, done func()) {
-	asked := t.host.now()
-	op.line.CallWithin(t.host.plan.Patience, request, func(a loadclient.Answer) {
+	op.line.Decide(t.host.plan.Patience, request, func(a loadclient.Answer) {
 		switch a.State() {
-		case pb.State_STATE_PENDING:
-			t.host.agenda.After(asked+minPollGap-t.host.now(), func() { t.decide(op, id, statusRequest(id, true), done) })
-			return
 		case pb.State_STATE_COMMITTED:
 			op.end(Succeeded)
 			t.latest.Store(id)
@@ -117,6 +110,6 @@ func payRequest(request *pb.PayRequest) loadclient.Request {
 	return loadclient.Encode(&pb.Request{Body: &pb.Request_Pay{Pay: request}})
 }
 
-func statusRequest(id *pb.PaymentId, wait bool) loadclient.Request {
-	return loadclient.Encode(&pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id, Wait: wait}}})
+func statusRequest(id *pb.PaymentId) loadclient.Request {
+	return loadclient.Encode(&pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id}}})
 }

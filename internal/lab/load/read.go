@@ -23,7 +23,7 @@ func (t *terminal) readStatus(op *operation) {
 		_, anchor := t.host.plan.BalanceRead(op.Number)
 		id = t.host.paymentID(t.party, anchor, ^op.Number, op.Due)
 	}
-	op.line.CallWithin(t.host.plan.Patience, statusRequest(id, false), func(a loadclient.Answer) {
+	op.line.CallWithin(t.host.plan.Patience, statusRequest(id), func(a loadclient.Answer) {
 		if !proposed && a.Problem().GetCode() == pb.Code_CODE_NOT_FOUND {
 			op.end(Succeeded)
 		} else {

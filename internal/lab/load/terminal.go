@@ -79,7 +79,7 @@ func (t *terminal) config() loadclient.Config {
 	config := loadclient.Config{
 		Self: recording.Terminal(t.id), TLS: t.tls, Doors: h.doors, First: t.firstDoor(),
 		Invited: t.invited, History: h.history, Agenda: h.agenda, GRPC: h.plan.GRPC, KeepAlive: h.plan.KeepAlive, Standby: h.plan.Standby,
-		Crowded: len(h.terminals) > loadclient.Crowd,
+		Crowded: len(h.terminals) > loadclient.Crowd, Impolite: h.plan.IsImpolite(t.party),
 	}
 	if h.plan.Size.IsGateway(t.party) {
 		config.Pace = h.plan.GatewayPace

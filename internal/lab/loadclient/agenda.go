@@ -27,8 +27,9 @@ func NewAgenda() *Agenda {
 func (a *Agenda) now() time.Duration { return time.Since(a.epoch) }
 
 // After runs do after a delay. It must not block.
-func (a *Agenda) After(delay time.Duration, do func()) {
-	at := a.now() + delay
+func (a *Agenda) After(delay time.Duration, do func()) { a.at(a.now()+delay, do) }
+
+func (a *Agenda) at(at time.Duration, do func()) {
 	a.mu.Lock()
 	first := len(a.entries) == 0 || at < a.entries[0].at
 	a.entries = append(a.entries, entry{at, do})

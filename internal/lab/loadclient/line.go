@@ -1,8 +1,7 @@
-// Package loadclient is a client made for generating load. It speaks the same
-// stream as the Go client, and retries, pings and changes server by the same
-// rules, but it has one goroutine a connection and none for a request. It records
-// all that it sends and gets in a history. journal/load-generator.md has the
-// figures that called for it.
+// Package loadclient drives the Go client's core in a way that suits a load generator. Its decisions
+// are the Go client's, but it has one goroutine a connection, none for a request, and one agenda for all
+// timers, and it decodes only what it needs. It records all that it sends and gets in a history.
+// journal/load-generator.md has the figures that called for it.
 package loadclient
 
 import (
@@ -10,18 +9,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/clientcore/throttle"
+	"github.com/tollgate-clearing/tollgate/internal/clientcore"
 	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
-)
-
-const (
-	firstPause, maxPause = 10 * time.Millisecond, 500 * time.Millisecond
-	// idleJitter spreads out the idle lines that lose a server together.
-	idleJitter = 200 * time.Millisecond
 )
 
 // A Config says how to reach a cluster, and as whom.
@@ -41,6 +36,8 @@ type Config struct {
 	Crowded bool
 	// GRPC keeps to gRPC, even if the server offers frames.
 	GRPC bool
+	// Impolite makes the line ignore the server's window and its retry hints.
+	Impolite bool
 	// Invited, if set, makes the line listen. It must neither block nor keep the invitation.
 	Invited func(Invitation)
 
@@ -50,68 +47,142 @@ type Config struct {
 
 // A Line is one terminal's way into a cluster. It is safe for concurrent use.
 type Line struct {
-	config   Config
-	throttle throttle.Throttle
+	config Config
+	onWake func() // l.wake, made once
 
-	mu      sync.Mutex // guards its sessions too
-	session *session   // nil between servers
-	standby standby
-	retired []*session // these still owe answers
-	waiting []*call    // for a session; the caller bounds them
-	door    int        // in use, or tried last
-	moves   int        // since the last useful answer
-	// cancelSearch is set while a server is being looked for.
-	cancelSearch context.CancelFunc
-	hurry        context.CancelFunc // tells that search that a call is waiting
-	used, closed bool
+	mu   sync.Mutex // guards its sessions and calls too
+	core *clientcore.Client
+	// firstEnded and lastEnded list the calls whose callers are told once the lock is released.
+	firstEnded, lastEnded *call
+	changed               chan struct{} // if anyone waits, it is closed after the next event
+	failure               error         // of the last attempt to connect
 }
 
 // A call is a request that has yet to get a lasting answer.
 type call struct {
-	line    *Line
-	request Request
+	clientcore.Call
+	request []byte
 	done    func(Answer)
-	pause   time.Duration // the ceiling of the last pause
-	until   time.Duration // no retry starts later; zero for no limit
-	unknown bool          // an attempt may have had effect, so it is no longer new work
-	// These are about the present attempt.
-	passage throttle.Passage // with no Call, unless it went through the throttle
-	sent    time.Duration
-	mark    uint64
+	mark    uint64 // of its latest attempt, in the history
+	answer  Answer // that ended it, if one did
+	next    *call  // that has ended
 }
 
 // New returns a line that connects when it is first used.
 func New(config Config) *Line {
-	return &Line{config: config, door: config.First, throttle: throttle.Throttle{After: config.Agenda.After}}
+	l := &Line{config: config}
+	l.onWake = l.wake
+	listens := config.Invited != nil
+	l.core = clientcore.New(clientcore.Config{
+		Servers: config.Doors, First: config.Doors[config.First], Listens: listens, Standby: listens && config.Standby,
+		Epoch: uint64(config.Agenda.epoch.UnixMicro()), Random: rand.Float64,
+	}, effects{l})
+	return l
 }
 
-// Dial returns a line that is connected. It tries every door until the context ends.
+// Dial returns a line that is connected. It tries every door until the context ends, and then returns a closed line.
 func Dial(ctx context.Context, config Config) (*Line, error) {
 	l := New(config)
-	return l, l.search(ctx, nil, true)
+	l.lock()
+	l.core.Connect()
+	l.unlock()
+	l.await(ctx, func() bool { return l.core.Main() != nil })
+	if ctx.Err() == nil {
+		return l, nil
+	}
+	l.Close()
+	l.lock()
+	defer l.unlock()
+	return l, errors.Join(ctx.Err(), l.failure)
 }
 
-// Door returns the index of the door in use, or tried last.
+// AwaitStandby returns once a line from Dial has tried to get its standby, if it wants one.
+func (l *Line) AwaitStandby(ctx context.Context) {
+	l.await(ctx, func() bool { return l.core.Standby() == nil || sessionOf(l.core.Standby()).stream != nil })
+}
+
+// await returns once a condition, which it checks under the lock, holds or the context ends.
+func (l *Line) await(ctx context.Context, condition func() bool) {
+	for ctx.Err() == nil {
+		l.mu.Lock()
+		if condition() {
+			l.mu.Unlock()
+			return
+		}
+		if l.changed == nil {
+			l.changed = make(chan struct{})
+		}
+		changed := l.changed
+		l.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// lock begins an event, and returns its time.
+func (l *Line) lock() clientcore.Time {
+	l.mu.Lock()
+	return l.config.Agenda.now()
+}
+
+// unlock ends an event, and tells the callers whose calls it has ended.
+func (l *Line) unlock() {
+	ended := l.firstEnded
+	l.firstEnded, l.lastEnded = nil, nil
+	if l.changed != nil {
+		close(l.changed)
+		l.changed = nil
+	}
+	l.mu.Unlock()
+	for c := ended; c != nil; c = c.next {
+		c.done(c.answer)
+	}
+}
+
+func (l *Line) wake() {
+	now := l.lock()
+	defer l.unlock()
+	if !l.core.Suspicious() {
+		l.core.Tick(now)
+		return
+	}
+	// The agenda may be on time while thousands of readers wait to run, so this waits behind them.
+	go func() {
+		runtime.Gosched()
+		l.core.Tick(l.lock())
+		l.unlock()
+	}()
+}
+
+// Door returns the index of the door in use, or tried last, or -1 if that is not one of Config.Doors.
 func (l *Line) Door() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.door
+	return slices.Index(l.config.Doors, l.core.Address())
 }
 
 // Call sends a request until it has a result or a lasting problem, or the line
 // is closed. Then it calls done, which must neither block nor keep the answer.
-func (l *Line) Call(request Request, done func(Answer)) {
-	l.attempt(&call{line: l, request: request, done: done})
-}
+func (l *Line) Call(request Request, done func(Answer)) { l.start(0, false, request, done) }
 
 // CallWithin is Call for a caller that retries only for so long, and then is done
 // with no answer. Zero is for ever.
 func (l *Line) CallWithin(patience time.Duration, request Request, done func(Answer)) {
-	c := &call{line: l, request: request, done: done}
-	if patience > 0 {
-		c.until = l.config.Agenda.now() + patience
-	}
-	l.attempt(c)
+	l.start(patience, false, request, done)
+}
+
+// Decide is CallWithin for a request about a payment, which goes on while that is pending.
+func (l *Line) Decide(patience time.Duration, request Request, done func(Answer)) {
+	l.start(patience, true, request, done)
+}
+
+func (l *Line) start(patience time.Duration, follows bool, request Request, done func(Answer)) {
+	c := &call{request: request.bytes, done: done}
+	c.Kind, c.Patience, c.Follows, c.Data = request.kind, patience, follows, c
+	l.core.Start(l.lock(), &c.Call)
+	l.unlock()
 }
 
 // Do is Call for those who can wait. It returns nil if the line was closed.
@@ -121,163 +192,19 @@ func (l *Line) Do(request Request) *pb.Response {
 	return <-answered
 }
 
-func (l *Line) attempt(c *call) {
-	if c.passage.Call = nil; !c.unknown && c.request.newWork() {
-		c.passage.Call, c.passage.Poll = c, find(c.request, requestStatus).bytes != nil
-		if !l.throttle.Admit(&c.passage) {
-			return
-		}
-	}
-	l.send(c)
-}
-
-func (l *Line) send(c *call) {
-	l.mu.Lock()
-	closed := l.closed
-	if l.session != nil {
-		l.session.post(c)
-	} else if !closed {
-		l.waiting = append(l.waiting, c)
-		l.startSearch()
-		l.hurry()
-	}
-	l.mu.Unlock()
-	if closed {
-		c.done(nil)
-	}
-}
-
-// retry makes another attempt after a pause.
-func (l *Line) retry(c *call, atLeast time.Duration) {
-	agenda, pause := l.config.Agenda, atLeast+nextPause(&c.pause)
-	if c.until != 0 && agenda.now()+pause > c.until {
-		agenda.After(0, func() { c.done(nil) }) // the caller may hold the lock
-		return
-	}
-	agenda.After(pause, func() { l.attempt(c) })
-}
-
-func nextPause(ceiling *time.Duration) time.Duration {
-	*ceiling = min(max(2**ceiling, firstPause), maxPause)
-	return *ceiling/2 + rand.N(*ceiling/2)
-}
-
 // Drop breaks the connection, and the standby's. The line finds a server again and carries on.
 func (l *Line) Drop() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.dropStandby()
-	if l.session != nil {
-		l.session.end()
+	now := l.lock()
+	defer l.unlock()
+	for _, s := range []*clientcore.Stream{l.core.Standby(), l.core.Main()} {
+		if s != nil {
+			l.core.Broken(now, s)
+		}
 	}
 }
 
-// Close drops the connection for good. Every call is done soon after.
+// Close drops the connection for good, and ends every call.
 func (l *Line) Close() {
-	l.mu.Lock()
-	l.closed = true
-	l.dropStandby()
-	if l.session != nil {
-		l.session.end()
-	}
-	for len(l.retired) > 0 {
-		l.retired[0].end()
-	}
-	if l.cancelSearch != nil {
-		l.cancelSearch()
-	}
-	waiting := l.waiting
-	l.waiting = nil
-	l.mu.Unlock()
-	l.throttle.Close()
-	for _, c := range waiting {
-		c.done(nil)
-	}
-}
-
-// lost stops using a session. Without a standby, a line that listens looks for
-// another even if it has nothing to send. The caller holds l.mu.
-func (l *Line) lost(s *session) {
-	if l.session != s {
-		return
-	}
-	l.session = nil
-	if l.standby.session != nil {
-		l.promote()
-	} else if l.config.Invited != nil {
-		l.config.Agenda.After(rand.N(idleJitter), func() {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			l.startSearch()
-		})
-	}
-}
-
-// startSearch does nothing if no search is needed. The caller holds l.mu.
-func (l *Line) startSearch() {
-	if l.session != nil || l.cancelSearch != nil || l.closed {
-		return
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	idle, hurry := context.WithCancel(ctx)
-	l.cancelSearch, l.hurry = cancel, hurry
-	go func(stay bool) {
-		defer cancel()
-		_ = l.search(ctx, idle, stay) // fails only if the line is closed
-	}(!l.used)
-}
-
-// search tries doors until one welcomes it: first the present one if told to, and then others at random.
-// idle lasts until a call is waiting, and is nil if one is.
-func (l *Line) search(ctx, idle context.Context, stay bool) error {
-	door, pace := l.Door(), throttle.Search{Limit: silence}
-	for ; ; stay = false {
-		if doors := len(l.config.Doors); doors > 1 && !stay {
-			door = (door + 1 + rand.N(doors-1)) % doors
-		}
-		done := func() {}
-		if l.config.Crowded {
-			done = awaitRoom(ctx)
-		}
-		attempt, cancel := context.WithTimeout(ctx, pace.Limit)
-		err := l.connect(attempt, door)
-		done()
-		timedOut := attempt.Err() != nil
-		cancel()
-		if err == nil {
-			return nil
-		}
-		pause, isIdle := ctx, idle != nil && idle.Err() == nil
-		if isIdle {
-			pause = idle
-		}
-		select {
-		case <-time.After(pace.Failed(timedOut, isIdle)):
-		case <-pause.Done():
-		}
-		if ctx.Err() != nil {
-			return errors.Join(ctx.Err(), err)
-		}
-	}
-}
-
-func (l *Line) connect(ctx context.Context, door int) error {
-	s, first, err := openSession(ctx, l, l.config.Doors[door], &pb.Hello{Listen: l.config.Invited != nil})
-	if err != nil {
-		return err
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.closed {
-		s.stream.close()
-		return nil
-	}
-	l.planStandby(!l.used)
-	l.session, l.door, l.cancelSearch, l.used = s, door, nil, true
-	for _, c := range l.waiting {
-		s.post(c)
-	}
-	l.waiting = nil
-	go s.read(first) // a new goroutine, without the stack that the handshake needed
-	return nil
+	l.core.Close(l.lock())
+	l.unlock()
 }

@@ -3,9 +3,8 @@ package loadclient
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"net"
-	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -224,19 +223,69 @@ func TestAnInvitationIsReadAndAnsweredInPlace(t *testing.T) {
 	}
 }
 
-func TestThrottleReadsRequestsAsTheProtoFilesSay(t *testing.T) {
-	id, legs := &pb.PaymentId{Anchor: 7}, []*pb.Leg{{Account: 6, Amount: -1}, {Account: 8, Amount: 1}}
-	for want, request := range map[string]*pb.Request{
-		"true [7 6 8]":  {Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Terms: &pb.Terms{Legs: legs}}}},
-		"false [7 6 8]": {Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Terms: &pb.Terms{Legs: legs, Fences: []*pb.Fence{{Token: 1}}}}}},
-		"true [7]":      {Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id}}},
-		"false [7]":     {Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id, Wait: true}}},
-		"true [9]":      {Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{Resource: &pb.Resource{Account: 9}}}},
-		"false []":      {Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: id}}},
-	} {
-		c := &call{request: Encode(request)}
-		if got := fmt.Sprint(c.request.newWork(), slices.Collect(c.Accounts())); got != want {
-			t.Errorf("%v: got %s, want %s", request, got, want)
+func respond(r *pb.Request, response *pb.Response) *pb.ServerBatch {
+	response.Tag = r.Tag
+	return &pb.ServerBatch{Responses: []*pb.Response{response}}
+}
+
+func TestAPendingPaymentIsAskedAboutUnlessMoreIsComing(t *testing.T) {
+	id, asked := &pb.PaymentId{Anchor: 6, Key: []byte("key")}, make(chan *pb.StatusRequest, 10)
+	payment := func(state pb.State, more bool) *pb.Response {
+		return &pb.Response{More: more, Body: &pb.Response_Payment{Payment: &pb.Payment{Id: id, State: state}}}
+	}
+	l := dial(t, Config{}, func(r *pb.Request) *pb.ServerBatch {
+		if r.GetStatus() == nil {
+			return respond(r, payment(pb.State_STATE_PENDING, false))
+		}
+		asked <- r.GetStatus()
+		batch := respond(r, payment(pb.State_STATE_PENDING, true))
+		batch.Responses = append(batch.Responses, respond(r, payment(pb.State_STATE_COMMITTED, false)).Responses...)
+		return batch
+	})
+	states := make(chan pb.State)
+	l.Decide(0, Encode(&pb.Request{Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Wait: true}}}), func(a Answer) { states <- a.State() })
+	state, status := <-states, <-asked
+	if state != pb.State_STATE_COMMITTED || !proto.Equal(status, &pb.StatusRequest{Id: id, Wait: true}) || len(asked) > 0 {
+		t.Errorf("heard %v, after asking %v and %d times more", state, status, len(asked))
+	}
+}
+
+func TestASerialGoesWhereTheProtoFilesSay(t *testing.T) {
+	acquire, release := &pb.AcquireRequest{Ticket: 3}, &pb.ReleaseRequest{Ticket: 3}
+	for _, request := range []*pb.Request{{Body: &pb.Request_Acquire{Acquire: acquire}}, {Body: &pb.Request_Release{Release: release}}} {
+		acquire.Serial, release.Serial = 0, 0
+		numbered, got := withSerial(Encode(request).bytes, 9), new(pb.Request)
+		acquire.Serial, release.Serial = 9, 9
+		if proto.Unmarshal(numbered, got) != nil || !proto.Equal(got, request) {
+			t.Errorf("got %v, want %v", got, request)
+		}
+	}
+}
+
+// The server sets a window of one, leaves version 1 unanswered, and refuses version 2 for an hour, once.
+func TestOnlyAnImpoliteLineIgnoresTheWindowAndHints(t *testing.T) {
+	for _, impolite := range []bool{false, true} {
+		var seen atomic.Int32
+		l := dial(t, Config{Impolite: impolite}, func(r *pb.Request) *pb.ServerBatch {
+			switch version := r.GetPut().Version; {
+			case version == 1:
+				return &pb.ServerBatch{}
+			case version == 2 && seen.Add(1) == 1:
+				return respond(r, &pb.Response{Body: &pb.Response_Problem{Problem: &pb.Problem{Code: pb.Code_CODE_OVERLOADED, RetryAfterMs: 3_600_000}}})
+			}
+			batch := echo(r)
+			batch.Window = 1
+			return batch
+		})
+		l.Do(put(0, nil))
+		l.Call(put(1, nil), func(Answer) {})
+		patience, answered := 50*time.Millisecond, make(chan bool)
+		if impolite {
+			patience = time.Minute
+		}
+		l.CallWithin(patience, put(2, nil), func(a Answer) { answered <- a != nil })
+		if got := <-answered; got != impolite || !impolite && seen.Load() > 0 {
+			t.Errorf("impolite is %v: answered is %v, after %d attempts", impolite, got, seen.Load())
 		}
 	}
 }

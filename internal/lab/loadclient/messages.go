@@ -2,10 +2,12 @@ package loadclient
 
 import (
 	"iter"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/internal/clientcore"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -15,18 +17,15 @@ import (
 const (
 	clientRequests = 2
 
-	serverWelcome, serverResponses, serverInvitations, serverOutcomes, serverLeave, serverTakeOver = 1, 2, 3, 4, 5, 6
+	serverWelcome, serverResponses, serverInvitations, serverOutcomes = 1, 2, 3, 4
+	serverLeave, serverTakeOver, serverWindow                         = 5, 6, 7
 
-	requestTag, requestVote                       = 1, 3
-	responseTag, responseProblem, responsePayment = 1, 2, 3
-	paymentState                                  = 2
-	idKey                                         = 3
-
-	requestPay, requestStatus                        = 2, 5
-	requestAcquire, acquireResource, resourceAccount = 10, 1, 1
-	payID, payTerms, statusID, statusWait            = 1, 2, 1, 2
-	termsLegs, termsFences                           = 1, 3
-	legAccount, idAnchor                             = 1, 2
+	requestTag, requestVote, requestStatus, requestAcquire      = 1, 3, 5, 10
+	responseTag, responseProblem, responsePayment, responseMore = 1, 2, 3, 15
+	paymentState, idKey                                         = 2, 3
+	// Every request about a payment has its id as the first field.
+	anyPaymentID, statusWait     = 1, 2
+	acquireSerial, releaseSerial = 5, 4
 
 	invitationID, invitationDigest, invitationRemaining = 1, 3, 4
 	voteID, voteDigest, voteYes, voteWait               = 1, 2, 3, 4
@@ -75,7 +74,10 @@ func appendNumber(b []byte, field protowire.Number, v uint64) []byte {
 }
 
 // A Request is an encoded request without a tag.
-type Request []byte
+type Request struct {
+	bytes []byte
+	kind  clientcore.Kind
+}
 
 // Encode encodes a request, which must be valid and have no tag.
 func Encode(request *pb.Request) Request {
@@ -83,10 +85,35 @@ func Encode(request *pb.Request) Request {
 	if err != nil {
 		panic(err)
 	}
-	return b
+	return Request{b, clientcore.KindOf(request)}
 }
 
-// An Answer is an encoded response. It is nil if the line was closed first.
+// body returns the one field of an encoded request without a tag.
+func body(request []byte) (protowire.Number, []byte) {
+	for field, v := range fields(request) {
+		return field, v.bytes
+	}
+	return 0, nil
+}
+
+// statusAfter returns a request that waits for the outcome of the payment that another was about.
+func statusAfter(request []byte) []byte {
+	_, about := body(request)
+	status := appendBytes(nil, anyPaymentID, find(about, anyPaymentID).bytes)
+	return appendBytes(nil, requestStatus, appendNumber(status, statusWait, 1))
+}
+
+// withSerial takes a request to acquire or release that has no serial.
+func withSerial(request []byte, serial uint64) []byte {
+	kind, message := body(request)
+	field := protowire.Number(releaseSerial)
+	if kind == requestAcquire {
+		field = acquireSerial
+	}
+	return appendBytes(nil, kind, appendNumber(slices.Clip(message), field, serial))
+}
+
+// An Answer is an encoded response. It is nil if the line was closed first, or the caller ran out of patience.
 type Answer []byte
 
 // State returns the state of the payment in the answer, if there is one.
@@ -128,5 +155,7 @@ func (i Invitation) Vote(yes bool) Request {
 	vote := appendBytes(make([]byte, 0, 128), voteID, find(i, invitationID).bytes)
 	vote = appendBytes(vote, voteDigest, find(i, invitationDigest).bytes)
 	vote = appendNumber(appendNumber(vote, voteYes, protowire.EncodeBool(yes)), voteWait, 1)
-	return appendBytes(make([]byte, 0, len(vote)+3), requestVote, vote)
+	return Request{appendBytes(make([]byte, 0, len(vote)+3), requestVote, vote), voteKind}
 }
+
+var voteKind = clientcore.KindOf(&pb.Request{Body: &pb.Request_Vote{}})

@@ -28,6 +28,7 @@ const (
 	balanceTimes
 	balanceTerms
 	liars
+	manners
 )
 
 // NewPlan returns the plan of a workload, which must not change afterwards.

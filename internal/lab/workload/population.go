@@ -101,3 +101,9 @@ func (w *Workload) Lie(p Party) Lie {
 	}
 	return w.Liars.Lies[stretch%len(w.Liars.Lies)]
 }
+
+// IsImpolite reports whether a party ignores the window and every retry hint.
+func (w *Workload) IsImpolite(p Party) bool {
+	d := rng(w.Seed).with(manners).with(uint64(p))
+	return d.chance(w.Impolite)
+}

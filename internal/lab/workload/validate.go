@@ -17,6 +17,7 @@ func (w *Workload) Validate() error {
 	v.need(w.GatewayPace >= 0, "gateway_pace is %v: it cannot be negative", w.GatewayPace)
 	v.need(w.KeepAlive > 0, "keepalive is %v: it must be positive", w.KeepAlive)
 	v.need(w.Patience >= 0, "patience is %v: it cannot be negative", w.Patience)
+	v.share("impolite", w.Impolite)
 	v.size(&w.Size, &w.Payments)
 	v.payments(&w.Payments)
 	v.voters(&w.Voters)

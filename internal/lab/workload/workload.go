@@ -30,6 +30,8 @@ type Workload struct {
 	Standby bool `yaml:"standby"`
 	// GRPC makes terminals and gateways use gRPC for their streams, and not frames.
 	GRPC bool `yaml:"grpc"`
+	// Impolite is the share of terminals and gateways that ignore the window and every retry hint.
+	Impolite float64 `yaml:"impolite"`
 
 	Size     Size     `yaml:"size"`
 	Payments Payments `yaml:"payments"`

@@ -1,0 +1,71 @@
+package loadclient
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/clientcore"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+var listen, _ = proto.Marshal(&pb.ClientBatch{Hello: &pb.Hello{Listen: true}})
+
+// effects does what the core asks. The line's lock is held.
+type effects struct{ *Line }
+
+func sessionOf(s *clientcore.Stream) *session { return s.Data.(*session) }
+
+func (l effects) Connect(state *clientcore.Stream, limit time.Duration) {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &session{line: l.Line, state: state, cancel: cancel}
+	state.Data = s
+	go s.connect(ctx, limit)
+}
+
+func (l effects) Send(s *clientcore.Stream, tag uint64, state *clientcore.Call) {
+	c := state.Data.(*call)
+	request := c.request
+	switch {
+	case c.Pending:
+		request = statusAfter(request)
+	case c.Numbered:
+		request = withSerial(request, c.Serial)
+	}
+	c.mark = sessionOf(s).post(tag, request)
+}
+
+func (l effects) Lost(s *clientcore.Stream, state *clientcore.Call) {
+	sessionOf(s).unanswered--
+	l.config.History.Answered(state.Data.(*call).mark, nil)
+}
+
+func (l effects) Done(state *clientcore.Call) {
+	c := state.Data.(*call)
+	if l.lastEnded == nil {
+		l.firstEnded = c
+	} else {
+		l.lastEnded.next = c
+	}
+	l.lastEnded = c
+}
+
+func (l effects) Ping(s *clientcore.Stream)   { sessionOf(s).stream.send(nil) }
+func (l effects) Listen(s *clientcore.Stream) { sessionOf(s).stream.send(listen) }
+
+func (l effects) KeepAlive(s *clientcore.Stream, times int) {
+	sessionOf(s).stream.keepAlive(time.Duration(times) * l.config.KeepAlive)
+}
+
+func (l effects) Close(state *clientcore.Stream) {
+	s := sessionOf(state)
+	s.closed = true
+	if s.stream != nil {
+		s.stream.close()
+	} else {
+		s.cancel()
+	}
+}
+
+func (l effects) Wake(at clientcore.Time) { l.config.Agenda.at(at, l.onWake) }
