@@ -3,7 +3,8 @@
 // A [Client] keeps one stream to one server. It finds the other servers, moves
 // when its server fails, and repeats requests until they are answered or their
 // context ends. Repeating is always safe, because every request names what it
-// is about: a payment's id, a waiter's ticket, a lease's token.
+// is about: a payment's id, a waiter's ticket, a lease's token. When its
+// server is overloaded, it holds new calls back, but never those that finish work.
 //
 // A call ends in one of three ways:
 //

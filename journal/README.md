@@ -50,7 +50,6 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | | Chosen | Over |
 |---|---|---|
 | [Shedding at the door](overload.md) | A window for each shard at each door | A fixed limit; one limit for a whole door |
-| [Clients hold back](holding-back.md) | Credit for each shard that has refused | Pausing the client; a budget for retries; a window like TCP's |
 | [The length of the queue](queue-length.md) | 300 ms | 30, 100, 150 and 200 ms |
 | [Making an overload cheaper](overload-costs.md) | Fewer and larger reads and writes | Other priorities for polls and fenced payments |
 | [Compaction](late-compaction.md) | Leaving it as it is | Putting it off |
@@ -62,7 +61,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 
 | | Chosen | Over |
 |---|---|---|
-| [Noticing a dead server](client.md) | Pinging only while an answer is owed | Heartbeats; a deadline for each request |
+| [One client](client.md) | One state machine with four rules, and a window that the server sets | Three copies; a throttle in the client; polling; heartbeats |
 | [Standby connections](standby.md) | An idle second connection, whose server says when to move | Keepalives; pings; listening twice |
 | [A voter that has moved](returning-sites.md) | Inviting it at every door that reports it | Only the newest door |
 | [An idle client that no standby can warn](idle-clients.md) | Keepalives 10 s apart, and probes at random times | Keepalives 30 s apart; a new standby at once |

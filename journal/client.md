@@ -1,42 +1,58 @@
-# How a client notices a dead server
+# One client, with four rules
 
 ## The problem
 
-A terminal must get an answer within 1.5 s of its server failing. A killed server closes its sockets, but a frozen one closes nothing, and its kernel even answers TCP keepalives.
-Yet 250,000 idle terminals must cost the servers almost nothing.
+The Go client, the load generator and the Node client each had their own wording of fifteen rules, and had drifted apart. So no load figure was about the client that users get,
+and the throttle could not be written from the documents, since it needed the servers' hash of accounts. A review also found that the rules hurt honest clients:
+
+- A busy terminal sent a new attempt for each one that it abandoned, went over its quota in an outage, and never recovered.
+- After an election, the throttle held payments for over a second from a shard that was answering.
+- With one site cut off but still reachable, 4% of live waiters lost their places, and were not told.
+- On a machine short of processor time, clients dropped good connections.
 
 ## The options
 
-These were judged by arithmetic, and only the last was built.
-
-| Option | Why not |
-|---|---|
-| Use gRPC's keepalive. | grpc-go pings at most every 10 s. |
-| Send a heartbeat on every stream. | One a second is 250,000 messages a second, which is six times the payments at the peak. |
-| Give each request a deadline. | A request may rightly take 2 s, which is over the limit, and each would need a timer. |
-| **Ping only while an answer is owed.** | Chosen. |
+| To | Option | Why not |
+|---|---|---|
+| Spare an overloaded cluster | Credit for each shard that has refused | It was built, and took a storm from 18,000 commits a second to 27,400. But it guessed what the server knows, and made goodput depend on good will. |
+| | Pause the whole client | One hot or dead shard would stop its other payments. |
+| | A budget for retries | Two first attempts in three would still be refused. |
+| | A window that the client grows, as TCP does | It is fair to each connection, so 4,000 terminals would crowd out 50 gateways. |
+| | Gather requests for 100 ms while refused | It was built. It made refusals cheaper, and a window makes them rare. |
+| | **A window that [the server sets](../docs/admission.md)** | Chosen. |
+| Wait for a slow voter | Poll every 1 to 4 s | It was built. 300,000 waiting payments are a flood. |
+| | **A second response** | Chosen. |
+| Notice a frozen server | gRPC's keepalive | It pings at most every 10 s. |
+| | A heartbeat on every stream | One a second from 250,000 terminals is six times the peak's payments. |
+| | A deadline for each request | A request may rightly take 2 s, and failover must take 1.5 s. |
+| | **Ping only while an answer is owed** | Chosen. |
 
 ## The choice
 
-A client that is owed an answer pings after 300 ms of silence, and moves to another server after 1 s. That takes one timer for each stream. The verdict is counted from the ping,
-so a client that was itself frozen pings first, and does not blame its server.
+`internal/clientcore` takes events and the time, and returns effects. The Go client drives it with goroutines, and the load generator from one heap of timers.
+[Scripts](../internal/clientcore/testdata/README.md) in plain text pin it, so a client in another language can be held to the same ones. [The API](../docs/api.md#writing-a-client) has the rules.
 
-A server that answers only "unavailable" may be isolated, or a shard may be down. If the refusal says that [it came from the shard](outages.md), the client stays. Otherwise it moves after 1.5 s,
-and waits twice as long before each further move, so that an outage does not become a rush of handshakes.
+- An abandoned attempt keeps its room in the window until it is answered, so impatience adds no load.
+- Silence is counted in the client's own wake-ups, not by the clock. A late client gets seven chances to read its socket.
+- A door says its own "unavailable" only after 1.5 s without a leader. For a waiter, holder or voter that time now counts, so it moves at the first such answer, and to another site.
+  For new work it does not, or one timeout in an overload would cost a handshake.
 
-`go test -run xxx -bench Failover -benchtime 10x ./client` times one payment that is sent just after the client's own server has failed. The table has the worst of ten, on one shard of three and a busy machine.
-The first number is from when this was built, over gRPC, and the second from `819c541`, over frames.
-
-| The server was | A follower | The leader |
+| In Go | Before | After |
 |---|---|---|
-| Stopped gracefully | 21 ms; 5 ms | 14 ms; 5 ms |
-| Killed | 19 ms; 4 ms | 495 ms; 510 ms |
-| Frozen | 1,024 ms; 1,016 ms | 1,023 ms; 1,019 ms |
+| Rules | 15, most of them written twice | 12, of which only the pace between batches is written twice |
+| Named constants | 40 | 20 |
+| Lines in the client, its core and the load's client | 5,141 | 4,971 |
 
-An idle Go client takes 14 KiB and about one goroutine, its reader (`-bench IdleClient -benchtime 2000x`, at `819c541`). Its writer exists only while there is something to write.
+The load generator costs about what it did. Each cell has three runs, taken in turn on a busy machine.
+
+| Generator | Before | After |
+|---|---|---|
+| `small.yaml`: µs a commit | 176, 200, 199 | 206, 211, 181 |
+| `small.yaml`: MiB | 56, 58, 56 | 58, 58, 58 |
 
 ## What we got wrong
 
-- This rule alone leaves an idle listener on a frozen server, and payments that invite it time out. We accepted that at first, since it can abort a payment but never split one. It cost too much when a site was lost,
-  so clients now keep [a standby connection](standby.md), and [probe while they have none](idle-clients.md). The Node client cannot rely on TCP keepalives, so it also pings every 10 s.
-- Over gRPC an idle client took 55 KiB and 7 goroutines, six of them gRPC's. We thought that a library which others must trust could not give up gRPC. It now uses [plain frames](terminal-transport.md) by default.
+- We expected the room that polite clients leave to stay free. A hostile gateway took it.
+- Pinging only while owed leaves an idle voter on a frozen server. It needs [a standby](standby.md), and [slow pings while it has none](idle-clients.md). So does a call that waits for a second response.
+- We thought that counting silence from the ping excused a slow client. It excused only one that was held up before the ping.
+- We thought that a library which others must trust could not give up gRPC. An idle client took 55 KiB and 7 goroutines with it, and 14 KiB and one with [plain frames](terminal-transport.md).

@@ -13,7 +13,7 @@ clients do, or if it only spares the machine. It is undone if it makes the serve
 | Change | Effect | Verdict |
 |---|---|---|
 | `failover` has 32 load processes instead of 8. | Its load had run 3 to 7 s late, and up to 3,613 payments had failed. The drill now passes, and the servers get no credit for that. | Kept |
-| The load chooses [anchors](anchors.md), [holds back](holding-back.md), batches and [reconnects](reconnecting.md) as the Go client does. | This is easier than what older clients did. `blackout` gains from the slower reconnection, and does not test its price, which is that a frozen server holds a client longer. | Kept |
+| The load chooses [anchors](anchors.md), [holds back](client.md), batches and [reconnects](reconnecting.md) as the Go client does. | This is easier than what older clients did. `blackout` gains from the slower reconnection, and does not test its price, which is that a frozen server holds a client longer. | Kept |
 | `peak.yaml` has standbys, as the clients do by default, and a listener pings while it waits for one. | A silent server is easier to survive, but the servers have more connections and more work. | Kept |
 | A crowded local cluster's batch interval rose from 4.5 to 7.5 ms (`b23728b`). | The waits on a full machine are easier to meet. A deployed cluster still uses 2 ms. | Kept |
 | `melee` and `chaos` count their faults from the first one (`6f13023`), and `storm` finds a higher best rate (`f637a74`). | Both are at least as strict as before. | Kept |

@@ -34,7 +34,7 @@ The last two rows cannot be told apart, but the noise is as large as the effect.
 
 The Go client's keepalives are 10 s apart while it has a standby. One is sent only after that long without traffic, and the servers' processor time did not rise in the runs above. This was not run again at full size.
 
-A listener that is waiting for a standby sends an idle probe after 4 s of quiet, and leaves its server if 3 s more pass in silence. The probe mostly replaces the keepalive that was due at 5 s.
+A listener that is waiting for a standby sends an idle probe after 3 to 5 s of quiet, and leaves its server if 3.5 s more pass in silence. The probe mostly replaces the keepalive that was due at 5 s.
 By arithmetic, 250,000 terminals could send 62,000 probes a second for up to a minute. That was not measured.
 
 ## What we got wrong
@@ -45,5 +45,5 @@ By arithmetic, 250,000 terminals could send 62,000 probes a second for up to a m
 
 ## What it leaves
 
-For a minute or two after a loss, many terminals have no standby or a dead one. They notice a second loss in up to 7 s, or in 13 s while the standby still seems alive. That is probably why a site lost 32 s after a server
+For a minute or two after a loss, many terminals have no standby or a dead one. They notice a second loss in up to 8.5 s, or in 13 s while the standby still seems alive. That is probably why a site lost 32 s after a server
 had a p99.9 of 2.9 s, and a site lost alone had 1.1 s. A fault on an idle terminal's own path, which servers cannot see, takes it 13 s to notice, where it took 8 s before standbys.

@@ -26,7 +26,7 @@ The obvious window is a payment's whole life. But then the slower the server, th
 100 ms after the last vote is due. Slow servers still hold leases for longer, which no rule can undo: at 10,000 payments/s, 1.2% met a
 lease when the median wait was 100 ms, and 3.0% when it was 2 s. So the count is printed with every run.
 
-## A client of its own
+## Sockets of its own
 
 The first version used the Go client, with a goroutine for each payment and vote. It was measured against a server that
 said yes to everything (it was not kept, so the table only records why we decided), with one process carrying a sixteenth of `peak.yaml` (15,000 terminals, 50 gateways, 2,500 payments/s), or
@@ -41,11 +41,11 @@ said yes to everything (it was not kept, so the table only records why we decide
 At 383 µs the generator would take 15 of the 32 cores. No one thing was to blame: gRPC's reader and writer goroutines took 35%,
 the scheduler 15%, and growing the stacks of new goroutines 9%. Each message was also decoded, and encoded again for the history.
 
-`line` writes HTTP/2 frames to the socket from whichever goroutine has something to send, runs votes and retries from one heap of
-timers, and puts the wire's own bytes in the history. The server sees an ordinary gRPC stream, and the rules for pings, retries and
-changing server are the Go client's.
+`loadclient` writes HTTP/2 frames to the socket from whichever goroutine has something to send, runs votes and retries from one heap of
+timers, and puts the wire's own bytes in the history. The server sees an ordinary gRPC stream, and every decision is made by
+[the Go client's own core](client.md).
 
-- **What it costs:** a second client to keep in step, and `bench` no longer exercises the Go client. Drills' own terminals do.
+- **What it costs:** `bench` does not exercise the Go client's sockets, goroutines or leases. Drills' own terminals do.
 - **A wrong guess:** I expected the peak mix to fall to about 80 µs. It did not, because a terminal sends once in several seconds, so
   everything about its connection is out of the cache, and a write on loopback also pays for delivering the packet. System calls
   are now 35% of the profile, and the rest is spread thin.

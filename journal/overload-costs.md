@@ -2,7 +2,7 @@
 
 ## The problem
 
-Once [clients held back](holding-back.md), the profile of a storm had nearly the same shape as that of the best rate. Refusals, handshakes and the hostile gateway were only a tenth of it,
+Once [clients held back](client.md), the profile of a storm had nearly the same shape as that of the best rate. Refusals, handshakes and the hostile gateway were only a tenth of it,
 and the drill still missed its target. To do better, a payment had to cost less in a storm than on a good day. A quarter of a server's time went to reading and writing
 single messages, for terminals that were waiting anyway.
 

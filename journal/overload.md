@@ -13,7 +13,7 @@ Each door (a server's front end) keeps a **window** for each shard, which is the
 - A window narrows when answers show a standing queue of [over 300 ms](queue-length.md), to the size that Little's law says would give that delay.
   An answer that may have waited for a voter can show that there is no queue, but not that there is one.
 - A vote, renewal or release is exempt only if it has a **pass**. The door grants one when it delivers the invitation or the lease, so an unknown id has none.
-- Refusals are metered too. Good clients [hold back](holding-back.md), and a caller that is over its refusal budget gets only room that nobody else wants.
+- Refusals are metered too. Good clients [hold back](client.md), and a caller that is over its refusal budget gets only room that nobody else wants.
 
 Two simpler designs were rejected without measuring. A fixed limit cannot be chosen, because capacity depends on the machine and most requests in flight are waiting for voters.
 One limit for the whole door would be filled by one dead shard.
