@@ -17,8 +17,8 @@ import (
 	"text/template"
 )
 
-// pages are the files in docs that hold tables.
-var pages = []string{"performance.md", "promises.md", "testing.md", "results/runs.md"}
+// pages are the files that hold tables, as paths from docs.
+var pages = []string{"../README.md", "performance.md", "promises.md", "testing.md", "results/runs.md"}
 
 //go:embed tables
 var tables embed.FS

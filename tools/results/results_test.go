@@ -24,6 +24,33 @@ func TestThePagesShowTheResults(t *testing.T) {
 	}
 }
 
+// The README selects its runs by a template of its own, which could drift from that of the full tables.
+func TestTheReadmeQuotesThePerformancePage(t *testing.T) {
+	_, readme, err := refresh(docs, "../README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, full, err := refresh(docs, "performance.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	figure := regexp.MustCompile(`[0-9]+([,.][0-9]+| to [0-9]+)*`)
+	for row := range strings.Lines(marked.FindStringSubmatch(readme)[2]) {
+		cells := strings.Split(row, " | ")
+		if len(cells) < 3 {
+			continue
+		}
+		measured := figure.FindAllString(cells[1], -1)
+		hasAll := func(line string) bool {
+			there := figure.FindAllString(line, -1)
+			return !slices.ContainsFunc(measured, func(f string) bool { return !slices.Contains(there, f) })
+		}
+		if !slices.ContainsFunc(strings.Split(full, "\n"), hasAll) {
+			t.Errorf("no row of docs/performance.md has the figures %q", measured)
+		}
+	}
+}
+
 func TestARowShowsEveryRunOfTheNewestCommit(t *testing.T) {
 	all := runs{File: "bench", List: []record{
 		{"commit": "old", "group": "peak", "p99_ms": 10.0},
