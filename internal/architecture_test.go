@@ -1,0 +1,103 @@
+package internal
+
+import (
+	"go/ast"
+	"go/build"
+	"go/doc"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var (
+	// qualifiedName matches `package.Name` and `package.Type.Method`.
+	qualifiedName = regexp.MustCompile("`([a-z]+(?:\\.\\w+){1,2})`")
+	internalLink  = regexp.MustCompile(`\]\((internal/[^)#]+)`)
+)
+
+func architecture(t *testing.T) string {
+	text, err := os.ReadFile("../ARCHITECTURE.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+// packages returns the packages under internal, without those that only help tests.
+func packages() (all []*build.Package) {
+	filepath.WalkDir(".", func(dir string, _ fs.DirEntry, _ error) error {
+		pkg, err := build.ImportDir(dir, 0)
+		if err == nil && dir != "." && !strings.HasSuffix(dir, "test") {
+			all = append(all, pkg)
+		}
+		return nil
+	})
+	return all
+}
+
+func TestArchitectureListsThePackages(t *testing.T) {
+	linked := map[string]bool{}
+	for _, match := range internalLink.FindAllStringSubmatch(architecture(t), -1) {
+		linked[match[1]] = true
+		if _, err := os.Stat(filepath.Join("..", match[1])); err != nil {
+			t.Errorf("ARCHITECTURE.md links to %s, which does not exist", match[1])
+		}
+	}
+	for _, pkg := range packages() {
+		if path := "internal/" + filepath.ToSlash(pkg.Dir); !linked[path] {
+			t.Errorf("ARCHITECTURE.md has no line for %s", path)
+		}
+	}
+}
+
+func TestArchitectureNamesOnlyWhatExists(t *testing.T) {
+	client, err := build.ImportDir("../client", 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	declared := map[string]bool{}
+	for _, pkg := range append(packages(), client) {
+		for _, name := range declarations(t, pkg) {
+			declared[pkg.Name+"."+name] = true
+		}
+	}
+	for _, match := range qualifiedName.FindAllStringSubmatch(architecture(t), -1) {
+		if !declared[match[1]] {
+			t.Errorf("ARCHITECTURE.md mentions %s, which is no function, type or method", match[1])
+		}
+	}
+}
+
+// declarations returns a package's functions, its types, and its methods as Type.Method.
+func declarations(t *testing.T, pkg *build.Package) (names []string) {
+	positions := token.NewFileSet()
+	var files []*ast.File
+	for _, name := range append(pkg.GoFiles, pkg.IgnoredGoFiles...) {
+		file, err := parser.ParseFile(positions, filepath.Join(pkg.Dir, name), nil, parser.SkipObjectResolution)
+		if err != nil {
+			t.Fatal(err)
+		}
+		files = append(files, file)
+	}
+	contents, err := doc.NewFromFiles(positions, files, pkg.Name, doc.AllDecls)
+	if err != nil {
+		t.Fatal(err)
+	}
+	functions := contents.Funcs
+	for _, typ := range contents.Types {
+		names = append(names, typ.Name)
+		functions = append(functions, typ.Funcs...)
+		for _, method := range typ.Methods {
+			names = append(names, typ.Name+"."+method.Name)
+		}
+	}
+	for _, function := range functions {
+		names = append(names, function.Name)
+	}
+	return names
+}
