@@ -37,8 +37,7 @@ func (t terms) voters() []terminal {
 // votes reports whether a voter says yes by voting, and not by proposing.
 func (t terms) votes(voter terminal) bool { return voter != t.proposer || t.GetVoteLater() }
 
-// same reports whether two sets of terms mean the same. It ignores the timeout,
-// which the cluster cuts to a cap that the API does not show.
+// same reports whether two sets of terms mean the same. It ignores the timeout.
 func (t terms) same(u terms) bool {
 	return t.Terms == u.Terms || t.GetMemo() == u.GetMemo() && t.GetVoteLater() == u.GetVoteLater() &&
 		slices.EqualFunc(t.GetLegs(), u.GetLegs(), func(a, b *pb.Leg) bool {
