@@ -12,6 +12,11 @@ It now does both, and has rules for the order of effects (`late.go`).
 guess and learning the version from the refusal, which saves the read. But a guess can match the present contents, be taken for a retry, and so fail to
 fence off an earlier attempt.
 
+**Settings on every shard**, which are budgets and a terminal's inviters, can be changed on some shards and not on others. With an exact match of versions,
+the shards would then never take the same call again. So a change names the highest version that any shard has, and a shard takes it if it is not ahead of that.
+A version for each shard would also work, but the copies of one call would differ, and so would their acts. An operator can change budgets while a shard is down.
+That read is partly a guess, so the client succeeds only after a round in which it read every shard.
+
 **Leases** needed more thought, since a ticket is forgotten when its lease ends. None of these was timed; they lost on the argument.
 
 | Option | Why not |

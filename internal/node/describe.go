@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/metric"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 )
 
@@ -63,6 +64,14 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 		{Name: "decide_overrun_max_ms", Value: n.tally.Overrun.Milliseconds(),
 			Help: "The longest time from a vote deadline until every shard had applied the abort, while this server led."},
 	}
+}
+
+// Rates returns what members and terminals have lately cost this server as a leader. It belongs to the replica's side.
+func (n *Node) Rates() []admission.Rate {
+	if n.leader == nil {
+		return nil
+	}
+	return n.leader.Rates()
 }
 
 func (n *Node) divergence() string {

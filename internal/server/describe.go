@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/metric"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -25,6 +26,7 @@ func (s *server) Measure(ctx context.Context) (*pb.ServerState, metrics.View, er
 	type description struct {
 		state    *pb.ServerState
 		readings []metric.Reading
+		rates    []admission.Rate
 	}
 	d, err := onReplica(ctx, s, func() description {
 		status, readings := s.node.Describe()
@@ -33,12 +35,13 @@ func (s *server) Measure(ctx context.Context) (*pb.ServerState, metrics.View, er
 			HealthProblems: status.HealthProblems, StateVersion: s.stateVersion(status),
 			Versions: &pb.Versions{Release: s.Release.Name, Newest: uint32(s.Release.Newest),
 				Current: uint32(s.node.Shard.Version), OldestNeeded: uint32(s.node.OldestVersion())}}
-		return description{state, readings}
+		return description{state, readings, s.node.Rates()}
 	})
 	if err != nil {
 		return nil, metrics.View{}, err
 	}
-	return d.state, s.registry.View(d.readings...), nil
+	byMember := memberReadings(append(d.rates, s.door.Rates()...))
+	return d.state, s.registry.View(append(d.readings, byMember...)...), nil
 }
 
 func (s *server) declareMetrics(r *metrics.Registry) {

@@ -91,6 +91,10 @@ func (s *Shard) carryOut(c call.Call) Result {
 
 	case *call.SetDelegates:
 		return answer(s.setDelegates(c.Caller, r))
+	case *call.SetInviters:
+		return answer(s.setInviters(c.Caller, r))
+	case *call.SetBudget:
+		return answer(&domain.Done{}, s.setBudget(r))
 	case *call.OpenAccounts:
 		return answer(&domain.Done{}, s.openAccounts(r))
 	case *call.Revoke:

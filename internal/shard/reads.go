@@ -40,6 +40,10 @@ func (s *Shard) Read(c call.Call) Result {
 		}
 		return answer(s.Leases.Check(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: r.Holder}))
 
+	case *call.GetInviters:
+		return Result{Answer: s.Inviters(c.Caller)}
+	case *call.GetBudgets:
+		return Result{Answer: &call.Budgets{Overrides: s.Budgets.All()}}
 	case *call.ListActs:
 		return Result{Answer: s.acts.page(r.List, r.After)}
 	case *call.LastCut:

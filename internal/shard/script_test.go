@@ -125,6 +125,15 @@ func (s *story) request(caller domain.TerminalID, subject string) call.Request {
 		return &call.Statement{OnAccount: account(), Cursor: cursor, Limit: limit}
 	case "feed":
 		return &call.Feed{OnShard: call.OnShard{To: shardNamed(subject)}, Cursor: cursor, Limit: limit}
+	case "inviters":
+		return &call.GetInviters{OnShard: call.OnShard{To: shardNamed(subject)}}
+	case "accept":
+		return &call.SetInviters{OnShard: call.OnShard{To: shardNamed(subject)}, Members: s.members("from"), Replaces: number[domain.Revision](s, "replaces")}
+	case "budgets":
+		return &call.GetBudgets{OnShard: call.OnShard{To: shardNamed(subject)}}
+	case "budget":
+		return &call.SetBudget{OnShard: call.OnShard{To: shardNamed(subject)}, For: domain.ParseBudgetScope(s.value("for")),
+			Budget: domain.Budget{Payments: number[int](s, "payments"), KeptBytes: number[int](s, "kept")}, Replaces: number[domain.Revision](s, "replaces")}
 	case "survey":
 		return &call.Survey{OnShard: call.OnShard{To: shardNamed(subject)}}
 	case "acts":

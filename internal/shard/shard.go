@@ -70,15 +70,18 @@ type Shard struct {
 	Coordinator *commit.Coordinator
 	Participant *commit.Participant
 	Ends        *link.Ends
+	// Budgets are for the leader's queue. Apply only keeps them.
+	Budgets domain.Overrides
 
 	// NewlyRevoked lists whom the last entry revoked.
 	NewlyRevoked []domain.TerminalID
 
-	dirty   *rows.DirtySet
-	acts    acts
-	revoked map[domain.TerminalID]bool
-	local   []commit.Message // to this shard itself
-	results []Result
+	dirty    *rows.DirtySet
+	acts     acts
+	revoked  map[domain.TerminalID]bool
+	inviters map[domain.TerminalID]domain.Inviters // one at most for each terminal that an operator has enrolled
+	local    []commit.Message                      // to this shard itself
+	results  []Result
 
 	// Scratch space.
 	arrived  []commit.Message
@@ -103,11 +106,12 @@ func VersionOf(disk rows.Disk) version.Number { return rows.Reader(disk.Get(shar
 // Load returns the shard that is on disk. An empty disk holds a new shard.
 func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk) *Shard {
 	s := &Shard{dirty: rows.NewDirtySet(disk), revoked: map[domain.TerminalID]bool{}, reader: codec.Reader(nil)}
-	s.Env = commit.Env{Self: self, Topology: topology, Links: links{s}, IsRevoked: func(t domain.TerminalID) bool { return s.revoked[t] }}
+	s.Env = commit.Env{Self: self, Topology: topology, Links: links{s}, Accepts: s.accepts, IsRevoked: func(t domain.TerminalID) bool { return s.revoked[t] }}
 	s.dirty.Get(shardKey, s)
 	s.dirty.Version = s.Version
 	s.remember()
 	s.acts.load(s.dirty)
+	s.loadSettings(disk)
 	s.Ledger = ledger.Load(s.dirty)
 	s.Ends = link.Load(s.dirty, topology.Shards())
 	s.Coordinator = commit.LoadCoordinator(&s.Env, s.dirty)

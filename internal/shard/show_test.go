@@ -59,6 +59,14 @@ func (s *story) show(answer call.Answer) string {
 			lines += "\n"
 		}
 		return strings.TrimSpace(lines)
+	case *domain.Inviters:
+		return fmt.Sprintf("version=%d", a.Version) + list("from", a.Members, text)
+	case *call.Budgets:
+		var lines string
+		for _, o := range a.Overrides {
+			lines += fmt.Sprintf("%v: version=%d", o.Scope, o.Version) + field("payments", o.Budget.Payments) + field("kept", o.Budget.KeptBytes) + "\n"
+		}
+		return lines
 	case *domain.Standing:
 		if a.Lease == nil {
 			return fmt.Sprintf("queued position=%d", a.Position)

@@ -38,13 +38,14 @@ var Requests = codec.NewUnion[Request](
 	&OpenAccounts{}, &Revoke{}, &EndLease{}, &Survey{}, &Cut{},
 	&ListActs{}, &Drain{}, &HandOver{}, &Vouch{}, &LastCut{},
 	&Upgrade{},
+	&GetBudgets{}, &SetBudget{}, &GetInviters{}, &SetInviters{},
 )
 
 // Answers codes any answer.
 var Answers = codec.NewUnion[Answer](
 	&domain.Problem{}, &domain.Payment{}, &domain.Account{}, &domain.Postings{}, &domain.Standing{},
 	&domain.Lease{}, &domain.Released{}, &domain.ResourceState{}, &domain.Value{}, &domain.Survey{}, &domain.Done{},
-	&Acts{}, &domain.CutNumber{},
+	&Acts{}, &domain.CutNumber{}, &Budgets{}, &domain.Inviters{},
 )
 
 func (k *Call) Fields(c *codec.Coder) {
@@ -56,12 +57,22 @@ func (k *Call) Fields(c *codec.Coder) {
 // Reads reports whether a request changes nothing, and so need not be logged.
 func Reads(r Request) bool {
 	switch r := r.(type) {
-	case *Status, *GetAccount, *Statement, *Feed, *Await, *Inspect, *Get, *CheckToken, *Survey, *ListActs, *LastCut:
+	case *Status, *GetAccount, *Statement, *Feed, *Await, *Inspect, *Get, *CheckToken, *Survey, *ListActs, *LastCut, *GetBudgets, *GetInviters:
 		return true
 	case *OpenAccounts:
 		return r.CheckOnly
 	}
 	return false
+}
+
+// AllRefused reports whether a call that went to several shards certainly had no effect on any.
+func AllRefused(answers []Answer) bool {
+	for _, answer := range answers {
+		if problem, failed := answer.(*domain.Problem); !failed || problem.Unknown {
+			return false
+		}
+	}
+	return true
 }
 
 func terminalsOnly(caller domain.TerminalID) *domain.Problem {

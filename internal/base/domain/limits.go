@@ -12,6 +12,7 @@ const (
 	MaxValue      = 4096
 	MaxDelegates  = 16
 	MaxSharedWith = 256
+	MaxInviters   = 256
 	MaxSlots      = 10_000
 	MaxPage       = 200
 

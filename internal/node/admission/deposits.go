@@ -39,12 +39,14 @@ type Ledger struct {
 
 	spenders  int // members that have used over half of their savings, and so share the total
 	countedAt time.Duration
+	pardons   uint32 // see ForgiveDebts
 }
 
 type account struct {
 	saved   ratelimit.Bucket
 	earned  int
 	gateway bool
+	pardons uint32 // that it has had
 }
 
 func newLedger(budgets Budgets) Ledger {
@@ -56,6 +58,8 @@ func (l *Ledger) Deposit(caller domain.TerminalID, gateway bool, bytes int, now 
 	l.age(now)
 	own, member := l.accounts(caller)
 	own.gateway = gateway
+	own.pardon(l.pardons, now)
+	member.pardon(l.pardons, now)
 	ownRate, memberRate := l.rates(caller, gateway)
 	wait = max(own.short(bytes, now), member.short(bytes, now))
 	if wait == 0 {

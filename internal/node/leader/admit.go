@@ -10,11 +10,11 @@ import (
 
 // This file tells the queue what each call costs, and who pays.
 
-// budgets are those of the cluster file.
+// budgets are those of the cluster file, unless operators have set others.
 type budgets struct{ *Leader }
 
-func (l budgets) Of(domain.MemberID) domain.Budget { return l.Limits.Budget }
-func (l budgets) Total() domain.TotalBudget        { return l.Limits.Total }
+func (l budgets) Of(m domain.MemberID) domain.Budget { return l.shard.Budgets.Of(m, &l.Limits) }
+func (l budgets) Total() domain.TotalBudget          { return l.shard.Budgets.Total(&l.Limits) }
 
 // enqueue queues an ask for an entry, at its caller's expense.
 func (l *Leader) enqueue(a *ask, class call.Class) { l.enqueueFor(a.call.Caller.Member(), a, class) }
@@ -59,12 +59,15 @@ func (l *Leader) shed(a *ask) {
 // settleDeposit gives back the deposit of a call that has been applied, if it is due now. A payment's is due when it commits.
 func (l *Leader) settleDeposit(a *ask, answer call.Answer) {
 	problem, refused := answer.(*domain.Problem)
+	_, proposal := a.call.Request.(*call.Pay)
 	switch {
 	case a.deposit == 0:
 	case refused && problem.Reason == domain.Unavailable:
 		l.queue.Return(a.call.Caller, int(a.deposit))
 	case !refused && overwrites(a.call.Request):
 		l.queue.Return(a.call.Caller, int(a.deposit))
+	case !refused && !proposal:
+		l.meter.Add(a.call.Caller, admission.KeptBytes, int(a.deposit))
 	}
 }
 
@@ -77,6 +80,17 @@ func overwrites(request call.Request) bool {
 	}
 	return false
 }
+
+// payer returns who is charged for an ask's work. An invited vote is its proposer's doing.
+func payer(a *ask) domain.TerminalID {
+	if vote, ok := a.call.Request.(*call.Vote); ok && a.claimed {
+		return vote.ID.Proposer
+	}
+	return a.call.Caller
+}
+
+// Rates returns what members and terminals have lately cost this leader.
+func (l *Leader) Rates() []admission.Rate { return l.meter.Rates(l.Clock.Now()) }
 
 // rowBytes is about what a row takes before its contents: its key, and its times.
 const rowBytes = 64
@@ -113,7 +127,7 @@ func (l *Leader) cost(request call.Request) int {
 		return 1 + (len(r.Terms.Legs)+len(r.Terms.Fences))/4 + votersAtMost(&r.Terms, r.ID.Proposer)/2
 	case *call.Put:
 		return 1 + len(r.Data)/64
-	case *call.Get, *call.DeclarePool:
+	case *call.Get, *call.DeclarePool, *call.GetInviters, *call.SetInviters:
 		return 4
 	case *call.Inspect:
 		return 32

@@ -60,6 +60,8 @@ func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 		l.enqueueWithDeposit(a, call.Other, rowBytes+len(r.Resource.Name)+4*len(r.SharedWith))
 	case *call.SetDelegates:
 		l.enqueueWithDeposit(a, call.Other, rowBytes+4*len(r.Delegates))
+	case *call.SetInviters:
+		l.enqueueWithDeposit(a, call.Other, rowBytes+4*len(r.Members))
 	case *call.Upgrade:
 		l.receiveUpgrade(a, r)
 	default:
@@ -139,8 +141,11 @@ func (l *Leader) takeResult(a *ask, result shard.Result) {
 		l.holdForPayment(a, result.Payment)
 		return
 	}
-	if r, ok := a.call.Request.(*call.Acquire); ok {
+	switch r := a.call.Request.(type) {
+	case *call.Acquire:
 		l.heardFrom(keyOf(a, r.Resource, r.Ticket))
+	case *call.SetBudget:
+		l.queue.ForgiveDebts(l.Clock.Now())
 	}
 	l.reply(a, result.Answer)
 }

@@ -95,6 +95,7 @@ type Leader struct {
 	// and no others while this Leader lives. So each ask gets its own call's result.
 	inFlight []*round
 	queue    *admission.Queue[*ask]
+	meter    *admission.Meter
 	// Invariant (termination): a claim is here only while its call is queued or in flight.
 	// A vote's that was left behind would keep it out of the log for the rest of the term.
 	claims map[claim]bool
@@ -137,6 +138,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 		claims: map[claim]bool{}, watched: map[domain.PaymentID][]domain.ServerID{}, onPayment: map[domain.PaymentID]*ask{},
 		onLease: map[lease.Key]*ask{}, waiters: map[lease.Key]domain.LeaseTime{}}
 	l.queue = admission.NewQueue[*ask](budgets{l})
+	l.meter = admission.NewMeter(cfg.Clock.Now())
 	l.next.entry = shard.Entry{NewLeader: true, Cut: s.Cut}
 	if s.Limits != cfg.Limits.Shard {
 		l.next.entry.Limits = &l.Limits.Shard
@@ -250,9 +252,16 @@ func (l *Leader) take(r *round, a *ask, verdict admission.Verdict) {
 		l.reinviteSome(a.reinvite)
 	case verdict == admission.Dropped:
 		l.shed(a)
-	case a.read:
-		r.reads = append(r.reads, a)
 	default:
+		l.serve(r, a)
+	}
+}
+
+func (l *Leader) serve(r *round, a *ask) {
+	l.meter.Add(payer(a), admission.WorkServed, l.cost(a.call.Request))
+	if a.read {
+		r.reads = append(r.reads, a)
+	} else {
 		l.log(r, a)
 	}
 }
@@ -320,4 +329,5 @@ func (l *Leader) Tend() {
 	}
 	l.dropSilentWaiters(now)
 	l.presence.fileSome()
+	l.meter.Age(l.Clock.Now())
 }

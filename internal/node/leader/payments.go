@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
@@ -134,6 +135,7 @@ func (l *Leader) answerAboutPayment(a *ask) {
 func (l *Leader) decided(p *commit.Payment) {
 	if p.State == domain.Aborted {
 		l.Tally.Aborted++
+		l.meter.Add(p.ID.Proposer, admission.KeptBytes, paymentBytes(&p.Terms, p.ID.Proposer))
 		l.announce(p)
 	}
 	if p.Delivered(l.acknowledged) {

@@ -184,6 +184,7 @@ func (l *Leader) reinviteSome(r *reinvitation) {
 		r.started = true
 	}
 	n := min(len(r.left), reinviteAtOnce)
+	l.meter.Add(r.voter, admission.Invitations, n) // by appearing, it has asked for them
 	for door := range l.presence.doors(r.voter) {
 		for _, p := range r.left[:n] {
 			if !p.Final() {
@@ -206,6 +207,7 @@ func (l *Leader) inviteAll(p *commit.Payment) {
 	if p.Final() {
 		return
 	}
+	l.meter.Add(p.ID.Proposer, admission.Invitations, len(p.Parties())-1)
 	for _, voter := range p.Parties()[1:] {
 		for door := range l.presence.doors(voter) {
 			l.invite(p, voter, door)

@@ -60,6 +60,7 @@ type Door struct {
 	port     *accept.Port
 	parking  parking
 	counts   counts
+	refusals refusals
 	sender   sender
 	standbys standbys
 

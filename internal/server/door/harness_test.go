@@ -114,6 +114,7 @@ func (b *fakeBackend) Revoked(id domain.TerminalID) (revoked bool) {
 func (b *fakeBackend) Describe(context.Context) (*pb.ServerState, error) {
 	return &pb.ServerState{Server: 1}, nil
 }
+func (b *fakeBackend) Top(context.Context, int) (*pb.Costs, error)                      { return &pb.Costs{}, nil }
 func (b *fakeBackend) ConfirmOperator(context.Context, domain.TerminalID) error         { return nil }
 func (b *fakeBackend) Operate(context.Context, domain.TerminalID, call.ServerAct) error { return nil }
 

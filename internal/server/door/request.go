@@ -90,9 +90,12 @@ func (r *request) send() {
 	if r.done == nil {
 		r.done = r.answered
 	}
-	if f, ok := r.call.(*wire.Feed); ok {
-		go func() { r.answered(r.door.readFeed(r.caller, f)) }()
-	} else {
+	switch asked := r.call.(type) {
+	case *wire.Feed:
+		go func() { r.answered(r.door.readFeed(r.caller, asked)) }()
+	case *call.GetInviters, *call.SetInviters:
+		go func() { r.answered(r.door.askAboutInviters(r.caller, asked)) }()
+	default:
 		r.door.Backend.Submit(r.caller.makes(r.call), r.done)
 	}
 }
@@ -131,6 +134,7 @@ func passing(p *domain.Problem) bool {
 }
 
 func (r *request) finish(answer call.Answer) {
+	r.door.countRefusal(r.caller, answer)
 	if r.session == nil {
 		r.reply <- answer
 	} else {

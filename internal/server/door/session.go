@@ -142,6 +142,7 @@ func (s *session) take() (pause time.Duration) {
 		if a.Problem == nil {
 			s.newRequest(a).submit(now)
 		} else {
+			d.countRefusal(s.conn.caller(), a.Problem)
 			s.out.respond(response{tag: a.Tag, weight: 1, answer: a.Problem})
 		}
 	}

@@ -3,6 +3,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -21,6 +22,7 @@ import (
 // called from any goroutine, and their errors are *domain.Problem.
 type Backend interface {
 	Describe(context.Context) (*pb.ServerState, error)
+	Top(ctx context.Context, limit int) (*pb.Costs, error)
 	// ConfirmOperator fails unless the cluster, and not only this server's replica, knows of no revocation.
 	ConfirmOperator(context.Context, domain.TerminalID) error
 	// Operate confirms the operator, does the act to this server if the version is current, and has it recorded.
@@ -40,6 +42,7 @@ type Caller interface {
 // A Service answers operators at one server.
 type Service struct {
 	Topology *domain.Topology
+	Limits   *domain.Limits // of the cluster file
 	Backend  Backend
 	Log      *slog.Logger
 }
@@ -63,6 +66,13 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 		return done, changeAll(c, func(s call.OnShard) call.Request {
 			return &call.Upgrade{OnShard: s, Version: version.Number(in.Version)}
 		})
+	case *pb.GetBudgetsRequest:
+		return o.getBudgets(c)
+	case *pb.SetBudgetRequest:
+		return done, changeAll(c, func(s call.OnShard) call.Request { return wire.SetBudgetIn(s, in) })
+	case *pb.TopRequest:
+		costs, err := o.Backend.Top(ctx, int(min(cmp.Or(in.Limit, domain.MaxPage), domain.MaxPage)))
+		return costs, problemOf(err)
 	case *pb.SurveyRequest:
 		out, p := c.Forward(ctx, in)
 		if p == nil {
@@ -111,15 +121,20 @@ func openAccounts(c Caller, runs []domain.AccountRun) *domain.Problem {
 // changeAll makes a change on every shard. It is refused only if every shard refused it.
 func changeAll(c Caller, request func(call.OnShard) call.Request) *domain.Problem {
 	answers, p := c.AskAll(request)
-	if p == nil {
-		return nil
-	}
-	for _, answer := range answers {
-		if other, failed := answer.(*domain.Problem); !failed || other.Unknown {
-			return p.InDoubt()
-		}
+	if p != nil && !call.AllRefused(answers) {
+		return p.InDoubt()
 	}
 	return p
+}
+
+// getBudgets makes do with the shards that answer, so that one that is down does not keep an operator from protecting the rest.
+func (o *Service) getBudgets(c Caller) (proto.Message, *domain.Problem) {
+	answers, p := c.AskAll(func(s call.OnShard) call.Request { return &call.GetBudgets{OnShard: s} })
+	budgets := wire.MergeBudgets(answers, o.Limits)
+	if len(budgets.SilentShards) == len(answers) || p != nil && p.Reason != domain.Unavailable {
+		return nil, p
+	}
+	return budgets, nil
 }
 
 func problemOf(err error) *domain.Problem {

@@ -54,6 +54,10 @@ func BodyOf(r *pb.Request) proto.Message {
 		return b.Get
 	case *pb.Request_CheckToken:
 		return b.CheckToken
+	case *pb.Request_GetInviters:
+		return b.GetInviters
+	case *pb.Request_SetInviters:
+		return b.SetInviters
 	}
 	return nil
 }
@@ -84,6 +88,10 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 	case *pb.StatusRequest:
 		id, p := idIn(caller, m.Id)
 		return &call.Status{ID: id, Wait: m.Wait, Detail: m.Detail}, p
+	case *pb.GetInvitersRequest:
+		return &call.GetInviters{}, nil
+	case *pb.SetInvitersRequest:
+		return &call.SetInviters{Members: numbers[domain.MemberID](m.Members), Replaces: domain.Revision(m.Replaces)}, nil
 
 	case *pb.GetAccountRequest:
 		return &call.GetAccount{OnAccount: account(m.Account)}, nil

@@ -38,6 +38,8 @@ func ResponseOut(tag uint64, answer call.Answer) *pb.Response {
 		out.Body = &pb.Response_Resource{Resource: m}
 	case *pb.Value:
 		out.Body = &pb.Response_Value{Value: m}
+	case *pb.Inviters:
+		out.Body = &pb.Response_Inviters{Inviters: m}
 	default:
 		panic(fmt.Sprintf("a stream cannot carry a %T", m))
 	}
@@ -57,6 +59,8 @@ func AnswerOut(answer call.Answer) proto.Message {
 		return &pb.PostingPage{Postings: postingsOut(a), Cursor: strconv.FormatUint(a.Cursor, 10), More: a.More}
 	case *feedPage:
 		return a.page
+	case *mergedInviters:
+		return &pb.Inviters{Members: numbers[uint32](a.Members), Version: uint32(a.Version), Partial: a.partial}
 	case *domain.Standing:
 		out := &pb.Standing{Position: a.Position}
 		if a.Lease != nil {

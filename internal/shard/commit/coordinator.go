@@ -141,6 +141,11 @@ func (c *Coordinator) admit(p *Payment) *domain.Problem {
 			p.Terms.VoteTimeout, c.Limits.MaxVoteTimeout)
 	}
 	member := p.ID.Proposer.Member()
+	for _, voter := range p.parties[1:] {
+		if !c.Accepts(voter, member) {
+			return domain.Refuse(domain.NotPermitted, "%s takes no invitations from member %d: leave it out of the payment, or ask it to add you to its inviters", voter, member)
+		}
+	}
 	if !c.byMember.Admits(member, c.Limits.OpenPayments) {
 		return domain.Refuse(domain.Quota, "member %d has its share of shard %d's open payments: finish or cancel some", member, c.Self).After(retryAfter)
 	}

@@ -34,6 +34,8 @@ type Env struct {
 	Limits   domain.ShardLimits
 	// IsRevoked reports whether an operator has barred a terminal.
 	IsRevoked func(domain.TerminalID) bool
+	// Accepts reports whether a terminal lets a member invite it.
+	Accepts func(domain.TerminalID, domain.MemberID) bool
 }
 
 // A Message is one of the pointer types below.

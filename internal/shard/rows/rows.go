@@ -20,11 +20,13 @@ type Table byte
 // The tables.
 const (
 	Accounts   Table = 'a'
+	Budgets    Table = 'b' // what operators have set
 	Claims     Table = 'c' // leases and waiters
 	Pools      Table = 'd'
 	Evidence   Table = 'e'
 	Globals    Table = 'g'
 	ActDigests Table = 'h' // which calls of operators are among the acts
+	Inviters   Table = 'i' // for each terminal that has said who may invite it
 	Postings   Table = 'j'
 	Acts       Table = 'k' // what operators did, and changes of delegates, for ever
 	Outboxes   Table = 'l'

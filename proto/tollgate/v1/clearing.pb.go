@@ -255,6 +255,162 @@ func (x *StatusRequest) GetDetail() bool {
 	return false
 }
 
+type GetInvitersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetInvitersRequest) Reset() {
+	*x = GetInvitersRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetInvitersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetInvitersRequest) ProtoMessage() {}
+
+func (x *GetInvitersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetInvitersRequest.ProtoReflect.Descriptor instead.
+func (*GetInvitersRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{4}
+}
+
+type SetInvitersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 256 members. They replace the present ones. None means anyone.
+	Members []uint32 `protobuf:"varint,1,rep,packed,name=members,proto3" json:"members,omitempty"`
+	// The version that GetInviters gave. A shard that has a later one refuses the
+	// request, so an abandoned attempt can never undo a later one.
+	Replaces      uint32 `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetInvitersRequest) Reset() {
+	*x = SetInvitersRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetInvitersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetInvitersRequest) ProtoMessage() {}
+
+func (x *SetInvitersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetInvitersRequest.ProtoReflect.Descriptor instead.
+func (*SetInvitersRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SetInvitersRequest) GetMembers() []uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *SetInvitersRequest) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+// Inviters are the members whose payments may name a terminal as a voter, signer
+// or holder. Any other member's proposal is refused as NOT_PERMITTED.
+type Inviters struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In rising order. None means anyone.
+	Members []uint32 `protobuf:"varint,1,rep,packed,name=members,proto3" json:"members,omitempty"`
+	// The highest on any shard.
+	Version uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The last change did not reach every shard. Make it again.
+	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inviters) Reset() {
+	*x = Inviters{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inviters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inviters) ProtoMessage() {}
+
+func (x *Inviters) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inviters.ProtoReflect.Descriptor instead.
+func (*Inviters) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Inviters) GetMembers() []uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Inviters) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Inviters) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 type GetAccountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -264,7 +420,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[4]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +432,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[4]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +445,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetAccountRequest) GetAccount() uint64 {
@@ -313,7 +469,7 @@ type SetDelegatesRequest struct {
 
 func (x *SetDelegatesRequest) Reset() {
 	*x = SetDelegatesRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +481,7 @@ func (x *SetDelegatesRequest) String() string {
 func (*SetDelegatesRequest) ProtoMessage() {}
 
 func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +494,7 @@ func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDelegatesRequest.ProtoReflect.Descriptor instead.
 func (*SetDelegatesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetDelegatesRequest) GetAccount() uint64 {
@@ -375,7 +531,7 @@ type StatementRequest struct {
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +543,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +556,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatementRequest) GetAccount() uint64 {
@@ -435,7 +591,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +603,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +616,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FeedRequest) GetCursor() string {
@@ -489,7 +645,7 @@ type PostingPage struct {
 
 func (x *PostingPage) Reset() {
 	*x = PostingPage{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +657,7 @@ func (x *PostingPage) String() string {
 func (*PostingPage) ProtoMessage() {}
 
 func (x *PostingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +670,7 @@ func (x *PostingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingPage.ProtoReflect.Descriptor instead.
 func (*PostingPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PostingPage) GetPostings() []*Posting {
@@ -559,7 +715,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +727,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +740,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcquireRequest) GetResource() *Resource {
@@ -634,7 +790,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +802,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +815,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AwaitRequest) GetResource() *Resource {
@@ -696,7 +852,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +864,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +877,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Standing) GetLease() *Lease {
@@ -749,7 +905,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +917,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +930,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RenewRequest) GetResource() *Resource {
@@ -814,7 +970,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +982,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +995,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReleaseRequest) GetResource() *Resource {
@@ -880,7 +1036,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +1048,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1061,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Released) GetEnded() bool {
@@ -924,7 +1080,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1092,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1105,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InspectRequest) GetResource() *Resource {
@@ -981,7 +1137,7 @@ type ResourceState struct {
 
 func (x *ResourceState) Reset() {
 	*x = ResourceState{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1149,7 @@ func (x *ResourceState) String() string {
 func (*ResourceState) ProtoMessage() {}
 
 func (x *ResourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1162,7 @@ func (x *ResourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceState.ProtoReflect.Descriptor instead.
 func (*ResourceState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResourceState) GetResource() *Resource {
@@ -1095,7 +1251,7 @@ type DeclarePoolRequest struct {
 
 func (x *DeclarePoolRequest) Reset() {
 	*x = DeclarePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1263,7 @@ func (x *DeclarePoolRequest) String() string {
 func (*DeclarePoolRequest) ProtoMessage() {}
 
 func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1276,7 @@ func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeclarePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeclarePoolRequest) GetResource() *Resource {
@@ -1166,7 +1322,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1334,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1347,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PutRequest) GetResource() *Resource {
@@ -1231,7 +1387,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1399,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1412,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRequest) GetResource() *Resource {
@@ -1279,7 +1435,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1447,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1460,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Value) GetVersion() uint64 {
@@ -1340,7 +1496,7 @@ type CheckTokenRequest struct {
 
 func (x *CheckTokenRequest) Reset() {
 	*x = CheckTokenRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1508,7 @@ func (x *CheckTokenRequest) String() string {
 func (*CheckTokenRequest) ProtoMessage() {}
 
 func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1521,7 @@ func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTokenRequest.ProtoReflect.Descriptor instead.
 func (*CheckTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckTokenRequest) GetResource() *Resource {
@@ -1401,7 +1557,7 @@ type ClientBatch struct {
 
 func (x *ClientBatch) Reset() {
 	*x = ClientBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1569,7 @@ func (x *ClientBatch) String() string {
 func (*ClientBatch) ProtoMessage() {}
 
 func (x *ClientBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1582,7 @@ func (x *ClientBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientBatch.ProtoReflect.Descriptor instead.
 func (*ClientBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClientBatch) GetHello() *Hello {
@@ -1458,7 +1614,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1626,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1639,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Hello) GetListen() bool {
@@ -1523,6 +1679,8 @@ type Request struct {
 	//	*Request_Put
 	//	*Request_Get
 	//	*Request_CheckToken
+	//	*Request_GetInviters
+	//	*Request_SetInviters
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1530,7 +1688,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1700,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1713,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -1725,6 +1883,24 @@ func (x *Request) GetCheckToken() *CheckTokenRequest {
 	return nil
 }
 
+func (x *Request) GetGetInviters() *GetInvitersRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetInviters); ok {
+			return x.GetInviters
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSetInviters() *SetInvitersRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SetInviters); ok {
+			return x.SetInviters
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -1797,6 +1973,14 @@ type Request_CheckToken struct {
 	CheckToken *CheckTokenRequest `protobuf:"bytes,18,opt,name=check_token,json=checkToken,proto3,oneof"`
 }
 
+type Request_GetInviters struct {
+	GetInviters *GetInvitersRequest `protobuf:"bytes,19,opt,name=get_inviters,json=getInviters,proto3,oneof"`
+}
+
+type Request_SetInviters struct {
+	SetInviters *SetInvitersRequest `protobuf:"bytes,20,opt,name=set_inviters,json=setInviters,proto3,oneof"`
+}
+
 func (*Request_Pay) isRequest_Body() {}
 
 func (*Request_Vote) isRequest_Body() {}
@@ -1831,6 +2015,10 @@ func (*Request_Get) isRequest_Body() {}
 
 func (*Request_CheckToken) isRequest_Body() {}
 
+func (*Request_GetInviters) isRequest_Body() {}
+
+func (*Request_SetInviters) isRequest_Body() {}
+
 type ServerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the first batch.
@@ -1858,7 +2046,7 @@ type ServerBatch struct {
 
 func (x *ServerBatch) Reset() {
 	*x = ServerBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2058,7 @@ func (x *ServerBatch) String() string {
 func (*ServerBatch) ProtoMessage() {}
 
 func (x *ServerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2071,7 @@ func (x *ServerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerBatch.ProtoReflect.Descriptor instead.
 func (*ServerBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ServerBatch) GetWelcome() *Welcome {
@@ -1953,7 +2141,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2153,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2166,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Welcome) GetYou() *Terminal {
@@ -2030,6 +2218,7 @@ type Response struct {
 	//	*Response_Released
 	//	*Response_Resource
 	//	*Response_Value
+	//	*Response_Inviters
 	Body isResponse_Body `protobuf_oneof:"body"`
 	// Set on a pending payment, for a request with wait. A second response with this
 	// tag will bring the outcome, however long that takes, unless the stream ends
@@ -2041,7 +2230,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2242,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2255,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -2164,6 +2353,15 @@ func (x *Response) GetValue() *Value {
 	return nil
 }
 
+func (x *Response) GetInviters() *Inviters {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Inviters); ok {
+			return x.Inviters
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetMore() bool {
 	if x != nil {
 		return x.More
@@ -2211,6 +2409,10 @@ type Response_Value struct {
 	Value *Value `protobuf:"bytes,10,opt,name=value,proto3,oneof"`
 }
 
+type Response_Inviters struct {
+	Inviters *Inviters `protobuf:"bytes,11,opt,name=inviters,proto3,oneof"`
+}
+
 func (*Response_Problem) isResponse_Body() {}
 
 func (*Response_Payment) isResponse_Body() {}
@@ -2229,6 +2431,8 @@ func (*Response_Resource) isResponse_Body() {}
 
 func (*Response_Value) isResponse_Body() {}
 
+func (*Response_Inviters) isResponse_Body() {}
+
 // An Invitation asks a terminal to vote. Its terms have every default filled in.
 type Invitation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2243,7 +2447,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2459,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2472,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Invitation) GetId() *PaymentId {
@@ -2319,7 +2523,15 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\rStatusRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\bR\x06detail\"-\n" +
+	"\x06detail\x18\x03 \x01(\bR\x06detail\"\x14\n" +
+	"\x12GetInvitersRequest\"J\n" +
+	"\x12SetInvitersRequest\x12\x18\n" +
+	"\amembers\x18\x01 \x03(\rR\amembers\x12\x1a\n" +
+	"\breplaces\x18\x02 \x01(\rR\breplaces\"X\n" +
+	"\bInviters\x12\x18\n" +
+	"\amembers\x18\x01 \x03(\rR\amembers\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\x12\x18\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"-\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\"i\n" +
 	"\x13SetDelegatesRequest\x12\x18\n" +
@@ -2405,7 +2617,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x05Hello\x12\x16\n" +
 	"\x06listen\x18\x01 \x01(\bR\x06listen\x12\x1f\n" +
 	"\vstandby_for\x18\x02 \x01(\rR\n" +
-	"standbyFor\"\xdb\a\n" +
+	"standbyFor\"\xe7\b\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x03pay\x18\x02 \x01(\v2\x17.tollgate.v1.PayRequestH\x00R\x03pay\x12.\n" +
@@ -2427,7 +2639,9 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x03put\x18\x10 \x01(\v2\x17.tollgate.v1.PutRequestH\x00R\x03put\x12+\n" +
 	"\x03get\x18\x11 \x01(\v2\x17.tollgate.v1.GetRequestH\x00R\x03get\x12A\n" +
 	"\vcheck_token\x18\x12 \x01(\v2\x1e.tollgate.v1.CheckTokenRequestH\x00R\n" +
-	"checkTokenB\x06\n" +
+	"checkToken\x12D\n" +
+	"\fget_inviters\x18\x13 \x01(\v2\x1f.tollgate.v1.GetInvitersRequestH\x00R\vgetInviters\x12D\n" +
+	"\fset_inviters\x18\x14 \x01(\v2\x1f.tollgate.v1.SetInvitersRequestH\x00R\vsetInvitersB\x06\n" +
 	"\x04body\"\xaa\x02\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
@@ -2442,7 +2656,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x18\n" +
 	"\aleaders\x18\x04 \x03(\rR\aleaders\x12\x1a\n" +
-	"\bstandbys\x18\x05 \x03(\rR\bstandbys\"\x82\x04\n" +
+	"\bstandbys\x18\x05 \x03(\rR\bstandbys\"\xb7\x04\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\aproblem\x18\x02 \x01(\v2\x14.tollgate.v1.ProblemH\x00R\aproblem\x120\n" +
@@ -2454,7 +2668,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\breleased\x18\b \x01(\v2\x15.tollgate.v1.ReleasedH\x00R\breleased\x128\n" +
 	"\bresource\x18\t \x01(\v2\x1a.tollgate.v1.ResourceStateH\x00R\bresource\x12*\n" +
 	"\x05value\x18\n" +
-	" \x01(\v2\x12.tollgate.v1.ValueH\x00R\x05value\x12\x12\n" +
+	" \x01(\v2\x12.tollgate.v1.ValueH\x00R\x05value\x123\n" +
+	"\binviters\x18\v \x01(\v2\x15.tollgate.v1.InvitersH\x00R\binviters\x12\x12\n" +
 	"\x04more\x18\x0f \x01(\bR\x04moreB\x06\n" +
 	"\x04body\"\x99\x01\n" +
 	"\n" +
@@ -2462,13 +2677,15 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs2\xec\b\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs2\xfa\t\n" +
 	"\bClearing\x12A\n" +
 	"\aConnect\x12\x18.tollgate.v1.ClientBatch\x1a\x18.tollgate.v1.ServerBatch(\x010\x01\x124\n" +
 	"\x03Pay\x12\x17.tollgate.v1.PayRequest\x1a\x14.tollgate.v1.Payment\x126\n" +
 	"\x04Vote\x12\x18.tollgate.v1.VoteRequest\x1a\x14.tollgate.v1.Payment\x12:\n" +
 	"\x06Cancel\x12\x1a.tollgate.v1.CancelRequest\x1a\x14.tollgate.v1.Payment\x12:\n" +
-	"\x06Status\x12\x1a.tollgate.v1.StatusRequest\x1a\x14.tollgate.v1.Payment\x12B\n" +
+	"\x06Status\x12\x1a.tollgate.v1.StatusRequest\x1a\x14.tollgate.v1.Payment\x12E\n" +
+	"\vGetInviters\x12\x1f.tollgate.v1.GetInvitersRequest\x1a\x15.tollgate.v1.Inviters\x12E\n" +
+	"\vSetInviters\x12\x1f.tollgate.v1.SetInvitersRequest\x1a\x15.tollgate.v1.Inviters\x12B\n" +
 	"\n" +
 	"GetAccount\x12\x1e.tollgate.v1.GetAccountRequest\x1a\x14.tollgate.v1.Account\x12F\n" +
 	"\fSetDelegates\x12 .tollgate.v1.SetDelegatesRequest\x1a\x14.tollgate.v1.Account\x12D\n" +
@@ -2497,144 +2714,154 @@ func file_tollgate_v1_clearing_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_clearing_proto_rawDescData
 }
 
-var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*PayRequest)(nil),          // 0: tollgate.v1.PayRequest
 	(*VoteRequest)(nil),         // 1: tollgate.v1.VoteRequest
 	(*CancelRequest)(nil),       // 2: tollgate.v1.CancelRequest
 	(*StatusRequest)(nil),       // 3: tollgate.v1.StatusRequest
-	(*GetAccountRequest)(nil),   // 4: tollgate.v1.GetAccountRequest
-	(*SetDelegatesRequest)(nil), // 5: tollgate.v1.SetDelegatesRequest
-	(*StatementRequest)(nil),    // 6: tollgate.v1.StatementRequest
-	(*FeedRequest)(nil),         // 7: tollgate.v1.FeedRequest
-	(*PostingPage)(nil),         // 8: tollgate.v1.PostingPage
-	(*AcquireRequest)(nil),      // 9: tollgate.v1.AcquireRequest
-	(*AwaitRequest)(nil),        // 10: tollgate.v1.AwaitRequest
-	(*Standing)(nil),            // 11: tollgate.v1.Standing
-	(*RenewRequest)(nil),        // 12: tollgate.v1.RenewRequest
-	(*ReleaseRequest)(nil),      // 13: tollgate.v1.ReleaseRequest
-	(*Released)(nil),            // 14: tollgate.v1.Released
-	(*InspectRequest)(nil),      // 15: tollgate.v1.InspectRequest
-	(*ResourceState)(nil),       // 16: tollgate.v1.ResourceState
-	(*DeclarePoolRequest)(nil),  // 17: tollgate.v1.DeclarePoolRequest
-	(*PutRequest)(nil),          // 18: tollgate.v1.PutRequest
-	(*GetRequest)(nil),          // 19: tollgate.v1.GetRequest
-	(*Value)(nil),               // 20: tollgate.v1.Value
-	(*CheckTokenRequest)(nil),   // 21: tollgate.v1.CheckTokenRequest
-	(*ClientBatch)(nil),         // 22: tollgate.v1.ClientBatch
-	(*Hello)(nil),               // 23: tollgate.v1.Hello
-	(*Request)(nil),             // 24: tollgate.v1.Request
-	(*ServerBatch)(nil),         // 25: tollgate.v1.ServerBatch
-	(*Welcome)(nil),             // 26: tollgate.v1.Welcome
-	(*Response)(nil),            // 27: tollgate.v1.Response
-	(*Invitation)(nil),          // 28: tollgate.v1.Invitation
-	(*PaymentId)(nil),           // 29: tollgate.v1.PaymentId
-	(*Terms)(nil),               // 30: tollgate.v1.Terms
-	(*Posting)(nil),             // 31: tollgate.v1.Posting
-	(*Resource)(nil),            // 32: tollgate.v1.Resource
-	(*Lease)(nil),               // 33: tollgate.v1.Lease
-	(*Terminal)(nil),            // 34: tollgate.v1.Terminal
-	(*Payment)(nil),             // 35: tollgate.v1.Payment
-	(*Problem)(nil),             // 36: tollgate.v1.Problem
-	(*Account)(nil),             // 37: tollgate.v1.Account
+	(*GetInvitersRequest)(nil),  // 4: tollgate.v1.GetInvitersRequest
+	(*SetInvitersRequest)(nil),  // 5: tollgate.v1.SetInvitersRequest
+	(*Inviters)(nil),            // 6: tollgate.v1.Inviters
+	(*GetAccountRequest)(nil),   // 7: tollgate.v1.GetAccountRequest
+	(*SetDelegatesRequest)(nil), // 8: tollgate.v1.SetDelegatesRequest
+	(*StatementRequest)(nil),    // 9: tollgate.v1.StatementRequest
+	(*FeedRequest)(nil),         // 10: tollgate.v1.FeedRequest
+	(*PostingPage)(nil),         // 11: tollgate.v1.PostingPage
+	(*AcquireRequest)(nil),      // 12: tollgate.v1.AcquireRequest
+	(*AwaitRequest)(nil),        // 13: tollgate.v1.AwaitRequest
+	(*Standing)(nil),            // 14: tollgate.v1.Standing
+	(*RenewRequest)(nil),        // 15: tollgate.v1.RenewRequest
+	(*ReleaseRequest)(nil),      // 16: tollgate.v1.ReleaseRequest
+	(*Released)(nil),            // 17: tollgate.v1.Released
+	(*InspectRequest)(nil),      // 18: tollgate.v1.InspectRequest
+	(*ResourceState)(nil),       // 19: tollgate.v1.ResourceState
+	(*DeclarePoolRequest)(nil),  // 20: tollgate.v1.DeclarePoolRequest
+	(*PutRequest)(nil),          // 21: tollgate.v1.PutRequest
+	(*GetRequest)(nil),          // 22: tollgate.v1.GetRequest
+	(*Value)(nil),               // 23: tollgate.v1.Value
+	(*CheckTokenRequest)(nil),   // 24: tollgate.v1.CheckTokenRequest
+	(*ClientBatch)(nil),         // 25: tollgate.v1.ClientBatch
+	(*Hello)(nil),               // 26: tollgate.v1.Hello
+	(*Request)(nil),             // 27: tollgate.v1.Request
+	(*ServerBatch)(nil),         // 28: tollgate.v1.ServerBatch
+	(*Welcome)(nil),             // 29: tollgate.v1.Welcome
+	(*Response)(nil),            // 30: tollgate.v1.Response
+	(*Invitation)(nil),          // 31: tollgate.v1.Invitation
+	(*PaymentId)(nil),           // 32: tollgate.v1.PaymentId
+	(*Terms)(nil),               // 33: tollgate.v1.Terms
+	(*Posting)(nil),             // 34: tollgate.v1.Posting
+	(*Resource)(nil),            // 35: tollgate.v1.Resource
+	(*Lease)(nil),               // 36: tollgate.v1.Lease
+	(*Terminal)(nil),            // 37: tollgate.v1.Terminal
+	(*Payment)(nil),             // 38: tollgate.v1.Payment
+	(*Problem)(nil),             // 39: tollgate.v1.Problem
+	(*Account)(nil),             // 40: tollgate.v1.Account
 }
 var file_tollgate_v1_clearing_proto_depIdxs = []int32{
-	29, // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
-	30, // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
-	29, // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
-	29, // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
-	29, // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
-	31, // 5: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
-	32, // 6: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
-	32, // 7: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
-	33, // 8: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
-	32, // 9: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
-	32, // 10: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
-	32, // 11: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
-	32, // 12: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
-	33, // 13: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
-	34, // 14: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
-	32, // 15: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
-	32, // 16: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
-	32, // 17: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
-	32, // 18: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
-	34, // 19: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
-	23, // 20: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
-	24, // 21: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
+	32, // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
+	33, // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
+	32, // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
+	32, // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
+	32, // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
+	34, // 5: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
+	35, // 6: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
+	35, // 7: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
+	36, // 8: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
+	35, // 9: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
+	35, // 10: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
+	35, // 11: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
+	35, // 12: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
+	36, // 13: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
+	37, // 14: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
+	35, // 15: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
+	35, // 16: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
+	35, // 17: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
+	35, // 18: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
+	37, // 19: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
+	26, // 20: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
+	27, // 21: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
 	0,  // 22: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
 	1,  // 23: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
 	2,  // 24: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
 	3,  // 25: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
-	4,  // 26: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
-	5,  // 27: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
-	6,  // 28: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
-	7,  // 29: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
-	9,  // 30: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
-	10, // 31: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
-	12, // 32: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
-	13, // 33: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
-	15, // 34: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
-	17, // 35: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
-	18, // 36: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
-	19, // 37: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
-	21, // 38: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
-	26, // 39: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
-	27, // 40: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
-	28, // 41: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
-	35, // 42: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
-	34, // 43: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
-	36, // 44: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
-	35, // 45: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
-	37, // 46: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
-	8,  // 47: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
-	11, // 48: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
-	33, // 49: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
-	14, // 50: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
-	16, // 51: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
-	20, // 52: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
-	29, // 53: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
-	30, // 54: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
-	22, // 55: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
-	0,  // 56: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
-	1,  // 57: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
-	2,  // 58: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
-	3,  // 59: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
-	4,  // 60: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
-	5,  // 61: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
-	6,  // 62: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
-	7,  // 63: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
-	9,  // 64: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
-	10, // 65: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
-	12, // 66: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
-	13, // 67: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
-	15, // 68: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
-	17, // 69: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
-	18, // 70: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
-	19, // 71: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
-	21, // 72: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
-	25, // 73: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
-	35, // 74: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
-	35, // 75: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
-	35, // 76: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
-	35, // 77: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
-	37, // 78: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
-	37, // 79: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
-	8,  // 80: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
-	8,  // 81: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
-	11, // 82: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
-	11, // 83: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
-	33, // 84: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
-	14, // 85: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
-	16, // 86: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
-	16, // 87: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
-	20, // 88: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
-	20, // 89: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
-	33, // 90: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
-	73, // [73:91] is the sub-list for method output_type
-	55, // [55:73] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	7,  // 26: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
+	8,  // 27: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
+	9,  // 28: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
+	10, // 29: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
+	12, // 30: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
+	13, // 31: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
+	15, // 32: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
+	16, // 33: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
+	18, // 34: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
+	20, // 35: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
+	21, // 36: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
+	22, // 37: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
+	24, // 38: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
+	4,  // 39: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
+	5,  // 40: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
+	29, // 41: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
+	30, // 42: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
+	31, // 43: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
+	38, // 44: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
+	37, // 45: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
+	39, // 46: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
+	38, // 47: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
+	40, // 48: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
+	11, // 49: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
+	14, // 50: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
+	36, // 51: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
+	17, // 52: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
+	19, // 53: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
+	23, // 54: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
+	6,  // 55: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
+	32, // 56: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
+	33, // 57: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
+	25, // 58: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
+	0,  // 59: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
+	1,  // 60: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
+	2,  // 61: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
+	3,  // 62: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
+	4,  // 63: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
+	5,  // 64: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
+	7,  // 65: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
+	8,  // 66: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
+	9,  // 67: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
+	10, // 68: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
+	12, // 69: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
+	13, // 70: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
+	15, // 71: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
+	16, // 72: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
+	18, // 73: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
+	20, // 74: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
+	21, // 75: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
+	22, // 76: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
+	24, // 77: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
+	28, // 78: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
+	38, // 79: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
+	38, // 80: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
+	38, // 81: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
+	38, // 82: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
+	6,  // 83: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
+	6,  // 84: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
+	40, // 85: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
+	40, // 86: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
+	11, // 87: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
+	11, // 88: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
+	14, // 89: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
+	14, // 90: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
+	36, // 91: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
+	17, // 92: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
+	19, // 93: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
+	19, // 94: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
+	23, // 95: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
+	23, // 96: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
+	36, // 97: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
+	78, // [78:98] is the sub-list for method output_type
+	58, // [58:78] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_clearing_proto_init() }
@@ -2643,7 +2870,7 @@ func file_tollgate_v1_clearing_proto_init() {
 		return
 	}
 	file_tollgate_v1_types_proto_init()
-	file_tollgate_v1_clearing_proto_msgTypes[24].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[27].OneofWrappers = []any{
 		(*Request_Pay)(nil),
 		(*Request_Vote)(nil),
 		(*Request_Cancel)(nil),
@@ -2661,8 +2888,10 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Request_Put)(nil),
 		(*Request_Get)(nil),
 		(*Request_CheckToken)(nil),
+		(*Request_GetInviters)(nil),
+		(*Request_SetInviters)(nil),
 	}
-	file_tollgate_v1_clearing_proto_msgTypes[27].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[30].OneofWrappers = []any{
 		(*Response_Problem)(nil),
 		(*Response_Payment)(nil),
 		(*Response_Account)(nil),
@@ -2672,6 +2901,7 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Response_Released)(nil),
 		(*Response_Resource)(nil),
 		(*Response_Value)(nil),
+		(*Response_Inviters)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2679,7 +2909,7 @@ func file_tollgate_v1_clearing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_clearing_proto_rawDesc), len(file_tollgate_v1_clearing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,8 @@ const (
 	Clearing_Vote_FullMethodName         = "/tollgate.v1.Clearing/Vote"
 	Clearing_Cancel_FullMethodName       = "/tollgate.v1.Clearing/Cancel"
 	Clearing_Status_FullMethodName       = "/tollgate.v1.Clearing/Status"
+	Clearing_GetInviters_FullMethodName  = "/tollgate.v1.Clearing/GetInviters"
+	Clearing_SetInviters_FullMethodName  = "/tollgate.v1.Clearing/SetInviters"
 	Clearing_GetAccount_FullMethodName   = "/tollgate.v1.Clearing/GetAccount"
 	Clearing_SetDelegates_FullMethodName = "/tollgate.v1.Clearing/SetDelegates"
 	Clearing_Statement_FullMethodName    = "/tollgate.v1.Clearing/Statement"
@@ -63,6 +65,10 @@ type ClearingClient interface {
 	Cancel(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*Payment, error)
 	// Status is for operators, and terminals of the proposer's or a voter's member.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*Payment, error)
+	// GetInviters and SetInviters read and replace the members that may invite
+	// the caller. Every shard keeps a copy, so they need every shard.
+	GetInviters(ctx context.Context, in *GetInvitersRequest, opts ...grpc.CallOption) (*Inviters, error)
+	SetInviters(ctx context.Context, in *SetInvitersRequest, opts ...grpc.CallOption) (*Inviters, error)
 	// Reads of an account are for its owner, its delegates and operators.
 	GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error)
 	// SetDelegates is for the account's owner and operators.
@@ -148,6 +154,26 @@ func (c *clearingClient) Status(ctx context.Context, in *StatusRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Payment)
 	err := c.cc.Invoke(ctx, Clearing_Status_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clearingClient) GetInviters(ctx context.Context, in *GetInvitersRequest, opts ...grpc.CallOption) (*Inviters, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Inviters)
+	err := c.cc.Invoke(ctx, Clearing_GetInviters_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clearingClient) SetInviters(ctx context.Context, in *SetInvitersRequest, opts ...grpc.CallOption) (*Inviters, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Inviters)
+	err := c.cc.Invoke(ctx, Clearing_SetInviters_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -308,6 +334,10 @@ type ClearingServer interface {
 	Cancel(context.Context, *CancelRequest) (*Payment, error)
 	// Status is for operators, and terminals of the proposer's or a voter's member.
 	Status(context.Context, *StatusRequest) (*Payment, error)
+	// GetInviters and SetInviters read and replace the members that may invite
+	// the caller. Every shard keeps a copy, so they need every shard.
+	GetInviters(context.Context, *GetInvitersRequest) (*Inviters, error)
+	SetInviters(context.Context, *SetInvitersRequest) (*Inviters, error)
 	// Reads of an account are for its owner, its delegates and operators.
 	GetAccount(context.Context, *GetAccountRequest) (*Account, error)
 	// SetDelegates is for the account's owner and operators.
@@ -360,6 +390,12 @@ func (UnimplementedClearingServer) Cancel(context.Context, *CancelRequest) (*Pay
 }
 func (UnimplementedClearingServer) Status(context.Context, *StatusRequest) (*Payment, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedClearingServer) GetInviters(context.Context, *GetInvitersRequest) (*Inviters, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetInviters not implemented")
+}
+func (UnimplementedClearingServer) SetInviters(context.Context, *SetInvitersRequest) (*Inviters, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetInviters not implemented")
 }
 func (UnimplementedClearingServer) GetAccount(context.Context, *GetAccountRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAccount not implemented")
@@ -496,6 +532,42 @@ func _Clearing_Status_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClearingServer).Status(ctx, req.(*StatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Clearing_GetInviters_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetInvitersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).GetInviters(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_GetInviters_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).GetInviters(ctx, req.(*GetInvitersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Clearing_SetInviters_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetInvitersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).SetInviters(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_SetInviters_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).SetInviters(ctx, req.(*SetInvitersRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -756,6 +828,14 @@ var Clearing_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Status",
 			Handler:    _Clearing_Status_Handler,
+		},
+		{
+			MethodName: "GetInviters",
+			Handler:    _Clearing_GetInviters_Handler,
+		},
+		{
+			MethodName: "SetInviters",
+			Handler:    _Clearing_SetInviters_Handler,
 		},
 		{
 			MethodName: "GetAccount",

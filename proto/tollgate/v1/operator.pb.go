@@ -735,6 +735,507 @@ func (x *UpgradeRequest) GetVersion() uint32 {
 	return 0
 }
 
+// A Budget is what may be used of each shard in a second. docs/admission.md
+// explains the figures. The total has only other_work and kept_bytes.
+type Budget struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Payments          uint64                 `protobuf:"varint,1,opt,name=payments,proto3" json:"payments,omitempty"`
+	OtherWork         uint64                 `protobuf:"varint,2,opt,name=other_work,json=otherWork,proto3" json:"other_work,omitempty"`
+	KeptBytes         uint64                 `protobuf:"varint,3,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	TerminalKeptBytes uint64                 `protobuf:"varint,4,opt,name=terminal_kept_bytes,json=terminalKeptBytes,proto3" json:"terminal_kept_bytes,omitempty"`
+	GatewayKeptBytes  uint64                 `protobuf:"varint,5,opt,name=gateway_kept_bytes,json=gatewayKeptBytes,proto3" json:"gateway_kept_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Budget) Reset() {
+	*x = Budget{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Budget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Budget) ProtoMessage() {}
+
+func (x *Budget) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Budget.ProtoReflect.Descriptor instead.
+func (*Budget) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Budget) GetPayments() uint64 {
+	if x != nil {
+		return x.Payments
+	}
+	return 0
+}
+
+func (x *Budget) GetOtherWork() uint64 {
+	if x != nil {
+		return x.OtherWork
+	}
+	return 0
+}
+
+func (x *Budget) GetKeptBytes() uint64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
+}
+
+func (x *Budget) GetTerminalKeptBytes() uint64 {
+	if x != nil {
+		return x.TerminalKeptBytes
+	}
+	return 0
+}
+
+func (x *Budget) GetGatewayKeptBytes() uint64 {
+	if x != nil {
+		return x.GatewayKeptBytes
+	}
+	return 0
+}
+
+type GetBudgetsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBudgetsRequest) Reset() {
+	*x = GetBudgetsRequest{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBudgetsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBudgetsRequest) ProtoMessage() {}
+
+func (x *GetBudgetsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBudgetsRequest.ProtoReflect.Descriptor instead.
+func (*GetBudgetsRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{13}
+}
+
+type Budgets struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The default, the total, and each member that has ever had its own.
+	Budgets []*ScopedBudget `protobuf:"bytes,1,rep,name=budgets,proto3" json:"budgets,omitempty"`
+	// These did not answer, and may have later versions.
+	SilentShards  []uint32 `protobuf:"varint,2,rep,packed,name=silent_shards,json=silentShards,proto3" json:"silent_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Budgets) Reset() {
+	*x = Budgets{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Budgets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Budgets) ProtoMessage() {}
+
+func (x *Budgets) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Budgets.ProtoReflect.Descriptor instead.
+func (*Budgets) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Budgets) GetBudgets() []*ScopedBudget {
+	if x != nil {
+		return x.Budgets
+	}
+	return nil
+}
+
+func (x *Budgets) GetSilentShards() []uint32 {
+	if x != nil {
+		return x.SilentShards
+	}
+	return nil
+}
+
+type ScopedBudget struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "default", "total" or a member's number.
+	Scope string `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	// What operators have set. A figure that is zero is not set.
+	Set *Budget `protobuf:"bytes,2,opt,name=set,proto3" json:"set,omitempty"`
+	// That, filled in from the default and then from this server's cluster file.
+	InEffect *Budget `protobuf:"bytes,3,opt,name=in_effect,json=inEffect,proto3" json:"in_effect,omitempty"`
+	// The highest on any shard that answered.
+	Version uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The last change did not reach every shard that answered. Make it again.
+	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScopedBudget) Reset() {
+	*x = ScopedBudget{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScopedBudget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScopedBudget) ProtoMessage() {}
+
+func (x *ScopedBudget) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScopedBudget.ProtoReflect.Descriptor instead.
+func (*ScopedBudget) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ScopedBudget) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
+func (x *ScopedBudget) GetSet() *Budget {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *ScopedBudget) GetInEffect() *Budget {
+	if x != nil {
+		return x.InEffect
+	}
+	return nil
+}
+
+func (x *ScopedBudget) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ScopedBudget) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+type SetBudgetRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Scope string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	// Each figure is at most 2^32-1. Those that are zero are cleared.
+	Budget *Budget `protobuf:"bytes,2,opt,name=budget,proto3" json:"budget,omitempty"`
+	// The version that GetBudgets gave, or zero if it did not list the scope. A
+	// shard that has a later one refuses the request as VERSION_CONFLICT.
+	Replaces      uint32 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetBudgetRequest) Reset() {
+	*x = SetBudgetRequest{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetBudgetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetBudgetRequest) ProtoMessage() {}
+
+func (x *SetBudgetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetBudgetRequest.ProtoReflect.Descriptor instead.
+func (*SetBudgetRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SetBudgetRequest) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
+func (x *SetBudgetRequest) GetBudget() *Budget {
+	if x != nil {
+		return x.Budget
+	}
+	return nil
+}
+
+func (x *SetBudgetRequest) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+type TopRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many to name by each measure; at most 200, which is the default.
+	Limit         uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopRequest) Reset() {
+	*x = TopRequest{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopRequest) ProtoMessage() {}
+
+func (x *TopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopRequest.ProtoReflect.Descriptor instead.
+func (*TopRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TopRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+// Costs name those that are among the first by any measure, in order of number.
+type Costs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Members       []*Cost                `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	Terminals     []*Cost                `protobuf:"bytes,2,rep,name=terminals,proto3" json:"terminals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Costs) Reset() {
+	*x = Costs{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Costs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Costs) ProtoMessage() {}
+
+func (x *Costs) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Costs.ProtoReflect.Descriptor instead.
+func (*Costs) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Costs) GetMembers() []*Cost {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Costs) GetTerminals() []*Cost {
+	if x != nil {
+		return x.Terminals
+	}
+	return nil
+}
+
+// A Cost is for one second, averaged over the last 10 to 20. Among thousands of
+// callers, a light one's figures may be too low. None is too high.
+type Cost struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	// Zero for a whole member.
+	Terminal uint32 `protobuf:"varint,2,opt,name=terminal,proto3" json:"terminal,omitempty"`
+	// Work served, counted in small payments, with the votes that it asked for.
+	Work float64 `protobuf:"fixed64,3,opt,name=work,proto3" json:"work,omitempty"`
+	// Calls refused, for any reason but UNAVAILABLE.
+	Refused float64 `protobuf:"fixed64,4,opt,name=refused,proto3" json:"refused,omitempty"`
+	// Bytes kept by calls that committed nothing, as deposits count them.
+	KeptBytes float64 `protobuf:"fixed64,5,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	// Invitations to its payments, and those sent to it again when it connected.
+	Invitations   float64 `protobuf:"fixed64,6,opt,name=invitations,proto3" json:"invitations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cost) Reset() {
+	*x = Cost{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cost) ProtoMessage() {}
+
+func (x *Cost) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cost.ProtoReflect.Descriptor instead.
+func (*Cost) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Cost) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Cost) GetTerminal() uint32 {
+	if x != nil {
+		return x.Terminal
+	}
+	return 0
+}
+
+func (x *Cost) GetWork() float64 {
+	if x != nil {
+		return x.Work
+	}
+	return 0
+}
+
+func (x *Cost) GetRefused() float64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
+func (x *Cost) GetKeptBytes() float64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
+}
+
+func (x *Cost) GetInvitations() float64 {
+	if x != nil {
+		return x.Invitations
+	}
+	return 0
+}
+
 type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -743,7 +1244,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +1256,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +1269,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 // Versions number the rules and the formats. docs/deployment.md explains upgrades.
@@ -788,7 +1289,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +1301,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +1314,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Versions) GetRelease() string {
@@ -873,7 +1374,7 @@ type ServerState struct {
 
 func (x *ServerState) Reset() {
 	*x = ServerState{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1386,7 @@ func (x *ServerState) String() string {
 func (*ServerState) ProtoMessage() {}
 
 func (x *ServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1399,7 @@ func (x *ServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerState.ProtoReflect.Descriptor instead.
 func (*ServerState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ServerState) GetServer() uint32 {
@@ -997,7 +1498,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1510,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1523,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Histogram) GetBuckets() []*Bucket {
@@ -1057,7 +1558,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1570,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1583,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Bucket) GetUpperBound() float64 {
@@ -1108,7 +1609,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1621,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1634,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VouchRequest) GetStateVersion() uint64 {
@@ -1154,7 +1655,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1667,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1680,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HandOverRequest) GetTo() uint32 {
@@ -1206,7 +1707,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1719,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1732,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DrainRequest) GetUndo() bool {
@@ -1303,7 +1804,43 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"*\n" +
 	"\x0eUpgradeRequest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\"\x11\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\xc0\x01\n" +
+	"\x06Budget\x12\x1a\n" +
+	"\bpayments\x18\x01 \x01(\x04R\bpayments\x12\x1d\n" +
+	"\n" +
+	"other_work\x18\x02 \x01(\x04R\totherWork\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18\x03 \x01(\x04R\tkeptBytes\x12.\n" +
+	"\x13terminal_kept_bytes\x18\x04 \x01(\x04R\x11terminalKeptBytes\x12,\n" +
+	"\x12gateway_kept_bytes\x18\x05 \x01(\x04R\x10gatewayKeptBytes\"\x13\n" +
+	"\x11GetBudgetsRequest\"c\n" +
+	"\aBudgets\x123\n" +
+	"\abudgets\x18\x01 \x03(\v2\x19.tollgate.v1.ScopedBudgetR\abudgets\x12#\n" +
+	"\rsilent_shards\x18\x02 \x03(\rR\fsilentShards\"\xb1\x01\n" +
+	"\fScopedBudget\x12\x14\n" +
+	"\x05scope\x18\x01 \x01(\tR\x05scope\x12%\n" +
+	"\x03set\x18\x02 \x01(\v2\x13.tollgate.v1.BudgetR\x03set\x120\n" +
+	"\tin_effect\x18\x03 \x01(\v2\x13.tollgate.v1.BudgetR\binEffect\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\rR\aversion\x12\x18\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"q\n" +
+	"\x10SetBudgetRequest\x12\x14\n" +
+	"\x05scope\x18\x01 \x01(\tR\x05scope\x12+\n" +
+	"\x06budget\x18\x02 \x01(\v2\x13.tollgate.v1.BudgetR\x06budget\x12\x1a\n" +
+	"\breplaces\x18\x03 \x01(\rR\breplaces\"\"\n" +
+	"\n" +
+	"TopRequest\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\"e\n" +
+	"\x05Costs\x12+\n" +
+	"\amembers\x18\x01 \x03(\v2\x11.tollgate.v1.CostR\amembers\x12/\n" +
+	"\tterminals\x18\x02 \x03(\v2\x11.tollgate.v1.CostR\tterminals\"\xa9\x01\n" +
+	"\x04Cost\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1a\n" +
+	"\bterminal\x18\x02 \x01(\rR\bterminal\x12\x12\n" +
+	"\x04work\x18\x03 \x01(\x01R\x04work\x12\x18\n" +
+	"\arefused\x18\x04 \x01(\x01R\arefused\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18\x05 \x01(\x01R\tkeptBytes\x12 \n" +
+	"\vinvitations\x18\x06 \x01(\x01R\vinvitations\"\x11\n" +
 	"\x0fDescribeRequest\"{\n" +
 	"\bVersions\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x16\n" +
@@ -1348,7 +1885,7 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\"G\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\bR\x04undo\x12#\n" +
-	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\xbe\a\n" +
+	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\xf5\b\n" +
 	"\bOperator\x12C\n" +
 	"\fOpenAccounts\x12 .tollgate.v1.OpenAccountsRequest\x1a\x11.tollgate.v1.Done\x127\n" +
 	"\x06Revoke\x12\x1a.tollgate.v1.RevokeRequest\x1a\x11.tollgate.v1.Done\x12?\n" +
@@ -1357,7 +1894,11 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\bListActs\x12\x1c.tollgate.v1.ListActsRequest\x1a\x14.tollgate.v1.ActPage\x128\n" +
 	"\aTakeCut\x12\x1b.tollgate.v1.TakeCutRequest\x1a\x10.tollgate.v1.Cut\x129\n" +
 	"\aUpgrade\x12\x1b.tollgate.v1.UpgradeRequest\x1a\x11.tollgate.v1.Done\x12B\n" +
-	"\bDescribe\x12\x1c.tollgate.v1.DescribeRequest\x1a\x18.tollgate.v1.ServerState\x125\n" +
+	"\n" +
+	"GetBudgets\x12\x1e.tollgate.v1.GetBudgetsRequest\x1a\x14.tollgate.v1.Budgets\x12=\n" +
+	"\tSetBudget\x12\x1d.tollgate.v1.SetBudgetRequest\x1a\x11.tollgate.v1.Done\x12B\n" +
+	"\bDescribe\x12\x1c.tollgate.v1.DescribeRequest\x1a\x18.tollgate.v1.ServerState\x122\n" +
+	"\x03Top\x12\x17.tollgate.v1.TopRequest\x1a\x12.tollgate.v1.Costs\x125\n" +
 	"\x05Vouch\x12\x19.tollgate.v1.VouchRequest\x1a\x11.tollgate.v1.Done\x12;\n" +
 	"\bHandOver\x12\x1c.tollgate.v1.HandOverRequest\x1a\x11.tollgate.v1.Done\x125\n" +
 	"\x05Drain\x12\x19.tollgate.v1.DrainRequest\x1a\x11.tollgate.v1.Done\x12=\n" +
@@ -1378,7 +1919,7 @@ func file_tollgate_v1_operator_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_operator_proto_rawDescData
 }
 
-var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*Done)(nil),                // 0: tollgate.v1.Done
 	(*AccountRun)(nil),          // 1: tollgate.v1.AccountRun
@@ -1392,86 +1933,106 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*ActPage)(nil),             // 9: tollgate.v1.ActPage
 	(*Act)(nil),                 // 10: tollgate.v1.Act
 	(*UpgradeRequest)(nil),      // 11: tollgate.v1.UpgradeRequest
-	(*DescribeRequest)(nil),     // 12: tollgate.v1.DescribeRequest
-	(*Versions)(nil),            // 13: tollgate.v1.Versions
-	(*ServerState)(nil),         // 14: tollgate.v1.ServerState
-	(*Histogram)(nil),           // 15: tollgate.v1.Histogram
-	(*Bucket)(nil),              // 16: tollgate.v1.Bucket
-	(*VouchRequest)(nil),        // 17: tollgate.v1.VouchRequest
-	(*HandOverRequest)(nil),     // 18: tollgate.v1.HandOverRequest
-	(*DrainRequest)(nil),        // 19: tollgate.v1.DrainRequest
-	nil,                         // 20: tollgate.v1.Act.DetailsEntry
-	nil,                         // 21: tollgate.v1.ServerState.MetricsEntry
-	nil,                         // 22: tollgate.v1.ServerState.HistogramsEntry
-	(*Terminal)(nil),            // 23: tollgate.v1.Terminal
-	(*Resource)(nil),            // 24: tollgate.v1.Resource
-	(*Payment)(nil),             // 25: tollgate.v1.Payment
-	(*ResourceState)(nil),       // 26: tollgate.v1.ResourceState
-	(*PaymentId)(nil),           // 27: tollgate.v1.PaymentId
-	(*TakeCutRequest)(nil),      // 28: tollgate.v1.TakeCutRequest
-	(*ReadCutRequest)(nil),      // 29: tollgate.v1.ReadCutRequest
-	(*SummariseCutRequest)(nil), // 30: tollgate.v1.SummariseCutRequest
-	(*SumCutRequest)(nil),       // 31: tollgate.v1.SumCutRequest
-	(*ChecksumCutRequest)(nil),  // 32: tollgate.v1.ChecksumCutRequest
-	(*Released)(nil),            // 33: tollgate.v1.Released
-	(*Cut)(nil),                 // 34: tollgate.v1.Cut
-	(*CutChunk)(nil),            // 35: tollgate.v1.CutChunk
-	(*CutSummary)(nil),          // 36: tollgate.v1.CutSummary
-	(*CutSums)(nil),             // 37: tollgate.v1.CutSums
-	(*CutChecksums)(nil),        // 38: tollgate.v1.CutChecksums
+	(*Budget)(nil),              // 12: tollgate.v1.Budget
+	(*GetBudgetsRequest)(nil),   // 13: tollgate.v1.GetBudgetsRequest
+	(*Budgets)(nil),             // 14: tollgate.v1.Budgets
+	(*ScopedBudget)(nil),        // 15: tollgate.v1.ScopedBudget
+	(*SetBudgetRequest)(nil),    // 16: tollgate.v1.SetBudgetRequest
+	(*TopRequest)(nil),          // 17: tollgate.v1.TopRequest
+	(*Costs)(nil),               // 18: tollgate.v1.Costs
+	(*Cost)(nil),                // 19: tollgate.v1.Cost
+	(*DescribeRequest)(nil),     // 20: tollgate.v1.DescribeRequest
+	(*Versions)(nil),            // 21: tollgate.v1.Versions
+	(*ServerState)(nil),         // 22: tollgate.v1.ServerState
+	(*Histogram)(nil),           // 23: tollgate.v1.Histogram
+	(*Bucket)(nil),              // 24: tollgate.v1.Bucket
+	(*VouchRequest)(nil),        // 25: tollgate.v1.VouchRequest
+	(*HandOverRequest)(nil),     // 26: tollgate.v1.HandOverRequest
+	(*DrainRequest)(nil),        // 27: tollgate.v1.DrainRequest
+	nil,                         // 28: tollgate.v1.Act.DetailsEntry
+	nil,                         // 29: tollgate.v1.ServerState.MetricsEntry
+	nil,                         // 30: tollgate.v1.ServerState.HistogramsEntry
+	(*Terminal)(nil),            // 31: tollgate.v1.Terminal
+	(*Resource)(nil),            // 32: tollgate.v1.Resource
+	(*Payment)(nil),             // 33: tollgate.v1.Payment
+	(*ResourceState)(nil),       // 34: tollgate.v1.ResourceState
+	(*PaymentId)(nil),           // 35: tollgate.v1.PaymentId
+	(*TakeCutRequest)(nil),      // 36: tollgate.v1.TakeCutRequest
+	(*ReadCutRequest)(nil),      // 37: tollgate.v1.ReadCutRequest
+	(*SummariseCutRequest)(nil), // 38: tollgate.v1.SummariseCutRequest
+	(*SumCutRequest)(nil),       // 39: tollgate.v1.SumCutRequest
+	(*ChecksumCutRequest)(nil),  // 40: tollgate.v1.ChecksumCutRequest
+	(*Released)(nil),            // 41: tollgate.v1.Released
+	(*Cut)(nil),                 // 42: tollgate.v1.Cut
+	(*CutChunk)(nil),            // 43: tollgate.v1.CutChunk
+	(*CutSummary)(nil),          // 44: tollgate.v1.CutSummary
+	(*CutSums)(nil),             // 45: tollgate.v1.CutSums
+	(*CutChecksums)(nil),        // 46: tollgate.v1.CutChecksums
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
-	23, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
-	24, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
-	25, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
-	26, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
+	31, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
+	32, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
+	33, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
+	34, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
 	7,  // 5: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
-	23, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
-	27, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
+	31, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
+	35, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
 	10, // 8: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
-	23, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
-	20, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
-	21, // 11: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
-	13, // 12: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
-	22, // 13: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
-	16, // 14: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
-	15, // 15: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
-	2,  // 16: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
-	3,  // 17: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
-	4,  // 18: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
-	5,  // 19: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
-	8,  // 20: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
-	28, // 21: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
-	11, // 22: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
-	12, // 23: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	17, // 24: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	18, // 25: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	19, // 26: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	29, // 27: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	30, // 28: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
-	31, // 29: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	32, // 30: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
-	0,  // 31: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
-	0,  // 32: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	33, // 33: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	6,  // 34: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	9,  // 35: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	34, // 36: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	0,  // 37: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
-	14, // 38: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	0,  // 39: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 40: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 41: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	35, // 42: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	36, // 43: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
-	37, // 44: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	38, // 45: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
-	31, // [31:46] is the sub-list for method output_type
-	16, // [16:31] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	31, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
+	28, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
+	15, // 11: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
+	12, // 12: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
+	12, // 13: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
+	12, // 14: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
+	19, // 15: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
+	19, // 16: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
+	29, // 17: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
+	21, // 18: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
+	30, // 19: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
+	24, // 20: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
+	23, // 21: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
+	2,  // 22: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
+	3,  // 23: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
+	4,  // 24: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
+	5,  // 25: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
+	8,  // 26: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
+	36, // 27: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	11, // 28: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
+	13, // 29: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
+	16, // 30: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
+	20, // 31: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	17, // 32: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
+	25, // 33: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	26, // 34: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	27, // 35: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	37, // 36: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	38, // 37: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
+	39, // 38: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	40, // 39: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
+	0,  // 40: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
+	0,  // 41: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	41, // 42: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	6,  // 43: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	9,  // 44: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	42, // 45: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	0,  // 46: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
+	14, // 47: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
+	0,  // 48: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
+	22, // 49: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	18, // 50: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
+	0,  // 51: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 52: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 53: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	43, // 54: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	44, // 55: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
+	45, // 56: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	46, // 57: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
+	40, // [40:58] is the sub-list for method output_type
+	22, // [22:40] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_operator_proto_init() }
@@ -1488,7 +2049,7 @@ func file_tollgate_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_operator_proto_rawDesc), len(file_tollgate_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,7 +26,10 @@ const (
 	Operator_ListActs_FullMethodName     = "/tollgate.v1.Operator/ListActs"
 	Operator_TakeCut_FullMethodName      = "/tollgate.v1.Operator/TakeCut"
 	Operator_Upgrade_FullMethodName      = "/tollgate.v1.Operator/Upgrade"
+	Operator_GetBudgets_FullMethodName   = "/tollgate.v1.Operator/GetBudgets"
+	Operator_SetBudget_FullMethodName    = "/tollgate.v1.Operator/SetBudget"
 	Operator_Describe_FullMethodName     = "/tollgate.v1.Operator/Describe"
+	Operator_Top_FullMethodName          = "/tollgate.v1.Operator/Top"
 	Operator_Vouch_FullMethodName        = "/tollgate.v1.Operator/Vouch"
 	Operator_HandOver_FullMethodName     = "/tollgate.v1.Operator/HandOver"
 	Operator_Drain_FullMethodName        = "/tollgate.v1.Operator/Drain"
@@ -60,8 +63,16 @@ type OperatorClient interface {
 	// Upgrade raises the cluster's version, for good. It is refused unless every
 	// server is up, on a release whose newest version that is.
 	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*Done, error)
+	// GetBudgets reads the budgets on every shard that answers.
+	GetBudgets(ctx context.Context, in *GetBudgetsRequest, opts ...grpc.CallOption) (*Budgets, error)
+	// SetBudget replaces what is set for one scope, on every shard. If it fails
+	// with an unknown fate, it may be in effect on some of them.
+	SetBudget(ctx context.Context, in *SetBudgetRequest, opts ...grpc.CallOption) (*Done, error)
 	// Describe asks the server that is called how it is.
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*ServerState, error)
+	// Top asks it who has cost it most lately. Add up every server's answer to
+	// have the cluster's: nothing is counted at two.
+	Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*Costs, error)
 	// Vouch tells a waiting replica that its disk is the true one.
 	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*Done, error)
 	// HandOver asks a leader to pass leadership to another replica.
@@ -156,10 +167,40 @@ func (c *operatorClient) Upgrade(ctx context.Context, in *UpgradeRequest, opts .
 	return out, nil
 }
 
+func (c *operatorClient) GetBudgets(ctx context.Context, in *GetBudgetsRequest, opts ...grpc.CallOption) (*Budgets, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Budgets)
+	err := c.cc.Invoke(ctx, Operator_GetBudgets_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) SetBudget(ctx context.Context, in *SetBudgetRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Operator_SetBudget_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *operatorClient) Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*ServerState, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ServerState)
 	err := c.cc.Invoke(ctx, Operator_Describe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*Costs, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Costs)
+	err := c.cc.Invoke(ctx, Operator_Top_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -260,8 +301,16 @@ type OperatorServer interface {
 	// Upgrade raises the cluster's version, for good. It is refused unless every
 	// server is up, on a release whose newest version that is.
 	Upgrade(context.Context, *UpgradeRequest) (*Done, error)
+	// GetBudgets reads the budgets on every shard that answers.
+	GetBudgets(context.Context, *GetBudgetsRequest) (*Budgets, error)
+	// SetBudget replaces what is set for one scope, on every shard. If it fails
+	// with an unknown fate, it may be in effect on some of them.
+	SetBudget(context.Context, *SetBudgetRequest) (*Done, error)
 	// Describe asks the server that is called how it is.
 	Describe(context.Context, *DescribeRequest) (*ServerState, error)
+	// Top asks it who has cost it most lately. Add up every server's answer to
+	// have the cluster's: nothing is counted at two.
+	Top(context.Context, *TopRequest) (*Costs, error)
 	// Vouch tells a waiting replica that its disk is the true one.
 	Vouch(context.Context, *VouchRequest) (*Done, error)
 	// HandOver asks a leader to pass leadership to another replica.
@@ -307,8 +356,17 @@ func (UnimplementedOperatorServer) TakeCut(context.Context, *TakeCutRequest) (*C
 func (UnimplementedOperatorServer) Upgrade(context.Context, *UpgradeRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method Upgrade not implemented")
 }
+func (UnimplementedOperatorServer) GetBudgets(context.Context, *GetBudgetsRequest) (*Budgets, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetBudgets not implemented")
+}
+func (UnimplementedOperatorServer) SetBudget(context.Context, *SetBudgetRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetBudget not implemented")
+}
 func (UnimplementedOperatorServer) Describe(context.Context, *DescribeRequest) (*ServerState, error) {
 	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
+}
+func (UnimplementedOperatorServer) Top(context.Context, *TopRequest) (*Costs, error) {
+	return nil, status.Error(codes.Unimplemented, "method Top not implemented")
 }
 func (UnimplementedOperatorServer) Vouch(context.Context, *VouchRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
@@ -478,6 +536,42 @@ func _Operator_Upgrade_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Operator_GetBudgets_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetBudgetsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).GetBudgets(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_GetBudgets_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).GetBudgets(ctx, req.(*GetBudgetsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_SetBudget_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetBudgetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).SetBudget(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_SetBudget_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).SetBudget(ctx, req.(*SetBudgetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Operator_Describe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DescribeRequest)
 	if err := dec(in); err != nil {
@@ -492,6 +586,24 @@ func _Operator_Describe_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServer).Describe(ctx, req.(*DescribeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_Top_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TopRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).Top(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_Top_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).Top(ctx, req.(*TopRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -658,8 +770,20 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Operator_Upgrade_Handler,
 		},
 		{
+			MethodName: "GetBudgets",
+			Handler:    _Operator_GetBudgets_Handler,
+		},
+		{
+			MethodName: "SetBudget",
+			Handler:    _Operator_SetBudget_Handler,
+		},
+		{
 			MethodName: "Describe",
 			Handler:    _Operator_Describe_Handler,
+		},
+		{
+			MethodName: "Top",
+			Handler:    _Operator_Top_Handler,
 		},
 		{
 			MethodName: "Vouch",

@@ -2,7 +2,7 @@ import { clone, create } from "@bufbuild/protobuf";
 import { checkConsent, type Consent } from "./consent.js";
 import type { Credentials } from "./credentials.js";
 import { TollgateError } from "./errors.js";
-import type { Invitation, Value } from "./gen/tollgate/v1/clearing_pb.js";
+import type { Invitation, Inviters, Value } from "./gen/tollgate/v1/clearing_pb.js";
 import {
   type Account,
   Code,
@@ -129,6 +129,31 @@ export class Client {
 
   account(account: bigint, signal?: AbortSignal): Promise<Account> {
     return this.call({ case: "getAccount", value: { account } }, signal);
+  }
+
+  /** Reads which members may invite this terminal. None means anyone. */
+  inviters(signal?: AbortSignal): Promise<Inviters> {
+    return this.call({ case: "getInviters", value: {} }, signal);
+  }
+
+  /**
+   * Says which members may invite this terminal, its own among them if it wishes. With none, anyone may. It needs
+   * every shard. Once it has succeeded, no attempt of an earlier call can take effect.
+   */
+  async setInviters(members: number[], signal?: AbortSignal): Promise<Inviters> {
+    let unknown = false;
+    for (;;) {
+      let replaces: number | undefined;
+      try {
+        replaces = (await this.inviters(signal)).version;
+        return await this.call<Inviters>({ case: "setInviters", value: { members, replaces } }, signal);
+      } catch (error) {
+        if (!(error instanceof TollgateError)) throw error;
+        unknown ||= replaces !== undefined && error.unknown;
+        // Two callers can each win on some shards, so it starts again even if it has had effect.
+        if (error.code !== Code.VERSION_CONFLICT) throw error.withFate(unknown);
+      }
+    }
   }
 
   /** Takes a lease on a resource, or on one slot of a pool, waiting its turn. */

@@ -61,6 +61,19 @@ async function awaitStandby(t: TestContext): Promise<number> {
   }
 }
 
+test("a terminal says who may invite it", async (t) => {
+  const [chooser, stranger] = [await connect(t, "1.2"), await connect(t, "1.1")];
+  const terms = { ...ownPayment, voters: [chooser.self] };
+  await Promise.all([chooser.setInviters([3, 2]), chooser.setInviters([2, 3, 4])]);
+  const { members, partial } = await chooser.inviters();
+  assert.deepEqual([members.slice(0, 2), partial], [[2, 3], false]);
+  const id = stranger.newId(terms);
+  await assert.rejects(stranger.propose(id, terms), { code: Code.NOT_PERMITTED, unknown: false });
+  await chooser.setInviters([]);
+  assert.equal((await stranger.propose(id, terms)).state, State.PENDING);
+  await stranger.cancel(id);
+});
+
 test("a payment moves money once, however often it is sent", async (t) => {
   const client = await connect(t, "1.1");
   const before = BigInt((await client.account(1n)).balance);

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/clearing.proto.
  */
 export const file_tollgate_v1_clearing: GenFile = /*@__PURE__*/
-  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiYQoKUGF5UmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIhCgV0ZXJtcxgCIAEoCzISLnRvbGxnYXRlLnYxLlRlcm1zEgwKBHdhaXQYAyABKAgiXAoLVm90ZVJlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSDgoGZGlnZXN0GAIgASgMEgsKA3llcxgDIAEoCBIMCgR3YWl0GAQgASgIIjMKDUNhbmNlbFJlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQiUQoNU3RhdHVzUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIMCgR3YWl0GAIgASgIEg4KBmRldGFpbBgDIAEoCCIkChFHZXRBY2NvdW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEIksKE1NldERlbGVnYXRlc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIRCglkZWxlZ2F0ZXMYAiADKA0SEAoIcmVwbGFjZXMYAyABKA0iQgoQU3RhdGVtZW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg4KBmN1cnNvchgCIAEoCRINCgVsaW1pdBgDIAEoDSIsCgtGZWVkUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSDQoFbGltaXQYAiABKA0iUwoLUG9zdGluZ1BhZ2USJgoIcG9zdGluZ3MYASADKAsyFC50b2xsZ2F0ZS52MS5Qb3N0aW5nEg4KBmN1cnNvchgCIAEoCRIMCgRtb3JlGAMgASgIIoABCg5BY3F1aXJlUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIOCgZ0dGxfbXMYAyABKA0SFQoNd2FpdF9saW1pdF9tcxgEIAEoDRIOCgZzZXJpYWwYBSABKAQiVQoMQXdhaXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDgoGdGlja2V0GAIgASgEEgwKBHdhaXQYAyABKAgiPwoIU3RhbmRpbmcSIQoFbGVhc2UYASABKAsyEi50b2xsZ2F0ZS52MS5MZWFzZRIQCghwb3NpdGlvbhgCIAEoDSJWCgxSZW5ld1JlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIOCgZ0dGxfbXMYAyABKA0iaAoOUmVsZWFzZVJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIOCgZ0aWNrZXQYAyABKAQSDgoGc2VyaWFsGAQgASgEIhkKCFJlbGVhc2VkEg0KBWVuZGVkGAEgASgIIjkKDkluc3BlY3RSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2UikAIKDVJlc291cmNlU3RhdGUSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgVzbG90cxgCIAEoDRITCgtzaGFyZWRfd2l0aBgDIAMoDRIjCgdob2xkZXJzGAQgAygLMhIudG9sbGdhdGUudjEuTGVhc2USJgoHd2FpdGVycxgFIAMoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEhQKDGhvbGRlcl9jb3VudBgGIAEoDRIUCgx3YWl0ZXJfY291bnQYByABKA0SEAoIZHJhaW5pbmcYCCABKA0SFgoOYmxvY2tlZF9kZWJpdHMYCSABKA0SDwoHdmVyc2lvbhgKIAEoDSJzChJEZWNsYXJlUG9vbFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgVzbG90cxgCIAEoDRITCgtzaGFyZWRfd2l0aBgDIAMoDRIQCghyZXBsYWNlcxgEIAEoDSJjCgpQdXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDwoHdmVyc2lvbhgDIAEoBBIMCgRkYXRhGAQgASgMIjUKCkdldFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZSI1CgVWYWx1ZRIPCgd2ZXJzaW9uGAEgASgEEg0KBXRva2VuGAIgASgEEgwKBGRhdGEYAyABKAwicgoRQ2hlY2tUb2tlblJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIlCgZob2xkZXIYAyABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbCJYCgtDbGllbnRCYXRjaBIhCgVoZWxsbxgBIAEoCzISLnRvbGxnYXRlLnYxLkhlbGxvEiYKCHJlcXVlc3RzGAIgAygLMhQudG9sbGdhdGUudjEuUmVxdWVzdCIsCgVIZWxsbxIOCgZsaXN0ZW4YASABKAgSEwoLc3RhbmRieV9mb3IYAiABKA0ixAYKB1JlcXVlc3QSCwoDdGFnGAEgASgEEiYKA3BheRgCIAEoCzIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3RIABIoCgR2b3RlGAMgASgLMhgudG9sbGdhdGUudjEuVm90ZVJlcXVlc3RIABIsCgZjYW5jZWwYBCABKAsyGi50b2xsZ2F0ZS52MS5DYW5jZWxSZXF1ZXN0SAASLAoGc3RhdHVzGAUgASgLMhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdEgAEjUKC2dldF9hY2NvdW50GAYgASgLMh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3RIABI5Cg1zZXRfZGVsZWdhdGVzGAcgASgLMiAudG9sbGdhdGUudjEuU2V0RGVsZWdhdGVzUmVxdWVzdEgAEjIKCXN0YXRlbWVudBgIIAEoCzIdLnRvbGxnYXRlLnYxLlN0YXRlbWVudFJlcXVlc3RIABIoCgRmZWVkGAkgASgLMhgudG9sbGdhdGUudjEuRmVlZFJlcXVlc3RIABIuCgdhY3F1aXJlGAogASgLMhsudG9sbGdhdGUudjEuQWNxdWlyZVJlcXVlc3RIABIqCgVhd2FpdBgLIAEoCzIZLnRvbGxnYXRlLnYxLkF3YWl0UmVxdWVzdEgAEioKBXJlbmV3GAwgASgLMhkudG9sbGdhdGUudjEuUmVuZXdSZXF1ZXN0SAASLgoHcmVsZWFzZRgNIAEoCzIbLnRvbGxnYXRlLnYxLlJlbGVhc2VSZXF1ZXN0SAASLgoHaW5zcGVjdBgOIAEoCzIbLnRvbGxnYXRlLnYxLkluc3BlY3RSZXF1ZXN0SAASNwoMZGVjbGFyZV9wb29sGA8gASgLMh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0SAASJgoDcHV0GBAgASgLMhcudG9sbGdhdGUudjEuUHV0UmVxdWVzdEgAEiYKA2dldBgRIAEoCzIXLnRvbGxnYXRlLnYxLkdldFJlcXVlc3RIABI1CgtjaGVja190b2tlbhgSIAEoCzIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0SABCBgoEYm9keSLmAQoLU2VydmVyQmF0Y2gSJQoHd2VsY29tZRgBIAEoCzIULnRvbGxnYXRlLnYxLldlbGNvbWUSKAoJcmVzcG9uc2VzGAIgAygLMhUudG9sbGdhdGUudjEuUmVzcG9uc2USLAoLaW52aXRhdGlvbnMYAyADKAsyFy50b2xsZ2F0ZS52MS5JbnZpdGF0aW9uEiYKCG91dGNvbWVzGAQgAygLMhQudG9sbGdhdGUudjEuUGF5bWVudBINCgVsZWF2ZRgFIAEoCBIRCgl0YWtlX292ZXIYBiABKAgSDgoGd2luZG93GAcgASgNInEKB1dlbGNvbWUSIgoDeW91GAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwSDgoGc2VydmVyGAIgASgNEg8KB3NlcnZlcnMYAyADKAkSDwoHbGVhZGVycxgEIAMoDRIQCghzdGFuZGJ5cxgFIAMoDSKmAwoIUmVzcG9uc2USCwoDdGFnGAEgASgEEicKB3Byb2JsZW0YAiABKAsyFC50b2xsZ2F0ZS52MS5Qcm9ibGVtSAASJwoHcGF5bWVudBgDIAEoCzIULnRvbGxnYXRlLnYxLlBheW1lbnRIABInCgdhY2NvdW50GAQgASgLMhQudG9sbGdhdGUudjEuQWNjb3VudEgAEiwKCHBvc3RpbmdzGAUgASgLMhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2VIABIpCghzdGFuZGluZxgGIAEoCzIVLnRvbGxnYXRlLnYxLlN0YW5kaW5nSAASIwoFbGVhc2UYByABKAsyEi50b2xsZ2F0ZS52MS5MZWFzZUgAEikKCHJlbGVhc2VkGAggASgLMhUudG9sbGdhdGUudjEuUmVsZWFzZWRIABIuCghyZXNvdXJjZRgJIAEoCzIaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGVIABIjCgV2YWx1ZRgKIAEoCzISLnRvbGxnYXRlLnYxLlZhbHVlSAASDAoEbW9yZRgPIAEoCEIGCgRib2R5InkKCkludml0YXRpb24SIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSIQoFdGVybXMYAiABKAsyEi50b2xsZ2F0ZS52MS5UZXJtcxIOCgZkaWdlc3QYAyABKAwSFAoMcmVtYWluaW5nX21zGAQgASgNMuwICghDbGVhcmluZxJBCgdDb25uZWN0EhgudG9sbGdhdGUudjEuQ2xpZW50QmF0Y2gaGC50b2xsZ2F0ZS52MS5TZXJ2ZXJCYXRjaCgBMAESNAoDUGF5EhcudG9sbGdhdGUudjEuUGF5UmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSNgoEVm90ZRIYLnRvbGxnYXRlLnYxLlZvdGVSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBI6CgZDYW5jZWwSGi50b2xsZ2F0ZS52MS5DYW5jZWxSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBI6CgZTdGF0dXMSGi50b2xsZ2F0ZS52MS5TdGF0dXNSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBJCCgpHZXRBY2NvdW50Eh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkYKDFNldERlbGVnYXRlcxIgLnRvbGxnYXRlLnYxLlNldERlbGVnYXRlc1JlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkQKCVN0YXRlbWVudBIdLnRvbGxnYXRlLnYxLlN0YXRlbWVudFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZRI6CgRGZWVkEhgudG9sbGdhdGUudjEuRmVlZFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZRI9CgdBY3F1aXJlEhsudG9sbGdhdGUudjEuQWNxdWlyZVJlcXVlc3QaFS50b2xsZ2F0ZS52MS5TdGFuZGluZxI5CgVBd2FpdBIZLnRvbGxnYXRlLnYxLkF3YWl0UmVxdWVzdBoVLnRvbGxnYXRlLnYxLlN0YW5kaW5nEjYKBVJlbmV3EhkudG9sbGdhdGUudjEuUmVuZXdSZXF1ZXN0GhIudG9sbGdhdGUudjEuTGVhc2USPQoHUmVsZWFzZRIbLnRvbGxnYXRlLnYxLlJlbGVhc2VSZXF1ZXN0GhUudG9sbGdhdGUudjEuUmVsZWFzZWQSQgoHSW5zcGVjdBIbLnRvbGxnYXRlLnYxLkluc3BlY3RSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRJKCgtEZWNsYXJlUG9vbBIfLnRvbGxnYXRlLnYxLkRlY2xhcmVQb29sUmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSMgoDUHV0EhcudG9sbGdhdGUudjEuUHV0UmVxdWVzdBoSLnRvbGxnYXRlLnYxLlZhbHVlEjIKA0dldBIXLnRvbGxnYXRlLnYxLkdldFJlcXVlc3QaEi50b2xsZ2F0ZS52MS5WYWx1ZRJACgpDaGVja1Rva2VuEh4udG9sbGdhdGUudjEuQ2hlY2tUb2tlblJlcXVlc3QaEi50b2xsZ2F0ZS52MS5MZWFzZUJEWkJnaXRodWIuY29tL3RvbGxnYXRlLWNsZWFyaW5nL3RvbGxnYXRlL3Byb3RvL3RvbGxnYXRlL3YxO3RvbGxnYXRldjFiBnByb3RvMw", [file_tollgate_v1_types]);
+  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiYQoKUGF5UmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIhCgV0ZXJtcxgCIAEoCzISLnRvbGxnYXRlLnYxLlRlcm1zEgwKBHdhaXQYAyABKAgiXAoLVm90ZVJlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSDgoGZGlnZXN0GAIgASgMEgsKA3llcxgDIAEoCBIMCgR3YWl0GAQgASgIIjMKDUNhbmNlbFJlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQiUQoNU3RhdHVzUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIMCgR3YWl0GAIgASgIEg4KBmRldGFpbBgDIAEoCCIUChJHZXRJbnZpdGVyc1JlcXVlc3QiNwoSU2V0SW52aXRlcnNSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SEAoIcmVwbGFjZXMYAiABKA0iPQoISW52aXRlcnMSDwoHbWVtYmVycxgBIAMoDRIPCgd2ZXJzaW9uGAIgASgNEg8KB3BhcnRpYWwYAyABKAgiJAoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoBCJLChNTZXREZWxlZ2F0ZXNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSEQoJZGVsZWdhdGVzGAIgAygNEhAKCHJlcGxhY2VzGAMgASgNIkIKEFN0YXRlbWVudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIOCgZjdXJzb3IYAiABKAkSDQoFbGltaXQYAyABKA0iLAoLRmVlZFJlcXVlc3QSDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNIlMKC1Bvc3RpbmdQYWdlEiYKCHBvc3RpbmdzGAEgAygLMhQudG9sbGdhdGUudjEuUG9zdGluZxIOCgZjdXJzb3IYAiABKAkSDAoEbW9yZRgDIAEoCCKAAQoOQWNxdWlyZVJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIOCgZ0aWNrZXQYAiABKAQSDgoGdHRsX21zGAMgASgNEhUKDXdhaXRfbGltaXRfbXMYBCABKA0SDgoGc2VyaWFsGAUgASgEIlUKDEF3YWl0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIMCgR3YWl0GAMgASgIIj8KCFN0YW5kaW5nEiEKBWxlYXNlGAEgASgLMhIudG9sbGdhdGUudjEuTGVhc2USEAoIcG9zaXRpb24YAiABKA0iVgoMUmVuZXdSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdHRsX21zGAMgASgNImgKDlJlbGVhc2VSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdGlja2V0GAMgASgEEg4KBnNlcmlhbBgEIAEoBCIZCghSZWxlYXNlZBINCgVlbmRlZBgBIAEoCCI5Cg5JbnNwZWN0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlIpACCg1SZXNvdXJjZVN0YXRlEicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SIwoHaG9sZGVycxgEIAMoCzISLnRvbGxnYXRlLnYxLkxlYXNlEiYKB3dhaXRlcnMYBSADKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIUCgxob2xkZXJfY291bnQYBiABKA0SFAoMd2FpdGVyX2NvdW50GAcgASgNEhAKCGRyYWluaW5nGAggASgNEhYKDmJsb2NrZWRfZGViaXRzGAkgASgNEg8KB3ZlcnNpb24YCiABKA0icwoSRGVjbGFyZVBvb2xSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SEAoIcmVwbGFjZXMYBCABKA0iYwoKUHV0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEg8KB3ZlcnNpb24YAyABKAQSDAoEZGF0YRgEIAEoDCI1CgpHZXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2UiNQoFVmFsdWUSDwoHdmVyc2lvbhgBIAEoBBINCgV0b2tlbhgCIAEoBBIMCgRkYXRhGAMgASgMInIKEUNoZWNrVG9rZW5SZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSJQoGaG9sZGVyGAMgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwiWAoLQ2xpZW50QmF0Y2gSIQoFaGVsbG8YASABKAsyEi50b2xsZ2F0ZS52MS5IZWxsbxImCghyZXF1ZXN0cxgCIAMoCzIULnRvbGxnYXRlLnYxLlJlcXVlc3QiLAoFSGVsbG8SDgoGbGlzdGVuGAEgASgIEhMKC3N0YW5kYnlfZm9yGAIgASgNIrYHCgdSZXF1ZXN0EgsKA3RhZxgBIAEoBBImCgNwYXkYAiABKAsyFy50b2xsZ2F0ZS52MS5QYXlSZXF1ZXN0SAASKAoEdm90ZRgDIAEoCzIYLnRvbGxnYXRlLnYxLlZvdGVSZXF1ZXN0SAASLAoGY2FuY2VsGAQgASgLMhoudG9sbGdhdGUudjEuQ2FuY2VsUmVxdWVzdEgAEiwKBnN0YXR1cxgFIAEoCzIaLnRvbGxnYXRlLnYxLlN0YXR1c1JlcXVlc3RIABI1CgtnZXRfYWNjb3VudBgGIAEoCzIeLnRvbGxnYXRlLnYxLkdldEFjY291bnRSZXF1ZXN0SAASOQoNc2V0X2RlbGVnYXRlcxgHIAEoCzIgLnRvbGxnYXRlLnYxLlNldERlbGVnYXRlc1JlcXVlc3RIABIyCglzdGF0ZW1lbnQYCCABKAsyHS50b2xsZ2F0ZS52MS5TdGF0ZW1lbnRSZXF1ZXN0SAASKAoEZmVlZBgJIAEoCzIYLnRvbGxnYXRlLnYxLkZlZWRSZXF1ZXN0SAASLgoHYWNxdWlyZRgKIAEoCzIbLnRvbGxnYXRlLnYxLkFjcXVpcmVSZXF1ZXN0SAASKgoFYXdhaXQYCyABKAsyGS50b2xsZ2F0ZS52MS5Bd2FpdFJlcXVlc3RIABIqCgVyZW5ldxgMIAEoCzIZLnRvbGxnYXRlLnYxLlJlbmV3UmVxdWVzdEgAEi4KB3JlbGVhc2UYDSABKAsyGy50b2xsZ2F0ZS52MS5SZWxlYXNlUmVxdWVzdEgAEi4KB2luc3BlY3QYDiABKAsyGy50b2xsZ2F0ZS52MS5JbnNwZWN0UmVxdWVzdEgAEjcKDGRlY2xhcmVfcG9vbBgPIAEoCzIfLnRvbGxnYXRlLnYxLkRlY2xhcmVQb29sUmVxdWVzdEgAEiYKA3B1dBgQIAEoCzIXLnRvbGxnYXRlLnYxLlB1dFJlcXVlc3RIABImCgNnZXQYESABKAsyFy50b2xsZ2F0ZS52MS5HZXRSZXF1ZXN0SAASNQoLY2hlY2tfdG9rZW4YEiABKAsyHi50b2xsZ2F0ZS52MS5DaGVja1Rva2VuUmVxdWVzdEgAEjcKDGdldF9pbnZpdGVycxgTIAEoCzIfLnRvbGxnYXRlLnYxLkdldEludml0ZXJzUmVxdWVzdEgAEjcKDHNldF9pbnZpdGVycxgUIAEoCzIfLnRvbGxnYXRlLnYxLlNldEludml0ZXJzUmVxdWVzdEgAQgYKBGJvZHki5gEKC1NlcnZlckJhdGNoEiUKB3dlbGNvbWUYASABKAsyFC50b2xsZ2F0ZS52MS5XZWxjb21lEigKCXJlc3BvbnNlcxgCIAMoCzIVLnRvbGxnYXRlLnYxLlJlc3BvbnNlEiwKC2ludml0YXRpb25zGAMgAygLMhcudG9sbGdhdGUudjEuSW52aXRhdGlvbhImCghvdXRjb21lcxgEIAMoCzIULnRvbGxnYXRlLnYxLlBheW1lbnQSDQoFbGVhdmUYBSABKAgSEQoJdGFrZV9vdmVyGAYgASgIEg4KBndpbmRvdxgHIAEoDSJxCgdXZWxjb21lEiIKA3lvdRgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEg4KBnNlcnZlchgCIAEoDRIPCgdzZXJ2ZXJzGAMgAygJEg8KB2xlYWRlcnMYBCADKA0SEAoIc3RhbmRieXMYBSADKA0i0QMKCFJlc3BvbnNlEgsKA3RhZxgBIAEoBBInCgdwcm9ibGVtGAIgASgLMhQudG9sbGdhdGUudjEuUHJvYmxlbUgAEicKB3BheW1lbnQYAyABKAsyFC50b2xsZ2F0ZS52MS5QYXltZW50SAASJwoHYWNjb3VudBgEIAEoCzIULnRvbGxnYXRlLnYxLkFjY291bnRIABIsCghwb3N0aW5ncxgFIAEoCzIYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlSAASKQoIc3RhbmRpbmcYBiABKAsyFS50b2xsZ2F0ZS52MS5TdGFuZGluZ0gAEiMKBWxlYXNlGAcgASgLMhIudG9sbGdhdGUudjEuTGVhc2VIABIpCghyZWxlYXNlZBgIIAEoCzIVLnRvbGxnYXRlLnYxLlJlbGVhc2VkSAASLgoIcmVzb3VyY2UYCSABKAsyGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlSAASIwoFdmFsdWUYCiABKAsyEi50b2xsZ2F0ZS52MS5WYWx1ZUgAEikKCGludml0ZXJzGAsgASgLMhUudG9sbGdhdGUudjEuSW52aXRlcnNIABIMCgRtb3JlGA8gASgIQgYKBGJvZHkieQoKSW52aXRhdGlvbhIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIhCgV0ZXJtcxgCIAEoCzISLnRvbGxnYXRlLnYxLlRlcm1zEg4KBmRpZ2VzdBgDIAEoDBIUCgxyZW1haW5pbmdfbXMYBCABKA0y+gkKCENsZWFyaW5nEkEKB0Nvbm5lY3QSGC50b2xsZ2F0ZS52MS5DbGllbnRCYXRjaBoYLnRvbGxnYXRlLnYxLlNlcnZlckJhdGNoKAEwARI0CgNQYXkSFy50b2xsZ2F0ZS52MS5QYXlSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBI2CgRWb3RlEhgudG9sbGdhdGUudjEuVm90ZVJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjoKBkNhbmNlbBIaLnRvbGxnYXRlLnYxLkNhbmNlbFJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjoKBlN0YXR1cxIaLnRvbGxnYXRlLnYxLlN0YXR1c1JlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EkUKC0dldEludml0ZXJzEh8udG9sbGdhdGUudjEuR2V0SW52aXRlcnNSZXF1ZXN0GhUudG9sbGdhdGUudjEuSW52aXRlcnMSRQoLU2V0SW52aXRlcnMSHy50b2xsZ2F0ZS52MS5TZXRJbnZpdGVyc1JlcXVlc3QaFS50b2xsZ2F0ZS52MS5JbnZpdGVycxJCCgpHZXRBY2NvdW50Eh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkYKDFNldERlbGVnYXRlcxIgLnRvbGxnYXRlLnYxLlNldERlbGVnYXRlc1JlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkQKCVN0YXRlbWVudBIdLnRvbGxnYXRlLnYxLlN0YXRlbWVudFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZRI6CgRGZWVkEhgudG9sbGdhdGUudjEuRmVlZFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZRI9CgdBY3F1aXJlEhsudG9sbGdhdGUudjEuQWNxdWlyZVJlcXVlc3QaFS50b2xsZ2F0ZS52MS5TdGFuZGluZxI5CgVBd2FpdBIZLnRvbGxnYXRlLnYxLkF3YWl0UmVxdWVzdBoVLnRvbGxnYXRlLnYxLlN0YW5kaW5nEjYKBVJlbmV3EhkudG9sbGdhdGUudjEuUmVuZXdSZXF1ZXN0GhIudG9sbGdhdGUudjEuTGVhc2USPQoHUmVsZWFzZRIbLnRvbGxnYXRlLnYxLlJlbGVhc2VSZXF1ZXN0GhUudG9sbGdhdGUudjEuUmVsZWFzZWQSQgoHSW5zcGVjdBIbLnRvbGxnYXRlLnYxLkluc3BlY3RSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRJKCgtEZWNsYXJlUG9vbBIfLnRvbGxnYXRlLnYxLkRlY2xhcmVQb29sUmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSMgoDUHV0EhcudG9sbGdhdGUudjEuUHV0UmVxdWVzdBoSLnRvbGxnYXRlLnYxLlZhbHVlEjIKA0dldBIXLnRvbGxnYXRlLnYxLkdldFJlcXVlc3QaEi50b2xsZ2F0ZS52MS5WYWx1ZRJACgpDaGVja1Rva2VuEh4udG9sbGdhdGUudjEuQ2hlY2tUb2tlblJlcXVlc3QaEi50b2xsZ2F0ZS52MS5MZWFzZUJEWkJnaXRodWIuY29tL3RvbGxnYXRlLWNsZWFyaW5nL3RvbGxnYXRlL3Byb3RvL3RvbGxnYXRlL3YxO3RvbGxnYXRldjFiBnByb3RvMw", [file_tollgate_v1_types]);
 
 /**
  * @generated from message tollgate.v1.PayRequest
@@ -122,6 +122,82 @@ export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
   messageDesc(file_tollgate_v1_clearing, 3);
 
 /**
+ * @generated from message tollgate.v1.GetInvitersRequest
+ */
+export type GetInvitersRequest = Message<"tollgate.v1.GetInvitersRequest"> & {
+};
+
+/**
+ * Describes the message tollgate.v1.GetInvitersRequest.
+ * Use `create(GetInvitersRequestSchema)` to create a new message.
+ */
+export const GetInvitersRequestSchema: GenMessage<GetInvitersRequest> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 4);
+
+/**
+ * @generated from message tollgate.v1.SetInvitersRequest
+ */
+export type SetInvitersRequest = Message<"tollgate.v1.SetInvitersRequest"> & {
+  /**
+   * Up to 256 members. They replace the present ones. None means anyone.
+   *
+   * @generated from field: repeated uint32 members = 1;
+   */
+  members: number[];
+
+  /**
+   * The version that GetInviters gave. A shard that has a later one refuses the
+   * request, so an abandoned attempt can never undo a later one.
+   *
+   * @generated from field: uint32 replaces = 2;
+   */
+  replaces: number;
+};
+
+/**
+ * Describes the message tollgate.v1.SetInvitersRequest.
+ * Use `create(SetInvitersRequestSchema)` to create a new message.
+ */
+export const SetInvitersRequestSchema: GenMessage<SetInvitersRequest> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 5);
+
+/**
+ * Inviters are the members whose payments may name a terminal as a voter, signer
+ * or holder. Any other member's proposal is refused as NOT_PERMITTED.
+ *
+ * @generated from message tollgate.v1.Inviters
+ */
+export type Inviters = Message<"tollgate.v1.Inviters"> & {
+  /**
+   * In rising order. None means anyone.
+   *
+   * @generated from field: repeated uint32 members = 1;
+   */
+  members: number[];
+
+  /**
+   * The highest on any shard.
+   *
+   * @generated from field: uint32 version = 2;
+   */
+  version: number;
+
+  /**
+   * The last change did not reach every shard. Make it again.
+   *
+   * @generated from field: bool partial = 3;
+   */
+  partial: boolean;
+};
+
+/**
+ * Describes the message tollgate.v1.Inviters.
+ * Use `create(InvitersSchema)` to create a new message.
+ */
+export const InvitersSchema: GenMessage<Inviters> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 6);
+
+/**
  * @generated from message tollgate.v1.GetAccountRequest
  */
 export type GetAccountRequest = Message<"tollgate.v1.GetAccountRequest"> & {
@@ -136,7 +212,7 @@ export type GetAccountRequest = Message<"tollgate.v1.GetAccountRequest"> & {
  * Use `create(GetAccountRequestSchema)` to create a new message.
  */
 export const GetAccountRequestSchema: GenMessage<GetAccountRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 4);
+  messageDesc(file_tollgate_v1_clearing, 7);
 
 /**
  * @generated from message tollgate.v1.SetDelegatesRequest
@@ -168,7 +244,7 @@ export type SetDelegatesRequest = Message<"tollgate.v1.SetDelegatesRequest"> & {
  * Use `create(SetDelegatesRequestSchema)` to create a new message.
  */
 export const SetDelegatesRequestSchema: GenMessage<SetDelegatesRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 5);
+  messageDesc(file_tollgate_v1_clearing, 8);
 
 /**
  * @generated from message tollgate.v1.StatementRequest
@@ -199,7 +275,7 @@ export type StatementRequest = Message<"tollgate.v1.StatementRequest"> & {
  * Use `create(StatementRequestSchema)` to create a new message.
  */
 export const StatementRequestSchema: GenMessage<StatementRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 6);
+  messageDesc(file_tollgate_v1_clearing, 9);
 
 /**
  * @generated from message tollgate.v1.FeedRequest
@@ -223,7 +299,7 @@ export type FeedRequest = Message<"tollgate.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 7);
+  messageDesc(file_tollgate_v1_clearing, 10);
 
 /**
  * @generated from message tollgate.v1.PostingPage
@@ -252,7 +328,7 @@ export type PostingPage = Message<"tollgate.v1.PostingPage"> & {
  * Use `create(PostingPageSchema)` to create a new message.
  */
 export const PostingPageSchema: GenMessage<PostingPage> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 8);
+  messageDesc(file_tollgate_v1_clearing, 11);
 
 /**
  * @generated from message tollgate.v1.AcquireRequest
@@ -301,7 +377,7 @@ export type AcquireRequest = Message<"tollgate.v1.AcquireRequest"> & {
  * Use `create(AcquireRequestSchema)` to create a new message.
  */
 export const AcquireRequestSchema: GenMessage<AcquireRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 9);
+  messageDesc(file_tollgate_v1_clearing, 12);
 
 /**
  * @generated from message tollgate.v1.AwaitRequest
@@ -330,7 +406,7 @@ export type AwaitRequest = Message<"tollgate.v1.AwaitRequest"> & {
  * Use `create(AwaitRequestSchema)` to create a new message.
  */
 export const AwaitRequestSchema: GenMessage<AwaitRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 10);
+  messageDesc(file_tollgate_v1_clearing, 13);
 
 /**
  * A Standing says that a ticket holds a lease, or is durably in the queue.
@@ -358,7 +434,7 @@ export type Standing = Message<"tollgate.v1.Standing"> & {
  * Use `create(StandingSchema)` to create a new message.
  */
 export const StandingSchema: GenMessage<Standing> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 11);
+  messageDesc(file_tollgate_v1_clearing, 14);
 
 /**
  * @generated from message tollgate.v1.RenewRequest
@@ -385,7 +461,7 @@ export type RenewRequest = Message<"tollgate.v1.RenewRequest"> & {
  * Use `create(RenewRequestSchema)` to create a new message.
  */
 export const RenewRequestSchema: GenMessage<RenewRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 12);
+  messageDesc(file_tollgate_v1_clearing, 15);
 
 /**
  * Set token, or ticket. A ticket cancels a wait, and releases its lease if the
@@ -423,7 +499,7 @@ export type ReleaseRequest = Message<"tollgate.v1.ReleaseRequest"> & {
  * Use `create(ReleaseRequestSchema)` to create a new message.
  */
 export const ReleaseRequestSchema: GenMessage<ReleaseRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 13);
+  messageDesc(file_tollgate_v1_clearing, 16);
 
 /**
  * @generated from message tollgate.v1.Released
@@ -442,7 +518,7 @@ export type Released = Message<"tollgate.v1.Released"> & {
  * Use `create(ReleasedSchema)` to create a new message.
  */
 export const ReleasedSchema: GenMessage<Released> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 14);
+  messageDesc(file_tollgate_v1_clearing, 17);
 
 /**
  * @generated from message tollgate.v1.InspectRequest
@@ -459,7 +535,7 @@ export type InspectRequest = Message<"tollgate.v1.InspectRequest"> & {
  * Use `create(InspectRequestSchema)` to create a new message.
  */
 export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 15);
+  messageDesc(file_tollgate_v1_clearing, 18);
 
 /**
  * @generated from message tollgate.v1.ResourceState
@@ -529,7 +605,7 @@ export type ResourceState = Message<"tollgate.v1.ResourceState"> & {
  * Use `create(ResourceStateSchema)` to create a new message.
  */
 export const ResourceStateSchema: GenMessage<ResourceState> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 16);
+  messageDesc(file_tollgate_v1_clearing, 19);
 
 /**
  * @generated from message tollgate.v1.DeclarePoolRequest
@@ -568,7 +644,7 @@ export type DeclarePoolRequest = Message<"tollgate.v1.DeclarePoolRequest"> & {
  * Use `create(DeclarePoolRequestSchema)` to create a new message.
  */
 export const DeclarePoolRequestSchema: GenMessage<DeclarePoolRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 17);
+  messageDesc(file_tollgate_v1_clearing, 20);
 
 /**
  * @generated from message tollgate.v1.PutRequest
@@ -605,7 +681,7 @@ export type PutRequest = Message<"tollgate.v1.PutRequest"> & {
  * Use `create(PutRequestSchema)` to create a new message.
  */
 export const PutRequestSchema: GenMessage<PutRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 18);
+  messageDesc(file_tollgate_v1_clearing, 21);
 
 /**
  * @generated from message tollgate.v1.GetRequest
@@ -622,7 +698,7 @@ export type GetRequest = Message<"tollgate.v1.GetRequest"> & {
  * Use `create(GetRequestSchema)` to create a new message.
  */
 export const GetRequestSchema: GenMessage<GetRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 19);
+  messageDesc(file_tollgate_v1_clearing, 22);
 
 /**
  * @generated from message tollgate.v1.Value
@@ -653,7 +729,7 @@ export type Value = Message<"tollgate.v1.Value"> & {
  * Use `create(ValueSchema)` to create a new message.
  */
 export const ValueSchema: GenMessage<Value> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 20);
+  messageDesc(file_tollgate_v1_clearing, 23);
 
 /**
  * @generated from message tollgate.v1.CheckTokenRequest
@@ -682,7 +758,7 @@ export type CheckTokenRequest = Message<"tollgate.v1.CheckTokenRequest"> & {
  * Use `create(CheckTokenRequestSchema)` to create a new message.
  */
 export const CheckTokenRequestSchema: GenMessage<CheckTokenRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 21);
+  messageDesc(file_tollgate_v1_clearing, 24);
 
 /**
  * The first batch on a stream carries hello. A batch holds at most 1,024
@@ -707,7 +783,7 @@ export type ClientBatch = Message<"tollgate.v1.ClientBatch"> & {
  * Use `create(ClientBatchSchema)` to create a new message.
  */
 export const ClientBatchSchema: GenMessage<ClientBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 22);
+  messageDesc(file_tollgate_v1_clearing, 25);
 
 /**
  * @generated from message tollgate.v1.Hello
@@ -736,7 +812,7 @@ export type Hello = Message<"tollgate.v1.Hello"> & {
  * Use `create(HelloSchema)` to create a new message.
  */
 export const HelloSchema: GenMessage<Hello> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 23);
+  messageDesc(file_tollgate_v1_clearing, 26);
 
 /**
  * @generated from message tollgate.v1.Request
@@ -854,6 +930,18 @@ export type Request = Message<"tollgate.v1.Request"> & {
      */
     value: CheckTokenRequest;
     case: "checkToken";
+  } | {
+    /**
+     * @generated from field: tollgate.v1.GetInvitersRequest get_inviters = 19;
+     */
+    value: GetInvitersRequest;
+    case: "getInviters";
+  } | {
+    /**
+     * @generated from field: tollgate.v1.SetInvitersRequest set_inviters = 20;
+     */
+    value: SetInvitersRequest;
+    case: "setInviters";
   } | { case: undefined; value?: undefined };
 };
 
@@ -862,7 +950,7 @@ export type Request = Message<"tollgate.v1.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 24);
+  messageDesc(file_tollgate_v1_clearing, 27);
 
 /**
  * @generated from message tollgate.v1.ServerBatch
@@ -927,7 +1015,7 @@ export type ServerBatch = Message<"tollgate.v1.ServerBatch"> & {
  * Use `create(ServerBatchSchema)` to create a new message.
  */
 export const ServerBatchSchema: GenMessage<ServerBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 25);
+  messageDesc(file_tollgate_v1_clearing, 28);
 
 /**
  * @generated from message tollgate.v1.Welcome
@@ -972,7 +1060,7 @@ export type Welcome = Message<"tollgate.v1.Welcome"> & {
  * Use `create(WelcomeSchema)` to create a new message.
  */
 export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 26);
+  messageDesc(file_tollgate_v1_clearing, 29);
 
 /**
  * @generated from message tollgate.v1.Response
@@ -1040,6 +1128,12 @@ export type Response = Message<"tollgate.v1.Response"> & {
      */
     value: Value;
     case: "value";
+  } | {
+    /**
+     * @generated from field: tollgate.v1.Inviters inviters = 11;
+     */
+    value: Inviters;
+    case: "inviters";
   } | { case: undefined; value?: undefined };
 
   /**
@@ -1057,7 +1151,7 @@ export type Response = Message<"tollgate.v1.Response"> & {
  * Use `create(ResponseSchema)` to create a new message.
  */
 export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 27);
+  messageDesc(file_tollgate_v1_clearing, 30);
 
 /**
  * An Invitation asks a terminal to vote. Its terms have every default filled in.
@@ -1093,7 +1187,7 @@ export type Invitation = Message<"tollgate.v1.Invitation"> & {
  * Use `create(InvitationSchema)` to create a new message.
  */
 export const InvitationSchema: GenMessage<Invitation> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 28);
+  messageDesc(file_tollgate_v1_clearing, 31);
 
 /**
  * Clearing is what terminals call. Any server takes any request; the caller is
@@ -1158,6 +1252,25 @@ export const Clearing: GenService<{
     methodKind: "unary";
     input: typeof StatusRequestSchema;
     output: typeof PaymentSchema;
+  },
+  /**
+   * GetInviters and SetInviters read and replace the members that may invite
+   * the caller. Every shard keeps a copy, so they need every shard.
+   *
+   * @generated from rpc tollgate.v1.Clearing.GetInviters
+   */
+  getInviters: {
+    methodKind: "unary";
+    input: typeof GetInvitersRequestSchema;
+    output: typeof InvitersSchema;
+  },
+  /**
+   * @generated from rpc tollgate.v1.Clearing.SetInviters
+   */
+  setInviters: {
+    methodKind: "unary";
+    input: typeof SetInvitersRequestSchema;
+    output: typeof InvitersSchema;
   },
   /**
    * Reads of an account are for its owner, its delegates and operators.

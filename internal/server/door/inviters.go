@@ -1,0 +1,25 @@
+package door
+
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
+)
+
+// askAboutInviters passes a GetInviters or a SetInviters to every shard, since each keeps a copy.
+func (d *Door) askAboutInviters(c *caller, request call.Request) (_ call.Answer, marked bool) {
+	set, changes := request.(*call.SetInviters)
+	answers, marked := d.askAll(c, func(s call.OnShard) call.Request {
+		if changes {
+			return &call.SetInviters{OnShard: s, Members: set.Members, Replaces: set.Replaces}
+		}
+		return &call.GetInviters{OnShard: s}
+	})
+	switch p := firstProblem(answers); {
+	case p == nil:
+		return wire.MergeInviters(answers), marked
+	case changes && !call.AllRefused(answers):
+		return p.InDoubt(), marked
+	default:
+		return p, marked
+	}
+}

@@ -1,0 +1,74 @@
+package wire
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// This file makes one answer of every shard's copy of a setting.
+
+type mergedInviters struct {
+	domain.Inviters
+	partial bool
+}
+
+// MergeInviters returns the latest of the shards' lists. None of the answers may be a problem.
+func MergeInviters(answers []call.Answer) call.Answer {
+	merged := &mergedInviters{Inviters: *answers[0].(*domain.Inviters)}
+	for _, answer := range answers[1:] {
+		other := answer.(*domain.Inviters)
+		merged.partial = merged.partial || other.Version != merged.Version || !slices.Equal(other.Members, merged.Members)
+		if other.Version > merged.Version {
+			merged.Inviters = *other
+		}
+	}
+	return merged
+}
+
+// MergeBudgets returns the latest override of each scope, among the shards that answered.
+func MergeBudgets(answers []call.Answer, file *domain.Limits) *pb.Budgets {
+	out := new(pb.Budgets)
+	var latest domain.Overrides
+	copies := map[domain.Override]int{}
+	for shard, answer := range answers {
+		budgets, answered := answer.(*call.Budgets)
+		if !answered {
+			out.SilentShards = append(out.SilentShards, uint32(shard))
+			continue
+		}
+		for _, override := range budgets.Overrides {
+			copies[override]++
+			if override.Version > latest.Get(override.Scope).Version {
+				latest.Put(override)
+			}
+		}
+	}
+	for _, override := range latest.All() {
+		out.Budgets = append(out.Budgets, &pb.ScopedBudget{
+			Scope: override.Scope.String(), Set: budgetOut(override.Budget), InEffect: budgetOut(latest.InEffect(override.Scope, file)),
+			Version: uint32(override.Version), Partial: copies[override] < len(answers)-len(out.SilentShards),
+		})
+	}
+	return out
+}
+
+// SetBudgetIn returns what to ask of one shard.
+func SetBudgetIn(on call.OnShard, in *pb.SetBudgetRequest) call.Request {
+	figure := func(n uint64) int { return int(min(n, math.MaxInt)) }
+	b := in.Budget
+	return &call.SetBudget{OnShard: on, For: domain.ParseBudgetScope(in.Scope), Replaces: domain.Revision(in.Replaces), Budget: domain.Budget{
+		Payments: figure(b.GetPayments()), OtherWork: figure(b.GetOtherWork()), KeptBytes: figure(b.GetKeptBytes()),
+		TerminalKeptBytes: figure(b.GetTerminalKeptBytes()), GatewayKeptBytes: figure(b.GetGatewayKeptBytes()),
+	}}
+}
+
+func budgetOut(b domain.Budget) *pb.Budget {
+	return &pb.Budget{
+		Payments: uint64(b.Payments), OtherWork: uint64(b.OtherWork), KeptBytes: uint64(b.KeptBytes),
+		TerminalKeptBytes: uint64(b.TerminalKeptBytes), GatewayKeptBytes: uint64(b.GatewayKeptBytes),
+	}
+}

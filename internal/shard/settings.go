@@ -1,0 +1,67 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// This file has the settings that every shard keeps a copy of: budgets, and who may invite a terminal.
+//
+// A change may reach only some shards, so their versions can differ. It names the highest version that its
+// caller read on any of them, and becomes the next. A shard takes it unless it has that version already, or a later one.
+//
+// Invariant (late calls): a setting's version on a shard only rises. So once a change has reached every
+// shard, every attempt that was made before it names a lower version than each of them has, and is refused.
+
+func (s *Shard) loadSettings(disk rows.Disk) {
+	s.inviters = map[domain.TerminalID]domain.Inviters{}
+	rows.Load(disk, rows.Budgets, func(o *domain.Override) { s.Budgets.Put(*o) })
+	rows.Load(disk, rows.Inviters, func(i *domain.Inviters) { s.inviters[i.Terminal] = *i })
+}
+
+func (s *Shard) setBudget(r *call.SetBudget) *domain.Problem {
+	present := s.Budgets.Get(r.For)
+	next := domain.Override{Scope: r.For, Budget: r.Budget, Version: r.Replaces + 1}
+	switch {
+	case present == next:
+		return nil // a retry
+	case present.Version >= next.Version:
+		return s.overtaken("the budget", present.Version)
+	}
+	s.Budgets.Put(next)
+	s.dirty.Put(rows.Budgets.Key(uint64(r.For)), &next)
+	return nil
+}
+
+// Inviters returns who may invite a terminal.
+func (s *Shard) Inviters(terminal domain.TerminalID) *domain.Inviters {
+	inviters := s.inviters[terminal]
+	inviters.Terminal = terminal
+	return &inviters
+}
+
+func (s *Shard) accepts(terminal domain.TerminalID, inviter domain.MemberID) bool {
+	return s.inviters[terminal].Accept(inviter)
+}
+
+func (s *Shard) setInviters(caller domain.TerminalID, r *call.SetInviters) (*domain.Inviters, *domain.Problem) {
+	present := s.inviters[caller]
+	next := domain.Inviters{Terminal: caller, Members: r.Members, Version: r.Replaces + 1}
+	switch {
+	case present.Version == next.Version && slices.Equal(present.Members, next.Members):
+		return &next, nil // a retry
+	case present.Version >= next.Version:
+		return nil, s.overtaken("your list of inviters", present.Version)
+	}
+	s.inviters[caller] = next
+	s.dirty.Put(rows.Inviters.Key(uint64(caller)), &next)
+	return &next, nil
+}
+
+func (s *Shard) overtaken(setting string, present domain.Revision) *domain.Problem {
+	return domain.Refuse(domain.VersionConflict, "%s is at version %d on shard %d: read it again, and name the version that you replace",
+		setting, present, s.Self).At(uint64(present))
+}
