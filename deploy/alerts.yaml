@@ -86,12 +86,20 @@ groups:
           runbook: docs/runbook.md#slowpayments
 
       - alert: Shedding
-        expr: sum(rate(tollgate_shed_total[2m])) / sum(rate(tollgate_requests_total[2m])) > 0.01
+        expr: sum(rate(tollgate_shed_total[2m]) + rate(tollgate_leader_shed_total[2m])) / sum(rate(tollgate_requests_total[2m])) > 0.01
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "Doors are shedding {{ $value | humanizePercentage }} of requests."
+          summary: "{{ $value | humanizePercentage }} of requests are refused as overloaded. `tollgate top` says whose."
           runbook: docs/runbook.md#shedding
+
+      - alert: OverBudget
+        expr: sum by (shard) (rate(tollgate_over_budget_total[5m])) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shard {{ $labels.shard }} refuses calls whose deposits cannot be paid. `tollgate top --by kept-bytes` says whose."
+          runbook: docs/runbook.md#overbudget
 
       - alert: ManyAborts
         expr: sum(rate(tollgate_aborted_total[5m])) / sum(rate(tollgate_committed_total[5m]) + rate(tollgate_aborted_total[5m])) > 0.1

@@ -87,12 +87,21 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tollgate_shed_total{server="1",shard="0"}', values: 0+5x10}
-      - {series: 'tollgate_requests_total{server="1",shard="0"}', values: 0+100x10}
+      - {series: 'tollgate_shed_total{server="1",shard="0"}', values: 0+8x10} # neither is enough alone
+      - {series: 'tollgate_leader_shed_total{server="1",shard="0"}', values: 0+8x10}
+      - {series: 'tollgate_requests_total{server="1",shard="0"}', values: 0+1000x10}
     promql_expr_test:
       - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="Shedding", alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_over_budget_total{server="1",shard="0"}', values: 0+600x15}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="OverBudget", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{shard="0"}', value: 1}]
 
   - interval: 1m
     input_series:

@@ -112,6 +112,8 @@ func TestInABrowser(t *testing.T) {
 	b.shows("shards", `^(?!.*Kill).*Shard 1.*leader`)
 	b.shows("locks", `1/<b>bold</b>\s+1\.1\s+1\.2`)
 	b.shows("evidence", `1\.1\s+0\s+1`)
+	b.shows("members", `Invitations\s+1\s+[1-9]`)
+	b.shows("terminals", `Invitations\s+1\.2\s+[1-9]`)
 	b.shows("open", `12\.50 EUR.*vote of 9\.9`)
 	b.click(`#open [data-find$="` + hex.EncodeToString(id.Key[:]) + `"]`)
 	b.shows("found", `pending.*"<b>bold</b>\\u\{202e\}\\u\{9b\}\\n".*-12\.50 EUR`)

@@ -28,7 +28,7 @@ const (
 	// lookTimeout keeps a frozen server from freezing the page.
 	lookTimeout = 500 * time.Millisecond
 	findTimeout = 3 * time.Second
-	// listLength bounds each list of a survey, and a statement.
+	// listLength bounds each list of a survey or of costs, and a statement.
 	listLength = 12
 )
 
@@ -53,6 +53,7 @@ type serverView struct {
 	Down    string  `json:"down,omitempty"`
 	State   message `json:"state"`
 	Survey  message `json:"survey"` // a leader's
+	Costs   message `json:"costs"`
 }
 
 // A message is written as protobuf's JSON, with every field.
@@ -113,6 +114,9 @@ func (s *serverView) refresh(server pb.OperatorClient) {
 	}
 	s.Shard = &state.Shard
 	s.State = message{state}
+	if costs, err := server.Top(ctx, &pb.TopRequest{Limit: listLength}); err == nil {
+		s.Costs = message{costs}
+	}
 	if state.Role == "leader" {
 		if survey, err := server.Survey(ctx, &pb.SurveyRequest{Shard: state.Shard, Limit: listLength}); err == nil {
 			s.Survey = message{survey}

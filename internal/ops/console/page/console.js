@@ -115,6 +115,18 @@ function byTerminal(evidence) {
   }));
 }
 
+const measures = ['work', 'refused', 'kept_bytes', 'invitations'];
+
+// drawCosts adds up every server's list, and orders it as `tollgate top` does.
+function drawCosts(list, heading, name) {
+  const parts = view.servers.flatMap(s => s.costs?.[list] ?? []);
+  const costs = [...Map.groupBy(parts, name)].map(([who, all]) => ({who, ...Object.fromEntries(measures.map(m => [m, sum(all, c => c[m])]))}));
+  const weight = c => c.work + c.refused + c.kept_bytes / 64 + c.invitations;
+  show(list, table([heading, 'Work', 'Refused', 'Bytes kept for nothing', 'Invitations'],
+    costs.sort((a, b) => weight(b) - weight(a)).slice(0, 6).map(c => [c.who, ...measures.map(m => count(Math.ceil(c[m])))]),
+    'Nobody has called lately.'));
+}
+
 function draw() {
   const shards = shardsOf(view.servers), leaders = shards.map(shard => shard.leader).filter(Boolean), last = samples.at(-1);
   drawHealth(shards);
@@ -123,6 +135,8 @@ function draw() {
   drawChart($('wait'), samples, {p99: 'info', p50: 'good'}, duration);
   drawShards(shards, last);
   drawSurveys(leaders);
+  drawCosts('members', 'Member', c => `${c.member}`);
+  drawCosts('terminals', 'Terminal', c => `${c.member}.${c.terminal}`);
   Object.assign($('lie'), {hidden: !view.demo, className: view.lying ? 'warn' : '', textContent: view.lying ? 'Stop the lying' : 'Make terminals lie'});
   $('lie').dataset.act = `lie/${!view.lying}`;
 }

@@ -20,7 +20,7 @@ export function sample(before, after) {
     at: after.at_ms,
     committed: growth('committed_total') / seconds,
     aborted: growth('aborted_total') / seconds,
-    shed: growth('shed_total') / seconds,
+    shed: (growth('shed_total') + growth('leader_shed_total')) / seconds,
     p50: quantile(buckets, 0.5 * waits),
     p99: quantile(buckets, 0.99 * waits),
     committedOn: shard => growth('committed_total', pairs.filter(([, is]) => is.shard === shard)) / seconds,
