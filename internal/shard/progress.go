@@ -28,6 +28,9 @@ type progress struct {
 	Progress Progress
 	// Diverged is zero unless this replica's checksum has differed from a leader's. Then it
 	// is after how many entries it first did. Either of them may be the one that is wrong.
+	//
+	// It is not saved: rows are the same on every replica, and a snapshot would spread the alarm. The checksum is
+	// saved, so after a restart the next entry raises the alarm again, unless the replica that differed has been replaced.
 	Diverged uint64
 
 	// The latest values of Progress, by their count. There are more than a leader has entries in flight.
