@@ -29,8 +29,13 @@ That read is partly a guess, so the client succeeds only after a round in which 
 | Refuse any serial below the highest *seen* | Two connections of one gateway overtake each other all the time |
 | **Refuse any serial up to the highest that has *ended*** | Chosen |
 
-Each attempt carries a serial beside its random ticket. A shard keeps one number for each terminal, and no clock is involved in safety or in progress:
+Each attempt carries a serial beside its random ticket. A shard keeps one number for each terminal, and no clock is involved in safety:
 clients start from their wall clock only so that a restart needs no stored state, and a refusal tells them where to go on from.
 
 **The cost.** A live attempt is refused if the same terminal begins and ends another acquisition on that shard while it is on its way. It then takes one more round trip.
 Processes that share an identity and disagree about the time can pay that on every acquisition.
+
+**A ceiling.** At first any serial below 2^63 was accepted, so one `Release` from a stolen process could stop its terminal leasing for ever.
+A bound on each step would not do, since a thief can take many steps. The ceiling is 2^62 plus the shard's wall clock, in units of 10 ns. Calls cannot raise it, and it rises
+faster than a client's serials, so a mark at the ceiling soon has room above it, on every shard. If the wall clock is set back, lease time makes that room on the mark's own shard.
+The ceiling only refuses, so a wrong clock cannot let a late attempt in. A client must never lower its serial: an attempt that is too high now may be accepted later.

@@ -78,7 +78,8 @@ func (s *Shard) carryOut(c call.Call) Result {
 		return answer(s.Leases.Renew(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: c.Caller}, r.TTL))
 	case *call.Release:
 		if r.Ticket != 0 {
-			return Result{Answer: &domain.Released{Ended: s.Leases.Withdraw(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, r.Serial)}}
+			ended, problem := s.Leases.Withdraw(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, r.Serial)
+			return answer(&domain.Released{Ended: ended}, problem)
 		}
 		return s.release(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: c.Caller})
 	case *call.EndLease:
@@ -144,8 +145,8 @@ func (s *Shard) setDelegates(caller domain.TerminalID, r *call.SetDelegates) (*d
 
 func (s *Shard) openAccounts(r *call.OpenAccounts) *domain.Problem {
 	for id, run := range r.Accounts(s.Topology, s.Self) {
-		if s.Ledger.Conflicts(id, run.AccountSettings) {
-			return domain.Refuse(domain.AccountExists, "account %d exists with other settings: repeat them exactly, or use another number", id)
+		if s.Ledger.Conflicts(id, run.AccountSettings, run.Delegates) {
+			return domain.Refuse(domain.AccountExists, "account %d was opened with other settings or delegates: repeat them exactly, or use another number", id)
 		}
 	}
 	if !r.CheckOnly {

@@ -40,7 +40,7 @@ func (s *sums) openBooks(act call.Act, request *call.OpenAccounts, accounts *led
 		if books[place].act != 0 {
 			continue
 		}
-		if accounts.Conflicts(id, run.AccountSettings) {
+		if accounts.Conflicts(id, run.AccountSettings, run.Delegates) {
 			s.find("account %d has other settings than act %d opened it with", id, act.Number)
 		}
 		books[place].act = act.Number

@@ -19,6 +19,9 @@ const (
 // Acquire grants a lease or queues for one. Asking again with the same key
 // finds the same claim, so a waiter keeps its place across retries.
 func (t *Table) Acquire(k Key, serial domain.Serial, ttl, waitLimit time.Duration, gateway bool) (*domain.Standing, *domain.Problem) {
+	if problem := t.serials.checkCeiling(k.Terminal, serial); problem != nil {
+		return nil, problem
+	}
 	p, member := t.pool(k.Resource), k.Terminal.Member()
 	if c := t.claims[claimKey{p, k.Terminal, k.Ticket}]; c != nil {
 		c.serial = max(c.serial, serial)
@@ -111,14 +114,17 @@ func (t *Table) Release(f domain.Fence) (bool, *domain.Problem) {
 
 // Withdraw ends an acquisition's wait or its lease, and reports whether there was one.
 // If none of its attempts has arrived yet, none will be accepted.
-func (t *Table) Withdraw(k Key, serial domain.Serial) bool {
+func (t *Table) Withdraw(k Key, serial domain.Serial) (bool, *domain.Problem) {
+	if problem := t.serials.checkCeiling(k.Terminal, serial); problem != nil {
+		return false, problem
+	}
 	t.serials.retire(k.Terminal, serial)
 	c := t.claim(k)
 	if c == nil {
-		return false
+		return false, nil
 	}
 	t.end(c)
-	return true
+	return true, nil
 }
 
 // Drop takes a silent waiter out of its queue. If it has been granted in the

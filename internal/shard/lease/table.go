@@ -90,7 +90,7 @@ func Load(dirty *rows.DirtySet, now *domain.Stamp, limits *domain.ShardLimits, a
 	t := &Table{dirty: dirty, now: now, limits: limits, accounts: accounts, payments: payments,
 		active: map[domain.Resource]*pool{}, claims: map[claimKey]*claim{}, leases: map[domain.Token]*claim{}}
 	dirty.Get(countersKey, t)
-	t.serials = loadSerials(dirty)
+	t.serials = loadSerials(dirty, now)
 	// Claims load in order of arrival, which within a pool is also the order of tokens.
 	rows.Load(dirty.Disk(), rows.Claims, func(c *claim) {
 		c.pool = t.pool(c.pool.resource)

@@ -7,5 +7,5 @@ import (
 )
 
 func FuzzRow(f *testing.F) {
-	codectest.Fuzz(f, &AccountPage{{}}, &Page{{}})
+	codectest.Fuzz(f, &AccountPage{{}}, &Page{{}}, &FirstDelegates{})
 }

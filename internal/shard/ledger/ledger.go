@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -23,10 +24,33 @@ type Ledger struct {
 // Len returns the number of accounts.
 func (l *Ledger) Len() int { return l.count }
 
-// Conflicts reports whether the account exists with other settings.
-func (l *Ledger) Conflicts(id domain.AccountID, settings domain.AccountSettings) bool {
+// Conflicts reports whether the account was opened with other settings, or other delegates.
+// What has happened since makes no difference, so an opening can be repeated however late.
+func (l *Ledger) Conflicts(id domain.AccountID, settings domain.AccountSettings, delegates []domain.MemberID) bool {
 	a := l.find(id)
-	return a != nil && a.AccountSettings != settings
+	return a != nil && (a.AccountSettings != settings || !sameMembers(l.firstDelegates(a), delegates))
+}
+
+func sameMembers(a, b []domain.MemberID) bool {
+	set := func(members []domain.MemberID) []domain.MemberID {
+		return slices.Compact(slices.Sorted(slices.Values(members)))
+	}
+	return slices.Equal(a, b) || slices.Equal(set(a), set(b))
+}
+
+// FirstDelegates is the row that keeps the delegates that an account was opened with.
+// It is written when they are first replaced, so most accounts have none.
+type FirstDelegates struct{ Members []domain.MemberID }
+
+func (f *FirstDelegates) Fields(c *codec.Coder) { codec.Uints(c, &f.Members) }
+
+func (l *Ledger) firstDelegates(a *account) []domain.MemberID {
+	if a.delegatesVersion == 0 {
+		return l.delegates.members(a.delegates)
+	}
+	var first FirstDelegates
+	l.dirty.Get(rows.FirstDelegates.Key(uint64(a.id)), &first)
+	return first.Members
 }
 
 // Open opens an account unless it exists, and posts its opening balance, if it has one, in the name of an operator's act.
@@ -65,6 +89,9 @@ func (l *Ledger) Account(id domain.AccountID) *domain.Account {
 // are the same, since the caller may mean to shut out an attempt that it has abandoned.
 func (l *Ledger) SetDelegates(id domain.AccountID, delegates []domain.MemberID) {
 	a := l.find(id)
+	if a.delegatesVersion == 0 {
+		l.dirty.Put(rows.FirstDelegates.Key(uint64(id)), &FirstDelegates{l.delegates.members(a.delegates)})
+	}
 	l.delegates.release(a.delegates)
 	a.delegates = l.delegates.retain(delegates)
 	a.delegatesVersion++

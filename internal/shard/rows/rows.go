@@ -19,24 +19,25 @@ type Table byte
 
 // The tables.
 const (
-	Accounts   Table = 'a'
-	Budgets    Table = 'b' // what operators have set
-	Claims     Table = 'c' // leases and waiters
-	Pools      Table = 'd'
-	Evidence   Table = 'e'
-	Globals    Table = 'g'
-	ActDigests Table = 'h' // which calls of operators are among the acts
-	Inviters   Table = 'i' // for each terminal that has said who may invite it
-	Postings   Table = 'j'
-	Acts       Table = 'k' // what operators did, and changes of delegates, for ever
-	Outboxes   Table = 'l'
-	Serials    Table = 'n' // for each terminal, the attempts to acquire that come too late
-	Open       Table = 'o' // payments that this shard coordinates and has not settled
-	Parts      Table = 'p' // what this shard has prepared
-	Revoked    Table = 'r'
-	Settled    Table = 's' // outcomes, for ever
-	StoredFor  Table = 'u' // how many pools and values each member keeps
-	Values     Table = 'v'
+	Accounts       Table = 'a'
+	Budgets        Table = 'b' // what operators have set
+	Claims         Table = 'c' // leases and waiters
+	Pools          Table = 'd'
+	Evidence       Table = 'e'
+	FirstDelegates Table = 'f' // those that an account was opened with, once they have been replaced
+	Globals        Table = 'g'
+	ActDigests     Table = 'h' // which calls of operators are among the acts
+	Inviters       Table = 'i' // for each terminal that has said who may invite it
+	Postings       Table = 'j'
+	Acts           Table = 'k' // what operators did, and changes of delegates, for ever
+	Outboxes       Table = 'l'
+	Serials        Table = 'n' // for each terminal, the attempts to acquire that come too late
+	Open           Table = 'o' // payments that this shard coordinates and has not settled
+	Parts          Table = 'p' // what this shard has prepared
+	Revoked        Table = 'r'
+	Settled        Table = 's' // outcomes, for ever
+	StoredFor      Table = 'u' // how many pools and values each member keeps
+	Values         Table = 'v'
 )
 
 // Key returns a key of the table made of numbers, which sort as numbers.
