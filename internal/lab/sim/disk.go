@@ -15,6 +15,8 @@ import (
 const dataDir = "/data"
 
 // A disk is a file system that knows what has been synced.
+//
+// Cloning a MemFS can deadlock with its Lock. Here only a thread that has the turn calls either, so they never overlap.
 type disk struct{ *vfs.MemFS }
 
 func newDisk() disk { return disk{vfs.NewCrashableMem()} }

@@ -52,7 +52,7 @@ func (d *fillingDisk) use(op errorfs.Op) error {
 // It returns what the process left, and whether it ran out of room.
 func fillAfter(t *testing.T, from *vfs.MemFS, room int, process func(store.Options) error) (left *vfs.MemFS, filled bool) {
 	everything := vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}
-	files, disk := from.CrashClone(everything), &fillingDisk{room: room}
+	files, disk := &crashFS{MemFS: from.CrashClone(everything)}, &fillingDisk{room: room}
 	err := store.Supervise(on(errorfs.Wrap(files, errorfs.InjectorFunc(disk.use))), process)
 	disk.mu.Lock()
 	defer disk.mu.Unlock()

@@ -217,7 +217,7 @@ func TestInstallingASnapshotIsAtomic(t *testing.T) {
 
 	var mu sync.Mutex
 	var crashes []*vfs.MemFS
-	fs, random, armed := formatted(t, old), rand.New(rand.NewPCG(1, 1)), false
+	fs, random, armed := &crashFS{MemFS: formatted(t, old)}, rand.New(rand.NewPCG(1, 1)), false
 	s := open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
