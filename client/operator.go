@@ -88,6 +88,13 @@ func (c *Client) Upgrade(ctx context.Context, version uint32) error {
 	return err
 }
 
+// Activate gives the cluster a new generation of fencing tokens. It is for the command tollgate activate,
+// which keeps a record of generations: one that is given twice issues its tokens twice.
+func (c *Client) Activate(ctx context.Context, generation uint32) error {
+	_, err := operate(ctx, c, pb.OperatorClient.Activate, &pb.ActivateRequest{Generation: generation})
+	return err
+}
+
 // Survey reads up to limit entries, at most 200, of each of a shard's lists. It is for operators.
 func (c *Client) Survey(ctx context.Context, shard, limit uint32) (Survey, error) {
 	s, err := operate(ctx, c, pb.OperatorClient.Survey, &pb.SurveyRequest{Shard: shard, Limit: limit})

@@ -63,13 +63,18 @@ tollgate: cluster ... is to start from backup ...: use tollgate restore
 [exit 1]
 $ tollgate restore --bundle "$NEW/servers/1" --from "$BACKUP"
 Restored. ...
+When every shard is up, run once: tollgate activate
+$ tollgate activate --dir "$NEW" --timeout 100ms
+tollgate: ...
+[exit 1]
 $ tollgate restore --bundle "$NEW/servers/1" --from "$BACKUP"
 tollgate: ... already holds a replica: ...
 [exit 1]
 `)
 	restored := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 1, Restore: provision.Restore{Backup: backup, Replaces: next}})
 	localtest.Enrol(t, restored, "1.1")
-	newShell(t, "TOLLGATE_CLUSTER="+restored.Dir, "BACKUP="+backup).play(`
+	sh = newShell(t, "TOLLGATE_CLUSTER="+restored.Dir, "BACKUP="+backup)
+	sh.play(`
 $ tollgate lock --as 1.1 door -- printenv TOLLGATE_TOKEN 2>/dev/null
 20000000000001
 $ tollgate backup "$BACKUP-2" --json | grep -o '"generation":[0-9]*'
@@ -79,5 +84,31 @@ $ tollgate acts | grep -o '0.1 .*opening=1000'
 $ tollgate audit
 Cut ...: 2 shards, 2 replicas, 2 accounts, 1 payments (1 committed), 3 postings.
 ...
+`)
+
+	// The restored cluster loses its disks too, and its machines restart.
+	for _, id := range restored.Servers() {
+		noError(t, restored.WipeDisk(id))
+		noError(t, restored.DropSyncMarker(id))
+	}
+	sh.play(`
+$ for n in 1 2; do tollgate restore --bundle "$TOLLGATE_CLUSTER/servers/$n" --from "$BACKUP" >/dev/null; done
+`)
+	noError(t, restored.Restart(restored.Servers()...))
+	noError(t, restored.WaitReady(t.Context()))
+	sh.play(`
+$ tollgate lock --as 1.1 door -- printenv TOLLGATE_TOKEN
+tollgate: ... an operator must run tollgate activate
+[exit 1]
+$ tollgate activate --dir "$TOLLGATE_CLUSTER" --as 1.1
+tollgate: ...not_permitted...
+[exit 1]
+$ tollgate activate --dir "$TOLLGATE_CLUSTER"
+The cluster is at generation 3, whose fencing tokens are above 30000000000000.
+...
+$ tollgate lock --as 1.1 door -- printenv TOLLGATE_TOKEN 2>/dev/null
+30000000000001
+$ tollgate acts | grep -o '0.1 .*generation=3' | head -1
+0.1 activate ...generation=3
 `)
 }

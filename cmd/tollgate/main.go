@@ -53,7 +53,7 @@ func rootCommand() *cobra.Command {
 	group("Start here", append(demoCommands(), upCommand(), cli.VersionCommand())...)
 	group("Payments", cli.PaymentCommands()...)
 	group("Leases", cli.LeaseCommands()...)
-	group("Deploying", initCommand(), formatCommand(), serverCommand(), enrolCommand(), renewCommand(), moveCommand(), restoreCommand())
+	group("Deploying", initCommand(), formatCommand(), serverCommand(), enrolCommand(), renewCommand(), moveCommand(), restoreCommand(), activateCommand())
 	group("Operating", cli.OperatorCommands()...)
 	group("Testing", testingCommands()...)
 	return root

@@ -88,6 +88,9 @@ Copy each bundle to its host, and there run:
   tollgate server --bundle BUNDLE
 An operator's credentials are in %s. Keep the authority folder secret, and backed up.
 `, first, folder.OperatorDir())
+		if config.Restore != nil {
+			fmt.Fprintf(out, "It grants no leases until every shard is up and you run: tollgate activate --dir %s\n", *dir)
+		}
 		warnOfWeakSpot(cmd, config)
 		return nil
 	}

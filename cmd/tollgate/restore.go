@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,7 +29,7 @@ func sayGeneration(out io.Writer, config *clusterfile.Config) {
 		fmt.Fprint(out, "This is a rehearsal, and grants no leases. To replace a cluster, restore with --replaces.\n\n")
 	default:
 		fmt.Fprintf(out, "This is generation %d, whose fencing tokens are above %d. Write that down: if this\n"+
-			"cluster's folder is lost, the next restore must be given a higher generation.\n\n", r.Generation, r.Generation.Floor())
+			"cluster's folder is lost, the next restore must be given a higher generation.\n\n", r.FirstGeneration, r.FirstGeneration.Floor())
 	}
 }
 
@@ -39,11 +42,8 @@ func restoreCommand() *cobra.Command {
 		Long: `Restore takes the place of format in a cluster made by tollgate init --restore. Run it
 once on each server. It needs the backup's manifest and that server's shard's file.
 
-Whatever happened after the backup was taken is lost. Every lease ends, and no
-fencing token is issued twice.
-
-Never run it again for a cluster that has run, which would repeat that cluster's tokens.
-If its disks are lost too, make another with tollgate init --restore.`,
+Whatever happened after the backup was taken is lost, and every lease ends. When
+every shard is up, run tollgate activate: until then the cluster grants no leases.`,
 		Example: "  tollgate restore --bundle /etc/tollgate --from /backups/monday",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -51,12 +51,53 @@ If its disks are lost too, make another with tollgate init --restore.`,
 			if err := server.Restore(o, from); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Restored. Start it with: tollgate server --bundle %s\n", o.Bundle)
+			fmt.Fprintf(cmd.OutOrStdout(), "Restored. Start it with: tollgate server --bundle %s\nWhen every shard is up, run once: tollgate activate\n", o.Bundle)
 			return nil
 		},
 	}
 	bundleFlags(cmd, &o)
 	cmd.Flags().StringVar(&from, "from", "", "the backup's `folder`")
 	cobra.CheckErr(cmd.MarkFlagRequired("from"))
+	return cmd
+}
+
+func activateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "activate --dir DIR",
+		Short: "Let a restored cluster grant leases, with a new generation of fencing tokens",
+		Long: `A restored cluster grants no leases until it is activated. Activating takes the next generation
+from the cluster's folder, records that there, and then gives it to every shard. So no fencing
+token is issued twice, however often the servers are restored.
+
+Every shard must be up. If it fails, run it again, which takes another generation.
+Use the folder itself, and never an older copy of it.`,
+		Example: "  tollgate activate --dir prod2",
+		Args:    cobra.NoArgs,
+	}
+	dir := folderFlag(cmd)
+	as := cmd.Flags().String("as", "0.1", "an `operator` enrolled in the folder")
+	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to keep trying")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		operators, err := provision.ParseTerminals([]string{*as})
+		if err != nil {
+			return err
+		}
+		if len(operators) != 1 {
+			return errors.New("--as names several operators: name one")
+		}
+		folder, err := provision.Open(*dir)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+		defer cancel()
+		generation, err := folder.Activate(ctx, operators[0])
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "The cluster is at generation %d, whose fencing tokens are above %d.\n"+
+			"Write that down, and back the folder up again.\n", generation, generation.Floor())
+		return nil
+	}
 	return cmd
 }

@@ -23,7 +23,8 @@ func upCommand() *cobra.Command {
 
 The first run makes the cluster's folder. Later runs restart from it, with all its data.
 
-With --restore alone it is a rehearsal, which grants no leases.`,
+With --restore alone it is a rehearsal, which grants no leases. With --replaces
+or --generation too, the restored cluster is activated.`,
 		Example: "  tollgate up\n  tollgate up --dir big --shards 16 --port 8100",
 		Args:    cobra.NoArgs,
 	}

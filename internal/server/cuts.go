@@ -23,9 +23,7 @@ const (
 
 func (s *server) DescribeCut(number uint64) *pb.Cut {
 	config := s.current()
-	cut := &pb.Cut{Number: number, Cluster: s.keeper.Cluster(), Version: uint32(s.node.Mesh.Version())}
-	cut.Origin = config.Origin()
-	cut.Generation = uint32(config.Generation())
+	cut := &pb.Cut{Number: number, Cluster: s.keeper.Cluster(), Origin: config.Origin()}
 	for _, server := range config.Servers {
 		cut.Servers = append(cut.Servers, &pb.CutHolder{Shard: uint32(server.Shard), Address: server.Door})
 	}

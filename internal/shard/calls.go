@@ -101,6 +101,8 @@ func (s *Shard) carryOut(c call.Call) Result {
 	case *call.Revoke:
 		s.revoke(r.Terminal)
 		return Result{Answer: &domain.Done{}}
+	case *call.Activate:
+		return answer(&domain.Done{}, s.Leases.Activate(r.Generation))
 	case call.ServerAct, *call.Upgrade: // the leader has raised the entry's version
 		return Result{Answer: &domain.Done{}}
 	case *call.Cut:

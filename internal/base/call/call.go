@@ -39,6 +39,7 @@ var Requests = codec.NewUnion[Request](
 	&ListActs{}, &Drain{}, &HandOver{}, &Vouch{}, &LastCut{},
 	&Upgrade{},
 	&GetBudgets{}, &SetBudget{}, &GetInviters{}, &SetInviters{},
+	&Activate{},
 )
 
 // Answers codes any answer.

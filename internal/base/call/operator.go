@@ -47,6 +47,12 @@ type (
 		OnShard
 		Version version.Number
 	}
+	// Activate gives a shard a new generation, which a restored one needs before it grants
+	// leases. It goes to every shard, and is answered with a *domain.Done.
+	Activate struct {
+		OnShard
+		Generation domain.Generation
+	}
 	// Cut asks for a picture of the cluster that is consistent across shards.
 	// It goes to every shard, and is answered with a *domain.Done.
 	// A shard that has reached Number does nothing, so a late or repeated call is harmless.
@@ -124,6 +130,11 @@ func (r *Survey) Check(caller domain.TerminalID) *domain.Problem {
 
 func (r *Upgrade) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
 
+func (r *Activate) Check(caller domain.TerminalID) *domain.Problem {
+	return cmp.Or(operatorsOnly(caller),
+		refuseIf(r.Generation == 0 || r.Generation > domain.MaxGeneration, domain.Malformed, "there is no such generation: use tollgate activate"))
+}
+
 func (r *Cut) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
 
 func (r *LastCut) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
@@ -159,4 +170,9 @@ func (r *Cut) Fields(c *codec.Coder) {
 func (r *Upgrade) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Uint(c, &r.Version)
+}
+
+func (r *Activate) Fields(c *codec.Coder) {
+	codec.Uint(c, &r.To)
+	codec.Uint(c, &r.Generation)
 }

@@ -1,7 +1,7 @@
 package domain
 
-// A Generation counts the restores that lie behind a cluster. A cluster that
-// started empty is of generation 0, and one that replaces another has a higher one.
+// A Generation is a range of fencing tokens. A cluster that started empty is of
+// generation 0. A restored one has none until an operator activates it with a new one.
 //
 // Invariant (exclusion): a cluster issues only the tokens of its own generation,
 // and all of those are above all of an earlier generation's.

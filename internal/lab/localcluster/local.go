@@ -32,7 +32,7 @@ type Options struct {
 	// Dir is a lasting folder. If it holds a cluster already, that one restarts,
 	// whatever the size asked for. If empty, the folder is temporary.
 	Dir string
-	// Restore, if set, has a new cluster start from a backup.
+	// Restore, if set, has a new cluster start from a backup. Unless it is a rehearsal, it is activated too.
 	Restore provision.Restore
 	// Port is the first of the servers' ports; zero for any that are free.
 	Port int
@@ -113,7 +113,13 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.Restart(c.Servers()...); err != nil {
 		return err
 	}
-	return c.WaitReady(ctx)
+	if err := c.WaitReady(ctx); err != nil {
+		return err
+	}
+	if !restarting && c.Config.Restore != nil && !c.Config.Rehearsal() {
+		_, err = c.Activate(ctx, identity.Operator(1).Terminal)
+	}
+	return err
 }
 
 func (c *Cluster) create() error {

@@ -31,12 +31,13 @@ func (c *Cut) BackUp(ctx context.Context, dir string) (*backup.Manifest, error) 
 	} else if len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty: give each backup a folder of its own", dir)
 	}
-	m := &backup.Manifest{Layout: backup.Layout, Version: c.Version, Cluster: c.Cluster, Cut: c.Number, Origin: c.Origin, Generation: c.Generation,
+	m := &backup.Manifest{Layout: backup.Layout, Cluster: c.Cluster, Cut: c.Number, Origin: c.Origin,
 		Taken: time.Now().UTC().Truncate(time.Second), Shards: make([]backup.File, c.Topology.Shards())}
+	contents := make([]backup.Contents, len(m.Shards))
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range domain.ShardID(len(m.Shards)) {
 		group.Go(func() (err error) {
-			m.Shards[shard], err = save(ctx, c, shard, backup.ShardFile(dir, shard))
+			m.Shards[shard], err = save(ctx, c, shard, backup.ShardFile(dir, shard), &contents[shard])
 			return err
 		})
 	}
@@ -46,10 +47,11 @@ func (c *Cut) BackUp(ctx context.Context, dir string) (*backup.Manifest, error) 
 		}
 		return nil, err
 	}
+	m.Describe(contents)
 	return m, m.Write(dir)
 }
 
-func save(ctx context.Context, c *Cut, shard domain.ShardID, path string) (file backup.File, err error) {
+func save(ctx context.Context, c *Cut, shard domain.ShardID, path string, contents *backup.Contents) (file backup.File, err error) {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return file, err
@@ -60,7 +62,7 @@ func save(ctx context.Context, c *Cut, shard domain.ShardID, path string) (file 
 	if err != nil {
 		return file, err
 	}
-	file.Rows, err = fetch(ctx, c, shard, out)
+	file.Rows, err = fetch(ctx, c, shard, out, contents)
 	if err := errors.Join(err, out.Close(), f.Sync()); err != nil {
 		return file, err
 	}
@@ -71,7 +73,7 @@ func save(ctx context.Context, c *Cut, shard domain.ShardID, path string) (file 
 
 // fetch reads from one replica. Replicas hold the same rows, so if it fails the
 // next goes on from the same key.
-func fetch(ctx context.Context, c *Cut, shard domain.ShardID, out io.Writer) (rows int64, _ error) {
+func fetch(ctx context.Context, c *Cut, shard domain.ShardID, out io.Writer, contents *backup.Contents) (rows int64, _ error) {
 	request := &pb.ReadCutRequest{Cut: c.Number}
 	var failures []error
 	for replicas := c.Topology.Replicas(shard); len(replicas) > 0; {
@@ -81,7 +83,10 @@ func fetch(ctx context.Context, c *Cut, shard domain.ShardID, out io.Writer) (ro
 			replicas = replicas[1:]
 			continue
 		}
-		request.After = store.EachRow(chunk.Rows, func(_, _ []byte) { rows++ })
+		request.After = store.EachRow(chunk.Rows, func(key, value []byte) {
+			rows++
+			contents.Note(key, value)
+		})
 		length := binary.BigEndian.AppendUint32(nil, uint32(len(chunk.Rows)))
 		if _, err := out.Write(slices.Concat(length, chunk.Rows)); err != nil || chunk.Last {
 			return rows, err

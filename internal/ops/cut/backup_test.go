@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/ops/cut/cuttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
-	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
@@ -68,7 +69,7 @@ func adopt(t *testing.T, dir string, generation domain.Generation) *clusterfile.
 	m, err := backup.Verify(dir)
 	check(t, err)
 	config := newCluster(t, 2)
-	config.Restore = &clusterfile.Restore{Backup: m.ID, Generation: generation}
+	config.Restore = &clusterfile.Restore{Backup: m.ID, FirstGeneration: generation}
 	return config
 }
 
@@ -80,6 +81,14 @@ func restore(t *testing.T, dir string, config *clusterfile.Config) []rows.Memory
 		check(t, fill(disk))
 	}
 	return disks
+}
+
+func activate(c *shardtest.Cluster, generation domain.Generation) (problem *domain.Problem) {
+	for to := range domain.ShardID(c.Topology.Shards()) {
+		answer := c.Call(call.Call{Caller: shardtest.Operator, Request: &call.Activate{OnShard: call.OnShard{To: to}, Generation: generation}})
+		problem, _ = answer.(*domain.Problem)
+	}
+	return problem
 }
 
 func TestRestoredClusterFinishesWhatWasOpen(t *testing.T) {
@@ -117,6 +126,7 @@ func TestNoTokenIsIssuedTwice(t *testing.T) {
 			}
 		}
 		c := shardtest.Load(t, disks)
+		activate(c, generation+1)
 		answer := c.Call(call.Call{Caller: alice, Request: &call.Renew{OnResource: door, Token: held.Token}})
 		if p, ok := answer.(*domain.Problem); !ok || p.Reason != domain.StaleToken {
 			t.Fatalf("a lease that has had a successor is current again: %+v", answer)
@@ -185,12 +195,11 @@ func TestDamagedBackupsAreRefused(t *testing.T) {
 }
 
 func TestABackupOfALaterVersionIsRefusedByName(t *testing.T) {
-	dir := t.TempDir()
-	taken, _ := cuttest.New(busy(t).Rows(), 1)
-	taken.Version = version.Trial
-	_, err := taken.BackUp(t.Context(), dir)
-	check(t, err)
-	_, err = backup.Verify(dir)
+	c := busy(t)
+	c.Version = version.Trial
+	c.Apply(1, shard.Entry{})
+	dir := take(t, c)
+	_, err := backup.Verify(dir)
 	refuses(t, err, "is at version trial")
 	_, err = backup.Filler(dir, newCluster(t, 2), 0)
 	refuses(t, err, "is at version trial")
@@ -214,19 +223,41 @@ func TestWrongClustersAreRefused(t *testing.T) {
 	refuses(t, err, "not empty")
 }
 
-// A manifest has its generation from the cluster file, which people can edit. The rows know better.
-func TestRowsOfALaterGenerationAreRefused(t *testing.T) {
+func TestAGenerationThatTheRowsHaveSeenIsRefused(t *testing.T) {
 	first := take(t, busy(t))
-	second := take(t, shardtest.Load(t, restore(t, first, adopt(t, first, 2))))
-	fill, err := backup.Filler(second, adopt(t, second, 1), 0)
-	check(t, err)
-	refuses(t, fill(rows.Memory{}), "of generation 2")
+	c := shardtest.Load(t, restore(t, first, adopt(t, first, 2)))
+	for range 2 {
+		if problem := activate(c, 2); problem != nil {
+			t.Fatal(problem)
+		}
+	}
+	second := take(t, c)
+	_, err := backup.Filler(second, adopt(t, second, 2), 0)
+	refuses(t, err, "has been used already")
+
+	c = shardtest.Load(t, restore(t, second, adopt(t, second, 3)))
+	for _, generation := range []domain.Generation{0, 1, 2, domain.MaxGeneration + 1} {
+		if activate(c, generation) == nil {
+			t.Errorf("a backup of generation 2 was activated with %d", generation)
+		}
+	}
+}
+
+// counters stands in for the row of a lease table that has granted for decades.
+type counters struct {
+	lastToken domain.Token
+	arrivals  uint64
+}
+
+func (n *counters) Fields(c *codec.Coder) {
+	codec.Uint(c, &n.lastToken)
+	codec.Uint(c, &n.arrivals)
 }
 
 func TestTokensStayWithinTheirGeneration(t *testing.T) {
 	disks, last := busy(t).Rows(), domain.MaxGeneration.LastToken()
 	for _, disk := range disks {
-		check(t, lease.Restore(maps.Clone(disk), disk, last-2))
+		disk.Set(rows.Globals.Key('c'), codec.Append([]byte{byte(version.First)}, &counters{lastToken: last - 2}))
 	}
 	c := shardtest.Load(t, disks)
 	door := call.OnResource{Resource: domain.Resource{Owner: 1, Name: "door"}}
@@ -244,4 +275,39 @@ func TestTokensStayWithinTheirGeneration(t *testing.T) {
 	if highest != last || last >= 1<<53 {
 		t.Fatalf("the highest token was %d, and the last of the last generation is %d", highest, last)
 	}
+}
+
+// The shards change version one by one, so a cut can fall before, between or after.
+func TestABackupNamesTheVersionsThatItsRowsNeed(t *testing.T) {
+	old, next := version.This.Newest, version.Trial
+	c := busy(t)
+	expect := func(when string, oldest, newest version.Number) {
+		t.Helper()
+		taken, _ := cuttest.New(c.Rows(), 1)
+		m, err := taken.BackUp(t.Context(), t.TempDir())
+		check(t, err)
+		if m.OldestVersion != oldest || m.Version != newest {
+			t.Errorf("%s, the manifest names versions %v to %v, and the rows need %v to %v", when, m.OldestVersion, m.Version, oldest, newest)
+		}
+	}
+	expect("before the upgrade", old, old)
+	c.Version = next
+	c.Apply(0, shard.Entry{})
+	expect("with one shard upgraded", old, next)
+	c.Apply(1, shard.Entry{})
+	expect("with old messages on their way", old, next)
+	c.Flow()
+	expect("after the upgrade", next, next)
+}
+
+func TestABackupWithAShardThatIsTooOldIsRefused(t *testing.T) {
+	c := busy(t)
+	c.Version = version.Trial
+	c.Apply(0, shard.Entry{})
+	dir := take(t, c)
+	defer func(this version.Release) { version.This = this }(version.This)
+	version.This.Oldest = version.Trial
+	version.This.Newest = version.Trial
+	_, err := backup.Verify(dir)
+	refuses(t, err, "is at version 1")
 }

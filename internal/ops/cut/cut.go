@@ -16,18 +16,15 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // A Cut has been taken, and can be read from any replica.
 type Cut struct {
-	Number     uint64
-	Cluster    string
-	Origin     string
-	Generation domain.Generation
-	Version    version.Number
-	Topology   *domain.Topology
+	Number   uint64
+	Cluster  string
+	Origin   string
+	Topology *domain.Topology
 	// Server returns the line to a server.
 	Server func(domain.ServerID) pb.OperatorClient
 
@@ -65,9 +62,7 @@ func takeThrough(ctx context.Context, address string, operator *tls.Config) (*pb
 }
 
 func open(taken *pb.Cut, operator *tls.Config) (*Cut, error) {
-	c := &Cut{Number: taken.Number, Cluster: taken.Cluster, Version: version.Number(taken.Version)}
-	c.Origin = taken.Origin
-	c.Generation = domain.Generation(taken.Generation)
+	c := &Cut{Number: taken.Number, Cluster: taken.Cluster, Origin: taken.Origin}
 	c.Server = func(id domain.ServerID) pb.OperatorClient { return pb.NewOperatorClient(c.conns[id-1]) }
 	var shardOf []domain.ShardID
 	for _, server := range taken.Servers {

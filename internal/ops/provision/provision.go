@@ -5,6 +5,7 @@
 //	operator/        the first operator's credentials
 //	servers/N/       server N's bundle: the cluster file and its credentials
 //	terminals/M.N/   the credentials of whoever was enrolled
+//	generations/N    present once generation N has been taken, to activate the cluster
 //	REPLACED         present once a restored cluster has taken this one's place
 //
 // The folder stays with the operator. Only a bundle goes to a server.

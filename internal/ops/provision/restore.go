@@ -24,7 +24,7 @@ const replacedFile = "REPLACED"
 type Restore struct {
 	// Backup is the backup's folder.
 	Backup string
-	// Replaces is the folder of the cluster that ran last. The new one is the next generation.
+	// Replaces is the folder of the cluster that ran last. The new one begins at the next generation.
 	Replaces string
 	// Generation is the operator's word, for when that folder is lost.
 	Generation domain.Generation
@@ -48,7 +48,7 @@ func InitFromBackup(dir string, config *clusterfile.Config, r Restore) (*Folder,
 	if err != nil {
 		return nil, err
 	}
-	config.Restore = &clusterfile.Restore{Backup: m.ID, Origin: m.Origin, Generation: generation, Rehearsal: r.Rehearsal}
+	config.Restore = &clusterfile.Restore{Backup: m.ID, Origin: m.Origin, FirstGeneration: generation, Rehearsal: r.Rehearsal}
 	if err := errors.Join(m.Fits(config), config.Check()); err != nil {
 		return nil, err
 	}
@@ -65,7 +65,7 @@ func (r Restore) generation(m *backup.Manifest) (domain.Generation, error) {
 	replaces, given := r.Replaces != "", r.Generation != 0
 	switch {
 	case r.Rehearsal && !replaces && !given:
-		return m.Generation, nil
+		return m.Generation + 1, nil
 	case r.Rehearsal || replaces == given:
 		return 0, errors.New("the new cluster's fencing tokens must be above all earlier ones, and a backup cannot know those: " +
 			"give either --replaces with the folder of the cluster that ran last or, only if that is lost, " + backup.GenerationAdvice)
@@ -76,16 +76,21 @@ func (r Restore) generation(m *backup.Manifest) (domain.Generation, error) {
 	if err != nil {
 		return 0, fmt.Errorf("--replaces: %w", err)
 	}
+	taken, err := old.lastTaken()
+	if err != nil {
+		return 0, fmt.Errorf("--replaces: %w", err)
+	}
+	last := max(taken, old.Config.FirstGeneration())
 	var wrong string
 	switch config := old.Config; {
-	case config.Restore != nil && config.Restore.Rehearsal:
+	case config.Rehearsal():
 		wrong = "a rehearsal"
 	case config.Origin() != m.Origin:
 		wrong = "a cluster that has nothing to do with this backup"
-	case config.Generation() < m.Generation:
+	case last < m.Generation:
 		wrong = "a cluster that is older than the backup's"
 	default:
-		return config.Generation() + 1, nil
+		return last + 1, nil
 	}
 	return 0, fmt.Errorf("%s holds %s: give --replaces the folder of the cluster that ran last", r.Replaces, wrong)
 }
@@ -96,19 +101,11 @@ func markReplaced(oldDir, newDir string, config *clusterfile.Config) error {
 	if err != nil {
 		return err
 	}
-	mark, err := os.OpenFile(filepath.Join(oldDir, replacedFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	if err != nil {
+	successor := fmt.Sprintf("cluster %s, of generation %d, in %s\n", config.ID, config.FirstGeneration(), newDir)
+	if err := createOnce(filepath.Join(oldDir, replacedFile), successor); err != nil {
 		return fmt.Errorf("mark the old cluster as replaced: %w", err)
 	}
-	_, err = fmt.Fprintf(mark, "cluster %s, of generation %d, in %s\n", config.ID, config.Generation(), newDir)
-	if err := errors.Join(err, mark.Sync(), mark.Close()); err != nil {
-		return err
-	}
-	folder, err := os.Open(oldDir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return nil
 }
 
 func checkNotReplaced(dir string) error {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -34,11 +35,32 @@ func restoreTiny(t *testing.T, r Restore) (*tiny, error) {
 	if err != nil {
 		return nil, err
 	}
-	disk, config := rows.Memory{}, must(Open(folder.Dir)).Config
-	if err := must(backup.Filler(r.Backup, config, 0))(disk); err != nil {
-		return nil, err
+	c := &tiny{Folder: must(Open(folder.Dir))}
+	c.fill(t, r.Backup)
+	if err := c.activate(); (err != nil) != r.Rehearsal {
+		t.Fatalf("%+v: activating gave error %v", r, err)
 	}
-	return &tiny{folder, shardtest.Load(t, []rows.Memory{disk})}, nil
+	return c, nil
+}
+
+// fill is tollgate restore, on an empty server.
+func (c *tiny) fill(t *testing.T, from string) {
+	disk := rows.Memory{}
+	if err := must(backup.Filler(from, c.Config, 0))(disk); err != nil {
+		t.Fatal(err)
+	}
+	c.shard = shardtest.Load(t, []rows.Memory{disk})
+}
+
+func (c *tiny) activate() error {
+	generation, err := must(Open(c.Dir)).takeGeneration()
+	if err != nil {
+		return err
+	}
+	if problem, refused := c.shard.Call(call.Call{Caller: shardtest.Operator, Request: &call.Activate{Generation: generation}}).(*domain.Problem); refused {
+		return problem
+	}
+	return nil
 }
 
 // backUp gives its cut a huge number, which must mean nothing to a restore.
@@ -46,7 +68,6 @@ func (c *tiny) backUp(t *testing.T) (dir string) {
 	taken, _ := cuttest.New(c.shard.Rows(), 1)
 	taken.Number = 1 << 62
 	taken.Origin = c.Config.Origin()
-	taken.Generation = c.Config.Generation()
 	dir = t.TempDir()
 	must(taken.BackUp(t.Context(), dir))
 	return dir
@@ -63,7 +84,7 @@ func (c *tiny) grant(ticket int) domain.Token {
 }
 
 // A careless operator restores any backup, old or new, names any folder as the one
-// that ran last, and rehearses in between. Whatever is accepted issues higher tokens.
+// that ran last, rehearses in between, and restores the same servers again. Whatever is accepted issues higher tokens.
 func TestNoSeriesOfRestoresRepeatsAToken(t *testing.T) {
 	random, running := rand.New(rand.NewPCG(1, 2)), newTiny(t)
 	folders, backups := []string{running.Dir, newTiny(t).Dir}, []string{running.backUp(t)}
@@ -71,7 +92,7 @@ func TestNoSeriesOfRestoresRepeatsAToken(t *testing.T) {
 	for step := 1; step <= 20; step++ {
 		token := running.grant(step)
 		if token <= highest {
-			t.Fatalf("generation %d issued token %d after %d", running.Config.Generation(), token, highest)
+			t.Fatalf("generation %d issued token %d after %d", token.Generation(), token, highest)
 		}
 		highest = token
 		backups = append(backups, running.backUp(t))
@@ -95,6 +116,16 @@ func TestNoSeriesOfRestoresRepeatsAToken(t *testing.T) {
 		}
 		running = must(restoreTiny(t, Restore{Backup: from, Replaces: running.Dir}))
 		folders = append(folders, running.Dir)
+		for again := range step % 3 {
+			highest = max(highest, running.grant(100+again))
+			running.fill(t, from)
+			if token := running.grant(200); token != 0 {
+				t.Fatalf("a cluster that was restored again issued token %d before it was activated", token)
+			}
+			if err := running.activate(); err != nil {
+				t.Fatal(err)
+			}
+		}
 	}
 }
 
@@ -119,5 +150,27 @@ func TestRestoringWithoutTheLastFolder(t *testing.T) {
 	}
 	if token := must(restoreTiny(t, Restore{Backup: from, Generation: 9})).grant(1); token != 90_000_000_000_001 {
 		t.Errorf("generation 9 began with token %d", token)
+	}
+}
+
+func TestNoTwoCommandsTakeOneGeneration(t *testing.T) {
+	folder := newTiny(t).Folder
+	var taken sync.Map
+	var group sync.WaitGroup
+	for range 16 {
+		group.Go(func() {
+			generation, err := folder.takeGeneration()
+			if err != nil {
+				return
+			}
+			_, twice := taken.LoadOrStore(generation, true)
+			if twice {
+				t.Errorf("generation %d was taken twice", generation)
+			}
+		})
+	}
+	group.Wait()
+	if _, ok := taken.Load(domain.Generation(1)); !ok {
+		t.Error("nobody took generation 1")
 	}
 }

@@ -6,6 +6,7 @@
 package backup
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -32,10 +33,14 @@ type Manifest struct {
 	Layout int `json:"layout"`
 	// Version is the highest that any shard had reached.
 	Version version.Number `json:"version"`
-	Cluster string         `json:"cluster"`
-	Cut     uint64         `json:"cut"`
-	Taken   time.Time      `json:"taken"`
-	Shards  []File         `json:"shards"`
+	// OldestVersion is the lowest of any shard, or of any message that was on its way.
+	// The two differ if an upgrade was being finished. A release needs both to restore the backup.
+	OldestVersion version.Number `json:"oldest_version"`
+
+	Cluster string    `json:"cluster"`
+	Cut     uint64    `json:"cut"`
+	Taken   time.Time `json:"taken"`
+	Shards  []File    `json:"shards"`
 
 	// The cluster's place among those that replace one another.
 	Origin     string            `json:"origin"`
@@ -101,7 +106,7 @@ func readManifest(dir string) (*Manifest, error) {
 	case err != nil || m.ID != m.checksum():
 		return nil, fmt.Errorf("%s is damaged: copy it again, or use another backup", path)
 	}
-	return m, version.This.Check("the backup in "+dir, m.Version)
+	return m, cmp.Or(version.This.Check("the backup in "+dir, m.Version), version.This.Check("part of the backup in "+dir, m.OldestVersion))
 }
 
 // Verify reads a whole backup and checks it against its checksums.

@@ -23,18 +23,10 @@ func (m *Manifest) Fits(config *clusterfile.Config) error {
 	if shards := config.Topology().Shards(); shards != len(m.Shards) {
 		return fmt.Errorf("the backup has %d shards and the new cluster %d: make it with --shards %d", len(m.Shards), shards, len(m.Shards))
 	}
-	if !config.Restore.Rehearsal && config.Generation() <= m.Generation {
-		return fmt.Errorf("generation %d has been used already: give %s", config.Generation(), GenerationAdvice)
+	if config.FirstGeneration() <= m.Generation {
+		return fmt.Errorf("generation %d has been used already: give %s", config.FirstGeneration(), GenerationAdvice)
 	}
 	return nil
-}
-
-// tokenFloor returns the number that a restored shard's tokens come after.
-func tokenFloor(r *clusterfile.Restore) domain.Token {
-	if r.Rehearsal {
-		return r.Generation.LastToken() // which leaves it none
-	}
-	return r.Generation.Floor()
 }
 
 // Filler verifies one shard of a backup, and returns what store.Format needs to
@@ -66,7 +58,8 @@ func Filler(dir string, config *clusterfile.Config, shard domain.ShardID) (func(
 		if err != nil {
 			return err
 		}
-		return lease.Restore(leases, w, tokenFloor(config.Restore))
+		lease.Restore(leases, w)
+		return nil
 	}, nil
 }
 

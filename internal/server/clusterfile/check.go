@@ -29,8 +29,8 @@ func (c *Config) Check() error {
 			return err
 		}
 	}
-	if c.Generation() > domain.MaxGeneration {
-		return fmt.Errorf("generation %d would issue tokens too large for JSON: the last is %d", c.Generation(), domain.MaxGeneration)
+	if c.FirstGeneration() > domain.MaxGeneration {
+		return fmt.Errorf("generation %d would issue tokens too large for JSON: the last is %d", c.FirstGeneration(), domain.MaxGeneration)
 	}
 	if c.Pace < 0 || c.Pace > 50*time.Millisecond {
 		return fmt.Errorf("pace is %s: give 0s to 50ms", c.Pace)

@@ -35,9 +35,10 @@ type Config struct {
 type Restore struct {
 	Backup string `yaml:"backup"`
 	// Origin is the id of the cluster of generation 0 from which this one descends.
-	Origin     string            `yaml:"origin"`
-	Generation domain.Generation `yaml:"generation"`
-	// A Rehearsal replaces no cluster. It has its backup's generation, and grants no leases.
+	Origin string `yaml:"origin"`
+	// FirstGeneration is the one that its first activation gives it.
+	FirstGeneration domain.Generation `yaml:"first_generation"`
+	// A Rehearsal replaces no cluster. It is never activated, so it grants no leases.
 	Rehearsal bool `yaml:"rehearsal,omitempty"`
 }
 
@@ -49,12 +50,15 @@ func (c *Config) Origin() string {
 	return c.Restore.Origin
 }
 
-// Generation returns the generation whose tokens the cluster issues.
-func (c *Config) Generation() domain.Generation {
+// Rehearsal reports whether the cluster is one.
+func (c *Config) Rehearsal() bool { return c.Restore != nil && c.Restore.Rehearsal }
+
+// FirstGeneration returns the lowest generation whose tokens the cluster may issue.
+func (c *Config) FirstGeneration() domain.Generation {
 	if c.Restore == nil {
 		return 0
 	}
-	return c.Restore.Generation
+	return c.Restore.FirstGeneration
 }
 
 // A Server is one process: a replica of one shard, and a door.

@@ -66,6 +66,10 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 		return done, changeAll(c, func(s call.OnShard) call.Request {
 			return &call.Upgrade{OnShard: s, Version: version.Number(in.Version)}
 		})
+	case *pb.ActivateRequest:
+		return done, changeAll(c, func(s call.OnShard) call.Request {
+			return &call.Activate{OnShard: s, Generation: domain.Generation(in.Generation)}
+		})
 	case *pb.GetBudgetsRequest:
 		return o.getBudgets(c)
 	case *pb.SetBudgetRequest:

@@ -37,7 +37,7 @@ func (t *Table) Acquire(k Key, serial domain.Serial, ttl, waitLimit time.Duratio
 	}
 	switch {
 	case t.lastToken+domain.Token(len(t.claims)) >= t.lastToken.Generation().LastToken():
-		return nil, domain.Refuse(domain.NotPermitted, "this shard has no fencing tokens to grant: the cluster is a rehearsal, or an operator must back it up and restore it as its next generation")
+		return nil, domain.Refuse(domain.NotPermitted, "this shard has no fencing tokens to grant: the cluster is a rehearsal, or an operator must run tollgate activate")
 	case t.byTerminal.Of(k.Terminal) >= most:
 		return nil, domain.Refuse(domain.Quota, "%s holds or waits for %d leases on this shard: release some", k.Terminal, most).After(retryAfter)
 	case !t.byMember.Admits(member, t.limits.Claims):

@@ -110,26 +110,6 @@ func Load(dirty *rows.DirtySet, now *domain.Stamp, limits *domain.ShardLimits, a
 // Checkpoint gives w the counters. The dirty set has the rest.
 func (t *Table) Checkpoint(w rows.Writer) { t.dirty.Write(w, countersKey, t) }
 
-// Restore gives w the changes that a backup's rows need, since the lost cluster
-// went on granting after the backup was taken. Every lease and wait is over, and
-// every later token exceeds floor. It reads only the claims and the globals.
-func Restore(backup rows.Disk, w rows.Writer, floor domain.Token) error {
-	dirty := rows.NewDirtySet(backup)
-	dirty.Version = rows.Reader(backup.Get(countersKey)).Version
-	t := Load(dirty, nil, nil, nil, nil)
-	if t.lastToken > floor {
-		return fmt.Errorf("the backup has issued token %d, of generation %d: make the new cluster again, with a later generation than any so far", t.lastToken, t.lastToken.Generation())
-	}
-	t.lastToken = floor
-	for c := range t.timers.All() {
-		c.Due = 0
-		dirty.Touch(c)
-	}
-	t.Checkpoint(w)
-	dirty.Checkpoint(w)
-	return nil
-}
-
 // pool returns a resource's pool, which is a new one if the resource is idle.
 func (t *Table) pool(r domain.Resource) *pool {
 	if p := t.active[r]; p != nil {

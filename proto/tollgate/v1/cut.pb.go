@@ -121,14 +121,10 @@ type Cut struct {
 	// Cuts are counted from 1.
 	Number  uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Cluster string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// The highest version that any shard had reached.
-	Version uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// Every server, in order.
 	Servers []*CutHolder `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`
 	// The id of the cluster of generation 0 from which this one descends.
-	Origin string `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
-	// It rises with each restore, and is a fencing token's digits before the last 13.
-	Generation    uint32 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
+	Origin        string `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,13 +173,6 @@ func (x *Cut) GetCluster() string {
 	return ""
 }
 
-func (x *Cut) GetVersion() uint32 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
 func (x *Cut) GetServers() []*CutHolder {
 	if x != nil {
 		return x.Servers
@@ -196,13 +185,6 @@ func (x *Cut) GetOrigin() string {
 		return x.Origin
 	}
 	return ""
-}
-
-func (x *Cut) GetGeneration() uint32 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
 }
 
 type CutHolder struct {
@@ -1085,17 +1067,13 @@ var File_tollgate_v1_cut_proto protoreflect.FileDescriptor
 const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\n" +
 	"\x15tollgate/v1/cut.proto\x12\vtollgate.v1\"\x10\n" +
-	"\x0eTakeCutRequest\"\xbb\x01\n" +
+	"\x0eTakeCutRequest\"\x81\x01\n" +
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
-	"\acluster\x18\x02 \x01(\tR\acluster\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\rR\aversion\x120\n" +
+	"\acluster\x18\x02 \x01(\tR\acluster\x120\n" +
 	"\aservers\x18\x04 \x03(\v2\x16.tollgate.v1.CutHolderR\aservers\x12\x16\n" +
 	"\x06origin\x18\n" +
-	" \x01(\tR\x06origin\x12\x1e\n" +
-	"\n" +
-	"generation\x18\v \x01(\rR\n" +
-	"generation\";\n" +
+	" \x01(\tR\x06origin\";\n" +
 	"\tCutHolder\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"8\n" +

@@ -1236,6 +1236,51 @@ func (x *Cost) GetInvitations() float64 {
 	return 0
 }
 
+type ActivateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 899. It is a fencing token's digits before the last 13.
+	Generation    uint32 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivateRequest) Reset() {
+	*x = ActivateRequest{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivateRequest) ProtoMessage() {}
+
+func (x *ActivateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivateRequest.ProtoReflect.Descriptor instead.
+func (*ActivateRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ActivateRequest) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1244,7 +1289,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1301,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1314,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 // Versions number the rules and the formats. docs/deployment.md explains upgrades.
@@ -1289,7 +1334,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1346,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1359,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Versions) GetRelease() string {
@@ -1374,7 +1419,7 @@ type ServerState struct {
 
 func (x *ServerState) Reset() {
 	*x = ServerState{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1431,7 @@ func (x *ServerState) String() string {
 func (*ServerState) ProtoMessage() {}
 
 func (x *ServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1444,7 @@ func (x *ServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerState.ProtoReflect.Descriptor instead.
 func (*ServerState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ServerState) GetServer() uint32 {
@@ -1498,7 +1543,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1555,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1568,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Histogram) GetBuckets() []*Bucket {
@@ -1558,7 +1603,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1615,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1628,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Bucket) GetUpperBound() float64 {
@@ -1609,7 +1654,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1666,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1679,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VouchRequest) GetStateVersion() uint64 {
@@ -1655,7 +1700,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1712,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1725,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HandOverRequest) GetTo() uint32 {
@@ -1707,7 +1752,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1764,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1777,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DrainRequest) GetUndo() bool {
@@ -1840,7 +1885,11 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\arefused\x18\x04 \x01(\x01R\arefused\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18\x05 \x01(\x01R\tkeptBytes\x12 \n" +
-	"\vinvitations\x18\x06 \x01(\x01R\vinvitations\"\x11\n" +
+	"\vinvitations\x18\x06 \x01(\x01R\vinvitations\"1\n" +
+	"\x0fActivateRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\"\x11\n" +
 	"\x0fDescribeRequest\"{\n" +
 	"\bVersions\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x16\n" +
@@ -1885,7 +1934,7 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\"G\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\bR\x04undo\x12#\n" +
-	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\xf5\b\n" +
+	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\xb2\t\n" +
 	"\bOperator\x12C\n" +
 	"\fOpenAccounts\x12 .tollgate.v1.OpenAccountsRequest\x1a\x11.tollgate.v1.Done\x127\n" +
 	"\x06Revoke\x12\x1a.tollgate.v1.RevokeRequest\x1a\x11.tollgate.v1.Done\x12?\n" +
@@ -1893,7 +1942,8 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x06Survey\x12\x1a.tollgate.v1.SurveyRequest\x1a\x18.tollgate.v1.ShardSurvey\x12>\n" +
 	"\bListActs\x12\x1c.tollgate.v1.ListActsRequest\x1a\x14.tollgate.v1.ActPage\x128\n" +
 	"\aTakeCut\x12\x1b.tollgate.v1.TakeCutRequest\x1a\x10.tollgate.v1.Cut\x129\n" +
-	"\aUpgrade\x12\x1b.tollgate.v1.UpgradeRequest\x1a\x11.tollgate.v1.Done\x12B\n" +
+	"\aUpgrade\x12\x1b.tollgate.v1.UpgradeRequest\x1a\x11.tollgate.v1.Done\x12;\n" +
+	"\bActivate\x12\x1c.tollgate.v1.ActivateRequest\x1a\x11.tollgate.v1.Done\x12B\n" +
 	"\n" +
 	"GetBudgets\x12\x1e.tollgate.v1.GetBudgetsRequest\x1a\x14.tollgate.v1.Budgets\x12=\n" +
 	"\tSetBudget\x12\x1d.tollgate.v1.SetBudgetRequest\x1a\x11.tollgate.v1.Done\x12B\n" +
@@ -1919,7 +1969,7 @@ func file_tollgate_v1_operator_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_operator_proto_rawDescData
 }
 
-var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*Done)(nil),                // 0: tollgate.v1.Done
 	(*AccountRun)(nil),          // 1: tollgate.v1.AccountRun
@@ -1941,95 +1991,98 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*TopRequest)(nil),          // 17: tollgate.v1.TopRequest
 	(*Costs)(nil),               // 18: tollgate.v1.Costs
 	(*Cost)(nil),                // 19: tollgate.v1.Cost
-	(*DescribeRequest)(nil),     // 20: tollgate.v1.DescribeRequest
-	(*Versions)(nil),            // 21: tollgate.v1.Versions
-	(*ServerState)(nil),         // 22: tollgate.v1.ServerState
-	(*Histogram)(nil),           // 23: tollgate.v1.Histogram
-	(*Bucket)(nil),              // 24: tollgate.v1.Bucket
-	(*VouchRequest)(nil),        // 25: tollgate.v1.VouchRequest
-	(*HandOverRequest)(nil),     // 26: tollgate.v1.HandOverRequest
-	(*DrainRequest)(nil),        // 27: tollgate.v1.DrainRequest
-	nil,                         // 28: tollgate.v1.Act.DetailsEntry
-	nil,                         // 29: tollgate.v1.ServerState.MetricsEntry
-	nil,                         // 30: tollgate.v1.ServerState.HistogramsEntry
-	(*Terminal)(nil),            // 31: tollgate.v1.Terminal
-	(*Resource)(nil),            // 32: tollgate.v1.Resource
-	(*Payment)(nil),             // 33: tollgate.v1.Payment
-	(*ResourceState)(nil),       // 34: tollgate.v1.ResourceState
-	(*PaymentId)(nil),           // 35: tollgate.v1.PaymentId
-	(*TakeCutRequest)(nil),      // 36: tollgate.v1.TakeCutRequest
-	(*ReadCutRequest)(nil),      // 37: tollgate.v1.ReadCutRequest
-	(*SummariseCutRequest)(nil), // 38: tollgate.v1.SummariseCutRequest
-	(*SumCutRequest)(nil),       // 39: tollgate.v1.SumCutRequest
-	(*ChecksumCutRequest)(nil),  // 40: tollgate.v1.ChecksumCutRequest
-	(*Released)(nil),            // 41: tollgate.v1.Released
-	(*Cut)(nil),                 // 42: tollgate.v1.Cut
-	(*CutChunk)(nil),            // 43: tollgate.v1.CutChunk
-	(*CutSummary)(nil),          // 44: tollgate.v1.CutSummary
-	(*CutSums)(nil),             // 45: tollgate.v1.CutSums
-	(*CutChecksums)(nil),        // 46: tollgate.v1.CutChecksums
+	(*ActivateRequest)(nil),     // 20: tollgate.v1.ActivateRequest
+	(*DescribeRequest)(nil),     // 21: tollgate.v1.DescribeRequest
+	(*Versions)(nil),            // 22: tollgate.v1.Versions
+	(*ServerState)(nil),         // 23: tollgate.v1.ServerState
+	(*Histogram)(nil),           // 24: tollgate.v1.Histogram
+	(*Bucket)(nil),              // 25: tollgate.v1.Bucket
+	(*VouchRequest)(nil),        // 26: tollgate.v1.VouchRequest
+	(*HandOverRequest)(nil),     // 27: tollgate.v1.HandOverRequest
+	(*DrainRequest)(nil),        // 28: tollgate.v1.DrainRequest
+	nil,                         // 29: tollgate.v1.Act.DetailsEntry
+	nil,                         // 30: tollgate.v1.ServerState.MetricsEntry
+	nil,                         // 31: tollgate.v1.ServerState.HistogramsEntry
+	(*Terminal)(nil),            // 32: tollgate.v1.Terminal
+	(*Resource)(nil),            // 33: tollgate.v1.Resource
+	(*Payment)(nil),             // 34: tollgate.v1.Payment
+	(*ResourceState)(nil),       // 35: tollgate.v1.ResourceState
+	(*PaymentId)(nil),           // 36: tollgate.v1.PaymentId
+	(*TakeCutRequest)(nil),      // 37: tollgate.v1.TakeCutRequest
+	(*ReadCutRequest)(nil),      // 38: tollgate.v1.ReadCutRequest
+	(*SummariseCutRequest)(nil), // 39: tollgate.v1.SummariseCutRequest
+	(*SumCutRequest)(nil),       // 40: tollgate.v1.SumCutRequest
+	(*ChecksumCutRequest)(nil),  // 41: tollgate.v1.ChecksumCutRequest
+	(*Released)(nil),            // 42: tollgate.v1.Released
+	(*Cut)(nil),                 // 43: tollgate.v1.Cut
+	(*CutChunk)(nil),            // 44: tollgate.v1.CutChunk
+	(*CutSummary)(nil),          // 45: tollgate.v1.CutSummary
+	(*CutSums)(nil),             // 46: tollgate.v1.CutSums
+	(*CutChecksums)(nil),        // 47: tollgate.v1.CutChecksums
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
-	31, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
-	32, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
-	33, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
-	34, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
+	32, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
+	33, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
+	34, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
+	35, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
 	7,  // 5: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
-	31, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
-	35, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
+	32, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
+	36, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
 	10, // 8: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
-	31, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
-	28, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
+	32, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
+	29, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
 	15, // 11: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
 	12, // 12: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
 	12, // 13: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
 	12, // 14: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
 	19, // 15: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
 	19, // 16: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
-	29, // 17: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
-	21, // 18: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
-	30, // 19: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
-	24, // 20: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
-	23, // 21: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
+	30, // 17: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
+	22, // 18: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
+	31, // 19: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
+	25, // 20: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
+	24, // 21: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
 	2,  // 22: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
 	3,  // 23: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
 	4,  // 24: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
 	5,  // 25: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
 	8,  // 26: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
-	36, // 27: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	37, // 27: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
 	11, // 28: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
-	13, // 29: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
-	16, // 30: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
-	20, // 31: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	17, // 32: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
-	25, // 33: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	26, // 34: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	27, // 35: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	37, // 36: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	38, // 37: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
-	39, // 38: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	40, // 39: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
-	0,  // 40: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
-	0,  // 41: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	41, // 42: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	6,  // 43: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	9,  // 44: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	42, // 45: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	0,  // 46: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
-	14, // 47: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
-	0,  // 48: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
-	22, // 49: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	18, // 50: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
-	0,  // 51: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 52: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 53: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	43, // 54: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	44, // 55: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
-	45, // 56: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	46, // 57: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
-	40, // [40:58] is the sub-list for method output_type
-	22, // [22:40] is the sub-list for method input_type
+	20, // 29: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
+	13, // 30: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
+	16, // 31: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
+	21, // 32: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	17, // 33: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
+	26, // 34: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	27, // 35: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	28, // 36: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	38, // 37: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	39, // 38: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
+	40, // 39: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	41, // 40: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
+	0,  // 41: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
+	0,  // 42: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	42, // 43: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	6,  // 44: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	9,  // 45: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	43, // 46: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	0,  // 47: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
+	0,  // 48: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
+	14, // 49: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
+	0,  // 50: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
+	23, // 51: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	18, // 52: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
+	0,  // 53: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 54: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 55: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	44, // 56: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	45, // 57: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
+	46, // 58: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	47, // 59: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
+	41, // [41:60] is the sub-list for method output_type
+	22, // [22:41] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -2049,7 +2102,7 @@ func file_tollgate_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_operator_proto_rawDesc), len(file_tollgate_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

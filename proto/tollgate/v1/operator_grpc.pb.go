@@ -26,6 +26,7 @@ const (
 	Operator_ListActs_FullMethodName     = "/tollgate.v1.Operator/ListActs"
 	Operator_TakeCut_FullMethodName      = "/tollgate.v1.Operator/TakeCut"
 	Operator_Upgrade_FullMethodName      = "/tollgate.v1.Operator/Upgrade"
+	Operator_Activate_FullMethodName     = "/tollgate.v1.Operator/Activate"
 	Operator_GetBudgets_FullMethodName   = "/tollgate.v1.Operator/GetBudgets"
 	Operator_SetBudget_FullMethodName    = "/tollgate.v1.Operator/SetBudget"
 	Operator_Describe_FullMethodName     = "/tollgate.v1.Operator/Describe"
@@ -47,7 +48,7 @@ const (
 // Failures carry a Problem, and every call may safely be repeated.
 type OperatorClient interface {
 	// OpenAccounts opens up to 65,536 accounts in up to 4,096 runs. An account
-	// that already exists with the same settings is left alone.
+	// that was opened with the same settings and delegates is left alone.
 	OpenAccounts(ctx context.Context, in *OpenAccountsRequest, opts ...grpc.CallOption) (*Done, error)
 	// Revoke bars a terminal or an operator for ever, and closes its streams.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*Done, error)
@@ -63,6 +64,10 @@ type OperatorClient interface {
 	// Upgrade raises the cluster's version, for good. It is refused unless every
 	// server is up, on a release whose newest version that is.
 	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*Done, error)
+	// Activate gives the cluster a new generation of fencing tokens. A restored
+	// cluster grants no leases until then. Use `tollgate activate`, which makes
+	// sure that no generation is given twice.
+	Activate(ctx context.Context, in *ActivateRequest, opts ...grpc.CallOption) (*Done, error)
 	// GetBudgets reads the budgets on every shard that answers.
 	GetBudgets(ctx context.Context, in *GetBudgetsRequest, opts ...grpc.CallOption) (*Budgets, error)
 	// SetBudget replaces what is set for one scope, on every shard. If it fails
@@ -161,6 +166,16 @@ func (c *operatorClient) Upgrade(ctx context.Context, in *UpgradeRequest, opts .
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Done)
 	err := c.cc.Invoke(ctx, Operator_Upgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) Activate(ctx context.Context, in *ActivateRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Operator_Activate_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -285,7 +300,7 @@ func (c *operatorClient) ChecksumCut(ctx context.Context, in *ChecksumCutRequest
 // Failures carry a Problem, and every call may safely be repeated.
 type OperatorServer interface {
 	// OpenAccounts opens up to 65,536 accounts in up to 4,096 runs. An account
-	// that already exists with the same settings is left alone.
+	// that was opened with the same settings and delegates is left alone.
 	OpenAccounts(context.Context, *OpenAccountsRequest) (*Done, error)
 	// Revoke bars a terminal or an operator for ever, and closes its streams.
 	Revoke(context.Context, *RevokeRequest) (*Done, error)
@@ -301,6 +316,10 @@ type OperatorServer interface {
 	// Upgrade raises the cluster's version, for good. It is refused unless every
 	// server is up, on a release whose newest version that is.
 	Upgrade(context.Context, *UpgradeRequest) (*Done, error)
+	// Activate gives the cluster a new generation of fencing tokens. A restored
+	// cluster grants no leases until then. Use `tollgate activate`, which makes
+	// sure that no generation is given twice.
+	Activate(context.Context, *ActivateRequest) (*Done, error)
 	// GetBudgets reads the budgets on every shard that answers.
 	GetBudgets(context.Context, *GetBudgetsRequest) (*Budgets, error)
 	// SetBudget replaces what is set for one scope, on every shard. If it fails
@@ -355,6 +374,9 @@ func (UnimplementedOperatorServer) TakeCut(context.Context, *TakeCutRequest) (*C
 }
 func (UnimplementedOperatorServer) Upgrade(context.Context, *UpgradeRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method Upgrade not implemented")
+}
+func (UnimplementedOperatorServer) Activate(context.Context, *ActivateRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method Activate not implemented")
 }
 func (UnimplementedOperatorServer) GetBudgets(context.Context, *GetBudgetsRequest) (*Budgets, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetBudgets not implemented")
@@ -532,6 +554,24 @@ func _Operator_Upgrade_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServer).Upgrade(ctx, req.(*UpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_Activate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ActivateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).Activate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_Activate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).Activate(ctx, req.(*ActivateRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -768,6 +808,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Upgrade",
 			Handler:    _Operator_Upgrade_Handler,
+		},
+		{
+			MethodName: "Activate",
+			Handler:    _Operator_Activate_Handler,
 		},
 		{
 			MethodName: "GetBudgets",

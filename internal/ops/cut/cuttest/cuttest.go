@@ -10,7 +10,6 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/ops/cut"
 	"github.com/tollgate-clearing/tollgate/internal/server/cutpart"
@@ -43,7 +42,7 @@ func New(shards []rows.Memory, replicas int) (*cut.Cut, []*Server) {
 		disk := maps.Clone(shards[shard])
 		servers = append(servers, &Server{Rows: disk, CallsLeft: -1, part: cutpart.Part{Shard: shard, Topology: topology, Disk: disk}})
 	}
-	return &cut.Cut{Number: 1, Cluster: "test", Version: version.This.Newest, Topology: topology,
+	return &cut.Cut{Number: 1, Cluster: "test", Topology: topology,
 		Server: func(id domain.ServerID) pb.OperatorClient { return servers[id-1] }}, servers
 }
 

@@ -1,0 +1,100 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// generationsDir, in a cluster's folder, has a file for each generation that was taken for the cluster.
+//
+// Invariant (exclusion): a generation's file is durable before any server hears of it, and no generation
+// is sent by two activations. Otherwise: the cluster runs, is restored again, and issues the same tokens.
+const generationsDir = "generations"
+
+// Activate gives the cluster a new generation, in the name of an operator who is enrolled in the folder.
+// A restored cluster grants no leases until then. If it fails it may be run again, and takes another.
+func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (domain.Generation, error) {
+	credentials, err := client.LoadCredentials(f.TerminalDir(operator))
+	if err != nil {
+		return 0, err
+	}
+	c, err := client.Dial(ctx, client.Config{Servers: f.Config.Doors(), TLS: credentials})
+	if err != nil {
+		return 0, err
+	}
+	defer c.Close()
+	// There are few generations, so none is spent on a cluster that is not up.
+	for shard := range uint32(f.Config.Topology().Shards()) {
+		if _, err := c.Survey(ctx, shard, 1); err != nil {
+			return 0, fmt.Errorf("shard %d: %w", shard, err)
+		}
+	}
+	generation, err := f.takeGeneration()
+	if err != nil {
+		return 0, err
+	}
+	return generation, c.Activate(ctx, uint32(generation))
+}
+
+// takeGeneration returns a generation that it has never returned before, and never will again.
+func (f *Folder) takeGeneration() (domain.Generation, error) {
+	if f.Config.Rehearsal() {
+		return 0, errors.New("a rehearsal replaces no cluster, so it cannot be activated: restore with --replaces")
+	}
+	taken, err := f.lastTaken()
+	if err != nil {
+		return 0, err
+	}
+	next := max(taken+1, f.Config.FirstGeneration())
+	if next > domain.MaxGeneration {
+		return 0, fmt.Errorf("generation %d would issue tokens too large for JSON: the last is %d", next, domain.MaxGeneration)
+	}
+	dir := filepath.Join(f.Dir, generationsDir)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return 0, err
+	}
+	if err := errors.Join(createOnce(filepath.Join(dir, fmt.Sprint(next)), ""), syncDir(f.Dir)); err != nil {
+		return 0, fmt.Errorf("record generation %d: %w", next, err)
+	}
+	return next, nil
+}
+
+// lastTaken returns the highest generation that was taken for this cluster, or 0.
+func (f *Folder) lastTaken() (last domain.Generation, _ error) {
+	entries, err := os.ReadDir(filepath.Join(f.Dir, generationsDir))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	for _, entry := range entries {
+		if n, err := strconv.ParseUint(entry.Name(), 10, 16); err == nil {
+			last = max(last, domain.Generation(n))
+		}
+	}
+	return last, nil
+}
+
+// createOnce makes a durable file. It fails if there is one, so of two commands at once only one goes on.
+func createOnce(path, text string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(text)
+	return errors.Join(err, file.Sync(), file.Close(), syncDir(filepath.Dir(path)))
+}
+
+func syncDir(dir string) error {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}

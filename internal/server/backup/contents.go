@@ -1,0 +1,40 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
+	"github.com/tollgate-clearing/tollgate/internal/shard/link"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// Contents keeps the few of a shard's rows that a manifest describes. Nothing but the rows can be
+// trusted for that: shards change version and generation one by one, and a cut may fall in between.
+type Contents struct{ kept rows.Memory }
+
+// Note is given each row of the shard.
+func (c *Contents) Note(key, value []byte) {
+	if table := rows.Table(key[0]); table != rows.Globals && table != rows.Outboxes {
+		return
+	}
+	if c.kept == nil {
+		c.kept = rows.Memory{}
+	}
+	c.kept.Set(key, slices.Clone(value))
+}
+
+// Describe sets the versions and the generation, from every shard's contents.
+func (m *Manifest) Describe(shards []Contents) {
+	for _, c := range shards {
+		m.Generation = max(m.Generation, lease.GenerationOf(c.kept))
+		current := shard.VersionOf(c.kept)
+		if current == 0 {
+			continue // it has applied nothing, so any rules will do
+		}
+		oldest := link.Load(rows.NewDirtySet(c.kept), len(shards)).Oldest(current)
+		m.OldestVersion = min(cmp.Or(m.OldestVersion, oldest), oldest)
+		m.Version = max(m.Version, current)
+	}
+}
