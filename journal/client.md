@@ -41,14 +41,16 @@ and the throttle could not be written from the documents, since it needed the se
 |---|---|---|
 | Rules | 15, most of them written twice | 12, of which only the pace between batches is written twice |
 | Named constants | 40 | 20 |
-| Lines in the client, its core and the load's client | 5,141 | 4,971 |
+| Lines in the client, its core and the load's client | 5,150 | 4,972 |
 
-The load generator costs about what it did. Each cell has three runs, taken in turn on a busy machine.
+The load generator takes the same processor time, and 3% more memory. These runs were taken in turn, on a busy machine.
 
 | Generator | Before | After |
 |---|---|---|
 | `small.yaml`: µs a commit | 176, 200, 199 | 206, 211, 181 |
 | `small.yaml`: MiB | 56, 58, 56 | 58, 58, 58 |
+| `peak.yaml --rate 5000 --terminals 8000 --shards 2 --accounts 400000 --parts 1`: µs a commit | 92, 88, 75, 82, 80 | 100, 80, 80, 83, 83 |
+| The same: MiB | 379, 377, 376, 383, 376 | 387, 388, 391, 394, 393 |
 
 ## What we got wrong
 
