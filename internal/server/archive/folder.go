@@ -1,0 +1,82 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"syscall"
+)
+
+// A folder is a store with a file for each object.
+type folder string
+
+func (f folder) put(_ context.Context, o Object, _ []byte, content io.Reader) error {
+	root, err := os.OpenRoot(string(f))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	err = create(root, o.Name, content)
+	// Each folder on the way may be new, and must be synced for the file to be found after a power cut.
+	for name := o.Name; err == nil && name != "."; name = path.Dir(name) {
+		err = syncFolder(root, path.Dir(name))
+	}
+	switch {
+	case errors.Is(err, fs.ErrExist):
+		return ErrExists
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
+
+// create needs no temporary name: a crash may leave half a file, but under a name that nobody was given.
+func create(root *os.Root, name string, content io.Reader) error {
+	if err := root.MkdirAll(path.Dir(name), 0o750); err != nil {
+		return err
+	}
+	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o440)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err != nil {
+		_ = root.Remove(name) // only to give the room back
+	}
+	return err
+}
+
+func syncFolder(root *os.Root, name string) error {
+	dir, err := root.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (f folder) get(_ context.Context, name string, offset, length int64, to io.Writer) error {
+	root, err := os.OpenRoot(string(f))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	file, err := root.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return ErrMissing
+	}
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var part io.Reader = file
+	if length != whole {
+		part = io.LimitReader(io.NewSectionReader(file, offset, length), length) // which tells Copy how small a buffer will do
+	}
+	_, err = io.Copy(to, part)
+	return err
+}
