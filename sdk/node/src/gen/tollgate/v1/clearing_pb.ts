@@ -362,7 +362,7 @@ export type AcquireRequest = Message<"tollgate.v1.AcquireRequest"> & {
   waitLimitMs: number;
 
   /**
-   * Numbers this attempt, from 1 to 2^63-1. Give each a higher serial than the
+   * Numbers this attempt, from 1 to about 2^62. Give each a higher serial than the
    * last: the time in microseconds will do. Once an acquisition has ended, its
    * shard refuses that terminal's attempts up to its serial, so an abandoned
    * attempt that arrives late cannot take the lease again.
