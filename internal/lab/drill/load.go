@@ -74,9 +74,24 @@ func (r *run) startLoad(w *workload.Workload, stall time.Duration) {
 // now returns the time since the warm-up ended, in which a timeline counts.
 func (r *run) now() time.Duration { return time.Since(r.load.Origin()) }
 
-// finish ends the load and checks its history. Every fault must be healed, and
-// the script's own terminals are closed. First it sees that every shard works again.
+// finish is finishLoad for a cluster's last load: it also audits the replicas.
 func (r *run) finish() *bench.Result {
+	result := r.finishLoad()
+	r.auditHealed()
+	return result
+}
+
+// auditHealed is needed because only leaders answer, so no history shows a follower that has gone wrong.
+func (r *run) auditHealed() {
+	r.audit(r.takeCut(), "healed")
+	if err := r.cluster.Crashes(); err != nil {
+		r.violate("%v", err)
+	}
+}
+
+// finishLoad ends the load and checks its history. Every fault must be healed, and
+// the script's own terminals are closed. First it sees that every shard works again.
+func (r *run) finishLoad() *bench.Result {
 	r.ready()
 	for _, shard := range r.shards() {
 		r.commitOn(shard)
@@ -88,11 +103,6 @@ func (r *run) finish() *bench.Result {
 	r.must(err)
 	r.must(result.Save(filepath.Join(filepath.Dir(r.load.History()), "results.json")))
 
-	// Only leaders answer, so no history shows a follower that has gone wrong.
-	r.audit(r.takeCut(), "healed")
-	if err := r.cluster.Crashes(); err != nil {
-		r.violate("%v", err)
-	}
 	r.result.Committed += result.Committed
 	if result.Violations > 0 {
 		r.result.Violations += result.Violations

@@ -27,6 +27,8 @@ type run struct {
 	parts   int // of the load, if not the usual number
 	probe   *prober
 
+	stormLoads int // how many of them have been made
+
 	mu       sync.Mutex
 	result   Result
 	recorder *recording.Writer // of the script's own terminals

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
@@ -15,12 +16,41 @@ func storm(r *run) {
 	r.startCluster(localcluster.Options{Shards: sized(r, 1, 2), OneCore: true, Env: []string{"GOMAXPROCS=1"}})
 	r.parts = sized(r, max(1, min(runtime.NumCPU()/2, 4)), 8)
 	best := r.capacity()
+	length := sized(r, 4*time.Second, 20*time.Second)
+	sustained := r.sustainedCapacity(best, length)
+	r.figure("best_per_s", best)
+	r.figure("sustained_per_s", sustained)
 
-	calm, length := 2*time.Second, sized(r, 4*time.Second, 20*time.Second)
+	const calm = 2 * time.Second
 	storm := span{calm, calm + length}
 	after := span{storm.to, storm.to + 14*time.Second}
+	result, elections := r.weather(r.stormWorkload(), best, storm, after.to)
+	goodput := commitRate(result, storm)
+	r.figure("goodput_per_s", goodput)
+	r.atLeast("goodput_ratio", goodput/best, 0.8)
+	r.atLeast("sustained_goodput_ratio", goodput/sustained, 0.9)
+	r.figure("p99_before_ms", ms(r.load.clean.dueIn(span{0, calm / 2}).wait(0.99)))
+	r.figure("p99_at_end_ms", ms(r.load.clean.dueIn(span{after.to - 3*time.Second, after.to}).wait(0.99)))
+	r.atMost("recovery_s", r.load.clean.recovery(after, 100*time.Millisecond).Seconds(), 10)
+	r.atMost("server_rss_max_mb", result.ServerRSSMaxMB, 1024)
+	r.atMost("elections", float64(elections), 0)
+	cleanShare := result.CleanCommitShare
+
+	r.say("again, with clients that ignore the window and every hint")
 	w := r.stormWorkload()
-	w.Size.FirstAccount += 2 * w.Size.Accounts
+	w.Impolite = 1
+	result, elections = r.weather(w, best, storm, storm.to)
+	r.atLeast("impolite_goodput_ratio", commitRate(result, storm)/sustained, 0.8)
+	r.atMost("impolite_server_rss_max_mb", result.ServerRSSMaxMB, 1024)
+	r.atMost("impolite_elections", float64(elections), 0)
+	r.auditHealed() // once, since each audit reads all that the earlier loads left
+	// The last load has left figures of its own under these names.
+	r.figure("offered_per_s", 3*best)
+	r.figure("clean_commit_share", cleanShare)
+}
+
+// weather runs a load until end, with three times the best rate during the storm.
+func (r *run) weather(w *workload.Workload, best float64, storm span, end time.Duration) (_ *bench.Result, elections uint64) {
 	w.Payments.Rate = surge(storm, best/4, 3*best)
 	w.Reads.Status = surge(storm, best/80, best/2)
 	r.startLoad(w, 0)
@@ -30,35 +60,31 @@ func storm(r *run) {
 	r.sleep(storm.from - r.now())
 	r.inject("the storm begins: %.0f payments/s and %.0f status polls/s", 3*best, best/2)
 	stop := hostile.attack()
-	r.sleep(length / 3)
+	r.sleep((storm.to - storm.from) / 3)
 	r.must(r.load.Reconnect())
 	r.inject("every terminal reconnects")
 	r.sleep(storm.to - r.now())
 	r.count(stop())
 	r.say("the storm is over")
-	r.sleep(after.to - r.now())
-	elections := r.terms() - terms
-
-	result := r.finish()
-	goodput := 0.0
-	for _, second := range result.Seconds[storm.from/time.Second : storm.to/time.Second] {
-		goodput += float64(second.Committed) / length.Seconds()
-	}
-	r.figure("best_per_s", best)
-	r.figure("offered_per_s", 3*best)
-	r.figure("goodput_per_s", goodput)
-	r.atLeast("goodput_ratio", goodput/best, 0.8)
-	r.figure("p99_before_ms", ms(r.load.clean.dueIn(span{0, calm / 2}).wait(0.99)))
-	r.figure("p99_at_end_ms", ms(r.load.clean.dueIn(span{after.to - 3*time.Second, after.to}).wait(0.99)))
-	r.atMost("recovery_s", r.load.clean.recovery(after, 100*time.Millisecond).Seconds(), 10)
-	r.atMost("server_rss_max_mb", result.ServerRSSMaxMB, 1024)
-	r.atMost("elections", float64(elections), 0)
+	r.sleep(end - r.now())
+	elections = r.terms() - terms
+	return r.finishLoad(), elections
 }
 
-// stormWorkload has no pools, whose names could not be used by two loads.
+// commitRate returns the commits a second in a span of whole seconds.
+func commitRate(result *bench.Result, s span) (rate float64) {
+	for _, second := range result.Seconds[s.from/time.Second : s.to/time.Second] {
+		rate += float64(second.Committed) / (s.to - s.from).Seconds()
+	}
+	return rate
+}
+
+// stormWorkload has accounts that no earlier load has used. It has no pools, whose names could not be used by two loads.
 func (r *run) stormWorkload() *workload.Workload {
 	w := r.workload()
 	w.SetAccounts(sized(r, 20_000, 500_000))
+	w.Size.FirstAccount += r.stormLoads * w.Size.Accounts
+	r.stormLoads++
 	w.Size.Terminals = sized(r, 120, 4000)
 	w.Pools.Rate = nil
 	w.Reads = workload.Reads{}
@@ -72,13 +98,37 @@ func (r *run) stormWorkload() *workload.Workload {
 func (r *run) capacity() float64 {
 	rough, length := r.roughCapacity(), sized(r, 5*time.Second, 12*time.Second)
 	w := r.stormWorkload()
-	w.Size.FirstAccount += w.Size.Accounts
 	w.Payments.Rate = workload.Rate{{PerSecond: rough * 0.9}, {At: length, PerSecond: rough * 1.7}}
 	r.startLoad(w, 0)
 	r.sleep(length - r.now())
 	best := max(rough, r.finishForBest())
 	r.say("the cluster can take %.0f payments/s; the steep rise found %.0f", best, rough)
 	return best
+}
+
+// sustainedCapacity returns the most that the cluster commits a second over a whole length, with
+// no hostile gateway. It offers steady loads: first the best rate, and then more if the cluster
+// kept up, or less if it did not, for as long as that could give a higher figure.
+func (r *run) sustainedCapacity(best float64, length time.Duration) (sustained float64) {
+	offered := best
+	for range sized(r, 1, 3) {
+		w := r.stormWorkload()
+		w.Payments.Rate = workload.Steady(offered)
+		r.startLoad(w, 0)
+		r.sleep(length - r.now())
+		committed := commitRate(r.finishLoad(), span{0, length})
+		r.say("offered %.0f payments/s for %v, the cluster commits %.0f", offered, length, committed)
+		sustained = max(sustained, committed)
+		switch {
+		case committed >= 0.95*offered && offered >= best:
+			offered *= 1.15
+		case sustained < 0.95*offered:
+			offered = (offered + sustained) / 2
+		default:
+			return sustained
+		}
+	}
+	return sustained
 }
 
 // roughCapacity raises the load each second until the cluster falls behind.
@@ -105,7 +155,7 @@ func (r *run) roughCapacity() float64 {
 
 // finishForBest ends the load, and returns the commits a second in its best two seconds in a row.
 func (r *run) finishForBest() (best float64) {
-	seconds := r.finish().Seconds
+	seconds := r.finishLoad().Seconds
 	for i := 1; i < len(seconds); i++ {
 		best = max(best, float64(seconds[i-1].Committed+seconds[i].Committed)/2)
 	}
