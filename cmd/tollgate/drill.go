@@ -34,6 +34,7 @@ The drills:`,
 	cmd.Flags().Float64Var(&options.Rate, "rate", 0, "payments a second, in place of the drill's own")
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "a new folder in which to keep data, logs and history")
 	cmd.Flags().StringVar(&options.OldBinary, "old-binary", "", "for upgrade: an earlier release's `program`, to upgrade from")
+	cmd.Flags().StringSliceVar(&options.Attacks, "attacks", nil, "for hostile: make only the attacks with these `names`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		out := cmd.OutOrStdout()
 		options.Log = out

@@ -1,4 +1,4 @@
-// Package attack holds what outsiders and revoked terminals can try against a server's ports.
+// Package attack holds what outsiders, revoked terminals and hostile members can try against a server.
 // Each attack ignores errors, runs until its context ends, and returns how much it got done.
 package attack
 
@@ -58,14 +58,15 @@ func connect(ctx context.Context, address string, use func(net.Conn)) int {
 	return 1
 }
 
-// Chain presents a self-made chain of P-521 certificates, perSecond times a second, and counts
+// Chain presents a self-made chain of up to 100 P-521 certificates, perSecond times a second, and counts
 // its connections. Every certificate bears the name of the first one's issuer, so a server that
 // looks for a path checks a signature for each.
 func Chain(ctx context.Context, address string, certificates, perSecond int) int {
-	chain := selfMade(certificates)
+	chain := selfMade()
+	chain.Certificate = chain.Certificate[:certificates]
 	config := &tls.Config{
 		InsecureSkipVerify:   true,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return chain, nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &chain, nil },
 	}
 	ticks := time.Tick(time.Second / time.Duration(perSecond))
 	return repeat(ctx, 20*perSecond, func() int {
@@ -78,10 +79,11 @@ func Chain(ctx context.Context, address string, certificates, perSecond int) int
 	})
 }
 
-func selfMade(certificates int) *tls.Certificate {
+// selfMade is made once, since that takes longer than many an attack.
+var selfMade = sync.OnceValue(func() (chain tls.Certificate) {
+	const certificates = 100
 	signer := must(ecdsa.GenerateKey(elliptic.P521(), rand.Reader))
 	issuer := &x509.Certificate{Subject: pkix.Name{CommonName: "issuer"}}
-	chain := new(tls.Certificate)
 	for i := range certificates {
 		key := must(ecdsa.GenerateKey(elliptic.P521(), rand.Reader))
 		template := &x509.Certificate{SerialNumber: big.NewInt(int64(i + 1)), Subject: issuer.Subject,
@@ -94,7 +96,7 @@ func selfMade(certificates int) *tls.Certificate {
 		chain.Certificate = append(chain.Certificate, must(x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), signer)))
 	}
 	return chain
-}
+})
 
 func must[T any](v T, err error) T {
 	if err != nil {

@@ -38,6 +38,7 @@ var All = []Drill{
 	{"empty-disk", "replicas come back on empty or corrupt disks", emptyDisk},
 	{"pile-up", "a coordinator restarts while it holds a mass of payments whose voters are dead", pileUp},
 	{"storm", "three times the load that the cluster can take, and a hostile gateway", storm},
+	{"hostile", "one member and then ten try every known attack, beside honest payments", hostileMembers},
 	{"backup-restore", "a cluster is backed up under load, lost, and restored as a new one", backupRestore},
 	{"late-calls", "abandoned attempts of every call arrive after their clients have moved on", lateCalls},
 	{"upgrade", "a loaded cluster rolls to a release with other rules, back, and forward, and finishes", upgrade},
@@ -67,6 +68,8 @@ type Options struct {
 	// OldBinary is an earlier release for the upgrade drill to start from. If it is empty, that
 	// drill starts from Binary, which also stands in for the next release.
 	OldBinary string
+	// Attacks names those that the hostile drill is to make; empty for all.
+	Attacks []string
 	// Log is told the story as it happens.
 	Log io.Writer
 }

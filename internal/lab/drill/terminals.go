@@ -75,6 +75,13 @@ func (r *run) dismissClients() (err error) {
 // open opens fresh accounts for a member, and returns them by shard: at least
 // perShard on each.
 func (r *run) open(owner domain.MemberID, perShard int) [][]uint64 {
+	run, byShard := r.openUnrecorded(owner, perShard)
+	r.history().Opened(run)
+	return byShard
+}
+
+// openUnrecorded is for accounts whose payments are in no history, so that the checker does not read them.
+func (r *run) openUnrecorded(owner domain.MemberID, perShard int) (*pb.AccountRun, [][]uint64) {
 	byShard := make([][]uint64, r.cluster.Topology.Shards())
 	r.mu.Lock()
 	run := &pb.AccountRun{First: ownAccount + r.opened, Owner: uint32(owner), Currency: workload.Currency, OpeningBalance: workload.OpeningBalance}
@@ -89,7 +96,6 @@ func (r *run) open(owner domain.MemberID, perShard int) [][]uint64 {
 	r.opened += uint64(run.Count)
 	r.mu.Unlock()
 
-	r.history().Opened(run)
 	var door domain.ServerID
 	r.must(localcluster.Poll(r.ctx, func() error {
 		door = door%domain.ServerID(r.cluster.Topology.Servers()) + 1
@@ -98,7 +104,7 @@ func (r *run) open(owner domain.MemberID, perShard int) [][]uint64 {
 		_, err := r.cluster.Operate(door).OpenAccounts(ctx, &pb.OpenAccountsRequest{Runs: []*pb.AccountRun{run}})
 		return err
 	}))
-	return byShard
+	return run, byShard
 }
 
 // A caller sends requests until they are answered. It is a client here, or in a scripted process.
