@@ -16,6 +16,8 @@ import (
 type Result struct {
 	Answer  call.Answer
 	Payment *commit.Payment
+	// Grew is the bytes that the call added to a value or a declaration. It may be negative.
+	Grew int
 }
 
 func answer[A call.Answer](a A, problem *domain.Problem) Result {
@@ -51,7 +53,10 @@ func (s *Shard) execute(c call.Call) Result {
 		return Result{Answer: problem}
 	}
 	if !isAct(c) {
-		return s.carryOut(c)
+		written := s.Leases.Written
+		result := s.carryOut(c)
+		result.Grew = s.Leases.Written - written
+		return result
 	}
 	before := s.dirty.Changes()
 	result := s.carryOut(c)

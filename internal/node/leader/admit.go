@@ -6,6 +6,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 // This file tells the queue what each call costs, and who pays.
@@ -20,6 +21,7 @@ func (l budgets) Total() domain.TotalBudget          { return l.shard.Budgets.To
 func (l *Leader) enqueue(a *ask, class call.Class) { l.enqueueFor(a.call.Caller.Member(), a, class) }
 
 func (l *Leader) enqueueFor(member domain.MemberID, a *ask, class call.Class) {
+	a.guest = member != a.call.Caller.Member()
 	if a.call.Class() == call.Control {
 		class = call.Control
 	}
@@ -57,15 +59,16 @@ func (l *Leader) shed(a *ask) {
 }
 
 // settleDeposit gives back the deposit of a call that has been applied, if it is due now. A payment's is due when it commits.
-func (l *Leader) settleDeposit(a *ask, answer call.Answer) {
-	problem, refused := answer.(*domain.Problem)
+func (l *Leader) settleDeposit(a *ask, result shard.Result) {
+	problem, refused := result.Answer.(*domain.Problem)
 	_, proposal := a.call.Request.(*call.Pay)
 	switch {
 	case a.deposit == 0:
 	case refused && problem.Reason == domain.Unavailable:
 		l.queue.Return(a.call.Caller, int(a.deposit))
-	case !refused && overwrites(a.call.Request):
-		l.queue.Return(a.call.Caller, int(a.deposit))
+	case !refused && overwrites(a.call.Request): // or a value could be written empty, and then filled for nothing
+		l.queue.Return(a.call.Caller, int(a.deposit)-result.Grew)
+		l.meter.Add(a.call.Caller, admission.KeptBytes, max(result.Grew, 0))
 	case !refused && !proposal:
 		l.meter.Add(a.call.Caller, admission.KeptBytes, int(a.deposit))
 	}

@@ -22,6 +22,7 @@ type ask struct {
 	answered     bool
 	claimed      bool // as finishing
 	marked       bool // its door is to slow its caller down
+	guest        bool // it waits in another member's turn, so its wait is no reason to mark it
 	deposit      int32
 
 	reinvite *reinvitation // if it is no call, but a batch of invitations to send again
@@ -136,7 +137,7 @@ func (l *Leader) reply(a *ask, answer call.Answer) {
 // takeResult answers an ask, or holds it if it is about a payment.
 func (l *Leader) takeResult(a *ask, result shard.Result) {
 	l.forgetClaim(a)
-	l.settleDeposit(a, result.Answer)
+	l.settleDeposit(a, result)
 	if result.Payment != nil {
 		l.holdForPayment(a, result.Payment)
 		return

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -24,6 +25,7 @@ type rig struct {
 	answers     map[uint64]call.Answer // by tag
 	invitations map[domain.ServerID]int
 	outcomes    int
+	marks       int
 	tags        uint64
 	silent      domain.ServerID
 }
@@ -42,6 +44,9 @@ func (n rigNetwork) Send(to domain.ServerID, message peer.Message) {
 			panic("a call was answered twice")
 		}
 		n.answers[m.Tag] = m.Answer
+		if m.Marked {
+			n.marks++
+		}
 	case *peer.Invite:
 		n.invitations[to]++
 	case *peer.Outcome:
@@ -272,3 +277,56 @@ func noOtherClocks(clocks []domain.WallTime) []domain.WallTime { return clocks }
 
 func (rigNetwork) Version() version.Number                  { return 0 }
 func (rigNetwork) Lacking(version.Number) []domain.ServerID { return nil }
+
+func TestAnOverwritePaysForWhatItAdds(t *testing.T) {
+	members := make([]domain.MemberID, 256)
+	for i := range members {
+		members[i] = domain.MemberID(100 + i)
+	}
+	writes := map[string]func(call.OnResource, domain.Token, int, int) call.Request{
+		"value": func(on call.OnResource, token domain.Token, version, bytes int) call.Request {
+			return &call.Put{OnResource: on, Value: domain.Value{Version: uint64(version), Token: token, Data: make([]byte, bytes)}}
+		},
+		"pool": func(on call.OnResource, _ domain.Token, version, bytes int) call.Request {
+			return &call.DeclarePool{OnResource: on, Slots: 1, Replaces: domain.Revision(version - 1), SharedWith: members[:bytes/4]}
+		},
+	}
+	for kind, write := range writes {
+		for _, names := range []int{1, 500} {
+			r := newRig()
+			r.Limits = domain.DefaultLimits()
+			do := func(request call.Request) call.Answer {
+				tag := r.ask(call.Call{Caller: hostile, Request: request}, time.Second)
+				r.passInSteps(3 * time.Millisecond)
+				return r.answers[tag]
+			}
+			for name := range names {
+				on := call.OnResource{Resource: domain.Resource{Owner: hostile.Member(), Name: fmt.Sprint(name)}}
+				token := do(&call.Acquire{OnResource: on, Ticket: 1, Serial: domain.Serial(name + 1), TTL: time.Minute}).(*domain.Standing).Lease.Token
+				for version := 1; version <= 1000/names; version++ { // empty and large by turns
+					do(write(on, token, version, 1024*(1-version%2)))
+				}
+				do(&call.Release{OnResource: on, Token: token})
+			}
+			if refused := r.count(refusedAs(domain.Quota)); (refused > 0) != (names > 1) {
+				t.Errorf("of 1,000 writes to %d %ss, %d were refused", names, kind, refused)
+			}
+		}
+	}
+}
+
+// Otherwise the inviter could shut the window through which its victim votes for others.
+func TestAVoteThatWaitedInAnotherMembersTurnIsNotMarked(t *testing.T) {
+	for voter, want := range map[domain.TerminalID]int{honest: 0, hostile + 1: 1} {
+		r := newRig()
+		pay := shardtest.Transfer(hostile, 1, 1, 2, 1, voter)
+		r.ask(pay, time.Second)
+		r.pass(0)
+		proposal := pay.Request.(*call.Pay)
+		vote := r.ask(call.Call{Caller: voter, Request: &call.Vote{ID: proposal.ID, Digest: proposal.Terms.Digest(proposal.ID)}}, time.Second)
+		r.pass(500 * time.Millisecond)
+		if r.answers[vote] == nil || r.marks != want {
+			t.Errorf("%s got %v, and %d marks", voter, r.answers[vote], r.marks)
+		}
+	}
+}

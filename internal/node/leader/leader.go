@@ -243,7 +243,7 @@ func (l *Leader) Propose() *shard.Entry {
 
 // take puts an ask that has left the queue into a round.
 func (l *Leader) take(r *round, a *ask, verdict admission.Verdict) {
-	if verdict == admission.Marked {
+	if verdict == admission.Marked && !a.guest {
 		l.Tally.Marked++
 		a.marked = true
 	}

@@ -49,6 +49,7 @@ func (t *Table) Declare(r domain.Resource, replaces domain.Revision, slots uint3
 		}
 	}
 	t.dirty.Put(key, &d)
+	t.Written += 4 * (len(sharedWith) - len(old.sharedWith))
 	if p := t.active[r]; p != nil {
 		p.declaration = d
 		t.promote(p)
@@ -87,7 +88,8 @@ func (t *Table) Put(r domain.Resource, writer domain.TerminalID, v domain.Value)
 	if _, problem := t.current(domain.Fence{Resource: r, Token: v.Token, Holder: writer}); problem != nil {
 		return problem
 	}
-	switch old := t.Get(r); {
+	old := t.Get(r)
+	switch {
 	case old.Version == v.Version && old.Token == v.Token && bytes.Equal(old.Data, v.Data):
 		return nil // a retry
 	case old.Version+1 != v.Version:
@@ -98,6 +100,7 @@ func (t *Table) Put(r domain.Resource, writer domain.TerminalID, v domain.Value)
 		}
 	}
 	t.dirty.Put(r.AppendKey(rows.Values.Key()), &v)
+	t.Written += len(v.Data) - len(old.Data)
 	return nil
 }
 

@@ -75,6 +75,9 @@ type Table struct {
 	// Moved lists the waiters that have left their queues, granted or not. The
 	// shard empties it before each entry.
 	Moved []Key
+	// Written counts the bytes that writes have added to values and declarations, less those that they
+	// have removed. It is for the leader's deposits, and is not kept, so only its changes mean anything.
+	Written int
 }
 
 var countersKey = rows.Globals.Key('c')
