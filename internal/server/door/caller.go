@@ -56,6 +56,7 @@ type caller struct {
 	calls     int // plain calls that are open
 	watches   int // outcomes that it waits for; beyond backlog, it must ask again for them
 	budget    ratelimit.Bucket
+	invited   invited
 
 	// Finishing calls have a window of their own, so that they never wait behind new work.
 	newWork, finishing admission.Window[*request]

@@ -303,3 +303,25 @@ func TestIgnoringTheWindowIsCharged(t *testing.T) {
 		t.Errorf("50 refusals cost it only %v", debt)
 	}
 }
+
+func TestATerminalIsInvitedNoFasterThanItMayVote(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := r.connect(bob, true)
+		began := time.Now()
+		for n := range 1000 { // too few to fill its outbox
+			r.door.Invite(bob.Terminal, invitation(paymentID(identity.Terminal(domain.Terminal(10, 1)), n)))
+		}
+		r.door.Invite(bob.Terminal, invitation(paymentID(alice, 1)))
+		seconds := 2 + int(time.Since(began)/time.Second)
+		got := 0
+		for arrived := false; !arrived; {
+			for _, i := range must(s.Recv()).Invitations {
+				got++
+				arrived = arrived || i.Id.Proposer.Member == 1
+			}
+		}
+		if got > 200*seconds {
+			t.Errorf("a terminal that may make 400 requests a second got %d invitations at once", got)
+		}
+	}, func(c *Config) { c.Limits.Terminal.RequestsPerSecond = 400 })
+}

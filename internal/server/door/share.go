@@ -1,6 +1,8 @@
 package door
 
 import (
+	"time"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/quota"
 )
@@ -35,4 +37,27 @@ func (s shares) release(member domain.MemberID) {
 	} else {
 		delete(s, member)
 	}
+}
+
+// invited counts a caller's invitations in the present second.
+type invited struct {
+	second int32
+	count  int32
+	shares shares
+}
+
+// mayInvite keeps a caller's invitations to half the requests that it may make, shared out between the members
+// that invite it. Otherwise: a member invites it faster than it may decline; the door reads it ever more
+// slowly; its own calls, and its votes for others, wait behind those refusals.
+func (c *caller) mayInvite(by domain.MemberID, now time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if second := int32(now / time.Second); second != c.invited.second {
+		c.invited = invited{second: second}
+	}
+	room := c.invited.shares.admit(by, int(c.invited.count), c.limits.RequestsPerSecond/2)
+	if room {
+		c.invited.count++
+	}
+	return room
 }
