@@ -183,7 +183,7 @@ func TestIdleCallersAreForgotten(t *testing.T) {
 }
 
 func TestAWindowShrinksWithMarksAndGrowsWithout(t *testing.T) {
-	w := NewWindow[int](1000)
+	w := NewWindow[int](1000, 1000)
 	round := func(sent int, marked bool) {
 		for i := range sent {
 			w.Offer(i, 0)
@@ -206,9 +206,24 @@ func TestAWindowShrinksWithMarksAndGrowsWithout(t *testing.T) {
 	}
 }
 
+func TestAWindowGrowsBeyondItsStartOnlyWhileItIsUsed(t *testing.T) {
+	w := NewWindow[int](1000, 100)
+	for _, c := range []struct{ underWay, want int }{{10, 100}, {90, 180}, {170, 340}, {330, 660}, {650, 1000}} {
+		for range 10_000 {
+			for w.Held() < c.underWay {
+				w.Offer(0, 0)
+			}
+			w.Answered(false)
+		}
+		if w.Size() != c.want {
+			t.Errorf("with %d under way the window became %d, want %d", c.underWay, w.Size(), c.want)
+		}
+	}
+}
+
 func TestAnImpoliteCallerIsRefusedSlowly(t *testing.T) {
 	const limit = 100
-	w := NewWindow[int](limit)
+	w := NewWindow[int](limit, limit)
 	w.Offer(0, 0)
 	w.Answered(true)
 	refused := 0

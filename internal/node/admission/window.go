@@ -6,6 +6,11 @@ import "time"
 // each round trip while all its calls are marked, and grows by a quarter while none is.
 const shrink, grow = 0.5, 0.25
 
+// Unproven is the most that a window for new work allows a caller that has not been using half of it.
+// The first marks come back only after several rounds of the log. Without it, a few gateways can
+// by then have more under way than a leader can refuse before the doors give up, which marks nothing.
+const Unproven = 1024
+
 // A Window bounds the calls that a door has under way for one caller. The caller is told its
 // size. One that sends more gains nothing: the excess is parked, and is refused only after
 // ParkFor. So refusals come no faster than the limit allows in that time, polite or not.
@@ -13,6 +18,8 @@ type Window[T any] struct {
 	// Invariant: the calls that are under way, parked or delayed are at most limit together.
 	limit int
 	size  float64 // from 1 to limit
+	// Beyond unproven, it grows only while half of it is in use.
+	unproven int
 
 	underWay int
 	parked   fifo[waiting[T]] // for room
@@ -35,8 +42,10 @@ const (
 	Answer             // it was delayed: give its caller the answer now
 )
 
-// NewWindow returns a window that is fully open.
-func NewWindow[T any](limit int) Window[T] { return Window[T]{limit: limit, size: float64(limit)} }
+// NewWindow returns a window that is as open as it may be without being used.
+func NewWindow[T any](limit, unproven int) Window[T] {
+	return Window[T]{limit: limit, unproven: unproven, size: float64(min(limit, unproven))}
+}
 
 // Size returns how many calls may be under way.
 func (w *Window[T]) Size() int { return int(w.size) }
@@ -73,7 +82,7 @@ func (w *Window[T]) Delay(item T, arrived time.Duration) {
 func (w *Window[T]) resize(marked bool) {
 	if marked { // room that is not in use would have to go before anything changed
 		w.size = max(min(w.size, float64(w.underWay+1))-shrink, 1)
-	} else {
+	} else if w.Size() < max(w.unproven, 2*w.underWay) {
 		w.size = min(w.size+grow, float64(w.limit))
 	}
 }

@@ -33,8 +33,9 @@ const (
 	// An entry that is full, of calls or of what is overdue, gains nothing by waiting.
 	// So many of those skip the pace, and share their packets and syncs.
 	fullInFlight = 4
-	// maxCost bounds the cost of the calls in one entry, and so how long it takes to apply.
-	maxCost = 1024
+	// maxCost bounds the cost of the calls in one entry, and so how long it takes to apply. What is
+	// in flight has left the queue, so every member waits behind it, and it delays the marks.
+	maxCost = 256
 )
 
 // Network is the mesh as a leader uses it.

@@ -68,9 +68,9 @@ func (d *Door) newCaller(who identity.Identity) *caller {
 	if who.Role == identity.RoleTerminal {
 		c.limits = d.Limits.Terminal
 	}
-	c.newWork = admission.NewWindow[*request](c.limits.InFlight)
-	c.finishing = admission.NewWindow[*request](c.backlog())
-	c.window.Store(int32(c.limits.InFlight))
+	c.newWork = admission.NewWindow[*request](c.limits.InFlight, admission.Unproven)
+	c.finishing = admission.NewWindow[*request](c.backlog(), c.backlog()) // a gateway's waiters all come back at once
+	c.window.Store(int32(c.newWork.Size()))
 	return c
 }
 
