@@ -27,8 +27,9 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 		diverged = 1
 		status.HealthProblems = append(status.HealthProblems, n.divergence())
 	}
+	status.HealthProblems = append(status.HealthProblems, n.History.HealthProblems()...)
 	leases, waiters := n.Shard.Leases.Count()
-	return status, []metric.Reading{
+	return status, append(n.History.Describe(n.Shard), []metric.Reading{
 		{Name: "accounts", Value: int64(n.Shard.Ledger.Len()),
 			Help: "Accounts on this shard."},
 		{Name: "open_payments", Value: int64(n.Shard.Coordinator.Open()),
@@ -63,7 +64,7 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 			Help: "Calls that this server refused while it led, because their terminal or member could not pay the deposit."},
 		{Name: "decide_overrun_max_ms", Value: n.tally.Overrun.Milliseconds(),
 			Help: "The longest time from a vote deadline until every shard had applied the abort, while this server led."},
-	}
+	}...)
 }
 
 // Rates returns what members and terminals have lately cost this server as a leader. It belongs to the replica's side.

@@ -18,6 +18,8 @@ func (n machine) Load(disk rows.HaltingDisk) {
 	n.mustApply("this replica's data", shard.VersionOf(disk))
 	n.Shard = shard.Load(n.Topology.ShardOfServer(n.Self), n.Topology, disk)
 	n.Mesh.Raise(n.Shard.Version)
+	n.Mesh.RaiseIDTime(n.Shard.Catalogue.IDClock)
+	n.History.Load()
 	for _, terminal := range n.Shard.Revoked() {
 		n.revoke(terminal)
 	}

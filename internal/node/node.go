@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/leader"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
@@ -78,6 +79,7 @@ type Node struct {
 	// The replica's side.
 	Replica *replica.Replica
 	Shard   *shard.Shard
+	History *history.History
 	store   *store.Store
 	leader  *leader.Leader // nil unless it leads
 	tally   leader.Tally
@@ -101,6 +103,8 @@ func Open(cfg Config) (*Node, error) {
 	}
 	var err error
 	n.store, err = store.Open(cfg.Store, func(s *store.Store) {
+		n.store = s
+		n.History = history.New(history.Config{Shard: n.Topology.ShardOfServer(n.Self), Topology: n.Topology, Store: s, Clock: n.Clock, Network: n.Mesh, Log: n.Log})
 		machine{n}.Load(s.State)
 		n.Replica = replica.Start(replica.Config{Self: n.Self, Replicas: n.Topology.Replicas(n.Topology.ShardOfServer(n.Self)),
 			Store: s, SyncMarker: n.SyncMarker, Machine: machine{n}, Network: network{n},
@@ -116,6 +120,7 @@ func Open(cfg Config) (*Node, error) {
 // Close closes the data folder. It belongs to the replica's side.
 func (n *Node) Close() error {
 	n.Replica.Stop()
+	n.History.Close()
 	return n.store.Close()
 }
 
@@ -155,6 +160,14 @@ func (n *Node) TickDoor() {
 	n.Mesh.Tick()
 }
 
+// IDTime returns the time for a door to hand out. A server that has heard of none can only guess, and a wrong guess costs an id.
+func (n *Node) IDTime() domain.IDTime {
+	if heard := n.Mesh.IDTime(); heard != 0 {
+		return heard
+	}
+	return domain.IDTimeAt(0, n.Clock.Wall())
+}
+
 // Revoked reports whether this replica has applied a revocation.
 func (n *Node) Revoked(terminal domain.TerminalID) bool {
 	_, revoked := n.revoked.Load(terminal)
@@ -180,11 +193,7 @@ func (n *Node) work() time.Duration {
 	n.resting.Store(false)
 	for _, d := range n.inbox.take() {
 		for _, m := range d.Messages {
-			if query, ok := m.(*peer.RevocationQuery); ok {
-				n.answerInquiry(d.From, query)
-			} else if !n.Replica.Receive(d.From, m) && n.leader != nil {
-				n.leader.Receive(d.From, m)
-			}
+			n.receive(d.From, m)
 		}
 		if d.Lost && n.leader != nil {
 			n.leader.Lost(d.From)
@@ -200,6 +209,10 @@ func (n *Node) work() time.Duration {
 		n.Replica.Propose(slices.Clone(n.encoded))
 	}
 	wait := n.Replica.Work()
+	written := n.History.Work(n.Shard)
+	if n.leader != nil {
+		n.leader.Seal(written)
+	}
 	network{n}.Flush()
 	if n.leader != nil && n.Replica.CanPropose() {
 		wait = min(wait, n.leader.Due())
@@ -211,6 +224,19 @@ func (n *Node) work() time.Duration {
 	n.expireCuts()
 	n.watchForStall()
 	return wait
+}
+
+func (n *Node) receive(from domain.ServerID, message peer.Message) {
+	switch m := message.(type) {
+	case *peer.RevocationQuery:
+		n.answerInquiry(from, m)
+	case *peer.HistoryAsk:
+		n.History.Ask(from, m)
+	default:
+		if !n.Replica.Receive(from, m) && n.leader != nil {
+			n.leader.Receive(from, m)
+		}
+	}
 }
 
 // network is the mesh as the replica sees it. Whenever it flushes, as it does

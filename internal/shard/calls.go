@@ -68,14 +68,23 @@ func (s *Shard) execute(c call.Call) Result {
 	return result
 }
 
+// InHistory reports whether a request is about a payment that only history can tell of.
+func (s *Shard) InHistory(r call.Request) bool {
+	id, ok := call.PaymentOf(r)
+	return ok && s.Coordinator.InHistory(id)
+}
+
 func (s *Shard) carryOut(c call.Call) Result {
+	if s.InHistory(c.Request) {
+		return Result{Answer: &call.InHistory{}}
+	}
 	switch r := c.Request.(type) {
 	case *call.Pay:
 		return payment(s.Coordinator.Propose(r.ID, r.Terms, r.Certain))
 	case *call.Vote:
 		return payment(s.Coordinator.Vote(c.Caller, r.ID, r.Digest, r.Yes))
 	case *call.Cancel:
-		return Result{Payment: s.Coordinator.Cancel(r.ID)}
+		return payment(s.Coordinator.Cancel(r.ID))
 
 	case *call.Acquire:
 		return answer(s.Leases.Acquire(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, r.Serial, r.TTL, r.WaitLimit, c.Gateway))

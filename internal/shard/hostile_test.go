@@ -93,10 +93,10 @@ func (d *countingDisk) ScanWhile(prefix []byte, visit func(key, value []byte) bo
 
 // Ids that are dated in the future are all looked at when their moment comes.
 func TestARangeOfKeysFilledInAdvanceIsNotReadToItsEnd(t *testing.T) {
-	const filled, moment = 40_000, time.Hour
+	const filled, moment = 40_000, 50 * time.Second
 	cancel := func(n uint64) call.Call {
 		id := domain.PaymentID{Proposer: payer, Anchor: 1}
-		binary.BigEndian.PutUint64(id.Key[:], uint64(moment.Milliseconds())<<16)
+		id.Time = id.Time.Add(moment)
 		binary.BigEndian.PutUint64(id.Key[8:], n)
 		return call.Call{Caller: payer, Request: &call.Cancel{ID: id}}
 	}
@@ -109,7 +109,7 @@ func TestARangeOfKeysFilledInAdvanceIsNotReadToItsEnd(t *testing.T) {
 	s.Checkpoint(disk)
 
 	s = shard.Load(0, topology, disk)
-	s.Apply(&shard.Entry{Stamp: domain.Stamp{Wall: domain.WallTime(moment)}})
+	s.Apply(&shard.Entry{IDClock: domain.IDTime(0).Add(moment)})
 	if last := cancel(filled - 1).Request.(*call.Cancel).ID; s.Coordinator.Find(last) == nil {
 		t.Error("an id was forgotten")
 	}

@@ -11,17 +11,21 @@ import (
 // Read answers a call that changes nothing. It is linearizable if the last
 // entry applied was stamped after the call arrived.
 func (s *Shard) Read(c call.Call) Result {
+	if s.InHistory(c.Request) {
+		return Result{Answer: &call.InHistory{}}
+	}
 	switch r := c.Request.(type) {
 	case *call.Status:
 		return payment(s.Coordinator.FindFor(c.Caller, r.ID))
 	case *call.GetAccount:
 		return answer(s.Ledger.Account(r.Account), s.mayRead(c.Caller, r.Account))
 	case *call.Statement:
-		return answer(s.statement(c.Caller, r))
+		if problem := s.mayRead(c.Caller, r.Account); problem != nil {
+			return Result{Answer: problem}
+		}
+		return Result{Answer: &call.InHistory{Through: s.Ledger.LastPosting(r.Account)}}
 	case *call.Feed:
-		page := s.Ledger.Feed(c.Caller.Member(), r.Cursor, r.Limit)
-		page.Shard = s.Self
-		return Result{Answer: page}
+		return Result{Answer: &call.InHistory{Through: s.Ledger.Recent().Count}}
 	case *call.OpenAccounts:
 		return answer(&domain.Done{}, s.openAccounts(r))
 
@@ -67,16 +71,4 @@ func (s *Shard) mayRead(caller domain.TerminalID, account domain.AccountID) *dom
 		return domain.Refuse(domain.UnknownAccount, "there is no account %d: check the number, or open it", account)
 	}
 	return nil
-}
-
-func (s *Shard) statement(caller domain.TerminalID, r *call.Statement) (*domain.Postings, *domain.Problem) {
-	if problem := s.mayRead(caller, r.Account); problem != nil {
-		return nil, problem
-	}
-	page := s.Ledger.Statement(r.Account, r.Cursor, r.Limit)
-	if page == nil {
-		return nil, domain.Refuse(domain.Malformed, "the cursor is not from a statement of account %d: start again without one", r.Account)
-	}
-	page.Shard = s.Self
-	return page, nil
 }

@@ -35,6 +35,9 @@ type Entry struct {
 	domain.Stamp
 	// NewLeader is set on the first entry of each leader.
 	NewLeader bool
+	// IDClock is the highest time that a door may have handed out, as far as the leader knows.
+	IDClock domain.IDTime
+	Seal    *Seal
 	// Cut is the highest cut that the leader has heard of. If it is a new one,
 	// the state just before this entry is this shard's part of that cut.
 	Cut     uint64
@@ -50,6 +53,8 @@ func (e *Entry) Fields(c *codec.Coder) {
 	e.Leader.Fields(c)
 	e.Stamp.Fields(c)
 	c.Bool(&e.NewLeader)
+	codec.Uint(c, &e.IDClock)
+	codec.Optional(c, &e.Seal)
 	codec.Uint(c, &e.Cut)
 	codec.Optional(c, &e.Limits)
 	codec.Slice(c, &e.Acks)
@@ -62,7 +67,8 @@ func (e *Entry) Fields(c *codec.Coder) {
 // nothing but Apply changes them.
 type Shard struct {
 	commit.Env
-	Cut uint64
+	Cut       uint64
+	Catalogue Catalogue
 	progress
 
 	Ledger      *ledger.Ledger
@@ -110,6 +116,8 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 	s.dirty.Get(shardKey, s)
 	s.dirty.Version = s.Version
 	s.remember()
+	s.dirty.Get(catalogueKey, &s.Catalogue)
+	s.tellCoordinator()
 	s.acts.load(s.dirty)
 	s.loadSettings(disk)
 	s.Ledger = ledger.Load(s.dirty)
@@ -126,6 +134,7 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 // be readable from the disk.
 func (s *Shard) Checkpoint(w rows.Writer) {
 	s.dirty.Write(w, shardKey, s)
+	s.dirty.Write(w, catalogueKey, &s.Catalogue)
 	s.acts.checkpoint(w)
 	s.Ledger.Checkpoint(w)
 	s.Ends.Checkpoint(w)
@@ -161,6 +170,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	if e.Limits != nil {
 		s.Limits = *e.Limits
 	}
+	s.advanceHistory(e)
 	// The silent go first, so that an expiry in this entry does not grant to one.
 	for _, waiter := range e.Silent {
 		s.Leases.Drop(waiter)
@@ -189,6 +199,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 		s.results = append(s.results, s.execute(c))
 		s.drainLocal()
 	}
+	s.noteHistory()
 	s.advance(s.results)
 	return s.results
 }

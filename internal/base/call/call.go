@@ -47,6 +47,7 @@ var Answers = codec.NewUnion[Answer](
 	&domain.Problem{}, &domain.Payment{}, &domain.Account{}, &domain.Postings{}, &domain.Standing{},
 	&domain.Lease{}, &domain.Released{}, &domain.ResourceState{}, &domain.Value{}, &domain.Survey{}, &domain.Done{},
 	&Acts{}, &domain.CutNumber{}, &Budgets{}, &domain.Inviters{},
+	&InHistory{},
 )
 
 func (k *Call) Fields(c *codec.Coder) {

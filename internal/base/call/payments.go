@@ -97,3 +97,18 @@ func Waits(request Request) bool {
 	}
 	return false
 }
+
+// PaymentOf returns the id of the payment that a request is about, if it is about one.
+func PaymentOf(request Request) (domain.PaymentID, bool) {
+	switch r := request.(type) {
+	case *Pay:
+		return r.ID, true
+	case *Vote:
+		return r.ID, true
+	case *Cancel:
+		return r.ID, true
+	case *Status:
+		return r.ID, true
+	}
+	return domain.PaymentID{}, false
+}

@@ -17,6 +17,7 @@ func (t *TerminalID) Fields(c *codec.Coder) {
 }
 
 func (id *PaymentID) Fields(c *codec.Coder) {
+	codec.Uint(c, &id.Time)
 	id.Proposer.Fields(c)
 	codec.Uint(c, &id.Anchor)
 	c.Fixed(id.Key[:])
@@ -133,6 +134,7 @@ func (p *Posting) Fields(c *codec.Coder) {
 		p.Payment.Fields(c)
 	}
 	codec.Uint(c, &p.Account)
+	codec.Uint(c, &p.Owner)
 	codec.Int(c, &p.Amount)
 	c.Fixed(p.Currency[:])
 	p.Balance.Fields(c)
@@ -201,6 +203,8 @@ func (l *ShardLimits) Fields(c *codec.Coder) {
 	codec.Int(c, &l.ClaimsPerTerminal)
 	codec.Int(c, &l.ClaimsPerGateway)
 	codec.Int(c, &l.StoredPerMember)
+	codec.Int(c, &l.Window)
+	codec.Int(c, &l.SegmentRows)
 }
 
 func (p *Position) Fields(c *codec.Coder) {

@@ -50,28 +50,55 @@ func (t TerminalID) Operator() bool { return t != 0 && t.Member() == 0 }
 
 func (t TerminalID) String() string { return fmt.Sprintf("%d.%d", t.Member(), t.Number()) }
 
+// An IDTime is a reading of the cluster's id clock, which doors hand out and payments' ids carry. It
+// is what lets a shard forget. The clock counts milliseconds and never falls. It is usually the time
+// since 1970, but a wall clock that jumps ahead takes it along for good, so it is not a date. Its top
+// 16 bits are the cluster's generation, so that ids from before a restore are below all later ones.
+type IDTime uint64
+
+const generationShift = 48
+
+// Add returns the time d later.
+func (t IDTime) Add(d time.Duration) IDTime { return t + IDTime(d.Milliseconds()) }
+
+// Generation returns the generation of the cluster that handed the time out.
+func (t IDTime) Generation() Generation { return Generation(t >> generationShift) }
+
+// IDTimeAt returns the time that stands for a wall time in a generation.
+func IDTimeAt(g Generation, wall WallTime) IDTime {
+	return IDTime(g)<<generationShift | IDTime(max(wall, 0)/WallTime(time.Millisecond))
+}
+
 // A PaymentID names a payment and, through its anchor, the one shard that may
 // decide it. Naming two coordinators therefore makes two payments.
 type PaymentID struct {
+	Time     IDTime
 	Proposer TerminalID
 	Anchor   AccountID
 	Key      [16]byte
 }
 
-// AppendKey appends the id in an order that keeps time-ordered keys together on disk.
+// AppendKey appends the id so that ids sort by time. The proposer comes last, so
+// that ids which differ only in which of a member's terminals made them are neighbours.
 func (id PaymentID) AppendKey(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(b, uint64(id.Time))
 	b = append(b, id.Key[:]...)
-	b = binary.BigEndian.AppendUint64(b, uint64(id.Proposer))
-	return binary.BigEndian.AppendUint64(b, uint64(id.Anchor))
+	b = binary.BigEndian.AppendUint64(b, uint64(id.Anchor))
+	return binary.BigEndian.AppendUint64(b, uint64(id.Proposer))
 }
 
 // Compare orders ids as AppendKey does.
 func (id PaymentID) Compare(other PaymentID) int {
-	return cmp.Or(bytes.Compare(id.Key[:], other.Key[:]),
-		cmp.Compare(id.Proposer, other.Proposer), cmp.Compare(id.Anchor, other.Anchor))
+	return cmp.Or(cmp.Compare(id.Time, other.Time), bytes.Compare(id.Key[:], other.Key[:]),
+		cmp.Compare(id.Anchor, other.Anchor), cmp.Compare(id.Proposer, other.Proposer))
 }
 
-func (id PaymentID) String() string { return fmt.Sprintf("%s:%d:%x", id.Proposer, id.Anchor, id.Key) }
+func (id PaymentID) String() string {
+	if id.Time == 0 {
+		return fmt.Sprintf("%s:%d:%x", id.Proposer, id.Anchor, id.Key)
+	}
+	return fmt.Sprintf("%s:%d:%d:%x", id.Proposer, id.Anchor, id.Time, id.Key)
+}
 
 // A Resource is an account, or else a member's named lock or pool.
 type Resource struct {

@@ -67,6 +67,11 @@ type ShardLimits struct {
 	ClaimsPerGateway  int `yaml:"claims_per_gateway"`
 	// StoredPerMember bounds the pools and values that a member keeps on disk.
 	StoredPerMember int `yaml:"stored_per_member"`
+
+	// Window is how long an id can start a payment, and how long a settled payment stays in the live state.
+	Window time.Duration `yaml:"window"`
+	// SegmentRows is how many payments and postings are enough for a segment of history.
+	SegmentRows int `yaml:"segment_rows"`
 }
 
 // CallerLimits bound what one identity may ask of one door.
@@ -90,6 +95,8 @@ func DefaultLimits() Limits {
 			ClaimsPerTerminal:   64,
 			ClaimsPerGateway:    20_000,
 			StoredPerMember:     100_000,
+			Window:              100 * 365 * 24 * time.Hour,
+			SegmentRows:         1_000_000,
 		},
 		Terminal: CallerLimits{RequestsPerSecond: 4_000, InFlight: 512, Connections: 8},
 		Gateway:  CallerLimits{RequestsPerSecond: 200_000, InFlight: 32_768, Connections: 64},

@@ -41,6 +41,9 @@ const (
 	NotWaiting
 	VersionConflict
 	StaleSerial
+	Expired
+	Lost
+	IDAhead
 )
 
 var codeNames = [...]string{
@@ -48,7 +51,7 @@ var codeNames = [...]string{
 	"not_permitted", "revoked", "id_reused", "not_found", "wrong_digest", "account_exists",
 	"unknown_account", "wrong_currency", "insufficient_funds", "declined", "timed_out", "cancelled",
 	"recalled", "stale_token", "not_holder", "busy", "queue_full", "not_waiting", "version_conflict",
-	"stale_serial",
+	"stale_serial", "expired", "lost", "id_ahead",
 }
 
 func (c Code) String() string { return codeNames[c] }

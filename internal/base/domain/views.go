@@ -96,6 +96,7 @@ type Posting struct {
 	Payment  PaymentID // zero for an opening balance
 	Act      uint64    // for an opening balance, the number of the operator's act; otherwise 0
 	Account  AccountID
+	Owner    MemberID // the account's
 	Amount   int64
 	Currency Currency
 	Balance  Sum

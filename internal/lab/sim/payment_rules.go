@@ -182,17 +182,14 @@ func (r *paymentRules) applied(t *truth) {
 	for _, logged := range t.Coordinator.Decided {
 		r.decided(r.payment(logged.ID), logged.Outcome, t.Now.Lease)
 	}
-	for more := true; more; {
-		page := t.Ledger.Feed(0, r.postings[t.Self], domain.MaxPage)
-		for _, posting := range page.Postings {
-			if posting.Act != 0 {
-				r.opened(posting, t.Ledger.Account(posting.Account))
-			} else {
-				r.posted(posting, t.Ledger.Account(posting.Account))
-			}
+	for recent := t.Ledger.Recent(); r.postings[t.Self] < recent.Count; {
+		r.postings[t.Self]++
+		posting := *recent.At(r.postings[t.Self])
+		if posting.Act != 0 {
+			r.opened(posting, t.Ledger.Account(posting.Account))
+		} else {
+			r.posted(posting, t.Ledger.Account(posting.Account))
 		}
-		r.postings[t.Self] = page.Cursor
-		more = page.More
 	}
 }
 

@@ -125,6 +125,9 @@ func votersAtMost(t *domain.Terms, proposer domain.TerminalID) int {
 
 // cost returns roughly what a request costs a leader, counted in small payments.
 func (l *Leader) cost(request call.Request) int {
+	if l.shard.InHistory(request) {
+		return 8
+	}
 	switch r := request.(type) {
 	case *call.Pay:
 		return 1 + (len(r.Terms.Legs)+len(r.Terms.Fences))/4 + votersAtMost(&r.Terms, r.ID.Proposer)/2
@@ -137,7 +140,8 @@ func (l *Leader) cost(request call.Request) int {
 	case *call.Statement:
 		return 1 + r.Limit/2
 	case *call.Feed:
-		return 1 + l.shard.Ledger.FeedScan(r.Cursor)/16
+		count := l.shard.Ledger.Recent().Count
+		return 1 + int(min(uint64(r.Limit), count-min(count, r.Cursor)))/16
 	}
 	return 1
 }

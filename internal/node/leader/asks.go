@@ -39,6 +39,11 @@ func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 		l.reply(a, problem)
 		return
 	}
+	if l.shard.InHistory(a.call.Request) { // it can change nothing
+		a.read = true
+		l.enqueue(a, call.Other)
+		return
+	}
 	switch r := a.call.Request.(type) {
 	case *call.Pay:
 		l.receivePay(a, r)
@@ -154,6 +159,10 @@ func (l *Leader) takeResult(a *ask, result shard.Result) {
 // read answers an ask whose entry has been applied.
 func (l *Leader) read(a *ask) {
 	l.forgetClaim(a)
+	if l.shard.InHistory(a.call.Request) {
+		l.reply(a, &call.InHistory{})
+		return
+	}
 	switch r := a.call.Request.(type) {
 	case *call.Vote:
 		l.rereadVote(a, r)

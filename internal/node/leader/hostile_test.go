@@ -275,6 +275,8 @@ func TestAVoterAtEveryDoorIsInvitedAtFewWhileTheReportsAreUnfiled(t *testing.T) 
 
 func noOtherClocks(clocks []domain.WallTime) []domain.WallTime { return clocks }
 
+func (rigNetwork) IDTime() domain.IDTime                    { return 0 }
+func (rigNetwork) RaiseIDTime(domain.IDTime)                {}
 func (rigNetwork) Version() version.Number                  { return 0 }
 func (rigNetwork) Lacking(version.Number) []domain.ServerID { return nil }
 

@@ -43,6 +43,8 @@ type Network interface {
 	Send(to domain.ServerID, m peer.Message)
 	Leader(domain.ShardID) peer.Leader
 	Alive(domain.ServerID) bool
+	IDTime() domain.IDTime
+	RaiseIDTime(domain.IDTime)
 	Version() version.Number
 	Lacking(version.Number) []domain.ServerID
 }
@@ -81,6 +83,7 @@ type Leader struct {
 	shard   *shard.Shard
 	term    uint64
 	version version.Number // of the next entry, at least
+	sealed  uint64         // the last segment for which it has made an entry
 
 	// Lease time is the monotonic clock plus offset. It goes on from the last
 	// entry, so the time between leaders is lost: no election shortens a lease.
@@ -210,6 +213,15 @@ func (l *Leader) Due() time.Duration {
 	return max(min(wanted, queued), l.pace.wait(now), 0)
 }
 
+// Seal logs the hash that this replica has found for a segment, unless one has been logged.
+func (l *Leader) Seal(seal shard.Seal) {
+	if seal.Number > max(l.sealed, l.shard.Catalogue.Sealed.Number) {
+		l.sealed = seal.Number
+		l.next.entry.Seal = &seal
+		l.urgent = true
+	}
+}
+
 // HasWork reports whether anything waits to be logged or applied.
 func (l *Leader) HasWork() bool { return l.urgent || l.queue.Len() > 0 || len(l.inFlight) > 0 }
 
@@ -231,6 +243,8 @@ func (l *Leader) Propose() *shard.Entry {
 	l.pace.spend(l.stamped)
 	l.handover = false
 	r.entry.Stamp = domain.Stamp{Lease: l.stamped, Wall: l.wall(l.stamped)}
+	l.Network.RaiseIDTime(domain.IDTimeAt(l.shard.Leases.Generation(), r.entry.Wall))
+	r.entry.IDClock = l.Network.IDTime()
 	r.entry.Acks = l.takeAcks()
 	l.queue.Take(l.Clock.Now(), maxCost, func(a *ask, verdict admission.Verdict) { l.take(r, a, verdict) })
 	l.queueReinvitations()

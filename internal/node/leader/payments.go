@@ -161,7 +161,8 @@ func (l *Leader) delivered(p *commit.Payment) {
 func (l *Leader) receiveWatch(door domain.ServerID, m *peer.Watch) {
 	for _, id := range m.Payments {
 		switch p := l.shard.Coordinator.Find(id); {
-		case p == nil: // a door watches only what a leader has said is pending
+		case p == nil:
+			l.Network.Send(door, &peer.Outcome{Payment: domain.Payment{ID: id}})
 		case l.tellable(p):
 			l.Network.Send(door, &peer.Outcome{Payment: *l.view(p, false)})
 		case !slices.Contains(l.watched[id], door):

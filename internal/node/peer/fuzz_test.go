@@ -16,6 +16,8 @@ func FuzzPacket(f *testing.F) {
 		switch m := message.(type) {
 		case *Ask:
 			m.Call.Request = &call.Pay{}
+		case *HistoryAsk:
+			m.Call.Request = &call.Feed{}
 		case *Reply:
 			m.Answer = &domain.Payment{}
 		}

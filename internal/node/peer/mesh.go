@@ -44,8 +44,9 @@ type Header struct {
 	// A probe of a broken path has number 0 and no messages.
 	Boot   uint32
 	Number uint64
-	Leads  uint64 // the term in which the sender serves as leader, or 0
-	Hears  bool   // packets from To have lately reached From directly
+	Leads  uint64        // the term in which the sender serves as leader, or 0
+	Hears  bool          // packets from To have lately reached From directly
+	Time   domain.IDTime // the sender's id clock, or 0
 }
 
 func (h *Header) Fields(c *codec.Coder) {
@@ -57,6 +58,7 @@ func (h *Header) Fields(c *codec.Coder) {
 	codec.Uint(c, &h.Number)
 	codec.Uint(c, &h.Leads)
 	c.Bool(&h.Hears)
+	codec.Uint(c, &h.Time)
 }
 
 // A Delivery is a packet's contents. Between two servers, messages arrive in
@@ -98,6 +100,7 @@ type Mesh struct {
 
 	order []domain.ServerID // this shard's first, since every answer waits for them
 	versions
+	idClock idClock
 	leads   atomic.Uint64
 	paths   []path                   // by server - 1
 	leaders []atomic.Pointer[Leader] // by shard; Server is 0 once it has stepped down
@@ -150,7 +153,7 @@ func (m *Mesh) path(id domain.ServerID) *path { return &m.paths[id-1] }
 
 func (m *Mesh) header(to domain.ServerID, v version.Number, number uint64, now time.Duration) []byte {
 	p := m.path(to)
-	h := Header{v, m.Release.Newest, m.self, to, m.boot, number, m.leads.Load(), counts(&p.heard, now)}
+	h := Header{v, m.Release.Newest, m.self, to, m.boot, number, m.leads.Load(), counts(&p.heard, now), m.idClock.read(now)}
 	p.head.Reset(p.head.Buffer()[:0])
 	h.Fields(&p.head)
 	return p.head.Buffer()
@@ -191,6 +194,7 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	if !fresh {
 		return nil
 	}
+	m.idClock.raise(h.Time, now)
 	p.newest.Store(uint32(h.Newest))
 	p.alive.Store(int64(now + silence))
 	d := Delivery{From: h.From, Lost: lost, NewLeader: m.noteLeader(h)}

@@ -21,7 +21,7 @@ var Messages = codec.NewUnion[Message](
 	&Ask{}, &Presence{}, &Reply{}, &Invite{}, &Notice{}, &Resync{},
 	&AccountLookup{}, &AccountFound{},
 	&RevocationQuery{}, &RevocationReport{},
-	&Watch{}, &Outcome{},
+	&Watch{}, &Outcome{}, &HistoryAsk{},
 )
 
 // Between the replicas of a shard.
@@ -107,6 +107,13 @@ type (
 
 // Between a door and any replica.
 type (
+	// HistoryAsk carries a call that the shard's leader has permitted and left to history.
+	// If the replica cannot answer it, its Reply has InHistory again.
+	HistoryAsk struct {
+		Tag uint64
+		call.InHistory
+		Call call.Call
+	}
 	// RevocationQuery asks whether an operator has been revoked.
 	RevocationQuery struct {
 		Nonce    uint64
@@ -151,7 +158,7 @@ type (
 		Marked bool
 		Answer call.Answer
 	}
-	// Outcome answers a Watch.
+	// Outcome answers a Watch. If it has no outcome, the leader no longer has the payment, and history must be asked.
 	Outcome struct{ Payment domain.Payment }
 	// Invite is for a voter at the door.
 	Invite struct {
@@ -248,6 +255,12 @@ func (m *Ask) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Term)
 	codec.Uint(c, &m.Tag)
 	codec.Int(c, &m.Hold)
+	m.Call.Fields(c)
+}
+
+func (m *HistoryAsk) Fields(c *codec.Coder) {
+	codec.Uint(c, &m.Tag)
+	m.InHistory.Fields(c)
 	m.Call.Fields(c)
 }
 

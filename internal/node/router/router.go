@@ -59,6 +59,8 @@ type pending struct {
 	shard    domain.ShardID
 	deadline time.Duration
 	sends    int
+	marked   bool // by its leader
+	asked    int  // how many replicas it has been taken to, if it was left to history
 }
 
 type shardState struct {
@@ -171,10 +173,21 @@ func (r *Router) reply(m *peer.Reply) {
 	r.mu.Lock()
 	if i := m.Tag - r.firstTag; i < uint64(len(r.calls)) {
 		p = r.calls[i]
-		r.calls[i] = nil
 	}
-	r.mu.Unlock()
 	if p == nil {
+		r.mu.Unlock()
+		return
+	}
+	p.marked = p.marked || m.Marked
+	h, inHistory := m.Answer.(*call.InHistory)
+	if inHistory && r.askHistory(m.Tag, p, h) {
+		r.mu.Unlock()
+		return
+	}
+	r.calls[m.Tag-r.firstTag] = nil
+	r.mu.Unlock()
+	if inHistory {
+		p.done(domain.Refuse(domain.Unavailable, "the history of shard %d is out of reach: ask again with the same id", p.shard).After(retryAfter).InDoubt(), p.marked)
 		return
 	}
 	if problem, ok := m.Answer.(*domain.Problem); ok {
@@ -185,7 +198,29 @@ func (r *Router) reply(m *peer.Reply) {
 			m.Answer = problem.InDoubt()
 		}
 	}
-	p.done(m.Answer, m.Marked)
+	p.done(m.Answer, p.marked)
+}
+
+// askHistory takes a call to the next replica of its shard, and reports whether there was one. The
+// followers take turns to be first, and the leader, which has enough to do, comes last.
+func (r *Router) askHistory(tag uint64, p *pending, h *call.InHistory) bool {
+	replicas := slices.Clone(r.topology.Replicas(p.shard))
+	leader := max(slices.Index(replicas, r.shards[p.shard].leader.Server), 0)
+	followers := len(replicas) - 1
+	replicas[leader], replicas[followers] = replicas[followers], replicas[leader]
+	for ; p.asked <= followers; p.asked++ {
+		next := replicas[followers]
+		if p.asked < followers {
+			next = replicas[(tag+uint64(p.asked))%uint64(followers)]
+		}
+		if r.mesh.Alive(next) {
+			p.asked++
+			r.mesh.Send(next, &peer.HistoryAsk{Tag: tag, InHistory: *h, Call: p.call})
+			r.mesh.Hurry(next)
+			return true
+		}
+	}
+	return false
 }
 
 // Resync tells a server afresh who is here and what is unanswered, if it leads.

@@ -18,7 +18,8 @@ type watch struct {
 }
 
 // Watch calls done with the outcome of a payment that a leader has said is pending. If
-// the same caller watches it again first, done is called with nil. It must not block.
+// the same caller watches it again first, or must ask for itself, done is called with nil.
+// It must not block.
 func (r *Router) Watch(caller domain.TerminalID, id domain.PaymentID, done func(*domain.Payment)) {
 	if displaced := r.watch(id, watch{caller, done}); displaced != nil {
 		displaced(nil)
@@ -57,6 +58,9 @@ func (r *Router) outcome(p *domain.Payment) {
 	watches := s.watches[p.ID]
 	delete(s.watches, p.ID)
 	r.mu.Unlock()
+	if p.State != domain.Committed && p.State != domain.Aborted {
+		p = nil
+	}
 	for _, w := range watches {
 		w.done(p)
 	}

@@ -1,9 +1,13 @@
 package store
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,43 +25,83 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // ErrViewClosed means that a View was read after its replica let it go.
 var ErrViewClosed = errors.New("the snapshot is no longer kept: take a new one")
 
-// A View is the rows as they were at one position. It is a rows.Disk. Any
-// goroutine may read it; only the store's may close it.
+// A View is the rows as they were at one position. It is a rows.Disk. Any goroutine may use it.
 type View struct {
-	Applied  domain.Position
-	Reads    atomic.Int64 // so that its owner can tell that it is in use
-	state    *State
+	Applied domain.Position
+	Reads   atomic.Int64 // so that its owner can tell that it is in use
+	state   *State
+
+	mu       sync.RWMutex
 	snapshot *pebble.Snapshot // nil once closed
 }
 
 // View returns the rows as of the last Save.
 func (s *State) View() *View {
 	s.settle()
-	v := &View{Applied: s.applied, state: s, snapshot: s.db.NewSnapshot()}
-	s.open[v] = true
+	v := s.Current()
+	v.Applied = s.applied
+	return v
+}
+
+// Current returns the rows as of the last Save that has been written, without its position. Any goroutine may call it.
+func (s *State) Current() *View {
+	s.viewsMu.Lock()
+	defer s.viewsMu.Unlock()
+	v := &View{state: s}
+	if s.views != nil {
+		v.snapshot = s.db.NewSnapshot()
+		s.views[v] = true
+	}
 	return v
 }
 
 // Close lets the rows go. It may be called again.
 func (v *View) Close() {
-	v.state.store.views.Lock()
-	defer v.state.store.views.Unlock()
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	if v.snapshot != nil {
 		_ = v.snapshot.Close() // it is only read
 		v.snapshot = nil
-		delete(v.state.open, v)
+		v.state.viewsMu.Lock()
+		delete(v.state.views, v)
+		v.state.viewsMu.Unlock()
 	}
 }
 
 func (v *View) reading(read func(*Store)) {
-	s := v.state.store
-	s.views.RLock()
-	defer s.views.RUnlock()
+	v.mu.RLock()
+	defer v.mu.RUnlock()
 	if v.snapshot == nil {
 		panic(rows.Failure{Err: ErrViewClosed})
 	}
 	v.Reads.Add(1)
-	read(s)
+	read(v.state.store)
+}
+
+// collectedKey holds the number of the last segment of history whose rows have been deleted.
+var collectedKey = rows.Local.Key('c')
+
+// Collected returns the number of the last segment of history whose rows a disk no longer has.
+func Collected(disk rows.Disk) uint64 {
+	if value := disk.Get(collectedKey); len(value) == 8 {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
+}
+
+// Collect deletes the rows of the next segment of history from the state that this is a view of.
+// That follows the Save which the view shows, and no crash can keep it without keeping that too.
+func (v *View) Collect(segment uint64, ranges []rows.Range) {
+	v.reading(func(s *Store) {
+		batch := v.state.db.NewBatch()
+		for _, r := range ranges {
+			if bytes.Compare(r.From, r.To) < 0 {
+				_ = batch.DeleteRange(r.From, r.To, nil) // it only appends to memory
+			}
+		}
+		_ = batch.Set(collectedKey, binary.BigEndian.AppendUint64(nil, segment), nil)
+		s.check("delete sealed rows", errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
+	})
 }
 
 func (v *View) Get(key []byte) (value []byte) {
@@ -72,6 +116,17 @@ func (v *View) Scan(prefix []byte, visit func(key, value []byte)) {
 		var chunk []byte
 		chunk, last = v.read(lower, upper)
 		lower = successor(EachRow(chunk, visit))
+	}
+}
+
+// Range yields the rows of a range, in order. It too reads a chunk at a time.
+func (v *View) Range(r rows.Range) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for lower, more := r.From, bytes.Compare(r.From, r.To) < 0; more; {
+			chunk, last := v.read(lower, r.To)
+			lower = successor(EachRow(chunk, func(key, value []byte) { more = more && yield(key, value) }))
+			more = more && !last
+		}
 	}
 }
 

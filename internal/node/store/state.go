@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"sync"
 	"weak"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,7 +20,10 @@ var appliedKey = []byte{'!'}
 type State struct {
 	store *Store
 	db    *pebble.DB
-	open  map[*View]bool
+
+	// Other goroutines use db only through a View, so closing those keeps them all out.
+	viewsMu sync.Mutex
+	views   map[*View]bool // nil once the state is closing
 
 	// The last Save's memory serves the next, but is not kept for it: a burst needs many megabytes.
 	spare weak.Pointer[changes]
@@ -37,7 +41,7 @@ type State struct {
 }
 
 func openState(s *Store) *State {
-	s.State = &State{store: s, db: s.openRows(stateDir), open: map[*View]bool{}}
+	s.State = &State{store: s, db: s.openRows(stateDir), views: map[*View]bool{}}
 	if value := s.State.Get(appliedKey); value != nil {
 		rows.Decode(appliedKey, value, &s.State.applied)
 	}
@@ -51,7 +55,11 @@ func (s *State) close() error {
 	if s.saving != nil {
 		err = <-s.saving
 	}
-	for view := range s.open {
+	s.viewsMu.Lock()
+	views := s.views
+	s.views = nil
+	s.viewsMu.Unlock()
+	for view := range views {
 		view.Close()
 	}
 	return errors.Join(err, closeDB(s.db))

@@ -16,7 +16,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -75,8 +74,6 @@ type Store struct {
 
 	Log   *Log
 	State *State
-	// views is held by readers of Views, and exclusively to close the state under them.
-	views sync.RWMutex
 }
 
 // Format creates a replica of a new shard, with the rows that fill writes, if any.

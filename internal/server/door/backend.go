@@ -24,6 +24,8 @@ type Backend interface {
 	// invitations again.
 	Arrive(domain.TerminalID)
 	Depart(domain.TerminalID)
+	// IDTime is the time for new ids, which goes out with every batch.
+	IDTime() domain.IDTime
 	// Revoked reports whether this server's replica has applied the revocation.
 	Revoked(domain.TerminalID) bool
 

@@ -22,5 +22,5 @@ func (e *encoder) batch(m *mail) {
 	for _, p := range m.outcomes {
 		e.Outcome(p)
 	}
-	e.Signals(m.leave, m.takeOver, uint32(m.window))
+	e.Signals(m.leave, m.takeOver, uint32(m.window), m.time)
 }

@@ -106,6 +106,8 @@ func (b *fakeBackend) Depart(domain.TerminalID) {
 	b.with(func() { b.presence = append(b.presence, "depart") })
 }
 
+func (b *fakeBackend) IDTime() domain.IDTime { return 1234 }
+
 func (b *fakeBackend) Revoked(id domain.TerminalID) (revoked bool) {
 	b.with(func() { revoked = id == b.revoked })
 	return revoked

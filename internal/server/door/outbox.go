@@ -31,6 +31,7 @@ type mail struct {
 	leave     bool
 	takeOver  bool
 	window    int32 // if it has changed
+	time      domain.IDTime
 	responses []response
 	// Strangers cause these, so each is bounded and shared out by proposing
 	// member. What finds no room is dropped, which can only delay or abort its payment.
@@ -221,6 +222,7 @@ func (o *outbox) take(m *mail) bool {
 	if window := o.session.conn.caller().window.Load(); window != o.told {
 		m.window, o.told = window, window
 	}
+	m.time = o.session.door.Backend.IDTime()
 	m.welcome = o.welcome
 	m.leave = o.leave
 	o.welcome = nil

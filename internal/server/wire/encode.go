@@ -54,11 +54,12 @@ func (e *Encoder) Invitation(i *domain.Invitation) { e.invitation(3, i) }
 // Outcome adds the notice of a payment's outcome.
 func (e *Encoder) Outcome(p *domain.Payment) { e.payment(4, p) }
 
-// Signals sets the batch's flags, and its window unless that is zero.
-func (e *Encoder) Signals(leave, takeOver bool, window uint32) {
+// Signals sets the batch's flags and time, and its window unless that is zero.
+func (e *Encoder) Signals(leave, takeOver bool, window uint32, now domain.IDTime) {
 	e.flag(5, leave)
 	e.flag(6, takeOver)
 	e.uint(7, uint64(window))
+	e.uint(8, uint64(now))
 }
 
 func (e *Encoder) problem(field byte, p *domain.Problem) {
@@ -121,6 +122,7 @@ func (e *Encoder) id(field byte, id *domain.PaymentID) {
 	e.terminal(1, id.Proposer)
 	e.uint(2, uint64(id.Anchor))
 	appendBytes(e, 3, id.Key[:])
+	e.uint(4, uint64(id.Time))
 }
 
 func (e *Encoder) terminal(field byte, t domain.TerminalID) {

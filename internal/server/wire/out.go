@@ -124,7 +124,7 @@ func invitationOut(i *domain.Invitation) *pb.Invitation {
 
 // IDOut returns a message that shares the id's key.
 func IDOut(id *domain.PaymentID) *pb.PaymentId {
-	return &pb.PaymentId{Proposer: TerminalOut(id.Proposer), Anchor: uint64(id.Anchor), Key: id.Key[:]}
+	return &pb.PaymentId{Proposer: TerminalOut(id.Proposer), Anchor: uint64(id.Anchor), Key: id.Key[:], Time: uint64(id.Time)}
 }
 
 func termsOut(t *domain.Terms) *pb.Terms {

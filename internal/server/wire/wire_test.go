@@ -96,7 +96,7 @@ func TestEncodingMatchesTheGeneratedCode(t *testing.T) {
 	var e Encoder
 	want := &pb.ServerBatch{Welcome: &pb.Welcome{Server: 3}, Leave: true, TakeOver: true, Window: 300}
 	e.Welcome(want.Welcome)
-	e.Signals(want.Leave, want.TakeOver, want.Window)
+	e.Signals(want.Leave, want.TakeOver, want.Window, domain.IDTime(want.Time))
 	for _, p := range []*domain.Payment{aborted, {ID: id, Outcome: domain.Outcome{State: domain.Committed}}} {
 		e.Outcome(p)
 		want.Outcomes = append(want.Outcomes, paymentOut(p))

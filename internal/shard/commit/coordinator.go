@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"fmt"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -15,6 +16,9 @@ import (
 
 // retryAfter is the hint that comes with a refusal that will pass.
 const retryAfter = 100 * time.Millisecond
+
+// maxAhead is how far a client may have run ahead of the id clock, by counting on from a door's time.
+const maxAhead = time.Minute
 
 // TrialMemo marks a payment that commits under every version's rules but version.Trial's.
 const TrialMemo = "abort this under the trial rules"
@@ -47,6 +51,10 @@ type Coordinator struct {
 
 	// What the last entry did, for the leader. The shard empties them.
 	Proposed, Decided []*Payment
+	// Late has the times of the payments that it settled below Sealed.
+	Late []domain.IDTime
+	// Started counts the ids that it saw for the first time.
+	Started uint64
 }
 
 var coordinatorKey = rows.Globals.Key('o')
@@ -84,13 +92,22 @@ func (c *Coordinator) track(p *Payment) {
 // FindOpen returns a payment that is not settled, or nil. It never reads the disk.
 func (c *Coordinator) FindOpen(id domain.PaymentID) *Payment { return c.open.get(id) }
 
-// Find returns a payment, open or settled, or nil.
+// InHistory reports whether an id is below the floor and not open. Then it stays so, no call
+// changes anything about it, and only history can say whether it was ever a payment.
+func (c *Coordinator) InHistory(id domain.PaymentID) bool {
+	return id.Time < c.Floor && c.open.get(id) == nil
+}
+
+// Find returns a payment, open or settled, or nil. It does not look in history.
 func (c *Coordinator) Find(id domain.PaymentID) *Payment {
 	if p := c.open.get(id); p != nil {
 		return p
 	}
-	if record := c.settled.get(id, c.Now.Wall); record != nil {
-		return (&Payment{Record: *record}).derive(c.Topology)
+	if id.Time < c.Floor {
+		return nil
+	}
+	if record := c.settled.get(id, c.IDClock); record != nil {
+		return record.Payment(c.Topology)
 	}
 	return nil
 }
@@ -100,21 +117,42 @@ func (c *Coordinator) Find(id domain.PaymentID) *Payment {
 func (c *Coordinator) FindFor(caller domain.TerminalID, id domain.PaymentID) (*Payment, *domain.Problem) {
 	p := c.Find(id)
 	if p == nil || !p.readable(caller) {
-		return nil, domain.Refuse(domain.NotFound,
-			"payment %s has not arrived, or you are no party to it: ask its proposer, who can cancel it to be sure", id)
+		return nil, notFound(id)
 	}
 	return p, nil
+}
+
+func notFound(id domain.PaymentID) *domain.Problem {
+	return domain.Refuse(domain.NotFound, "payment %s has not arrived, or you are no party to it: ask its proposer, who can cancel it to be sure", id)
+}
+
+func reused(id domain.PaymentID) *domain.Problem {
+	return domain.Refuse(domain.IDReused, "payment %s has other terms: repeat them exactly, or use a new key for a new payment", id)
+}
+
+// checkTime refuses a new id whose time has yet to come. Otherwise it could stay in the live state for ever.
+func (c *Coordinator) checkTime(id domain.PaymentID) *domain.Problem {
+	if id.Time < c.Floor {
+		panic(fmt.Sprintf("commit: %s would start below the floor, %d", id, c.Floor))
+	}
+	if id.Time > c.IDClock.Add(maxAhead) {
+		return domain.Refuse(domain.IDAhead, "payment %s has a time that is yet to come, since the cluster's is %d: take an id's time from the cluster", id, c.IDClock)
+	}
+	return nil
 }
 
 // Propose starts a payment, or finds the one that has this id and these terms.
 // certain has a bit for each leg that is a credit to an account known to exist in its currency.
 func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms, certain uint16) (*Payment, *domain.Problem) {
 	if p := c.Find(id); p != nil {
-		if len(p.Terms.Legs) > 0 && p.digest != terms.Digest(id) {
+		if problem := p.CheckRepeat(&terms); problem != nil {
 			c.evidence.note(id.Proposer, id, c.Now.Wall).DoubleTerms++
-			return nil, domain.Refuse(domain.IDReused, "payment %s has other terms: repeat them exactly, or use a new key for a new payment", id)
+			return nil, problem
 		}
 		return p, nil
+	}
+	if problem := c.checkTime(id); problem != nil {
+		return nil, problem
 	}
 	p := (&Payment{Record: Record{ID: id, Terms: terms}, certain: items(certain)}).derive(c.Topology)
 	if problem := c.admit(p); problem != nil {
@@ -125,6 +163,7 @@ func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms, certain u
 	}
 	timeout := terms.VoteTimeout
 	c.arrivals++
+	c.Started++
 	p.State = domain.Pending
 	p.Timer = timers.Timer{Due: c.clock.Add(timeout), Arrival: c.arrivals}
 	p.Proposed = c.Now.Wall
@@ -176,11 +215,8 @@ func (c *Coordinator) Weigh(voter domain.TerminalID, id domain.PaymentID, digest
 	if !yes {
 		same, opposite = opposite, same
 	}
-	switch {
-	case bit == 0:
-		return nil, false, domain.Refuse(domain.NotPermitted, "%s is not a voter on payment %s: vote only when invited", voter, id)
-	case digest != p.digest && (voter != id.Proposer || digest != domain.Digest{}):
-		return nil, false, domain.Refuse(domain.WrongDigest, "the vote is for other terms than payment %s has: use the digest in the invitation", id)
+	if problem := p.CheckVote(voter, digest); problem != nil {
+		return nil, false, problem
 	}
 	return p, same&bit == 0 && (!p.Final() || opposite&bit != 0), nil
 }
@@ -215,23 +251,31 @@ func (c *Coordinator) Vote(voter domain.TerminalID, id domain.PaymentID, digest 
 
 // Cancel aborts a payment unless it is decided. An unknown id is recorded as
 // aborted, so that a proposal still on its way can have no effect.
-func (c *Coordinator) Cancel(id domain.PaymentID) *Payment {
+func (c *Coordinator) Cancel(id domain.PaymentID) (*Payment, *domain.Problem) {
 	cancelled := domain.Outcome{State: domain.Aborted, Reason: domain.Cancelled, Culprit: id.Proposer}
 	p := c.Find(id)
 	if p == nil {
+		if problem := c.checkTime(id); problem != nil {
+			return nil, problem
+		}
 		p = (&Payment{Record: Record{ID: id, Outcome: cancelled}}).derive(c.Topology)
 		p.Decided, p.Settled = c.Now.Wall, c.Now.Wall
+		c.Started++
 		c.save(p)
 	} else if !p.Final() {
 		c.abort(p, cancelled)
 	}
-	return p
+	return p, nil
 }
 
 func (c *Coordinator) save(p *Payment) {
-	if c.open.get(p.ID) != nil {
+	switch {
+	case c.open.get(p.ID) != nil:
 		c.dirty.Touch(p)
-	} else {
+	case p.ID.Time < c.Sealed: // the rows of its time must not change any more
+		c.dirty.Put(p.ID.AppendKey(rows.Late.Key(c.Segment)), &p.Record)
+		c.Late = append(c.Late, p.ID.Time)
+	default:
 		c.settled.put(&p.Record)
 	}
 }

@@ -24,14 +24,21 @@ type Links interface {
 }
 
 // An Env is what a coordinator and a participant know of their shard. The shard
-// keeps Version, Now and Limits up to date.
+// keeps it up to date.
 type Env struct {
 	Self     domain.ShardID
 	Topology *domain.Topology
 	Links    Links
 	Version  version.Number // of the rules
 	Now      domain.Stamp
-	Limits   domain.ShardLimits
+	// IDClock bounds the times of new ids from above, and Floor from below.
+	// Invariant (atomicity): neither ever falls, and an id below the floor never starts a payment.
+	IDClock, Floor domain.IDTime
+	// Sealed is the time below which settled payments are in segments, or on their way
+	// there. Segment is the number of the next. Invariant: Sealed is at most Floor.
+	Sealed  domain.IDTime
+	Segment uint64
+	Limits  domain.ShardLimits
 	// IsRevoked reports whether an operator has barred a terminal.
 	IsRevoked func(domain.TerminalID) bool
 	// Accepts reports whether a terminal lets a member invite it.

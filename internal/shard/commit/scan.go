@@ -22,6 +22,7 @@ func ScanPayments(disk rows.Disk, delivered func(domain.ShardID) uint64, visit f
 		}
 		visit(&p.Record, awaited)
 	})
+	rows.Load(disk, rows.Late, func(r *Record) { visit(r, nil) })
 	rows.Load(disk, rows.Settled, func(r *Record) { visit(r, nil) })
 }
 

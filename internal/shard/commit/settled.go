@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"encoding/binary"
 	"hash/maphash"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -9,14 +8,14 @@ import (
 )
 
 // Every proposal must be looked up among the settled payments, and nearly none
-// is there. Time-ordered keys (UUIDv7) begin with the millisecond in which they
-// were made, so the new ones fall in a few narrow ranges. For each such range
+// is there. Ids begin with their
+// time, so the new ones fall in a few narrow ranges. For each such range
 // near the present, memory has a fingerprint of every settled id, and the disk is
 // asked only on a match. Retries, polls and late votes do match, above all in an
 // overload, so the records are kept too, as far as there is room.
-// This is a cache: any key gives the same answer without it.
+// This is a cache: any id gives the same answer without it.
 const (
-	rangeBytes = 5 // of a key, which makes a range 256 ms
+	rangeBytes = 7 // of an id's time, which makes a range 256 ms
 	ranges     = 64
 	ahead      = 8 // of them are in the future, for clocks that run fast
 	// These bound the memory. What a range has no room for is left to the disk.
@@ -41,7 +40,7 @@ type keyRange struct {
 }
 
 func rangeOf(id domain.PaymentID) uint64 {
-	return binary.BigEndian.Uint64(id.Key[:]) >> (64 - 8*rangeBytes)
+	return uint64(id.Time) >> (64 - 8*rangeBytes)
 }
 
 func (s *settled) keyOf(id domain.PaymentID) []byte {
@@ -70,10 +69,10 @@ func (s *settled) put(record *Record) {
 	}
 }
 
-func (s *settled) get(id domain.PaymentID, now domain.WallTime) *Record {
+func (s *settled) get(id domain.PaymentID, now domain.IDTime) *Record {
 	key, n := s.keyOf(id), rangeOf(id)
 	r := &s.recent[n%ranges]
-	if newest := uint64(now/1e6)>>8 + ahead; r.number != n && newest-n < ranges {
+	if newest := uint64(now)>>8 + ahead; r.number != n && newest-n < ranges {
 		*r = keyRange{n, map[uint64]int32{}, r.records[:0]}
 		// A liar may have filled this range in advance, so the scan must be able to stop.
 		s.dirty.Keys(key[:1+rangeBytes], func(key []byte) bool {

@@ -24,7 +24,7 @@ func (d *countingDisk) Get(key []byte) []byte {
 }
 
 func idAt(made time.Duration, n uint64) (id domain.PaymentID) {
-	binary.BigEndian.PutUint64(id.Key[:], uint64(made.Milliseconds())<<16)
+	id.Time = domain.IDTime(0).Add(made)
 	binary.BigEndian.PutUint64(id.Key[8:], n)
 	return id
 }
@@ -33,11 +33,11 @@ func TestARecentPaymentIsFoundWithoutTheDisk(t *testing.T) {
 	disk := &countingDisk{Memory: rows.Memory{}}
 	s, now := settled{dirty: rows.NewDirtySet(disk), seed: maphash.MakeSeed()}, time.Hour
 	record := &Record{ID: idAt(now, 1), Yes: 1}
-	s.get(record.ID, domain.WallTime(now))
+	s.get(record.ID, domain.IDTime(0).Add(now))
 	s.put(record)
 	s.dirty.Checkpoint(disk)
 	s.dirty.Checkpoint(disk)
-	if got := s.get(record.ID, domain.WallTime(now)); !reflect.DeepEqual(got, record) || disk.gets > 0 {
+	if got := s.get(record.ID, domain.IDTime(0).Add(now)); !reflect.DeepEqual(got, record) || disk.gets > 0 {
 		t.Errorf("got %+v, after %d reads of the disk", got, disk.gets)
 	}
 }
@@ -53,7 +53,7 @@ func TestTheCacheChangesNoAnswer(t *testing.T) {
 			s.dirty.Checkpoint(disk)
 		}
 		id := idAt(now-time.Duration(random.IntN(4))*2*time.Second, random.Uint64N(10))
-		if got := s.get(id, domain.WallTime(now)); !reflect.DeepEqual(got, want[id]) {
+		if got := s.get(id, domain.IDTime(0).Add(now)); !reflect.DeepEqual(got, want[id]) {
 			t.Fatalf("step %d: payment %v is not as it was put", step, id)
 		}
 		if random.IntN(4) == 0 {

@@ -83,6 +83,11 @@ func (l *Ledger) WriteChanged() {
 	l.accountPages.changed = l.accountPages.changed[:0]
 }
 
+// behind returns how many postings the oldest page of accounts may lack. Every page has been written since the sealed ones.
+func (l *Ledger) behind() uint64 {
+	return min(l.postings.count-l.postings.sealed, uint64(l.accountPageCount()+1)*accountsPerPage)
+}
+
 // Load returns the ledger that is on disk, with nothing held.
 func Load(dirty *rows.DirtySet) *Ledger {
 	l := &Ledger{dirty: dirty}
@@ -94,8 +99,7 @@ func Load(dirty *rows.DirtySet) *Ledger {
 		}
 	})
 	l.postings.load(dirty)
-	behind := min(l.postings.count, uint64(l.accountPageCount()+1)*accountsPerPage)
-	l.postings.scanAfter(l.postings.count-behind, func(p *domain.Posting) {
+	l.postings.scanAfter(l.postings.count-l.behind(), func(p *domain.Posting) {
 		if a := l.find(p.Account); a != nil && p.Number > a.lastPosting {
 			a.balance = a.balance.Plus(domain.SumOf(p.Amount))
 			a.lastPosting = p.Number

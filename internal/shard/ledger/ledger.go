@@ -157,6 +157,7 @@ func (l *Ledger) post(a *account, p domain.Posting) {
 	}
 	p.Previous = a.lastPosting
 	p.Account = a.id
+	p.Owner = a.Owner
 	p.Currency = a.Currency
 	p.Balance = a.balance
 	a.lastPosting = l.postings.append(p)

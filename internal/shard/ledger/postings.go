@@ -8,13 +8,13 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// Postings are stored in pages of consecutive numbers, so writing them only
-// ever appends. There is no index by account: each posting points to the
-// account's previous one.
+// Postings are stored in pages of consecutive numbers, so writing them only ever appends. Each
+// points to its account's previous one. For each block of pages, one more row says whose each
+// posting is, so that a member's feed need not read the pages of others.
 const (
 	pageSize = 32
-	// maxPages bounds the reading that one request can make a leader do.
-	maxPages = 64
+	// BlockSize is how many postings a block has. Segments hold whole blocks.
+	BlockSize = 8 * pageSize
 )
 
 // A Page is a row of postings.
@@ -22,110 +22,116 @@ type Page []domain.Posting
 
 func (p *Page) Fields(c *codec.Coder) { codec.Slice(c, (*[]domain.Posting)(p)) }
 
+// Owners is the row that says whose each posting of a block is.
+type Owners []domain.MemberID
+
+func (o *Owners) Fields(c *codec.Coder) { codec.Uints(c, (*[]domain.MemberID)(o)) }
+
 type postings struct {
-	dirty *rows.DirtySet
-	count uint64
-	tail  Page // the last page, while it is not full
+	dirty  *rows.DirtySet
+	count  uint64
+	sealed uint64 // the postings through this one are in segments, or on their way there
+	tail   Page   // the last page, while it is not full
+
+	recent Recent
+	// The counts at the last two checkpoints. The older is certainly readable from the disk.
+	saving, saved uint64
+	owners        Owners // scratch space
 }
+
+// Recent is the newest postings, as of some entry. Any goroutine may read it, since postings are only appended.
+// Invariant: the rows that a disk has now, or its segments, hold every posting that comes before these.
+type Recent struct {
+	// Count is the number of the last posting.
+	Count  uint64
+	before uint64 // how many come before the first block
+	blocks []*[BlockSize]domain.Posting
+}
+
+// First returns the number of the first posting.
+func (r *Recent) First() uint64 { return r.before + 1 }
+
+// At returns a posting from First to Count.
+func (r *Recent) At(number uint64) *domain.Posting {
+	i := number - r.First()
+	return &r.blocks[i/BlockSize][i%BlockSize]
+}
+
+func (r *Recent) append(posting domain.Posting) {
+	if r.Count%BlockSize == 0 {
+		r.blocks = append(r.blocks, new([BlockSize]domain.Posting))
+	}
+	r.Count++
+	*r.At(r.Count) = posting
+}
+
+// Recent returns the newest postings.
+func (l *Ledger) Recent() Recent { return l.postings.recent }
 
 var postingsKey = rows.Globals.Key('j')
 
 func (p *postings) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.count)
+	codec.Uint(c, &p.sealed)
 	p.tail.Fields(c)
 }
 
 func (p *postings) load(dirty *rows.DirtySet) {
 	p.dirty = dirty
 	dirty.Get(postingsKey, p)
+	p.saving, p.saved = p.count, p.count
+	whole := p.count - p.count%BlockSize
+	p.recent = Recent{Count: whole, before: whole}
+	p.scanAfter(whole, func(posting *domain.Posting) { p.recent.append(*posting) })
 }
 
-func (p *postings) checkpoint(w rows.Writer) { p.dirty.Write(w, postingsKey, p) }
+func (p *postings) checkpoint(w rows.Writer) {
+	p.dirty.Write(w, postingsKey, p)
+	p.saved = p.saving
+	p.saving = p.count
+	// Readers may hold the old list, so it is not changed. Making a new one also lets the old blocks go.
+	readable := (p.saved - p.recent.before) / BlockSize
+	p.recent.blocks = append([]*[BlockSize]domain.Posting(nil), p.recent.blocks[readable:]...)
+	p.recent.before += readable * BlockSize
+}
 
 func (p *postings) append(posting domain.Posting) (number uint64) {
 	p.count++
 	posting.Number = p.count
+	p.recent.append(posting)
 	p.tail = append(p.tail, posting)
 	if len(p.tail) == pageSize {
-		p.dirty.Put(rows.Postings.Key(pageOf(p.count)), &p.tail)
+		p.dirty.Put(PageKey(p.count), &p.tail)
 		p.tail = p.tail[:0]
+	}
+	if p.count%BlockSize == 0 {
+		p.owners = p.owners[:0]
+		for n := p.count - BlockSize + 1; n <= p.count; n++ {
+			p.owners = append(p.owners, p.recent.At(n).Owner)
+		}
+		p.dirty.Put(OwnersKey(p.count), &p.owners)
 	}
 	return p.count
 }
 
-func pageOf(number uint64) uint64 { return (number - 1) / pageSize }
+// PageKey returns the key of the Page that has a posting.
+func PageKey(number uint64) []byte { return rows.Postings.Key((number - 1) / pageSize) }
 
-// A reader reads postings for one request.
-type reader struct {
-	*postings
-	page  Page
-	pages int
+// OwnersKey returns the key of the Owners of the block that has a posting.
+func OwnersKey(number uint64) []byte { return rows.Owners.Key((number - 1) / BlockSize) }
+
+// LastPosting returns the number of an existing account's newest posting, or 0.
+func (l *Ledger) LastPosting(id domain.AccountID) uint64 { return l.find(id).lastPosting }
+
+// Sealable returns the last posting that may be sealed, of those through a number. Load needs those that
+// the accounts' pages may lack, and they stay in the live state.
+func (l *Ledger) Sealable(through uint64) uint64 {
+	through = min(through, l.postings.count-l.behind())
+	return max(through-through%BlockSize, l.postings.sealed)
 }
 
-// at returns a posting that exists, or nil if this request has read enough.
-func (r *reader) at(number uint64) *domain.Posting {
-	if len(r.page) == 0 || pageOf(r.page[0].Number) != pageOf(number) {
-		r.pages++
-		if r.pages > maxPages {
-			return nil
-		}
-		if pageOf(number) == r.count/pageSize {
-			r.page = r.tail
-		} else {
-			r.read(pageOf(number), &r.page)
-		}
-	}
-	return &r.page[(number-1)%pageSize]
-}
-
-// Statement returns an existing account's postings, newest first, from the
-// posting numbered cursor. It returns nil if that is not one of the account's.
-func (l *Ledger) Statement(id domain.AccountID, cursor uint64, limit int) *domain.Postings {
-	out := &domain.Postings{Cursor: cursor}
-	if cursor == 0 {
-		out.Cursor = l.find(id).lastPosting
-	} else if cursor > l.postings.count {
-		return nil
-	}
-	r := reader{postings: &l.postings}
-	for out.Cursor != 0 && len(out.Postings) < limit {
-		posting := r.at(out.Cursor)
-		if posting == nil {
-			break
-		}
-		if posting.Account != id {
-			return nil
-		}
-		out.Postings = append(out.Postings, *posting)
-		out.Cursor = posting.Previous
-	}
-	out.More = out.Cursor != 0
-	return out
-}
-
-// FeedScan returns how many postings Feed may look at, from a cursor.
-func (l *Ledger) FeedScan(cursor uint64) int {
-	return int(min(l.postings.count-min(cursor, l.postings.count), maxPages*pageSize))
-}
-
-// Feed returns the postings after the one numbered cursor, on the accounts of
-// one owner, or on all if owner is zero.
-func (l *Ledger) Feed(owner domain.MemberID, cursor uint64, limit int) *domain.Postings {
-	out := &domain.Postings{Cursor: cursor}
-	r := reader{postings: &l.postings}
-	for out.Cursor < l.postings.count && len(out.Postings) < limit {
-		posting := r.at(out.Cursor + 1)
-		if posting == nil {
-			break
-		}
-		out.Cursor++
-		if owner == 0 || l.find(posting.Account).Owner == owner {
-			out.Postings = append(out.Postings, *posting)
-		}
-	}
-	out.More = out.Cursor < l.postings.count
-	return out
-}
+// Seal says that the postings through a number, which Sealable gave, are to leave the live state.
+func (l *Ledger) Seal(through uint64) { l.postings.sealed = through }
 
 // scanAfter visits the postings that follow a number, and perhaps a few before, in order.
 func (p *postings) scanAfter(number uint64, visit func(*domain.Posting)) {
@@ -136,16 +142,12 @@ func (p *postings) scanAfter(number uint64, visit func(*domain.Posting)) {
 	}
 	var page Page
 	for n := number / pageSize; n < p.count/pageSize; n++ {
-		p.read(n, &page)
+		if !p.dirty.Get(rows.Postings.Key(n), &page) || len(page) != pageSize {
+			panic(rows.Failure{Err: fmt.Errorf("page %d of the postings is missing: %w", n, rows.ErrCorrupt)})
+		}
 		visitPage(page)
 	}
 	visitPage(p.tail)
-}
-
-func (p *postings) read(number uint64, page *Page) {
-	if !p.dirty.Get(rows.Postings.Key(number), page) || len(*page) != pageSize {
-		panic(rows.Failure{Err: fmt.Errorf("page %d of the postings is missing: %w", number, rows.ErrCorrupt)})
-	}
 }
 
 // ScanPostings visits every posting on a disk, in order.
@@ -157,6 +159,6 @@ func ScanPostings(disk rows.Disk, visit func(domain.Posting)) {
 	}
 	rows.Load(disk, rows.Postings, visitPage)
 	var p postings
-	p.load(rows.NewDirtySet(disk))
+	rows.NewDirtySet(disk).Get(postingsKey, &p)
 	visitPage(&p.tail)
 }

@@ -2,11 +2,12 @@
 // its changes are gathered between checkpoints.
 //
 // Live state (accounts, open payments, leases) stays in memory and is only
-// copied out. History (outcomes, postings, values) lives on disk alone.
-// Replicas that have applied the same entries have exactly the same rows.
+// copied out. Outcomes, postings and values live on disk alone. Replicas that have
+// applied the same entries have exactly the same rows, apart from those that are sealed.
 package rows
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -19,6 +20,7 @@ type Table byte
 
 // The tables.
 const (
+	Local          Table = '~' // what a replica notes of its own, and no part of the shard
 	Accounts       Table = 'a'
 	Budgets        Table = 'b' // what operators have set
 	Claims         Table = 'c' // leases and waiters
@@ -31,11 +33,14 @@ const (
 	Postings       Table = 'j'
 	Acts           Table = 'k' // what operators did, and changes of delegates, for ever
 	Outboxes       Table = 'l'
+	Owners         Table = 'm' // whose each posting is
 	Serials        Table = 'n' // for each terminal, the attempts to acquire that come too late
 	Open           Table = 'o' // payments that this shard coordinates and has not settled
 	Parts          Table = 'p' // what this shard has prepared
+	Late           Table = 'q' // payments that settled after the others of their time were sealed
 	Revoked        Table = 'r'
-	Settled        Table = 's' // outcomes, for ever
+	Settled        Table = 's' // outcomes, until they are sealed
+	Segments       Table = 't' // what is known of each segment of history
 	StoredFor      Table = 'u' // how many pools and values each member keeps
 	Values         Table = 'v'
 )
@@ -115,4 +120,12 @@ func Load[T any, P interface {
 type Writer interface {
 	Set(key, value []byte)
 	Delete(key []byte)
+}
+
+// A Range is the keys from one up to, but not including, another.
+type Range struct{ From, To []byte }
+
+// Has reports whether a key is in the range.
+func (r Range) Has(key []byte) bool {
+	return bytes.Compare(r.From, key) <= 0 && bytes.Compare(key, r.To) < 0
 }

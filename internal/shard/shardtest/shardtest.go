@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/link"
+	"github.com/tollgate-clearing/tollgate/internal/shard/past"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -143,13 +144,32 @@ func (c *Cluster) Call(k call.Call) call.Answer {
 		}
 	}
 	if !call.Reads(k.Request) {
-		return c.Apply(id, shard.Entry{Calls: []call.Call{k}})[0]
+		return c.fromHistory(id, k, c.Apply(id, shard.Entry{Calls: []call.Call{k}})[0])
 	}
 	r := c.shards[id]
 	if problem := r.steady.Barred(k); problem != nil {
 		return problem
 	}
-	return c.agreed(r, r.steady.Read(k), r.restless.Read(k))
+	return c.fromHistory(id, k, c.agreed(r, r.steady.Read(k), r.restless.Read(k)))
+}
+
+// fromHistory has both replicas answer a call that their shard has left to history. Nothing is ever sealed here.
+func (c *Cluster) fromHistory(id domain.ShardID, k call.Call, answer call.Answer) call.Answer {
+	c.t.Helper()
+	h, ok := answer.(*call.InHistory)
+	if !ok {
+		return answer
+	}
+	r := c.shards[id]
+	ask := func(s *shard.Shard) shard.Result {
+		reader := past.Reader{Shard: id, Topology: c.Topology, Recent: s.Ledger.Recent(), Rows: r.restlessDisk}
+		answer, err := reader.Answer(k, h)
+		if err != nil {
+			c.t.Fatalf("shard %d's history: %v", id, err)
+		}
+		return shard.Result{Answer: answer}
+	}
+	return c.agreed(r, ask(r.steady), ask(r.restless))
 }
 
 // Apply stamps an entry and applies it to both replicas of a shard.
@@ -158,6 +178,7 @@ func (c *Cluster) Apply(id domain.ShardID, e shard.Entry) (answers []call.Answer
 	r := c.shards[id]
 	e.Version = c.Version
 	e.Stamp = c.Now
+	e.IDClock = domain.IDTimeAt(0, c.Now.Wall)
 	e.Leader = r.steady.Progress
 	r.log = append(r.log, codec.Append(nil, &e))
 	steady, restless := r.steady.Apply(c.logged(&e)), r.restless.Apply(c.logged(&e))

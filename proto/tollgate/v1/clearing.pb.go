@@ -2039,7 +2039,10 @@ type ServerBatch struct {
 	// Unless zero: from now on, keep at most this many new calls unanswered on this
 	// stream, and hold the rest back. Calls that finish work do not count: Vote,
 	// Cancel, Await, Renew, Release, and a Pay that has fences.
-	Window        uint32 `protobuf:"varint,7,opt,name=window,proto3" json:"window,omitempty"`
+	Window uint32 `protobuf:"varint,7,opt,name=window,proto3" json:"window,omitempty"`
+	// The cluster's time, for the ids of new payments. It counts milliseconds.
+	// Count on from the last that came, by a monotonic clock.
+	Time          uint64 `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2119,6 +2122,13 @@ func (x *ServerBatch) GetTakeOver() bool {
 func (x *ServerBatch) GetWindow() uint32 {
 	if x != nil {
 		return x.Window
+	}
+	return 0
+}
+
+func (x *ServerBatch) GetTime() uint64 {
+	if x != nil {
+		return x.Time
 	}
 	return 0
 }
@@ -2642,7 +2652,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"checkToken\x12D\n" +
 	"\fget_inviters\x18\x13 \x01(\v2\x1f.tollgate.v1.GetInvitersRequestH\x00R\vgetInviters\x12D\n" +
 	"\fset_inviters\x18\x14 \x01(\v2\x1f.tollgate.v1.SetInvitersRequestH\x00R\vsetInvitersB\x06\n" +
-	"\x04body\"\xaa\x02\n" +
+	"\x04body\"\xbe\x02\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
 	"\tresponses\x18\x02 \x03(\v2\x15.tollgate.v1.ResponseR\tresponses\x129\n" +
@@ -2650,7 +2660,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\boutcomes\x18\x04 \x03(\v2\x14.tollgate.v1.PaymentR\boutcomes\x12\x14\n" +
 	"\x05leave\x18\x05 \x01(\bR\x05leave\x12\x1b\n" +
 	"\ttake_over\x18\x06 \x01(\bR\btakeOver\x12\x16\n" +
-	"\x06window\x18\a \x01(\rR\x06window\"\x9a\x01\n" +
+	"\x06window\x18\a \x01(\rR\x06window\x12\x12\n" +
+	"\x04time\x18\b \x01(\x04R\x04time\"\x9a\x01\n" +
 	"\aWelcome\x12'\n" +
 	"\x03you\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\x03you\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +

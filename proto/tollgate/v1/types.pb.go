@@ -163,6 +163,10 @@ const (
 	Code_CODE_NOT_WAITING      Code = 25 // the ticket is neither queued nor holding
 	Code_CODE_VERSION_CONFLICT Code = 26 // somebody has changed it since the version that was named
 	Code_CODE_STALE_SERIAL     Code = 27 // a later acquisition has ended: ask again with a higher serial
+	// Ids.
+	Code_CODE_EXPIRED  Code = 28 // why a payment aborts: its id was too old before it ever arrived
+	Code_CODE_LOST     Code = 29 // the id is from a time that a restore from a backup has no record of
+	Code_CODE_ID_AHEAD Code = 30 // the id's time has yet to come. As with not_found, that is not final
 )
 
 // Enum value maps for Code.
@@ -196,6 +200,9 @@ var (
 		25: "CODE_NOT_WAITING",
 		26: "CODE_VERSION_CONFLICT",
 		27: "CODE_STALE_SERIAL",
+		28: "CODE_EXPIRED",
+		29: "CODE_LOST",
+		30: "CODE_ID_AHEAD",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":        0,
@@ -226,6 +233,9 @@ var (
 		"CODE_NOT_WAITING":        25,
 		"CODE_VERSION_CONFLICT":   26,
 		"CODE_STALE_SERIAL":       27,
+		"CODE_EXPIRED":            28,
+		"CODE_LOST":               29,
+		"CODE_ID_AHEAD":           30,
 	}
 )
 
@@ -318,8 +328,12 @@ type PaymentId struct {
 	// The anchor account's shard coordinates. A payer is fastest: one that
 	// another terminal signs for, if there is one.
 	Anchor uint64 `protobuf:"varint,2,opt,name=anchor,proto3" json:"anchor,omitempty"`
-	// Exactly 16 bytes. Any key works; time-ordered ones (UUIDv7) are faster.
-	Key           []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// Exactly 16 bytes.
+	Key []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// The cluster's time when the id was made: ServerBatch.time, plus the milliseconds
+	// since that came. Never take it from a clock of your own. Store it with the key,
+	// since the same key with another time is another payment.
+	Time          uint64 `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +387,13 @@ func (x *PaymentId) GetKey() []byte {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *PaymentId) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 // A Leg moves money out of one account (a negative amount) or into it.
@@ -1342,11 +1363,12 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x17tollgate/v1/types.proto\x12\vtollgate.v1\":\n" +
 	"\bTerminal\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\"h\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\"|\n" +
 	"\tPaymentId\x121\n" +
 	"\bproposer\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bproposer\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\x04R\x06anchor\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"\x82\x01\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x04R\x04time\"\x82\x01\n" +
 	"\x03Leg\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x12R\x06amount\x12\x1a\n" +
@@ -1435,7 +1457,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x04Fate\x12\x14\n" +
 	"\x10FATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x01\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x02*\xe0\x04\n" +
+	"\fFATE_UNKNOWN\x10\x02*\x94\x05\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CODE_UNAVAILABLE\x10\x01\x12\x13\n" +
@@ -1466,7 +1488,10 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x0fCODE_QUEUE_FULL\x10\x18\x12\x14\n" +
 	"\x10CODE_NOT_WAITING\x10\x19\x12\x19\n" +
 	"\x15CODE_VERSION_CONFLICT\x10\x1a\x12\x15\n" +
-	"\x11CODE_STALE_SERIAL\x10\x1bBDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
+	"\x11CODE_STALE_SERIAL\x10\x1b\x12\x10\n" +
+	"\fCODE_EXPIRED\x10\x1c\x12\r\n" +
+	"\tCODE_LOST\x10\x1d\x12\x11\n" +
+	"\rCODE_ID_AHEAD\x10\x1eBDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
 
 var (
 	file_tollgate_v1_types_proto_rawDescOnce sync.Once

@@ -28,16 +28,8 @@ import (
 // is needed. A failure to read is returned as the io.ReaderAt gave it, and is not ErrDamaged.
 var ErrDamaged = errors.New("damaged segment")
 
-// A Posting is the ledger's, with the member that owns its account.
-type Posting struct {
-	domain.Posting
-	Owner domain.MemberID
-}
-
-func (p *Posting) Fields(c *codec.Coder) {
-	p.Posting.Fields(c)
-	codec.Uint(c, &p.Owner)
-}
+// A Posting is the ledger's.
+type Posting = domain.Posting
 
 // A Payment is a settled payment. A segment does not look inside its key or its row.
 type Payment struct {

@@ -34,9 +34,9 @@ func awkward(postings, payments int) segmenttest.Rows {
 	var rows segmenttest.Rows
 	for i := range postings {
 		account := domain.AccountID(1 + random.IntN(1+random.IntN(40)))
-		rows.Postings = append(rows.Postings, segment.Posting{Owner: domain.MemberID(1 + account%5*2), Posting: domain.Posting{
+		rows.Postings = append(rows.Postings, segment.Posting{Owner: domain.MemberID(1 + account%5*2),
 			Number: uint64(70 + i), Previous: uint64(i), Act: 1, Account: account * 2, Amount: random.Int64(),
-			Balance: domain.SumOf(math.MinInt64).Minus(domain.SumOf(int64(i))), At: domain.WallTime(i - 50 + random.IntN(30))}})
+			Balance: domain.SumOf(math.MinInt64).Minus(domain.SumOf(int64(i))), At: domain.WallTime(i - 50 + random.IntN(30))})
 	}
 	for i := range payments {
 		rows.Payments = append(rows.Payments, segment.Payment{Key: fmt.Appendf(nil, "%06d", 2*i+1), Row: fmt.Appendf(nil, "%x", random.Uint64())})

@@ -199,8 +199,8 @@ func (r *rowReader) search(key []byte) int64 {
 
 func (r *rowReader) posting(row int64) segment.Posting {
 	n := func(col int) int64 { return r.value(row, col).Int64() }
-	p := segment.Posting{Owner: domain.MemberID(n(7)), Posting: domain.Posting{Number: uint64(n(0)), Previous: uint64(n(1)), Act: uint64(n(5)),
-		Account: domain.AccountID(n(6)), Amount: n(8), Currency: domain.Currency(r.value(row, 9).ByteArray()), Balance: domain.SumOf(n(10)), At: domain.WallTime(n(11))}}
+	p := segment.Posting{Owner: domain.MemberID(n(7)), Number: uint64(n(0)), Previous: uint64(n(1)), Act: uint64(n(5)),
+		Account: domain.AccountID(n(6)), Amount: n(8), Currency: domain.Currency(r.value(row, 9).ByteArray()), Balance: domain.SumOf(n(10)), At: domain.WallTime(n(11))}
 	p.Payment = domain.PaymentID{Proposer: domain.TerminalID(n(2)), Anchor: domain.AccountID(n(3)), Key: [16]byte(r.value(row, 4).ByteArray())}
 	return p
 }

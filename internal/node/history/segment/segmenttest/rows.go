@@ -153,5 +153,6 @@ func (g *generator) post(id domain.PaymentID, leg domain.Leg) {
 	p := domain.Posting{Number: firstPosting + uint64(len(g.Postings)), Previous: last.Number, Payment: id, Account: leg.Account,
 		Amount: leg.Amount, Currency: leg.Currency, Balance: last.Balance.Plus(domain.SumOf(leg.Amount)), At: g.stamp(0)}
 	g.last[leg.Account] = p
-	g.Postings = append(g.Postings, segment.Posting{Posting: p, Owner: owner(leg.Account)})
+	p.Owner = owner(leg.Account)
+	g.Postings = append(g.Postings, p)
 }

@@ -1,0 +1,12 @@
+package call
+
+import "github.com/tollgate-clearing/tollgate/internal/base/codec"
+
+// InHistory is a shard's answer to a call that it permits, but that only history can answer. Any of
+// the shard's replicas then does that, away from its log. No caller is ever given this answer.
+type InHistory struct {
+	// Through is the last posting that the answer must take into account.
+	Through uint64
+}
+
+func (h *InHistory) Fields(c *codec.Coder) { codec.Uint(c, &h.Through) }

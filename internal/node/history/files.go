@@ -1,0 +1,206 @@
+package history
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+const (
+	// Folder is where a data folder has its segments.
+	Folder = "history"
+	// maxOpen bounds the files that stay open between reads.
+	maxOpen = 128
+)
+
+// Files is a folder of segments. A file is named by its number and hash, and is there only when it
+// is whole and synced. It counts only if the shard's chain names it. Any goroutine may use a Files.
+type Files struct {
+	FS  vfs.FS
+	Dir string
+
+	mu     sync.Mutex
+	open   map[segment.Hash]*openFile
+	uses   uint64
+	drafts int // a draft that a crash leaves is overwritten in the next life
+}
+
+type openFile struct {
+	*segment.Segment
+	file    vfs.File
+	readers int
+	usedAt  uint64
+}
+
+// Name returns the name of a segment's file.
+func Name(number uint64, hash segment.Hash) string { return fmt.Sprintf("%08d-%s.seg", number, hash) }
+
+// Create makes a segment's file out of what write gives it, which must have the hash that it returns.
+func (f *Files) Create(number uint64, write func(io.Writer) (segment.Hash, error)) (hash segment.Hash, err error) {
+	if err := f.FS.MkdirAll(f.Dir, 0o700); err != nil {
+		return hash, err
+	}
+	f.mu.Lock()
+	f.drafts++
+	draft := f.FS.PathJoin(f.Dir, fmt.Sprintf("draft-%d", f.drafts))
+	f.mu.Unlock()
+	file, err := f.FS.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return hash, err
+	}
+	defer func() { _ = f.FS.Remove(draft) }() // it is gone already if all went well
+	// Syncing as it goes keeps the log's syncs from waiting behind one big one.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
+	defer func() { err = errors.Join(err, file.Close()) }()
+	w := bufio.NewWriterSize(file, 256<<10)
+	hash, err = write(w)
+	if err != nil {
+		return hash, err
+	}
+	if err := errors.Join(w.Flush(), file.Sync()); err != nil {
+		return hash, err
+	}
+	if err := f.FS.Rename(draft, f.FS.PathJoin(f.Dir, Name(number, hash))); err != nil {
+		return hash, err
+	}
+	return hash, errors.Join(f.syncDir(f.Dir), f.syncDir(f.FS.PathDir(f.Dir)))
+}
+
+func (f *Files) syncDir(path string) error {
+	dir, err := f.FS.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Read lends a sealed segment to read.
+func (f *Files) Read(g *shard.Segment, read func(*segment.Segment) error) error {
+	o, err := f.borrow(g)
+	if err == nil {
+		defer f.giveBack(o)
+		err = read(o.Segment)
+	}
+	if err != nil {
+		return fmt.Errorf("segment %d: %w", g.Number, err)
+	}
+	return nil
+}
+
+func (f *Files) borrow(g *shard.Segment) (*openFile, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	o := f.open[g.Hash]
+	if o == nil {
+		var err error
+		o, err = f.openFile(g)
+		if err != nil {
+			return nil, err
+		}
+		f.makeRoom()
+		f.open[g.Hash] = o
+	}
+	f.uses++
+	o.usedAt = f.uses
+	o.readers++
+	return o, nil
+}
+
+func (f *Files) giveBack(o *openFile) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	o.readers--
+}
+
+func (f *Files) openFile(g *shard.Segment) (*openFile, error) {
+	file, err := f.FS.Open(f.FS.PathJoin(f.Dir, Name(g.Number, g.Hash)))
+	if err != nil {
+		return nil, err
+	}
+	o := &openFile{file: file}
+	info, err := file.Stat()
+	if err == nil {
+		o.Segment, err = segment.Open(file, info.Size())
+	}
+	if err == nil && o.Hash != g.Hash {
+		err = fmt.Errorf("%w: it holds another segment", segment.ErrDamaged)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return o, nil
+}
+
+// makeRoom closes the file that has been idle for longest, if too many are open.
+func (f *Files) makeRoom() {
+	if f.open == nil {
+		f.open = map[segment.Hash]*openFile{}
+	}
+	if len(f.open) < maxOpen {
+		return
+	}
+	var idlest *openFile
+	for _, o := range f.open {
+		if o.readers == 0 && (idlest == nil || o.usedAt < idlest.usedAt) {
+			idlest = o
+		}
+	}
+	if idlest != nil {
+		_ = idlest.file.Close() // it was only read
+		delete(f.open, idlest.Hash)
+	}
+}
+
+// Close closes the files. None may be in use.
+func (f *Files) Close() {
+	for _, o := range f.open {
+		_ = o.file.Close() // it was only read
+	}
+	f.open = nil
+}
+
+// The rest is past.Segments.
+
+func (f *Files) Payment(g *shard.Segment, key []byte) (row []byte, err error) {
+	err = f.Read(g, func(s *segment.Segment) (err error) {
+		row, _, err = s.Payment(key)
+		return err
+	})
+	return row, err
+}
+
+func (f *Files) Posting(g *shard.Segment, number uint64) (posting domain.Posting, err error) {
+	err = f.Read(g, func(s *segment.Segment) (err error) {
+		posting, err = s.Posting(number)
+		return err
+	})
+	return posting, err
+}
+
+func (f *Files) Postings(g *shard.Segment, owner domain.MemberID, after uint64, limit int) (found []domain.Posting, err error) {
+	err = f.Read(g, func(s *segment.Segment) error {
+		postings := s.PostingsAfter(after)
+		if owner != 0 {
+			postings = s.MemberPostingsAfter(owner, after)
+		}
+		for posting, err := range postings {
+			if err != nil {
+				return err
+			}
+			found = append(found, posting)
+			if len(found) == limit {
+				break
+			}
+		}
+		return nil
+	})
+	return found, err
+}

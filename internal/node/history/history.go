@@ -1,0 +1,126 @@
+// Package history is what one replica does about its shard's past, away from the log: it writes
+// segments, deletes the rows that they replace, and answers statements, feeds and calls about old
+// payments. docs/history.md has the design. Its goroutines come from the store's Scheduler.
+package history
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/metric"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+// Network is the mesh as history uses it, from any goroutine.
+type Network interface {
+	Send(to domain.ServerID, m peer.Message)
+	Hurry(to domain.ServerID)
+}
+
+// Config is what a History needs.
+type Config struct {
+	Shard    domain.ShardID
+	Topology *domain.Topology
+	Store    *store.Store
+	Clock    domain.Clock
+	Network  Network
+	Log      *slog.Logger
+}
+
+// A History belongs to the replica's goroutine, which none of its methods holds up, except Close.
+type History struct {
+	Config
+	Files *Files
+
+	state   *state
+	readers readers
+
+	jobs    sync.WaitGroup
+	running atomic.Int32
+}
+
+// state is what is known of one set of rows. A snapshot brings another, and jobs that still hold the old one come to nothing.
+type state struct {
+	rows *store.State
+	sealer
+
+	mu     sync.Mutex
+	sealed []shard.Segment // only appended to
+}
+
+// New returns a History, on which Load must be called.
+func New(cfg Config) *History {
+	return &History{Config: cfg, Files: &Files{FS: cfg.Store.FS, Dir: cfg.Store.FS.PathJoin(cfg.Store.Dir, Folder)}}
+}
+
+// Load says that the store has other rows: at the start, and after a snapshot.
+func (h *History) Load() {
+	if h.state != nil {
+		h.state.stopped.Store(true)
+	}
+	h.state = &state{rows: h.Store.State}
+	h.state.collected.Store(store.Collected(h.Store.State))
+}
+
+// Work starts whatever the shard's state calls for. It returns the last segment that this replica has written.
+func (h *History) Work(s *shard.Shard) shard.Seal {
+	h.startReads(s)
+	return h.startSealing(&s.Catalogue)
+}
+
+// start runs a job on another goroutine.
+func (h *History) start(job func()) {
+	h.jobs.Add(1)
+	h.running.Add(1)
+	h.Store.Scheduler.Go(func() {
+		defer h.jobs.Done()
+		defer h.running.Add(-1)
+		job()
+	})
+}
+
+// Close stops the jobs, and waits for them.
+func (h *History) Close() {
+	h.state.stopped.Store(true)
+	h.Store.Scheduler.Yield(func() bool { return h.running.Load() == 0 })
+	h.jobs.Wait()
+	h.Files.Close()
+}
+
+// catalogue lists at least the segments that are sealed in a view.
+func (s *state) catalogue(view *store.View) []shard.Segment {
+	count := shard.CatalogueOf(view).Sealed.Number
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for uint64(len(s.sealed)) < count {
+		s.sealed = append(s.sealed, shard.SegmentOn(view, uint64(len(s.sealed))+1))
+	}
+	return s.sealed
+}
+
+// HealthProblems says what an operator should see to.
+func (h *History) HealthProblems() (problems []string) {
+	if err := h.state.failure.Load(); err != nil {
+		problems = append(problems, "it cannot seal its history, so its live state grows: "+(*err).Error())
+	}
+	return problems
+}
+
+// Describe returns the metrics.
+func (h *History) Describe(s *shard.Shard) []metric.Reading {
+	k := &s.Catalogue
+	return []metric.Reading{
+		{Name: "segments_sealed", Value: int64(k.Sealed.Number),
+			Help: "Segments of history that this shard has sealed."},
+		{Name: "segments_uncollected", Value: int64(k.Begun.Number - min(k.Begun.Number, h.state.collected.Load())),
+			Help: "Segments that have been begun, and whose rows are still in this replica's live state. It is usually 0 or 1."},
+		{Name: "history_reads_total", Value: h.readers.answered.Load(),
+			Help: "Statements, feeds and calls about old payments that this replica has answered."},
+		{Name: "history_reads_failed_total", Value: h.readers.failed.Load(),
+			Help: "Such calls that it passed on to another replica, because it was behind, was busy, or could not read a segment."},
+	}
+}

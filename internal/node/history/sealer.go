@@ -1,0 +1,151 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+const (
+	// sealEvery is the least between two steps. The rows on the disk lag the log, so a step may find nothing to do yet.
+	sealEvery = 100 * time.Millisecond
+	// sealAgainAfter follows a failure, such as a full disk.
+	sealAgainAfter = 5 * time.Second
+)
+
+var errStopped = errors.New("the rows are being closed")
+
+// A sealer takes one segment at a time through two steps: it writes the file, and, once the log has
+// the same hash, it deletes the rows. It goes only by what is on the disk, so a crash anywhere is harmless.
+type sealer struct {
+	busy, stopped atomic.Bool
+	next          atomic.Int64 // when the next step may start
+	// written is not kept over a restart. A file that the log has not vouched for may be of a past that was lost.
+	written   atomic.Pointer[shard.Seal]
+	collected atomic.Uint64
+	failure   atomic.Pointer[error]
+}
+
+func (h *History) startSealing(k *shard.Catalogue) (written shard.Seal) {
+	s := h.state
+	if last := s.written.Load(); last != nil {
+		written = *last
+	}
+	collected := s.collected.Load()
+	due := collected < k.Sealed.Number || max(collected, written.Number) < k.Begun.Number
+	if !due || s.busy.Load() || int64(h.Clock.Now()) < s.next.Load() {
+		return written
+	}
+	s.busy.Store(true)
+	h.start(func() {
+		defer s.busy.Store(false)
+		err := h.seal(s)
+		if err == nil || s.stopped.Load() {
+			s.failure.Store(nil)
+			s.next.Store(int64(h.Clock.Now() + sealEvery))
+			return
+		}
+		h.Log.Error("could not seal history", "error", err)
+		s.failure.Store(&err)
+		s.next.Store(int64(h.Clock.Now() + sealAgainAfter))
+	})
+	return written
+}
+
+// seal takes the oldest segment whose rows are still here as far as it can go.
+func (h *History) seal(s *state) (err error) {
+	defer store.Recover(&err)
+	view := s.rows.Current()
+	defer view.Close()
+	k, last := shard.CatalogueOf(view), shard.SegmentOn(view, store.Collected(view))
+	number := last.Number + 1
+	if number > k.Begun.Number {
+		return nil
+	}
+	g, sealed := k.Begun, number <= k.Sealed.Number
+	if sealed {
+		g = shard.SegmentOn(view, number)
+	}
+	its := shard.RowsBetween(last, g)
+
+	written := s.written.Load()
+	if written == nil || written.Number != number {
+		hash, err := h.Files.Create(number, func(w io.Writer) (segment.Hash, error) {
+			summary, err := segment.Write(w, g.Version, s.postings(view, its), s.payments(view, its))
+			return summary.Hash, err
+		})
+		if err != nil {
+			return err
+		}
+		written = &shard.Seal{Number: number, Hash: hash}
+		s.written.Store(written)
+	}
+	if !sealed {
+		return nil
+	}
+	// Invariant (durability): rows are deleted only after a file with their hash has been synced here.
+	if written.Hash != g.Hash {
+		return fmt.Errorf("its rows for segment %d have the hash %x, and its leader logged %x: keep every replica's data folder, and run tollgate audit", number, written.Hash, g.Hash)
+	}
+	view.Collect(number, its.All())
+	s.collected.Store(number)
+	return nil
+}
+
+func (s *sealer) postings(view *store.View, its shard.SegmentRows) iter.Seq2[domain.Posting, error] {
+	return func(yield func(domain.Posting, error) bool) {
+		var page ledger.Page
+		for key, value := range view.Range(its.Postings) {
+			if s.stopped.Load() {
+				yield(domain.Posting{}, errStopped)
+				return
+			}
+			rows.Decode(key, value, &page)
+			for _, posting := range page {
+				if !yield(posting, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// payments merges those that settled late with the rest.
+func (s *sealer) payments(view *store.View, its shard.SegmentRows) iter.Seq2[segment.Payment, error] {
+	return func(yield func(segment.Payment, error) bool) {
+		var late []segment.Payment
+		for key, value := range view.Range(its.Late) {
+			late = append(late, segment.Payment{Key: slices.Clone(key[len(its.Late.From):]), Row: slices.Clone(value)})
+		}
+		yieldLateBefore := func(key []byte) bool {
+			for ; len(late) > 0 && (key == nil || bytes.Compare(late[0].Key, key) < 0); late = late[1:] {
+				if !yield(late[0], nil) {
+					return false
+				}
+			}
+			return true
+		}
+		for key, value := range view.Range(its.Settled) {
+			if s.stopped.Load() {
+				yield(segment.Payment{}, errStopped)
+				return
+			}
+			if !yieldLateBefore(key[1:]) || !yield(segment.Payment{Key: key[1:], Row: value}, nil) {
+				return
+			}
+		}
+		yieldLateBefore(nil)
+	}
+}

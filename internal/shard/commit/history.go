@@ -1,0 +1,42 @@
+package commit
+
+import "github.com/tollgate-clearing/tollgate/internal/base/domain"
+
+// An id in history gets the answers that it always would have had, from its record.
+
+// Payment returns a settled payment.
+func (r *Record) Payment(topology *domain.Topology) *Payment {
+	return (&Payment{Record: *r}).derive(topology)
+}
+
+// Expired returns the record of an id that fell below the floor without ever arriving.
+func Expired(id domain.PaymentID) *Record {
+	return &Record{ID: id, Outcome: domain.Outcome{State: domain.Aborted, Reason: domain.Expired}}
+}
+
+// CheckReader refuses a stranger, in the same words whether or not there was ever a payment.
+func (p *Payment) CheckReader(caller domain.TerminalID) *domain.Problem {
+	if !p.readable(caller) {
+		return notFound(p.ID)
+	}
+	return nil
+}
+
+// CheckRepeat refuses a proposal whose terms are not the payment's.
+func (p *Payment) CheckRepeat(terms *domain.Terms) *domain.Problem {
+	if len(p.Terms.Legs) > 0 && p.digest != terms.Digest(p.ID) {
+		return reused(p.ID)
+	}
+	return nil
+}
+
+// CheckVote refuses a vote that is not a party's, or not for these terms.
+func (p *Payment) CheckVote(voter domain.TerminalID, digest domain.Digest) *domain.Problem {
+	switch {
+	case p.bit(voter) == 0:
+		return domain.Refuse(domain.NotPermitted, "%s is not a voter on payment %s: vote only when invited", voter, p.ID)
+	case digest != p.digest && (voter != p.ID.Proposer || digest != domain.Digest{}):
+		return domain.Refuse(domain.WrongDigest, "the vote is for other terms than payment %s has: use the digest in the invitation", p.ID)
+	}
+	return nil
+}

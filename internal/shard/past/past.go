@@ -1,0 +1,130 @@
+// Package past answers the calls that a shard leaves to history: statements, feeds, and
+// calls about old payments. It reads one applied state and the segments that this names,
+// and changes nothing. So any replica can do it, on any goroutine, even a deposed or a lagging one.
+package past
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// ErrBehind means that this replica has yet to apply or save what the answer needs.
+var ErrBehind = errors.New("this replica has not come so far yet")
+
+// Segments reads sealed segments. An error means that the answer is not known, and never that there is none.
+type Segments interface {
+	// Payment returns the row of the payment whose id has this key, or nil.
+	Payment(g *shard.Segment, key []byte) ([]byte, error)
+	Posting(g *shard.Segment, number uint64) (domain.Posting, error)
+	// Postings returns up to limit of those that follow a number and are a member's, or anyone's if that is zero.
+	Postings(g *shard.Segment, owner domain.MemberID, after uint64, limit int) ([]domain.Posting, error)
+}
+
+// A Reader serves one call.
+type Reader struct {
+	Shard    domain.ShardID
+	Topology *domain.Topology
+	// Recent must have been taken before Rows, which must not change while they are read.
+	Recent ledger.Recent
+	Rows   rows.Disk
+	// Sealed lists the segments, from the first: at least those that Rows has as sealed.
+	Sealed   []shard.Segment
+	Segments Segments
+
+	catalogue *shard.Catalogue
+	page      ledger.Page // the last that was read
+}
+
+// Answer returns the answer to a call that the shard has permitted.
+func (r *Reader) Answer(c call.Call, h *call.InHistory) (call.Answer, error) {
+	r.catalogue = shard.CatalogueOf(r.Rows)
+	if uint64(len(r.Sealed)) < r.catalogue.Sealed.Number || r.Recent.Count < h.Through {
+		return nil, ErrBehind
+	}
+	r.Sealed = r.Sealed[:r.catalogue.Sealed.Number]
+	switch request := c.Request.(type) {
+	case *call.Statement:
+		return r.statement(request, h.Through)
+	case *call.Feed:
+		return r.feed(c.Caller.Member(), request, h.Through)
+	}
+	id, ok := call.PaymentOf(c.Request)
+	if !ok {
+		return nil, fmt.Errorf("history has no answer to a %T", c.Request)
+	}
+	record, err := r.record(id)
+	if err != nil {
+		return nil, err
+	}
+	return answerFrom(record.Payment(r.Topology), c), nil
+}
+
+func answerFrom(p *commit.Payment, c call.Call) call.Answer {
+	problem := p.CheckReader(c.Caller)
+	answer := &domain.Payment{ID: p.ID, Outcome: p.Outcome}
+	switch request := c.Request.(type) {
+	case *call.Pay:
+		problem = p.CheckRepeat(&request.Terms)
+	case *call.Vote:
+		if problem == nil {
+			problem = p.CheckVote(c.Caller, request.Digest)
+		}
+	case *call.Status:
+		if request.Detail {
+			answer.Detail = p.Detail(nil) // it awaits no shard
+		}
+	}
+	if problem != nil {
+		return problem
+	}
+	return answer
+}
+
+// record returns a payment's record, or says that it has expired.
+//
+// Invariant (atomicity): that is said only from one state whose floor is above the id, and whose
+// open payments, rows and segments all lack it. Otherwise: a reader finds it not yet in the
+// segments; it is sealed and its row deleted; and the reader finds it no longer in the rows.
+func (r *Reader) record(id domain.PaymentID) (*commit.Record, error) {
+	k, key := r.catalogue, id.AppendKey(nil)
+	places := [][]byte{rows.Late.Key(k.Sealed.Number + 1), rows.Late.Key(k.Sealed.Number + 2)}
+	if id.Time >= k.Sealed.Below {
+		places = append(places, rows.Settled.Key())
+	}
+	for _, prefix := range places {
+		if value := r.Rows.Get(append(prefix, key...)); value != nil {
+			return decode(key, value), nil
+		}
+	}
+	first := sort.Search(len(r.Sealed), func(i int) bool { return r.Sealed[i].Below > id.Time })
+	for i := first; i < len(r.Sealed); i++ {
+		if r.Sealed[i].Earliest > id.Time {
+			continue
+		}
+		value, err := r.Segments.Payment(&r.Sealed[i], key)
+		if err != nil {
+			return nil, err
+		}
+		if value != nil {
+			return decode(key, value), nil
+		}
+	}
+	if id.Time >= k.Floor || r.Rows.Get(append(rows.Open.Key(), key...)) != nil {
+		return nil, ErrBehind
+	}
+	return commit.Expired(id), nil
+}
+
+func decode(key, value []byte) *commit.Record {
+	record := new(commit.Record)
+	rows.Decode(key, value, record)
+	return record
+}

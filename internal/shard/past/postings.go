@@ -1,0 +1,143 @@
+package past
+
+import (
+	"cmp"
+	"fmt"
+	"sort"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// These bound how far one page of a feed looks for its member's postings.
+const (
+	maxSegments = 4
+	maxBlocks   = 256
+)
+
+// statement follows an account's postings back from the cursor, or from its last.
+func (r *Reader) statement(request *call.Statement, last uint64) (call.Answer, error) {
+	notItsOwn := func() call.Answer {
+		return domain.Refuse(domain.Malformed, "the cursor is not from a statement of account %d: start again without one", request.Account)
+	}
+	out := &domain.Postings{Shard: r.Shard, Cursor: cmp.Or(request.Cursor, last)}
+	if out.Cursor > last {
+		return notItsOwn(), nil
+	}
+	for out.Cursor != 0 && len(out.Postings) < request.Limit {
+		posting, err := r.posting(out.Cursor)
+		if err != nil {
+			return nil, err
+		}
+		if posting.Account != request.Account {
+			return notItsOwn(), nil
+		}
+		out.Postings = append(out.Postings, posting)
+		out.Cursor = posting.Previous
+	}
+	out.More = out.Cursor != 0
+	return out, nil
+}
+
+// posting returns one that exists.
+func (r *Reader) posting(number uint64) (domain.Posting, error) {
+	if number >= r.Recent.First() {
+		return *r.Recent.At(number), nil
+	}
+	if number <= r.catalogue.Sealed.Postings {
+		return r.Segments.Posting(r.segmentOf(number), number)
+	}
+	if len(r.page) == 0 || number < r.page[0].Number || number > r.page[len(r.page)-1].Number {
+		if err := r.row(ledger.PageKey(number), &r.page); err != nil {
+			return domain.Posting{}, err
+		}
+	}
+	return r.page[number-r.page[0].Number], nil
+}
+
+func (r *Reader) segmentOf(posting uint64) *shard.Segment {
+	return &r.Sealed[sort.Search(len(r.Sealed), func(i int) bool { return r.Sealed[i].Postings >= posting })]
+}
+
+func (r *Reader) row(key []byte, v codec.Value) error {
+	value := r.Rows.Get(key)
+	if value == nil {
+		return fmt.Errorf("row %q is missing: %w", key, rows.ErrCorrupt)
+	}
+	rows.Decode(key, value, v)
+	return nil
+}
+
+// A feed is a page that is being filled with a member's postings, or with all if owner is zero.
+type feed struct {
+	domain.Postings
+	owner domain.MemberID
+	limit int
+}
+
+func (f *feed) room() int                        { return f.limit - len(f.Postings.Postings) }
+func (f *feed) wants(owner domain.MemberID) bool { return f.owner == 0 || f.owner == owner }
+
+// feed reads from the segments, then the rows, and then memory.
+func (r *Reader) feed(owner domain.MemberID, request *call.Feed, through uint64) (call.Answer, error) {
+	f := &feed{Postings: domain.Postings{Shard: r.Shard, Cursor: request.Cursor}, owner: owner, limit: request.Limit}
+	segments, blocks := 0, 0
+	for f.Cursor < through && f.room() > 0 && segments < maxSegments && blocks < maxBlocks {
+		var err error
+		if f.Cursor < r.catalogue.Sealed.Postings {
+			segments++
+			err = r.feedFromSegment(f)
+		} else {
+			blocks++
+			err = r.feedFromBlock(f, through)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	f.More = f.Cursor < through
+	return &f.Postings, nil
+}
+
+func (r *Reader) feedFromSegment(f *feed) error {
+	g := r.segmentOf(f.Cursor + 1)
+	found, err := r.Segments.Postings(g, f.owner, f.Cursor, f.room())
+	if err != nil {
+		return err
+	}
+	f.Postings.Postings = append(f.Postings.Postings, found...)
+	f.Cursor = g.Postings
+	if f.room() == 0 {
+		f.Cursor = found[len(found)-1].Number
+	}
+	return nil
+}
+
+// feedFromBlock goes on to the end of the cursor's block.
+func (r *Reader) feedFromBlock(f *feed, through uint64) error {
+	first := f.Cursor - f.Cursor%ledger.BlockSize + 1
+	ownerOf := func(number uint64) domain.MemberID { return r.Recent.At(number).Owner }
+	if first < r.Recent.First() {
+		var owners ledger.Owners
+		if err := r.row(ledger.OwnersKey(first), &owners); err != nil {
+			return err
+		}
+		ownerOf = func(number uint64) domain.MemberID { return owners[number-first] }
+	}
+	for f.Cursor < min(first+ledger.BlockSize-1, through) && f.room() > 0 {
+		f.Cursor++
+		if !f.wants(ownerOf(f.Cursor)) {
+			continue
+		}
+		posting, err := r.posting(f.Cursor)
+		if err != nil {
+			return err
+		}
+		f.Postings.Postings = append(f.Postings.Postings, posting)
+	}
+	return nil
+}

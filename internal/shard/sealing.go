@@ -1,0 +1,228 @@
+package shard
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// The live state is bounded because what is old leaves it. docs/history.md has the design, and
+// spec/history.pml the model. A segment goes through three steps, each decided by the log:
+//
+//  1. It is begun: its rows are fixed. Every replica then writes them to a file of its own.
+//  2. It is sealed: a leader has logged the hash of those rows. They are no longer part of the
+//     live state, and each replica deletes them once its own file is safe.
+//  3. It is archived, after which a replica may drop its file.
+
+const (
+	// marksPerWindow is how many steps the floor takes in one window.
+	marksPerWindow = 16
+	// maxWindowsOpen is after how many windows a segment is begun, however few rows it would have.
+	maxWindowsOpen = 24
+	// maxPostings bounds the memory that writing a segment takes. It is a whole number of blocks.
+	maxPostings = 4 << 20
+)
+
+// A Segment is what the replicated state knows of one part of history.
+type Segment struct {
+	Number uint64 // from 1
+	// It has the settled payments whose times are from the last segment's Below up to its own. It also has
+	// those with earlier times that settled since the last was begun. None of those is before Earliest.
+	Earliest, Below domain.IDTime
+	// It has the postings after the last segment's, through this one.
+	Postings uint64
+	Begun    domain.WallTime
+	Version  version.Number // of its postings' encoding
+	// Hash is that of its rows, and Chain that of the last segment's Chain and all the above. Both are zero until it is sealed.
+	Hash, Chain [sha256.Size]byte
+}
+
+func (g *Segment) Fields(c *codec.Coder) {
+	codec.Uint(c, &g.Number)
+	codec.Uint(c, &g.Earliest)
+	codec.Uint(c, &g.Below)
+	codec.Uint(c, &g.Postings)
+	codec.Int(c, &g.Begun)
+	codec.Uint(c, &g.Version)
+	c.Fixed(g.Hash[:])
+	c.Fixed(g.Chain[:])
+}
+
+// Link returns the Chain that a sealed segment should have, given the last one's.
+func (g Segment) Link(last [sha256.Size]byte) [sha256.Size]byte {
+	g.Chain = last
+	return sha256.Sum256(codec.Append(nil, &g))
+}
+
+// A Seal is a leader's word on the rows of the segment that was last begun.
+type Seal struct {
+	Number uint64
+	Hash   [sha256.Size]byte
+}
+
+func (s *Seal) Fields(c *codec.Coder) {
+	codec.Uint(c, &s.Number)
+	c.Fixed(s.Hash[:])
+}
+
+// A Catalogue says how far a shard's history has come.
+type Catalogue struct {
+	IDClock, Floor domain.IDTime
+	// Sealed is the last segment that has been sealed, and Begun the last that has been begun.
+	// Invariant: Begun is the same, or the next. Before the first, they are zero.
+	Sealed, Begun Segment
+
+	marks    []mark        // since the floor's, oldest first
+	passed   mark          // the floor's
+	begunBy  mark          // the one that was the floor's when the last segment was begun
+	earliest domain.IDTime // for the next segment
+	started  uint64        // how many ids have been proposed, or cancelled before that
+}
+
+// A mark is how things stood at one moment. The floor rises to it one window of lease time later.
+// So no jump of a wall clock, and no time without a leader, can make the floor pass a young id.
+type mark struct {
+	at                 domain.LeaseTime
+	clock              domain.IDTime
+	payments, postings uint64
+}
+
+func (m *mark) Fields(c *codec.Coder) {
+	codec.Int(c, &m.at)
+	codec.Uint(c, &m.clock)
+	codec.Uint(c, &m.payments)
+	codec.Uint(c, &m.postings)
+}
+
+var catalogueKey = rows.Globals.Key('t')
+
+func (k *Catalogue) Fields(c *codec.Coder) {
+	codec.Uint(c, &k.IDClock)
+	codec.Uint(c, &k.Floor)
+	k.Sealed.Fields(c)
+	k.Begun.Fields(c)
+	codec.Slice(c, &k.marks)
+	k.passed.Fields(c)
+	k.begunBy.Fields(c)
+	codec.Uint(c, &k.earliest)
+	codec.Uint(c, &k.started)
+}
+
+// CatalogueOf returns the catalogue of the shard that is on a disk.
+func CatalogueOf(disk rows.Disk) *Catalogue {
+	k := new(Catalogue)
+	rows.NewDirtySet(disk).Get(catalogueKey, k)
+	return k
+}
+
+// SegmentOn returns a segment that has been sealed on a disk, or the zero one for number 0.
+func SegmentOn(disk rows.Disk, number uint64) (g Segment) {
+	rows.NewDirtySet(disk).Get(rows.Segments.Key(number), &g)
+	return g
+}
+
+// SegmentRows are the rows of some consecutive segments. Once those are sealed, a disk may have them or not.
+type SegmentRows struct{ Late, Owners, Postings, Settled rows.Range }
+
+// RowsBetween returns the rows of the segments after one, up to and including another.
+func RowsBetween(after, through Segment) SegmentRows {
+	return SegmentRows{
+		Late:     rows.Range{From: rows.Late.Key(after.Number + 1), To: rows.Late.Key(through.Number + 1)},
+		Owners:   rows.Range{From: ledger.OwnersKey(after.Postings + 1), To: ledger.OwnersKey(through.Postings + 1)},
+		Postings: rows.Range{From: ledger.PageKey(after.Postings + 1), To: ledger.PageKey(through.Postings + 1)},
+		Settled:  rows.Range{From: rows.Settled.Key(uint64(after.Below)), To: rows.Settled.Key(uint64(through.Below))},
+	}
+}
+
+// All lists the ranges.
+func (r SegmentRows) All() []rows.Range { return []rows.Range{r.Late, r.Owners, r.Postings, r.Settled} }
+
+// Unsealed returns a disk without the sealed rows that it has yet to delete.
+// Replicas that have applied the same entries have exactly the same unsealed rows.
+func Unsealed(disk rows.Disk) rows.Disk {
+	return unsealed{disk, RowsBetween(Segment{}, CatalogueOf(disk).Sealed).All()}
+}
+
+type unsealed struct {
+	disk   rows.Disk
+	hidden []rows.Range
+}
+
+func (u unsealed) shows(key []byte) bool {
+	return rows.Table(key[0]) != rows.Local && !slices.ContainsFunc(u.hidden, func(r rows.Range) bool { return r.Has(key) })
+}
+
+func (u unsealed) Get(key []byte) []byte {
+	if !u.shows(key) {
+		return nil
+	}
+	return u.disk.Get(key)
+}
+
+func (u unsealed) Scan(prefix []byte, visit func(key, value []byte)) {
+	u.disk.Scan(prefix, func(key, value []byte) {
+		if u.shows(key) {
+			visit(key, value)
+		}
+	})
+}
+
+// advanceHistory comes before an entry's calls, so that each of them meets the floor that holds afterwards.
+func (s *Shard) advanceHistory(e *Entry) {
+	k, window := &s.Catalogue, s.Limits.Window
+	k.IDClock = max(k.IDClock, e.IDClock)
+	if e.Seal != nil && e.Seal.Number == k.Begun.Number && k.Sealed.Number < k.Begun.Number {
+		k.Begun.Hash = e.Seal.Hash
+		k.Begun.Chain = k.Begun.Link(k.Sealed.Chain)
+		k.Sealed = k.Begun
+		s.dirty.Put(rows.Segments.Key(k.Sealed.Number), &k.Sealed)
+	}
+	for len(k.marks) > 0 && e.Lease.Sub(k.marks[0].at) >= window {
+		k.passed = k.marks[0]
+		k.marks = k.marks[1:]
+		k.Floor = max(k.Floor, k.passed.clock)
+	}
+	if len(k.marks) == 0 || e.Lease.Sub(k.marks[len(k.marks)-1].at) >= window/marksPerWindow {
+		k.marks = append(k.marks, mark{e.Lease, k.IDClock, k.started, s.Ledger.Recent().Count})
+	}
+	if k.Sealed.Number == k.Begun.Number {
+		s.beginSegmentIfDue(window)
+	}
+	s.tellCoordinator()
+}
+
+func (s *Shard) beginSegmentIfDue(window time.Duration) {
+	k := &s.Catalogue
+	postings := s.Ledger.Sealable(min(k.passed.postings, k.Sealed.Postings+maxPostings))
+	size := k.passed.payments - k.begunBy.payments + postings - k.Sealed.Postings
+	overdue := k.passed.at.Sub(k.begunBy.at)/maxWindowsOpen >= window
+	if size == 0 || size < uint64(s.Limits.SegmentRows) && !overdue {
+		return
+	}
+	k.Begun = Segment{Number: k.Sealed.Number + 1, Earliest: k.earliest, Below: k.Floor, Postings: postings, Begun: s.Now.Wall, Version: s.Version}
+	k.earliest = k.Floor
+	k.begunBy = k.passed
+	s.Ledger.Seal(postings)
+}
+
+func (s *Shard) tellCoordinator() {
+	k := &s.Catalogue
+	s.IDClock, s.Floor = k.IDClock, k.Floor
+	s.Sealed, s.Segment = k.Begun.Below, k.Begun.Number+1
+}
+
+// noteHistory comes after an entry's calls.
+func (s *Shard) noteHistory() {
+	for _, time := range s.Coordinator.Late {
+		s.Catalogue.earliest = min(s.Catalogue.earliest, time)
+	}
+	s.Coordinator.Late = s.Coordinator.Late[:0]
+	s.Catalogue.started += s.Coordinator.Started
+	s.Coordinator.Started = 0
+}
