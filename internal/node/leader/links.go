@@ -115,6 +115,8 @@ func (l *Leader) takeAcks() (acks []link.Ack) {
 	return acks
 }
 
+// tendLinks sends each other shard's leader its new messages, and acknowledges those from it. It sends
+// the unacknowledged ones again when that leader changes, or after resendAfter without progress.
 func (l *Leader) tendLinks(now domain.LeaseTime) {
 	for i := range l.links {
 		k, to := &l.links[i], domain.ShardID(i)

@@ -130,6 +130,7 @@ func (l *Leader) answerAwait(a *ask, k lease.Key) {
 	}
 }
 
+// dropSilentWaiters has the next entry remove the waiters that were not heard from in the grace period.
 func (l *Leader) dropSilentWaiters(now domain.LeaseTime) {
 	if now.Sub(l.sweptAt) < sweepEvery {
 		return

@@ -59,8 +59,9 @@ func (r *Replica) remember() {
 	r.sync(nil)
 }
 
-// recall reads the replica's memory, and reports whether it may carry on as the same incarnation.
-func (r *Replica) recall() bool {
+// checkDisk reports whether the sync marker proves that the disk has forgotten nothing, so that
+// the replica may carry on as the same incarnation. If it does not, checkDisk begins a rejoin.
+func (r *Replica) checkDisk() bool {
 	log := r.Store.Log
 	r.memory.Known = make([]peer.Incarnation, len(r.Replicas))
 	if len(log.Rejoin) > 0 {

@@ -101,7 +101,8 @@ func Start(cfg Config) *Replica {
 	}
 	r.snapshots.sending = map[domain.ServerID]*sending{}
 	r.readiness.life = r.Rand.Uint64()
-	if r.recall() {
+	proven := r.checkDisk()
+	if proven {
 		r.startRaft()
 	}
 	return r

@@ -63,7 +63,7 @@ FIRST,COUNT,OWNER,CURRENCY,BALANCE[,FLOOR[,DELEGATE...]]. Lines that start with 
 	f.Uint64Var(&one.Count, "count", 1, "how many consecutive accounts")
 	f.Uint32Var(&one.Owner, "owner", 0, "the `member` that owns them")
 	f.StringVar(&one.Currency, "currency", "", "three capital letters")
-	f.StringVar(&balance, "balance", "0", "the opening balance, an `amount`")
+	f.StringVar(&balance, "balance", "0", "the opening balance, an `amount`: 1.00 is one euro, and 1 is one cent")
 	f.StringVar(&floor, "floor", "0", "the least `amount` that may be available; negative for a settlement account")
 	f.StringSliceVar(&delegates, "delegate", nil, "a further `member` that may debit, lease and read them")
 	f.StringVar(&file, "file", "", "a CSV file of accounts")

@@ -221,13 +221,14 @@ func (c *Coordinator) Weigh(voter domain.TerminalID, id domain.PaymentID, digest
 	return p, same&bit == 0 && (!p.Final() || opposite&bit != 0), nil
 }
 
-// Vote counts a vote.
+// Vote counts a vote. The log puts a liar's yes and no in one order: a no aborts a payment
+// that is still undecided, and any vote after the decision can only become evidence.
 func (c *Coordinator) Vote(voter domain.TerminalID, id domain.PaymentID, digest domain.Digest, yes bool) (*Payment, *domain.Problem) {
 	p, news, problem := c.Weigh(voter, id, digest, yes)
 	if !news {
 		return p, problem
 	}
-	c.expireIfDue(p) // its slice may not have come yet
+	c.expireIfDue(p) // Expire takes only so many at a time, and may not have reached it
 	bit := p.bit(voter)
 	if yes {
 		p.Yes |= bit

@@ -179,7 +179,7 @@ func (s *Participant) reject(id domain.PaymentID, reason domain.Code, account do
 	s.Links.Send(s.Topology.ShardOfAccount(id.Anchor), &PrepareRejected{id, reason, account})
 }
 
-// Decision finishes a payment's parts.
+// Decision applies a coordinator's decision: it posts what this shard prepared for the payment, or frees it.
 func (s *Participant) Decision(m *Decision) {
 	for _, credit := range m.Credits {
 		s.ledger.Credit(credit, m.ID, s.Now.Wall)

@@ -63,6 +63,7 @@ func (t *Table) Acquire(k Key, serial domain.Serial, ttl, waitLimit time.Duratio
 	return t.Standing(k, t.now.Lease)
 }
 
+// grant makes a claim a lease, with a token above every earlier one.
 func (t *Table) grant(c *claim) {
 	if !c.pool.hasRoom() {
 		panic(fmt.Sprintf("lease: %s would be granted with %d leases on %d slots", c, len(c.pool.leases), c.pool.slots))
@@ -196,7 +197,7 @@ func (t *Table) handOver(c *claim) {
 	t.promote(c.pool)
 }
 
-// promote restores the fairness invariant.
+// promote grants free slots to the waiters, in order of arrival.
 func (t *Table) promote(p *pool) {
 	for p.hasRoom() && len(p.waiters) > 0 {
 		c := p.waiters[0]

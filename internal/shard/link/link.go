@@ -142,7 +142,8 @@ func (l *Ends) Send(to domain.ShardID, body []byte, now domain.LeaseTime) uint64
 	return e.last()
 }
 
-// Receive returns those of a batch's messages that are to be applied now.
+// Receive returns those of a batch's messages that come next, and counts them as applied, so the
+// caller must apply them now. Repeats, and messages beyond a gap, are left out.
 func (l *Ends) Receive(b Batch) [][]byte {
 	e := &l.ends[b.From]
 	fresh := b.After(e.applied)
