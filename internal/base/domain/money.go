@@ -50,6 +50,9 @@ func (s Sum) Minus(t Sum) Sum {
 // Less reports whether s < t.
 func (s Sum) Less(t Sum) bool { return s.hi < t.hi || s.hi == t.hi && s.lo < t.lo }
 
+// Halves returns the upper and lower 64 bits of s, in two's complement.
+func (s Sum) Halves() (high int64, low uint64) { return s.hi, s.lo }
+
 func (s Sum) String() string {
 	if small := int64(s.lo); s == SumOf(small) {
 		return big.NewInt(small).String()

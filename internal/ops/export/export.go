@@ -1,0 +1,133 @@
+// Package export turns segments into Parquet files with plain columns, so that DuckDB, Spark
+// or a warehouse can query history without touching the cluster.
+package export
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// These types are the columns. Amounts are in a currency's smallest unit, and times are in UTC, to the nanosecond.
+// An optional column is null where the value is zero.
+
+type posting struct {
+	Shard    uint32 `parquet:"shard,dict"`
+	Number   uint64 `parquet:"number,delta"`
+	Previous uint64 `parquet:"previous,optional"` // the number of the account's posting before this one
+	Payment  string `parquet:"payment,optional"`  // null for an opening balance
+	Act      uint64 `parquet:"act,optional"`      // null for any other posting
+	Account  uint64 `parquet:"account"`
+	Owner    uint32 `parquet:"owner,dict"`
+	Amount   int64  `parquet:"amount"`
+	Currency string `parquet:"currency,dict"`
+
+	Balance  [16]byte `parquet:"balance,decimal(0:38)"` // after this posting
+	PostedAt int64    `parquet:"posted_at,timestamp(nanosecond)"`
+}
+
+type payment struct {
+	Shard          uint32 `parquet:"shard,dict"`
+	ID             string `parquet:"id"`
+	State          string `parquet:"state,dict"`
+	Reason         string `parquet:"reason,optional,dict"`
+	Culprit        string `parquet:"culprit,optional"`
+	CulpritAccount uint64 `parquet:"culprit_account,optional"`
+
+	Legs   []leg    `parquet:"legs,list"` // none if the id was cancelled before it was proposed
+	Fences []fence  `parquet:"fences,list"`
+	Voters []string `parquet:"voters,list"`
+	Memo   string   `parquet:"memo,optional"`
+
+	ProposedAt int64 `parquet:"proposed_at,optional,timestamp(nanosecond)"`
+	Deadline   int64 `parquet:"deadline,optional,timestamp(nanosecond)"`
+	DecidedAt  int64 `parquet:"decided_at,optional,timestamp(nanosecond)"`
+	SettledAt  int64 `parquet:"settled_at,optional,timestamp(nanosecond)"`
+}
+
+type leg struct {
+	Account  uint64 `parquet:"account"`
+	Amount   int64  `parquet:"amount"`
+	Currency string `parquet:"currency,dict"`
+	Signer   string `parquet:"signer,optional"`
+}
+
+type fence struct {
+	Resource string `parquet:"resource"`
+	Token    uint64 `parquet:"token"`
+	Holder   string `parquet:"holder"`
+}
+
+// Postings writes the postings of one of a shard's segments as a Parquet file. After an error, what was written is not one.
+func Postings(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
+	return write(w, s.PostingsAfter(0), func(p segment.Posting) (posting, error) {
+		row := posting{Shard: uint32(shard), Number: p.Number, Previous: p.Previous, Payment: unlessZero(p.Payment), Act: p.Act,
+			Account: uint64(p.Account), Owner: uint32(p.Owner), Amount: p.Amount, Currency: p.Currency.String(), PostedAt: int64(p.At)}
+		high, low := p.Balance.Halves()
+		binary.BigEndian.PutUint64(row.Balance[:], uint64(high))
+		binary.BigEndian.PutUint64(row.Balance[8:], low)
+		return row, nil
+	})
+}
+
+// Payments does the same for the segment's payments.
+func Payments(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
+	return write(w, s.AllPayments(), func(p segment.Payment) (payment, error) {
+		var r commit.Record
+		if err := rows.Reader(p.Row).All(&r); err != nil {
+			return payment{}, fmt.Errorf("payment %x: %w", p.Key, err)
+		}
+		row := payment{Shard: uint32(shard), ID: r.ID.String(), State: r.State.String(), Reason: unlessZero(r.Reason),
+			Culprit: unlessZero(r.Culprit), CulpritAccount: uint64(r.Account), Memo: r.Terms.Memo,
+			ProposedAt: int64(r.Proposed), Deadline: int64(r.Deadline), DecidedAt: int64(r.Decided), SettledAt: int64(r.Settled)}
+		for _, l := range r.Terms.Legs {
+			row.Legs = append(row.Legs, leg{uint64(l.Account), l.Amount, l.Currency.String(), unlessZero(l.Signer)})
+		}
+		for _, f := range r.Terms.Fences {
+			row.Fences = append(row.Fences, fence{f.Resource.String(), uint64(f.Token), f.Holder.String()})
+		}
+		for _, voter := range r.Terms.Voters {
+			row.Voters = append(row.Voters, voter.String())
+		}
+		return row, nil
+	})
+}
+
+func unlessZero[T interface {
+	comparable
+	fmt.Stringer
+}](v T) string {
+	var zero T
+	if v == zero {
+		return ""
+	}
+	return v.String()
+}
+
+// rowsPerGroup bounds the memory that an export takes.
+const rowsPerGroup = 128 << 10
+
+func write[From, To any](w io.Writer, source iter.Seq2[From, error], convert func(From) (To, error)) error {
+	file := parquet.NewGenericWriter[To](w, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowsPerGroup))
+	row := make([]To, 1)
+	for from, err := range source {
+		if err == nil {
+			row[0], err = convert(from)
+		}
+		if err == nil {
+			_, err = file.Write(row)
+		}
+		if err != nil {
+			return fmt.Errorf("exporting to Parquet: %w", err)
+		}
+	}
+	return file.Close()
+}
