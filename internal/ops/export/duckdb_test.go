@@ -55,7 +55,7 @@ func TestDuckDBSumsThePostingsToEveryBalance(t *testing.T) {
 	for shard, disk := range c.Rows() {
 		var all segmenttest.Rows
 		ledger.ScanPostings(disk, func(p domain.Posting) {
-			all.Postings = append(all.Postings, segment.Posting{Posting: p, Owner: owner(p.Account)})
+			all.Postings = append(all.Postings, p)
 		})
 		disk.Scan(rows.Settled.Key(), func(key, row []byte) {
 			all.Payments = append(all.Payments, segment.Payment{Key: key[1:], Row: row})

@@ -11,7 +11,8 @@
 // Invariant (durability): every byte that an answer depends on is under a checksum, which is
 // checked at each read. So damage gives an error, and never a wrong row or "there is none".
 //
-// The package opens no file and starts no goroutine. journal/segments.md says why it is not Parquet.
+// The package opens no file, and reads and writes only on its caller's goroutine.
+// journal/segments.md says why it is not Parquet.
 package segment
 
 import (

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
@@ -168,6 +169,13 @@ func TestEveryReadAgreesWithTheRows(t *testing.T) {
 		check(fmt.Sprint(n, " postings"), awkward(n, 3), 1)
 		check(fmt.Sprint(n, " payments"), awkward(0, n), 1)
 	}
+	setBack := awkward(2000, 0)
+	for i := range setBack.Postings {
+		p := &setBack.Postings[i]
+		p.Account = 2
+		p.At = domain.WallTime(i - i/300*200)
+	}
+	check("a clock that is often set back", setBack, 23)
 	check("peak", segmenttest.Peak(10_000), 499)
 }
 
@@ -391,4 +399,11 @@ func TestWriteRefusesWhatWouldNotBeAWholeSegment(t *testing.T) {
 			t.Errorf("with room for %d bytes: %v", room, err)
 		}
 	}
+}
+
+func TestASourceThatPanicsLeavesNoGoroutine(t *testing.T) {
+	synctest.Test(t, func(*testing.T) { // which fails if one is left
+		defer func() { recover() }()
+		segment.Write(io.Discard, version.First, func(func(segment.Posting, error) bool) { panic(errAway) }, nil)
+	})
 }

@@ -31,7 +31,7 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 var tableOptions = sstable.WriterOptions{
-	// The later formats are written by a goroutine of their own.
+	// Pebble's newest formats write from another goroutine, which the simulator could not replay.
 	TableFormat: sstable.TableFormatPebblev2,
 	BlockSize:   4 << 10,
 	Compression: sstable.SnappyCompression,

@@ -22,10 +22,13 @@ const (
 // Write writes a segment of postings with consecutive numbers, and of payments in order of key.
 // It takes all the postings first, and keeps no slice that it is given. The same rows give the
 // same bytes. After an error, what was written is not a segment. Syncing is left to the caller.
-func Write(w io.Writer, at version.Number, postings iter.Seq2[Posting, error], payments iter.Seq2[Payment, error]) (Summary, error) {
+func Write(w io.Writer, at version.Number, postings iter.Seq2[Posting, error], payments iter.Seq2[Payment, error]) (summary Summary, err error) {
 	table := newTableWriter(w)
-	summary, err := build(table.Set, at, postings, payments)
-	err = errors.Join(err, table.Close())
+	func() {
+		// An unclosed table leaves a goroutine behind, and the store's iterators fail by panicking.
+		defer func() { err = errors.Join(err, table.Close()) }()
+		summary, err = build(table.Set, at, postings, payments)
+	}()
 	if err == nil {
 		err = table.writeTrailer(&summary)
 	}
