@@ -30,7 +30,7 @@ of megabytes in memory. It also has no checksum on its footer or page index, whe
 Parquet remains as an export, in `ops/export`, with a column for each field. DuckDB sums its postings to every balance in a test.
 
 Three runs each of the package's benchmarks settled the compression. With none, a payment takes 327 bytes, and with zstd 191, but then writing a row takes over 1 µs.
-Blocks of 16 KB save 4% and double the cost of a look-up.
+Blocks of 16 KB save 4% and double the cost of a look-up. With the time in each id, a payment now takes 233 bytes.
 
 **What we guessed wrong.** We expected columns to be far smaller. As a segment they saved 5% to 21%. The export, which has no indexes and takes payments apart, has 129 bytes a payment.
 And Pebble's checksums are not quite enough: the table format that we use has none on its footer, so the segment's trailer covers that.
