@@ -10,10 +10,8 @@ import (
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
-	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 func TestTypeScriptClient(t *testing.T) {
@@ -29,29 +27,21 @@ func TestTypeScriptClient(t *testing.T) {
 		run("npm", "ci", "--ignore-scripts")
 	}
 	run("npm", "run", "build")
+	run("node", "--test-reporter=spec", "dist/test/scripts.test.js")
 
 	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3})
-	localtest.Enrol(t, c, "1.1", "1.2", "2.1", "9.9")
+	localtest.Enrol(t, c, "1.1", "1.2", "2.1", "2.2", "9.9")
 	localtest.Open(t, c,
 		client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 1_000_000},
-		client.AccountRun{First: 2, Count: 1, Owner: 2, Currency: "EUR"},
-		client.AccountRun{First: 100, Count: 20, Owner: 3, Currency: "EUR", OpeningBalance: 1_000_000})
+		client.AccountRun{First: 2, Count: 1, Owner: 2, Currency: "EUR"})
 	localtest.Revoke(t, c, "9.9")
-	if err := c.Enrol(identity.Gateway(domain.Terminal(3, 1))); err != nil {
-		t.Fatal(err)
-	}
-	var byShard [2][]domain.AccountID
-	for account := domain.AccountID(100); account < 120; account++ {
-		shard := c.Topology.ShardOfAccount(account)
-		byShard[shard] = append(byShard[shard], account)
-	}
 
 	var pids []int
 	for _, id := range c.Servers() {
 		pids = append(pids, c.Pid(id))
 	}
 	described, _ := json.Marshal(map[string]any{
-		"dir": c.Dir, "servers": c.Config.Doors(), "pids": pids, "foreign": localtest.Foreign(t), "byShard": byShard})
+		"dir": c.Dir, "servers": c.Config.Doors(), "pids": pids, "foreign": localtest.Foreign(t)})
 	t.Setenv("TEST_CLUSTER", string(described))
 	run("node", "--test-reporter=spec", "dist/test/cluster.test.js")
 }

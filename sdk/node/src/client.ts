@@ -1,5 +1,7 @@
 import { clone, create } from "@bufbuild/protobuf";
+import { splitAddress } from "./connection.js";
 import { checkConsent, type Consent } from "./consent.js";
+import type { RequestBody } from "./core/call.js";
 import type { Credentials } from "./credentials.js";
 import { TollgateError } from "./errors.js";
 import type { Invitation, Inviters, Value } from "./gen/tollgate/v1/clearing_pb.js";
@@ -9,15 +11,12 @@ import {
   type Payment,
   type PaymentId,
   PaymentIdSchema,
-  State,
   type Terminal,
   TermsSchema,
 } from "./gen/tollgate/v1/types_pb.js";
 import { formatId, newKey, type ResourceInit, type TermsInit } from "./ids.js";
 import { acquire, type Lease, type LeaseOptions } from "./lease.js";
 import { Session } from "./session.js";
-import { sleep } from "./signals.js";
-import type { RequestBody } from "./stream.js";
 
 export interface Config {
   /** Some servers' addresses. The client learns the rest. */
@@ -61,9 +60,10 @@ export class Client {
   /** Tries the servers until one answers, the credentials are rejected or the signal aborts. */
   static async connect(config: Config, signal?: AbortSignal): Promise<Client> {
     if (config.servers.length === 0) throw new TollgateError(Code.MALFORMED, false, "no address to connect to: give servers");
+    config.servers.forEach(splitAddress); // throws if one is malformed
     const client = new Client(config);
     try {
-      await client.#session.connection(signal);
+      await client.#session.open(signal);
     } catch (error) {
       client.close();
       throw error;
@@ -78,12 +78,12 @@ export class Client {
 
   /** The terminal that the client's certificate names. */
   get self(): Terminal {
-    return this.#session.welcome!.you!;
+    return this.#session.welcome.you!;
   }
 
   /** The number of the server in use, or used last. */
   get server(): number {
-    return this.#session.welcome!.server;
+    return this.#session.welcome.server;
   }
 
   /**
@@ -104,7 +104,7 @@ export class Client {
    * Proposing signs each debit that has no other signer. If someone else supplied an account or a signer, see checkConsent.
    */
   pay(id: PaymentId, terms: TermsInit, signal?: AbortSignal): Promise<Payment> {
-    return this.#decide({ case: "pay", value: { id, terms, wait: true } }, signal);
+    return this.#session.decide({ case: "pay", value: { id, terms, wait: true } }, signal);
   }
 
   /** Pays without the wait. With `voteLater` it starts an authorisation, which capture or cancel ends. */
@@ -114,12 +114,12 @@ export class Client {
 
   /** Casts the proposer's own yes, and waits for the outcome. */
   capture(id: PaymentId, signal?: AbortSignal): Promise<Payment> {
-    return this.#decide({ case: "vote", value: { id, yes: true, wait: true } }, signal);
+    return this.#session.decide({ case: "vote", value: { id, yes: true, wait: true } }, signal);
   }
 
   /** Aborts the caller's own payment unless it is decided. The outcome may be committed. */
   cancel(id: PaymentId, signal?: AbortSignal): Promise<Payment> {
-    return this.#decide({ case: "cancel", value: { id } }, signal);
+    return this.#session.decide({ case: "cancel", value: { id } }, signal);
   }
 
   /** A payment's state now, with its detail. NOT_FOUND is not final: cancel makes it so. */
@@ -156,7 +156,10 @@ export class Client {
     }
   }
 
-  /** Takes a lease on a resource, or on one slot of a pool, waiting its turn. */
+  /**
+   * Takes a lease on a resource, or on one slot of a pool, waiting its turn. A waiter that the cluster has not
+   * heard from for 6 s loses its place. That is reported as NOT_WAITING: acquire again to join the back of the queue.
+   */
   acquire(resource: ResourceInit, options: LeaseOptions = {}): Promise<Lease> {
     return acquire(this.#session, resource, options);
   }
@@ -171,21 +174,6 @@ export class Client {
     return (await this.#session.call(request, signal)).body.value as T;
   }
 
-  async #decide(request: RequestBody, signal?: AbortSignal): Promise<Payment> {
-    let payment = await this.call<Payment>(request, signal);
-    try {
-      while (payment.state === State.PENDING) {
-        const asked = performance.now();
-        payment = await this.call({ case: "status", value: { id: payment.id, wait: true } }, signal);
-        // A server holds that for about a second, unless it is stopping.
-        if (payment.state === State.PENDING && performance.now() - asked < 100) await sleep(100, signal);
-      }
-    } catch (error) {
-      throw error instanceof TollgateError ? error.withFate(true) : error; // it has had effect already
-    }
-    return payment;
-  }
-
   // The handler is never asked twice, for a terminal that votes both ways is recorded as a liar.
   // A repeat needs no answer of its own: the first vote is sent until it is logged.
   async #participate(invitation: Invitation): Promise<void> {
@@ -196,7 +184,7 @@ export class Client {
     let yes: boolean | undefined;
     try {
       yes = await this.#chooseVote(invitation);
-      const payment = await this.#decide({ case: "vote", value: { id, digest, yes, wait: true } });
+      const payment = await this.#session.decide({ case: "vote", value: { id, digest, yes, wait: true } });
       await this.config.outcome?.(invitation, payment);
     } catch (error) {
       if (!this.#session.closed.aborted) (this.config.error ?? warn)(error);
@@ -211,7 +199,6 @@ export class Client {
     const signal = AbortSignal.timeout(invitation.remainingMs);
     if ((await this.config.vote!(invitation, signal)) !== true) return false;
     const consent = (await this.config.consent?.(invitation, signal)) ?? {};
-    if (!this.#session.welcome) await this.#session.connection(); // an invitation can come in the first batch
     const refusal = checkConsent(consent, this.self, terms);
     if (refusal) (this.config.error ?? warn)(refusal);
     return !refusal;

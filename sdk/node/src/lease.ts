@@ -105,28 +105,30 @@ export class Lease {
 
 export async function acquire(session: Session, resource: ResourceInit, options: LeaseOptions): Promise<Lease> {
   const { ttlMs, signal } = options;
-  for (;;) {
-    const ticket = randomBytes(8).readBigUInt64BE() | 1n;
-    let position = 0;
-    try {
-      const waitLimitMs = options.try ? 0 : 2 ** 32 - 1;
-      let answer = await session.call({ case: "acquire", value: { resource, ticket, ttlMs, waitLimitMs } }, signal);
-      for (;;) {
-        const standing = answer.body.value as Standing;
-        if (standing.lease) return new Lease(session, resource, ttlMs, standing.lease, answer.sent);
-        position = standing.position;
-        options.queued?.(position);
-        answer = await session.call({ case: "await", value: { resource, ticket, wait: true } }, signal);
-      }
-    } catch (error) {
-      if (!(error instanceof TollgateError)) throw error;
-      // This process was silent for so long that it lost its place. It queues afresh.
-      if (error.code === Code.NOT_WAITING) continue;
-      if (position === 0 && !error.unknown) throw error;
-      // If withdrawing fails, the cluster drops the silent waiter by itself.
-      session.call({ case: "release", value: { resource, ticket } }, AbortSignal.timeout(5000)).catch(() => {});
-      if (position === 0 || !signal?.aborted) throw error.withFate(true);
-      throw new TollgateError(Code.BUSY, true, `gave up waiting at place ${position} in the queue`);
+  const ticket = randomBytes(8).readBigUInt64BE() | 1n;
+  let serial = 0n; // the ticket's highest, once an attempt has succeeded
+  let position = 0;
+  try {
+    const waitLimitMs = options.try ? 0 : 2 ** 32 - 1;
+    let answer = await session.call({ case: "acquire", value: { resource, ticket, ttlMs, waitLimitMs } }, signal);
+    serial = answer.serial;
+    for (;;) {
+      const standing = answer.body.value as Standing;
+      if (standing.lease) return new Lease(session, resource, ttlMs, standing.lease, answer.sent);
+      position = standing.position;
+      options.queued?.(position);
+      answer = await session.call({ case: "await", value: { resource, ticket, wait: true } }, signal);
     }
+  } catch (error) {
+    if (!(error instanceof TollgateError)) throw error;
+    if (error.code === Code.NOT_WAITING) {
+      throw new TollgateError(Code.NOT_WAITING, false, "lost its place in the queue, since the cluster did not hear from it in time: acquire again");
+    }
+    if (position === 0 && !error.unknown) throw error;
+    // A serial of zero stands for a new one, which also refuses any other attempt that the terminal
+    // has on its way. If withdrawing fails, the cluster drops the silent waiter by itself.
+    session.call({ case: "release", value: { resource, ticket, serial } }, AbortSignal.timeout(5000)).catch(() => {});
+    if (position === 0 || !signal?.aborted) throw error.withFate(true);
+    throw new TollgateError(Code.BUSY, true, `gave up waiting at place ${position} in the queue`);
   }
 }

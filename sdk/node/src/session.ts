@@ -1,182 +1,179 @@
 import { setMaxListeners } from "node:events";
+import { create } from "@bufbuild/protobuf";
+import { Connection, encodeRequest } from "./connection.js";
+import { Call, noServer, type RequestBody, unanswered } from "./core/call.js";
+import { Core, type Effects } from "./core/core.js";
+import type { Stream } from "./core/stream.js";
 import type { Credentials } from "./credentials.js";
 import { TollgateError } from "./errors.js";
-import type { Welcome } from "./gen/tollgate/v1/clearing_pb.js";
-import { Code } from "./gen/tollgate/v1/types_pb.js";
-import { backoff, sleep, unlessAborted } from "./signals.js";
-import { type Greeted, Standby } from "./standby.js";
-import { type Answer, type Invited, type RequestBody, Stream } from "./stream.js";
-import { Throttle } from "./throttle.js";
+import type { Invitation, Response, ServerBatch, Welcome } from "./gen/tollgate/v1/clearing_pb.js";
+import { Code, type Payment, type Problem, ProblemSchema, State } from "./gen/tollgate/v1/types_pb.js";
 
-// gRPC for Node sends no TCP keepalives, so an idle listener pings, on its standby too.
-const probeEveryMs = 10_000;
-// A server that says only "unavailable" for this long may be cut off from the rest.
-const firstPatienceMs = 1500;
+/** A result, with the serial of its attempt and the time by performance.now() at which that was sent. */
+export interface Answer {
+  body: Response["body"];
+  serial: bigint;
+  sent: number;
+}
 
-/** Keeps a stream to some server, and repeats requests until they are answered. */
+/** A call, with its request and its caller. One without a request only waits for a server. */
+class Job extends Call {
+  readonly #encoded: Uint8Array;
+  result: Response["body"] = { case: undefined }; // the latest
+  finish!: () => void;
+
+  constructor(readonly request?: RequestBody) {
+    super(request);
+    this.#encoded = encodeRequest(request);
+  }
+
+  /** What the next attempt sends. */
+  get message(): Uint8Array {
+    if (this.pending) return encodeRequest({ case: "status", value: { id: (this.result.value as Payment).id, wait: true } });
+    if (!this.numbered) return this.#encoded;
+    // Protobuf merges a field that comes twice.
+    return Buffer.concat([this.#encoded, encodeRequest({ case: this.request!.case, value: { serial: this.serial } } as RequestBody)]);
+  }
+}
+
+/** Drives the core: it gives it sockets, a timer and a clock, and turns its calls into promises. */
 export class Session {
-  welcome?: Welcome;
-
   readonly #closing = new AbortController();
   readonly closed = this.#closing.signal;
-  readonly #prober?: NodeJS.Timeout;
-  readonly #throttle = new Throttle();
-  #stream?: Stream;
-  #standby?: Standby; // for that stream, if the client listens
-  #search?: Promise<Stream | undefined>;
-  #tried?: string;
-  #failure = "not sent";
-  #failingSince?: number;
-  #moves = 0;
-  #serial = 0n; // of the last attempt to acquire
+
+  readonly #core: Core;
+  readonly #connections = new Map<Stream, Connection>();
+  readonly #openingLimits = new Map<Stream, NodeJS.Timeout>();
+  #timer?: NodeJS.Timeout;
+  #failure?: string; // why the last server could not be reached
 
   constructor(
-    private readonly servers: string[],
+    servers: string[],
     private readonly credentials: Credentials,
-    private readonly invited?: Invited,
+    private readonly invited?: (invitation: Invitation) => void,
   ) {
     setMaxListeners(0, this.closed);
-    if (invited) this.#prober = setInterval(() => this.#probe(), probeEveryMs);
+    const epoch = BigInt(Math.round(Date.now() - performance.now())) * 1000n;
+    const effects: Effects = {
+      connect: (s, limit) => this.#connect(s, limit),
+      send: (s, tag, call) => this.#send(s, tag, call as Job),
+      done: (call) => (call as Job).finish(),
+      ping: (s) => this.#connections.get(s)!.ping(),
+      listen: (s) => this.#connections.get(s)!.hello({ listen: true }),
+      keepAlive: (s, times) => this.#connections.get(s)!.keepAlive(times),
+      close: (s) => this.#disconnect(s),
+      wake: (at) => this.#wake(at),
+    };
+    this.#core = new Core({ servers, listens: !!invited, standby: !!invited, epoch, random: () => Math.random() }, effects);
+  }
+
+  /** What the server in use, or used last, first said. */
+  get welcome(): Welcome {
+    return this.#core.welcome!;
   }
 
   close(): void {
     this.#closing.abort(new Error("the client is closed"));
-    clearInterval(this.#prober);
-    this.#throttle.close();
-    this.#standby?.take()?.stream.close();
-    this.#stream?.close();
+    this.#core.close(performance.now());
+    clearTimeout(this.#timer);
+  }
+
+  /** Waits for a server. */
+  async open(signal?: AbortSignal): Promise<void> {
+    await this.#run(new Job(), signal);
   }
 
   /** Sends a request until it has a result, is refused for a lasting reason, or the signal aborts. */
   async call(body: RequestBody, signal?: AbortSignal): Promise<Answer> {
-    // Once an attempt's fate is unknown, the call's is. Otherwise: attempt 1 is lost
-    // and commits, attempt 2 is refused, and the caller pays again under a new id.
-    let unknown = false;
-    for (let failures = 0; ; failures++) {
-      let stream: Stream | undefined;
-      const attempt = async () => {
-        stream = await this.connection(signal);
-        const answer = await unlessAborted(stream.send(this.#numbered(body)), signal, this.closed);
-        if (!answer) throw new TollgateError(Code.UNAVAILABLE, true, `gave up waiting for ${stream.address}`);
-        return answer;
-      };
-      try {
-        // What may be under way is never held back: finishing goes before starting.
-        const answer = await (unknown ? attempt() : this.#throttle.run(body, signal, attempt));
-        [this.#failingSince, this.#moves] = [undefined, 0];
-        return answer;
-      } catch (error) {
-        if (!(error instanceof TollgateError)) throw error;
-        unknown ||= error.unknown;
-        // The step grows, since another process with this identity and a faster clock may keep raising the mark.
-        if (error.code === Code.STALE_SERIAL) this.#raiseSerial(error.current + BigInt(Math.round(2000 * backoff(failures))));
-        let moved = false; // and then the outage may be that server's alone
-        if (error.fromShard) [this.#failingSince, this.#moves] = [undefined, 0];
-        else if (stream && error.code === Code.UNAVAILABLE && !signal?.aborted) moved = this.#doubt(stream);
-        if (!error.passing || !(await sleep((moved ? 0 : error.retryAfterMs) + backoff(failures), signal, this.closed))) {
-          throw error.withFate(unknown);
-        }
-      }
+    return this.#run(new Job(body), signal);
+  }
+
+  /** Is like call, but follows a payment that is pending until its outcome. */
+  async decide(body: RequestBody, signal?: AbortSignal): Promise<Payment> {
+    const job = new Job(body);
+    job.follows = true;
+    return (await this.#run(job, signal)).body.value as Payment;
+  }
+
+  async #run(job: Job, signal?: AbortSignal): Promise<Answer> {
+    if (signal?.aborted) throw new TollgateError(Code.UNAVAILABLE, false, "gave up before sending");
+    const cancel = () => this.#core.cancel(job);
+    signal?.addEventListener("abort", cancel);
+    await new Promise<void>((resolve) => {
+      job.finish = resolve;
+      this.#core.start(performance.now(), job);
+    });
+    signal?.removeEventListener("abort", cancel);
+    if (job.problem) throw this.#explain(job, job.problem);
+    return { body: job.result, serial: job.serial, sent: job.since };
+  }
+
+  #explain(job: Job, problem: Problem): TollgateError {
+    let detail = problem.message;
+    if (problem === unanswered) detail += ` from ${job.stream!.address}`;
+    if (problem === noServer && this.#failure) detail += ` (${this.#failure})`;
+    if (this.closed.aborted) detail += ": the client is closed";
+    return new TollgateError(problem.code, job.unknown, detail, problem.retryAfterMs, problem.fromShard, problem.current);
+  }
+
+  #connect(s: Stream, limit: number): void {
+    const received = (batch: ServerBatch) => this.#receive(s, batch);
+    const ended = (why: Problem) => (s.welcome ? this.#core.broken(performance.now(), s) : this.#failed(s, why));
+    const connection = new Connection(s.address, this.credentials, received, ended);
+    connection.hello({ listen: !!this.invited && !s.standbyFor, standbyFor: s.standbyFor });
+    this.#connections.set(s, connection);
+    this.#openingLimits.set(s, setTimeout(() => this.#failed(s, unavailable(`${s.address} did not answer in time`), true), limit));
+  }
+
+  #failed(s: Stream, why: Problem, timedOut = false): void {
+    if (!s.standbyFor) this.#failure = why.message;
+    this.#core.failed(performance.now(), s, why, timedOut);
+  }
+
+  #disconnect(s: Stream): void {
+    this.#endOpening(s);
+    this.#connections.get(s)!.close();
+    this.#connections.delete(s);
+  }
+
+  #endOpening(s: Stream): void {
+    clearTimeout(this.#openingLimits.get(s));
+    this.#openingLimits.delete(s);
+  }
+
+  #send(s: Stream, tag: number, job: Job): void {
+    if (job.request) this.#connections.get(s)!.send(tag, job.message);
+    else queueMicrotask(() => this.#core.answered(performance.now(), s, tag, {}));
+  }
+
+  #receive(s: Stream, batch: ServerBatch): void {
+    const now = performance.now();
+    if (s.welcome) this.#core.heard(now, s, batch);
+    else if (!batch.welcome || batch.leave) return this.#failed(s, unavailable(`${s.address} is stopping or draining`));
+    else {
+      this.#endOpening(s);
+      this.#failure = undefined;
+      this.#core.opened(now, s, batch.welcome, batch.window);
     }
-  }
-
-  /** Gives an attempt to acquire, or to withdraw, its serial. So one that was abandoned is refused if it arrives late. */
-  #numbered(body: RequestBody): RequestBody {
-    if (body?.case !== "acquire" && !(body?.case === "release" && body.value.ticket)) return body;
-    this.#serial++;
-    this.#raiseSerial(BigInt(Date.now()) * 1000n);
-    return { case: body.case, value: { ...body.value, serial: this.#serial } } as RequestBody;
-  }
-
-  #raiseSerial(least: bigint): void {
-    if (least > this.#serial) this.#serial = least;
-  }
-
-  /** Returns the stream in use, waiting for one if need be. */
-  async connection(signal?: AbortSignal): Promise<Stream> {
-    if (!signal?.aborted && !this.closed.aborted) {
-      this.#promote();
-      if (this.#stream?.usable) return this.#stream;
-      this.#search ??= this.#findServer().finally(() => (this.#search = undefined));
-      const stream = await unlessAborted(this.#search, signal, this.closed);
-      if (stream) return stream;
+    for (const { tag, body, more } of batch.responses) {
+      const job = s.call(Number(tag)) as Job | undefined;
+      const problem = body.case === "problem" ? body.value : undefined;
+      if (job && !problem) job.result = body;
+      const pending = body.case === "payment" && body.value.state === State.PENDING;
+      this.#core.answered(now, s, Number(tag), { problem, pending, more });
     }
-    throw new TollgateError(Code.UNAVAILABLE, false, this.closed.aborted ? "the client is closed" : `gave up: ${this.#failure}`);
+    for (const invitation of batch.invitations) this.invited?.(invitation);
   }
 
-  #probe(): void {
-    this.#stream?.probe();
-    this.#standby?.probe();
+  #wake(at: number): void {
+    clearTimeout(this.#timer);
+    if (this.closed.aborted) return;
+    // Node's timers can fire a little early by this clock.
+    const fire = () => (performance.now() < at ? this.#wake(at) : this.#core.tick(performance.now()));
+    this.#timer = setTimeout(fire, Math.max(at - performance.now(), 0));
   }
+}
 
-  /** Puts the standby, if there is one, in place of a stream that is lost. */
-  #promote(): void {
-    const next = this.#stream?.usable ? undefined : this.#standby?.take();
-    if (!next) return;
-    next.stream.listen(this.invited!);
-    this.#use(next);
-  }
-
-  // If a shard is down, moving cures nothing, so each further move waits twice as long.
-  /** Says whether the stream was left. */
-  #doubt(stream: Stream): boolean {
-    if (!stream.usable) return false;
-    this.#failingSince ??= performance.now();
-    if (performance.now() - this.#failingSince < firstPatienceMs << Math.min(this.#moves, 4)) return false;
-    this.#moves++;
-    stream.retire();
-    return true;
-  }
-
-  async #findServer(): Promise<Stream | undefined> {
-    for (let failures = 0; ; ) {
-      for (const address of this.#candidates()) {
-        if (failures > 3) await sleep(backoff(failures - 4), this.closed);
-        if (this.closed.aborted) return undefined;
-        try {
-          return await this.#connect(address, Math.min(1000 * 1.5 ** failures, 8000));
-        } catch (error) {
-          if (!(error instanceof TollgateError)) throw error;
-          if (error.code === Code.REVOKED || (!this.welcome && !error.passing)) throw error;
-          this.#failure = error.detail;
-          failures++;
-        }
-      }
-    }
-  }
-
-  async #connect(address: string, limitMs: number): Promise<Stream> {
-    this.#tried = address;
-    const stream = new Stream(address, this.credentials, { invited: this.invited });
-    const welcome = await unlessAborted(stream.welcome, AbortSignal.timeout(Math.round(limitMs)), this.closed);
-    if (!welcome) {
-      stream.close();
-      throw new TollgateError(Code.UNAVAILABLE, false, `${address} did not answer in time`);
-    }
-    this.#use({ stream, welcome });
-    return stream;
-  }
-
-  #use({ stream, welcome }: Greeted): void {
-    const first = !this.welcome;
-    [this.welcome, this.#stream, this.#tried] = [welcome, stream, stream.address];
-    [this.#failingSince, this.#failure] = [undefined, "not sent"];
-    if (!this.invited) return;
-    this.#standby = new Standby({ stream, welcome }, this.credentials, first);
-    // A listener with no standby comes back unasked, at a random moment so that not all come at once.
-    // Only revocation can make that fail, and the next call reports it.
-    stream.lost
-      .then(() => this.#promote())
-      .then(() => sleep(Math.random() * 200, this.closed))
-      .then(() => this.connection())
-      .catch(() => {});
-  }
-
-  /** The known servers in random order, with the one tried last at the end. */
-  #candidates(): string[] {
-    return [...new Set([...this.servers, ...(this.welcome?.servers ?? [])])]
-      .map((address) => ({ address, rank: address === this.#tried ? 1 : Math.random() }))
-      .sort((a, b) => a.rank - b.rank)
-      .map(({ address }) => address);
-  }
+function unavailable(message: string): Problem {
+  return create(ProblemSchema, { code: Code.UNAVAILABLE, message });
 }

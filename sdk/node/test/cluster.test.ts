@@ -5,16 +5,14 @@ import { request } from "node:https";
 import { join } from "node:path";
 import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
-import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
-import { Client, Code, type Config, type Consent, formatId, loadCredentials, parseId, type Payment, State, type TermsInit, transfer } from "../src/index.js";
-import { type RequestBody, Stream } from "../src/stream.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fromBinary } from "@bufbuild/protobuf";
+import { Connection } from "../src/connection.js";
+import { Client, Code, type Config, type Consent, formatId, loadCredentials, parseId, type Payment, RequestSchema, State, type TermsInit, transfer } from "../src/index.js";
 
-const cluster: { dir: string; foreign: string; servers: string[]; pids: number[]; byShard: number[][] } = JSON.parse(
-  process.env.TEST_CLUSTER!,
-);
+const cluster: { dir: string; foreign: string; servers: string[]; pids: number[] } = JSON.parse(process.env.TEST_CLUSTER!);
 
 // Member 1 owns account 1, which opens with 1,000,000. Member 2 owns account 2.
-// Member 3, whose terminal is a gateway, owns the accounts in byShard.
 const customer = { member: 1, number: 1 };
 const ownPayment = transfer(1n, 2n, 1n, "EUR");
 
@@ -35,6 +33,12 @@ async function connect(t: TestContext, terminal: string, config: Partial<Config>
 function deferred<T>() {
   let resolve!: (value: T) => void;
   return { promise: new Promise<T>((r) => (resolve = r)), resolve };
+}
+
+/** Returns a function that lists the requests which clients have sent since. */
+function watchRequests(t: TestContext) {
+  const { mock } = t.mock.method(Connection.prototype, "send");
+  return () => mock.calls.map((call) => fromBinary(RequestSchema, call.arguments[1]).body);
 }
 
 /** Freezes the client's server until the test ends, or the result is called. */
@@ -182,53 +186,61 @@ test("revoked and foreign credentials are refused", async (t) => {
   await assert.rejects(connect(t, "1.1", { credentials: loadCredentials(cluster.foreign) }), { code: Code.NOT_PERMITTED });
 });
 
-test("after a refusal, that shard's proposals are held back, and nothing else is", { timeout: 60_000 }, async (t) => {
-  const gateway = await connect(t, "3.1");
-  const [hot, cool] = cluster.byShard.map((accounts) => accounts.map(BigInt));
-  const among = (accounts: bigint[], i: number) => transfer(accounts[1 + (i % (accounts.length - 1))], accounts[0], 1n, "EUR");
-  const pay = (terms: TermsInit, signal?: AbortSignal) => gateway.pay(gateway.newId(terms), terms, signal);
-  const authorised = gateway.newId(among(hot, 0));
-  await gateway.propose(authorised, { ...among(hot, 0), voteLater: true });
-  const lease = await gateway.acquire({ name: "flood" });
+test("calls beyond the door's window are held back, and those that finish work are not", async (t) => {
+  const client = await connect(t, "1.1");
+  const pay = (terms: TermsInit, signal?: AbortSignal) => client.pay(client.newId(terms), terms, signal);
+  const authorised = client.newId(ownPayment);
+  await client.propose(authorised, { ...ownPayment, voteLater: true });
+  const lease = await client.acquire({ name: "flood" });
 
-  const shed = deferred<void>();
-  const send = Stream.prototype.send;
-  const { mock } = t.mock.method(Stream.prototype, "send", function (this: Stream, body: RequestBody) {
-    const answer = send.call(this, body);
-    answer.catch((error) => error.code === Code.OVERLOADED && shed.resolve());
-    return answer;
-  });
-  const calls: Promise<Payment>[] = [];
-  /** Makes calls, and counts the requests that are sent at once. */
-  async function sentOf(count: number, call: (i: number) => Promise<Payment>): Promise<number> {
-    const before = mock.callCount();
-    calls.push(...Array.from({ length: count }, (_, i) => call(i)));
-    void Promise.allSettled(calls); // or one failed assertion would print an error for each
-    for (let i = 0; i < 100; i++) await null; // no timer and no answer can come between
-    return mock.callCount() - before;
-  }
-
-  // Each waits a second for a voter that is absent, and a door has room for about 500 of them.
-  const flood = Array.from({ length: 1000 }, (_, i) => {
-    const terms = { ...among(hot, i), voters: [{ member: 2, number: 1 }] };
-    return gateway.call<Payment>({ case: "pay", value: { id: gateway.newId(terms), terms, wait: true } });
-  });
-  void Promise.allSettled(flood);
-  await shed.promise;
-  await nextTurn();
-
-  const sent = await sentOf(160, (i) => pay(among(hot, i)));
-  assert.ok(sent <= 11, `${sent} of 160 proposals were sent, and not one in 16`);
-  assert.equal(await sentOf(1, () => gateway.capture(authorised)), 1, "a vote");
-  assert.equal(await sentOf(20, (i) => pay({ ...among(hot, i), fences: [lease.fence] })), 20, "payments under a lease");
-  assert.equal(await sentOf(20, (i) => pay(among(cool, i))), 20, "proposals for the other shard");
+  // No answer can come between these lines.
+  const sent = watchRequests(t);
+  const calls = Array.from({ length: 1000 }, () => pay(ownPayment));
+  const window = sent().length;
+  assert.ok(window > 0 && window <= 512, `${window} were sent, and a terminal's window is at most 512`);
+  calls.push(client.capture(authorised), pay({ ...ownPayment, fences: [lease.fence] }));
+  assert.equal(sent().length, window + 2);
   const impatient = new AbortController();
-  const abandoned = pay(among(hot, 0), impatient.signal);
+  const abandoned = pay(ownPayment, impatient.signal);
   impatient.abort();
-  await assert.rejects(abandoned, { code: Code.OVERLOADED, unknown: false });
 
+  await assert.rejects(abandoned, { code: Code.OVERLOADED, unknown: false });
   for (const payment of await Promise.all(calls)) assert.equal(payment.state, State.COMMITTED);
-  for (const payment of await Promise.all(flood)) assert.equal(payment.state, State.PENDING);
+});
+
+test("a payment that waits for a slow voter is not asked about again", async (t) => {
+  const shop = await connect(t, "2.1");
+  const terms = { ...charge(5n), voteTimeoutMs: 3500 };
+  const sent = watchRequests(t);
+  assert.equal((await shop.pay(shop.newId(terms), terms)).reason, Code.TIMED_OUT);
+  assert.deepEqual(sent().map((body) => body.case), ["pay"]);
+});
+
+test("a withdrawal carries the serial of the acquisition that it withdraws", async (t) => {
+  const [holder, waiter] = [await connect(t, "1.1"), await connect(t, "1.2")];
+  await holder.acquire({ name: "withdrawn" });
+  const sent = watchRequests(t);
+  const patience = new AbortController();
+  await assert.rejects(waiter.acquire({ name: "withdrawn" }, { signal: patience.signal, queued: () => patience.abort() }), { code: Code.BUSY });
+  const serials = (kind: string) => sent().flatMap((body) => (body.case === kind ? [(body.value as { serial: bigint }).serial] : []));
+  assert.deepEqual(serials("release"), serials("acquire").slice(-1));
+});
+
+test("a waiter that loses its place is told", { timeout: 30_000 }, async (t) => {
+  const [holder, waiter] = [await connect(t, "1.1"), await connect(t, "1.2")];
+  await holder.acquire({ name: "dropped" }, { ttlMs: 30_000 });
+  const freeze = () => void Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 8000);
+  await assert.rejects(waiter.acquire({ name: "dropped" }, { queued: freeze }), { code: Code.NOT_WAITING, unknown: false });
+});
+
+test("an error shows the server's hint", async (t) => {
+  const client = await connect(t, "2.2");
+  const terms = transfer(2n, 1n, 2n ** 50n, "EUR");
+  // Each aborts, and so uses up some of the terminal's budget for what is kept.
+  const calls = Array.from({ length: 1000 }, () => client.pay(client.newId(terms), terms, AbortSignal.timeout(2000)));
+  const errors = (await Promise.allSettled(calls)).flatMap((call) => (call.status === "rejected" ? [call.reason] : []));
+  const hinted = errors.find((error) => error.code === Code.QUOTA);
+  assert.match(hinted.message, new RegExp(`retry after ${hinted.retryAfterMs} ms`));
 });
 
 test("a frozen server is left for one that the client was never given", async (t) => {
@@ -245,7 +257,7 @@ test("an idle voter whose server is frozen is invited at its standby, and gets a
   t.mock.method(Math, "random", () => 0); // the shortest pause before the next standby
   const thaw = freezeServerOf(t, voter);
 
-  // The vote is due before the voter's own ping, at 10 s, could find the server silent.
+  // A voter with a standby never pings, so only the standby can tell it to move.
   const terms = { legs: [{ ...ownPayment.legs[0], signer: voter.self }, ownPayment.legs[1]], voteTimeoutMs: 5000 };
   assert.equal((await shop.pay(shop.newId(terms), terms)).state, State.COMMITTED);
   assert.equal(voter.server, standby);

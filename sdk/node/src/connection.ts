@@ -1,0 +1,133 @@
+import { connect, type TLSSocket } from "node:tls";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
+import type { RequestBody } from "./core/call.js";
+import type { Credentials } from "./credentials.js";
+import { TollgateError } from "./errors.js";
+import { ClientBatchSchema, RequestSchema, type ServerBatch, ServerBatchSchema } from "./gen/tollgate/v1/clearing_pb.js";
+import { Code, type Problem, ProblemSchema } from "./gen/tollgate/v1/types_pb.js";
+
+// The server's bounds on a batch. One request must leave room for its tag, its serial and its length.
+const maxBatchRequests = 1024;
+const maxBatchBytes = 1 << 20;
+const maxRequestBytes = maxBatchBytes - 32;
+
+const headerBytes = 4; // a frame's kind, and then its length in three bytes
+const keepAliveMs = 5000;
+
+/** Encodes a request by itself, so that a bad one fails its own caller, and not the stream that others share. */
+export function encodeRequest(body: RequestBody): Uint8Array {
+  let bytes: Uint8Array;
+  try {
+    bytes = toBinary(RequestSchema, create(RequestSchema, { body }));
+  } catch (error) {
+    throw new TollgateError(Code.MALFORMED, false, `the request cannot be sent: ${error}`);
+  }
+  if (bytes.length > maxRequestBytes) throw new TollgateError(Code.TOO_LARGE, false, "the request is over 1 MiB");
+  return bytes;
+}
+
+/** Carries batches to and from one server, as frames over TLS. It decides nothing. */
+export class Connection {
+  readonly #socket: TLSSocket;
+  #closed = false;
+  #unread = Buffer.alloc(0);
+  #outbox: Uint8Array[] = [];
+  #outboxBytes = 0;
+
+  /** Neither callback is called before the constructor returns, or after close. */
+  constructor(
+    private readonly address: string,
+    credentials: Credentials,
+    private readonly received: (batch: ServerBatch) => void,
+    private readonly ended: (why: Problem) => void,
+  ) {
+    const { host, port } = splitAddress(address);
+    this.#socket = connect({ host, port, ...credentials, servername: "tollgate", minVersion: "TLSv1.3", ALPNProtocols: ["tollgate/1"] });
+    this.#socket.setNoDelay();
+    this.#socket.on("connect", () => this.keepAlive(1));
+    this.#socket.on("data", (bytes: Buffer) => this.#read(bytes));
+    this.#socket.on("error", (error) => this.#end(this.#explain(error.message)));
+    this.#socket.on("close", () => this.#end(this.#explain("the server closed the connection")));
+  }
+
+  hello(hello: { listen: boolean; standbyFor?: number }): void {
+    this.#post(toBinary(ClientBatchSchema, create(ClientBatchSchema, { hello })));
+  }
+
+  send(tag: number, request: Uint8Array): void {
+    const batch = new BinaryWriter().tag(ClientBatchSchema.field.requests.number, WireType.LengthDelimited).fork();
+    this.#post(batch.tag(RequestSchema.field.tag.number, WireType.Varint).uint64(tag).raw(request).join().finish());
+  }
+
+  ping(): void {
+    this.#post(new Uint8Array());
+  }
+
+  keepAlive(times: number): void {
+    this.#socket.setKeepAlive(false); // some versions of Node ignore a change of the time alone
+    this.#socket.setKeepAlive(true, times * keepAliveMs);
+  }
+
+  close(): void {
+    this.#closed = true;
+    this.#socket.destroy();
+  }
+
+  // Encoded batches are joined by joining their bytes. All that is sent in one turn of the event loop goes together.
+  #post(encoded: Uint8Array): void {
+    if (this.#outbox.length === maxBatchRequests || this.#outboxBytes + encoded.length > maxBatchBytes) this.#flush();
+    if (this.#outbox.length === 0) setImmediate(() => this.#flush());
+    this.#outbox.push(encoded);
+    this.#outboxBytes += encoded.length;
+  }
+
+  #flush(): void {
+    if (this.#outbox.length === 0 || this.#closed) return;
+    const header = Buffer.alloc(headerBytes);
+    header.writeUInt32BE(this.#outboxBytes);
+    this.#socket.write(Buffer.concat([header, ...this.#outbox]));
+    this.#outbox = [];
+    this.#outboxBytes = 0;
+  }
+
+  #read(bytes: Buffer): void {
+    this.#unread = Buffer.concat([this.#unread, bytes]);
+    while (!this.#closed && this.#unread.length >= headerBytes) {
+      const end = headerBytes + this.#unread.readUIntBE(1, 3);
+      if (this.#unread.length < end) return;
+      const frame = this.#unread.subarray(0, end);
+      this.#unread = this.#unread.subarray(end);
+      const message = this.#decode(frame[0], frame.subarray(headerBytes));
+      if (message.$typeName === "tollgate.v1.Problem") this.#end(message);
+      else this.received(message);
+    }
+  }
+
+  #decode(kind: number, message: Uint8Array): ServerBatch | Problem {
+    try {
+      if (kind === 0) return fromBinary(ServerBatchSchema, message);
+      if (kind === 1) return fromBinary(ProblemSchema, message);
+    } catch {}
+    return this.#explain(`a frame of kind ${kind} makes no sense`);
+  }
+
+  #explain(text: string): Problem {
+    if (!/certificate|unknown ca/i.test(text)) return create(ProblemSchema, { code: Code.UNAVAILABLE, message: `${this.address}: ${text}` });
+    const message = `${this.address} and this client do not trust each other: use credentials that this cluster's authority issued (${text})`;
+    return create(ProblemSchema, { code: Code.NOT_PERMITTED, message });
+  }
+
+  #end(why: Problem): void {
+    if (this.#closed) return;
+    this.close();
+    this.ended(why);
+  }
+}
+
+/** Reads "host:port" or "[::1]:port". */
+export function splitAddress(address: string): { host: string; port: number } {
+  const [, host, port] = /^\[?(.*?)\]?:(\d+)$/.exec(address) ?? [];
+  if (!port || Number(port) > 65535) throw new TollgateError(Code.MALFORMED, false, `"${address}" is not an address: write HOST:PORT`);
+  return { host, port: Number(port) };
+}

@@ -1,0 +1,110 @@
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import type { RequestSchema } from "../gen/tollgate/v1/clearing_pb.js";
+import { Code, type Problem, ProblemSchema } from "../gen/tollgate/v1/types_pb.js";
+import type { Stream } from "./stream.js";
+
+export type RequestBody = MessageInitShape<typeof RequestSchema>["body"];
+
+// These are the problems of calls that end without a server's last word. Call.unknown has their fate.
+export const noServer = create(ProblemSchema, { code: Code.UNAVAILABLE, message: "no server could be reached" });
+export const heldBack = create(ProblemSchema, { code: Code.OVERLOADED, message: "held back, since the server takes no more calls at once" });
+export const unanswered = create(ProblemSchema, { code: Code.UNAVAILABLE, message: "no answer" });
+export const stillPending = create(ProblemSchema, { code: Code.UNAVAILABLE, message: "the payment is still pending" });
+
+/** Whether asking again may get another answer. */
+export function passing(code?: Code): boolean {
+  return code === Code.UNAVAILABLE || code === Code.OVERLOADED || code === Code.QUOTA;
+}
+
+/** Held calls are sent in this order. */
+export enum Rank {
+  /** Outside the window, and so held only between servers. */
+  Finishing,
+  /** It may be under way, and finishing goes before starting. */
+  InDoubt,
+  Fresh,
+}
+
+/** A request that has yet to get a lasting answer. */
+export class Call {
+  /** It ends work that is under way, and does not count against the window. */
+  finishing: boolean;
+  /** It needs a new serial for each attempt. A request that has a serial already keeps it. */
+  readonly numbered: boolean;
+  /** It goes on after "pending", until the payment's outcome. */
+  follows = false;
+  /** It ends if an attempt cannot be sent within this time, which starts again when a pending payment must be asked about. */
+  patience = Infinity;
+
+  /** The latest attempt's. */
+  serial = 0n;
+  /** The payment is known to be logged. */
+  pending = false;
+  /**
+   * An attempt may have had effect. Invariant: it is never cleared. Otherwise: attempt 1 is
+   * lost and commits, attempt 2 is refused, and the caller pays again under a new id.
+   */
+  unknown = false;
+  /** Why it ended without a result. */
+  problem?: Problem;
+  /** When it was held, or its latest attempt was sent. */
+  since = 0;
+
+  // The rest is the core's own.
+  state: "held" | "sent" | "following" | "pausing" | "ended" = "held";
+  once = false; // it is never repeated
+  number = 0; // in the order that calls were started
+  turn = 0; // in the order that calls were held
+  pauses = 0;
+  until = Infinity; // when its patience ends
+  due = Infinity;
+  stream?: Stream; // of its latest attempt
+  tag = 0;
+
+  constructor(body: RequestBody) {
+    const fenced = body?.case === "pay" && !!body.value.terms?.fences?.length;
+    this.finishing = fenced || ["vote", "cancel", "await", "renew", "release"].includes(body?.case ?? "");
+    this.numbered = (body?.case === "acquire" || (body?.case === "release" && !!body.value.ticket)) && !body.value.serial;
+  }
+
+  get rank(): Rank {
+    if (this.finishing && !this.pending) return Rank.Finishing; // asking for a status is new work, whatever came before
+    return this.unknown ? Rank.InDoubt : Rank.Fresh;
+  }
+}
+
+/** Calls in order of a key, and then of age. A call's key must not change while it is here. */
+export class Queue {
+  readonly #calls: Call[] = [];
+
+  constructor(private readonly key: "due" | "turn") {}
+
+  get first(): Call | undefined {
+    return this.#calls[0];
+  }
+
+  get last(): Call | undefined {
+    return this.#calls.at(-1);
+  }
+
+  add(call: Call): void {
+    this.#calls.splice(this.#place(call), 0, call);
+  }
+
+  remove(call: Call): void {
+    const place = this.#place(call);
+    if (this.#calls[place] === call) this.#calls.splice(place, 1);
+  }
+
+  #place(call: Call): number {
+    let low = 0;
+    for (let high = this.#calls.length; low < high; ) {
+      const middle = (low + high) >> 1;
+      const other = this.#calls[middle];
+      const before = other[this.key] === call[this.key] ? other.number < call.number : other[this.key] < call[this.key];
+      if (before) low = middle + 1;
+      else high = middle;
+    }
+    return low;
+  }
+}

@@ -1,0 +1,575 @@
+// This folder is what a client decides: when to repeat a request, hold it back, ping, or move to another
+// server. It has no socket, timer or clock. It is a port of internal/clientcore, with the same names, and
+// runs that package's scripts. Times are milliseconds by a monotonic clock.
+import type { Welcome } from "../gen/tollgate/v1/clearing_pb.js";
+import { Code, Fate, type Problem } from "../gen/tollgate/v1/types_pb.js";
+import { type Call, heldBack, noServer, passing, Queue, Rank, stillPending, unanswered } from "./call.js";
+import { Stream } from "./stream.js";
+
+/** What the core asks of its driver. None may tell the core of an event before it returns. */
+export interface Effects {
+  /** Opens a stream and says hello. The driver then reports opened, or failed within the limit. */
+  connect(s: Stream, limit: number): void;
+  /** Makes an attempt. If the call is pending, it asks for the payment's status, with wait. If it is numbered, it carries its serial. */
+  send(s: Stream, tag: number, call: Call): void;
+  /** The call's latest attempt has been given up without an answer. */
+  lost?(s: Stream, call: Call): void;
+  /** Says, once, that a call has ended. */
+  done(call: Call): void;
+  /** Sends an empty batch. */
+  ping(s: Stream): void;
+  /** Sends a second hello, which makes a standby the listener. */
+  listen(s: Stream): void;
+  /** Puts a stream's TCP keepalives this many times further apart than at first. */
+  keepAlive(s: Stream, times: number): void;
+  /** Ends a stream, or the attempt to open it. Later events about it are ignored. */
+  close(s: Stream): void;
+  /** Asks for a tick no sooner than this. It replaces the last request. */
+  wake(at: number): void;
+}
+
+export interface Settings {
+  /** At least one address. The core learns the rest, unless onlyThese is set. */
+  servers: string[];
+  onlyThese?: boolean;
+  /** The address to try first, in place of a random one. */
+  first?: string;
+  /** Keeps a stream open even with nothing to send. */
+  listens: boolean;
+  /** Keeps a second. */
+  standby: boolean;
+  /** The wall clock at time zero, in microseconds. Serials follow it. */
+  epoch: bigint;
+  /** Returns a number that is at least 0 and less than 1. */
+  random(): number;
+}
+
+/** A search tries one server at a time until one welcomes the client. */
+interface Search {
+  stream?: Stream; // none during a pause
+  at: number; // when the pause ends
+  idle: boolean; // no call has needed it yet
+  failures: number;
+  limit: number; // for the next attempt
+}
+
+// Pauses stay short, because they add to an outage, and a waiter that is silent for long loses its place.
+const firstPause = 10;
+const maxPause = 500;
+// While the oldest fresh call has been held for longer than this, the newest goes first.
+// Otherwise, in a long overload, every call is sent just as its caller gives up.
+const newestFirstAfter = 500;
+
+// A server that owes an answer is pinged after some steps of silence, and left after some more.
+const step = 100;
+const stepsToPing = 3;
+const stepsToLeave = 7;
+// One that owes nothing, but may have something to push, is pinged after a random
+// time between these. Its steps are longer, since after an outage it may well be slow.
+const [idleFrom, idleUntil] = [3000, 5000];
+const idleStep = 500;
+const answerLimit = 4000; // servers promise an answer in 2 s
+
+// A server that says only its own "unavailable" may be cut off from the others, so the client
+// moves. If a shard is down, moving cures nothing, so each further move waits twice as long.
+const firstDoubt = 1500;
+const maxDoublings = 4;
+
+// This spreads out the idle listeners that lose a server together.
+const idleSpread = 200;
+// A few dead servers are no reason to slow down. But a client that finds more is not alone, and all will be back in the
+// same second. So those with nothing to send pause for longer, and all allow a handshake more time, as after a timeout.
+const freeFailures = 3;
+const maxIdlePause = 2000;
+const [firstLimit, queuedLimit, maxLimit] = [1000, 3000, 16_000];
+
+// The first standby is opened at once. Any other comes between these times after a loss, which may have hit a third of all terminals.
+const [standbyFrom, standbyUntil] = [10_000, 60_000];
+// While there is a standby, keepalives are this many times further apart.
+const [calmMain, calmStandby] = [2, 12];
+
+/** One terminal's state. */
+export class Core {
+  /** Of the main stream, or the last one. */
+  welcome?: Welcome;
+
+  #closed = false;
+  #wakeAt = Infinity; // of the tick that has been asked for
+  #main?: Stream; // takes new attempts
+  readonly #retired = new Set<Stream>(); // take none, but still owe answers
+  #tried = ""; // the address in use, or tried last
+  #used = false; // there has been a main stream
+  #moves = 0; // away from "unavailable", since the last useful answer
+  #search?: Search;
+
+  // Invariant: a standby exists or is planned only beside a main stream, and stands by for that one.
+  #standby?: Stream;
+  #standbyAt = Infinity;
+
+  // Invariant: no call is held that the main stream has room for. Callers bound how many there are.
+  readonly #held = [new Queue("turn"), new Queue("turn"), new Queue("turn")]; // by rank
+  readonly #timers = new Queue("due"); // the calls that have something to do at a set time
+  #count = 0; // of starts and holds
+  #lastSerial = 0n;
+
+  constructor(
+    private readonly settings: Settings,
+    private readonly out: Effects,
+  ) {}
+
+  /** Does whatever is due. */
+  tick(now: number): void {
+    if (now >= this.#wakeAt) this.#wakeAt = Infinity;
+    for (const s of [...this.#retired]) this.#watch(now, s);
+    if (this.#main) this.#watch(now, this.#main);
+    this.#release(now);
+    while (this.#timers.first && this.#timers.first.due <= now) this.#attempt(now, this.#timers.first);
+    if (this.#search && this.#search.at <= now) this.#tryServer(this.#nextAddress());
+    if (this.#standbyAt <= now) this.#connectStandby();
+    this.#settle(now);
+  }
+
+  /** Ends every stream and every call, for good. */
+  close(now: number): void {
+    this.#closed = true;
+    this.#dropStandby();
+    if (this.#search?.stream) this.#closeStream(now, this.#search.stream);
+    this.#search = undefined;
+    for (const s of this.#retired) this.#closeStream(now, s);
+    if (this.#main) this.#closeStream(now, this.#main);
+    this.#endHeld(noServer);
+    while (this.#timers.first) this.cancel(this.#timers.first);
+  }
+
+  /** Ends every event. It sends what there is now room for, and asks for the next tick. */
+  #settle(now: number): void {
+    this.#release(now);
+    let next = Math.min(this.#standbyAt, this.#search?.at ?? Infinity, this.#timers.first?.due ?? Infinity);
+    if (this.#main) next = Math.min(next, this.#nextLook(this.#main));
+    for (const s of this.#retired) next = Math.min(next, this.#nextLook(s));
+    if (next >= this.#wakeAt) return;
+    this.#wakeAt = next;
+    this.out.wake(next);
+  }
+
+  #between(low: number, high: number): number {
+    return low + this.settings.random() * (high - low);
+  }
+
+  #pick(addresses: string[]): string {
+    return addresses[Math.floor(this.#between(0, addresses.length))];
+  }
+
+  /** A random pause, which doubles with each pause before it. */
+  #backoff(before: number, longest: number): number {
+    const ceiling = Math.min(firstPause * 2 ** before, longest);
+    return this.#between(ceiling / 2, ceiling);
+  }
+
+  // Rule 1: repeat a request, after the hint and a random pause, until it has a lasting answer.
+
+  start(now: number, call: Call): void {
+    this.#count++;
+    call.number = this.#count;
+    call.until = now + call.patience;
+    this.#attempt(now, call);
+    this.#settle(now);
+  }
+
+  /** Sends a call just once, whatever the window, and says whether the stream took it. */
+  startOnce(now: number, s: Stream, call: Call): boolean {
+    if (s !== this.#main) return false;
+    call.once = true;
+    this.#send(now, s, call);
+    this.#settle(now);
+    return true;
+  }
+
+  /** Ends a call, with whatever it was waiting for as its problem. An attempt that was sent counts against the window until it is answered. */
+  cancel(call: Call): void {
+    switch (call.state) {
+      case "sent":
+        call.unknown = true;
+        return this.#end(call, unanswered);
+      case "following":
+        call.stream!.take(call.tag);
+        return this.#end(call, stillPending);
+      case "pausing":
+        return this.#end(call, call.problem);
+      case "held":
+        return this.#end(call, this.#main ? heldBack : noServer);
+    }
+  }
+
+  /** Takes a response. The driver reports heard for its batch first. */
+  answered(now: number, s: Stream, tag: number, { problem, pending, more }: { problem?: Problem; pending?: boolean; more?: boolean }): void {
+    const call = s.take(tag);
+    if (!call) return;
+    this.#judge(now, s, call, problem);
+    if (call.state !== "ended") {
+      if (problem) this.#refused(now, call, problem);
+      else if (pending && call.follows) this.#follow(now, s, call, more);
+      else this.#end(call);
+    }
+    this.#closeIfDrained(now, s);
+    this.#settle(now);
+  }
+
+  #attempt(now: number, call: Call): void {
+    if (this.#closed || now >= call.until) this.cancel(call);
+    else if (this.#main?.hasRoom(call)) this.#send(now, this.#main, call);
+    else this.#hold(now, call);
+  }
+
+  #send(now: number, s: Stream, call: Call): void {
+    this.#unqueue(call);
+    if (call.numbered) {
+      // Serials follow the clock, so that a terminal that restarts goes on above its old ones.
+      this.#lastSerial = higher(this.#lastSerial + 1n, this.settings.epoch + micros(now));
+      call.serial = this.#lastSerial;
+    }
+    call.state = "sent";
+    call.since = now;
+    call.stream = s;
+    call.tag = s.add(now, call);
+    this.out.send(s, call.tag, call);
+  }
+
+  #refused(now: number, call: Call, problem: Problem): void {
+    if (problem.fate !== Fate.REFUSED) call.unknown = true;
+    const stale = call.numbered && problem.code === Code.STALE_SERIAL;
+    if (call.once || (!stale && !passing(problem.code))) return this.#end(call, problem);
+    let pause = this.#nextPause(call);
+    // Another process with this identity and a faster clock may raise the mark during the pause.
+    if (stale) this.#lastSerial = higher(this.#lastSerial, problem.current + 2n * micros(pause));
+    if (call.stream === this.#main || !ownOutage(problem)) pause += problem.retryAfterMs; // the next server may have no such outage
+    this.#pause(call, problem, now + pause);
+  }
+
+  /** Waits for the outcome of a payment that is pending. */
+  #follow(now: number, s: Stream, call: Call, more?: boolean): void {
+    call.pending = true;
+    call.unknown = true;
+    if (!more || s !== this.#main) return this.#askAgain(now, call);
+    call.state = "following";
+    s.following.set(call.tag, call);
+  }
+
+  /** Counts its pause from the last attempt, so it waits only if the server did not. */
+  #askAgain(now: number, call: Call): void {
+    call.until = now + call.patience;
+    this.#pause(call, stillPending, Math.max(now, call.since + this.#nextPause(call)));
+  }
+
+  /** Gives up an attempt that has no answer. */
+  #lose(now: number, s: Stream, tag: number): void {
+    const call = s.take(tag)!;
+    this.out.lost?.(s, call);
+    if (call.state === "ended") return;
+    call.unknown = true;
+    if (call.once) this.#end(call, unanswered);
+    else this.#pause(call, unanswered, now + this.#nextPause(call));
+  }
+
+  #nextPause(call: Call): number {
+    call.pauses++;
+    return this.#backoff(call.pauses - 1, maxPause);
+  }
+
+  #pause(call: Call, why: Problem, until: number): void {
+    call.state = "pausing";
+    call.problem = why;
+    call.due = Math.min(until, call.until);
+    this.#timers.add(call);
+  }
+
+  #end(call: Call, problem?: Problem): void {
+    this.#unqueue(call);
+    call.state = "ended";
+    call.problem = problem;
+    this.out.done(call);
+  }
+
+  #unqueue(call: Call): void {
+    this.#held[call.rank].remove(call);
+    this.#timers.remove(call);
+  }
+
+  // Rule 2: keep within the stream's window.
+
+  #hold(now: number, call: Call): void {
+    this.#unqueue(call);
+    this.#count++;
+    call.state = "held";
+    call.since = now;
+    call.turn = this.#count;
+    call.due = call.until;
+    this.#held[call.rank].add(call);
+    if (call.due < Infinity) this.#timers.add(call);
+  }
+
+  /** Sends the held calls that there is room for, or looks for a server for them. */
+  #release(now: number): void {
+    for (const queue of this.#held) {
+      while (queue.first) {
+        if (!this.#main) return this.connect();
+        const newestFirst = queue.first.rank === Rank.Fresh && now - queue.first.since > newestFirstAfter;
+        const call = newestFirst ? queue.last! : queue.first;
+        if (!this.#main.hasRoom(call)) return;
+        this.#attempt(now, call);
+      }
+    }
+  }
+
+  #endHeld(problem: Problem): void {
+    for (const queue of this.#held) {
+      while (queue.first) this.#end(queue.first, problem);
+    }
+  }
+
+  // Rule 3: ping a server that owes an answer, and leave it if it stays silent.
+
+  /** When a stream next needs watching. */
+  #nextLook(s: Stream): number {
+    if (s.owes) return s.steps > 0 ? s.lookedAt + step : s.quietSince + stepsToPing * step;
+    if (this.#standby?.welcome) return Infinity; // its server will say if this one falls silent
+    if (!this.#standby && this.#standbyAt === Infinity && s.following.size === 0) return Infinity;
+    return s.steps > 0 ? s.lookedAt + idleStep : s.quietSince + s.idleAfter;
+  }
+
+  #watch(now: number, s: Stream): void {
+    // An attempt is overdue by what has been read since, and not by the clock, for its answer may be unread.
+    for (const [tag, call] of s.open) {
+      if (s.quietSince - call.since <= answerLimit) break;
+      this.#lose(now, s, tag);
+    }
+    this.#closeIfDrained(now, s);
+    if (s.closed || now < this.#nextLook(s)) return;
+    if (s.steps === stepsToLeave) return this.#closeStream(now, s);
+    if (s.steps === 0) this.out.ping(s);
+    s.steps++;
+    s.lookedAt = now;
+  }
+
+  // Rule 4: move when told to, or when a server says only its own "unavailable".
+
+  /** Takes each batch after a stream's first, even an empty one. */
+  heard(now: number, s: Stream, { window, leave, takeOver }: { window?: number; leave?: boolean; takeOver?: boolean }): void {
+    s.heard(now);
+    if (window) s.window = window;
+    if (s === this.#standby && leave) this.#closeStream(now, s);
+    else if (s === this.#standby && takeOver) this.#closeStream(now, this.#main!);
+    else if (s === this.#main && leave) {
+      this.#retire(now, s);
+      this.#closeIfDrained(now, s);
+    }
+    this.#settle(now);
+  }
+
+  /** Says that an open stream has ended. */
+  broken(now: number, s: Stream): void {
+    this.#closeStream(now, s);
+    this.#settle(now);
+  }
+
+  /** Decides, from an answer, whether to stay with the server in use. */
+  #judge(now: number, s: Stream, call: Call, problem?: Problem): void {
+    if (s !== this.#main || call.once) return;
+    if (ownOutage(problem)) {
+      // A place in a queue, a lease or a vote is running out, and has been since it was sent.
+      const since = call.rank === Rank.Finishing ? Math.max(call.since, s.usefulAt) : now;
+      s.doubtedAt = Math.min(s.doubtedAt, since);
+      if (now - s.doubtedAt < firstDoubt << Math.min(this.#moves, maxDoublings)) return;
+      this.#moves++;
+      this.#retire(now, s);
+    } else if (!passing(problem?.code) || problem?.fromShard) {
+      s.usefulAt = now;
+      s.doubtedAt = Infinity;
+      this.#moves = 0;
+    }
+  }
+
+  /** Stops using the main stream, which may still answer what it has taken. */
+  #retire(now: number, s: Stream): void {
+    this.#main = undefined;
+    this.#retired.add(s);
+    for (const tag of s.following.keys()) this.#askAgain(now, s.take(tag)!);
+    if (this.#standby?.welcome) return this.#promoteStandby(now, this.#standby);
+    this.#dropStandby();
+    if (!this.settings.listens || this.#closed) return;
+    this.#search = { at: now + this.#between(0, idleSpread), idle: true, failures: 0, limit: firstLimit };
+  }
+
+  #closeIfDrained(now: number, s: Stream): void {
+    if (s !== this.#main && s.open.size === 0) this.#closeStream(now, s);
+  }
+
+  #closeStream(now: number, s: Stream): void {
+    if (s.closed) return;
+    s.closed = true;
+    this.out.close(s);
+    if (s === this.#standby) this.#lostStandby(now, s);
+    else if (s === this.#main) this.#retire(now, s);
+    this.#retired.delete(s);
+    for (const tag of s.open.keys()) this.#lose(now, s, tag);
+  }
+
+  // Finding a server.
+
+  /** Starts a search if there is no server, or hurries one that was idle. */
+  connect(): void {
+    if (this.#main || this.#closed || this.#search?.idle === false) return;
+    this.#search ??= { at: 0, idle: false, failures: 0, limit: firstLimit };
+    this.#search.idle = false;
+    if (!this.#search.stream) this.#tryServer(this.#nextAddress());
+  }
+
+  /** Takes a stream's first batch, which has a welcome and does not say leave. */
+  opened(now: number, s: Stream, welcome: Welcome, window: number): void {
+    if (s.closed) return;
+    s.welcome = welcome;
+    s.window = window;
+    if (s === this.#standby) this.#openedStandby(now, s);
+    else this.#found(now, s, welcome);
+    this.#settle(now);
+  }
+
+  /** Says that a stream could not be opened, and why if that is known. */
+  failed(now: number, s: Stream, problem: Problem | undefined, timedOut: boolean): void {
+    if (s.closed) return;
+    const standby = s === this.#standby;
+    this.#closeStream(now, s);
+    if (!standby) this.#searchOn(now, problem, timedOut);
+    this.#settle(now);
+  }
+
+  #tryServer(address: string): void {
+    const search = this.#search!;
+    this.#tried = address;
+    search.stream = new Stream(address);
+    search.at = Infinity;
+    this.out.connect(search.stream, search.limit);
+  }
+
+  /** Starts at a random server, in another site if it can, since whatever was wrong may be wrong with the whole site. Then takes them in turn. */
+  #nextAddress(): string {
+    const { first, servers, onlyThese } = this.settings;
+    const starting = this.#search!.failures === 0;
+    if (starting && first && !this.#tried) return first;
+    if (starting && this.#otherSites().length > 0) return this.#pick(this.#otherSites());
+    const all = [...new Set([...servers, ...(onlyThese ? [] : (this.welcome?.servers ?? []))])];
+    if (starting && all.length > 1) return this.#pick(all.filter((address) => address !== this.#tried));
+    return all[(all.indexOf(this.#tried) + 1) % all.length];
+  }
+
+  /** Those of the last welcome's servers that are wanted, and may be used. */
+  #addresses(wanted: (server: number) => boolean): string[] {
+    const { servers, onlyThese } = this.settings;
+    return (this.welcome?.servers ?? []).filter((address, i) => wanted(i + 1) && (!onlyThese || servers.includes(address)));
+  }
+
+  #otherSites(): string[] {
+    return this.#addresses((server) => this.welcome!.standbys.includes(server));
+  }
+
+  /** Tries a follower if a listener's first server leads, since followers have time to spare. Later on, any server that answers is good enough. */
+  #found(now: number, s: Stream, welcome: Welcome): void {
+    const choosy = !this.welcome && this.settings.listens && s.address !== this.settings.first;
+    this.welcome = welcome;
+    const followers = this.#addresses((server) => !welcome.leaders.includes(server));
+    if (choosy && welcome.leaders.includes(welcome.server) && followers.length > 0) {
+      this.#closeStream(now, s);
+      return this.#tryServer(this.#pick(followers));
+    }
+    this.#search = undefined;
+    this.#use(now, s);
+  }
+
+  #use(now: number, s: Stream): void {
+    const first = !this.#used;
+    this.#used = true;
+    this.#main = s;
+    this.#tried = s.address;
+    this.welcome = s.welcome;
+    s.quietSince = now;
+    s.idleAfter = this.#between(idleFrom, idleUntil);
+    this.#planStandby(now, first);
+  }
+
+  #searchOn(now: number, problem: Problem | undefined, timedOut: boolean): void {
+    // Once one server has accepted the client's credentials, another's refusal of them is taken for that server's fault.
+    if (problem && (problem.code === Code.REVOKED || (!this.welcome && !passing(problem.code)))) {
+      this.#search = undefined;
+      return this.#endHeld(problem);
+    }
+    const search = this.#search!;
+    search.stream = undefined;
+    search.at = now;
+    search.failures++;
+    if (timedOut) search.limit = Math.min(search.limit * 1.5, maxLimit);
+    if (search.failures <= freeFailures) return;
+    search.at += this.#backoff(search.failures - freeFailures - 1, search.idle ? maxIdlePause : maxPause);
+    search.limit = Math.max(search.limit, queuedLimit);
+  }
+
+  // A standby is an idle stream to another site, whose server says when the one in use has fallen silent.
+
+  #planStandby(now: number, first: boolean): void {
+    if (!this.settings.standby || this.#otherSites().length === 0) return;
+    if (first) this.#connectStandby();
+    else this.#standbyAt = now + this.#between(standbyFrom, standbyUntil);
+  }
+
+  #connectStandby(): void {
+    this.#standbyAt = Infinity;
+    this.#standby = new Stream(this.#pick(this.#otherSites()), this.welcome!.server);
+    this.out.connect(this.#standby, maxLimit);
+  }
+
+  #openedStandby(now: number, s: Stream): void {
+    if (!s.welcome!.standbys.includes(this.welcome!.server)) return this.#closeStream(now, s); // it does not watch that server
+    this.#main!.expect(now);
+    this.out.keepAlive(this.#main!, calmMain);
+    this.out.keepAlive(s, calmStandby);
+  }
+
+  /** Watches the new main stream until it speaks, since its server may have died unnoticed. */
+  #promoteStandby(now: number, s: Stream): void {
+    this.#standby = undefined;
+    this.#use(now, s);
+    s.unproven = true;
+    this.out.listen(s);
+    this.out.keepAlive(s, 1);
+  }
+
+  #lostStandby(now: number, s: Stream): void {
+    if (s.welcome) {
+      this.out.keepAlive(this.#main!, 1);
+      this.#main!.expect(now); // or all who lost their standbys together would ping together
+    }
+    this.#standby = undefined;
+    this.#planStandby(now, false);
+  }
+
+  /** Leaves no standby, and no plan for one. */
+  #dropStandby(): void {
+    if (this.#standby) {
+      this.#standby.closed = true;
+      this.out.close(this.#standby);
+    }
+    this.#standby = undefined;
+    this.#standbyAt = Infinity;
+  }
+}
+
+function ownOutage(problem?: Problem): boolean {
+  return problem?.code === Code.UNAVAILABLE && !problem.fromShard;
+}
+
+function micros(ms: number): bigint {
+  return BigInt(Math.round(ms * 1000));
+}
+
+function higher(a: bigint, b: bigint): bigint {
+  return a > b ? a : b;
+}

@@ -1,0 +1,84 @@
+import type { Welcome } from "../gen/tollgate/v1/clearing_pb.js";
+import { type Call, Rank } from "./call.js";
+
+/** What the core knows of one connection to one server. */
+export class Stream {
+  /** Set once it is open. */
+  welcome?: Welcome;
+  closed = false;
+
+  /** The unanswered attempts by tag, oldest first. */
+  readonly open = new Map<number, Call>();
+  /** The calls that await a second response. Only the main stream has any. */
+  readonly following = new Map<number, Call>();
+  /** Zero is no limit. */
+  window = 0;
+  #inWindow = 0; // the open attempts that are not finishing
+  #lastTag = 0;
+
+  /** When it last spoke, or came to owe an answer if that is later. */
+  quietSince = 0;
+  /** How long it may be silent while it owes nothing. */
+  idleAfter = 0;
+  /** It was a standby, and has said nothing since. */
+  unproven = false;
+  /**
+   * The looks at a ping that is unanswered, with the one that sent it. Each look is one step, however late it
+   * comes. So a client whose event loop was blocked has several chances to read its socket before it blames its server.
+   */
+  steps = 0;
+  lookedAt = 0;
+
+  /** When it last gave a useful answer. */
+  usefulAt = 0;
+  /** Since when it has said only its own "unavailable". */
+  doubtedAt = Infinity;
+
+  constructor(
+    readonly address: string,
+    /** The server that its hello names, or 0. */
+    readonly standbyFor = 0,
+  ) {}
+
+  get owes(): boolean {
+    return this.open.size > 0 || this.unproven;
+  }
+
+  hasRoom(call: Call): boolean {
+    return call.rank === Rank.Finishing || this.window === 0 || this.#inWindow < this.window;
+  }
+
+  /** Opens an attempt, and returns its tag. */
+  add(now: number, call: Call): number {
+    this.expect(now);
+    if (call.rank !== Rank.Finishing) this.#inWindow++;
+    this.#lastTag++;
+    this.open.set(this.#lastTag, call);
+    return this.#lastTag;
+  }
+
+  /** The call that a response is for. */
+  call(tag: number): Call | undefined {
+    return this.open.get(tag) ?? this.following.get(tag);
+  }
+
+  /** Forgets a tag, and returns its call. */
+  take(tag: number): Call | undefined {
+    const call = this.call(tag);
+    if (this.open.has(tag) && call!.rank !== Rank.Finishing) this.#inWindow--;
+    this.open.delete(tag);
+    this.following.delete(tag);
+    return call;
+  }
+
+  heard(now: number): void {
+    this.quietSince = now;
+    this.unproven = false;
+    this.steps = 0;
+  }
+
+  /** Is called just before there is a new reason to hear from the server. */
+  expect(now: number): void {
+    if (!this.owes) this.heard(now);
+  }
+}
