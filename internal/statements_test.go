@@ -11,15 +11,6 @@ import (
 	"testing"
 )
 
-// Temporary exceptions: these files and folders are about to be replaced. Delete each line with its code.
-var beingReplaced = []string{
-	"client/conn.go",
-	"client/retry.go",
-	"client/standby.go",
-	"internal/clientcore/throttle/",
-	"internal/lab/loadclient/",
-}
-
 // A reader takes the header of an if, a switch or a for as a question, and misses a change that is made there.
 func TestHeadersChangeNothing(t *testing.T) {
 	checked := 0
@@ -31,8 +22,7 @@ func TestHeadersChangeNothing(t *testing.T) {
 			return fs.SkipDir
 		}
 		name := strings.TrimPrefix(filepath.ToSlash(path), "../")
-		excepted := slices.ContainsFunc(beingReplaced, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
-		if excepted || !strings.HasSuffix(name, ".go") {
+		if !strings.HasSuffix(name, ".go") {
 			return nil
 		}
 		positions := token.NewFileSet()

@@ -30,7 +30,7 @@ and the throttle could not be written from the documents, since it needed the se
 ## The choice
 
 `internal/clientcore` takes events and the time, and returns effects. The Go client drives it with goroutines, and the load generator from one heap of timers.
-[Scripts](../internal/clientcore/testdata/README.md) in plain text pin it, so a client in another language can be held to the same ones. [The API](../docs/api.md#writing-a-client) has the rules.
+[Scripts](../internal/clientcore/testdata/README.md) in plain text pin it, and the Node client's port of it runs the same files. [The API](../docs/api.md#writing-a-client) has the rules.
 
 - An abandoned attempt keeps its room in the window until it is answered, so impatience adds no load.
 - Silence is counted in the client's own wake-ups, not by the clock. A late client gets seven chances to read its socket.
@@ -58,3 +58,4 @@ The load generator takes the same processor time, and 3% more memory. These runs
 - Pinging only while owed leaves an idle voter on a frozen server. It needs [a standby](standby.md), and [slow pings while it has none](idle-clients.md). So does a call that waits for a second response.
 - We thought that counting silence from the ping excused a slow client. It excused only one that was held up before the ping.
 - We thought that a library which others must trust could not give up gRPC. An idle client took 55 KiB and 7 goroutines with it, and 14 KiB and one with [plain frames](terminal-transport.md).
+  Node uses frames too, since its gRPC cannot send TCP keepalives.

@@ -43,11 +43,6 @@ func (t *Topology) ShardOfServer(id ServerID) ShardID { return t.shardOf[id-1] }
 // ShardOfAccount returns the shard that owns an account.
 func (t *Topology) ShardOfAccount(id AccountID) ShardID { return t.buckets[bucket(uint64(id))] }
 
-// ShardAmong is ShardOfAccount for a client, which knows only how many shards there are.
-func ShardAmong(shards int, id AccountID) ShardID {
-	return ShardID(bucket(uint64(id)) % uint64(shards))
-}
-
 // ShardOfResource returns the shard that leases a resource. An account's lease
 // lives with its money.
 func (t *Topology) ShardOfResource(r Resource) ShardID {

@@ -1210,9 +1210,6 @@ type Problem struct {
 	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	// If set, asking again sooner is pointless.
 	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	// Set if the request was shed because this shard is overloaded. A good client
-	// then holds back its other new work for the shard.
-	ShedBy *Shard `protobuf:"bytes,5,opt,name=shed_by,json=shedBy,proto3" json:"shed_by,omitempty"`
 	// Set if "unavailable" is a shard's own answer. Then the server that passed it
 	// on is not at fault, and another would say the same.
 	FromShard bool `protobuf:"varint,6,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
@@ -1281,13 +1278,6 @@ func (x *Problem) GetRetryAfterMs() uint32 {
 	return 0
 }
 
-func (x *Problem) GetShedBy() *Shard {
-	if x != nil {
-		return x.ShedBy
-	}
-	return nil
-}
-
 func (x *Problem) GetFromShard() bool {
 	if x != nil {
 		return x.FromShard
@@ -1298,60 +1288,6 @@ func (x *Problem) GetFromShard() bool {
 func (x *Problem) GetCurrent() uint64 {
 	if x != nil {
 		return x.Current
-	}
-	return 0
-}
-
-// A Shard is one of the cluster's, which are numbered from 0.
-type Shard struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// How many there are.
-	Of            uint32 `protobuf:"varint,2,opt,name=of,proto3" json:"of,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Shard) Reset() {
-	*x = Shard{}
-	mi := &file_tollgate_v1_types_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Shard) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Shard) ProtoMessage() {}
-
-func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_types_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Shard.ProtoReflect.Descriptor instead.
-func (*Shard) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_types_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Shard) GetNumber() uint32 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Shard) GetOf() uint32 {
-	if x != nil {
-		return x.Of
 	}
 	return 0
 }
@@ -1436,19 +1372,15 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12 \n" +
 	"\fvalid_for_us\x18\x05 \x01(\x03R\n" +
-	"validForUs\"\xfd\x01\n" +
+	"validForUs\"\xd0\x01\n" +
 	"\aProblem\x12%\n" +
 	"\x04fate\x18\x01 \x01(\x0e2\x11.tollgate.v1.FateR\x04fate\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tollgate.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12+\n" +
-	"\ashed_by\x18\x05 \x01(\v2\x12.tollgate.v1.ShardR\x06shedBy\x12\x1d\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1d\n" +
 	"\n" +
 	"from_shard\x18\x06 \x01(\bR\tfromShard\x12\x18\n" +
-	"\acurrent\x18\a \x01(\x04R\acurrent\"/\n" +
-	"\x05Shard\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
-	"\x02of\x18\x02 \x01(\rR\x02of*Y\n" +
+	"\acurrent\x18\a \x01(\x04R\acurrent*Y\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x13\n" +
@@ -1506,7 +1438,7 @@ func file_tollgate_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tollgate_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tollgate_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tollgate_v1_types_proto_goTypes = []any{
 	(State)(0),            // 0: tollgate.v1.State
 	(Fate)(0),             // 1: tollgate.v1.Fate
@@ -1523,7 +1455,6 @@ var file_tollgate_v1_types_proto_goTypes = []any{
 	(*Posting)(nil),       // 12: tollgate.v1.Posting
 	(*Lease)(nil),         // 13: tollgate.v1.Lease
 	(*Problem)(nil),       // 14: tollgate.v1.Problem
-	(*Shard)(nil),         // 15: tollgate.v1.Shard
 }
 var file_tollgate_v1_types_proto_depIdxs = []int32{
 	3,  // 0: tollgate.v1.PaymentId.proposer:type_name -> tollgate.v1.Terminal
@@ -1545,12 +1476,11 @@ var file_tollgate_v1_types_proto_depIdxs = []int32{
 	3,  // 16: tollgate.v1.Lease.holder:type_name -> tollgate.v1.Terminal
 	1,  // 17: tollgate.v1.Problem.fate:type_name -> tollgate.v1.Fate
 	2,  // 18: tollgate.v1.Problem.code:type_name -> tollgate.v1.Code
-	15, // 19: tollgate.v1.Problem.shed_by:type_name -> tollgate.v1.Shard
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_types_proto_init() }
@@ -1564,7 +1494,7 @@ func file_tollgate_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_types_proto_rawDesc), len(file_tollgate_v1_types_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
