@@ -82,7 +82,8 @@ func (a *Agenda) next() (do func(), wait time.Duration, open bool) {
 	if len(a.entries) == 0 {
 		return nil, time.Hour, !a.closed
 	}
-	if wait = a.entries[0].at - a.now(); wait <= 0 {
+	wait = a.entries[0].at - a.now()
+	if wait <= 0 {
 		do = a.entries[0].do
 		heap.Pop(&a.entries)
 	}

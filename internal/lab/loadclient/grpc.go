@@ -106,7 +106,8 @@ func (s *grpcStream) handle(frame http2.Frame) error {
 	switch f := frame.(type) {
 	case *http2.DataFrame:
 		s.received.Write(f.Data())
-		if s.used += int(f.Length); s.used > math.MaxInt32/2 {
+		s.used += int(f.Length)
+		if s.used > math.MaxInt32/2 {
 			s.write(func() {
 				s.framer.WriteWindowUpdate(0, uint32(s.used))
 				s.framer.WriteWindowUpdate(streamID, uint32(s.used))

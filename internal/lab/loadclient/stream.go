@@ -46,7 +46,8 @@ func dialStream(ctx context.Context, address string, config *Config) (stream, er
 	}
 	settings := config.TLS.Clone()
 	settings.DynamicRecordSizingDisabled = true // one record, and so one write, for a batch
-	if settings.NextProtos = []string{frame.Protocol, "h2"}; config.GRPC {
+	settings.NextProtos = []string{frame.Protocol, "h2"}
+	if config.GRPC {
 		settings.NextProtos = []string{"h2"}
 	}
 	secure := tls.Client(netpoll.NewQueue(netpoll.Wrap(tcp.(*net.TCPConn))), settings)
