@@ -80,6 +80,14 @@ func (c *Client) Server() uint32 { return c.welcome.Load().Server }
 // Servers returns every server's address. Server n is at index n-1.
 func (c *Client) Servers() []string { return slices.Clone(c.welcome.Load().Servers) }
 
+// Time returns the cluster's time, for the id of a new payment. It counts on from what a
+// server last said, so it neither waits nor depends on this machine's date. See [Client.NewID].
+func (c *Client) Time() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.core.IDTime(time.Since(c.started))
+}
+
 // step tells the core of an event, and then runs what must not run under the lock.
 func (c *Client) step(event func(now clientcore.Time)) {
 	c.mu.Lock()

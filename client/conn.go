@@ -53,7 +53,7 @@ func Connect(ctx context.Context, address string, cfg Config) (*Conn, error) {
 		return nil, err
 	}
 	c.stream, c.welcome = stream, first.Welcome
-	owner.step(func(now clientcore.Time) { owner.core.Adopt(now, c.state, first.Welcome) })
+	owner.step(func(now clientcore.Time) { owner.core.Adopt(now, c.state, first.Welcome, signalsOf(first)) })
 	go c.read(first)
 	return c, nil
 }
@@ -134,6 +134,9 @@ func (c *Conn) runPlain(call *call, tag uint64) {
 // Welcome returns what the server first said.
 func (c *Conn) Welcome() *pb.Welcome { return c.welcome }
 
+// Time is like [Client.Time].
+func (c *Conn) Time() uint64 { return c.client.Time() }
+
 // Done is closed when the stream has ended.
 func (c *Conn) Done() <-chan struct{} { return c.done }
 
@@ -199,10 +202,14 @@ func (c *Conn) read(batch *pb.ServerBatch) {
 	c.fail(errors.New(statusError(c.state.Address, err).Message))
 }
 
+func signalsOf(batch *pb.ServerBatch) clientcore.Batch {
+	return clientcore.Batch{Window: batch.Window, Time: batch.Time, Leave: batch.Leave, TakeOver: batch.TakeOver}
+}
+
 func (c *Conn) receive(batch *pb.ServerBatch, received time.Time) {
 	client, outcomes := c.client, batch.Outcomes
 	client.step(func(now clientcore.Time) {
-		client.core.Heard(now, c.state, clientcore.Batch{Window: batch.Window, Leave: batch.Leave, TakeOver: batch.TakeOver})
+		client.core.Heard(now, c.state, signalsOf(batch))
 		for _, response := range batch.Responses {
 			state, first := c.state.Call(response.Tag)
 			payment := response.GetPayment()

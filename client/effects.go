@@ -31,7 +31,7 @@ func (c effects) Connect(s *clientcore.Stream, limit time.Duration) {
 				c.core.Failed(now, s, err.problem(), ctx.Err() != nil)
 			default:
 				conn.stream, conn.welcome, c.failure = stream, first.Welcome, nil
-				c.core.Opened(now, s, first.Welcome, first.Window)
+				c.core.Opened(now, s, first.Welcome, signalsOf(first))
 				// A new goroutine, so that the stack that the handshake needed is freed.
 				c.later = append(c.later, func() { go conn.read(first) })
 			}

@@ -57,6 +57,10 @@ const (
 	NotWaiting      = Code(pb.Code_CODE_NOT_WAITING)
 	VersionConflict = Code(pb.Code_CODE_VERSION_CONFLICT)
 	StaleSerial     = Code(pb.Code_CODE_STALE_SERIAL)
+
+	Expired = Code(pb.Code_CODE_EXPIRED)
+	Lost    = Code(pb.Code_CODE_LOST)
+	IDAhead = Code(pb.Code_CODE_ID_AHEAD)
 )
 
 // String returns the code's name, such as "stale_token".

@@ -58,28 +58,35 @@ func ParseKey(s string) (Key, error) {
 	return Key(b), nil
 }
 
-// A PaymentID names a payment for ever. Store it before paying, and use the same
-// one on every retry: a new id is a new payment. It is written "12.3:ANCHOR:KEY".
+// A PaymentID names a payment for ever. Store all of it before paying, and use the same
+// one on every retry: a new id is a new payment. A key alone prevents no duplicate, since
+// the same key with another time is another id. It is written "12.3:ANCHOR:TIME:KEY".
 type PaymentID struct {
 	Proposer Terminal
 	// Anchor is the account whose shard coordinates.
 	Anchor uint64
-	Key    Key
+	// Time is from [Client.Time], and never from a clock of your own. An id must first
+	// be sent within the cluster's window of it, or the payment is aborted as Expired.
+	Time uint64
+	Key  Key
 }
 
-func (id PaymentID) String() string { return fmt.Sprintf("%s:%d:%s", id.Proposer, id.Anchor, id.Key) }
+func (id PaymentID) String() string {
+	return fmt.Sprintf("%s:%d:%d:%s", id.Proposer, id.Anchor, id.Time, id.Key)
+}
 
 // ParsePaymentID reads what String writes.
 func ParsePaymentID(s string) (PaymentID, error) {
-	if parts := strings.Split(s, ":"); len(parts) == 3 {
+	if parts := strings.Split(s, ":"); len(parts) == 4 {
 		proposer, errP := ParseTerminal(parts[0])
 		anchor, errA := strconv.ParseUint(parts[1], 10, 64)
-		key, errK := ParseKey(parts[2])
-		if errP == nil && errA == nil && errK == nil {
-			return PaymentID{proposer, anchor, key}, nil
+		made, errT := strconv.ParseUint(parts[2], 10, 64)
+		key, errK := ParseKey(parts[3])
+		if errP == nil && errA == nil && errT == nil && errK == nil {
+			return PaymentID{proposer, anchor, made, key}, nil
 		}
 	}
-	return PaymentID{}, refusal(Malformed, "%q is not a payment's id: write PROPOSER:ANCHOR:KEY, as in 12.3:7:%s", s, Key{})
+	return PaymentID{}, refusal(Malformed, "%q is not a payment's id: write PROPOSER:ANCHOR:TIME:KEY, as in 12.3:7:1799150400000:%s", s, Key{})
 }
 
 func (id PaymentID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }

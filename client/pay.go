@@ -10,7 +10,7 @@ import (
 // NewID returns a fresh id for a payment with these terms. It is anchored at the
 // first payer that another terminal signs for, or else at the first payer.
 func (c *Client) NewID(terms Terms) PaymentID {
-	id := PaymentID{Proposer: c.Self(), Key: NewKey()}
+	id := PaymentID{Proposer: c.Self(), Time: c.Time(), Key: NewKey()}
 	// A debit can be held only once it is signed. The proposer's are held while the
 	// voters think, wherever they are. Another's costs two rounds unless it is the anchor.
 	i := slices.IndexFunc(terms.Legs, func(l Leg) bool { return l.Amount < 0 && l.Signer != Terminal{} && l.Signer != id.Proposer })

@@ -19,7 +19,7 @@ func (t Terminal) Proto() *pb.Terminal {
 
 // Proto returns the id as a message.
 func (id PaymentID) Proto() *pb.PaymentId {
-	return &pb.PaymentId{Proposer: id.Proposer.Proto(), Anchor: id.Anchor, Key: id.Key[:]}
+	return &pb.PaymentId{Proposer: id.Proposer.Proto(), Anchor: id.Anchor, Time: id.Time, Key: id.Key[:]}
 }
 
 // Proto returns the resource as a message.
@@ -46,7 +46,7 @@ func (t Terms) Proto() *pb.Terms {
 func terminalFrom(t *pb.Terminal) Terminal { return Terminal{t.GetMember(), t.GetNumber()} }
 
 func idFrom(m *pb.PaymentId) PaymentID {
-	id := PaymentID{Proposer: terminalFrom(m.GetProposer()), Anchor: m.GetAnchor()}
+	id := PaymentID{Proposer: terminalFrom(m.GetProposer()), Anchor: m.GetAnchor(), Time: m.GetTime()}
 	copy(id.Key[:], m.GetKey())
 	return id
 }

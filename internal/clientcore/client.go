@@ -92,6 +92,7 @@ type Client struct {
 
 	started    uint64 // calls so far
 	lastSerial uint64
+	idClock    idClock
 }
 
 // New returns a Client that connects when it first needs to.

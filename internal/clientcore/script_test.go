@@ -171,7 +171,7 @@ func (p *player) play(words []string) {
 		p.client.Connect()
 	case "opened":
 		welcome := &pb.Welcome{Server: uint32(must(strconv.Atoi(subject[1:]))), Servers: servers, Leaders: o.numbers("leaders"), Standbys: o.numbers("standbys")}
-		p.client.Opened(p.now, p.streams[subject], welcome, uint32(o.number("window")))
+		p.client.Opened(p.now, p.streams[subject], welcome, Batch{Window: uint32(o.number("window"))})
 	case "failed":
 		p.client.Failed(p.now, p.streams[subject], o.problem(), o.has("timed_out"))
 	case "heard":

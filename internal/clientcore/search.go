@@ -37,8 +37,9 @@ func (c *Client) Connect() {
 }
 
 // Adopt makes a stream that the driver has opened the main stream of a new Client.
-func (c *Client) Adopt(now Time, s *Stream, welcome *pb.Welcome) {
+func (c *Client) Adopt(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 	s.welcome = welcome
+	c.idClock.hear(now, first.Time)
 	c.use(now, s)
 }
 
@@ -108,11 +109,12 @@ func (c *Client) otherSites() []string {
 }
 
 // Opened takes a stream's first batch, which has a welcome and does not say leave.
-func (c *Client) Opened(now Time, s *Stream, welcome *pb.Welcome, window uint32) {
+func (c *Client) Opened(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 	if s.closed {
 		return
 	}
-	s.welcome, s.window = welcome, window
+	s.welcome, s.window = welcome, first.Window
+	c.idClock.hear(now, first.Time)
 	switch {
 	case s == c.standby:
 		c.openedStandby(now)

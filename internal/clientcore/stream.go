@@ -82,12 +82,14 @@ func (s *Stream) take(tag uint64) *Call {
 // A Batch is what a Client needs to know of a server's batch, apart from its responses.
 type Batch struct {
 	Window          uint32
+	Time            uint64
 	Leave, TakeOver bool
 }
 
 // Heard takes each batch after a stream's first, even an empty one.
 func (c *Client) Heard(now Time, s *Stream, b Batch) {
 	s.heard(now)
+	c.idClock.hear(now, b.Time)
 	if b.Window != 0 {
 		s.window = b.Window
 	}

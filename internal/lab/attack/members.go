@@ -240,7 +240,7 @@ func reads(c *caller) {
 			{Body: &pb.Request_Feed{Feed: &pb.FeedRequest{}}},
 			{Body: &pb.Request_Statement{Statement: &pb.StatementRequest{Account: c.account()}}},
 			{Body: &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: 1 + rand.Uint64N(100_000)}}},
-			status(&pb.PaymentId{Proposer: &pb.Terminal{Member: 1, Number: 1}, Anchor: c.account(), Key: []byte(fresh)}, false),
+			status(&pb.PaymentId{Proposer: &pb.Terminal{Member: 1, Number: 1}, Anchor: c.account(), Time: c.idTime(), Key: []byte(fresh)}, false),
 		})
 	})
 }

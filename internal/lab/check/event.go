@@ -101,15 +101,16 @@ func lessDrift(d time.Duration) time.Duration { return d - d/1000 }
 type paymentID struct {
 	proposer terminal
 	anchor   uint64
+	time     uint64
 	key      string
 }
 
 func (id paymentID) String() string {
-	return fmt.Sprintf("payment %v/%d/%x", id.proposer, id.anchor, id.key)
+	return fmt.Sprintf("payment %v:%d:%d:%x", id.proposer, id.anchor, id.time, id.key)
 }
 
 func (id paymentID) proto() *pb.PaymentId {
-	return &pb.PaymentId{Proposer: id.proposer.Proto(), Anchor: id.anchor, Key: []byte(id.key)}
+	return &pb.PaymentId{Proposer: id.proposer.Proto(), Anchor: id.anchor, Time: id.time, Key: []byte(id.key)}
 }
 
 // paymentOf returns the payment that an event is about, if any.
@@ -117,7 +118,7 @@ func paymentOf(e *event) (paymentID, bool) {
 	r := e.Request
 	id := cmp.Or(r.GetPay().GetId(), r.GetVote().GetId(), r.GetCancel().GetId(), r.GetStatus().GetId(),
 		e.Invitation.GetId(), e.Outcome.GetId())
-	return paymentID{orCaller(id.GetProposer(), e.Terminal), id.GetAnchor(), string(id.GetKey())}, id != nil
+	return paymentID{orCaller(id.GetProposer(), e.Terminal), id.GetAnchor(), id.GetTime(), string(id.GetKey())}, id != nil
 }
 
 type resourceID struct {

@@ -98,12 +98,16 @@ func (w *worker) checkRemembered(p *payment) {
 	if decidedBy := min(p.committedBy, p.abortedBy); decidedBy < p.pendingAt {
 		w.paymentBreach(Remembered, p, "its outcome was known at %v, and a request sent at %v was told pending", decidedBy, p.pendingAt)
 	}
+	if p.loggedBy != never && p.committedBy == never && slices.ContainsFunc(p.events, func(e *event) bool { return expired(e.told()) }) {
+		w.paymentBreach(Remembered, p, "it existed at %v, and was reported expired, as if it had never arrived", p.loggedBy)
+	}
+	knownBy := min(p.loggedBy, p.abortedBy)
 	for _, e := range p.events {
-		if e.Request.GetStatus() == nil || !e.refusedAs(pb.Code_CODE_NOT_FOUND) || e.Start <= p.loggedBy {
+		if e.Request.GetStatus() == nil || !e.refusedAs(pb.Code_CODE_NOT_FOUND) || e.Start <= knownBy {
 			continue
 		}
 		if _, must := p.party(e.Terminal); must {
-			w.paymentBreach(Remembered, p, "it existed at %v, and a read sent at %v did not find it", p.loggedBy, e.Start)
+			w.paymentBreach(Remembered, p, "it existed at %v, and a read sent at %v did not find it", knownBy, e.Start)
 			return
 		}
 	}

@@ -14,7 +14,7 @@ type payment struct {
 	id     paymentID
 	events []*event
 
-	// When anyone was first told that it exists, committed, or aborted.
+	// When anyone was first told that it exists, committed, or aborted. An id that has expired is aborted, and never existed.
 	loggedBy, committedBy, abortedBy instant
 	// The Start of the last attempt that was told pending.
 	pendingAt instant
@@ -47,8 +47,8 @@ func newPayment(id paymentID, events []*event) *payment {
 			if p.proposal(t) == nil {
 				p.proposals = append(p.proposals, proposal{t, e.Start})
 			}
-			// An id that was cancelled first is aborted whatever terms follow.
-			if told != nil && told.Reason != pb.Code_CODE_CANCELLED {
+			// An id that was cancelled first, or has expired, is aborted whatever terms follow.
+			if told != nil && told.Reason != pb.Code_CODE_CANCELLED && !expired(told) {
 				p.accept(t)
 			}
 		}
@@ -61,7 +61,9 @@ func newPayment(id paymentID, events []*event) *payment {
 		if t := told.GetDetail().GetTerms(); t != nil {
 			p.accept(p.terms(t))
 		}
-		p.loggedBy = min(p.loggedBy, e.End)
+		if !expired(told) {
+			p.loggedBy = min(p.loggedBy, e.End)
+		}
 		switch {
 		case told.State == pb.State_STATE_COMMITTED:
 			p.committedBy = min(p.committedBy, e.End)
@@ -72,6 +74,11 @@ func newPayment(id paymentID, events []*event) *payment {
 		}
 	}
 	return p
+}
+
+// expired reports whether an outcome says that the id never arrived, and now never can.
+func expired(told *pb.Payment) bool {
+	return told.GetState() == pb.State_STATE_ABORTED && told.Reason == pb.Code_CODE_EXPIRED
 }
 
 func (p *payment) terms(t *pb.Terms) terms { return terms{t, p.id.proposer} }

@@ -19,6 +19,25 @@ func TestAtomicity(t *testing.T) {
 			s.do(alice, s.pay(transfer(1, 2, 10, bob)), timedOut)
 			s.do(bob, s.vote(true, digest), either(s, timedOut, committed))
 		}},
+		{"a payment that committed is forgotten, and expires", OneOutcome, func(s *story) {
+			s.do(alice, s.pay(transfer(1, 2, 10)), committed)
+			s.do(alice, s.status(), either(s, committed, expiredID))
+		}},
+		{"a payment that was pending is forgotten, and expires", Remembered, func(s *story) {
+			s.do(alice, s.pay(transfer(1, 2, 10, bob)), either(s, unknown, pending))
+			s.do(alice, s.pay(transfer(1, 2, 20)), expiredID) // whatever the terms
+			s.do(alice, s.pay(transfer(1, 2, 30)), expiredID)
+		}},
+		{"an id that was never sent expires, and then is not found", Remembered, func(s *story) {
+			s.do(alice, s.status(), expiredID)
+			s.do(alice, s.status(), either(s, expiredID, refusal(pb.Code_CODE_NOT_FOUND)))
+		}},
+		{"another time makes another payment", OneOutcome, func(s *story) {
+			s.do(alice, s.pay(transfer(1, 2, 10, bob)), timedOut)
+			s.id = &pb.PaymentId{Proposer: alice, Anchor: 1, Key: s.id.Key, Time: either(s, s.id.Time+1, s.id.Time)}
+			s.do(alice, s.pay(transfer(1, 2, 10, bob)), unknown)
+			s.do(bob, s.vote(true, digest), committed)
+		}},
 		{"other terms are told committed", OneTerms, func(s *story) {
 			s.do(alice, s.pay(transfer(1, 2, 10)), committed)
 			s.do(alice, s.pay(transfer(1, 2, 20)), either(s, refusal(pb.Code_CODE_ID_REUSED), committed))

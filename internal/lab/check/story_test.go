@@ -151,6 +151,7 @@ var (
 	pending   = told(pb.State_STATE_PENDING, 0)
 	committed = told(pb.State_STATE_COMMITTED, 0)
 	timedOut  = told(pb.State_STATE_ABORTED, pb.Code_CODE_TIMED_OUT)
+	expiredID = told(pb.State_STATE_ABORTED, pb.Code_CODE_EXPIRED)
 	declined  = told(pb.State_STATE_ABORTED, pb.Code_CODE_DECLINED)
 	cancelled = told(pb.State_STATE_ABORTED, pb.Code_CODE_CANCELLED)
 	unknown   = &pb.Response{Body: &pb.Response_Problem{Problem: &pb.Problem{Fate: pb.Fate_FATE_UNKNOWN, Code: pb.Code_CODE_UNAVAILABLE}}}

@@ -75,6 +75,11 @@ func (h *hostile) flood(ctx context.Context, door string, read bool) {
 	if err != nil || stream.Send(&pb.ClientBatch{Hello: &pb.Hello{}}) != nil {
 		return
 	}
+	first, err := stream.Recv()
+	if err != nil {
+		return
+	}
+	began := time.Now()
 	go func() {
 		for read {
 			if _, err := stream.Recv(); err != nil {
@@ -86,7 +91,7 @@ func (h *hostile) flood(ctx context.Context, door string, read bool) {
 		batch := &pb.ClientBatch{Requests: make([]*pb.Request, 1024)}
 		for i := range batch.Requests {
 			tag++
-			batch.Requests[i] = h.request()
+			batch.Requests[i] = h.request(first.Time + uint64(time.Since(began).Milliseconds()))
 			batch.Requests[i].Tag = tag
 		}
 		if stream.Send(batch) != nil {
@@ -98,10 +103,10 @@ func (h *hostile) flood(ctx context.Context, door string, read bool) {
 
 // request returns a payment that will stay open, or else something about an
 // invented id or token, of the kinds that are last to be shed.
-func (h *hostile) request() *pb.Request {
+func (h *hostile) request(now uint64) *pb.Request {
 	i := rand.N(len(h.accounts))
 	from, to := h.accounts[i], h.accounts[(i+1)%len(h.accounts)]
-	id := client.PaymentID{Proposer: name(h.self), Anchor: from, Key: client.NewKey()}
+	id := client.PaymentID{Proposer: name(h.self), Anchor: from, Time: now, Key: client.NewKey()}
 	switch rand.N(4) {
 	case 0:
 		terms := client.Transfer(from, to, 1, workload.Currency)

@@ -138,7 +138,7 @@ func (f *fighter) borrow(resource client.Resource) {
 // Cancel against it, and follows it to its outcome.
 func (f *fighter) pay(fences ...client.Fence) {
 	terms := f.terms(fences)
-	id := client.PaymentID{Proposer: f.Self(), Anchor: pick(f.accounts), Key: client.NewKey()}
+	id := client.PaymentID{Proposer: f.Self(), Anchor: pick(f.accounts), Time: f.Time(), Key: client.NewKey()}
 	for _, voter := range terms.Voters {
 		f.loose.Go(func() { f.fighters[voter.Number-2].vote(id) })
 	}

@@ -26,6 +26,7 @@ const (
 type pausedLease struct {
 	*run
 	holder    caller
+	idTime    func() uint64
 	holderID  client.Terminal
 	account   client.Resource
 	payee     uint64 // on the other shard
@@ -53,7 +54,7 @@ func pausedHolder(r *run) {
 	for shard := range 2 {
 		for i := range 6 {
 			leases = append(leases, &pausedLease{
-				run: r, holder: process.As(identity.Gateway(id)), holderID: name(id),
+				run: r, holder: process.As(identity.Gateway(id)), holderID: name(id), idTime: rival.Time,
 				account: client.Resource{Account: accounts[shard][i]}, payee: accounts[1-shard][6],
 				successor: succession(i / 2), leftOpen: i%2 == 1,
 			})
@@ -102,7 +103,7 @@ func (l *pausedLease) begin(ttl time.Duration, voter client.Terminal) {
 		terms := l.terms(l.token)
 		terms.Voters = []client.Terminal{voter}
 		terms.VoteTimeout = patience
-		l.open = client.PaymentID{Proposer: l.holderID, Anchor: l.payee, Key: client.NewKey()}
+		l.open = client.PaymentID{Proposer: l.holderID, Anchor: l.payee, Time: l.idTime(), Key: client.NewKey()}
 		l.do(l.holder, payRequest(l.open, terms))
 	}
 	_, _ = l.holder.Do(l.ctx, renewRequest(l.account, l.token, ttl)) // the checker judges the answer
@@ -115,7 +116,7 @@ func (l *pausedLease) terms(token uint64) client.Terms {
 }
 
 func (l *pausedLease) payment(token uint64, proposer client.Terminal) *pb.Request {
-	return payRequest(client.PaymentID{Proposer: proposer, Anchor: l.account.Account, Key: client.NewKey()}, l.terms(token))
+	return payRequest(client.PaymentID{Proposer: proposer, Anchor: l.account.Account, Time: l.idTime(), Key: client.NewKey()}, l.terms(token))
 }
 
 func (l *pausedLease) succeed(rival *client.Client) {

@@ -12,7 +12,7 @@ import (
 // pay makes the planned payment. The common kind needs no goroutine.
 func (t *terminal) pay(op *operation) {
 	planned := t.host.plan.Payment(op.Number)
-	request := t.host.payRequest(&planned, op.Due)
+	request := t.host.payRequest(&planned, op)
 	if op.lie == workload.Honest && !planned.Leased {
 		t.decide(op, request.Id, payRequest(request), op.finish)
 		return
@@ -74,7 +74,7 @@ func (t *terminal) send(request loadclient.Request) {
 	}
 }
 
-func (h *Host) payRequest(planned *workload.Payment, due time.Duration) *pb.PayRequest {
+func (h *Host) payRequest(planned *workload.Payment, op *operation) *pb.PayRequest {
 	size, legs := &h.plan.Size, make([]pb.Leg, len(planned.Legs()))
 	terms := &pb.Terms{Legs: make([]*pb.Leg, len(legs)), VoteTimeoutMs: millis(h.plan.Voters.Timeout)}
 	for i, planLeg := range planned.Legs() {
@@ -92,12 +92,13 @@ func (h *Host) payRequest(planned *workload.Payment, due time.Duration) *pb.PayR
 			terms.Voters = append(terms.Voters, wireName(size.Terminal(voter)))
 		}
 	}
-	return &pb.PayRequest{Id: h.paymentID(planned.Proposer, planned.Anchor(), planned.Number, due), Terms: terms, Wait: true}
+	return &pb.PayRequest{Id: h.paymentID(planned.Proposer, planned.Anchor(), planned.Number, op), Terms: terms, Wait: true}
 }
 
-func (h *Host) paymentID(proposer workload.Party, anchor domain.AccountID, n uint64, due time.Duration) *pb.PaymentId {
-	key := workload.Key(n, h.origin.Add(due))
-	return &pb.PaymentId{Proposer: wireName(h.plan.Size.Terminal(proposer)), Anchor: uint64(anchor), Key: key[:]}
+// paymentID gives another id each time, so a payment calls it once.
+func (h *Host) paymentID(proposer workload.Party, anchor domain.AccountID, n uint64, op *operation) *pb.PaymentId {
+	key := workload.Key(n, h.origin.Add(op.Due))
+	return &pb.PaymentId{Proposer: wireName(h.plan.Size.Terminal(proposer)), Anchor: uint64(anchor), Time: op.line.Time(), Key: key[:]}
 }
 
 func wireName(id domain.TerminalID) *pb.Terminal {

@@ -21,7 +21,7 @@ func (t *terminal) readStatus(op *operation) {
 	proposed := id != nil
 	if !proposed {
 		_, anchor := t.host.plan.BalanceRead(op.Number)
-		id = t.host.paymentID(t.party, anchor, ^op.Number, op.Due)
+		id = t.host.paymentID(t.party, anchor, ^op.Number, op)
 	}
 	op.line.CallWithin(t.host.plan.Patience, statusRequest(id), func(a loadclient.Answer) {
 		if !proposed && a.Problem().GetCode() == pb.Code_CODE_NOT_FOUND {

@@ -163,6 +163,13 @@ func (l *Line) Door() int {
 	return slices.Index(l.config.Doors, l.core.Address())
 }
 
+// Time returns the cluster's time, for the id of a new payment.
+func (l *Line) Time() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.core.IDTime(l.config.Agenda.now())
+}
+
 // Call sends a request until it has a result or a lasting problem, or the line
 // is closed. Then it calls done, which must neither block nor keep the answer.
 func (l *Line) Call(request Request, done func(Answer)) { l.start(0, false, request, done) }

@@ -58,7 +58,7 @@ func (s *session) connect(ctx context.Context, limit time.Duration) {
 		stream.close()
 	default:
 		s.stream, s.cancel = stream, nil
-		l.core.Opened(now, s.state, readWelcome(find(first, serverWelcome).bytes), s.readBatch(first).Window)
+		l.core.Opened(now, s.state, readWelcome(find(first, serverWelcome).bytes), s.readBatch(first))
 		go s.read(first) // a new goroutine, without the stack that the handshake needed
 	}
 }
@@ -155,6 +155,8 @@ func (s *session) readBatch(batch []byte) (b clientcore.Batch) {
 			b.Leave = v.number != 0
 		case field == serverTakeOver:
 			b.TakeOver = v.number != 0
+		case field == serverTime:
+			b.Time = v.number
 		case field == serverWindow && !s.line.config.Impolite:
 			b.Window = uint32(v.number)
 		}

@@ -23,7 +23,7 @@ func paymentStatusCommand() *cobra.Command {
 	cmd := connected(&cobra.Command{
 		Use:     "status ID",
 		Short:   "Say whether a payment is pending, committed or aborted",
-		Example: "  tollgate payment status 2.1:7:019b8a2f6c1e7d34a1c05e9f3b7d2468 --wait",
+		Example: "  tollgate payment status 2.1:7:1799150400000:019b8a2f6c1e7d34a1c05e9f3b7d2468 --wait",
 		Args:    cobra.ExactArgs(1),
 	}, func(r *run) error {
 		id, err := client.ParsePaymentID(r.args[0])
@@ -48,7 +48,7 @@ func whyCommand() *cobra.Command {
 	return connected(&cobra.Command{
 		Use:     "why ID",
 		Short:   "Show a payment's terms, and what it waits for or why it aborted",
-		Example: "  tollgate payment why 2.1:7:019b8a2f6c1e7d34a1c05e9f3b7d2468",
+		Example: "  tollgate payment why 2.1:7:1799150400000:019b8a2f6c1e7d34a1c05e9f3b7d2468",
 		Args:    cobra.ExactArgs(1),
 	}, func(r *run) error {
 		id, err := client.ParsePaymentID(r.args[0])
@@ -99,7 +99,7 @@ func newIDCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		id := client.PaymentID{Proposer: r.Self(), Anchor: anchor, Key: client.NewKey()}
+		id := client.PaymentID{Proposer: r.Self(), Anchor: anchor, Time: r.Time(), Key: client.NewKey()}
 		return r.say(object{"id": id}, "%s", id)
 	})
 }
@@ -150,6 +150,8 @@ func reason(p client.Payment) string {
 		return voter + " did not vote in time: see that it is connected, or allow longer"
 	case client.Cancelled:
 		return "its proposer cancelled it"
+	case client.Expired:
+		return "its id grew too old before it ever arrived, so it can never be paid: pay under a new id"
 	case client.Recalled, client.StaleToken, client.NotHolder:
 		return "a fence's lease had ended, or was another's: acquire a new lease and pay under a new id"
 	}

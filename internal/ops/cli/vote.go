@@ -28,8 +28,8 @@ A yes to another's payment signs only the debits that --debit names, and lends o
 that --fence names. If the terms ask for more, no vote is cast.
 
 A yes to an authorisation does not wait: the payment is pending until its proposer captures it.`,
-		Example: `  tollgate vote 2.1:7:019b8a2f6c1e7d34a1c05e9f3b7d2468 yes --debit 7:2.50:EUR
-  tollgate vote 2.1:7:019b8a2f6c1e7d34a1c05e9f3b7d2468 no`,
+		Example: `  tollgate vote 2.1:7:1799150400000:019b8a2f6c1e7d34a1c05e9f3b7d2468 yes --debit 7:2.50:EUR
+  tollgate vote 2.1:7:1799150400000:019b8a2f6c1e7d34a1c05e9f3b7d2468 no`,
 		Args: cobra.ExactArgs(2),
 		ValidArgsFunction: func(_ *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
 			if len(args) != 1 {
@@ -182,7 +182,7 @@ func cancelCommand() *cobra.Command {
 		Short: "Abort one's own payment, unless it is decided",
 		Long: `Abort one's own payment, unless it is decided. An id that was never proposed can
 then never be. The exit code is 1 if the payment had committed.`,
-		Example: "  tollgate cancel 2.1:7:019b8a2f6c1e7d34a1c05e9f3b7d2468",
+		Example: "  tollgate cancel 2.1:7:1799150400000:019b8a2f6c1e7d34a1c05e9f3b7d2468",
 		Args:    cobra.ExactArgs(1),
 	}, func(r *run) error {
 		id, err := client.ParsePaymentID(r.args[0])

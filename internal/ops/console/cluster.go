@@ -140,7 +140,7 @@ func (c *cluster) find(ctx context.Context, query string) (map[string]message, e
 	}
 	number, err := strconv.ParseUint(query, 10, 64)
 	if err != nil {
-		return nil, errors.New("give an account's number, or a payment's id as PROPOSER:ANCHOR:KEY")
+		return nil, errors.New("give an account's number, or a payment's id as PROPOSER:ANCHOR:TIME:KEY")
 	}
 	account, err := server.GetAccount(ctx, &pb.GetAccountRequest{Account: number})
 	if err != nil {

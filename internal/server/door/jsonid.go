@@ -7,7 +7,7 @@ import (
 	"regexp"
 )
 
-var printedID = regexp.MustCompile(`^(\d{1,10})\.(\d{1,10}):(\d{1,20}):([[:xdigit:]]{32})$`)
+var printedID = regexp.MustCompile(`^(\d{1,10})\.(\d{1,10}):(\d{1,20}):(\d{1,20}):([[:xdigit:]]{32})$`)
 
 // expandID lets a JSON request give its payment's id as the command line and the clients
 // print it, by rewriting that string as a PaymentId. Any other body is returned as it is.
@@ -19,15 +19,15 @@ func expandID(body []byte) ([]byte, error) {
 	}
 	parts := printedID.FindStringSubmatch(printed)
 	if parts == nil {
-		return nil, fmt.Errorf("the id %.80q is not PROPOSER:ANCHOR:KEY", printed)
+		return nil, fmt.Errorf("the id %.80q is not PROPOSER:ANCHOR:TIME:KEY", printed)
 	}
-	key, err := hex.DecodeString(parts[4])
+	key, err := hex.DecodeString(parts[5])
 	if err != nil {
 		return nil, err
 	}
 	// The numbers stay strings, which protobuf's JSON allows, and it checks their range.
 	proposer := map[string]string{"member": parts[1], "number": parts[2]}
-	fields["id"], err = json.Marshal(map[string]any{"proposer": proposer, "anchor": parts[3], "key": key})
+	fields["id"], err = json.Marshal(map[string]any{"proposer": proposer, "anchor": parts[3], "time": parts[4], "key": key})
 	if err != nil {
 		return nil, err
 	}

@@ -198,9 +198,9 @@ func TestJSON(t *testing.T) {
 		{"Clearing/Pay", strings.Replace(good, "-5", "-6", 1), "", 400, "CODE_UNBALANCED"},
 		{"Clearing/Pay", `{"misspelt": 1}`, "", 400, "CODE_MALFORMED"},
 		{"Clearing/Pay", strings.Repeat(" ", maxMessage+1), "", 400, "CODE_TOO_LARGE"},
-		{"Clearing/Vote", `{"id": "12.3:7:00010203040506070809aabbccddeeff", "digest": "` + strings.Repeat("Q", 43) + `"}`, "", 200, "AAECAwQFBgcICaq7zN3u/w=="},
-		{"Clearing/Status", `{"id": "12.3:7:0001"}`, "", 400, "PROPOSER:ANCHOR:KEY"},
-		{"Clearing/Status", `{"id": "4294967296.3:7:00010203040506070809aabbccddeeff"}`, "", 400, "CODE_MALFORMED"},
+		{"Clearing/Vote", `{"id": "12.3:7:1234:00010203040506070809aabbccddeeff", "digest": "` + strings.Repeat("Q", 43) + `"}`, "", 200, "AAECAwQFBgcICaq7zN3u/w=="},
+		{"Clearing/Status", `{"id": "12.3:7:1234:0001"}`, "", 400, "PROPOSER:ANCHOR:TIME:KEY"},
+		{"Clearing/Status", `{"id": "4294967296.3:7:1234:00010203040506070809aabbccddeeff"}`, "", 400, "CODE_MALFORMED"},
 		{"Clearing/Connect", "", "", 404, "CODE_NOT_FOUND"},
 		{"Operator/Describe", "", "", 403, "CODE_NOT_PERMITTED"},
 	} {

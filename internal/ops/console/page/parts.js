@@ -56,7 +56,7 @@ export function duration(ms) {
 }
 
 const hex = base64 => [...atob(base64)].map(c => c.charCodeAt(0).toString(16).padStart(2, '0')).join('');
-export const paymentId = id => `${terminal(id.proposer)}:${id.anchor}:${hex(id.key)}`;
+export const paymentId = id => `${terminal(id.proposer)}:${id.anchor}:${id.time}:${hex(id.key)}`;
 export const paymentLink = id => link(paymentId(id), `${terminal(id.proposer)}:${id.anchor}:…${hex(id.key).slice(-6)}`);
 
 // awaited names what a payment waits for. A debit is not prepared before its signer votes, so voters come first.

@@ -1,0 +1,23 @@
+package clientcore
+
+// An idClock tells the time for payments' ids. It counts on from the last time that a server
+// sent, by the monotonic clock, so the terminal's wall clock plays no part. It takes the last
+// time and not the highest: otherwise one server's wrong guess would spoil every later id.
+type idClock struct {
+	heard uint64 // 0 until a server has sent one
+	at    Time
+}
+
+func (c *idClock) hear(now Time, time uint64) {
+	if time != 0 {
+		c.heard, c.at = time, now
+	}
+}
+
+// IDTime returns the time for a new payment's id, or 0 if no server has sent one.
+func (c *Client) IDTime(now Time) uint64 {
+	if c.idClock.heard == 0 {
+		return 0
+	}
+	return c.idClock.heard + uint64((now - c.idClock.at).Milliseconds())
+}

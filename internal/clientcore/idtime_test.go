@@ -1,0 +1,31 @@
+package clientcore
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// sleepless is the driver of a client that asks for nothing but Ticks.
+type sleepless struct{ Effects }
+
+func (sleepless) Wake(Time) {}
+
+func TestIDTimeCountsOnFromTheLastThatWasHeard(t *testing.T) {
+	const aYearWrong = uint64(365 * 24 * time.Hour / time.Microsecond)
+	c, s := New(Config{Epoch: aYearWrong, Random: func() float64 { return 0 }}, sleepless{}), new(Stream)
+	want := func(now Time, want uint64, why string) {
+		t.Helper()
+		if got := c.IDTime(now); got != want {
+			t.Errorf("%s: the time is %d, want %d", why, got, want)
+		}
+	}
+	want(time.Second, 0, "nothing heard")
+	c.Opened(time.Second, s, new(pb.Welcome), Batch{Time: 50_000})
+	want(3*time.Second, 52_000, "after the first batch")
+	c.Heard(4*time.Second, s, Batch{})
+	want(4*time.Second, 53_000, "after a batch with no time")
+	c.Heard(5*time.Second, s, Batch{Time: 9_000})
+	want(6*time.Second, 10_000, "after a lower time")
+}
