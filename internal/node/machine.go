@@ -40,6 +40,7 @@ func (n machine) Apply(data []byte) {
 	}
 	diverged := n.Shard.Diverged
 	results := n.Shard.Apply(entry)
+	n.Mesh.RaiseIDTime(entry.IDClock) // after a restart, the log may be all that remembers it
 	n.stall.waiting = false
 	if n.Shard.Diverged != diverged {
 		n.Log.Error(n.divergence())

@@ -104,6 +104,9 @@ func (l *load) start(gap time.Duration) {
 	l.repeat(gap, l.lie)
 	l.repeat(time.Second, l.operate)
 	l.changeSettings()
+	if l.seals() {
+		l.repeat(gap, l.readHistory)
+	}
 }
 
 func (l *load) repeat(gap time.Duration, do func()) {
@@ -132,8 +135,9 @@ func (l *load) transfer(t *terminal, from domain.AccountID, to ...domain.Account
 	pay := &call.Pay{ID: domain.PaymentID{Proposer: t.id, Anchor: from}, Wait: true,
 		Terms: domain.Terms{VoteTimeout: maxVoteTimeout, Legs: []domain.Leg{{Account: from, Amount: -int64(len(to)), Currency: euro}}}}
 	binary.BigEndian.PutUint64(pay.ID.Key[8:], l.number())
-	if l.chance(0.7) { // ordered by time, as the client's are
-		binary.BigEndian.PutUint64(pay.ID.Key[:], uint64((epoch+l.now).Milliseconds())<<16)
+	pay.ID.Time = l.idTime()
+	if !l.chance(0.7) && !l.seals() { // too old for the cache of settled payments
+		pay.ID.Time = pay.ID.Time.Add(-time.Minute)
 	}
 	for _, account := range to {
 		pay.Terms.Legs = append(pay.Terms.Legs, domain.Leg{Account: account, Amount: 1, Currency: euro})
@@ -182,6 +186,9 @@ func (l *load) pay(t *terminal, fence *domain.Fence) {
 		pay.ID.Anchor = pick(l.world, accounts...)
 	}
 	terms.VoteTimeout = l.between(50*time.Millisecond, maxVoteTimeout)
+	if l.seals() && l.chance(0.2) { // about as old as the floor
+		pay.ID.Time = pay.ID.Time.Add(-l.between(l.limits.Window/2, 2*l.limits.Window))
+	}
 	terms.VoteLater = l.chance(0.1)
 	pay.Wait = l.chance(0.8)
 	l.ask(t, pay, ignore)

@@ -26,6 +26,7 @@ type oracle struct {
 	payments paymentRules
 	leases   leaseRules
 	late     lateRules
+	history  historyRules
 }
 
 // A truth is one shard's log and state.
@@ -41,7 +42,7 @@ type truth struct {
 type logged struct {
 	term  uint64
 	entry []byte
-	sum   uint64        // of the rows after it
+	sum   uint64        // of the unsealed rows after it
 	when  time.Duration // it was first applied
 }
 
@@ -50,6 +51,7 @@ func newOracle(w *world) *oracle {
 	o.payments = newPaymentRules(o)
 	o.leases = newLeaseRules(o)
 	o.late = newLateRules(o)
+	o.history = newHistoryRules(o)
 	for id := range domain.ShardID(w.shards) {
 		t := &truth{rows: summedRows{Memory: rows.Memory{}}, log: []logged{{term: store.Origin.Term}},
 			cuts: map[uint64]cutPart{}, leaders: map[uint64]domain.ServerID{}}
@@ -140,9 +142,9 @@ func (o *oracle) apply(t *truth, data []byte) {
 		o.world.counts["shards upgraded"]++
 	}
 	results := t.Apply(&entry)
-	t.Checkpoint(&t.rows)
+	o.history.checkpoint(t)
 	o.world.counts["entries"]++
-	o.payments.applied(t)
+	o.payments.applied(t, &entry, results)
 	o.leases.applied(t, &entry, results)
 	o.late.applied(t, &entry, results)
 	o.checkClocks(t, &entry)
@@ -159,7 +161,7 @@ func (o *oracle) checkRows(n *node.Node) {
 			return
 		}
 		found := summedRows{Memory: rows.Memory{}}
-		view.Scan(nil, func(key, value []byte) {
+		shard.Unsealed(view).Scan(nil, func(key, value []byte) {
 			if key[0] >= 'a' { // the rest is the store's own
 				found.Set(key, value)
 			}
@@ -179,10 +181,11 @@ func (o *oracle) checkRows(n *node.Node) {
 
 // sent is told of every attempt, and says how to judge its answer.
 func (o *oracle) sent(a *attempt) {
-	payments, leases := o.payments.sent(a), o.leases.sent(a)
+	payments, leases, history := o.payments.sent(a), o.leases.sent(a), o.history.sent(a)
 	a.judge = func(answer call.Answer) {
 		payments(answer)
 		leases(answer)
+		history(answer)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
 // paymentRules check atomicity, durability, honest answers, and that money is conserved.
@@ -13,7 +15,7 @@ type paymentRules struct {
 	*oracle
 	byID     map[domain.PaymentID]*payment
 	all      []*payment
-	postings []uint64                          // how many of each shard's have been seen
+	postings [][]domain.Posting                // by shard
 	balances map[domain.AccountID][]domain.Sum // every one that an account has had
 }
 
@@ -45,7 +47,7 @@ type yes struct {
 
 func newPaymentRules(o *oracle) paymentRules {
 	return paymentRules{oracle: o, byID: map[domain.PaymentID]*payment{},
-		postings: make([]uint64, o.world.shards), balances: map[domain.AccountID][]domain.Sum{}}
+		postings: make([][]domain.Posting, o.world.shards), balances: map[domain.AccountID][]domain.Sum{}}
 }
 
 func (r *paymentRules) payment(id domain.PaymentID) *payment {
@@ -144,10 +146,9 @@ func (r *paymentRules) told(said *domain.Payment) {
 		return
 	}
 	p := r.payment(said.ID)
-	if !p.proposed && p.outcome.State == 0 { // it was cancelled before it was proposed
-		if found := r.ofAccount(p.id.Anchor).Coordinator.Find(p.id); found != nil {
-			p.outcome = found.Outcome
-		}
+	if !p.proposed && p.outcome.State == 0 && p.id.Time < r.ofAccount(p.id.Anchor).Floor {
+		r.world.counts["ids told as expired"]++
+		p.outcome = commit.Expired(p.id).Outcome
 	}
 	switch {
 	case said.Outcome != p.outcome:
@@ -167,7 +168,7 @@ func (r *paymentRules) reading(id domain.AccountID) func(call.Answer) {
 }
 
 // applied looks at what an entry has done.
-func (r *paymentRules) applied(t *truth) {
+func (r *paymentRules) applied(t *truth, entry *shard.Entry, results []shard.Result) {
 	for _, logged := range t.Coordinator.Proposed {
 		p := r.payment(logged.ID)
 		if p.proposed || p.outcome.State != 0 {
@@ -182,9 +183,19 @@ func (r *paymentRules) applied(t *truth) {
 	for _, logged := range t.Coordinator.Decided {
 		r.decided(r.payment(logged.ID), logged.Outcome, t.Now.Lease)
 	}
-	for recent := t.Ledger.Recent(); r.postings[t.Self] < recent.Count; {
-		r.postings[t.Self]++
-		posting := *recent.At(r.postings[t.Self])
+	for i, c := range entry.Calls {
+		_, cancel := c.Request.(*call.Cancel)
+		if found := results[i].Payment; cancel && found != nil && !r.payment(found.ID).proposed { // and now it never can be
+			p := r.payment(found.ID)
+			if p.outcome.State != 0 && p.outcome != found.Outcome {
+				r.world.fail("atomicity", "%v was %+v, and has been cancelled as %+v", p.id, p.outcome, found.Outcome)
+			}
+			p.outcome = found.Outcome
+		}
+	}
+	for recent := t.Ledger.Recent(); uint64(len(r.postings[t.Self])) < recent.Count; {
+		posting := *recent.At(uint64(len(r.postings[t.Self])) + 1)
+		r.postings[t.Self] = append(r.postings[t.Self], posting)
 		if posting.Act != 0 {
 			r.opened(posting, t.Ledger.Account(posting.Account))
 		} else {
@@ -254,7 +265,11 @@ func (r *paymentRules) unfinished() *payment {
 // checkBooks is for when nothing is open.
 func (r *paymentRules) checkBooks(accounts []domain.AccountID) {
 	for _, p := range r.all {
-		if found := r.ofAccount(p.id.Anchor).Coordinator.Find(p.id); p.proposed && (found == nil || found.Outcome != p.outcome) {
+		t := r.ofAccount(p.id.Anchor)
+		if t.Coordinator.InHistory(p.id) { // each replica's is read through at the end
+			continue
+		}
+		if found := t.Coordinator.Find(p.id); p.proposed && (found == nil || found.Outcome != p.outcome) {
 			r.world.fail("atomicity", "%v was %+v, and is kept as %+v", p.id, p.outcome, found)
 		}
 	}

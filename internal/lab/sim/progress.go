@@ -74,9 +74,11 @@ func (l *load) finish() {
 	l.probe("the faults are over")
 	l.awaitQuiet()
 	payments.checkBooks(l.accounts)
+	l.awaitCollection()
 	unchecked := len(l.servers)
 	for _, s := range l.servers {
 		s.post(l.oracle.checkRows)
+		s.post(l.oracle.history.readThrough)
 		s.post(func(*node.Node) { unchecked-- })
 	}
 	l.poll(time.Second, func() bool { return unchecked == 0 })

@@ -22,6 +22,9 @@ const (
 	decideWithin = 5 * time.Second
 )
 
+// Sealing is the first seed whose window is so short that its shards seal their history.
+const Sealing = 1_000_000_000_000_000
+
 // A Result is what came of one seed.
 type Result struct {
 	// Err is the first breach of a promise, if any.
@@ -39,6 +42,10 @@ func Run(seed uint64, trace io.Writer) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	shape := randomShape(rng)
 	shape.sharePackets = seed%3 == 0
+	if seed >= Sealing {
+		shape.limits.Window = time.Duration(300+rng.IntN(3000)) * time.Millisecond
+		shape.limits.SegmentRows = 1 << rng.IntN(9)
+	}
 	w := newWorld(rng, shape, trace)
 	w.note("%+v", w.shape)
 	w.play()

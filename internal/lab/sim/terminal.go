@@ -127,6 +127,7 @@ func (p *process) submit(a *attempt, done func(call.Answer)) {
 			w.fail("answers", "%v answered %s twice", p.server, describe(a.Request))
 		}
 		answered = true
+		w.heard = heardTime{p.node.IDTime(), w.now}
 		if w.trace != nil {
 			w.note("%v answers %v's %T of %.6f: %s", p.server, a.Caller, a.Request, a.sentAt.Seconds(), describe(answer))
 		}

@@ -47,6 +47,7 @@ type world struct {
 	holding   holding
 	terminals []*terminal
 	oracle    *oracle
+	heard     heardTime
 
 	trace   io.Writer // or nil
 	digest  hash.Hash64

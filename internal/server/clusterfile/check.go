@@ -38,6 +38,9 @@ func (c *Config) Check() error {
 	if most := c.Limits.Shard.MaxVoteTimeout; most < domain.DefaultVoteTimeout {
 		return fmt.Errorf("limits.shard.max_vote_timeout is %s: give at least %s, or payments that set no timeout would be refused", most, domain.DefaultVoteTimeout)
 	}
+	if window := c.Limits.Shard.Window; window < time.Second {
+		return fmt.Errorf("limits.shard.window is %s: give at least 1s, or new ids would expire on their way", window)
+	}
 	return checkLimits("limits", reflect.ValueOf(c.Limits))
 }
 

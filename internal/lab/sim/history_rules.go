@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/past"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// collectWithin is how long a quiet replica may take over each segment that it has yet to write.
+const collectWithin = 3 * time.Second
+
+// A heardTime is the last that any door gave a terminal.
+type heardTime struct {
+	time domain.IDTime
+	at   time.Duration
+}
+
+// idTime is what a client would put in a new id.
+func (w *world) idTime() domain.IDTime { return w.heard.time.Add(w.now - w.heard.at) }
+
+// seals reports whether the window is short enough for anything to fall below the floor.
+func (w *world) seals() bool { return w.limits.Window < time.Minute }
+
+// readHistory asks about a payment of any age, or for a page of postings from anywhere.
+func (l *load) readHistory() {
+	t, known := pick(l.world, l.operator, l.prober, l.anyone()), l.oracle.payments.all
+	account := pick(l.world, l.accounts...)
+	home := l.topology.ShardOfAccount(account)
+	postings := l.oracle.payments.postings[home]
+	from, limit := pick(l.world, postings...), pick(l.world, 1, 7, 300)
+	var request call.Request = &call.Feed{OnShard: call.OnShard{To: home}, Cursor: from.Number, Limit: limit}
+	switch l.rand.IntN(4) {
+	case 0:
+		request = &call.Statement{OnAccount: call.OnAccount{Account: from.Account}, Cursor: pick(l.world, 0, from.Number), Limit: limit}
+	case 1, 2:
+		if len(known) > 0 {
+			request = &call.Status{ID: pick(l.world, known...).id, Detail: l.chance(0.5)}
+		}
+	}
+	t.send(pick(l.world, l.servers...), request, ignore)
+}
+
+// historyRules check that nothing changes, or goes missing, by growing old.
+type historyRules struct {
+	*oracle
+	sealed []shard.Segment // each shard's last
+}
+
+func newHistoryRules(o *oracle) historyRules {
+	return historyRules{o, make([]shard.Segment, o.world.shards)}
+}
+
+// checkpoint saves what an entry has done. The truth keeps its sealed rows, but leaves them out of its sum.
+func (r *historyRules) checkpoint(t *truth) {
+	k := &t.Catalogue
+	t.Checkpoint(frozenRows{t, r.world, shard.RowsBetween(shard.Segment{}, k.Begun).All()})
+	if last := r.sealed[t.Self]; k.Sealed.Number > last.Number {
+		r.world.counts["segments sealed"]++
+		sealed := shard.RowsBetween(last, k.Sealed)
+		for key, value := range t.rows.Memory {
+			if slices.ContainsFunc(sealed.All(), func(its rows.Range) bool { return its.Has([]byte(key)) }) {
+				t.rows.sum -= sumOf([]byte(key), value)
+			}
+			if sealed.Late.Has([]byte(key)) {
+				r.world.counts["payments sealed far from their time"]++
+			}
+		}
+		r.sealed[t.Self] = k.Sealed
+	}
+}
+
+// frozenRows fails a write to the rows of a segment that has been begun.
+type frozenRows struct {
+	truth  *truth
+	world  *world
+	frozen []rows.Range
+}
+
+func (f frozenRows) Set(key, value []byte) {
+	if !bytes.Equal(f.truth.rows.Get(key), value) {
+		f.check(key)
+	}
+	f.truth.rows.Set(key, value)
+}
+
+func (f frozenRows) Delete(key []byte) {
+	f.check(key)
+	f.truth.rows.Delete(key)
+}
+
+func (f frozenRows) check(key []byte) {
+	if slices.ContainsFunc(f.frozen, func(r rows.Range) bool { return r.Has(key) }) {
+		f.world.fail("history", "shard %d changes the row %q, whose segment has been begun", f.truth.Self, key)
+	}
+}
+
+// sent judges a page of postings. It must leave none out, and be no older than the question.
+func (r *historyRules) sent(a *attempt) func(call.Answer) {
+	home := a.Request.Shard(r.world.topology)
+	before := r.payments.postings[home]
+	return func(answer call.Answer) {
+		page, ok := answer.(*domain.Postings)
+		if !ok {
+			return
+		}
+		r.world.counts["pages of postings checked"]++
+		switch request := a.Request.(type) {
+		case *call.Feed:
+			r.checkFeed(a.Caller, request, page, uint64(len(before)))
+		case *call.Statement:
+			r.checkStatement(request, page, before)
+		}
+	}
+}
+
+func (r *historyRules) checkFeed(caller domain.TerminalID, request *call.Feed, page *domain.Postings, before uint64) {
+	var want []domain.Posting
+	for _, p := range r.payments.postings[request.To][request.Cursor:page.Cursor] {
+		if caller.Operator() || r.truths[request.To].Ledger.Account(p.Account).Owner == caller.Member() {
+			want = append(want, p)
+		}
+	}
+	if !slices.Equal(page.Postings, want) || !page.More && page.Cursor < before || page.More && page.Cursor == request.Cursor {
+		r.world.fail("history", "%v asked for %+v when there were %d postings, and got %+v where %+v is right", caller, request, before, page, want)
+	}
+}
+
+func (r *historyRules) checkStatement(request *call.Statement, page *domain.Postings, before []domain.Posting) {
+	next := request.Cursor
+	if next == 0 && len(page.Postings) > 0 {
+		next = page.Postings[0].Number
+	}
+	if request.Cursor == 0 && slices.ContainsFunc(before, func(p domain.Posting) bool { return p.Account == request.Account && p.Number > next }) {
+		r.world.fail("fresh reads", "the statement of account %d begins at posting %d, and there was a later one", request.Account, next)
+	}
+	all := r.payments.postings[page.Shard]
+	for _, got := range page.Postings {
+		if next == 0 || got != all[next-1] || got.Account != request.Account {
+			r.world.fail("history", "the statement of account %d has %+v for posting %d", request.Account, got, next)
+			return
+		}
+		next = got.Previous
+	}
+	if page.Cursor != next || page.More != (next != 0) || page.More && len(page.Postings) < request.Limit {
+		r.world.fail("history", "%+v should go on at posting %d, and is %+v", request, next, page)
+	}
+}
+
+// awaitCollection checks that every replica of a quiet cluster deletes the rows that are sealed.
+func (l *load) awaitCollection() {
+	for _, s := range l.servers {
+		sealed, collected := l.oracle.truths[s.shard].Catalogue.Sealed.Number, uint64(0)
+		for collected < sealed && l.failure == nil {
+			before := collected
+			moved := l.poll(collectWithin, func() bool {
+				s.post(func(n *node.Node) { collected = store.Collected(n.Replica.Store.State) })
+				return collected > before
+			})
+			if !moved {
+				l.fail("progress", "%v has deleted the rows of only %d of %d sealed segments: %+v", s, collected, sealed, s.status())
+			}
+		}
+	}
+}
+
+// readThrough has one replica, by itself, give every posting and the outcome of every old payment.
+func (r *historyRules) readThrough(n *node.Node) {
+	home := r.world.topology.ShardOfServer(n.Self)
+	reader := past.Reader{Shard: home, Topology: r.world.topology, Recent: n.Shard.Ledger.Recent(), Segments: n.History.Files}
+	view := n.Replica.View()
+	defer view.Close()
+	reader.Rows = view
+	for number := range n.Shard.Catalogue.Sealed.Number {
+		reader.Sealed = append(reader.Sealed, shard.SegmentOn(view, number+1))
+	}
+	operator, through := domain.Terminal(0, 1), &call.InHistory{Through: reader.Recent.Count}
+	ask := func(request call.Request) call.Answer {
+		answer, err := reader.Answer(call.Call{Caller: operator, Request: request}, through)
+		if err != nil && !r.world.server(n.Self).corrupted && store.Collected(view) == uint64(len(reader.Sealed)) {
+			r.world.fail("history", "server %d cannot answer %s: %v", n.Self, describe(request), err)
+		}
+		return answer
+	}
+	for feed := (&call.Feed{OnShard: call.OnShard{To: home}, Limit: 500}); feed.Cursor < through.Through; {
+		page, ok := ask(feed).(*domain.Postings)
+		if !ok {
+			break
+		}
+		r.checkFeed(operator, feed, page, through.Through)
+		feed.Cursor = page.Cursor
+	}
+	for _, p := range r.payments.all {
+		if r.ofAccount(p.id.Anchor).Self != home || !n.Shard.Coordinator.InHistory(p.id) {
+			continue
+		}
+		if said, ok := ask(&call.Status{ID: p.id}).(*domain.Payment); ok {
+			r.world.counts["old outcomes read back"]++
+			r.payments.told(said)
+		}
+	}
+}
