@@ -104,10 +104,11 @@ func Open(cfg Config) (*Node, error) {
 	var err error
 	n.store, err = store.Open(cfg.Store, func(s *store.Store) {
 		n.store = s
-		n.History = history.New(history.Config{Shard: n.Topology.ShardOfServer(n.Self), Topology: n.Topology, Store: s, Clock: n.Clock, Network: n.Mesh, Log: n.Log})
+		n.History = history.New(history.Config{Shard: n.Topology.ShardOfServer(n.Self), Topology: n.Topology, Store: s, Clock: n.Clock, Network: n.Mesh, Log: n.Log,
+			Others: n.otherReplicas(), Wake: n.Wake})
 		machine{n}.Load(s.State)
 		n.Replica = replica.Start(replica.Config{Self: n.Self, Replicas: n.Topology.Replicas(n.Topology.ShardOfServer(n.Self)),
-			Store: s, SyncMarker: n.SyncMarker, Machine: machine{n}, Network: network{n},
+			Store: s, SyncMarker: n.SyncMarker, Machine: machine{n}, History: n.History, Network: network{n},
 			Clock: n.Clock, Rand: n.Rand, Log: n.Log, KeepEntries: n.KeepEntries, EnoughPending: n.EnoughPending, Observe: n.Observe})
 	})
 	if err != nil {
@@ -115,6 +116,11 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.Router = router.New(n.Topology, n.Clock, n.Mesh, n.Terminals, n.Rand.Uint64()>>16)
 	return n, nil
+}
+
+func (n *Node) otherReplicas() []domain.ServerID {
+	replicas := slices.Clone(n.Topology.Replicas(n.Topology.ShardOfServer(n.Self)))
+	return slices.DeleteFunc(replicas, func(id domain.ServerID) bool { return id == n.Self })
 }
 
 // Close closes the data folder. It belongs to the replica's side.
@@ -232,6 +238,10 @@ func (n *Node) receive(from domain.ServerID, message peer.Message) {
 		n.answerInquiry(from, m)
 	case *peer.HistoryAsk:
 		n.History.Ask(from, m)
+	case *peer.PiecesWanted:
+		n.History.SendPieces(from, m)
+	case *peer.Piece:
+		n.History.ReceivePiece(from, m)
 	default:
 		if !n.Replica.Receive(from, m) && n.leader != nil {
 			n.leader.Receive(from, m)

@@ -77,6 +77,8 @@ type Catalogue struct {
 	// Sealed is the last segment that has been sealed, and Begun the last that has been begun.
 	// Invariant: Begun is the same, or the next. Before the first, they are zero.
 	Sealed, Begun Segment
+	// Archived is the number through which a replica may drop its files.
+	Archived uint64
 
 	marks    []mark        // since the floor's, oldest first
 	passed   mark          // the floor's

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,6 +27,10 @@ const (
 type Files struct {
 	FS  vfs.FS
 	Dir string
+	// Misread, if set, is told of each segment that could not be read.
+	Misread func(shard.Seal)
+
+	stopped atomic.Bool // ends checks early
 
 	mu     sync.Mutex
 	open   map[segment.Hash]*openFile
@@ -38,6 +43,8 @@ type openFile struct {
 	file    vfs.File
 	readers int
 	usedAt  uint64
+	// forgotten is set once another file has taken its place. Its last reader closes it.
+	forgotten bool
 }
 
 // Name returns the name of a segment's file.
@@ -71,7 +78,7 @@ func (f *Files) Create(number uint64, write func(io.Writer) (segment.Hash, error
 	if err := f.FS.Rename(draft, f.FS.PathJoin(f.Dir, Name(number, hash))); err != nil {
 		return hash, err
 	}
-	return hash, errors.Join(f.syncDir(f.Dir), f.syncDir(f.FS.PathDir(f.Dir)))
+	return hash, f.syncFolder()
 }
 
 func (f *Files) syncDir(path string) error {
@@ -88,6 +95,9 @@ func (f *Files) Read(g *shard.Segment, read func(*segment.Segment) error) error 
 	if err == nil {
 		defer f.giveBack(o)
 		err = read(o.Segment)
+	}
+	if err != nil && f.Misread != nil {
+		f.Misread(shard.Seal{Number: g.Number, Hash: g.Hash})
 	}
 	if err != nil {
 		return fmt.Errorf("segment %d: %w", g.Number, err)
@@ -118,6 +128,7 @@ func (f *Files) giveBack(o *openFile) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	o.readers--
+	o.closeIfForgotten()
 }
 
 func (f *Files) openFile(g *shard.Segment) (*openFile, error) {

@@ -29,6 +29,11 @@ type Config struct {
 	Clock    domain.Clock
 	Network  Network
 	Log      *slog.Logger
+	// Others are the shard's other replicas. Source, if set, is tried for a segment that none of them can give.
+	Others []domain.ServerID
+	Source Source
+	// Wake asks for Work to be called soon. It must not block.
+	Wake func()
 }
 
 // A History belongs to the replica's goroutine, which none of its methods holds up, except Close.
@@ -38,6 +43,8 @@ type History struct {
 
 	state   *state
 	readers readers
+	mender  mender
+	sending map[domain.ServerID]*atomic.Bool // whether a job is reading pieces for each other replica
 
 	jobs    sync.WaitGroup
 	running atomic.Int32
@@ -54,7 +61,9 @@ type state struct {
 
 // New returns a History, on which Load must be called.
 func New(cfg Config) *History {
-	return &History{Config: cfg, Files: &Files{FS: cfg.Store.FS, Dir: cfg.Store.FS.PathJoin(cfg.Store.Dir, Folder)}}
+	h := &History{Config: cfg, Files: &Files{FS: cfg.Store.FS, Dir: cfg.Store.FS.PathJoin(cfg.Store.Dir, Folder)}}
+	h.prepareMending()
+	return h
 }
 
 // Load says that the store has other rows: at the start, and after a snapshot.
@@ -64,11 +73,13 @@ func (h *History) Load() {
 	}
 	h.state = &state{rows: h.Store.State}
 	h.state.collected.Store(store.Collected(h.Store.State))
+	h.mender.load(h.state)
 }
 
 // Work starts whatever the shard's state calls for. It returns the last segment that this replica has written.
 func (h *History) Work(s *shard.Shard) shard.Seal {
 	h.startReads(s)
+	h.mend(&s.Catalogue)
 	return h.startSealing(&s.Catalogue)
 }
 
@@ -86,6 +97,7 @@ func (h *History) start(job func()) {
 // Close stops the jobs, and waits for them.
 func (h *History) Close() {
 	h.state.stopped.Store(true)
+	h.Files.stopped.Store(true)
 	h.Store.Scheduler.Yield(func() bool { return h.running.Load() == 0 })
 	h.jobs.Wait()
 	h.Files.Close()
@@ -107,7 +119,7 @@ func (h *History) HealthProblems() (problems []string) {
 	if err := h.state.failure.Load(); err != nil {
 		problems = append(problems, "it cannot seal its history, so its live state grows: "+(*err).Error())
 	}
-	return problems
+	return append(problems, h.mender.healthProblems()...)
 }
 
 // Describe returns the metrics.
@@ -118,6 +130,10 @@ func (h *History) Describe(s *shard.Shard) []metric.Reading {
 			Help: "Segments of history that this shard has sealed."},
 		{Name: "segments_uncollected", Value: int64(k.Begun.Number - min(k.Begun.Number, h.state.collected.Load())),
 			Help: "Segments that have been begun, and whose rows are still in this replica's live state. It is usually 0 or 1."},
+		{Name: "segments_lacking", Value: int64(h.mender.count(h.mender.own, lacking)),
+			Help: "Segments that are not archived, and whose files this replica has found missing or damaged and has yet to copy again."},
+		{Name: "segments_copied_total", Value: h.mender.copied,
+			Help: "Segments that this replica has copied, to catch up or to replace a damaged file."},
 		{Name: "history_reads_total", Value: h.readers.answered.Load(),
 			Help: "Statements, feeds and calls about old payments that this replica has answered."},
 		{Name: "history_reads_failed_total", Value: h.readers.failed.Load(),

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,6 +23,7 @@ var Messages = codec.NewUnion[Message](
 	&AccountLookup{}, &AccountFound{},
 	&RevocationQuery{}, &RevocationReport{},
 	&Watch{}, &Outcome{}, &HistoryAsk{},
+	&PiecesWanted{}, &Piece{},
 )
 
 // Between the replicas of a shard.
@@ -60,12 +62,28 @@ type (
 		Checksum uint32
 		Last     bool
 	}
+	// PiecesWanted asks for a burst of a segment's file.
+	PiecesWanted struct {
+		Number uint64
+		Hash   [sha256.Size]byte
+		Offset int64
+	}
+	// Piece is one part of the answer. Only the whole file can be verified.
+	Piece struct {
+		PiecesWanted
+		Bytes           []byte
+		EndsBurst, Last bool
+		Lacking         bool // the sender cannot read the file
+	}
 )
+
+// BurstChunks is how many chunks or pieces answer one request. A heartbeat may have to wait behind them.
+const BurstChunks = 8
 
 // ForReplica reports whether a message is one of those between the replicas of a shard.
 func ForReplica(m Message) bool {
 	switch m.(type) {
-	case *Raft, *Rejoin, *RejoinAnswer, *ChunkWanted, *Chunk:
+	case *Raft, *Rejoin, *RejoinAnswer, *ChunkWanted, *Chunk, *PiecesWanted, *Piece:
 		return true
 	}
 	return false
@@ -224,6 +242,20 @@ func (m *Chunk) Fields(c *codec.Coder) {
 	c.Bytes(&m.Rows)
 	codec.Uint(c, &m.Checksum)
 	c.Bool(&m.Last)
+}
+
+func (m *PiecesWanted) Fields(c *codec.Coder) {
+	codec.Uint(c, &m.Number)
+	c.Fixed(m.Hash[:])
+	codec.Int(c, &m.Offset)
+}
+
+func (m *Piece) Fields(c *codec.Coder) {
+	m.PiecesWanted.Fields(c)
+	c.Bytes(&m.Bytes)
+	c.Bool(&m.EndsBurst)
+	c.Bool(&m.Last)
+	c.Bool(&m.Lacking)
 }
 
 func (m *Link) Fields(c *codec.Coder) {

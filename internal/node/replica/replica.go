@@ -36,6 +36,17 @@ type Machine interface {
 	Follow()
 }
 
+// History keeps the files that have replaced a machine's old rows. No method waits for one.
+type History interface {
+	// Manifest lists the files that must go with a snapshot.
+	Manifest(*store.View) []byte
+	// Gather starts to copy them, and Gathered reports whether they are all verified and synced.
+	Gather(manifest []byte) error
+	Gathered() bool
+	// Whole reports whether it has all that go with the replica's own rows.
+	Whole() bool
+}
+
 // Network is the mesh as a replica uses it.
 type Network interface {
 	Send(to domain.ServerID, m peer.Message)
@@ -49,6 +60,7 @@ type Config struct {
 	Store      *store.Store
 	SyncMarker SyncMarker
 	Machine    Machine
+	History    History
 	Network    Network
 	Clock      domain.Clock
 	Rand       *rand.Rand

@@ -12,8 +12,9 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 )
 
-// Raft's snapshot message only names a position. The follower then pulls the rows
-// from the leader's disk, a chunk at a time, and shows Raft the message once it has them all.
+// Raft's snapshot message only names a position, and lists the segments of history that go with it.
+// The follower copies those first. If that takes long the offer lapses, and the next lists any newer ones.
+// It then pulls the rows from the leader's disk, and shows Raft the message once it has them all.
 const (
 	chunksPerTick = 10 // about 50 MB/s
 	// askAgainAfter repeats a request whose chunk was lost or damaged.
@@ -38,10 +39,10 @@ type sending struct {
 // fetching is a snapshot that is arriving, with one chunk asked for at a time.
 type fetching struct {
 	from domain.ServerID
-	// Invariant (durability): Raft is not shown the offer until arrival is whole.
-	// Otherwise it would acknowledge an index whose rows this replica lacks.
+	// Invariant (durability): Raft is not shown the offer until arrival is whole and the segments
+	// are gathered. Otherwise it would acknowledge an index whose rows this replica lacks.
 	offer   *peer.Raft
-	arrival *store.Arrival
+	arrival *store.Arrival // nil until the segments are gathered
 
 	movedAt  time.Duration // when a chunk last came
 	askAt    time.Duration // the first tick from then on asks
@@ -58,9 +59,12 @@ func (r *Replica) describeSnapshot() *raftpb.Snapshot {
 // offerSnapshot keeps the rows as they are now for one follower, in place of any earlier offer.
 func (r *Replica) offerSnapshot(to domain.ServerID) *raftpb.Snapshot {
 	r.stopSending(to)
-	r.snapshots.sending[to] = &sending{view: r.View(), askedAt: r.Clock.Now()}
+	view := r.View()
+	r.snapshots.sending[to] = &sending{view: view, askedAt: r.Clock.Now()}
 	r.Log.Info("offering a snapshot", "to", to, "index", r.applied.Index)
-	return r.describeSnapshot()
+	offer := r.describeSnapshot()
+	offer.Data = r.History.Manifest(view)
+	return offer
 }
 
 func (r *Replica) stopSending(to domain.ServerID) {
@@ -88,13 +92,22 @@ func (r *Replica) fetchSnapshot(from domain.ServerID, offer *peer.Raft) (started
 	}
 	r.stopFetching()
 	r.Log.Info("fetching a snapshot", "from", from, "index", f.index())
-	f.arrival = r.Store.Receive()
+	if err := r.History.Gather(offer.Message.GetSnapshot().GetData()); err != nil {
+		r.Log.Warn("could not read a snapshot's list of segments", "error", err)
+		return true
+	}
 	r.snapshots.fetching = f
 	r.askForChunk(f)
 	return true
 }
 
 func (r *Replica) askForChunk(f *fetching) {
+	if !r.History.Gathered() {
+		return
+	}
+	if f.arrival == nil {
+		f.arrival = r.Store.Receive()
+	}
 	f.asksLeft--
 	f.askAt = r.Clock.Now() + askAgainAfter
 	r.Network.Send(f.from, &peer.ChunkWanted{Index: f.index(), After: f.arrival.After})
@@ -103,14 +116,14 @@ func (r *Replica) askForChunk(f *fetching) {
 // receiveChunk takes only the very chunk that comes next, and only if its checksum is right.
 func (r *Replica) receiveChunk(from domain.ServerID, m *peer.Chunk) {
 	f := r.snapshots.fetching
-	if f == nil || f.from != from || f.index() != m.Index || !bytes.Equal(f.arrival.After, m.After) || !f.arrival.Add(m.Rows, m.Checksum) {
+	if f == nil || f.arrival == nil || f.from != from || f.index() != m.Index || !bytes.Equal(f.arrival.After, m.After) || !f.arrival.Add(m.Rows, m.Checksum) {
 		return
 	}
 	f.movedAt = r.Clock.Now()
 	f.askAt = 0
 	if m.Last {
 		r.drain()
-		if r.current(from, f.offer) { // either end may have rejoined since the offer
+		if r.current(from, f.offer) && r.History.Gathered() { // either end may have rejoined since the offer
 			_ = r.raft.Step(f.offer.Message) // an error means that Raft ignored the offer
 			r.drain()                        // which installs it, if Raft still wants it
 		}
@@ -135,8 +148,9 @@ func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) {
 }
 
 func (r *Replica) stopFetching() {
-	if f := r.snapshots.fetching; f != nil {
-		r.snapshots.fetching = nil
+	f := r.snapshots.fetching
+	r.snapshots.fetching = nil
+	if f != nil && f.arrival != nil {
 		if err := f.arrival.Discard(); err != nil {
 			r.Log.Warn("could not discard half a snapshot", "error", err)
 		}

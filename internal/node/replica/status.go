@@ -11,7 +11,7 @@ import (
 
 // A Status is a replica's account of itself.
 type Status struct {
-	// Role is "leader" or "follower" only while the replica is up to date.
+	// Role is "leader" or "follower" only while the replica is up to date, and lacks no history.
 	Role                    string
 	Term                    uint64
 	Leader                  domain.ServerID
@@ -33,13 +33,13 @@ func (r *Replica) Status() Status {
 	status := r.raft.BasicStatus()
 	s.Leader = domain.ServerID(status.Lead)
 	switch {
-	case r.leading != 0 && r.upToDate():
+	case r.leading != 0 && r.upToDate() && r.History.Whole():
 		s.Role = "leader"
 		if r.elections.draining {
 			s.HealthProblems = append(s.HealthProblems, "it is drained, and leads because no other replica has taken over: "+
 				"start another of its shard, or undo that one's drain")
 		}
-	case !r.caughtUp() || r.snapshots.fetching != nil || s.Leader != 0 && !r.upToDate():
+	case !r.caughtUp() || r.snapshots.fetching != nil || s.Leader != 0 && !(r.upToDate() && r.History.Whole()):
 		s.Role = "catching up"
 	case status.RaftState == raft.StateFollower && s.Leader != 0:
 		s.Role = "follower"

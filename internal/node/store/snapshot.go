@@ -17,8 +17,13 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// chunkSize is roughly how much of a View is read at a time.
-const chunkSize = 256 << 10
+// ChunkSize is roughly how much of a View is read at a time.
+func (s *Store) ChunkSize() int {
+	if s.Simulated {
+		return 4 << 10 // so that a simulation's few rows take many chunks too
+	}
+	return 256 << 10
+}
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -139,10 +144,7 @@ func (v *View) Chunk(after []byte) (chunk []byte, checksum uint32, last bool) {
 func successor(key []byte) []byte { return append(slices.Clip(key), 0) }
 
 func (v *View) read(lower, upper []byte) (chunk []byte, last bool) {
-	c, full := codec.Writer(nil), chunkSize
-	if v.state.store.Simulated {
-		full /= 64 // so that a simulation's few rows take many chunks too
-	}
+	c, full := codec.Writer(nil), v.state.store.ChunkSize()
 	v.reading(func(s *Store) {
 		s.scan(v.snapshot, lower, upper, func(key, value []byte) bool {
 			c.Bytes(&key)
