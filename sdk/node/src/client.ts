@@ -1,3 +1,4 @@
+import { randomBytes } from "node:crypto";
 import { clone, create } from "@bufbuild/protobuf";
 import { splitAddress } from "./connection.js";
 import { checkConsent, type Consent } from "./consent.js";
@@ -14,7 +15,7 @@ import {
   type Terminal,
   TermsSchema,
 } from "./gen/tollgate/v1/types_pb.js";
-import { formatId, newKey, type ResourceInit, type TermsInit } from "./ids.js";
+import { formatId, type ResourceInit, type TermsInit } from "./ids.js";
 import { acquire, type Lease, type LeaseOptions } from "./lease.js";
 import { Session } from "./session.js";
 
@@ -86,15 +87,21 @@ export class Client {
     return this.#session.welcome.server;
   }
 
+  /** The cluster's time, for a new payment's id. It counts on from what a server last said, and never depends on this machine's date. */
+  get time(): bigint {
+    return this.#session.idTime;
+  }
+
   /**
    * A fresh id, anchored at the first payer that another terminal signs for, or else at the first payer.
-   * Store it before paying, and use it on every retry.
+   * Store all of it before paying, as formatId writes it, and use it on every retry. A key alone prevents
+   * no duplicate, since the same key with another time is another payment.
    */
   newId({ legs = [] }: TermsInit): PaymentId {
     const debits = legs.filter((leg) => (leg.amount ?? 0n) < 0n);
     const another = debits.find(({ signer }) => signer && (signer.member !== this.self.member || signer.number !== this.self.number));
     const anchor = (another ?? debits[0] ?? legs[0])?.account;
-    return create(PaymentIdSchema, { proposer: this.self, anchor, key: newKey() });
+    return create(PaymentIdSchema, { proposer: this.self, anchor, time: this.time, key: randomBytes(16) });
   }
 
   /**

@@ -1,4 +1,3 @@
-import { randomBytes } from "node:crypto";
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { TollgateError } from "./errors.js";
 import { Code, type PaymentId, PaymentIdSchema, type ResourceSchema, type TermsSchema } from "./gen/tollgate/v1/types_pb.js";
@@ -16,28 +15,20 @@ export function transfer(from: bigint, to: bigint, amount: bigint, currency: str
   };
 }
 
-/** A UUIDv7. Any key works, but servers store time-ordered ones faster. */
-export function newKey(): Uint8Array {
-  const key = randomBytes(16);
-  key.writeUIntBE(Date.now(), 0, 6);
-  key[6] = (key[6] & 0x0f) | 0x70;
-  key[8] = (key[8] & 0x3f) | 0x80;
-  return key;
-}
-
-/** Writes an id as the command line does: "12.3:ANCHOR:KEY". */
-export function formatId({ proposer, anchor, key }: PaymentId): string {
-  return `${proposer?.member}.${proposer?.number}:${anchor}:${Buffer.from(key).toString("hex")}`;
+/** Writes an id as the command line does: "12.3:ANCHOR:TIME:KEY". */
+export function formatId({ proposer, anchor, time, key }: PaymentId): string {
+  return `${proposer?.member}.${proposer?.number}:${anchor}:${time}:${Buffer.from(key).toString("hex")}`;
 }
 
 /** Reads what formatId writes. */
 export function parseId(text: string): PaymentId {
-  const parts = /^(\d+)\.(\d+):(\d+):([0-9a-f]{32})$/.exec(text);
-  if (!parts) throw new TollgateError(Code.MALFORMED, false, `"${text}" is not a payment's id: write PROPOSER:ANCHOR:KEY`);
-  const [, member, number, anchor, key] = parts;
+  const parts = /^(\d+)\.(\d+):(\d+):(\d+):([0-9a-f]{32})$/.exec(text);
+  if (!parts) throw new TollgateError(Code.MALFORMED, false, `"${text}" is not a payment's id: write PROPOSER:ANCHOR:TIME:KEY`);
+  const [, member, number, anchor, time, key] = parts;
   return create(PaymentIdSchema, {
     proposer: { member: Number(member), number: Number(number) },
     anchor: BigInt(anchor),
+    time: BigInt(time),
     key: Buffer.from(key, "hex"),
   });
 }

@@ -72,6 +72,10 @@ export class Session {
     return this.#core.welcome!;
   }
 
+  get idTime(): bigint {
+    return this.#core.idTime(performance.now());
+  }
+
   close(): void {
     this.#closing.abort(new Error("the client is closed"));
     this.#core.close(performance.now());
@@ -153,7 +157,7 @@ export class Session {
     else {
       this.#endOpening(s);
       this.#failure = undefined;
-      this.#core.opened(now, s, batch.welcome, batch.window);
+      this.#core.opened(now, s, batch.welcome, batch);
     }
     for (const { tag, body, more } of batch.responses) {
       const job = s.call(Number(tag)) as Job | undefined;

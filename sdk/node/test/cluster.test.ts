@@ -15,6 +15,7 @@ const cluster: { dir: string; foreign: string; servers: string[]; pids: number[]
 // Member 1 owns account 1, which opens with 1,000,000. Member 2 owns account 2.
 const customer = { member: 1, number: 1 };
 const ownPayment = transfer(1n, 2n, 1n, "EUR");
+const yearMs = 365 * 24 * 3600_000;
 
 const upTo = (atMost: bigint) => ({ debits: [{ account: 1n, currency: "EUR", atMost }] });
 
@@ -241,6 +242,32 @@ test("an error shows the server's hint", async (t) => {
   const errors = (await Promise.allSettled(calls)).flatMap((call) => (call.status === "rejected" ? [call.reason] : []));
   const hinted = errors.find((error) => error.code === Code.QUOTA);
   assert.match(hinted.message, new RegExp(`retry after ${hinted.retryAfterMs} ms`));
+});
+
+for (const years of [1, -1]) {
+  test(`a terminal whose wall clock is ${years > 0 ? "ahead" : "behind"} by a year pays and locks`, async (t) => {
+    const trueNow = Date.now;
+    t.mock.method(Date, "now", () => trueNow() + years * yearMs);
+    const client = await connect(t, "1.2");
+    const first = client.newId(ownPayment);
+    assert.ok(Math.abs(Number(first.time) - trueNow()) < 60_000, `${first.time} is not the cluster's time`);
+    await sleep(200); // it hears nothing meanwhile
+    const second = client.newId(ownPayment);
+    assert.ok(second.time >= first.time + 190n, "the time stood still");
+    for (const id of [first, second]) assert.equal((await client.pay(id, ownPayment)).state, State.COMMITTED);
+    await (await client.acquire({ name: "wrong clock" })).release();
+  });
+}
+
+test("an id's time is part of it, and may not be ahead", async (t) => {
+  const client = await connect(t, "1.1");
+  const id = client.newId(ownPayment);
+  const key = Buffer.from(id.key).toString("hex");
+  assert.equal(formatId(id), `1.1:1:${id.time}:${key}`);
+  assert.throws(() => parseId(`1.1:1:${key}`), { code: Code.MALFORMED });
+  assert.equal((await client.pay(id, ownPayment)).state, State.COMMITTED);
+  await assert.rejects(client.status({ ...id, time: id.time + 1n }), { code: Code.NOT_FOUND });
+  await assert.rejects(client.pay({ ...id, time: id.time + BigInt(yearMs) }, ownPayment), { code: Code.ID_AHEAD, unknown: false });
 });
 
 test("a frozen server is left for one that the client was never given", async (t) => {

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { create } from "@bufbuild/protobuf";
 import { Call, type RequestBody } from "../src/core/call.js";
 import { Core, type Effects } from "../src/core/core.js";
-import type { Stream } from "../src/core/stream.js";
+import { Stream } from "../src/core/stream.js";
 import { WelcomeSchema } from "../src/gen/tollgate/v1/clearing_pb.js";
 import { Code, Fate, type Problem, ProblemSchema } from "../src/gen/tollgate/v1/types_pb.js";
 
@@ -67,7 +67,7 @@ class Player implements Effects {
         return core.connect();
       case "opened": {
         const welcome = { server: Number(subject.slice(1)), servers: ["s1", "s2", "s3", "s4"], leaders: numbers(o.leaders), standbys: numbers(o.standbys) };
-        return core.opened(now, stream, create(WelcomeSchema, welcome), window);
+        return core.opened(now, stream, create(WelcomeSchema, welcome), { window });
       }
       case "failed":
         return core.failed(now, stream, problemOf(o), "timed_out" in o);
@@ -169,3 +169,15 @@ for (const name of names) {
     for (let i = 0; i < Math.max(got.length, want.length); i++) assert.equal(got[i], want[i], `${name}:${i + 1}: got "${got[i]}", want "${want[i]}"`);
   });
 }
+
+test("an id's time counts on from the last that was heard", () => {
+  const settings = { servers: ["s1"], listens: false, standby: false, epoch: 10n ** 15n, random: () => 0 };
+  const core = new Core(settings, new Player({ servers: "s1" }, []));
+  const s = new Stream("s1");
+  core.opened(1000, s, create(WelcomeSchema), { time: 50_000n });
+  assert.equal(core.idTime(3000), 52_000n);
+  core.heard(4000, s, {});
+  assert.equal(core.idTime(4000), 53_000n, "after a batch with no time");
+  core.heard(5000, s, { time: 9000n });
+  assert.equal(core.idTime(6000), 10_000n, "after a lower time");
+});

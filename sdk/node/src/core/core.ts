@@ -44,6 +44,14 @@ export interface Settings {
   random(): number;
 }
 
+/** What the core needs to know of a server's batch, apart from its responses. */
+export interface Batch {
+  window?: number;
+  time?: bigint;
+  leave?: boolean;
+  takeOver?: boolean;
+}
+
 /** A search tries one server at a time until one welcomes the client. */
 interface Search {
   stream?: Stream; // none during a pause
@@ -112,10 +120,18 @@ export class Core {
   #count = 0; // of starts and holds
   #lastSerial = 0n;
 
+  // The last time that a server sent, and not the highest: otherwise one server's wrong guess would spoil every later id.
+  #idClock?: { time: bigint; at: number };
+
   constructor(
     private readonly settings: Settings,
     private readonly out: Effects,
   ) {}
+
+  /** The time for a new payment's id, or 0 if no server has sent one. */
+  idTime(now: number): bigint {
+    return this.#idClock ? this.#idClock.time + BigInt(Math.floor(now - this.#idClock.at)) : 0n;
+  }
 
   /** Does whatever is due. */
   tick(now: number): void {
@@ -354,8 +370,9 @@ export class Core {
   // Rule 4: move when told to, or when a server says only its own "unavailable".
 
   /** Takes each batch after a stream's first, even an empty one. */
-  heard(now: number, s: Stream, { window, leave, takeOver }: { window?: number; leave?: boolean; takeOver?: boolean }): void {
+  heard(now: number, s: Stream, { window, time, leave, takeOver }: Batch): void {
     s.heard(now);
+    if (time) this.#idClock = { time, at: now };
     if (window) s.window = window;
     if (s === this.#standby && leave) this.#closeStream(now, s);
     else if (s === this.#standby && takeOver) this.#closeStream(now, this.#main!);
@@ -425,10 +442,11 @@ export class Core {
   }
 
   /** Takes a stream's first batch, which has a welcome and does not say leave. */
-  opened(now: number, s: Stream, welcome: Welcome, window: number): void {
+  opened(now: number, s: Stream, welcome: Welcome, { window = 0, time }: Batch): void {
     if (s.closed) return;
     s.welcome = welcome;
     s.window = window;
+    if (time) this.#idClock = { time, at: now };
     if (s === this.#standby) this.#openedStandby(now, s);
     else this.#found(now, s, welcome);
     this.#settle(now);
