@@ -5,11 +5,15 @@ package node
 
 import (
 	"encoding/json"
+	"io/fs"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
@@ -23,13 +27,16 @@ func TestTypeScriptClient(t *testing.T) {
 			t.Fatal(name, args, err)
 		}
 	}
+	dependOn(t, "src", "test", "package-lock.json", "../../internal/clientcore/testdata")
 	if _, err := os.Stat("node_modules"); err != nil {
 		run("npm", "ci", "--ignore-scripts")
 	}
 	run("npm", "run", "build")
 	run("node", "--test-reporter=spec", "dist/test/scripts.test.js")
 
-	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3})
+	limits := domain.DefaultLimits()
+	limits.Shard.Window = 15 * time.Second // so that an id can expire
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3, Limits: &limits})
 	localtest.Enrol(t, c, "1.1", "1.2", "2.1", "2.2", "9.9")
 	localtest.Open(t, c,
 		client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 1_000_000},
@@ -44,4 +51,17 @@ func TestTypeScriptClient(t *testing.T) {
 		"dir": c.Dir, "servers": c.Config.Doors(), "pids": pids, "foreign": localtest.Foreign(t)})
 	t.Setenv("TEST_CLUSTER", string(described))
 	run("node", "--test-reporter=spec", "dist/test/cluster.test.js")
+}
+
+// dependOn tells Go's cache of test results about files that only Node reads. Otherwise a change to them reruns nothing.
+func dependOn(t *testing.T, roots ...string) {
+	for _, root := range roots {
+		err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, _ error) error {
+			_, err := os.Stat(path)
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
 }

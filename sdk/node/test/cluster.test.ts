@@ -270,6 +270,17 @@ test("an id's time is part of it, and may not be ahead", async (t) => {
   await assert.rejects(client.pay({ ...id, time: id.time + BigInt(yearMs) }, ownPayment), { code: Code.ID_AHEAD, unknown: false });
 });
 
+test("an id that is too old before it arrives is aborted for good", { timeout: 60_000 }, async (t) => {
+  const client = await connect(t, "1.1");
+  // No id is too old until the cluster has run for its window.
+  for (;;) {
+    const id = { ...client.newId(ownPayment), time: client.time - BigInt(yearMs) };
+    const { state, reason } = await client.pay(id, ownPayment);
+    if (state === State.ABORTED) return assert.deepEqual([reason, (await client.cancel(id)).reason], [Code.EXPIRED, Code.EXPIRED]);
+    await sleep(500, undefined, { signal: t.signal });
+  }
+});
+
 test("a frozen server is left for one that the client was never given", async (t) => {
   const client = await connect(t, "1.1", { servers: [cluster.servers[0]] });
   freezeServerOf(t, client);
