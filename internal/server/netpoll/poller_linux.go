@@ -3,8 +3,10 @@
 package netpoll
 
 import (
+	"cmp"
 	"context"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,12 +34,17 @@ type Poller struct {
 	due     [ranks][]*Task
 	watches map[int32]*watch // by file
 	stopped bool
+
+	// Shares count only while the poller is behind: the last pass left untrusted connections unread.
+	behind bool
+	least  time.Duration // what the first in line had used; no share saves up by being idle
 }
 
 // A Task is work for a poller. It must not block.
 type Task struct {
 	poller *Poller
 	rank   Rank
+	share  *Share // nil for a deferred task
 	run    func()
 	due    bool // under the poller's lock
 }
@@ -134,18 +141,39 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	due := &p.due[rank]
+	sharing := rank == Untrusted && p.behind
+	if sharing {
+		p.orderByShare(*due)
+	}
 	began := time.Now()
-	ran := 0
-	for n := len(*due); ran < n && (ran == 0 || time.Since(began) < within); ran++ {
+	ran, n := 0, len(*due)
+	for spent := time.Duration(0); ran < n && spent < within; ran++ {
 		task := (*due)[ran]
 		task.due = false
 		p.mu.Unlock()
 		task.run()
 		p.mu.Lock()
+		took := time.Since(began) - spent
+		spent += took
+		if sharing {
+			task.share.used += took
+		}
+	}
+	if rank == Untrusted {
+		p.behind = ran < n
 	}
 	left := copy(*due, (*due)[ran:])
 	clear((*due)[left:])
 	*due = (*due)[:left]
+}
+
+// orderByShare takes a list that is not empty. Each owner's tasks stay in their order.
+func (p *Poller) orderByShare(due []*Task) {
+	for _, task := range due {
+		task.share.used = max(task.share.used, p.least)
+	}
+	slices.SortStableFunc(due, func(a, b *Task) int { return cmp.Compare(a.share.used, b.share.used) })
+	p.least = due[0].share.used
 }
 
 func (p *Poller) close() {

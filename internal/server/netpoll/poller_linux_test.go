@@ -51,3 +51,31 @@ func TestABusyPollerKeepsToItsInterval(t *testing.T) {
 		t.Errorf("%d passes, want at most %d", n, most)
 	}
 }
+
+func TestOneOwnersCrowdDoesNotKeepAnothersConnectionWaiting(t *testing.T) {
+	p, _ := runPoller(t, time.Millisecond)
+	const crowd = 40
+	var served atomic.Int64
+	queued, after := make(chan struct{}), make(chan int64, 1)
+	other := newSink(t, p, Untrusted, writerFunc(func([]byte) { after <- served.Load() }))
+	var sinks []*sink
+	owner := new(Share)
+	for range crowd {
+		s := connect(t)
+		s.Share = owner
+		sinks = append(sinks, must(s, s.watch(p, Untrusted, writerFunc(func([]byte) {
+			<-queued
+			if served.Add(1) == 3 {
+				other.far.Write([]byte{1})
+			}
+			time.Sleep(2 * minSlice)
+		}))))
+	}
+	for _, s := range sinks {
+		s.far.Write([]byte{1})
+	}
+	close(queued)
+	if n := <-after; n > crowd/2 {
+		t.Errorf("the other owner's connection spoke after 3 of the crowd, and was read after %d", n)
+	}
+}

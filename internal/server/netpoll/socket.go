@@ -29,6 +29,9 @@ func (wouldBlock) Temporary() bool { return true }
 // A Conn is a TCP connection. Deadlines work until a Poller watches it.
 type Conn struct {
 	net.Conn
+	// Share may be set before the connection is watched. Otherwise it has one to itself.
+	Share *Share
+
 	read, write transfer
 
 	mu      sync.Mutex

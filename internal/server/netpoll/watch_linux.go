@@ -3,6 +3,7 @@
 package netpoll
 
 import (
+	"cmp"
 	"net"
 	"os"
 	"sync"
@@ -41,7 +42,7 @@ func (p *Poller) Watch(c *Conn, rank Rank, read func(*Task) (finished bool)) err
 		return err
 	}
 	w, finished := &watch{conn: c, fd: fd, writable: make(chan struct{}, 1), readable: true}, false
-	w.Task = Task{poller: p, rank: rank, run: func() {
+	w.Task = Task{poller: p, rank: rank, share: cmp.Or(c.Share, new(Share)), run: func() {
 		w.allowed = turn[rank]
 		finished = finished || read(&w.Task)
 	}}
