@@ -94,6 +94,14 @@ func (r *Reader) Next() (Kind, []byte, error) {
 	return Kind(r.header[0]), *r.buffer, nil
 }
 
+// Held returns how many bytes of a message the Reader keeps.
+func (r *Reader) Held() int {
+	if r.buffer == nil {
+		return 0
+	}
+	return len(*r.buffer)
+}
+
 func (r *Reader) truncated(err error) error {
 	if err == io.EOF && r.got > 0 {
 		return io.ErrUnexpectedEOF

@@ -64,6 +64,9 @@ type Door struct {
 	sender   sender
 	standbys standbys
 
+	unfinished unfinished
+	shares     sync.Map // of the poller, by member
+
 	grpc      *grpc.Server
 	http      *http.Server
 	health    *health.Server
@@ -99,6 +102,7 @@ func New(config Config) *Door {
 		httpConns: accept.NewHandover(),
 		callers:   make(map[domain.TerminalID]*caller),
 	}
+	d.unfinished.byMember = map[domain.MemberID]*holding{}
 	d.stopping, d.beginStop = context.WithCancel(context.Background())
 	d.sender = sender{pace: config.Pace, work: make(chan *outbox), stop: d.stopping.Done()}
 	d.sender.pacer = d.Poller.Deferred(d.sender.keepPace)

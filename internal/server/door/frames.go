@@ -23,6 +23,7 @@ const maxInline = 16 << 10
 type frames struct {
 	conn    *conn
 	in      frame.Reader
+	held    int      // of in's bytes, as the door was last told
 	session *session // nil once it has ended
 	done    func()   // with the caller's count of streams
 
@@ -36,8 +37,10 @@ type frames struct {
 }
 
 func (d *Door) serveFrames(c *conn) {
-	f := &frames{conn: c, in: frame.Reader{From: c.Conn, Limit: maxMessage}}
+	f := &frames{conn: c}
+	f.in = frame.Reader{From: f, Limit: maxMessage}
 	raw := c.under.Conn.(*netpoll.Conn)
+	raw.Share = d.shareOf(c.caller().id.Member())
 	c.under.queue = netpoll.NewQueue(raw)
 	var p *domain.Problem
 	f.done, p = c.caller().open(true)
@@ -52,6 +55,30 @@ func (d *Door) serveFrames(c *conn) {
 		if p == nil {
 			f.done()
 		}
+	}
+}
+
+// shareOf returns a member's share of the poller. Only operators can add members.
+func (d *Door) shareOf(member domain.MemberID) *netpoll.Share {
+	share, _ := d.shares.LoadOrStore(member, new(netpoll.Share))
+	return share.(*netpoll.Share)
+}
+
+// Read is for f.in. It first accounts for what that holds already.
+func (f *frames) Read(b []byte) (int, error) {
+	f.hold(f.in.Held() / maxInline * maxInline)
+	return f.conn.Conn.Read(b)
+}
+
+func (f *frames) hold(bytes int) {
+	if bytes == f.held {
+		return
+	}
+	f.held = bytes
+	d := f.conn.under.door
+	for _, conn := range d.unfinished.hold(f.conn, bytes) {
+		d.counts.connectionsDropped.Add(1)
+		conn.drop()
 	}
 }
 
@@ -124,6 +151,8 @@ func (f *frames) stepAside() {
 func (f *frames) end(why error) {
 	f.session.end()
 	f.session, f.message = nil, nil
+	f.in = frame.Reader{}
+	f.hold(0)
 	f.done()
 	if p, ok := errors.AsType[*domain.Problem](why); ok {
 		f.refuse(p)

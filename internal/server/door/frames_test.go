@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -131,4 +132,22 @@ func TestTheLastAnswersDoNotWaitForThePace(t *testing.T) {
 		s.send(payRequests(100)...)
 		s.responses(100)
 	}, func(c *Config) { c.Pace = time.Hour })
+}
+
+func TestUnfinishedFramesCostTheirMemberItsConnections(t *testing.T) {
+	r := newRig(t)
+	slow := r.dialFrames(bob)
+	long := frame.Append(documentedHello, frame.Batch, must(proto.Marshal(&pb.ClientBatch{Requests: payRequests(500)})))
+	slow.Write(long[:len(long)-1])
+
+	const fit = maxUnfinished / maxMessage
+	longest := frame.Append(documentedHello, frame.Batch, make([]byte, maxMessage))
+	for n := range uint32(fit + 16) {
+		r.dialFrames(identity.Gateway(domain.Terminal(9, n+1))).Write(longest[:len(longest)-1])
+	}
+	r.eventually("the excess is closed", func() bool { return r.metric("connections") <= fit+2 })
+	slow.Write(long[len(long)-1:])
+	if got := (stream{batches: slow}).responses(1)[0]; len(long) < maxInline || got.GetPayment() == nil {
+		t.Errorf("another member's frame of %d bytes got {%v}", len(long), got)
+	}
 }
