@@ -73,7 +73,7 @@ func (r *Reader) Next() (Kind, []byte, error) {
 	if err != nil {
 		return 0, nil, r.truncated(err)
 	}
-	size := int(binary.BigEndian.Uint32(r.header[:]) & MaxSize)
+	size := r.size()
 	if size > r.Limit {
 		return 0, nil, TooLarge{size, r.Limit}
 	}
@@ -84,6 +84,7 @@ func (r *Reader) Next() (Kind, []byte, error) {
 	// The buffer grows as bytes come, so a header alone reserves nothing.
 	for b := *r.buffer; len(b) < size; b = *r.buffer {
 		b = slices.Grow(b, min(size-len(b), max(len(b), minGrowth)))
+		*r.buffer = b
 		n, err := io.ReadFull(r.From, b[len(b):min(cap(b), size)])
 		*r.buffer = b[:len(b)+n]
 		if err != nil {
@@ -94,12 +95,14 @@ func (r *Reader) Next() (Kind, []byte, error) {
 	return Kind(r.header[0]), *r.buffer, nil
 }
 
-// Held returns how many bytes of a message the Reader keeps.
+func (r *Reader) size() int { return int(binary.BigEndian.Uint32(r.header[:]) & MaxSize) }
+
+// Held returns how many bytes the Reader has set aside for the present message.
 func (r *Reader) Held() int {
 	if r.buffer == nil {
 		return 0
 	}
-	return len(*r.buffer)
+	return min(cap(*r.buffer), r.size())
 }
 
 func (r *Reader) truncated(err error) error {

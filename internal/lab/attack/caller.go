@@ -2,7 +2,6 @@ package attack
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -36,6 +35,8 @@ type Target struct {
 	// Victim is an honest terminal that listens, and may debit VictimAccount.
 	Victim        domain.TerminalID
 	VictimAccount uint64
+	// Time is for the ids that are made. If it is some minutes old, no leader has them in its cache, and each is looked for on the disk.
+	Time domain.IDTime
 	// Files is how many connections one member may keep open.
 	Files int
 }
@@ -54,9 +55,8 @@ type Member struct {
 func (m *Member) Run(ctx context.Context, a Attack) int {
 	var sent atomic.Int64
 	var group sync.WaitGroup
-	clock := (&caller{Member: m, ctx: ctx, tls: m.Certificates[0], sent: new(atomic.Int64)}).askTime()
 	for i, config := range m.Certificates {
-		c := &caller{Member: m, ctx: ctx, number: uint32(i + 1), gateway: i == len(m.Certificates)-1, tls: config, sent: &sent, clock: clock}
+		c := &caller{Member: m, ctx: ctx, number: uint32(i + 1), gateway: i == len(m.Certificates)-1, tls: config, sent: &sent}
 		group.Go(func() { a.run(c) })
 	}
 	group.Wait()
@@ -71,32 +71,6 @@ type caller struct {
 	gateway bool
 	tls     *tls.Config
 	sent    *atomic.Int64
-	clock   idClock
-}
-
-// An idClock is the time that a door gave, and when.
-type idClock struct {
-	time domain.IDTime
-	at   time.Time
-}
-
-// askTime asks the doors for the cluster's time. If none will say, it guesses.
-func (c *caller) askTime() idClock {
-	var first pb.ServerBatch
-	for i := 0; i < len(c.Doors) && first.Time == 0; i++ {
-		c.dial(c.Doors[i], frame.Protocol, func(conn *tls.Conn) {
-			c.send(conn, framed(&pb.ClientBatch{Hello: &pb.Hello{}}), 1)
-			_, message, _ := (&frame.Reader{From: conn, Limit: frame.MaxSize}).Next() // a failure leaves no time
-			_ = proto.Unmarshal(message, &first)
-		})
-	}
-	now := time.Now()
-	return idClock{domain.IDTime(cmp.Or(first.Time, uint64(now.UnixMilli()))), now}
-}
-
-// idTime returns a time from some minutes ago. No leader has those in its cache, so each id is looked for on the disk.
-func (c *caller) idTime() uint64 {
-	return uint64(c.clock.time.Add(time.Since(c.clock.at) - time.Minute - rand.N(10*time.Minute)))
 }
 
 // sized returns the first value, or for a gateway the second.

@@ -48,6 +48,7 @@ var All = []Attack{
 	{"invite", invite, 0},
 	{"bait", bait, 0},
 	{"old-votes", oldVotes, 0},
+	{"old-ids", oldIDs, 0},
 	{"repeats", repeats, 0},
 	{"watches", watches, 0},
 	{"refused-puts", refusedPuts, 0},
@@ -188,6 +189,16 @@ func oldVotes(c *caller) {
 	c.floodAboutPayments(256, c.smallest, func(p *pb.PayRequest) *pb.Request { return vote(p.Id, rand.N(2) == 0) })
 }
 
+// oldIDs makes every call about a payment, with ids from any time in the past.
+func oldIDs(c *caller) {
+	c.flood(func() *pb.Request {
+		pay := c.pay(fresh, c.waiting())
+		id := pay.GetPay().Id
+		id.Time = 1 + rand.Uint64N(id.Time)
+		return pick([]*pb.Request{pay, vote(id, true), cancel(id), status(id, false)})
+	})
+}
+
 // repeats proposes open payments again with the largest other terms, which needs no deposit.
 func repeats(c *caller) {
 	c.floodAboutPayments(64, c.waiting, func(p *pb.PayRequest) *pb.Request {
@@ -240,7 +251,7 @@ func reads(c *caller) {
 			{Body: &pb.Request_Feed{Feed: &pb.FeedRequest{}}},
 			{Body: &pb.Request_Statement{Statement: &pb.StatementRequest{Account: c.account()}}},
 			{Body: &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: 1 + rand.Uint64N(100_000)}}},
-			status(&pb.PaymentId{Proposer: &pb.Terminal{Member: 1, Number: 1}, Anchor: c.account(), Time: c.idTime(), Key: []byte(fresh)}, false),
+			status(&pb.PaymentId{Proposer: &pb.Terminal{Member: 1, Number: 1}, Anchor: c.account(), Key: []byte(fresh), Time: uint64(c.Time)}, false),
 		})
 	})
 }

@@ -17,7 +17,7 @@ func pick[T any](from []T) T { return from[rand.N(len(from))] }
 func (c *caller) account() uint64 { return pick(pick(c.Accounts)) }
 
 func (c *caller) id(key string, anchor uint64) *pb.PaymentId {
-	return &pb.PaymentId{Proposer: c.terminal(c.number), Anchor: anchor, Time: c.idTime(), Key: []byte(key)}
+	return &pb.PaymentId{Proposer: c.terminal(c.number), Anchor: anchor, Key: []byte(key), Time: uint64(c.Time)}
 }
 
 func transfer(from, to uint64) *pb.Terms {

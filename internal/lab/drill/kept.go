@@ -2,7 +2,6 @@ package drill
 
 import (
 	"bytes"
-	"context"
 	"slices"
 	"time"
 
@@ -20,36 +19,26 @@ const (
 	mostKeptPerS = 10_000
 	// savedFor is how much of that a new terminal may use at once.
 	savedFor = 20 * time.Second
+	// weighFor is long enough for the rate to be met with the savings counted in. A shorter attack is credited with the time to save up.
+	weighFor = 30 * time.Second
 )
 
-// startWeighing takes a cut now, and another when the attack ends. The function that it returns compares
-// their rows. However slow the machine, no terminal may have left more than its rate and its savings allow.
-func (r *run) startWeighing(attacking context.Context, o *round, band []*attack.Member, began time.Time) (weigh func()) {
-	var first, second *cut.Cut
-	var firstAt, secondAt time.Time
-	taken := r.spawn(func() {
-		firstAt = time.Now()
-		first = r.takeCut()
-		<-attacking.Done()
-		secondAt = time.Now()
-		second = r.takeCut()
-	})
-	return func() {
-		taken()
-		r.must(nil)
-		defer first.Close()
-		defer second.Close()
-		allowed := int(mostKeptPerS * (time.Since(began) + savedFor).Seconds())
-		for _, shard := range r.shards() {
-			before := r.kept(first, shard, band)
-			for terminal, bytes := range r.kept(second, shard, band) {
-				o.keptPerS = max(o.keptPerS, float64(bytes-before[terminal])/max(secondAt.Sub(firstAt), time.Second/2).Seconds())
-				if bytes > allowed {
-					r.violate("%s: terminal %s committed nothing, and left %d bytes on shard %d", o.Name, terminal, bytes, shard)
-				}
+// weigh returns the most that any of the members' terminals has left on a replica. However
+// slow the machine, none may have left more than its rate and its savings allow.
+func (s *siege) weigh(name string, band []*attack.Member, began time.Time) (most int) {
+	c := s.takeCut()
+	defer c.Close()
+	allowed := int(mostKeptPerS * (time.Since(began) + savedFor).Seconds())
+	for _, shard := range s.shards() {
+		for terminal, bytes := range s.kept(c, shard, band) {
+			most = max(most, bytes)
+			if bytes > allowed {
+				s.violate("%s: terminal %s committed nothing, and left %d bytes on shard %d", name, terminal, bytes, shard)
 			}
 		}
 	}
+	s.weighed += most
+	return most
 }
 
 // kept returns the size of the rows that each of the members' terminals has made on one replica of a shard.
@@ -69,8 +58,8 @@ func (r *run) kept(c *cut.Cut, shard domain.ShardID, band []*attack.Member) map[
 		}
 	}
 	for _, m := range band {
-		owner := domain.Resource{Owner: m.ID}
-		for _, table := range [][]byte{rows.Open.Key(), rows.Settled.Key(), owner.AppendKey(rows.Values.Key()), owner.AppendKey(rows.Pools.Key())} {
+		owner, at := domain.Resource{Owner: m.ID}, uint64(m.Time)
+		for _, table := range [][]byte{rows.Open.Key(at), rows.Settled.Key(at), owner.AppendKey(rows.Values.Key()), owner.AppendKey(rows.Pools.Key())} {
 			scan(append(table, m.Mark()...), func(rest, _ []byte) domain.TerminalID { return m.Inventor(rest) })
 		}
 	}

@@ -3,6 +3,7 @@ package drill
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -26,6 +27,7 @@ type siege struct {
 	*bystanders
 	length     time.Duration // of each attack
 	lastMember domain.MemberID
+	weighed    int // bytes of the attackers' rows
 }
 
 // A round is one attack by so many members, or by none.
@@ -71,6 +73,9 @@ func hostileMembers(r *run) {
 		}
 	}
 	s.stop()
+	if s.weighed == 0 && slices.ContainsFunc(attacks, func(a attack.Attack) bool { return a.Needs&attack.Weighing != 0 }) {
+		r.must(errors.New("none of the attackers' rows was found, so nothing was weighed"))
+	}
 	r.finish()
 
 	honest := append(r.load.clean, s.paid...)
@@ -93,11 +98,7 @@ func hostileMembers(r *run) {
 	r.atMost("elections", worst["elections"], 0)
 	r.atMost("server_rss_max_mb", worst["rss"], 1024)
 	r.atMost("revoke_max_ms", worst["revoke"], 2000)
-	if r.Full { // a small run is over before a terminal has spent its savings
-		r.atMost("kept_bytes_per_s", worst["kept"], mostKeptPerS)
-	} else {
-		r.figure("kept_bytes_per_s", worst["kept"])
-	}
+	r.atMost("kept_bytes_per_s", worst["kept"], mostKeptPerS)
 }
 
 func (r *run) chosenAttacks() (chosen []attack.Attack) {
@@ -118,10 +119,14 @@ func (r *run) chosenAttacks() (chosen []attack.Attack) {
 func (s *siege) stage(a attack.Attack, members int) *round {
 	o := &round{Attack: a, members: members}
 	band := s.enrol(members, a.Needs&attack.Revocation != 0)
+	length, weighing := s.length, a.Needs&attack.Weighing != 0
+	if s.Full && weighing && members == 1 {
+		length = weighFor
+	}
 	terms, began := s.terms(), time.Now()
 	o.span.from = s.now()
 	stopGauging := s.gauge(o)
-	ctx, cancel := context.WithTimeout(s.ctx, s.length)
+	ctx, cancel := context.WithTimeout(s.ctx, length)
 	defer cancel()
 	var sent atomic.Int64
 	attackers := s.crowd(members, func(i int) { sent.Add(int64(band[i].Run(ctx, a))) })
@@ -129,11 +134,7 @@ func (s *siege) stage(a attack.Attack, members int) *round {
 		defer s.spawn(func() { s.payHard(ctx) })()
 	}
 
-	s.sleep(s.length / 2)
-	weigh := func() {}
-	if a.Needs&attack.Weighing != 0 {
-		weigh = s.startWeighing(ctx, o, band, began)
-	}
+	s.sleep(length / 2)
 	if a.Needs&attack.Election != 0 {
 		terms += s.handOverEveryShard()
 	}
@@ -145,7 +146,9 @@ func (s *siege) stage(a attack.Attack, members int) *round {
 	s.sleep(s.length / 5) // while what they left open falls due
 	o.span.to = s.now()
 	stopGauging()
-	weigh()
+	if weighing {
+		o.keptPerS = float64(s.weigh(a.Name, band, began)) / min(length+savedFor, weighFor).Seconds()
+	}
 	s.ready()
 	o.elections = int(s.terms() - terms)
 	o.sent = int(sent.Load())
@@ -157,6 +160,7 @@ func (s *siege) stage(a attack.Attack, members int) *round {
 // enrol makes hostile members, each with its terminals, a gateway and accounts.
 func (s *siege) enrol(members int, revoked bool) []*attack.Member {
 	target := attack.Target{Victim: victim, VictimAccount: s.savings, Files: sized(s.run, 200, netpoll.MaxFiles()*3/4/max(members, 1))}
+	target.Time = domain.IDTimeAt(0, domain.WallTime(time.Now().Add(-5*time.Minute).UnixNano()))
 	for _, server := range s.cluster.Config.Servers {
 		target.Doors = append(target.Doors, server.Door)
 		target.Peers = append(target.Peers, server.Peer)
