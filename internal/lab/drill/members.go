@@ -118,7 +118,10 @@ func (r *run) chosenAttacks() (chosen []attack.Attack) {
 // stage runs a round. Half way through, an operator revokes one of the attacking terminals.
 func (s *siege) stage(a attack.Attack, members int) *round {
 	o := &round{Attack: a, members: members}
-	band := s.enrol(members, a.Needs&attack.Revocation != 0)
+	band := s.enrol(members)
+	if a.Needs&attack.Revocation != 0 {
+		s.revokeAll(band)
+	}
 	length, weighing := s.length, a.Needs&attack.Weighing != 0
 	if s.Full && weighing && members == 1 {
 		length = weighFor
@@ -149,6 +152,7 @@ func (s *siege) stage(a attack.Attack, members int) *round {
 	if weighing {
 		o.keptPerS = float64(s.weigh(a.Name, band, began)) / min(length+savedFor, weighFor).Seconds()
 	}
+	s.revokeAll(band) // or doors would go on reading what they had sent, during the next round
 	s.ready()
 	o.elections = int(s.terms() - terms)
 	o.sent = int(sent.Load())
@@ -158,7 +162,7 @@ func (s *siege) stage(a attack.Attack, members int) *round {
 }
 
 // enrol makes hostile members, each with its terminals, a gateway and accounts.
-func (s *siege) enrol(members int, revoked bool) []*attack.Member {
+func (s *siege) enrol(members int) []*attack.Member {
 	target := attack.Target{Victim: victim, VictimAccount: s.savings, Files: sized(s.run, 200, netpoll.MaxFiles()*3/4/max(members, 1))}
 	target.Time = domain.IDTimeAt(0, domain.WallTime(time.Now().Add(-5*time.Minute).UnixNano()))
 	for _, server := range s.cluster.Config.Servers {
@@ -175,13 +179,16 @@ func (s *siege) enrol(members int, revoked bool) []*attack.Member {
 			m.Certificates = append(m.Certificates, s.certificate(identity.Terminal(domain.Terminal(m.ID, number))))
 		}
 		m.Certificates = append(m.Certificates, s.certificate(identity.Gateway(domain.Terminal(m.ID, terminals+1))))
-		if revoked {
-			s.each(len(m.Certificates), 8, func(i int) { s.revoke(domain.Terminal(m.ID, uint32(i+1))) })
-		}
 		band[i] = m
 	})
 	s.lastMember += domain.MemberID(members)
 	return band
+}
+
+func (r *run) revokeAll(band []*attack.Member) {
+	for _, m := range band {
+		r.each(len(m.Certificates), len(m.Certificates), func(i int) { r.revoke(domain.Terminal(m.ID, uint32(i+1))) })
+	}
 }
 
 // revoke returns how long an operator needed, trying one server after another.
