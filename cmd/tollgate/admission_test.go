@@ -32,7 +32,7 @@ func TestAnOperatorFindsACostlyMemberAndCutsItsBudget(t *testing.T) {
 	}
 	sh.play(`
 $ pay() { tollgate pay --from 1 --to 2 --currency EUR "$@"; }
-$ pay --as 1.1 --amount 0.01 >/dev/null; pay --as 2.1 --amount 99.00 &>/dev/null
+$ pay --as 1.1 --amount 0.01 &>/dev/null; pay --as 2.1 --amount 99.00 &>/dev/null
 [exit 3]
 $ tollgate top --by kept-bytes | awk '{ print $1 }'
 MEMBER
@@ -54,10 +54,10 @@ $ pay --as 2.1 --amount 99.00 &>/dev/null
 [exit 3]
 $ pay --as 2.1 --amount 99.00 --timeout 2s 2>&1 | grep -c 'ask an operator for a larger budget'
 1
-$ pay --as 1.1 --amount 0.01 >/dev/null
+$ pay --as 1.1 --amount 0.01 &>/dev/null
 $ tollgate budget clear 2 | awk '{ print $1 }' | xargs
 FOR default total
-$ pay --as 2.1 --amount 0.01 >/dev/null
+$ pay --as 2.1 --amount 0.01 &>/dev/null
 $ tollgate acts | tail -n 2
 20... 0.1 set_budget for=2 other_work=300 replaces=1 terminal_kept_bytes=1
 20... 0.1 set_budget for=2 replaces=2

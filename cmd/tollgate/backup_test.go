@@ -21,7 +21,7 @@ $ tollgate account open 7 --owner 1 --currency EUR --balance 1000
 account 7 is open
 $ tollgate account open 8 --owner 2 --currency EUR
 account 8 is open
-$ tollgate pay --as 1.1 --from 7 --to 8 --amount 250 --currency EUR >/dev/null
+$ tollgate pay --as 1.1 --from 7 --to 8 --amount 250 --currency EUR &>/dev/null
 $ tollgate budget set 7 --payments 100 >/dev/null; tollgate inviters set 2 --as 1.1 >/dev/null
 $ tollgate audit
 Cut 1: 2 shards, 6 replicas, 2 accounts, 1 payments (1 committed), 3 postings.

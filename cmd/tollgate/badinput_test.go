@@ -145,7 +145,7 @@ func TestWithoutAMajorityEveryRequestIsAnswered(t *testing.T) {
 	leader, err := c.Leader(t.Context(), c.Topology.ShardOfAccount(1))
 	noError(t, err)
 
-	id := client.PaymentID{Anchor: 1, Key: client.NewKey()}.Proto()
+	id := client.PaymentID{Anchor: 1, Time: 1, Key: client.NewKey()}.Proto()
 	requests := []*pb.Request{
 		{Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Terms: client.Transfer(1, 2, 1, "EUR").Proto(), Wait: true}}},
 		{Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id, Wait: true}}},

@@ -1,17 +1,19 @@
 // Command merchant is a shop's till. It charges a customer, whose own terminal
 // must agree, and gives a share to the network as a fee.
 //
-// The order's name fixes the payment's id. So a till that crashed, or never heard
-// the outcome, just runs again: the customer cannot be charged twice.
+// It stores each order's payment id before it pays. So a till that crashed, or never
+// heard the outcome, just runs again: the customer cannot be charged twice. An id has a
+// time in it, so it cannot be worked out again from the order's name.
 package main
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
 	"log"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -27,6 +29,7 @@ func main() {
 		payer       = flag.Uint64("payer", 0, "the customer's account")
 		amount      = flag.Int64("amount", 0, "the price in cents")
 		order       = flag.String("order", "", "the order's name, never used for another")
+		orders      = flag.String("orders", "", "the folder that keeps each order's payment id (default CREDENTIALS/orders)")
 		signer      client.Terminal
 	)
 	flag.TextVar(&signer, "signer", signer, "the customer's terminal")
@@ -62,12 +65,14 @@ func main() {
 	if err := (client.Consent{}).Check(till.Self(), terms); err != nil {
 		log.Fatalf("this attempt charged nothing: %v", err)
 	}
-	// The anchor is part of the id. It is the shop's own account, so that the
-	// order stays one payment even if it is tried again with another payer.
-	digest := sha256.Sum256([]byte(*order))
-	id := client.PaymentID{Proposer: till.Self(), Anchor: *shop, Key: client.Key(digest[:16])}
+	id, err := idOfOrder(cmp.Or(*orders, filepath.Join(*credentials, "orders")), *order, till.NewID(terms))
+	if err != nil {
+		log.Fatalf("this attempt charged nothing: %v", err)
+	}
 
 	switch p, err := till.Pay(ctx, id, terms); {
+	case errors.Is(err, client.Lost):
+		log.Fatalf("ask the network's operator whether %s was paid: %v", *order, err)
 	case errors.Is(err, client.ErrUnknown):
 		log.Fatalf("keep the goods, and run this again: %v", err)
 	case err != nil:

@@ -194,7 +194,7 @@ func (s *story) payment(proposer domain.TerminalID, name string, anchor domain.A
 	} else if id, known := s.payments[name]; known {
 		return id
 	}
-	id := domain.PaymentID{Proposer: proposer, Anchor: anchor}
+	id := domain.PaymentID{Time: shardtest.IDTime, Proposer: proposer, Anchor: anchor}
 	copy(id.Key[:], name)
 	s.payments[name] = id
 	return id

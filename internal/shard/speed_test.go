@@ -39,7 +39,7 @@ func BenchmarkPayment(b *testing.B) {
 		for range batch {
 			proposer, voter := domain.Terminal(1, 1+rand.Uint32N(1e5)), domain.Terminal(2, 1+rand.Uint32N(1e5))
 			payer, merchant := domain.AccountID(merchants+2+rand.IntN(accounts-merchants-2)), domain.AccountID(2+rand.IntN(merchants))
-			pay := &call.Pay{ID: domain.PaymentID{Anchor: payer}, Terms: domain.Terms{Voters: []domain.TerminalID{voter},
+			pay := &call.Pay{ID: domain.PaymentID{Time: 1, Anchor: payer}, Terms: domain.Terms{Voters: []domain.TerminalID{voter},
 				Legs: []domain.Leg{{Account: payer, Amount: -100, Currency: euro}, {Account: merchant, Amount: 99, Currency: euro}, {Account: 1, Amount: 1, Currency: euro}}}}
 			binary.BigEndian.PutUint64(pay.ID.Key[:], uint64(now.Wall/1e6)<<16)
 			binary.BigEndian.PutUint64(pay.ID.Key[8:], rand.Uint64())
@@ -90,7 +90,7 @@ func BenchmarkExpiry(b *testing.B) {
 	run := domain.AccountRun{First: on[0], Count: 1, AccountSettings: domain.AccountSettings{Owner: 1, Currency: euro, Opening: 1e12}}
 	e := shard.Entry{Limits: &limits, Calls: []call.Call{{Request: &call.OpenAccounts{Runs: []domain.AccountRun{run}}}}}
 	for n := range b.N {
-		pay := &call.Pay{ID: domain.PaymentID{Anchor: on[0]}, Terms: domain.Terms{VoteTimeout: time.Second + rand.N(time.Second),
+		pay := &call.Pay{ID: domain.PaymentID{Time: 1, Anchor: on[0]}, Terms: domain.Terms{VoteTimeout: time.Second + rand.N(time.Second),
 			Voters: []domain.TerminalID{domain.Terminal(2, 1+uint32(n%1000))},
 			Legs:   []domain.Leg{{Account: on[0], Amount: -2, Currency: euro}, {Account: on[1], Amount: 1, Currency: euro}, {Account: on[2], Amount: 1, Currency: euro}}}}
 		binary.BigEndian.PutUint64(pay.ID.Key[8:], uint64(n))

@@ -48,7 +48,9 @@ func (r *Status) Check(caller domain.TerminalID) *domain.Problem { return checkI
 
 func checkID(id *domain.PaymentID, caller domain.TerminalID) *domain.Problem {
 	id.Proposer = cmp.Or(id.Proposer, caller)
-	return refuseIf(id.Anchor == 0, domain.Malformed, "the payment id has no anchor: use a payer's account")
+	return cmp.Or(
+		refuseIf(id.Anchor == 0, domain.Malformed, "the payment id has no anchor: use a payer's account"),
+		refuseIf(id.Time == 0, domain.Malformed, "the payment id has no time: take a whole id from NewId, or the time from ServerBatch.time, and store it with the key"))
 }
 
 func checkOwnID(id *domain.PaymentID, caller domain.TerminalID) *domain.Problem {

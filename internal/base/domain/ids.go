@@ -94,9 +94,6 @@ func (id PaymentID) Compare(other PaymentID) int {
 }
 
 func (id PaymentID) String() string {
-	if id.Time == 0 {
-		return fmt.Sprintf("%s:%d:%x", id.Proposer, id.Anchor, id.Key)
-	}
 	return fmt.Sprintf("%s:%d:%d:%x", id.Proposer, id.Anchor, id.Time, id.Key)
 }
 

@@ -53,7 +53,7 @@ func TestAProposerIsChargedForItsInvitationsItsVotesAndItsAborts(t *testing.T) {
 	r.answerTo(declined)
 	r.answerTo(call.Call{Caller: honest, Request: &call.Vote{ID: pay.ID, Digest: pay.Terms.Digest(pay.ID)}})
 	r.answerTo(shardtest.Transfer(honest, 2, 2, 1, 1))
-	r.answerTo(call.Call{Caller: hostile, Request: &call.Cancel{ID: domain.PaymentID{Proposer: hostile, Anchor: 1}}})
+	r.answerTo(call.Call{Caller: hostile, Request: &call.Cancel{ID: domain.PaymentID{Time: shardtest.IDTime, Proposer: hostile, Anchor: 1}}})
 
 	var spammer, victim admission.Rate
 	spammer.Who, victim.Who = hostile, honest

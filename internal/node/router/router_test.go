@@ -112,8 +112,8 @@ func (r *rig) expect(asks int, answers string) {
 	r.answers = nil
 }
 
-func change() call.Request { return &call.Cancel{ID: domain.PaymentID{Anchor: 1}} }
-func read() call.Request   { return &call.Status{ID: domain.PaymentID{Anchor: 1}} }
+func change() call.Request { return &call.Cancel{ID: domain.PaymentID{Time: 1, Anchor: 1}} }
+func read() call.Request   { return &call.Status{ID: domain.PaymentID{Time: 1, Anchor: 1}} }
 
 var overloaded = domain.Refuse(domain.Overloaded, "later")
 

@@ -36,7 +36,9 @@ func payCommand() *cobra.Command {
 
 The exit code is 0 if the payment committed (or, with --no-wait, is pending), 3 if
 it aborted, 1 if it was refused, and 4 if its outcome is unknown. After 4, repeat
-the command with --id; without it, the command makes a second payment.`,
+the command with --id; without it, the command makes a second payment. A new id is
+printed on standard error before anything is sent. A script should make one first,
+with "tollgate payment new-id", and store all of it.`,
 		Example: `  tollgate pay --from 7 --to 8 --amount 2.50 --currency EUR
 
   # The merchant asks, the customer's terminal 1.1 must agree, and a fee is taken.
@@ -50,12 +52,9 @@ the command with --id; without it, the command makes a second payment.`,
 		if err != nil {
 			return err
 		}
-		paymentID := r.NewID(terms)
-		if id != "" {
-			paymentID, err = client.ParsePaymentID(id)
-			if err != nil {
-				return err
-			}
+		paymentID, err := r.paymentID(id, terms)
+		if err != nil {
+			return err
 		}
 		pay := r.Pay
 		if noWait || terms.VoteLater {
@@ -83,13 +82,24 @@ the command with --id; without it, the command makes a second payment.`,
 	f.StringVar(&t.terms.Memo, "memo", "", "up to 140 bytes")
 	f.DurationVar(&t.terms.VoteTimeout, "vote-timeout", 0, "how long voters have (default 10s)")
 	f.BoolVar(&t.terms.VoteLater, "vote-later", false, "hold back the caller's own yes; implies --no-wait")
-	f.StringVar(&id, "id", "", "the payment's id, for a retry (see: tollgate payment new-id)")
+	f.StringVar(&id, "id", "", "the payment's whole id, for a retry (see: tollgate payment new-id)")
 	f.BoolVar(&noWait, "no-wait", false, "return once the payment is logged")
 	cmd.MarkFlagsRequiredTogether("from", "to", "amount")
 	cmd.MarkFlagsOneRequired("from", "leg")
 	cmd.MarkFlagsMutuallyExclusive("from", "leg")
 	cmd.MarkFlagsMutuallyExclusive("signer", "leg")
 	return cmd
+}
+
+// paymentID reads the id that was given, or makes one. It prints a new one before anything
+// is sent, so that whoever kills the command still has the id to ask about.
+func (r *run) paymentID(given string, terms client.Terms) (client.PaymentID, error) {
+	if r.cmd.Flags().Changed("id") { // an empty one is a script's mistake, and must not pay again
+		return client.ParsePaymentID(given)
+	}
+	id := r.NewID(terms)
+	_, err := fmt.Fprintf(r.cmd.ErrOrStderr(), "paying with --id %s\n", id)
+	return id, err
 }
 
 // printUnknown gives a script the id that it must ask about.

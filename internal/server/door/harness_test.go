@@ -343,7 +343,7 @@ func bareDoor(t *testing.T) *Door {
 }
 
 func paymentID(proposer identity.Identity, n int) domain.PaymentID {
-	return domain.PaymentID{Proposer: proposer.Terminal, Anchor: 1, Key: [16]byte{byte(n), byte(n >> 8), byte(n >> 16)}}
+	return domain.PaymentID{Time: 1, Proposer: proposer.Terminal, Anchor: 1, Key: [16]byte{byte(n), byte(n >> 8), byte(n >> 16)}}
 }
 
 func pay(n int) *pb.PayRequest {

@@ -2,6 +2,7 @@ package door
 
 import (
 	"context"
+	"crypto/rand"
 	"iter"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,9 @@ func methodsOf(service protoreflect.ServiceDescriptor) iter.Seq[method] {
 
 // plain serves any call but Connect.
 func (d *Door) plain(ctx context.Context, c *caller, m method, in proto.Message) (proto.Message, *domain.Problem) {
+	if request, ok := in.(*pb.NewIdRequest); ok {
+		return d.newID(c, domain.AccountID(request.Anchor))
+	}
 	if m.Parent() != operatorService {
 		return d.forward(ctx, c, in)
 	}
@@ -59,6 +63,16 @@ func (d *Door) plain(ctx context.Context, c *caller, m method, in proto.Message)
 		return nil, domain.Refuse(domain.NotPermitted, "%s is not an operator: use an operator's credentials", c.id)
 	}
 	return d.operate(ctx, c, in)
+}
+
+// newID makes an id for a caller that has no stream to tell it the time. It refuses one that the caller could not use.
+func (d *Door) newID(c *caller, anchor domain.AccountID) (proto.Message, *domain.Problem) {
+	id := domain.PaymentID{Time: d.Backend.IDTime(), Proposer: c.id, Anchor: anchor}
+	rand.Read(id.Key[:])
+	if p := (&call.Cancel{ID: id}).Check(c.id); p != nil {
+		return nil, p
+	}
+	return wire.IDOut(&id), nil
 }
 
 // forward serves a plain call that shards answer.

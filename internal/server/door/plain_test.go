@@ -201,6 +201,9 @@ func TestJSON(t *testing.T) {
 		{"Clearing/Vote", `{"id": "12.3:7:1234:00010203040506070809aabbccddeeff", "digest": "` + strings.Repeat("Q", 43) + `"}`, "", 200, "AAECAwQFBgcICaq7zN3u/w=="},
 		{"Clearing/Status", `{"id": "12.3:7:1234:0001"}`, "", 400, "PROPOSER:ANCHOR:TIME:KEY"},
 		{"Clearing/Status", `{"id": "4294967296.3:7:1234:00010203040506070809aabbccddeeff"}`, "", 400, "CODE_MALFORMED"},
+		{"Clearing/Status", `{"id": "12.3:7:0:00010203040506070809aabbccddeeff"}`, "", 400, "take a whole id from NewId"},
+		{"Clearing/NewId", `{"anchor": 7}`, "", 200, `"1234"`},
+		{"Clearing/NewId", "", "", 400, "no anchor"},
 		{"Clearing/Connect", "", "", 404, "CODE_NOT_FOUND"},
 		{"Operator/Describe", "", "", 403, "CODE_NOT_PERMITTED"},
 	} {

@@ -43,7 +43,7 @@ func FuzzShards(f *testing.F) {
 		}
 		return must(proto.Marshal(b))
 	}
-	id := func(n int) string { return fmt.Sprintf(`id {anchor: %d key: "%016d"}`, n, n) }
+	id := func(n int) string { return fmt.Sprintf(`id {anchor: %d time: 1 key: "%016d"}`, n, n) }
 	pay := func(from, to int, more string) string {
 		return fmt.Sprintf(`pay {%s terms {legs {account: %d amount: -60 currency: "EUR"} legs {account: %d amount: 60 currency: "EUR"} %s}}`, id(from), from, to, more)
 	}

@@ -151,7 +151,7 @@ func shardIn(t *domain.Topology, number uint32) (call.OnShard, *domain.Problem) 
 
 func idIn(caller domain.TerminalID, in *pb.PaymentId) (id domain.PaymentID, _ *domain.Problem) {
 	if in == nil {
-		return id, domain.Refuse(domain.Malformed, "no payment id: give an anchor account and a key of %d bytes", len(id.Key))
+		return id, domain.Refuse(domain.Malformed, "no payment id: give one from NewId")
 	}
 	if len(in.Key) != len(id.Key) {
 		return id, domain.Refuse(domain.Malformed, "a key of %d bytes: use exactly %d, such as a UUID's", len(in.Key), len(id.Key))

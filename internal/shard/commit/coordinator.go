@@ -127,7 +127,7 @@ func notFound(id domain.PaymentID) *domain.Problem {
 }
 
 func reused(id domain.PaymentID) *domain.Problem {
-	return domain.Refuse(domain.IDReused, "payment %s has other terms: repeat them exactly, or use a new key for a new payment", id)
+	return domain.Refuse(domain.IDReused, "payment %s has other terms: repeat them exactly, or use a new id for a new payment", id)
 }
 
 // checkTime refuses a new id whose time has yet to come. Otherwise it could stay in the live state for ever.

@@ -21,6 +21,51 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type NewIdRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in PaymentId.
+	Anchor        uint64 `protobuf:"varint,1,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NewIdRequest) Reset() {
+	*x = NewIdRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewIdRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewIdRequest) ProtoMessage() {}
+
+func (x *NewIdRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewIdRequest.ProtoReflect.Descriptor instead.
+func (*NewIdRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *NewIdRequest) GetAnchor() uint64 {
+	if x != nil {
+		return x.Anchor
+	}
+	return 0
+}
+
 type PayRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *PaymentId             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -33,7 +78,7 @@ type PayRequest struct {
 
 func (x *PayRequest) Reset() {
 	*x = PayRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[0]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +90,7 @@ func (x *PayRequest) String() string {
 func (*PayRequest) ProtoMessage() {}
 
 func (x *PayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[0]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +103,7 @@ func (x *PayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayRequest.ProtoReflect.Descriptor instead.
 func (*PayRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{0}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *PayRequest) GetId() *PaymentId {
@@ -95,7 +140,7 @@ type VoteRequest struct {
 
 func (x *VoteRequest) Reset() {
 	*x = VoteRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[1]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -107,7 +152,7 @@ func (x *VoteRequest) String() string {
 func (*VoteRequest) ProtoMessage() {}
 
 func (x *VoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[1]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -120,7 +165,7 @@ func (x *VoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteRequest.ProtoReflect.Descriptor instead.
 func (*VoteRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{1}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *VoteRequest) GetId() *PaymentId {
@@ -160,7 +205,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[2]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +217,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[2]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +230,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CancelRequest) GetId() *PaymentId {
@@ -206,7 +251,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[3]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +263,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[3]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +276,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StatusRequest) GetId() *PaymentId {
@@ -263,7 +308,7 @@ type GetInvitersRequest struct {
 
 func (x *GetInvitersRequest) Reset() {
 	*x = GetInvitersRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[4]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +320,7 @@ func (x *GetInvitersRequest) String() string {
 func (*GetInvitersRequest) ProtoMessage() {}
 
 func (x *GetInvitersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[4]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +333,7 @@ func (x *GetInvitersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvitersRequest.ProtoReflect.Descriptor instead.
 func (*GetInvitersRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{5}
 }
 
 type SetInvitersRequest struct {
@@ -304,7 +349,7 @@ type SetInvitersRequest struct {
 
 func (x *SetInvitersRequest) Reset() {
 	*x = SetInvitersRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +361,7 @@ func (x *SetInvitersRequest) String() string {
 func (*SetInvitersRequest) ProtoMessage() {}
 
 func (x *SetInvitersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +374,7 @@ func (x *SetInvitersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetInvitersRequest.ProtoReflect.Descriptor instead.
 func (*SetInvitersRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetInvitersRequest) GetMembers() []uint32 {
@@ -362,7 +407,7 @@ type Inviters struct {
 
 func (x *Inviters) Reset() {
 	*x = Inviters{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +419,7 @@ func (x *Inviters) String() string {
 func (*Inviters) ProtoMessage() {}
 
 func (x *Inviters) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +432,7 @@ func (x *Inviters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inviters.ProtoReflect.Descriptor instead.
 func (*Inviters) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Inviters) GetMembers() []uint32 {
@@ -420,7 +465,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +477,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +490,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetAccountRequest) GetAccount() uint64 {
@@ -469,7 +514,7 @@ type SetDelegatesRequest struct {
 
 func (x *SetDelegatesRequest) Reset() {
 	*x = SetDelegatesRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +526,7 @@ func (x *SetDelegatesRequest) String() string {
 func (*SetDelegatesRequest) ProtoMessage() {}
 
 func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +539,7 @@ func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDelegatesRequest.ProtoReflect.Descriptor instead.
 func (*SetDelegatesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetDelegatesRequest) GetAccount() uint64 {
@@ -531,7 +576,7 @@ type StatementRequest struct {
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +588,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +601,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatementRequest) GetAccount() uint64 {
@@ -591,7 +636,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +648,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +661,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedRequest) GetCursor() string {
@@ -645,7 +690,7 @@ type PostingPage struct {
 
 func (x *PostingPage) Reset() {
 	*x = PostingPage{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +702,7 @@ func (x *PostingPage) String() string {
 func (*PostingPage) ProtoMessage() {}
 
 func (x *PostingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +715,7 @@ func (x *PostingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingPage.ProtoReflect.Descriptor instead.
 func (*PostingPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PostingPage) GetPostings() []*Posting {
@@ -715,7 +760,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +772,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +785,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AcquireRequest) GetResource() *Resource {
@@ -790,7 +835,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +847,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +860,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AwaitRequest) GetResource() *Resource {
@@ -852,7 +897,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +909,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +922,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Standing) GetLease() *Lease {
@@ -905,7 +950,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +962,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +975,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RenewRequest) GetResource() *Resource {
@@ -970,7 +1015,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1027,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1040,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleaseRequest) GetResource() *Resource {
@@ -1036,7 +1081,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1093,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1106,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Released) GetEnded() bool {
@@ -1080,7 +1125,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1137,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1150,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InspectRequest) GetResource() *Resource {
@@ -1137,7 +1182,7 @@ type ResourceState struct {
 
 func (x *ResourceState) Reset() {
 	*x = ResourceState{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1194,7 @@ func (x *ResourceState) String() string {
 func (*ResourceState) ProtoMessage() {}
 
 func (x *ResourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1207,7 @@ func (x *ResourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceState.ProtoReflect.Descriptor instead.
 func (*ResourceState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ResourceState) GetResource() *Resource {
@@ -1251,7 +1296,7 @@ type DeclarePoolRequest struct {
 
 func (x *DeclarePoolRequest) Reset() {
 	*x = DeclarePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1308,7 @@ func (x *DeclarePoolRequest) String() string {
 func (*DeclarePoolRequest) ProtoMessage() {}
 
 func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1321,7 @@ func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeclarePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeclarePoolRequest) GetResource() *Resource {
@@ -1322,7 +1367,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1379,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1392,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PutRequest) GetResource() *Resource {
@@ -1387,7 +1432,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1444,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1457,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetRequest) GetResource() *Resource {
@@ -1435,7 +1480,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1492,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1505,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Value) GetVersion() uint64 {
@@ -1496,7 +1541,7 @@ type CheckTokenRequest struct {
 
 func (x *CheckTokenRequest) Reset() {
 	*x = CheckTokenRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1553,7 @@ func (x *CheckTokenRequest) String() string {
 func (*CheckTokenRequest) ProtoMessage() {}
 
 func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1566,7 @@ func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTokenRequest.ProtoReflect.Descriptor instead.
 func (*CheckTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CheckTokenRequest) GetResource() *Resource {
@@ -1557,7 +1602,7 @@ type ClientBatch struct {
 
 func (x *ClientBatch) Reset() {
 	*x = ClientBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1614,7 @@ func (x *ClientBatch) String() string {
 func (*ClientBatch) ProtoMessage() {}
 
 func (x *ClientBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1627,7 @@ func (x *ClientBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientBatch.ProtoReflect.Descriptor instead.
 func (*ClientBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClientBatch) GetHello() *Hello {
@@ -1614,7 +1659,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1671,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1684,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Hello) GetListen() bool {
@@ -1688,7 +1733,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1745,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1758,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -2049,7 +2094,7 @@ type ServerBatch struct {
 
 func (x *ServerBatch) Reset() {
 	*x = ServerBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2106,7 @@ func (x *ServerBatch) String() string {
 func (*ServerBatch) ProtoMessage() {}
 
 func (x *ServerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2119,7 @@ func (x *ServerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerBatch.ProtoReflect.Descriptor instead.
 func (*ServerBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ServerBatch) GetWelcome() *Welcome {
@@ -2151,7 +2196,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2208,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2221,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Welcome) GetYou() *Terminal {
@@ -2240,7 +2285,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2297,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2310,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -2457,7 +2502,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2514,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2527,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Invitation) GetId() *PaymentId {
@@ -2517,7 +2562,9 @@ var File_tollgate_v1_clearing_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\n" +
-	"\x1atollgate/v1/clearing.proto\x12\vtollgate.v1\x1a\x17tollgate/v1/types.proto\"r\n" +
+	"\x1atollgate/v1/clearing.proto\x12\vtollgate.v1\x1a\x17tollgate/v1/types.proto\"&\n" +
+	"\fNewIdRequest\x12\x16\n" +
+	"\x06anchor\x18\x01 \x01(\x04R\x06anchor\"r\n" +
 	"\n" +
 	"PayRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
@@ -2688,9 +2735,11 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs2\xfa\t\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs2\xb6\n" +
+	"\n" +
 	"\bClearing\x12A\n" +
-	"\aConnect\x12\x18.tollgate.v1.ClientBatch\x1a\x18.tollgate.v1.ServerBatch(\x010\x01\x124\n" +
+	"\aConnect\x12\x18.tollgate.v1.ClientBatch\x1a\x18.tollgate.v1.ServerBatch(\x010\x01\x12:\n" +
+	"\x05NewId\x12\x19.tollgate.v1.NewIdRequest\x1a\x16.tollgate.v1.PaymentId\x124\n" +
 	"\x03Pay\x12\x17.tollgate.v1.PayRequest\x1a\x14.tollgate.v1.Payment\x126\n" +
 	"\x04Vote\x12\x18.tollgate.v1.VoteRequest\x1a\x14.tollgate.v1.Payment\x12:\n" +
 	"\x06Cancel\x12\x1a.tollgate.v1.CancelRequest\x1a\x14.tollgate.v1.Payment\x12:\n" +
@@ -2725,151 +2774,154 @@ func file_tollgate_v1_clearing_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_clearing_proto_rawDescData
 }
 
-var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_tollgate_v1_clearing_proto_goTypes = []any{
-	(*PayRequest)(nil),          // 0: tollgate.v1.PayRequest
-	(*VoteRequest)(nil),         // 1: tollgate.v1.VoteRequest
-	(*CancelRequest)(nil),       // 2: tollgate.v1.CancelRequest
-	(*StatusRequest)(nil),       // 3: tollgate.v1.StatusRequest
-	(*GetInvitersRequest)(nil),  // 4: tollgate.v1.GetInvitersRequest
-	(*SetInvitersRequest)(nil),  // 5: tollgate.v1.SetInvitersRequest
-	(*Inviters)(nil),            // 6: tollgate.v1.Inviters
-	(*GetAccountRequest)(nil),   // 7: tollgate.v1.GetAccountRequest
-	(*SetDelegatesRequest)(nil), // 8: tollgate.v1.SetDelegatesRequest
-	(*StatementRequest)(nil),    // 9: tollgate.v1.StatementRequest
-	(*FeedRequest)(nil),         // 10: tollgate.v1.FeedRequest
-	(*PostingPage)(nil),         // 11: tollgate.v1.PostingPage
-	(*AcquireRequest)(nil),      // 12: tollgate.v1.AcquireRequest
-	(*AwaitRequest)(nil),        // 13: tollgate.v1.AwaitRequest
-	(*Standing)(nil),            // 14: tollgate.v1.Standing
-	(*RenewRequest)(nil),        // 15: tollgate.v1.RenewRequest
-	(*ReleaseRequest)(nil),      // 16: tollgate.v1.ReleaseRequest
-	(*Released)(nil),            // 17: tollgate.v1.Released
-	(*InspectRequest)(nil),      // 18: tollgate.v1.InspectRequest
-	(*ResourceState)(nil),       // 19: tollgate.v1.ResourceState
-	(*DeclarePoolRequest)(nil),  // 20: tollgate.v1.DeclarePoolRequest
-	(*PutRequest)(nil),          // 21: tollgate.v1.PutRequest
-	(*GetRequest)(nil),          // 22: tollgate.v1.GetRequest
-	(*Value)(nil),               // 23: tollgate.v1.Value
-	(*CheckTokenRequest)(nil),   // 24: tollgate.v1.CheckTokenRequest
-	(*ClientBatch)(nil),         // 25: tollgate.v1.ClientBatch
-	(*Hello)(nil),               // 26: tollgate.v1.Hello
-	(*Request)(nil),             // 27: tollgate.v1.Request
-	(*ServerBatch)(nil),         // 28: tollgate.v1.ServerBatch
-	(*Welcome)(nil),             // 29: tollgate.v1.Welcome
-	(*Response)(nil),            // 30: tollgate.v1.Response
-	(*Invitation)(nil),          // 31: tollgate.v1.Invitation
-	(*PaymentId)(nil),           // 32: tollgate.v1.PaymentId
-	(*Terms)(nil),               // 33: tollgate.v1.Terms
-	(*Posting)(nil),             // 34: tollgate.v1.Posting
-	(*Resource)(nil),            // 35: tollgate.v1.Resource
-	(*Lease)(nil),               // 36: tollgate.v1.Lease
-	(*Terminal)(nil),            // 37: tollgate.v1.Terminal
-	(*Payment)(nil),             // 38: tollgate.v1.Payment
-	(*Problem)(nil),             // 39: tollgate.v1.Problem
-	(*Account)(nil),             // 40: tollgate.v1.Account
+	(*NewIdRequest)(nil),        // 0: tollgate.v1.NewIdRequest
+	(*PayRequest)(nil),          // 1: tollgate.v1.PayRequest
+	(*VoteRequest)(nil),         // 2: tollgate.v1.VoteRequest
+	(*CancelRequest)(nil),       // 3: tollgate.v1.CancelRequest
+	(*StatusRequest)(nil),       // 4: tollgate.v1.StatusRequest
+	(*GetInvitersRequest)(nil),  // 5: tollgate.v1.GetInvitersRequest
+	(*SetInvitersRequest)(nil),  // 6: tollgate.v1.SetInvitersRequest
+	(*Inviters)(nil),            // 7: tollgate.v1.Inviters
+	(*GetAccountRequest)(nil),   // 8: tollgate.v1.GetAccountRequest
+	(*SetDelegatesRequest)(nil), // 9: tollgate.v1.SetDelegatesRequest
+	(*StatementRequest)(nil),    // 10: tollgate.v1.StatementRequest
+	(*FeedRequest)(nil),         // 11: tollgate.v1.FeedRequest
+	(*PostingPage)(nil),         // 12: tollgate.v1.PostingPage
+	(*AcquireRequest)(nil),      // 13: tollgate.v1.AcquireRequest
+	(*AwaitRequest)(nil),        // 14: tollgate.v1.AwaitRequest
+	(*Standing)(nil),            // 15: tollgate.v1.Standing
+	(*RenewRequest)(nil),        // 16: tollgate.v1.RenewRequest
+	(*ReleaseRequest)(nil),      // 17: tollgate.v1.ReleaseRequest
+	(*Released)(nil),            // 18: tollgate.v1.Released
+	(*InspectRequest)(nil),      // 19: tollgate.v1.InspectRequest
+	(*ResourceState)(nil),       // 20: tollgate.v1.ResourceState
+	(*DeclarePoolRequest)(nil),  // 21: tollgate.v1.DeclarePoolRequest
+	(*PutRequest)(nil),          // 22: tollgate.v1.PutRequest
+	(*GetRequest)(nil),          // 23: tollgate.v1.GetRequest
+	(*Value)(nil),               // 24: tollgate.v1.Value
+	(*CheckTokenRequest)(nil),   // 25: tollgate.v1.CheckTokenRequest
+	(*ClientBatch)(nil),         // 26: tollgate.v1.ClientBatch
+	(*Hello)(nil),               // 27: tollgate.v1.Hello
+	(*Request)(nil),             // 28: tollgate.v1.Request
+	(*ServerBatch)(nil),         // 29: tollgate.v1.ServerBatch
+	(*Welcome)(nil),             // 30: tollgate.v1.Welcome
+	(*Response)(nil),            // 31: tollgate.v1.Response
+	(*Invitation)(nil),          // 32: tollgate.v1.Invitation
+	(*PaymentId)(nil),           // 33: tollgate.v1.PaymentId
+	(*Terms)(nil),               // 34: tollgate.v1.Terms
+	(*Posting)(nil),             // 35: tollgate.v1.Posting
+	(*Resource)(nil),            // 36: tollgate.v1.Resource
+	(*Lease)(nil),               // 37: tollgate.v1.Lease
+	(*Terminal)(nil),            // 38: tollgate.v1.Terminal
+	(*Payment)(nil),             // 39: tollgate.v1.Payment
+	(*Problem)(nil),             // 40: tollgate.v1.Problem
+	(*Account)(nil),             // 41: tollgate.v1.Account
 }
 var file_tollgate_v1_clearing_proto_depIdxs = []int32{
-	32, // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
-	33, // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
-	32, // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
-	32, // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
-	32, // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
-	34, // 5: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
-	35, // 6: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
-	35, // 7: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
-	36, // 8: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
-	35, // 9: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
-	35, // 10: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
-	35, // 11: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
-	35, // 12: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
-	36, // 13: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
-	37, // 14: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
-	35, // 15: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
-	35, // 16: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
-	35, // 17: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
-	35, // 18: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
-	37, // 19: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
-	26, // 20: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
-	27, // 21: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
-	0,  // 22: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
-	1,  // 23: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
-	2,  // 24: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
-	3,  // 25: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
-	7,  // 26: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
-	8,  // 27: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
-	9,  // 28: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
-	10, // 29: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
-	12, // 30: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
-	13, // 31: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
-	15, // 32: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
-	16, // 33: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
-	18, // 34: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
-	20, // 35: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
-	21, // 36: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
-	22, // 37: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
-	24, // 38: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
-	4,  // 39: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
-	5,  // 40: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
-	29, // 41: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
-	30, // 42: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
-	31, // 43: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
-	38, // 44: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
-	37, // 45: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
-	39, // 46: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
-	38, // 47: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
-	40, // 48: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
-	11, // 49: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
-	14, // 50: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
-	36, // 51: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
-	17, // 52: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
-	19, // 53: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
-	23, // 54: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
-	6,  // 55: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
-	32, // 56: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
-	33, // 57: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
-	25, // 58: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
-	0,  // 59: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
-	1,  // 60: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
-	2,  // 61: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
-	3,  // 62: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
-	4,  // 63: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
-	5,  // 64: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
-	7,  // 65: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
-	8,  // 66: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
-	9,  // 67: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
-	10, // 68: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
-	12, // 69: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
-	13, // 70: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
-	15, // 71: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
-	16, // 72: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
-	18, // 73: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
-	20, // 74: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
-	21, // 75: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
-	22, // 76: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
-	24, // 77: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
-	28, // 78: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
-	38, // 79: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
-	38, // 80: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
-	38, // 81: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
-	38, // 82: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
-	6,  // 83: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
-	6,  // 84: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
-	40, // 85: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
-	40, // 86: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
-	11, // 87: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
-	11, // 88: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
-	14, // 89: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
-	14, // 90: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
-	36, // 91: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
-	17, // 92: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
-	19, // 93: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
-	19, // 94: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
-	23, // 95: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
-	23, // 96: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
-	36, // 97: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
-	78, // [78:98] is the sub-list for method output_type
-	58, // [58:78] is the sub-list for method input_type
+	33, // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
+	34, // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
+	33, // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
+	33, // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
+	33, // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
+	35, // 5: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
+	36, // 6: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
+	36, // 7: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
+	37, // 8: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
+	36, // 9: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
+	36, // 10: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
+	36, // 11: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
+	36, // 12: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
+	37, // 13: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
+	38, // 14: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
+	36, // 15: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
+	36, // 16: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
+	36, // 17: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
+	36, // 18: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
+	38, // 19: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
+	27, // 20: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
+	28, // 21: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
+	1,  // 22: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
+	2,  // 23: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
+	3,  // 24: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
+	4,  // 25: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
+	8,  // 26: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
+	9,  // 27: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
+	10, // 28: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
+	11, // 29: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
+	13, // 30: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
+	14, // 31: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
+	16, // 32: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
+	17, // 33: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
+	19, // 34: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
+	21, // 35: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
+	22, // 36: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
+	23, // 37: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
+	25, // 38: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
+	5,  // 39: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
+	6,  // 40: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
+	30, // 41: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
+	31, // 42: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
+	32, // 43: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
+	39, // 44: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
+	38, // 45: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
+	40, // 46: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
+	39, // 47: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
+	41, // 48: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
+	12, // 49: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
+	15, // 50: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
+	37, // 51: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
+	18, // 52: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
+	20, // 53: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
+	24, // 54: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
+	7,  // 55: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
+	33, // 56: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
+	34, // 57: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
+	26, // 58: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
+	0,  // 59: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
+	1,  // 60: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
+	2,  // 61: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
+	3,  // 62: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
+	4,  // 63: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
+	5,  // 64: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
+	6,  // 65: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
+	8,  // 66: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
+	9,  // 67: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
+	10, // 68: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
+	11, // 69: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
+	13, // 70: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
+	14, // 71: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
+	16, // 72: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
+	17, // 73: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
+	19, // 74: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
+	21, // 75: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
+	22, // 76: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
+	23, // 77: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
+	25, // 78: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
+	29, // 79: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
+	33, // 80: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
+	39, // 81: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
+	39, // 82: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
+	39, // 83: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
+	39, // 84: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
+	7,  // 85: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
+	7,  // 86: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
+	41, // 87: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
+	41, // 88: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
+	12, // 89: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
+	12, // 90: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
+	15, // 91: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
+	15, // 92: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
+	37, // 93: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
+	18, // 94: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
+	20, // 95: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
+	20, // 96: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
+	24, // 97: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
+	24, // 98: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
+	37, // 99: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
+	79, // [79:100] is the sub-list for method output_type
+	58, // [58:79] is the sub-list for method input_type
 	58, // [58:58] is the sub-list for extension type_name
 	58, // [58:58] is the sub-list for extension extendee
 	0,  // [0:58] is the sub-list for field type_name
@@ -2881,7 +2933,7 @@ func file_tollgate_v1_clearing_proto_init() {
 		return
 	}
 	file_tollgate_v1_types_proto_init()
-	file_tollgate_v1_clearing_proto_msgTypes[27].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[28].OneofWrappers = []any{
 		(*Request_Pay)(nil),
 		(*Request_Vote)(nil),
 		(*Request_Cancel)(nil),
@@ -2902,7 +2954,7 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Request_GetInviters)(nil),
 		(*Request_SetInviters)(nil),
 	}
-	file_tollgate_v1_clearing_proto_msgTypes[30].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[31].OneofWrappers = []any{
 		(*Response_Problem)(nil),
 		(*Response_Payment)(nil),
 		(*Response_Account)(nil),
@@ -2920,7 +2972,7 @@ func file_tollgate_v1_clearing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_clearing_proto_rawDesc), len(file_tollgate_v1_clearing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Clearing_Connect_FullMethodName      = "/tollgate.v1.Clearing/Connect"
+	Clearing_NewId_FullMethodName        = "/tollgate.v1.Clearing/NewId"
 	Clearing_Pay_FullMethodName          = "/tollgate.v1.Clearing/Pay"
 	Clearing_Vote_FullMethodName         = "/tollgate.v1.Clearing/Vote"
 	Clearing_Cancel_FullMethodName       = "/tollgate.v1.Clearing/Cancel"
@@ -55,6 +56,9 @@ const (
 type ClearingClient interface {
 	// Connect carries a terminal's requests, invitations and outcomes in batches.
 	Connect(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ClientBatch, ServerBatch], error)
+	// NewId makes an id for a payment of the caller's, and logs nothing. Store all of
+	// it before paying. It is only a plain call, since a stream is told the time.
+	NewId(ctx context.Context, in *NewIdRequest, opts ...grpc.CallOption) (*PaymentId, error)
 	// Pay proposes a payment. The same id and terms get the same outcome for ever.
 	Pay(ctx context.Context, in *PayRequest, opts ...grpc.CallOption) (*Payment, error)
 	// Vote answers an invitation. Once a Payment is returned, the vote is logged
@@ -119,6 +123,16 @@ func (c *clearingClient) Connect(ctx context.Context, opts ...grpc.CallOption) (
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Clearing_ConnectClient = grpc.BidiStreamingClient[ClientBatch, ServerBatch]
+
+func (c *clearingClient) NewId(ctx context.Context, in *NewIdRequest, opts ...grpc.CallOption) (*PaymentId, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PaymentId)
+	err := c.cc.Invoke(ctx, Clearing_NewId_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *clearingClient) Pay(ctx context.Context, in *PayRequest, opts ...grpc.CallOption) (*Payment, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -324,6 +338,9 @@ func (c *clearingClient) CheckToken(ctx context.Context, in *CheckTokenRequest, 
 type ClearingServer interface {
 	// Connect carries a terminal's requests, invitations and outcomes in batches.
 	Connect(grpc.BidiStreamingServer[ClientBatch, ServerBatch]) error
+	// NewId makes an id for a payment of the caller's, and logs nothing. Store all of
+	// it before paying. It is only a plain call, since a stream is told the time.
+	NewId(context.Context, *NewIdRequest) (*PaymentId, error)
 	// Pay proposes a payment. The same id and terms get the same outcome for ever.
 	Pay(context.Context, *PayRequest) (*Payment, error)
 	// Vote answers an invitation. Once a Payment is returned, the vote is logged
@@ -378,6 +395,9 @@ type UnimplementedClearingServer struct{}
 
 func (UnimplementedClearingServer) Connect(grpc.BidiStreamingServer[ClientBatch, ServerBatch]) error {
 	return status.Error(codes.Unimplemented, "method Connect not implemented")
+}
+func (UnimplementedClearingServer) NewId(context.Context, *NewIdRequest) (*PaymentId, error) {
+	return nil, status.Error(codes.Unimplemented, "method NewId not implemented")
 }
 func (UnimplementedClearingServer) Pay(context.Context, *PayRequest) (*Payment, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pay not implemented")
@@ -463,6 +483,24 @@ func _Clearing_Connect_Handler(srv interface{}, stream grpc.ServerStream) error 
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Clearing_ConnectServer = grpc.BidiStreamingServer[ClientBatch, ServerBatch]
+
+func _Clearing_NewId_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NewIdRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).NewId(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_NewId_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).NewId(ctx, req.(*NewIdRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Clearing_Pay_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PayRequest)
@@ -813,6 +851,10 @@ var Clearing_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "tollgate.v1.Clearing",
 	HandlerType: (*ClearingServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "NewId",
+			Handler:    _Clearing_NewId_Handler,
+		},
 		{
 			MethodName: "Pay",
 			Handler:    _Clearing_Pay_Handler,

@@ -4,7 +4,7 @@
 
 import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Account, AccountSchema, Lease, LeaseSchema, Payment, PaymentId, PaymentSchema, Posting, Problem, Resource, Terminal, Terms } from "./types_pb.js";
+import type { Account, AccountSchema, Lease, LeaseSchema, Payment, PaymentId, PaymentIdSchema, PaymentSchema, Posting, Problem, Resource, Terminal, Terms } from "./types_pb.js";
 import { file_tollgate_v1_types } from "./types_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -12,7 +12,26 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/clearing.proto.
  */
 export const file_tollgate_v1_clearing: GenFile = /*@__PURE__*/
-  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiYQoKUGF5UmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIhCgV0ZXJtcxgCIAEoCzISLnRvbGxnYXRlLnYxLlRlcm1zEgwKBHdhaXQYAyABKAgiXAoLVm90ZVJlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSDgoGZGlnZXN0GAIgASgMEgsKA3llcxgDIAEoCBIMCgR3YWl0GAQgASgIIjMKDUNhbmNlbFJlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQiUQoNU3RhdHVzUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIMCgR3YWl0GAIgASgIEg4KBmRldGFpbBgDIAEoCCIUChJHZXRJbnZpdGVyc1JlcXVlc3QiNwoSU2V0SW52aXRlcnNSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SEAoIcmVwbGFjZXMYAiABKA0iPQoISW52aXRlcnMSDwoHbWVtYmVycxgBIAMoDRIPCgd2ZXJzaW9uGAIgASgNEg8KB3BhcnRpYWwYAyABKAgiJAoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoBCJLChNTZXREZWxlZ2F0ZXNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSEQoJZGVsZWdhdGVzGAIgAygNEhAKCHJlcGxhY2VzGAMgASgNIkIKEFN0YXRlbWVudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIOCgZjdXJzb3IYAiABKAkSDQoFbGltaXQYAyABKA0iLAoLRmVlZFJlcXVlc3QSDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNIlMKC1Bvc3RpbmdQYWdlEiYKCHBvc3RpbmdzGAEgAygLMhQudG9sbGdhdGUudjEuUG9zdGluZxIOCgZjdXJzb3IYAiABKAkSDAoEbW9yZRgDIAEoCCKAAQoOQWNxdWlyZVJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIOCgZ0aWNrZXQYAiABKAQSDgoGdHRsX21zGAMgASgNEhUKDXdhaXRfbGltaXRfbXMYBCABKA0SDgoGc2VyaWFsGAUgASgEIlUKDEF3YWl0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIMCgR3YWl0GAMgASgIIj8KCFN0YW5kaW5nEiEKBWxlYXNlGAEgASgLMhIudG9sbGdhdGUudjEuTGVhc2USEAoIcG9zaXRpb24YAiABKA0iVgoMUmVuZXdSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdHRsX21zGAMgASgNImgKDlJlbGVhc2VSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdGlja2V0GAMgASgEEg4KBnNlcmlhbBgEIAEoBCIZCghSZWxlYXNlZBINCgVlbmRlZBgBIAEoCCI5Cg5JbnNwZWN0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlIpACCg1SZXNvdXJjZVN0YXRlEicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SIwoHaG9sZGVycxgEIAMoCzISLnRvbGxnYXRlLnYxLkxlYXNlEiYKB3dhaXRlcnMYBSADKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIUCgxob2xkZXJfY291bnQYBiABKA0SFAoMd2FpdGVyX2NvdW50GAcgASgNEhAKCGRyYWluaW5nGAggASgNEhYKDmJsb2NrZWRfZGViaXRzGAkgASgNEg8KB3ZlcnNpb24YCiABKA0icwoSRGVjbGFyZVBvb2xSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SEAoIcmVwbGFjZXMYBCABKA0iYwoKUHV0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEg8KB3ZlcnNpb24YAyABKAQSDAoEZGF0YRgEIAEoDCI1CgpHZXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2UiNQoFVmFsdWUSDwoHdmVyc2lvbhgBIAEoBBINCgV0b2tlbhgCIAEoBBIMCgRkYXRhGAMgASgMInIKEUNoZWNrVG9rZW5SZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSJQoGaG9sZGVyGAMgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwiWAoLQ2xpZW50QmF0Y2gSIQoFaGVsbG8YASABKAsyEi50b2xsZ2F0ZS52MS5IZWxsbxImCghyZXF1ZXN0cxgCIAMoCzIULnRvbGxnYXRlLnYxLlJlcXVlc3QiLAoFSGVsbG8SDgoGbGlzdGVuGAEgASgIEhMKC3N0YW5kYnlfZm9yGAIgASgNIrYHCgdSZXF1ZXN0EgsKA3RhZxgBIAEoBBImCgNwYXkYAiABKAsyFy50b2xsZ2F0ZS52MS5QYXlSZXF1ZXN0SAASKAoEdm90ZRgDIAEoCzIYLnRvbGxnYXRlLnYxLlZvdGVSZXF1ZXN0SAASLAoGY2FuY2VsGAQgASgLMhoudG9sbGdhdGUudjEuQ2FuY2VsUmVxdWVzdEgAEiwKBnN0YXR1cxgFIAEoCzIaLnRvbGxnYXRlLnYxLlN0YXR1c1JlcXVlc3RIABI1CgtnZXRfYWNjb3VudBgGIAEoCzIeLnRvbGxnYXRlLnYxLkdldEFjY291bnRSZXF1ZXN0SAASOQoNc2V0X2RlbGVnYXRlcxgHIAEoCzIgLnRvbGxnYXRlLnYxLlNldERlbGVnYXRlc1JlcXVlc3RIABIyCglzdGF0ZW1lbnQYCCABKAsyHS50b2xsZ2F0ZS52MS5TdGF0ZW1lbnRSZXF1ZXN0SAASKAoEZmVlZBgJIAEoCzIYLnRvbGxnYXRlLnYxLkZlZWRSZXF1ZXN0SAASLgoHYWNxdWlyZRgKIAEoCzIbLnRvbGxnYXRlLnYxLkFjcXVpcmVSZXF1ZXN0SAASKgoFYXdhaXQYCyABKAsyGS50b2xsZ2F0ZS52MS5Bd2FpdFJlcXVlc3RIABIqCgVyZW5ldxgMIAEoCzIZLnRvbGxnYXRlLnYxLlJlbmV3UmVxdWVzdEgAEi4KB3JlbGVhc2UYDSABKAsyGy50b2xsZ2F0ZS52MS5SZWxlYXNlUmVxdWVzdEgAEi4KB2luc3BlY3QYDiABKAsyGy50b2xsZ2F0ZS52MS5JbnNwZWN0UmVxdWVzdEgAEjcKDGRlY2xhcmVfcG9vbBgPIAEoCzIfLnRvbGxnYXRlLnYxLkRlY2xhcmVQb29sUmVxdWVzdEgAEiYKA3B1dBgQIAEoCzIXLnRvbGxnYXRlLnYxLlB1dFJlcXVlc3RIABImCgNnZXQYESABKAsyFy50b2xsZ2F0ZS52MS5HZXRSZXF1ZXN0SAASNQoLY2hlY2tfdG9rZW4YEiABKAsyHi50b2xsZ2F0ZS52MS5DaGVja1Rva2VuUmVxdWVzdEgAEjcKDGdldF9pbnZpdGVycxgTIAEoCzIfLnRvbGxnYXRlLnYxLkdldEludml0ZXJzUmVxdWVzdEgAEjcKDHNldF9pbnZpdGVycxgUIAEoCzIfLnRvbGxnYXRlLnYxLlNldEludml0ZXJzUmVxdWVzdEgAQgYKBGJvZHki9AEKC1NlcnZlckJhdGNoEiUKB3dlbGNvbWUYASABKAsyFC50b2xsZ2F0ZS52MS5XZWxjb21lEigKCXJlc3BvbnNlcxgCIAMoCzIVLnRvbGxnYXRlLnYxLlJlc3BvbnNlEiwKC2ludml0YXRpb25zGAMgAygLMhcudG9sbGdhdGUudjEuSW52aXRhdGlvbhImCghvdXRjb21lcxgEIAMoCzIULnRvbGxnYXRlLnYxLlBheW1lbnQSDQoFbGVhdmUYBSABKAgSEQoJdGFrZV9vdmVyGAYgASgIEg4KBndpbmRvdxgHIAEoDRIMCgR0aW1lGAggASgEInEKB1dlbGNvbWUSIgoDeW91GAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwSDgoGc2VydmVyGAIgASgNEg8KB3NlcnZlcnMYAyADKAkSDwoHbGVhZGVycxgEIAMoDRIQCghzdGFuZGJ5cxgFIAMoDSLRAwoIUmVzcG9uc2USCwoDdGFnGAEgASgEEicKB3Byb2JsZW0YAiABKAsyFC50b2xsZ2F0ZS52MS5Qcm9ibGVtSAASJwoHcGF5bWVudBgDIAEoCzIULnRvbGxnYXRlLnYxLlBheW1lbnRIABInCgdhY2NvdW50GAQgASgLMhQudG9sbGdhdGUudjEuQWNjb3VudEgAEiwKCHBvc3RpbmdzGAUgASgLMhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2VIABIpCghzdGFuZGluZxgGIAEoCzIVLnRvbGxnYXRlLnYxLlN0YW5kaW5nSAASIwoFbGVhc2UYByABKAsyEi50b2xsZ2F0ZS52MS5MZWFzZUgAEikKCHJlbGVhc2VkGAggASgLMhUudG9sbGdhdGUudjEuUmVsZWFzZWRIABIuCghyZXNvdXJjZRgJIAEoCzIaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGVIABIjCgV2YWx1ZRgKIAEoCzISLnRvbGxnYXRlLnYxLlZhbHVlSAASKQoIaW52aXRlcnMYCyABKAsyFS50b2xsZ2F0ZS52MS5JbnZpdGVyc0gAEgwKBG1vcmUYDyABKAhCBgoEYm9keSJ5CgpJbnZpdGF0aW9uEiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDgoGZGlnZXN0GAMgASgMEhQKDHJlbWFpbmluZ19tcxgEIAEoDTL6CQoIQ2xlYXJpbmcSQQoHQ29ubmVjdBIYLnRvbGxnYXRlLnYxLkNsaWVudEJhdGNoGhgudG9sbGdhdGUudjEuU2VydmVyQmF0Y2goATABEjQKA1BheRIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjYKBFZvdGUSGC50b2xsZ2F0ZS52MS5Wb3RlUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGQ2FuY2VsEhoudG9sbGdhdGUudjEuQ2FuY2VsUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGU3RhdHVzEhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSRQoLR2V0SW52aXRlcnMSHy50b2xsZ2F0ZS52MS5HZXRJbnZpdGVyc1JlcXVlc3QaFS50b2xsZ2F0ZS52MS5JbnZpdGVycxJFCgtTZXRJbnZpdGVycxIfLnRvbGxnYXRlLnYxLlNldEludml0ZXJzUmVxdWVzdBoVLnRvbGxnYXRlLnYxLkludml0ZXJzEkIKCkdldEFjY291bnQSHi50b2xsZ2F0ZS52MS5HZXRBY2NvdW50UmVxdWVzdBoULnRvbGxnYXRlLnYxLkFjY291bnQSRgoMU2V0RGVsZWdhdGVzEiAudG9sbGdhdGUudjEuU2V0RGVsZWdhdGVzUmVxdWVzdBoULnRvbGxnYXRlLnYxLkFjY291bnQSRAoJU3RhdGVtZW50Eh0udG9sbGdhdGUudjEuU3RhdGVtZW50UmVxdWVzdBoYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlEjoKBEZlZWQSGC50b2xsZ2F0ZS52MS5GZWVkUmVxdWVzdBoYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlEj0KB0FjcXVpcmUSGy50b2xsZ2F0ZS52MS5BY3F1aXJlUmVxdWVzdBoVLnRvbGxnYXRlLnYxLlN0YW5kaW5nEjkKBUF3YWl0EhkudG9sbGdhdGUudjEuQXdhaXRSZXF1ZXN0GhUudG9sbGdhdGUudjEuU3RhbmRpbmcSNgoFUmVuZXcSGS50b2xsZ2F0ZS52MS5SZW5ld1JlcXVlc3QaEi50b2xsZ2F0ZS52MS5MZWFzZRI9CgdSZWxlYXNlEhsudG9sbGdhdGUudjEuUmVsZWFzZVJlcXVlc3QaFS50b2xsZ2F0ZS52MS5SZWxlYXNlZBJCCgdJbnNwZWN0EhsudG9sbGdhdGUudjEuSW5zcGVjdFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEkoKC0RlY2xhcmVQb29sEh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRIyCgNQdXQSFy50b2xsZ2F0ZS52MS5QdXRSZXF1ZXN0GhIudG9sbGdhdGUudjEuVmFsdWUSMgoDR2V0EhcudG9sbGdhdGUudjEuR2V0UmVxdWVzdBoSLnRvbGxnYXRlLnYxLlZhbHVlEkAKCkNoZWNrVG9rZW4SHi50b2xsZ2F0ZS52MS5DaGVja1Rva2VuUmVxdWVzdBoSLnRvbGxnYXRlLnYxLkxlYXNlQkRaQmdpdGh1Yi5jb20vdG9sbGdhdGUtY2xlYXJpbmcvdG9sbGdhdGUvcHJvdG8vdG9sbGdhdGUvdjE7dG9sbGdhdGV2MWIGcHJvdG8z", [file_tollgate_v1_types]);
+  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiHgoMTmV3SWRSZXF1ZXN0Eg4KBmFuY2hvchgBIAEoBCJhCgpQYXlSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDAoEd2FpdBgDIAEoCCJcCgtWb3RlUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZkaWdlc3QYAiABKAwSCwoDeWVzGAMgASgIEgwKBHdhaXQYBCABKAgiMwoNQ2FuY2VsUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZCJRCg1TdGF0dXNSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEgwKBHdhaXQYAiABKAgSDgoGZGV0YWlsGAMgASgIIhQKEkdldEludml0ZXJzUmVxdWVzdCI3ChJTZXRJbnZpdGVyc1JlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIQCghyZXBsYWNlcxgCIAEoDSI9CghJbnZpdGVycxIPCgdtZW1iZXJzGAEgAygNEg8KB3ZlcnNpb24YAiABKA0SDwoHcGFydGlhbBgDIAEoCCIkChFHZXRBY2NvdW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEIksKE1NldERlbGVnYXRlc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIRCglkZWxlZ2F0ZXMYAiADKA0SEAoIcmVwbGFjZXMYAyABKA0iQgoQU3RhdGVtZW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg4KBmN1cnNvchgCIAEoCRINCgVsaW1pdBgDIAEoDSIsCgtGZWVkUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSDQoFbGltaXQYAiABKA0iUwoLUG9zdGluZ1BhZ2USJgoIcG9zdGluZ3MYASADKAsyFC50b2xsZ2F0ZS52MS5Qb3N0aW5nEg4KBmN1cnNvchgCIAEoCRIMCgRtb3JlGAMgASgIIoABCg5BY3F1aXJlUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIOCgZ0dGxfbXMYAyABKA0SFQoNd2FpdF9saW1pdF9tcxgEIAEoDRIOCgZzZXJpYWwYBSABKAQiVQoMQXdhaXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDgoGdGlja2V0GAIgASgEEgwKBHdhaXQYAyABKAgiPwoIU3RhbmRpbmcSIQoFbGVhc2UYASABKAsyEi50b2xsZ2F0ZS52MS5MZWFzZRIQCghwb3NpdGlvbhgCIAEoDSJWCgxSZW5ld1JlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIOCgZ0dGxfbXMYAyABKA0iaAoOUmVsZWFzZVJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIOCgZ0aWNrZXQYAyABKAQSDgoGc2VyaWFsGAQgASgEIhkKCFJlbGVhc2VkEg0KBWVuZGVkGAEgASgIIjkKDkluc3BlY3RSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2UikAIKDVJlc291cmNlU3RhdGUSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgVzbG90cxgCIAEoDRITCgtzaGFyZWRfd2l0aBgDIAMoDRIjCgdob2xkZXJzGAQgAygLMhIudG9sbGdhdGUudjEuTGVhc2USJgoHd2FpdGVycxgFIAMoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEhQKDGhvbGRlcl9jb3VudBgGIAEoDRIUCgx3YWl0ZXJfY291bnQYByABKA0SEAoIZHJhaW5pbmcYCCABKA0SFgoOYmxvY2tlZF9kZWJpdHMYCSABKA0SDwoHdmVyc2lvbhgKIAEoDSJzChJEZWNsYXJlUG9vbFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgVzbG90cxgCIAEoDRITCgtzaGFyZWRfd2l0aBgDIAMoDRIQCghyZXBsYWNlcxgEIAEoDSJjCgpQdXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDwoHdmVyc2lvbhgDIAEoBBIMCgRkYXRhGAQgASgMIjUKCkdldFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZSI1CgVWYWx1ZRIPCgd2ZXJzaW9uGAEgASgEEg0KBXRva2VuGAIgASgEEgwKBGRhdGEYAyABKAwicgoRQ2hlY2tUb2tlblJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIlCgZob2xkZXIYAyABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbCJYCgtDbGllbnRCYXRjaBIhCgVoZWxsbxgBIAEoCzISLnRvbGxnYXRlLnYxLkhlbGxvEiYKCHJlcXVlc3RzGAIgAygLMhQudG9sbGdhdGUudjEuUmVxdWVzdCIsCgVIZWxsbxIOCgZsaXN0ZW4YASABKAgSEwoLc3RhbmRieV9mb3IYAiABKA0itgcKB1JlcXVlc3QSCwoDdGFnGAEgASgEEiYKA3BheRgCIAEoCzIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3RIABIoCgR2b3RlGAMgASgLMhgudG9sbGdhdGUudjEuVm90ZVJlcXVlc3RIABIsCgZjYW5jZWwYBCABKAsyGi50b2xsZ2F0ZS52MS5DYW5jZWxSZXF1ZXN0SAASLAoGc3RhdHVzGAUgASgLMhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdEgAEjUKC2dldF9hY2NvdW50GAYgASgLMh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3RIABI5Cg1zZXRfZGVsZWdhdGVzGAcgASgLMiAudG9sbGdhdGUudjEuU2V0RGVsZWdhdGVzUmVxdWVzdEgAEjIKCXN0YXRlbWVudBgIIAEoCzIdLnRvbGxnYXRlLnYxLlN0YXRlbWVudFJlcXVlc3RIABIoCgRmZWVkGAkgASgLMhgudG9sbGdhdGUudjEuRmVlZFJlcXVlc3RIABIuCgdhY3F1aXJlGAogASgLMhsudG9sbGdhdGUudjEuQWNxdWlyZVJlcXVlc3RIABIqCgVhd2FpdBgLIAEoCzIZLnRvbGxnYXRlLnYxLkF3YWl0UmVxdWVzdEgAEioKBXJlbmV3GAwgASgLMhkudG9sbGdhdGUudjEuUmVuZXdSZXF1ZXN0SAASLgoHcmVsZWFzZRgNIAEoCzIbLnRvbGxnYXRlLnYxLlJlbGVhc2VSZXF1ZXN0SAASLgoHaW5zcGVjdBgOIAEoCzIbLnRvbGxnYXRlLnYxLkluc3BlY3RSZXF1ZXN0SAASNwoMZGVjbGFyZV9wb29sGA8gASgLMh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0SAASJgoDcHV0GBAgASgLMhcudG9sbGdhdGUudjEuUHV0UmVxdWVzdEgAEiYKA2dldBgRIAEoCzIXLnRvbGxnYXRlLnYxLkdldFJlcXVlc3RIABI1CgtjaGVja190b2tlbhgSIAEoCzIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0SAASNwoMZ2V0X2ludml0ZXJzGBMgASgLMh8udG9sbGdhdGUudjEuR2V0SW52aXRlcnNSZXF1ZXN0SAASNwoMc2V0X2ludml0ZXJzGBQgASgLMh8udG9sbGdhdGUudjEuU2V0SW52aXRlcnNSZXF1ZXN0SABCBgoEYm9keSL0AQoLU2VydmVyQmF0Y2gSJQoHd2VsY29tZRgBIAEoCzIULnRvbGxnYXRlLnYxLldlbGNvbWUSKAoJcmVzcG9uc2VzGAIgAygLMhUudG9sbGdhdGUudjEuUmVzcG9uc2USLAoLaW52aXRhdGlvbnMYAyADKAsyFy50b2xsZ2F0ZS52MS5JbnZpdGF0aW9uEiYKCG91dGNvbWVzGAQgAygLMhQudG9sbGdhdGUudjEuUGF5bWVudBINCgVsZWF2ZRgFIAEoCBIRCgl0YWtlX292ZXIYBiABKAgSDgoGd2luZG93GAcgASgNEgwKBHRpbWUYCCABKAQicQoHV2VsY29tZRIiCgN5b3UYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIOCgZzZXJ2ZXIYAiABKA0SDwoHc2VydmVycxgDIAMoCRIPCgdsZWFkZXJzGAQgAygNEhAKCHN0YW5kYnlzGAUgAygNItEDCghSZXNwb25zZRILCgN0YWcYASABKAQSJwoHcHJvYmxlbRgCIAEoCzIULnRvbGxnYXRlLnYxLlByb2JsZW1IABInCgdwYXltZW50GAMgASgLMhQudG9sbGdhdGUudjEuUGF5bWVudEgAEicKB2FjY291bnQYBCABKAsyFC50b2xsZ2F0ZS52MS5BY2NvdW50SAASLAoIcG9zdGluZ3MYBSABKAsyGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZUgAEikKCHN0YW5kaW5nGAYgASgLMhUudG9sbGdhdGUudjEuU3RhbmRpbmdIABIjCgVsZWFzZRgHIAEoCzISLnRvbGxnYXRlLnYxLkxlYXNlSAASKQoIcmVsZWFzZWQYCCABKAsyFS50b2xsZ2F0ZS52MS5SZWxlYXNlZEgAEi4KCHJlc291cmNlGAkgASgLMhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZUgAEiMKBXZhbHVlGAogASgLMhIudG9sbGdhdGUudjEuVmFsdWVIABIpCghpbnZpdGVycxgLIAEoCzIVLnRvbGxnYXRlLnYxLkludml0ZXJzSAASDAoEbW9yZRgPIAEoCEIGCgRib2R5InkKCkludml0YXRpb24SIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSIQoFdGVybXMYAiABKAsyEi50b2xsZ2F0ZS52MS5UZXJtcxIOCgZkaWdlc3QYAyABKAwSFAoMcmVtYWluaW5nX21zGAQgASgNMrYKCghDbGVhcmluZxJBCgdDb25uZWN0EhgudG9sbGdhdGUudjEuQ2xpZW50QmF0Y2gaGC50b2xsZ2F0ZS52MS5TZXJ2ZXJCYXRjaCgBMAESOgoFTmV3SWQSGS50b2xsZ2F0ZS52MS5OZXdJZFJlcXVlc3QaFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSNAoDUGF5EhcudG9sbGdhdGUudjEuUGF5UmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSNgoEVm90ZRIYLnRvbGxnYXRlLnYxLlZvdGVSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBI6CgZDYW5jZWwSGi50b2xsZ2F0ZS52MS5DYW5jZWxSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBI6CgZTdGF0dXMSGi50b2xsZ2F0ZS52MS5TdGF0dXNSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBJFCgtHZXRJbnZpdGVycxIfLnRvbGxnYXRlLnYxLkdldEludml0ZXJzUmVxdWVzdBoVLnRvbGxnYXRlLnYxLkludml0ZXJzEkUKC1NldEludml0ZXJzEh8udG9sbGdhdGUudjEuU2V0SW52aXRlcnNSZXF1ZXN0GhUudG9sbGdhdGUudjEuSW52aXRlcnMSQgoKR2V0QWNjb3VudBIeLnRvbGxnYXRlLnYxLkdldEFjY291bnRSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJGCgxTZXREZWxlZ2F0ZXMSIC50b2xsZ2F0ZS52MS5TZXREZWxlZ2F0ZXNSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJECglTdGF0ZW1lbnQSHS50b2xsZ2F0ZS52MS5TdGF0ZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2USOgoERmVlZBIYLnRvbGxnYXRlLnYxLkZlZWRSZXF1ZXN0GhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2USPQoHQWNxdWlyZRIbLnRvbGxnYXRlLnYxLkFjcXVpcmVSZXF1ZXN0GhUudG9sbGdhdGUudjEuU3RhbmRpbmcSOQoFQXdhaXQSGS50b2xsZ2F0ZS52MS5Bd2FpdFJlcXVlc3QaFS50b2xsZ2F0ZS52MS5TdGFuZGluZxI2CgVSZW5ldxIZLnRvbGxnYXRlLnYxLlJlbmV3UmVxdWVzdBoSLnRvbGxnYXRlLnYxLkxlYXNlEj0KB1JlbGVhc2USGy50b2xsZ2F0ZS52MS5SZWxlYXNlUmVxdWVzdBoVLnRvbGxnYXRlLnYxLlJlbGVhc2VkEkIKB0luc3BlY3QSGy50b2xsZ2F0ZS52MS5JbnNwZWN0UmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSSgoLRGVjbGFyZVBvb2wSHy50b2xsZ2F0ZS52MS5EZWNsYXJlUG9vbFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEjIKA1B1dBIXLnRvbGxnYXRlLnYxLlB1dFJlcXVlc3QaEi50b2xsZ2F0ZS52MS5WYWx1ZRIyCgNHZXQSFy50b2xsZ2F0ZS52MS5HZXRSZXF1ZXN0GhIudG9sbGdhdGUudjEuVmFsdWUSQAoKQ2hlY2tUb2tlbhIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0GhIudG9sbGdhdGUudjEuTGVhc2VCRFpCZ2l0aHViLmNvbS90b2xsZ2F0ZS1jbGVhcmluZy90b2xsZ2F0ZS9wcm90by90b2xsZ2F0ZS92MTt0b2xsZ2F0ZXYxYgZwcm90bzM", [file_tollgate_v1_types]);
+
+/**
+ * @generated from message tollgate.v1.NewIdRequest
+ */
+export type NewIdRequest = Message<"tollgate.v1.NewIdRequest"> & {
+  /**
+   * As in PaymentId.
+   *
+   * @generated from field: uint64 anchor = 1;
+   */
+  anchor: bigint;
+};
+
+/**
+ * Describes the message tollgate.v1.NewIdRequest.
+ * Use `create(NewIdRequestSchema)` to create a new message.
+ */
+export const NewIdRequestSchema: GenMessage<NewIdRequest> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 0);
 
 /**
  * @generated from message tollgate.v1.PayRequest
@@ -41,7 +60,7 @@ export type PayRequest = Message<"tollgate.v1.PayRequest"> & {
  * Use `create(PayRequestSchema)` to create a new message.
  */
 export const PayRequestSchema: GenMessage<PayRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 0);
+  messageDesc(file_tollgate_v1_clearing, 1);
 
 /**
  * @generated from message tollgate.v1.VoteRequest
@@ -75,7 +94,7 @@ export type VoteRequest = Message<"tollgate.v1.VoteRequest"> & {
  * Use `create(VoteRequestSchema)` to create a new message.
  */
 export const VoteRequestSchema: GenMessage<VoteRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 1);
+  messageDesc(file_tollgate_v1_clearing, 2);
 
 /**
  * @generated from message tollgate.v1.CancelRequest
@@ -92,7 +111,7 @@ export type CancelRequest = Message<"tollgate.v1.CancelRequest"> & {
  * Use `create(CancelRequestSchema)` to create a new message.
  */
 export const CancelRequestSchema: GenMessage<CancelRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 2);
+  messageDesc(file_tollgate_v1_clearing, 3);
 
 /**
  * @generated from message tollgate.v1.StatusRequest
@@ -119,7 +138,7 @@ export type StatusRequest = Message<"tollgate.v1.StatusRequest"> & {
  * Use `create(StatusRequestSchema)` to create a new message.
  */
 export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 3);
+  messageDesc(file_tollgate_v1_clearing, 4);
 
 /**
  * @generated from message tollgate.v1.GetInvitersRequest
@@ -132,7 +151,7 @@ export type GetInvitersRequest = Message<"tollgate.v1.GetInvitersRequest"> & {
  * Use `create(GetInvitersRequestSchema)` to create a new message.
  */
 export const GetInvitersRequestSchema: GenMessage<GetInvitersRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 4);
+  messageDesc(file_tollgate_v1_clearing, 5);
 
 /**
  * @generated from message tollgate.v1.SetInvitersRequest
@@ -159,7 +178,7 @@ export type SetInvitersRequest = Message<"tollgate.v1.SetInvitersRequest"> & {
  * Use `create(SetInvitersRequestSchema)` to create a new message.
  */
 export const SetInvitersRequestSchema: GenMessage<SetInvitersRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 5);
+  messageDesc(file_tollgate_v1_clearing, 6);
 
 /**
  * Inviters are the members whose payments may name a terminal as a voter, signer
@@ -195,7 +214,7 @@ export type Inviters = Message<"tollgate.v1.Inviters"> & {
  * Use `create(InvitersSchema)` to create a new message.
  */
 export const InvitersSchema: GenMessage<Inviters> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 6);
+  messageDesc(file_tollgate_v1_clearing, 7);
 
 /**
  * @generated from message tollgate.v1.GetAccountRequest
@@ -212,7 +231,7 @@ export type GetAccountRequest = Message<"tollgate.v1.GetAccountRequest"> & {
  * Use `create(GetAccountRequestSchema)` to create a new message.
  */
 export const GetAccountRequestSchema: GenMessage<GetAccountRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 7);
+  messageDesc(file_tollgate_v1_clearing, 8);
 
 /**
  * @generated from message tollgate.v1.SetDelegatesRequest
@@ -244,7 +263,7 @@ export type SetDelegatesRequest = Message<"tollgate.v1.SetDelegatesRequest"> & {
  * Use `create(SetDelegatesRequestSchema)` to create a new message.
  */
 export const SetDelegatesRequestSchema: GenMessage<SetDelegatesRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 8);
+  messageDesc(file_tollgate_v1_clearing, 9);
 
 /**
  * @generated from message tollgate.v1.StatementRequest
@@ -275,7 +294,7 @@ export type StatementRequest = Message<"tollgate.v1.StatementRequest"> & {
  * Use `create(StatementRequestSchema)` to create a new message.
  */
 export const StatementRequestSchema: GenMessage<StatementRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 9);
+  messageDesc(file_tollgate_v1_clearing, 10);
 
 /**
  * @generated from message tollgate.v1.FeedRequest
@@ -299,7 +318,7 @@ export type FeedRequest = Message<"tollgate.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 10);
+  messageDesc(file_tollgate_v1_clearing, 11);
 
 /**
  * @generated from message tollgate.v1.PostingPage
@@ -328,7 +347,7 @@ export type PostingPage = Message<"tollgate.v1.PostingPage"> & {
  * Use `create(PostingPageSchema)` to create a new message.
  */
 export const PostingPageSchema: GenMessage<PostingPage> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 11);
+  messageDesc(file_tollgate_v1_clearing, 12);
 
 /**
  * @generated from message tollgate.v1.AcquireRequest
@@ -377,7 +396,7 @@ export type AcquireRequest = Message<"tollgate.v1.AcquireRequest"> & {
  * Use `create(AcquireRequestSchema)` to create a new message.
  */
 export const AcquireRequestSchema: GenMessage<AcquireRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 12);
+  messageDesc(file_tollgate_v1_clearing, 13);
 
 /**
  * @generated from message tollgate.v1.AwaitRequest
@@ -406,7 +425,7 @@ export type AwaitRequest = Message<"tollgate.v1.AwaitRequest"> & {
  * Use `create(AwaitRequestSchema)` to create a new message.
  */
 export const AwaitRequestSchema: GenMessage<AwaitRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 13);
+  messageDesc(file_tollgate_v1_clearing, 14);
 
 /**
  * A Standing says that a ticket holds a lease, or is durably in the queue.
@@ -434,7 +453,7 @@ export type Standing = Message<"tollgate.v1.Standing"> & {
  * Use `create(StandingSchema)` to create a new message.
  */
 export const StandingSchema: GenMessage<Standing> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 14);
+  messageDesc(file_tollgate_v1_clearing, 15);
 
 /**
  * @generated from message tollgate.v1.RenewRequest
@@ -461,7 +480,7 @@ export type RenewRequest = Message<"tollgate.v1.RenewRequest"> & {
  * Use `create(RenewRequestSchema)` to create a new message.
  */
 export const RenewRequestSchema: GenMessage<RenewRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 15);
+  messageDesc(file_tollgate_v1_clearing, 16);
 
 /**
  * Set token, or ticket. A ticket cancels a wait, and releases its lease if the
@@ -499,7 +518,7 @@ export type ReleaseRequest = Message<"tollgate.v1.ReleaseRequest"> & {
  * Use `create(ReleaseRequestSchema)` to create a new message.
  */
 export const ReleaseRequestSchema: GenMessage<ReleaseRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 16);
+  messageDesc(file_tollgate_v1_clearing, 17);
 
 /**
  * @generated from message tollgate.v1.Released
@@ -518,7 +537,7 @@ export type Released = Message<"tollgate.v1.Released"> & {
  * Use `create(ReleasedSchema)` to create a new message.
  */
 export const ReleasedSchema: GenMessage<Released> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 17);
+  messageDesc(file_tollgate_v1_clearing, 18);
 
 /**
  * @generated from message tollgate.v1.InspectRequest
@@ -535,7 +554,7 @@ export type InspectRequest = Message<"tollgate.v1.InspectRequest"> & {
  * Use `create(InspectRequestSchema)` to create a new message.
  */
 export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 18);
+  messageDesc(file_tollgate_v1_clearing, 19);
 
 /**
  * @generated from message tollgate.v1.ResourceState
@@ -605,7 +624,7 @@ export type ResourceState = Message<"tollgate.v1.ResourceState"> & {
  * Use `create(ResourceStateSchema)` to create a new message.
  */
 export const ResourceStateSchema: GenMessage<ResourceState> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 19);
+  messageDesc(file_tollgate_v1_clearing, 20);
 
 /**
  * @generated from message tollgate.v1.DeclarePoolRequest
@@ -644,7 +663,7 @@ export type DeclarePoolRequest = Message<"tollgate.v1.DeclarePoolRequest"> & {
  * Use `create(DeclarePoolRequestSchema)` to create a new message.
  */
 export const DeclarePoolRequestSchema: GenMessage<DeclarePoolRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 20);
+  messageDesc(file_tollgate_v1_clearing, 21);
 
 /**
  * @generated from message tollgate.v1.PutRequest
@@ -681,7 +700,7 @@ export type PutRequest = Message<"tollgate.v1.PutRequest"> & {
  * Use `create(PutRequestSchema)` to create a new message.
  */
 export const PutRequestSchema: GenMessage<PutRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 21);
+  messageDesc(file_tollgate_v1_clearing, 22);
 
 /**
  * @generated from message tollgate.v1.GetRequest
@@ -698,7 +717,7 @@ export type GetRequest = Message<"tollgate.v1.GetRequest"> & {
  * Use `create(GetRequestSchema)` to create a new message.
  */
 export const GetRequestSchema: GenMessage<GetRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 22);
+  messageDesc(file_tollgate_v1_clearing, 23);
 
 /**
  * @generated from message tollgate.v1.Value
@@ -729,7 +748,7 @@ export type Value = Message<"tollgate.v1.Value"> & {
  * Use `create(ValueSchema)` to create a new message.
  */
 export const ValueSchema: GenMessage<Value> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 23);
+  messageDesc(file_tollgate_v1_clearing, 24);
 
 /**
  * @generated from message tollgate.v1.CheckTokenRequest
@@ -758,7 +777,7 @@ export type CheckTokenRequest = Message<"tollgate.v1.CheckTokenRequest"> & {
  * Use `create(CheckTokenRequestSchema)` to create a new message.
  */
 export const CheckTokenRequestSchema: GenMessage<CheckTokenRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 24);
+  messageDesc(file_tollgate_v1_clearing, 25);
 
 /**
  * The first batch on a stream carries hello. A batch holds at most 1,024
@@ -783,7 +802,7 @@ export type ClientBatch = Message<"tollgate.v1.ClientBatch"> & {
  * Use `create(ClientBatchSchema)` to create a new message.
  */
 export const ClientBatchSchema: GenMessage<ClientBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 25);
+  messageDesc(file_tollgate_v1_clearing, 26);
 
 /**
  * @generated from message tollgate.v1.Hello
@@ -812,7 +831,7 @@ export type Hello = Message<"tollgate.v1.Hello"> & {
  * Use `create(HelloSchema)` to create a new message.
  */
 export const HelloSchema: GenMessage<Hello> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 26);
+  messageDesc(file_tollgate_v1_clearing, 27);
 
 /**
  * @generated from message tollgate.v1.Request
@@ -950,7 +969,7 @@ export type Request = Message<"tollgate.v1.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 27);
+  messageDesc(file_tollgate_v1_clearing, 28);
 
 /**
  * @generated from message tollgate.v1.ServerBatch
@@ -1023,7 +1042,7 @@ export type ServerBatch = Message<"tollgate.v1.ServerBatch"> & {
  * Use `create(ServerBatchSchema)` to create a new message.
  */
 export const ServerBatchSchema: GenMessage<ServerBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 28);
+  messageDesc(file_tollgate_v1_clearing, 29);
 
 /**
  * @generated from message tollgate.v1.Welcome
@@ -1068,7 +1087,7 @@ export type Welcome = Message<"tollgate.v1.Welcome"> & {
  * Use `create(WelcomeSchema)` to create a new message.
  */
 export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 29);
+  messageDesc(file_tollgate_v1_clearing, 30);
 
 /**
  * @generated from message tollgate.v1.Response
@@ -1159,7 +1178,7 @@ export type Response = Message<"tollgate.v1.Response"> & {
  * Use `create(ResponseSchema)` to create a new message.
  */
 export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 30);
+  messageDesc(file_tollgate_v1_clearing, 31);
 
 /**
  * An Invitation asks a terminal to vote. Its terms have every default filled in.
@@ -1195,7 +1214,7 @@ export type Invitation = Message<"tollgate.v1.Invitation"> & {
  * Use `create(InvitationSchema)` to create a new message.
  */
 export const InvitationSchema: GenMessage<Invitation> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 31);
+  messageDesc(file_tollgate_v1_clearing, 32);
 
 /**
  * Clearing is what terminals call. Any server takes any request; the caller is
@@ -1218,6 +1237,17 @@ export const Clearing: GenService<{
     methodKind: "bidi_streaming";
     input: typeof ClientBatchSchema;
     output: typeof ServerBatchSchema;
+  },
+  /**
+   * NewId makes an id for a payment of the caller's, and logs nothing. Store all of
+   * it before paying. It is only a plain call, since a stream is told the time.
+   *
+   * @generated from rpc tollgate.v1.Clearing.NewId
+   */
+  newId: {
+    methodKind: "unary";
+    input: typeof NewIdRequestSchema;
+    output: typeof PaymentIdSchema;
   },
   /**
    * Pay proposes a payment. The same id and terms get the same outcome for ever.
