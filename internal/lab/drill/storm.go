@@ -111,7 +111,7 @@ func (r *run) capacity() float64 {
 // kept up, or less if it did not, for as long as that could give a higher figure.
 func (r *run) sustainedCapacity(best float64, length time.Duration) (sustained float64) {
 	offered := best
-	for range sized(r, 1, 3) {
+	for range sized(r, 2, 3) {
 		w := r.stormWorkload()
 		w.Payments.Rate = workload.Steady(offered)
 		r.startLoad(w, 0)
