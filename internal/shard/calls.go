@@ -18,6 +18,8 @@ type Result struct {
 	Payment *commit.Payment
 	// Grew is the bytes that the call added to a value or a declaration. It may be negative.
 	Grew int
+	// Repeat is set for a Pay that found its payment there already.
+	Repeat bool
 }
 
 func answer[A call.Answer](a A, problem *domain.Problem) Result {
@@ -80,7 +82,10 @@ func (s *Shard) carryOut(c call.Call) Result {
 	}
 	switch r := c.Request.(type) {
 	case *call.Pay:
-		return payment(s.Coordinator.Propose(r.ID, r.Terms, r.Certain))
+		started := s.Coordinator.Started
+		result := payment(s.Coordinator.Propose(r.ID, r.Terms, r.Certain))
+		result.Repeat = result.Payment != nil && s.Coordinator.Started == started
+		return result
 	case *call.Vote:
 		return payment(s.Coordinator.Vote(c.Caller, r.ID, r.Digest, r.Yes))
 	case *call.Cancel:

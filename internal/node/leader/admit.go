@@ -66,6 +66,8 @@ func (l *Leader) settleDeposit(a *ask, result shard.Result) {
 	case a.deposit == 0:
 	case refused && problem.Reason == domain.Unavailable:
 		l.queue.Return(a.call.Caller, int(a.deposit))
+	case result.Repeat && result.Payment.State != domain.Aborted: // or an aborted payment could fill the log for nothing
+		l.queue.Return(a.call.Caller, int(a.deposit))
 	case !refused && overwrites(a.call.Request): // or a value could be written empty, and then filled for nothing
 		l.queue.Return(a.call.Caller, int(a.deposit)-result.Grew)
 		l.meter.Add(a.call.Caller, admission.KeptBytes, max(result.Grew, 0))
