@@ -56,6 +56,8 @@ type Config struct {
 	Wake func()
 	// KeepEntries is how far behind a replica may fall and still catch up from the log.
 	KeepEntries uint64
+	// LogBytes bounds the log, even while a replica that is catching up holds it back.
+	LogBytes int64
 	// EnoughPending is how many changed rows call for an early checkpoint, if not the usual number.
 	EnoughPending int
 	// Observe, if set, is shown each log entry just before it is applied.
@@ -109,7 +111,7 @@ func Open(cfg Config) (*Node, error) {
 		machine{n}.Load(s.State)
 		n.Replica = replica.Start(replica.Config{Self: n.Self, Replicas: n.Topology.Replicas(n.Topology.ShardOfServer(n.Self)),
 			Store: s, SyncMarker: n.SyncMarker, Machine: machine{n}, History: n.History, Network: network{n},
-			Clock: n.Clock, Rand: n.Rand, Log: n.Log, KeepEntries: n.KeepEntries, EnoughPending: n.EnoughPending, Observe: n.Observe})
+			Clock: n.Clock, Rand: n.Rand, Log: n.Log, KeepEntries: n.KeepEntries, LogBytes: n.LogBytes, EnoughPending: n.EnoughPending, Observe: n.Observe})
 	})
 	if err != nil {
 		return nil, err
@@ -254,6 +256,7 @@ func (n *Node) receive(from domain.ServerID, message peer.Message) {
 type network struct{ *Node }
 
 func (n network) Send(to domain.ServerID, m peer.Message) { n.Mesh.Send(to, m) }
+func (n network) Hurry(to domain.ServerID)                { n.Mesh.Hurry(to) }
 
 func (n network) Flush() {
 	if n.leader != nil {

@@ -31,7 +31,6 @@ func newSaga(t *testing.T, segmentRows int) *saga {
 	shape.limits.Window = time.Second
 	shape.limits.SegmentRows = segmentRows
 	s := &saga{story: newStory(t, shape)}
-	s.unchecked = true // TEMP
 	s.oldest = s.payOnce(s.leaderOf(0))
 	for slices.ContainsFunc(s.servers, func(server *server) bool { return s.collected(server) < 3 }) {
 		s.payOnce(s.leaderOf(0))
@@ -43,7 +42,6 @@ func (s *saga) payOnce(door *server) domain.PaymentID {
 	s.t.Helper()
 	s.paid++
 	pay := s.transfer(s.alice, s.account(0, s.paid%2), s.account(0, 1-s.paid%2))
-	pay.ID.Time = door.node().IDTime()
 	s.expect("committed", s.once(s.alice, door, pay))
 	s.runFor(10 * time.Millisecond)
 	return pay.ID
@@ -114,24 +112,32 @@ func TestHistoryOutlivesEveryDisk(t *testing.T) {
 	}
 }
 
-// The copy is so slow that its first offer lapses, and more is sealed before the next.
+// One segment is so long in coming that the first offer lapses, and more is sealed before the next.
 func TestSegmentsThatAreSealedDuringACopyAreCopiedToo(t *testing.T) {
 	s := newSaga(t, 60)
 	leader, followers := s.cast(0)
 	wiped, had := followers[0], s.collected(leader)
+	show := hide(s.firstSegment(), leader, followers[1])
 	s.restartOn(wiped, nil)
-	wiped.slowness = 100 * time.Millisecond
-	for s.collected(leader) < had+6 {
+	for until := s.now + 5*time.Second; s.now < until; {
 		s.payOnce(leader)
 	}
-	if s.collected(wiped) != 0 {
-		t.Fatal("the copy was too quick for this story")
-	}
-	wiped.slowness = 0
+	show()
 	s.awaitReady(wiped)
 	if s.collected(wiped) <= had {
 		t.Errorf("it is ready with %d segments, so it installed the first snapshot", s.collected(wiped))
 	}
+}
+
+// hide takes a file from servers for a while. One that has it open can still read it.
+func hide(path string, from ...*server) (show func()) {
+	rename := func(old, new string) {
+		for _, server := range from {
+			must(server.disk.Rename(old, new))
+		}
+	}
+	rename(path, path+".hidden")
+	return func() { rename(path+".hidden", path) }
 }
 
 func TestASnapshotWaitsForASoundCopyOfEachSegment(t *testing.T) {
@@ -225,17 +231,14 @@ func TestAReplicaMendsItsOwnSegment(t *testing.T) {
 				s.once(s.alice, donor, &call.Status{ID: s.oldest})
 				s.once(s.alice, donor, &call.Status{ID: s.oldest})
 			}
-			must(followers[1].disk.Rename(path, path+".hidden"))
-			must(leader.disk.Rename(path, path+".hidden"))
+			show := hide(path, donors...)
 			spoil(s, spoiled)
 			s.runFor(100 * time.Millisecond)
 			s.throughout(5*time.Second, "it is not ready", func() bool { return !spoiled.takesPart() })
 			if !s.says(spoiled, "missing or damaged") {
 				t.Error("it reports no problem")
 			}
-			for _, donor := range donors {
-				must(donor.disk.Rename(path+".hidden", path))
-			}
+			show()
 			s.awaitReady(spoiled)
 			if s.says(spoiled, "missing or damaged") {
 				t.Error("it still reports a problem")

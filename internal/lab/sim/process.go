@@ -20,6 +20,8 @@ import (
 const (
 	// workTime is the least time between two calls of Work.
 	workTime = 20 * time.Microsecond
+	// logBytesPerEntry is small enough that a replica which is slow to catch up meets the log's bound.
+	logBytesPerEntry = 8 << 10
 	// epoch is the wall time at which every run starts.
 	epoch = 1_800_000_000 * time.Second
 )
@@ -72,7 +74,7 @@ func (p *process) config() node.Config {
 	limits := domain.DefaultLimits()
 	limits.Shard = w.limits
 	return node.Config{Self: p.id, Release: p.release, Topology: w.topology, Limits: limits, Pace: w.pace, SharePackets: w.sharePackets, Store: disk, KeepEntries: w.keepEntries,
-		EnoughPending: w.enoughPending, SyncMarker: p.openSyncMarker(), Wire: p, Terminals: p, Clock: p, Wake: p.wake, Log: log,
+		LogBytes: int64(w.keepEntries) * logBytesPerEntry, EnoughPending: w.enoughPending, SyncMarker: p.openSyncMarker(), Wire: p, Terminals: p, Clock: p, Wake: p.wake, Log: log,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Observe: func(at domain.Position, entry []byte) {
 			if !p.dead {

@@ -50,17 +50,17 @@ type (
 		Lost         bool     // the answerer knows that it has forgotten things itself
 		Vouched      bool     // an operator says that the answerer's disk is the true one
 	}
-	// ChunkWanted asks for the rows of a snapshot that follow a key.
+	// ChunkWanted asks for a burst of the rows of a snapshot that follow a key.
 	ChunkWanted struct {
-		Index uint64
-		After []byte
+		Index, View uint64
+		After       []byte
 	}
-	// Chunk is the answer.
+	// Chunk is one part of the answer.
 	Chunk struct {
 		ChunkWanted
-		Rows     []byte
-		Checksum uint32
-		Last     bool
+		Rows            []byte
+		Checksum        uint32
+		EndsBurst, Last bool
 	}
 	// PiecesWanted asks for a burst of a segment's file.
 	PiecesWanted struct {
@@ -76,6 +76,17 @@ type (
 		Lacking         bool // the sender cannot read the file
 	}
 )
+
+// An Offer is the data of Raft's snapshot message.
+type Offer struct {
+	View     uint64 // to ask for
+	Manifest []byte // of the segments that go with it
+}
+
+func (o *Offer) Fields(c *codec.Coder) {
+	codec.Uint(c, &o.View)
+	c.Bytes(&o.Manifest)
+}
 
 // BurstChunks is how many chunks or pieces answer one request. A heartbeat may have to wait behind them.
 const BurstChunks = 8
@@ -234,6 +245,7 @@ func (m *RejoinAnswer) Fields(c *codec.Coder) {
 
 func (m *ChunkWanted) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Index)
+	codec.Uint(c, &m.View)
 	c.Bytes(&m.After)
 }
 
@@ -241,6 +253,7 @@ func (m *Chunk) Fields(c *codec.Coder) {
 	m.ChunkWanted.Fields(c)
 	c.Bytes(&m.Rows)
 	codec.Uint(c, &m.Checksum)
+	c.Bool(&m.EndsBurst)
 	c.Bool(&m.Last)
 }
 

@@ -47,9 +47,10 @@ type History interface {
 	Whole() bool
 }
 
-// Network is the mesh as a replica uses it.
+// Network is the mesh as a replica uses it. Any goroutine may call Send and Hurry.
 type Network interface {
 	Send(to domain.ServerID, m peer.Message)
+	Hurry(to domain.ServerID)
 	Flush()
 }
 
@@ -67,6 +68,8 @@ type Config struct {
 	Log        *slog.Logger
 	// KeepEntries is how far behind a replica may fall and still catch up from the log.
 	KeepEntries uint64
+	// LogBytes bounds the log, even while a replica that is catching up holds it back.
+	LogBytes int64
 	// EnoughPending is how many changed rows call for an early checkpoint, if not the usual number.
 	EnoughPending int
 	// Observe, if set, is shown each entry just before it is applied.
@@ -101,6 +104,9 @@ type other struct {
 	willing     bool
 	// probed is set when it has answered a heartbeat, after which even an empty append matters.
 	probed bool
+	// copies is the index of the snapshot that it last asked anyone for, which counts until copiesUntil.
+	copies      uint64
+	copiesUntil time.Duration
 }
 
 // Start returns a replica whose machine has been loaded from cfg.Store.
@@ -178,7 +184,7 @@ func (r *Replica) Receive(from domain.ServerID, message peer.Message) bool {
 	case *peer.RejoinAnswer:
 		r.receiveAnswer(from, m)
 	case *peer.ChunkWanted:
-		r.sendChunk(from, m)
+		r.sendChunks(from, m)
 	case *peer.Chunk:
 		r.receiveChunk(from, m)
 	default:
@@ -258,8 +264,11 @@ func (r *Replica) Work() time.Duration {
 	if ticked {
 		r.tickElections(now)
 		r.tickHandovers(now)
-		r.tickSnapshots(now)
 		r.askForCommit(now)
+		r.tickSnapshots(now)
+	}
+	if r.raft == nil { // the end of a snapshot can show that it must rejoin
+		return tick
 	}
 	if ticked || r.unapplied.overdue {
 		r.applySlice(r.raft.BasicStatus())
@@ -305,7 +314,7 @@ func (r *Replica) step() {
 	if !raft.IsEmptySnap(ready.Snapshot) {
 		r.applyAll()
 		r.sync(nil)
-		r.installSnapshot(ready.Snapshot)
+		r.installSnapshot()
 	}
 	if mustSync {
 		r.Network.Flush()

@@ -22,8 +22,8 @@ const (
 	maxDelay   = time.Second
 	// flushEvery bounds how much of the log a restart applies again.
 	flushEvery = 30 * time.Second
-	// A follower that is catching up holds the log back, up to this many times KeepEntries.
-	maxHoldBack = 20
+	// While no replica is catching up, the log has at most LogBytes / tailShare. A start reads all of it.
+	tailShare = 16
 )
 
 type saving struct {
@@ -42,7 +42,9 @@ func (r *Replica) save(now time.Duration) {
 		r.checkpoint()
 		state.Flush()
 	}
-	if durable := state.Durable(); now >= r.saving.flushAt || r.applied.Index > durable+r.KeepEntries {
+	durable := state.Durable()
+	long := r.applied.Index > durable+r.KeepEntries || r.Store.Log.Bytes(durable, r.applied.Index) > r.LogBytes/tailShare
+	if now >= r.saving.flushAt || long {
 		// Replicas that started together drift apart, so they do not all flush at once.
 		r.saving.flushAt = now + flushEvery/2 + time.Duration(r.Rand.Int64N(int64(flushEvery/2)))
 		r.compactLog(durable)
@@ -78,18 +80,15 @@ func (r *Replica) View() *store.View {
 	return r.Store.State.View()
 }
 
+// compactLog keeps a tail for replicas that are briefly away, and more for those that are catching up.
 func (r *Replica) compactLog(durable uint64) {
-	through := min(durable, r.applied.Index-min(r.applied.Index, r.KeepEntries))
+	log, applied := r.Store.Log, r.applied.Index
+	through := max(applied-min(applied, r.KeepEntries), log.Tail(applied, r.LogBytes/tailShare))
+	bound := log.Tail(applied, r.LogBytes)
 	for _, id := range r.Replicas {
-		needs := through
-		if s := r.snapshots.sending[id]; s != nil {
-			needs = s.view.Applied.Index
-		} else if r.leading != 0 && r.answers(id) {
-			needs = r.progress(id).Match
-		}
-		if needs+maxHoldBack*r.KeepEntries > r.applied.Index {
-			through = min(through, needs)
+		if index, known := r.needs(id); known && index >= bound {
+			through = min(through, index)
 		}
 	}
-	r.Store.Log.Compact(through)
+	log.Compact(min(through, durable))
 }

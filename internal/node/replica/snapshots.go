@@ -1,70 +1,67 @@
 package replica
 
 import (
-	"bytes"
+	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// Raft's snapshot message only names a position, and lists the segments of history that go with it.
-// The follower copies those first. If that takes long the offer lapses, and the next lists any newer ones.
-// It then pulls the rows from the leader's disk, and shows Raft the message once it has them all.
+// Raft's snapshot message is only an offer: it names a view of the leader's rows, and lists the segments
+// of history that go with it. The follower copies those first. If that takes long the offer lapses, and the
+// next lists any newer ones. It then pulls the rows, and shows Raft the message once it has them all.
+// This file is the donor's side, and fetching.go the follower's.
 const (
-	chunksPerTick = 10 // about 50 MB/s
-	// askAgainAfter repeats a request whose chunk was lost or damaged.
-	askAgainAfter = 500 * time.Millisecond
-	// giveUpAfter ends a transfer that makes no progress. The leader then offers again.
-	giveUpAfter = 3 * time.Second
+	// offerAgainAfter is how long a leader waits for a request.
+	offerAgainAfter = 3 * time.Second
+	// maxPause is how long a copy that has begun may stand still, and yet go on.
+	maxPause = time.Minute
 )
 
 // snapshots are the transfers under way: at most one to each other replica, and one to this.
 type snapshots struct {
 	sending  map[domain.ServerID]*sending
 	fetching *fetching // or nil
+	offers   uint64    // that this process has made
 }
 
-// sending is an offer that stands. Nobody says when a transfer is complete, so
-// it stands until the follower has not asked for giveUpAfter.
+// sending is a view that is kept for a follower, whether or not this replica still leads.
 type sending struct {
-	view    *store.View
-	askedAt time.Duration
+	view *store.View
+	// id tells apart views at one index, which differ if sealed rows were deleted in between.
+	id       uint64
+	snapshot *raftpb.Snapshot
+
+	offeredAt, askedAt time.Duration
+	begun              bool
+	burst              chan error // yields once the last burst has been read, if there has been one
 }
-
-// fetching is a snapshot that is arriving, with one chunk asked for at a time.
-type fetching struct {
-	from domain.ServerID
-	// Invariant (durability): Raft is not shown the offer until arrival is whole and the segments
-	// are gathered. Otherwise it would acknowledge an index whose rows this replica lacks.
-	offer   *peer.Raft
-	arrival *store.Arrival // nil until the segments are gathered
-
-	movedAt  time.Duration // when a chunk last came
-	askAt    time.Duration // the first tick from then on asks
-	asksLeft int           // in this tick
-}
-
-func (f *fetching) index() uint64 { return f.offer.Message.GetSnapshot().GetMetadata().GetIndex() }
 
 // describeSnapshot is all that Raft knows of a snapshot: its position, and no rows.
 func (r *Replica) describeSnapshot() *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{ConfState: r.voters(), Term: new(r.applied.Term), Index: new(r.applied.Index)}}
 }
 
-// offerSnapshot keeps the rows as they are now for one follower, in place of any earlier offer.
+// offerSnapshot offers the view that a follower has begun to copy, if the log still follows on from it, or else the rows as they are now.
 func (r *Replica) offerSnapshot(to domain.ServerID) *raftpb.Snapshot {
-	r.stopSending(to)
-	view := r.View()
-	r.snapshots.sending[to] = &sending{view: view, askedAt: r.Clock.Now()}
-	r.Log.Info("offering a snapshot", "to", to, "index", r.applied.Index)
-	offer := r.describeSnapshot()
-	offer.Data = r.History.Manifest(view)
-	return offer
+	s := r.snapshots.sending[to]
+	if s == nil || !s.begun || s.view.Applied.Index < r.Store.Log.Start().Index {
+		r.stopSending(to)
+		r.snapshots.offers++
+		s = &sending{view: r.View(), id: r.readiness.life + r.snapshots.offers, snapshot: r.describeSnapshot()}
+		s.snapshot.Data = codec.Append(nil, &peer.Offer{View: s.id, Manifest: r.History.Manifest(s.view)})
+		r.snapshots.sending[to] = s
+	}
+	s.offeredAt = r.Clock.Now()
+	r.Log.Info("offering a snapshot", "to", to, "index", s.view.Applied.Index)
+	return s.snapshot
 }
 
 func (r *Replica) stopSending(to domain.ServerID) {
@@ -74,86 +71,53 @@ func (r *Replica) stopSending(to domain.ServerID) {
 	}
 }
 
-func (r *Replica) sendChunk(to domain.ServerID, m *peer.ChunkWanted) {
-	if s := r.snapshots.sending[to]; s != nil && s.view.Applied.Index == m.Index {
-		s.askedAt = r.Clock.Now()
-		chunk := &peer.Chunk{ChunkWanted: *m}
-		chunk.Rows, chunk.Checksum, chunk.Last = s.view.Chunk(m.After)
+// sendChunks takes a request, which every replica is sent. Each keeps the log that
+// follows the view, since it may be leading when the copy ends. Only the donor answers.
+func (r *Replica) sendChunks(to domain.ServerID, m *peer.ChunkWanted) {
+	now := r.Clock.Now()
+	r.others[to].copies = m.Index
+	r.others[to].copiesUntil = now + maxPause
+	s := r.snapshots.sending[to]
+	if s == nil || s.id != m.View {
+		return
+	}
+	s.askedAt = now
+	s.begun = true
+	if s.burst != nil && len(s.burst) == 0 {
+		return
+	}
+	if s.burst != nil {
+		if err := <-s.burst; err != nil {
+			panic(rows.Failure{Err: err})
+		}
+	}
+	read := make(chan error, 1)
+	s.burst = read
+	r.Store.Scheduler.Go(func() {
+		last, err := r.sendAllButLast(to, s.view, *m)
+		if errors.Is(err, store.ErrViewClosed) {
+			err = nil
+		}
+		read <- err // before the chunk that calls for the next request
+		if last != nil {
+			r.Network.Send(to, last)
+			r.Network.Hurry(to)
+		}
+	})
+}
+
+// sendAllButLast reads a burst of chunks. It does not run on the replica's goroutine.
+func (r *Replica) sendAllButLast(to domain.ServerID, view *store.View, next peer.ChunkWanted) (last *peer.Chunk, err error) {
+	defer store.Recover(&err)
+	for count := 1; ; count++ {
+		chunk := &peer.Chunk{ChunkWanted: next, EndsBurst: count == peer.BurstChunks}
+		chunk.Rows, chunk.Checksum, chunk.Last = view.Chunk(next.After)
+		if chunk.Last || chunk.EndsBurst {
+			return chunk, nil
+		}
+		next.After = store.EachRow(chunk.Rows, func(_, _ []byte) {})
 		r.Network.Send(to, chunk)
-	}
-}
-
-// fetchSnapshot starts pulling an offered snapshot, unless Raft can answer without
-// it: the offer is from an old term, or holds nothing new.
-func (r *Replica) fetchSnapshot(from domain.ServerID, offer *peer.Raft) (started bool) {
-	f, status := &fetching{from: from, offer: offer, movedAt: r.Clock.Now(), asksLeft: chunksPerTick}, r.raft.BasicStatus()
-	if offer.Message.GetTerm() < status.GetTerm() || f.index() <= status.GetCommit() {
-		return false
-	}
-	r.stopFetching()
-	r.Log.Info("fetching a snapshot", "from", from, "index", f.index())
-	if err := r.History.Gather(offer.Message.GetSnapshot().GetData()); err != nil {
-		r.Log.Warn("could not read a snapshot's list of segments", "error", err)
-		return true
-	}
-	r.snapshots.fetching = f
-	r.askForChunk(f)
-	return true
-}
-
-func (r *Replica) askForChunk(f *fetching) {
-	if !r.History.Gathered() {
-		return
-	}
-	if f.arrival == nil {
-		f.arrival = r.Store.Receive()
-	}
-	f.asksLeft--
-	f.askAt = r.Clock.Now() + askAgainAfter
-	r.Network.Send(f.from, &peer.ChunkWanted{Index: f.index(), After: f.arrival.After})
-}
-
-// receiveChunk takes only the very chunk that comes next, and only if its checksum is right.
-func (r *Replica) receiveChunk(from domain.ServerID, m *peer.Chunk) {
-	f := r.snapshots.fetching
-	if f == nil || f.arrival == nil || f.from != from || f.index() != m.Index || !bytes.Equal(f.arrival.After, m.After) || !f.arrival.Add(m.Rows, m.Checksum) {
-		return
-	}
-	f.movedAt = r.Clock.Now()
-	f.askAt = 0
-	if m.Last {
-		r.drain()
-		if r.current(from, f.offer) && r.History.Gathered() { // either end may have rejoined since the offer
-			_ = r.raft.Step(f.offer.Message) // an error means that Raft ignored the offer
-			r.drain()                        // which installs it, if Raft still wants it
-		}
-		r.stopFetching()
-	} else if f.asksLeft > 0 {
-		r.askForChunk(f)
-	}
-}
-
-// installSnapshot replaces the rows and the log with what has arrived. Raft asks for
-// that only from within receiveChunk, so there is an arrival, and it is whole.
-func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) {
-	arrival := r.snapshots.fetching.arrival
-	r.snapshots.fetching = nil
-	r.dropSnapshots() // any that it offered while it led are of the rows that are about to go
-	arrival.Install()
-	r.writeSyncMarker()
-	r.applied = r.Store.State.Applied()
-	r.Machine.Load(r.Store.State)
-	r.postponeCampaign()
-	r.Log.Info("installed a snapshot", "index", snapshot.GetMetadata().GetIndex())
-}
-
-func (r *Replica) stopFetching() {
-	f := r.snapshots.fetching
-	r.snapshots.fetching = nil
-	if f != nil && f.arrival != nil {
-		if err := f.arrival.Discard(); err != nil {
-			r.Log.Warn("could not discard half a snapshot", "error", err)
-		}
+		r.Network.Hurry(to)
 	}
 }
 
@@ -165,22 +129,39 @@ func (r *Replica) dropSnapshots() {
 	}
 }
 
-// tickSnapshots ends the transfers that have stalled, and keeps the fetch to its pace.
+// tickSnapshots has Raft offer again to a follower that does not ask, and lets go of views that are no longer wanted.
 func (r *Replica) tickSnapshots(now time.Duration) {
 	for _, id := range r.Replicas {
-		if s := r.snapshots.sending[id]; s != nil && now-s.askedAt > giveUpAfter {
+		s := r.snapshots.sending[id]
+		if s == nil {
+			continue
+		}
+		silent := now-max(s.offeredAt, s.askedAt) > offerAgainAfter
+		installed := r.leading != 0 && r.progress(id).Match >= s.view.Applied.Index
+		if silent || installed {
+			r.raft.ReportSnapshot(uint64(id), raft.SnapshotFailure) // ignored if the follower has gone on to the log
+		}
+		abandoned := s.begun && now-s.askedAt > maxPause
+		if abandoned {
+			s.begun = false // so that the next offer is a new one
+		}
+		if installed || silent && !s.begun {
 			r.stopSending(id)
-			r.raft.ReportSnapshot(uint64(id), raft.SnapshotFailure) // ignored if it has succeeded
 		}
 	}
-	switch f := r.snapshots.fetching; {
-	case f == nil:
-	case now-f.movedAt > giveUpAfter:
-		r.stopFetching()
-	default:
-		f.asksLeft = chunksPerTick
-		if now >= f.askAt {
-			r.askForChunk(f)
-		}
+	r.tickFetching(now)
+}
+
+// needs returns the index after which another replica is known to need the log.
+func (r *Replica) needs(id domain.ServerID) (index uint64, known bool) {
+	if s := r.snapshots.sending[id]; s != nil {
+		index, known = s.view.Applied.Index, true
 	}
+	if o := r.others[id]; o != nil && r.Clock.Now() < o.copiesUntil {
+		index, known = o.copies, true
+	}
+	if r.leading != 0 && r.answers(id) {
+		index, known = max(index, r.progress(id).Match), true
+	}
+	return index, known
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sort"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -49,6 +50,8 @@ type place struct {
 	segment          *segment
 	offset           int64
 	length, checksum uint32
+	// before is the size of all earlier entries, counted from anywhere.
+	before int64
 }
 
 func (l *Log) Fields(c *codec.Coder) {
@@ -94,16 +97,45 @@ func (l *Log) replay(in *segment, offset int64, body []byte) {
 }
 
 func placeOf(term uint64, data []byte, in *segment, end int64) place {
-	return place{term, in, end - int64(len(data)), uint32(len(data)), crc32.Checksum(data, castagnoli)}
+	return place{term, in, end - int64(len(data)), uint32(len(data)), crc32.Checksum(data, castagnoli), 0}
 }
+
+// entryOverhead is about what an entry takes besides its data.
+const entryOverhead = 32
+
+func (p *place) through() int64 { return p.before + int64(p.length) + entryOverhead }
 
 // index brings places, which ran through oldEnd, up to date with a record.
 func (l *Log) index(oldEnd uint64, added []place) {
 	replaced := oldEnd + uint64(len(added)) - l.end.Index // huge if the log has jumped ahead
-	l.places = append(l.places[:uint64(len(l.places))-min(replaced, uint64(len(l.places)))], added...)
+	l.places = l.places[:uint64(len(l.places))-min(replaced, uint64(len(l.places)))]
+	for _, p := range added {
+		if n := len(l.places); n > 0 {
+			p.before = l.places[n-1].through()
+		}
+		l.places = append(l.places, p)
+	}
 	if keep := l.end.Index - l.start.Index; keep < uint64(len(l.places)) {
 		l.places = l.places[uint64(len(l.places))-keep:]
 	}
+}
+
+// Start returns the position that the first entry follows.
+func (l *Log) Start() domain.Position { return l.start }
+
+// Bytes returns the size of the entries that it has after one index and through another.
+func (l *Log) Bytes(after, through uint64) int64 {
+	after, through = max(after, l.start.Index), min(through, l.end.Index)
+	if after >= through {
+		return 0
+	}
+	return l.places[through-l.start.Index-1].through() - l.places[after-l.start.Index].before
+}
+
+// Tail returns the lowest index that the log could start after, with at most so many bytes through another.
+func (l *Log) Tail(through uint64, bytes int64) uint64 {
+	start := l.start.Index
+	return start + uint64(sort.Search(len(l.places), func(i int) bool { return l.Bytes(start+uint64(i), through) <= bytes }))
 }
 
 // End returns the position of the last entry.
@@ -206,7 +238,7 @@ func (l *Log) Entries(from, to, maxSize uint64) (entries []*raftpb.Entry, _ erro
 		return nil, raft.ErrUnavailable
 	}
 	for index, size := from, uint64(0); index < to; index++ {
-		size += uint64(l.places[index-l.start.Index-1].length) + 32
+		size += uint64(l.places[index-l.start.Index-1].length) + entryOverhead
 		if size > maxSize && len(entries) > 0 {
 			break
 		}

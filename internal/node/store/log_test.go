@@ -65,6 +65,16 @@ func TestLogMatchesASliceAcrossCrashes(t *testing.T) {
 			}) {
 				t.Fatalf("seed %d, step %d: %d entries after %v (%v), want %d after %v", seed, term, len(got), l.start, err, len(want), start)
 			}
+			limit, tail := random.Int64N(2000), l.End().Index
+			for size := int64(0); tail > start.Index; tail-- {
+				size += int64(len(want[tail-start.Index-1].Data)) + entryOverhead
+				if size > limit {
+					break
+				}
+			}
+			if got := l.Tail(l.End().Index, limit); got != tail {
+				t.Fatalf("seed %d, step %d: the last %d bytes follow entry %d, want %d", seed, term, limit, got, tail)
+			}
 		}
 	}
 }

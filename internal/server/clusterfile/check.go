@@ -35,6 +35,9 @@ func (c *Config) Check() error {
 	if c.Pace < 0 || c.Pace > 50*time.Millisecond {
 		return fmt.Errorf("pace is %s: give 0s to 50ms", c.Pace)
 	}
+	if c.LogMegabytes != 0 && (c.LogMegabytes < 256 || c.LogMegabytes > 1<<20) {
+		return fmt.Errorf("log_megabytes is %d: give 256 to 1048576, or leave it out", c.LogMegabytes)
+	}
 	if most := c.Limits.Shard.MaxVoteTimeout; most < domain.DefaultVoteTimeout {
 		return fmt.Errorf("limits.shard.max_vote_timeout is %s: give at least %s, or payments that set no timeout would be refused", most, domain.DefaultVoteTimeout)
 	}

@@ -13,6 +13,9 @@ import (
 // DefaultPace suits servers that have machines to themselves.
 const DefaultPace = 2 * time.Millisecond
 
+// DefaultLogMegabytes is the bound on the log of a cluster whose file gives none.
+const DefaultLogMegabytes = 2048
+
 // A Config is the cluster file. Every server of a cluster has the same one,
 // except that addresses and folders may differ and may change.
 type Config struct {
@@ -24,7 +27,9 @@ type Config struct {
 	Pace time.Duration `yaml:"pace"`
 	// SharePackets makes doors reach other shards through their own leader. It adds
 	// two hops to a call and saves most packets, so it suits crowded machines.
-	SharePackets bool          `yaml:"share_packets"`
+	SharePackets bool `yaml:"share_packets"`
+	// LogMegabytes bounds each replica's log. It is reached only while another replica catches up.
+	LogMegabytes int           `yaml:"log_megabytes,omitempty"`
 	Limits       domain.Limits `yaml:"limits"`
 	Restore      *Restore      `yaml:"restore,omitempty"`
 	Servers      []Server      `yaml:"servers"`
@@ -41,6 +46,9 @@ type Restore struct {
 	// A Rehearsal replaces no cluster. It is never activated, so it grants no leases.
 	Rehearsal bool `yaml:"rehearsal,omitempty"`
 }
+
+// LogBytes returns the bound on each replica's log.
+func (c *Config) LogBytes() int64 { return int64(cmp.Or(c.LogMegabytes, DefaultLogMegabytes)) << 20 }
 
 // Origin returns the id that a cluster shares with all that it replaced, and all that replace it.
 func (c *Config) Origin() string {
