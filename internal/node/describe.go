@@ -28,6 +28,7 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 		status.HealthProblems = append(status.HealthProblems, n.divergence())
 	}
 	status.HealthProblems = append(status.HealthProblems, n.History.HealthProblems()...)
+	status.HealthProblems = append(status.HealthProblems, n.History.ArchiveProblems(&n.Shard.Catalogue, n.leader != nil)...)
 	leases, waiters := n.Shard.Leases.Count()
 	return status, append(n.History.Describe(n.Shard), []metric.Reading{
 		{Name: "accounts", Value: int64(n.Shard.Ledger.Len()),

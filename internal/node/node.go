@@ -52,6 +52,9 @@ type Config struct {
 	Clock        domain.Clock
 	Rand         *rand.Rand
 	Log          *slog.Logger
+	// Archive is nil if there is none. Keep says what a replica keeps of what is there.
+	Archive history.Archive
+	Keep    history.Keep
 	// Wake asks for Work to be called soon. It must not block.
 	Wake func()
 	// KeepEntries is how far behind a replica may fall and still catch up from the log.
@@ -107,7 +110,7 @@ func Open(cfg Config) (*Node, error) {
 	n.store, err = store.Open(cfg.Store, func(s *store.Store) {
 		n.store = s
 		n.History = history.New(history.Config{Shard: n.Topology.ShardOfServer(n.Self), Topology: n.Topology, Store: s, Clock: n.Clock, Network: n.Mesh, Log: n.Log,
-			Others: n.otherReplicas(), Wake: n.Wake})
+			Others: n.otherReplicas(), Wake: n.Wake, Archive: n.Archive, Keep: n.Keep})
 		machine{n}.Load(s.State)
 		n.Replica = replica.Start(replica.Config{Self: n.Self, Replicas: n.Topology.Replicas(n.Topology.ShardOfServer(n.Self)),
 			Store: s, SyncMarker: n.SyncMarker, Machine: machine{n}, History: n.History, Network: network{n},
@@ -220,6 +223,7 @@ func (n *Node) work() time.Duration {
 	written := n.History.Work(n.Shard)
 	if n.leader != nil {
 		n.leader.Seal(written)
+		n.leader.Archive(n.History.Upload(&n.Shard.Catalogue))
 	}
 	network{n}.Flush()
 	if n.leader != nil && n.Replica.CanPropose() {

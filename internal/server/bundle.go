@@ -13,7 +13,9 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/server/archive"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
@@ -80,6 +82,24 @@ func (b *bundle) current() *clusterfile.Config {
 
 func (b *bundle) storeOptions() store.Options {
 	return store.Options{FS: vfs.Default, Dir: b.Data, Label: store.LabelOf(b.keeper.Cluster(), b.topology, b.self.ID), Log: b.Log}
+}
+
+// openArchive returns nil if there is none.
+func (b *bundle) openArchive() (history.Archive, error) {
+	config := b.current()
+	if len(config.Archive.Places) == 0 {
+		return nil, nil
+	}
+	a := &archive.Segments{Cluster: config.ID, Shard: b.self.Shard, ByName: map[string]*archive.Place{}, Replicated: map[string]bool{}}
+	for _, p := range config.Archive.Places {
+		place, err := archive.Open(p.Address)
+		if err != nil {
+			return nil, err
+		}
+		a.ByName[p.Name] = place
+		a.Replicated[p.Name] = p.Replicated
+	}
+	return a, nil
 }
 
 // listen takes an address's port, on all interfaces unless its host is loopback.

@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
@@ -146,13 +147,18 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 		}
 	})
 
+	archive, err := s.openArchive()
+	if err != nil {
+		return err
+	}
+	keep := history.Keep{Bytes: s.current().Archive.KeepBytes, For: s.current().Archive.KeepFor}
 	exit := disk.Failed
 	disk.Failed = func(err error) { exit(explainStop(err)) }
 	s.node, err = node.Open(node.Config{Self: s.self.ID, Release: s.Release, Topology: s.topology, Limits: limits,
 		Pace: s.current().Pace, SharePackets: s.current().SharePackets,
 		Store: disk, SyncMarker: replica.SyncMarker{File: syncMarker, Boot: bootID()}, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries, LogBytes: s.current().LogBytes(),
-		Wake: s.notifier.Notify})
+		Archive: archive, Keep: keep, Wake: s.notifier.Notify})
 	return err
 }
 

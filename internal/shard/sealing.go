@@ -60,6 +60,9 @@ func (g Segment) Link(last [sha256.Size]byte) [sha256.Size]byte {
 	return sha256.Sum256(codec.Append(nil, &g))
 }
 
+// Seal returns what names a sealed segment's file.
+func (g Segment) Seal() Seal { return Seal{g.Number, g.Hash} }
+
 // A Seal is a leader's word on the rows of the segment that was last begun.
 type Seal struct {
 	Number uint64
@@ -109,6 +112,7 @@ func (k *Catalogue) Fields(c *codec.Coder) {
 	codec.Uint(c, &k.Floor)
 	k.Sealed.Fields(c)
 	k.Begun.Fields(c)
+	codec.Uint(c, &k.Archived)
 	codec.Slice(c, &k.marks)
 	k.passed.Fields(c)
 	k.begunBy.Fields(c)
@@ -185,6 +189,7 @@ func (s *Shard) advanceHistory(e *Entry) {
 		k.Sealed = k.Begun
 		s.dirty.Put(rows.Segments.Key(k.Sealed.Number), &k.Sealed)
 	}
+	s.noteArchival(e.Archival)
 	for len(k.marks) > 0 && e.Lease.Sub(k.marks[0].at) >= window {
 		k.passed = k.marks[0]
 		k.marks = k.marks[1:]

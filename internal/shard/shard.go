@@ -36,8 +36,9 @@ type Entry struct {
 	// NewLeader is set on the first entry of each leader.
 	NewLeader bool
 	// IDClock is the highest time that a door may have handed out, as far as the leader knows.
-	IDClock domain.IDTime
-	Seal    *Seal
+	IDClock  domain.IDTime
+	Seal     *Seal
+	Archival *Archival
 	// Cut is the highest cut that the leader has heard of. If it is a new one,
 	// the state just before this entry is this shard's part of that cut.
 	Cut     uint64
@@ -55,6 +56,7 @@ func (e *Entry) Fields(c *codec.Coder) {
 	c.Bool(&e.NewLeader)
 	codec.Uint(c, &e.IDClock)
 	codec.Optional(c, &e.Seal)
+	codec.Optional(c, &e.Archival)
 	codec.Uint(c, &e.Cut)
 	codec.Optional(c, &e.Limits)
 	codec.Slice(c, &e.Acks)

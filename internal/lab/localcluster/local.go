@@ -28,6 +28,8 @@ type Options struct {
 	SharePackets     bool
 	Pace             time.Duration  // 0 for one that suits the machine
 	Limits           *domain.Limits // nil for the defaults
+	// Archive, if set, replaces the default settings. Without places it keeps the default one, a folder in the cluster's.
+	Archive *clusterfile.Archive
 
 	// Dir is a lasting folder. If it holds a cluster already, that one restarts,
 	// whatever the size asked for. If empty, the folder is temporary.
@@ -141,6 +143,13 @@ func (c *Cluster) create() error {
 	config.SharePackets = c.options.SharePackets
 	if c.options.Limits != nil {
 		config.Limits = *c.options.Limits
+	}
+	if c.options.Archive != nil {
+		places := config.Archive.Places
+		config.Archive = *c.options.Archive
+		if len(config.Archive.Places) == 0 {
+			config.Archive.Places = places
+		}
 	}
 	if c.options.Port != 0 {
 		err = checkPorts(config)

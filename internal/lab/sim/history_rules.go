@@ -51,11 +51,12 @@ func (l *load) readHistory() {
 // historyRules check that nothing changes, or goes missing, by growing old.
 type historyRules struct {
 	*oracle
-	sealed []shard.Segment // each shard's last
+	sealed   []shard.Segment // each shard's last
+	archived []uint64
 }
 
 func newHistoryRules(o *oracle) historyRules {
-	return historyRules{o, make([]shard.Segment, o.world.shards)}
+	return historyRules{o, make([]shard.Segment, o.world.shards), make([]uint64, o.world.shards)}
 }
 
 // checkpoint saves what an entry has done. The truth keeps its sealed rows, but leaves them out of its sum.
@@ -74,6 +75,10 @@ func (r *historyRules) checkpoint(t *truth) {
 			}
 		}
 		r.sealed[t.Self] = k.Sealed
+	}
+	if k.Archived > r.archived[t.Self] {
+		r.archived[t.Self] = k.Archived
+		r.checkArchived(t, k.Archived)
 	}
 }
 
@@ -149,7 +154,11 @@ func (r *historyRules) checkStatement(request *call.Statement, page *domain.Post
 		}
 		next = got.Previous
 	}
-	if page.Cursor != next || page.More != (next != 0) || page.More && len(page.Postings) < request.Limit {
+	least := request.Limit
+	if r.world.archives { // a page that is slow to read ends early
+		least = 1
+	}
+	if page.Cursor != next || page.More != (next != 0) || page.More && len(page.Postings) < least {
 		r.world.fail("history", "%+v should go on at posting %d, and is %+v", request, next, page)
 	}
 }
@@ -174,7 +183,7 @@ func (l *load) awaitCollection() {
 // readThrough has one replica, by itself, give every posting and the outcome of every old payment.
 func (r *historyRules) readThrough(n *node.Node) {
 	home := r.world.topology.ShardOfServer(n.Self)
-	reader := past.Reader{Shard: home, Topology: r.world.topology, Recent: n.Shard.Ledger.Recent(), Segments: n.History.Files}
+	reader := past.Reader{Shard: home, Topology: r.world.topology, Recent: n.Shard.Ledger.Recent(), Segments: n.History.Lender()}
 	view := n.Replica.View()
 	defer view.Close()
 	reader.Rows = view

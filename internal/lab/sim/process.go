@@ -75,6 +75,7 @@ func (p *process) config() node.Config {
 	limits.Shard = w.limits
 	return node.Config{Self: p.id, Release: p.release, Topology: w.topology, Limits: limits, Pace: w.pace, SharePackets: w.sharePackets, Store: disk, KeepEntries: w.keepEntries,
 		LogBytes: int64(w.keepEntries) * logBytesPerEntry, EnoughPending: w.enoughPending, SyncMarker: p.openSyncMarker(), Wire: p, Terminals: p, Clock: p, Wake: p.wake, Log: log,
+		Archive: p.archive(), Keep: w.keep,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Observe: func(at domain.Position, entry []byte) {
 			if !p.dead {

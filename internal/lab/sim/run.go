@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
 )
 
 const (
@@ -24,6 +25,9 @@ const (
 
 // Sealing is the first seed whose window is so short that its shards seal their history.
 const Sealing = 1_000_000_000_000_000
+
+// Archiving is the first seed whose shards also have an archive, and drop their segments.
+const Archiving = 2 * Sealing
 
 // A Result is what came of one seed.
 type Result struct {
@@ -45,6 +49,10 @@ func Run(seed uint64, trace io.Writer) Result {
 	if seed >= Sealing {
 		shape.limits.Window = time.Duration(300+rng.IntN(3000)) * time.Millisecond
 		shape.limits.SegmentRows = 1 << rng.IntN(9)
+	}
+	if seed >= Archiving {
+		shape.archives = true
+		shape.keep = history.Keep{Bytes: int64(rng.IntN(2)) * 20_000, For: time.Hour}
 	}
 	w := newWorld(rng, shape, trace)
 	w.note("%+v", w.shape)
@@ -96,6 +104,9 @@ func (w *world) play() {
 	}
 	n.start(pick(w, 150*time.Millisecond, 400*time.Millisecond, time.Second))
 	w.holding.chance = pick(w, 0, 0, 0.02, 0.2)
+	if w.archives {
+		w.troubleArchive(w.now + faultsFor)
+	}
 	w.runFor(faultsFor)
 	n.stop()
 	w.holding.chance = 0

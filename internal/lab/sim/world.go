@@ -17,6 +17,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
 )
 
 // A shape is what stays the same through a run.
@@ -31,6 +32,8 @@ type shape struct {
 	pace             time.Duration
 	sharePackets     bool
 	limits           domain.ShardLimits
+	archives         bool
+	keep             history.Keep
 }
 
 // A world is a cluster, its terminals, and the oracle that watches them.
@@ -48,6 +51,7 @@ type world struct {
 	terminals []*terminal
 	oracle    *oracle
 	heard     heardTime
+	places    map[string]*place // the archive's
 
 	trace   io.Writer // or nil
 	digest  hash.Hash64

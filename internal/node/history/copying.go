@@ -2,7 +2,7 @@ package history
 
 import (
 	"errors"
-	"io"
+	"fmt"
 	"slices"
 	"time"
 
@@ -47,7 +47,7 @@ func (h *History) continueCopy(now time.Duration) {
 		h.writeBurst(c)
 	case now < c.askAt:
 	case c.donors >= len(h.Others):
-		h.copyFromSource(c)
+		h.copyFromArchive(c)
 	case c.asks == maxAsks:
 		h.nextDonor(c)
 	default:
@@ -111,16 +111,15 @@ func (h *History) writeBurst(c *copying) {
 	})
 }
 
-var errNoDonor = errors.New("no other replica gave a sound copy")
-
-func (h *History) copyFromSource(c *copying) {
-	if h.Source == nil {
-		h.endCopy(c, errNoDonor)
-		return
-	}
+// copyFromArchive helps only with a segment that has been archived, and perhaps dropped, since the copy began.
+func (h *History) copyFromArchive(c *copying) {
+	s := h.state
 	var err error
 	h.runJob(func() {
-		err = h.Files.createVerified(c.Seal, func(w io.Writer) error { return h.Source(c.Seal, w) })
+		err = h.fetch(s, c.Seal)
+		if err != nil {
+			err = fmt.Errorf("no other replica gave a sound copy, and %w", err)
+		}
 	}, func() { h.endCopy(c, err) })
 }
 

@@ -50,6 +50,8 @@ type openFile struct {
 // Name returns the name of a segment's file.
 func Name(number uint64, hash segment.Hash) string { return fmt.Sprintf("%08d-%s.seg", number, hash) }
 
+func (f *Files) path(g shard.Seal) string { return f.FS.PathJoin(f.Dir, Name(g.Number, g.Hash)) }
+
 // Create makes a segment's file out of what write gives it, which must have the hash that it returns.
 func (f *Files) Create(number uint64, write func(io.Writer) (segment.Hash, error)) (hash segment.Hash, err error) {
 	if err := f.FS.MkdirAll(f.Dir, 0o700); err != nil {
@@ -132,17 +134,14 @@ func (f *Files) giveBack(o *openFile) {
 }
 
 func (f *Files) openFile(g *shard.Segment) (*openFile, error) {
-	file, err := f.FS.Open(f.FS.PathJoin(f.Dir, Name(g.Number, g.Hash)))
+	file, err := f.FS.Open(f.path(g.Seal()))
 	if err != nil {
 		return nil, err
 	}
 	o := &openFile{file: file}
 	info, err := file.Stat()
 	if err == nil {
-		o.Segment, err = segment.Open(file, info.Size())
-	}
-	if err == nil && o.Hash != g.Hash {
-		err = fmt.Errorf("%w: it holds another segment", segment.ErrDamaged)
+		o.Segment, err = openAs(file, info.Size(), g.Hash)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -180,7 +179,7 @@ func (f *Files) Close() {
 
 // The rest is past.Segments.
 
-func (f *Files) Payment(g *shard.Segment, key []byte) (row []byte, err error) {
+func (f Lender) Payment(g *shard.Segment, key []byte) (row []byte, err error) {
 	err = f.Read(g, func(s *segment.Segment) (err error) {
 		row, _, err = s.Payment(key)
 		return err
@@ -188,7 +187,7 @@ func (f *Files) Payment(g *shard.Segment, key []byte) (row []byte, err error) {
 	return row, err
 }
 
-func (f *Files) Posting(g *shard.Segment, number uint64) (posting domain.Posting, err error) {
+func (f Lender) Posting(g *shard.Segment, number uint64) (posting domain.Posting, err error) {
 	err = f.Read(g, func(s *segment.Segment) (err error) {
 		posting, err = s.Posting(number)
 		return err
@@ -196,7 +195,7 @@ func (f *Files) Posting(g *shard.Segment, number uint64) (posting domain.Posting
 	return posting, err
 }
 
-func (f *Files) Postings(g *shard.Segment, owner domain.MemberID, after uint64, limit int) (found []domain.Posting, err error) {
+func (f Lender) Postings(g *shard.Segment, owner domain.MemberID, after uint64, limit int) (found []domain.Posting, err error) {
 	err = f.Read(g, func(s *segment.Segment) error {
 		postings := s.PostingsAfter(after)
 		if owner != 0 {

@@ -29,9 +29,11 @@ type Config struct {
 	Clock    domain.Clock
 	Network  Network
 	Log      *slog.Logger
-	// Others are the shard's other replicas. Source, if set, is tried for a segment that none of them can give.
+	// Others are the shard's other replicas.
 	Others []domain.ServerID
-	Source Source
+	// Archive is nil if there is none.
+	Archive Archive
+	Keep    Keep
 	// Wake asks for Work to be called soon. It must not block.
 	Wake func()
 }
@@ -43,8 +45,11 @@ type History struct {
 
 	state   *state
 	readers readers
-	mender  mender
-	sending map[domain.ServerID]*atomic.Bool // whether a job is reading pieces for each other replica
+	// farReaders serve the reads that need the archive, so that a slow one holds up no other.
+	farReaders readers
+	archiver   archiver
+	mender     mender
+	sending    map[domain.ServerID]*atomic.Bool // whether a job is reading pieces for each other replica
 
 	jobs    sync.WaitGroup
 	running atomic.Int32
@@ -63,6 +68,9 @@ type state struct {
 func New(cfg Config) *History {
 	h := &History{Config: cfg, Files: &Files{FS: cfg.Store.FS, Dir: cfg.Store.FS.PathJoin(cfg.Store.Dir, Folder)}}
 	h.prepareMending()
+	h.prepareArchiving()
+	h.Files.Misread = h.noteMisread
+	h.readers.most, h.farReaders.most = maxReaders, maxFarReaders
 	return h
 }
 
@@ -80,6 +88,7 @@ func (h *History) Load() {
 func (h *History) Work(s *shard.Shard) shard.Seal {
 	h.startReads(s)
 	h.mend(&s.Catalogue)
+	h.startTidying(&s.Catalogue)
 	return h.startSealing(&s.Catalogue)
 }
 
@@ -98,6 +107,7 @@ func (h *History) start(job func()) {
 func (h *History) Close() {
 	h.state.stopped.Store(true)
 	h.Files.stopped.Store(true)
+	h.archiver.stop()
 	h.Store.Scheduler.Yield(func() bool { return h.running.Load() == 0 })
 	h.jobs.Wait()
 	h.Files.Close()
@@ -125,7 +135,7 @@ func (h *History) HealthProblems() (problems []string) {
 // Describe returns the metrics.
 func (h *History) Describe(s *shard.Shard) []metric.Reading {
 	k := &s.Catalogue
-	return []metric.Reading{
+	return append(h.describeArchive(k), []metric.Reading{
 		{Name: "segments_sealed", Value: int64(k.Sealed.Number),
 			Help: "Segments of history that this shard has sealed."},
 		{Name: "segments_uncollected", Value: int64(k.Begun.Number - min(k.Begun.Number, h.state.collected.Load())),
@@ -138,5 +148,5 @@ func (h *History) Describe(s *shard.Shard) []metric.Reading {
 			Help: "Statements, feeds and calls about old payments that this replica has answered."},
 		{Name: "history_reads_failed_total", Value: h.readers.failed.Load(),
 			Help: "Such calls that it passed on to another replica, because it was behind, was busy, or could not read a segment."},
-	}
+	}...)
 }

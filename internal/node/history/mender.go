@@ -2,7 +2,6 @@ package history
 
 import (
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,9 +20,6 @@ const (
 	// copyAgainAfter follows a copy for which no source would do.
 	copyAgainAfter = time.Second
 )
-
-// A Source writes a segment's file, from somewhere other than a replica. What it writes is verified.
-type Source func(g shard.Seal, w io.Writer) error
 
 // A condition is what this process knows of a segment's file.
 type condition uint8
@@ -64,7 +60,6 @@ func (h *History) prepareMending() {
 	h.mender.conditions = map[shard.Seal]condition{}
 	h.mender.failed = map[shard.Seal]bool{}
 	h.mender.scrubAt = h.Clock.Now() + scrubEvery
-	h.Files.Misread = h.mender.noteFailure
 	h.sending = map[domain.ServerID]*atomic.Bool{}
 	for _, id := range h.Others {
 		h.sending[id] = new(atomic.Bool)

@@ -19,6 +19,8 @@ import (
 const (
 	// maxReaders is how many reads run at once. One member may have half of them.
 	maxReaders = 4
+	// maxFarReaders is the same for reads of the archive, which mostly wait.
+	maxFarReaders = 32
 	// passOnAfter is how long a read may wait here, for the log or for its turn, before another replica should try.
 	passOnAfter = 400 * time.Millisecond
 )
@@ -31,16 +33,17 @@ type read struct {
 	// What it will be answered from.
 	state  *state
 	recent ledger.Recent
+	far    bool // it needs the archive
 }
 
 // readers serves members in turn.
 type readers struct {
 	early []*read // for postings that this replica has yet to apply. It belongs to the replica's goroutine.
 
-	mu      sync.Mutex
-	lines   map[domain.MemberID]*line // those with a read that waits or runs
-	turns   []*line                   // those with one that waits
-	workers int
+	mu            sync.Mutex
+	lines         map[domain.MemberID]*line // those with a read that waits or runs
+	turns         []*line                   // those with one that waits
+	workers, most int
 
 	answered, failed atomic.Int64
 }
@@ -67,11 +70,15 @@ func (h *History) startReads(s *shard.Shard) {
 		}
 		r.state = h.state
 		r.recent = recent
-		if h.readers.add(r) {
-			h.start(h.serve)
-		}
+		h.queue(&h.readers, r)
 		return true
 	})
+}
+
+func (h *History) queue(rs *readers, r *read) {
+	if rs.add(r) {
+		h.start(func() { h.serve(rs) })
+	}
 }
 
 // add queues a read, and reports whether another worker should start.
@@ -91,7 +98,7 @@ func (rs *readers) add(r *read) bool {
 		rs.turns = append(rs.turns, l)
 	}
 	l.waiting = append(l.waiting, r)
-	if rs.workers == maxReaders {
+	if rs.workers == rs.most {
 		return false
 	}
 	rs.workers++
@@ -109,7 +116,7 @@ func (rs *readers) next(last *read) *read {
 			delete(rs.lines, l.member)
 		}
 	}
-	i := slices.IndexFunc(rs.turns, func(l *line) bool { return l.running < maxReaders/2 })
+	i := slices.IndexFunc(rs.turns, func(l *line) bool { return l.running < rs.most/2 })
 	if i < 0 {
 		rs.workers--
 		return nil
@@ -126,9 +133,14 @@ func (rs *readers) next(last *read) *read {
 	return r
 }
 
-func (h *History) serve() {
-	for r := h.readers.next(nil); r != nil; r = h.readers.next(r) {
+func (h *History) serve(rs *readers) {
+	for r := rs.next(nil); r != nil; r = rs.next(r) {
 		answer, err := h.answer(r)
+		if errors.Is(err, errFar) {
+			r.far = true
+			h.queue(&h.farReaders, r)
+			continue
+		}
 		if err != nil {
 			answer = &r.InHistory
 			h.readers.failed.Add(1)
@@ -142,13 +154,20 @@ func (h *History) serve() {
 
 var errTooLate = errors.New("the read has waited too long")
 
-func (h *History) answer(r *read) (answer call.Answer, err error) {
+func (h *History) answer(r *read) (call.Answer, error) {
 	if h.Clock.Now()-r.arrived >= passOnAfter {
 		return nil, errTooLate
 	}
+	if r.far {
+		return h.answerFar(r)
+	}
+	return h.answerWith(r, h.lendNear(r))
+}
+
+func (h *History) answerWith(r *read, segments Lender) (answer call.Answer, err error) {
 	defer store.Recover(&err)
 	view := r.state.rows.Current()
 	defer view.Close()
-	reader := past.Reader{Shard: h.Shard, Topology: h.Topology, Recent: r.recent, Rows: view, Sealed: r.state.catalogue(view), Segments: h.Files}
+	reader := past.Reader{Shard: h.Shard, Topology: h.Topology, Recent: r.recent, Rows: view, Sealed: r.state.catalogue(view), Segments: segments, Hurried: h.hurried(r)}
 	return reader.Answer(r.Call, &r.InHistory)
 }

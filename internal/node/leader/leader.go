@@ -80,10 +80,11 @@ type Tally struct {
 // A Leader leads one shard for one term.
 type Leader struct {
 	Config
-	shard   *shard.Shard
-	term    uint64
-	version version.Number // of the next entry, at least
-	sealed  uint64         // the last segment for which it has made an entry
+	shard    *shard.Shard
+	term     uint64
+	version  version.Number // of the next entry, at least
+	sealed   uint64         // the last segment for which it has made an entry
+	archived uint64         // likewise
 
 	// Lease time is the monotonic clock plus offset. It goes on from the last
 	// entry, so the time between leaders is lost: no election shortens a lease.
@@ -218,6 +219,15 @@ func (l *Leader) Seal(seal shard.Seal) {
 	if seal.Number > max(l.sealed, l.shard.Catalogue.Sealed.Number) {
 		l.sealed = seal.Number
 		l.next.entry.Seal = &seal
+		l.urgent = true
+	}
+}
+
+// Archive logs that a segment has been read back from the archive, unless that has been logged.
+func (l *Leader) Archive(a *shard.Archival) {
+	if a != nil && a.Number > max(l.archived, l.shard.Catalogue.Archived) {
+		l.archived = a.Number
+		l.next.entry.Archival = a
 		l.urgent = true
 	}
 }

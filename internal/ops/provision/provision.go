@@ -1,6 +1,7 @@
 // Package provision makes and maintains the folder from which a cluster is set up:
 //
 //	cluster.yaml     the cluster file
+//	archive/         the archive of a cluster that runs on this machine alone
 //	authority/       the authority, with its secret key
 //	operator/        the first operator's credentials
 //	servers/N/       server N's bundle: the cluster file and its credentials
@@ -61,6 +62,11 @@ func Init(dir string, config *clusterfile.Config) (*Folder, error) {
 	}
 	if err := f.Renew(); err != nil {
 		return nil, err
+	}
+	if config.HasLocalArchive() {
+		if err := os.Mkdir(filepath.Join(dir, clusterfile.LocalArchive), 0o700); err != nil {
+			return nil, err
+		}
 	}
 	return f, f.Publish()
 }

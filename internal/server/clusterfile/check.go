@@ -24,7 +24,7 @@ func (c *Config) Check() error {
 	if len(c.Servers) == 0 {
 		return errors.New("it lists no servers: make one with `tollgate init`")
 	}
-	for _, check := range []func() error{c.checkShards, c.checkAddresses, c.checkFolders} {
+	for _, check := range []func() error{c.checkShards, c.checkAddresses, c.checkFolders, c.checkArchive} {
 		if err := check(); err != nil {
 			return err
 		}

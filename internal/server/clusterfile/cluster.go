@@ -31,6 +31,7 @@ type Config struct {
 	// LogMegabytes bounds each replica's log. It is reached only while another replica catches up.
 	LogMegabytes int           `yaml:"log_megabytes,omitempty"`
 	Limits       domain.Limits `yaml:"limits"`
+	Archive      Archive       `yaml:"archive"`
 	Restore      *Restore      `yaml:"restore,omitempty"`
 	Servers      []Server      `yaml:"servers"`
 }

@@ -34,6 +34,11 @@ func Load(path string) (*Config, error) {
 			}
 		}
 	}
+	for i, place := range c.Archive.Places {
+		if place.relative() {
+			c.Archive.Places[i].Address = filepath.Join(base, place.Address)
+		}
+	}
 	return c, nil
 }
 
@@ -51,7 +56,7 @@ func LoadAsWritten(path string) (*Config, error) {
 }
 
 func parse(text []byte) (*Config, error) {
-	c := &Config{Pace: DefaultPace, Limits: domain.DefaultLimits()}
+	c := &Config{Pace: DefaultPace, Limits: domain.DefaultLimits(), Archive: defaultArchive()}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(c); err != nil && !errors.Is(err, io.EOF) {

@@ -46,14 +46,19 @@ func New(layout Layout) (*Config, error) {
 	}
 	id := make([]byte, 8)
 	rand.Read(id)
-	c := &Config{ID: hex.EncodeToString(id), Pace: DefaultPace, Limits: domain.DefaultLimits()}
+	c := &Config{ID: hex.EncodeToString(id), Pace: DefaultPace, Limits: domain.DefaultLimits(), Archive: defaultArchive()}
 	for shard := range domain.ShardID(layout.Shards) {
 		for range layout.Replicas {
 			c.Servers = append(c.Servers, c.place(layout, shard))
 		}
 	}
+	if !slices.ContainsFunc(layout.Hosts, Host.remote) {
+		c.Archive.Places = []Place{localPlace}
+	}
 	return c, c.Check()
 }
+
+func (h Host) remote() bool { return h.Name != "localhost" && !net.ParseIP(h.Name).IsLoopback() }
 
 // place returns the next server, on the host that shares least with the rest of its shard.
 func (c *Config) place(layout Layout, shard domain.ShardID) Server {

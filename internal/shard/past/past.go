@@ -38,6 +38,8 @@ type Reader struct {
 	// Sealed lists the segments, from the first: at least those that Rows has as sealed.
 	Sealed   []shard.Segment
 	Segments Segments
+	// Hurried is set if segments are slow to read. Once it reports true, a page ends with what it has.
+	Hurried func() bool
 
 	catalogue *shard.Catalogue
 	page      ledger.Page // the last that was read

@@ -19,6 +19,9 @@ const (
 	maxBlocks   = 256
 )
 
+// slowBatch is how many postings are read from a slow segment between two looks at the time.
+const slowBatch = 8
+
 // statement follows an account's postings back from the cursor, or from its last.
 func (r *Reader) statement(request *call.Statement, last uint64) (call.Answer, error) {
 	notItsOwn := func() call.Answer {
@@ -38,10 +41,15 @@ func (r *Reader) statement(request *call.Statement, last uint64) (call.Answer, e
 		}
 		out.Postings = append(out.Postings, posting)
 		out.Cursor = posting.Previous
+		if r.hurried() {
+			break
+		}
 	}
 	out.More = out.Cursor != 0
 	return out, nil
 }
+
+func (r *Reader) hurried() bool { return r.Hurried != nil && r.Hurried() }
 
 // posting returns one that exists.
 func (r *Reader) posting(number uint64) (domain.Posting, error) {
@@ -98,6 +106,9 @@ func (r *Reader) feed(owner domain.MemberID, request *call.Feed, through uint64)
 		if err != nil {
 			return nil, err
 		}
+		if r.hurried() {
+			break
+		}
 	}
 	f.More = f.Cursor < through
 	return &f.Postings, nil
@@ -105,16 +116,25 @@ func (r *Reader) feed(owner domain.MemberID, request *call.Feed, through uint64)
 
 func (r *Reader) feedFromSegment(f *feed) error {
 	g := r.segmentOf(f.Cursor + 1)
-	found, err := r.Segments.Postings(g, f.owner, f.Cursor, f.room())
-	if err != nil {
-		return err
-	}
-	f.Postings.Postings = append(f.Postings.Postings, found...)
-	f.Cursor = g.Postings
-	if f.room() == 0 {
+	for {
+		batch := f.room()
+		if r.Hurried != nil {
+			batch = min(batch, slowBatch)
+		}
+		found, err := r.Segments.Postings(g, f.owner, f.Cursor, batch)
+		if err != nil {
+			return err
+		}
+		f.Postings.Postings = append(f.Postings.Postings, found...)
+		if len(found) < batch {
+			f.Cursor = g.Postings
+			return nil
+		}
 		f.Cursor = found[len(found)-1].Number
+		if f.room() == 0 || r.hurried() {
+			return nil
+		}
 	}
-	return nil
 }
 
 // feedFromBlock goes on to the end of the cursor's block.

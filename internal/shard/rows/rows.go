@@ -43,6 +43,7 @@ const (
 	Segments       Table = 't' // what is known of each segment of history
 	StoredFor      Table = 'u' // how many pools and values each member keeps
 	Values         Table = 'v'
+	Archivals      Table = 'w' // where each segment is in the archive
 )
 
 // Key returns a key of the table made of numbers, which sort as numbers.

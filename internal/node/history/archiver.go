@@ -1,0 +1,375 @@
+package history
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/metric"
+	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+const (
+	// A failed upload may leave a useless object, so the pause before the next doubles between these.
+	firstUploadPause = time.Second
+	lastUploadPause  = 5 * time.Minute
+	// tidyEvery is the least between two looks at which files can go. With nothing newly archived, it is tidyIdleEvery.
+	tidyEvery     = time.Second
+	tidyIdleEvery = 15 * time.Second
+	// reportFor is how long a failed read of the archive stays a health problem.
+	reportFor = time.Minute
+)
+
+// An Archive keeps segments in one or more places. Each call ends within a time limit of its own, or sooner if ctx does.
+type Archive interface {
+	Places() []string
+	// Put stores a segment's file in a place, under a name that has never been used, and reads it back.
+	// previous is the segment before it.
+	Put(ctx context.Context, place string, g, previous shard.Segment, file io.ReaderAt, size int64) (shard.Copy, error)
+	// Fetch reads all of a copy, and ReaderAt reads parts of one, which it cannot check.
+	Fetch(ctx context.Context, c shard.Copy, to io.Writer) error
+	ReaderAt(ctx context.Context, c shard.Copy) io.ReaderAt
+	// Within returns a context that ends after a time by the archive's clock.
+	Within(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc)
+}
+
+// Keep says how much of what is archived a replica keeps as well. A file goes once it is beyond either bound.
+type Keep struct {
+	Bytes int64
+	For   time.Duration
+}
+
+// An archiver has two jobs, of which it runs one each at a time. A leader uploads the segment after the last
+// that is archived. Every replica tidies: it drops archived files, and replaces those of them that are damaged.
+type archiver struct {
+	ctx  context.Context
+	stop context.CancelFunc
+
+	uploading atomic.Bool
+	uploadAt  atomic.Int64
+	pause     time.Duration // belongs to the upload
+	uploaded  atomic.Pointer[shard.Archival]
+
+	tidying   atomic.Bool
+	tidiedAt  time.Duration
+	idleUntil time.Duration
+	tidiedTo  uint64
+	misread   atomic.Pointer[shard.Seal] // the last file that is here and could not be read
+	avoid     atomic.Pointer[string]     // the place that last failed a read, which is tried last
+	shortRoom atomic.Bool
+
+	uploadFailure, tidyFailure atomic.Pointer[error]
+	readFailure                atomic.Pointer[timedError]
+
+	failures, reads, dropped atomic.Int64
+}
+
+type timedError struct {
+	error
+	at time.Duration
+}
+
+func (h *History) prepareArchiving() {
+	a := &h.archiver
+	a.ctx, a.stop = context.WithCancel(context.Background())
+	a.avoid.Store(new(string))
+}
+
+// NoteShortOfRoom says whether the disk is nearly full. While it is, no archived file is kept. Any goroutine may call it.
+func (h *History) NoteShortOfRoom(short bool) { h.archiver.shortRoom.Store(short) }
+
+// Upload is for a leader. It starts to upload the next segment, and returns what is to be logged once it has.
+func (h *History) Upload(k *shard.Catalogue) *shard.Archival {
+	a, s, number := &h.archiver, h.state, k.Archived+1
+	if h.Archive == nil || number > s.collected.Load() || a.uploading.Load() {
+		return nil
+	}
+	if done := a.uploaded.Load(); done != nil && done.Number == number {
+		return done
+	}
+	if int64(h.Clock.Now()) < a.uploadAt.Load() {
+		return nil
+	}
+	a.uploading.Store(true)
+	g, previous := shard.SegmentOn(s.rows, number), shard.SegmentOn(s.rows, number-1)
+	h.start(func() {
+		defer h.Wake()
+		defer a.uploading.Store(false)
+		done, err := h.upload(g, previous)
+		h.noteOutcome(&a.uploadFailure, "could not archive a segment", err)
+		if err != nil {
+			a.pause = min(max(2*a.pause, firstUploadPause), lastUploadPause)
+			a.uploadAt.Store(int64(h.Clock.Now() + a.pause))
+			return
+		}
+		a.pause = 0
+		a.uploaded.Store(done)
+	})
+	return nil
+}
+
+func (h *History) noteOutcome(failure *atomic.Pointer[error], message string, err error) {
+	if err == nil || h.archiver.ctx.Err() != nil {
+		failure.Store(nil)
+		return
+	}
+	h.Log.Error(message, "error", err)
+	h.archiver.failures.Add(1)
+	failure.Store(&err)
+}
+
+// upload puts a segment in every place, so that each has the whole of history.
+func (h *History) upload(g, previous shard.Segment) (*shard.Archival, error) {
+	file, err := h.Files.FS.Open(h.Files.path(g.Seal()))
+	if err != nil {
+		h.Files.Misread(g.Seal())
+		return nil, err
+	}
+	defer file.Close()
+	// Invariant (durability): what is read back has the bytes that were here before the rows were
+	// verified. Otherwise a file that had rotted would be archived faithfully, and the sound ones dropped.
+	sum := sha256.New()
+	size, err := io.Copy(sum, io.NewSectionReader(stoppable{file, &h.Files.stopped}, 0, 1<<62))
+	if err == nil {
+		err = verify(stoppable{file, &h.Files.stopped}, size, g.Hash)
+	}
+	if err != nil {
+		h.Files.Misread(g.Seal())
+		return nil, fmt.Errorf("segment %d: %w", g.Number, err)
+	}
+	done := &shard.Archival{Number: g.Number}
+	for _, place := range h.placesToUpload() {
+		c, err := h.Archive.Put(h.archiver.ctx, place, g, previous, file, size)
+		if err != nil {
+			h.archiver.avoid.Store(&place)
+			return nil, err
+		}
+		if !slices.Equal(c.SHA256[:], sum.Sum(nil)) {
+			return nil, fmt.Errorf("the file of segment %d changed while it was uploaded", g.Number)
+		}
+		done.Copies = append(done.Copies, c)
+	}
+	return done, nil
+}
+
+// placesToUpload begins with the one that last failed, so that the others do not get a copy for each attempt.
+func (h *History) placesToUpload() []string {
+	places := slices.Clone(h.Archive.Places())
+	if i := slices.Index(places, *h.archiver.avoid.Load()); i > 0 {
+		places[0], places[i] = places[i], places[0]
+	}
+	return places
+}
+
+func verify(file io.ReaderAt, size int64, hash segment.Hash) error {
+	s, err := openAs(file, size, hash)
+	if err != nil {
+		return err
+	}
+	return s.Verify()
+}
+
+// openAs opens a file that must be a certain segment's.
+func openAs(file io.ReaderAt, size int64, hash segment.Hash) (*segment.Segment, error) {
+	s, err := segment.Open(file, size)
+	if err == nil && s.Hash != hash {
+		return nil, fmt.Errorf("%w: it holds another segment", segment.ErrDamaged)
+	}
+	return s, err
+}
+
+// startTidying does nothing without an archive, so then nothing is dropped.
+func (h *History) startTidying(k *shard.Catalogue) {
+	a, s, now := &h.archiver, h.state, h.Clock.Now()
+	if h.Archive == nil || k.Archived == 0 || now < a.tidiedAt+tidyEvery || a.tidying.Load() {
+		return
+	}
+	// The rows on the disk say where the copies are, and they lag the log.
+	a.tidiedAt = now
+	through := min(shard.CatalogueOf(s.rows).Archived, s.collected.Load())
+	pressing := through != a.tidiedTo || a.misread.Load() != nil || a.shortRoom.Load() || a.tidyFailure.Load() != nil
+	if !pressing && now < a.idleUntil {
+		return
+	}
+	a.tidiedTo = through
+	a.idleUntil = now + tidyIdleEvery
+	a.tidying.Store(true)
+	wall := h.Clock.Wall()
+	h.start(func() {
+		defer a.tidying.Store(false)
+		err := errors.Join(h.drop(s, through, wall), h.replaceDamaged(s, through))
+		if !s.stopped.Load() {
+			h.noteOutcome(&a.tidyFailure, "could not drop or replace an archived segment", err)
+		}
+	})
+}
+
+// drop removes the files that are archived and beyond what is to be kept, and what is left of attempts to copy them.
+func (h *History) drop(s *state, through uint64, now domain.WallTime) error {
+	names, err := h.Files.FS.List(h.Files.Dir)
+	if err != nil {
+		return ignoreMissing(err)
+	}
+	slices.Sort(names)
+	room := h.Keep.Bytes
+	if h.archiver.shortRoom.Load() {
+		room = 0
+	}
+	for _, name := range slices.Backward(names) {
+		var number uint64
+		if _, err := fmt.Sscanf(name, "%d-", &number); err != nil || number > through {
+			continue
+		}
+		g, copies, err := s.archived(number)
+		if err != nil {
+			return err
+		}
+		path := h.Files.FS.PathJoin(h.Files.Dir, name)
+		info, err := h.Files.FS.Stat(path)
+		if err != nil {
+			continue // a copy has just been given its proper name
+		}
+		room -= info.Size()
+		if room >= 0 && time.Duration(now-g.Begun) <= h.Keep.For {
+			continue
+		}
+		// A leader has read it back, but this server may be unable to, as when a shared folder is not mounted here.
+		if err := h.withCopy(copies, func(c shard.Copy) error { return h.reach(c, &g) }); err != nil {
+			return err
+		}
+		if err := ignoreMissing(h.Files.FS.Remove(path)); err != nil {
+			return err
+		}
+		h.Files.forget(g.Hash)
+		h.archiver.dropped.Add(1)
+	}
+	return nil
+}
+
+func ignoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (h *History) reach(c shard.Copy, g *shard.Segment) error {
+	_, err := openAs(h.Archive.ReaderAt(h.archiver.ctx, c), c.Size, g.Hash)
+	return err
+}
+
+// noteMisread may be called from any goroutine.
+func (h *History) noteMisread(g shard.Seal) {
+	h.mender.noteFailure(g)
+	if _, err := h.Files.FS.Stat(h.Files.path(g)); err == nil {
+		h.archiver.misread.Store(&g)
+	}
+}
+
+// replaceDamaged fetches an archived file that is here and damaged. One that is missing stays so: it may have been dropped.
+func (h *History) replaceDamaged(s *state, through uint64) error {
+	g := h.archiver.misread.Swap(nil)
+	if g == nil || g.Number > through || ignoreMissing(h.Files.check(Name(g.Number, g.Hash), *g, true)) == nil {
+		return nil
+	}
+	h.Log.Error("a segment of history is damaged; fetching it from the archive", "segment", g.Number)
+	return h.fetch(s, *g)
+}
+
+// fetch makes a segment's file out of the first copy that is sound.
+func (h *History) fetch(s *state, g shard.Seal) error {
+	_, copies, err := s.archived(g.Number)
+	if err != nil {
+		return err
+	}
+	return h.withCopy(copies, func(c shard.Copy) error {
+		return h.Files.createVerified(g, func(w io.Writer) error { return h.Archive.Fetch(h.archiver.ctx, c, w) })
+	})
+}
+
+var errNoCopy = errors.New("the archive has no copy of it")
+
+// withCopy tries each copy until one will do.
+func (h *History) withCopy(copies []shard.Copy, use func(shard.Copy) error) error {
+	if h.Archive == nil || len(copies) == 0 {
+		return errNoCopy
+	}
+	var errs []error
+	for _, c := range h.bestFirst(copies) {
+		err := use(c)
+		if err == nil {
+			return nil
+		}
+		errs = append(errs, err)
+		h.noteBadCopy(c, err)
+	}
+	return errors.Join(errs...)
+}
+
+// bestFirst puts the copy in the place that last failed at the end.
+func (h *History) bestFirst(copies []shard.Copy) []shard.Copy {
+	avoid := *h.archiver.avoid.Load()
+	i := slices.IndexFunc(copies, func(c shard.Copy) bool { return c.Place == avoid })
+	return slices.Concat(copies[i+1:], copies[:i+1])
+}
+
+func (h *History) noteBadCopy(c shard.Copy, err error) {
+	a := &h.archiver
+	a.avoid.Store(&c.Place)
+	a.failures.Add(1)
+	a.readFailure.Store(&timedError{fmt.Errorf("%s in %s: %w", c.Name, c.Place, err), h.Clock.Now()})
+}
+
+// archived returns a sealed segment and its copies. It holds no view while its caller waits for the archive.
+func (s *state) archived(number uint64) (g shard.Segment, copies []shard.Copy, err error) {
+	defer store.Recover(&err)
+	view := s.rows.Current()
+	defer view.Close()
+	return shard.SegmentOn(view, number), shard.CopiesOn(view, number), nil
+}
+
+// ArchiveProblems says what is wrong with the archive. Only a leader uploads.
+func (h *History) ArchiveProblems(k *shard.Catalogue, leading bool) (problems []string) {
+	a := &h.archiver
+	if h.Archive == nil && k.Archived > 0 {
+		problems = append(problems, fmt.Sprintf("%d segments of its history are in an archive that its cluster file does not name: add the archive's places again", k.Archived))
+	}
+	if err := a.uploadFailure.Load(); err != nil && leading && k.Archived < k.Sealed.Number {
+		problems = append(problems, "it cannot archive its shard's history, so the shard's disks fill: "+(*err).Error())
+	}
+	if err := a.tidyFailure.Load(); err != nil {
+		problems = append(problems, "it cannot drop or replace a segment that is archived: "+(*err).Error())
+	}
+	if failure := a.readFailure.Load(); failure != nil && h.Clock.Now() < failure.at+reportFor {
+		problems = append(problems, "it has lately failed to read from the archive, so calls about old history may go unanswered: "+failure.Error())
+	}
+	return problems
+}
+
+func (h *History) describeArchive(k *shard.Catalogue) []metric.Reading {
+	a, waiting := &h.archiver, k.Sealed.Number-k.Archived
+	if h.Archive == nil {
+		waiting = 0
+	}
+	return []metric.Reading{
+		{Name: "segments_archived", Value: int64(k.Archived),
+			Help: "Segments of this shard that have been read back from the archive, so that replicas may drop them."},
+		{Name: "segments_unarchived", Value: int64(waiting),
+			Help: "Sealed segments that wait to be archived. It is 0 if there is no archive."},
+		{Name: "segments_dropped_total", Value: a.dropped.Load(),
+			Help: "Files of archived segments that this replica has removed."},
+		{Name: "archive_reads_total", Value: a.reads.Load(),
+			Help: "Statements, feeds and calls about old payments that this replica has answered with the archive's help."},
+		{Name: "archive_failures_total", Value: a.failures.Load(),
+			Help: "Uploads to the archive and reads of it that have failed, or have given the wrong bytes."},
+	}
+}

@@ -1,0 +1,99 @@
+package archive
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+// Segments is the archive as one shard's replica uses it: a history.Archive.
+type Segments struct {
+	Cluster string
+	Shard   domain.ShardID
+	// ByName has the places, and Replicated says which the operator has declared so.
+	ByName     map[string]*Place
+	Replicated map[string]bool
+}
+
+// A Label is what the name of a segment's object says. With the links, a reader that has
+// nothing but the archive can tell a cluster's segments from those of the one that it replaced.
+type Label struct {
+	Cluster string
+	Shard   domain.ShardID
+	Number  uint64
+	// All are in hexadecimal. Link is the start of the segment's Chain, and Previous that of the one before.
+	Hash, Link, Previous string
+}
+
+func (l Label) stem() string {
+	return fmt.Sprintf("%s/shard-%d/%08d-%s-%s-%s.seg", l.Cluster, l.Shard, l.Number, l.Hash, l.Link, l.Previous)
+}
+
+var labelPattern = regexp.MustCompile(`^([^/]+)/shard-(\d{1,4})/(\d{1,18})-([0-9a-f]{64})-([0-9a-f]{16})-([0-9a-f]{16})\.seg\.\w+$`)
+
+// ParseLabel reports false for the name of any other object.
+func ParseLabel(name string) (Label, bool) {
+	m := labelPattern.FindStringSubmatch(name)
+	if m == nil {
+		return Label{}, false
+	}
+	// The pattern admits only numbers that fit.
+	home, _ := strconv.Atoi(m[2])
+	number, _ := strconv.ParseUint(m[3], 10, 64)
+	return Label{m[1], domain.ShardID(home), number, m[4], m[5], m[6]}, true
+}
+
+func (s *Segments) Places() []string { return slices.Sorted(maps.Keys(s.ByName)) }
+
+func (s *Segments) Put(ctx context.Context, place string, g, previous shard.Segment, file io.ReaderAt, size int64) (shard.Copy, error) {
+	p := s.ByName[place]
+	label := Label{s.Cluster, s.Shard, g.Number, hex.EncodeToString(g.Hash[:]), hex.EncodeToString(g.Chain[:8]), hex.EncodeToString(previous.Chain[:8])}
+	o, err := p.Put(ctx, FreshName(label.stem()), file, size)
+	if err == nil {
+		err = p.Verify(ctx, o)
+	}
+	if err != nil {
+		return shard.Copy{}, err
+	}
+	return shard.Copy{Place: place, Replicated: s.Replicated[place], Name: o.Name, Size: o.Size, SHA256: o.SHA256}, nil
+}
+
+func (s *Segments) Fetch(ctx context.Context, c shard.Copy, to io.Writer) error {
+	p := s.ByName[c.Place]
+	if p == nil {
+		return unknownPlace(c.Place)
+	}
+	return p.Fetch(ctx, objectOf(c), to)
+}
+
+func (s *Segments) ReaderAt(ctx context.Context, c shard.Copy) io.ReaderAt {
+	p := s.ByName[c.Place]
+	if p == nil {
+		return unknownPlace(c.Place)
+	}
+	return p.ReaderAt(ctx, objectOf(c))
+}
+
+func (*Segments) Within(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, limit)
+}
+
+func objectOf(c shard.Copy) Object { return Object{c.Name, c.Size, c.SHA256} }
+
+// An unknownPlace fails every read.
+type unknownPlace string
+
+func (p unknownPlace) Error() string {
+	return fmt.Sprintf("the cluster file's archive has no place named %q: add it again", string(p))
+}
+
+func (p unknownPlace) ReadAt([]byte, int64) (int, error) { return 0, p }

@@ -1,0 +1,65 @@
+package clusterfile
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// LocalArchive is the folder, in a local cluster's, that is its archive.
+const LocalArchive = "archive"
+
+// An Archive is where sealed history is copied to. With no places, replicas keep all of it.
+type Archive struct {
+	Places []Place `yaml:"places"`
+	// A replica drops the oldest of its archived segments beyond KeepBytes, and any that is older than KeepFor.
+	KeepBytes int64         `yaml:"keep_bytes"`
+	KeepFor   time.Duration `yaml:"keep_for"`
+}
+
+// A Place is a folder that every server shares, or a bucket. Every segment goes to every place.
+type Place struct {
+	// Name is what the shards' logs call it, so it must not change. Its address may.
+	Name    string `yaml:"name"`
+	Address string `yaml:"address"` // as archive.Open takes it
+	// Replicated is the operator's word that the place does not lose what it holds when a disk or a machine fails.
+	Replicated bool `yaml:"replicated,omitempty"`
+}
+
+func defaultArchive() Archive { return Archive{KeepBytes: 32 << 30, KeepFor: 30 * 24 * time.Hour} }
+
+// localPlace is for a cluster on loopback. It is two folders above each bundle, and counts as replicated since it is as safe as the replicas.
+var localPlace = Place{Name: "local", Address: filepath.Join("..", "..", LocalArchive), Replicated: true}
+
+// HasLocalArchive reports whether a cluster file, as it is written, has the folder LocalArchive as a place.
+func (c *Config) HasLocalArchive() bool { return slices.Contains(c.Archive.Places, localPlace) }
+
+func (p Place) relative() bool {
+	return !strings.Contains(p.Address, "://") && !filepath.IsAbs(p.Address)
+}
+
+func (c *Config) checkArchive() error {
+	a := c.Archive
+	if a.KeepBytes < 0 || a.KeepFor < 0 {
+		return errors.New("archive.keep_bytes or archive.keep_for is negative: give 0 to keep nothing that is archived")
+	}
+	if len(a.Places) == 1 && !a.Places[0].Replicated {
+		return fmt.Errorf("the archive's only place, %s, could lose the only copy of history: add a second place, or declare `replicated: true` if it is", a.Places[0].Name)
+	}
+	names, addresses := map[string]bool{}, map[string]bool{}
+	for _, p := range a.Places {
+		address := filepath.Clean(strings.TrimPrefix(p.Address, "file://"))
+		if !validID.MatchString(p.Name) || p.Address == "" {
+			return fmt.Errorf("the archive's place %q needs an address, and a name of small letters, digits and hyphens", p.Name)
+		}
+		if names[p.Name] || addresses[address] {
+			return fmt.Errorf("the archive's place %s has the name or the address of another: give each its own", p.Name)
+		}
+		names[p.Name] = true
+		addresses[address] = true
+	}
+	return nil
+}
