@@ -9,7 +9,7 @@ import (
 )
 
 // Write replaces the file at path. A reader sees the old contents or the new,
-// never a mixture, and so does the disk after a crash.
+// never a mixture, and so does the disk after a crash. Once it returns nil, the new contents are durable.
 func Write(path string, data []byte, mode os.FileMode) error {
 	temp, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
 	if err != nil {
@@ -23,5 +23,17 @@ func Write(path string, data []byte, mode os.FileMode) error {
 		_ = os.Remove(temp.Name()) // tidying up
 		return fmt.Errorf("write %s: %w", path, err)
 	}
+	if err := syncFolder(filepath.Dir(path)); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
 	return nil
+}
+
+// syncFolder makes a rename last. Without it, a power loss could bring the old file back.
+func syncFolder(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
