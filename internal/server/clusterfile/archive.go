@@ -14,7 +14,7 @@ const LocalArchive = "archive"
 
 // An Archive is where sealed history is copied to. With no places, replicas keep all of it.
 type Archive struct {
-	Places []Place `yaml:"places"`
+	Places []Place `yaml:"places,omitempty"`
 	// A replica drops the oldest of its archived segments beyond KeepBytes, and any that is older than KeepFor.
 	KeepBytes int64         `yaml:"keep_bytes"`
 	KeepFor   time.Duration `yaml:"keep_for"`
