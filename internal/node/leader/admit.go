@@ -125,6 +125,10 @@ func votersAtMost(t *domain.Terms, proposer domain.TerminalID) int {
 	return voters
 }
 
+func paymentCost(t *domain.Terms, proposer domain.TerminalID) int {
+	return 1 + (len(t.Legs)+len(t.Fences))/4 + votersAtMost(t, proposer)/2
+}
+
 // cost returns roughly what a request costs a leader, counted in small payments.
 func (l *Leader) cost(request call.Request) int {
 	if l.shard.InHistory(request) {
@@ -132,7 +136,7 @@ func (l *Leader) cost(request call.Request) int {
 	}
 	switch r := request.(type) {
 	case *call.Pay:
-		return 1 + (len(r.Terms.Legs)+len(r.Terms.Fences))/4 + votersAtMost(&r.Terms, r.ID.Proposer)/2
+		return paymentCost(&r.Terms, r.ID.Proposer)
 	case *call.Put:
 		return 1 + len(r.Data)/64
 	case *call.Get, *call.DeclarePool, *call.GetInviters, *call.SetInviters:

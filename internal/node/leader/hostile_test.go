@@ -332,3 +332,25 @@ func TestAVoteThatWaitedInAnotherMembersTurnIsNotMarked(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInvitationThatIsSentAgainCostsByItsSizeAndItsCopies(t *testing.T) {
+	const waiting = 3000
+	var voters []domain.TerminalID
+	for n := range uint32(8) {
+		voters = append(voters, domain.Terminal(1, 2+n))
+	}
+	r := newRig()
+	for n := range uint64(waiting) {
+		r.ask(shardtest.Transfer(hostile, n, 1, 2, 1, voters...), time.Second)
+	}
+	r.passInSteps(time.Second)
+	for door := domain.ServerID(1); door <= 3; door++ {
+		r.Receive(door, &peer.Presence{Term: 1, Arrived: voters[:1]})
+	}
+	r.passInSteps(time.Second)
+	soon := r.invitations[2]
+	r.passInSteps(3 * time.Second)
+	if soon > waiting*2/3 || r.invitations[2] != waiting {
+		t.Errorf("a door got %d invitations in a second, and in the end %d of %d", soon, r.invitations[2], waiting)
+	}
+}

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// reinviteAtOnce is how many invitations a voter is sent again in one turn of its member.
+	// reinviteAtOnce is the cost of the invitations that a voter is sent again in one turn of its member.
+	// Each copy of one costs what its payment did.
 	reinviteAtOnce = 128
 	// fileAtOnce is how many terminals are filed between two bursts of work.
 	fileAtOnce = 256
@@ -43,6 +44,7 @@ type presence struct {
 type reinvitation struct {
 	voter   domain.TerminalID
 	left    []*commit.Payment // newest first
+	paid    int               // for its next turn
 	started bool
 	again   bool // the voter has arrived somewhere since it started
 }
@@ -173,7 +175,8 @@ func (l *Leader) inviteAgain(voter domain.TerminalID) {
 
 func (l *Leader) queueReinvitations() {
 	l.presence.unqueued = slices.DeleteFunc(l.presence.unqueued, func(r *reinvitation) bool {
-		work := admission.Work{Member: r.voter.Member(), Class: call.Other, Cost: min(1+l.shard.Coordinator.Invitations(r.voter), reinviteAtOnce)}
+		r.paid = min(1+l.shard.Coordinator.Invitations(r.voter), reinviteAtOnce)
+		work := admission.Work{Member: r.voter.Member(), Class: call.Other, Cost: r.paid}
 		return l.queue.Add(&ask{reinvite: r}, work, l.Clock.Now())
 	})
 }
@@ -183,9 +186,13 @@ func (l *Leader) reinviteSome(r *reinvitation) {
 		r.left = slices.Collect(l.shard.Coordinator.Awaiting(r.voter))
 		r.started = true
 	}
-	n := min(len(r.left), reinviteAtOnce)
+	doors := slices.Collect(l.presence.doors(r.voter))
+	n := 0
+	for spent := 0; spent < r.paid && n < len(r.left); n++ {
+		spent += max(1, len(doors)*paymentCost(&r.left[n].Terms, r.left[n].ID.Proposer))
+	}
 	l.meter.Add(r.voter, admission.Invitations, n) // by appearing, it has asked for them
-	for door := range l.presence.doors(r.voter) {
+	for _, door := range doors {
 		for _, p := range r.left[:n] {
 			if !p.Final() {
 				l.invite(p, r.voter, door)
