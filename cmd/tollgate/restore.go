@@ -22,6 +22,10 @@ func restoreFlags(cmd *cobra.Command, r *provision.Restore) {
 	cmd.Flags().Uint32Var((*uint32)(&r.Generation), "generation", 0, "with --restore, if that folder is lost: a `number` above that of every cluster restored so far")
 }
 
+func keyFlag(cmd *cobra.Command, path *string) {
+	cmd.Flags().StringVar(path, "key", "", "for an encrypted backup: a `file` with its secret key, as age-keygen writes it")
+}
+
 func sayGeneration(out io.Writer, config *clusterfile.Config) {
 	switch r := config.Restore; {
 	case r == nil:
@@ -35,12 +39,12 @@ func sayGeneration(out io.Writer, config *clusterfile.Config) {
 
 func restoreCommand() *cobra.Command {
 	var o server.Options
-	var from string
+	var from, key string
 	cmd := &cobra.Command{
 		Use:   "restore --bundle DIR --from BACKUP",
 		Short: "Create a server's data folder from a backup, once, for a new cluster",
 		Long: `Restore takes the place of format in a cluster made by tollgate init --restore. Run it
-once on each server. It needs the backup's manifest and that server's shard's file.
+once on each server. It needs the backup's manifest and that server's shard's files.
 
 Whatever happened after the backup was taken is lost, and every lease ends. When
 every shard is up, run tollgate activate: until then the cluster grants no leases.`,
@@ -48,7 +52,7 @@ every shard is up, run tollgate activate: until then the cluster grants no lease
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			o.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-			if err := server.Restore(o, from); err != nil {
+			if err := server.Restore(o, from, key); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Restored. Start it with: tollgate server --bundle %s\nWhen every shard is up, run once: tollgate activate\n", o.Bundle)
@@ -57,6 +61,7 @@ every shard is up, run tollgate activate: until then the cluster grants no lease
 	}
 	bundleFlags(cmd, &o)
 	cmd.Flags().StringVar(&from, "from", "", "the backup's `folder`")
+	keyFlag(cmd, &key)
 	cobra.CheckErr(cmd.MarkFlagRequired("from"))
 	return cmd
 }

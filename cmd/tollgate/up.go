@@ -34,6 +34,7 @@ or --generation too, the restored cluster is activated.`,
 	cmd.Flags().IntVar(&options.Replicas, "replicas", 3, "servers for each shard: 1, 3 or 5")
 	cmd.Flags().IntVar(&options.Port, "port", clusterfile.DefaultPort, "the first port, or 0 for any that are free")
 	restoreFlags(cmd, &options.Restore)
+	keyFlag(cmd, &options.BackupKey)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options.Dir = *dir
 		for _, flag := range []string{"shards", "replicas", "port", "restore", "replaces", "generation"} {

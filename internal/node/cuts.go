@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 )
 
@@ -22,9 +23,15 @@ const (
 // received, or seen acknowledged, what another has yet to send or apply.
 type cut struct {
 	number uint64
-	view   *store.View
+	view   CutView
 	usedAt time.Duration
 	reads  int64
+}
+
+// A CutView is the rows of a cut, and the segments that they name.
+type CutView struct {
+	*store.View
+	Segments history.Lender
 }
 
 // cuts are changed only by the replica's side.
@@ -50,7 +57,7 @@ func (n *Node) keepCut(number uint64) {
 		oldest := n.cuts.kept[0]
 		n.cuts.drop(func(c *cut) bool { return c == oldest })
 	}
-	c := &cut{number: number, view: n.Replica.View(), usedAt: n.Clock.Now()}
+	c := &cut{number: number, view: CutView{n.Replica.View(), n.History.Lender()}, usedAt: n.Clock.Now()}
 	n.cuts.mu.Lock()
 	defer n.cuts.mu.Unlock()
 	n.cuts.kept = append(n.cuts.kept, c)
@@ -71,7 +78,7 @@ var ErrNoCut = errors.New("this replica does not hold that cut")
 
 // Cut returns the rows of a cut, for any goroutine to read. Reading panics with
 // a rows.Failure if the replica lets them go; store.Recover makes that an error.
-func (n *Node) Cut(number uint64) (*store.View, error) {
+func (n *Node) Cut(number uint64) (CutView, error) {
 	n.cuts.mu.Lock()
 	defer n.cuts.mu.Unlock()
 	for _, c := range n.cuts.kept {
@@ -79,5 +86,5 @@ func (n *Node) Cut(number uint64) (*store.View, error) {
 			return c.view, nil
 		}
 	}
-	return nil, ErrNoCut
+	return CutView{}, ErrNoCut
 }

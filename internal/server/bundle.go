@@ -127,17 +127,22 @@ func Format(o Options) error {
 	return b.format(nil)
 }
 
-// Restore creates a server's replica of a new shard from the backup in a folder.
-func Restore(o Options, from string) error {
+// Restore creates a server's replica of a new shard from the backup in a folder. An encrypted one needs a file of keys.
+func Restore(o Options, from, keyFile string) error {
 	b, err := openBundle(o)
 	if err != nil {
 		return err
 	}
-	fill, err := backup.Filler(from, b.config, b.self.Shard)
+	keys, err := backup.ReadKeys(keyFile)
 	if err != nil {
 		return err
 	}
-	return b.format(fill)
+	fill, err := backup.Filler(from, b.config, b.self.Shard, keys...)
+	if err != nil {
+		return err
+	}
+	files := &history.Files{FS: vfs.Default, Dir: filepath.Join(b.Data, history.Folder)}
+	return b.format(func(w rows.Writer) error { return fill(w, files) })
 }
 
 func (b *bundle) format(fill func(rows.Writer) error) error {

@@ -2,10 +2,12 @@ package server
 
 import (
 	"context"
+	"iter"
 	"sync"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/cutpart"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
@@ -19,6 +21,8 @@ const (
 	// rest for restRatio times as long. So together they read for a fifth of the time.
 	readSlice = time.Millisecond
 	restRatio = 4
+	// chunkSize is roughly how much of the live state one call returns.
+	chunkSize = 2 << 20
 )
 
 func (s *server) DescribeCut(number uint64) *pb.Cut {
@@ -32,8 +36,7 @@ func (s *server) DescribeCut(number uint64) *pb.Cut {
 
 func (s *server) ReadCut(ctx context.Context, in *pb.ReadCutRequest) (*pb.CutChunk, error) {
 	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutChunk, error) {
-		chunk, _, last := view.Chunk(in.After)
-		return &pb.CutChunk{Rows: chunk, Last: last}, nil
+		return s.part(view).ReadRows(in, chunkSize), nil
 	})
 }
 
@@ -49,8 +52,16 @@ func (s *server) ChecksumCut(ctx context.Context, in *pb.ChecksumCutRequest) (*p
 	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutChecksums, error) { return s.part(view).RangeChecksums(in) })
 }
 
-func (s *server) part(disk rows.Disk) cutpart.Part {
-	return cutpart.Part{Shard: s.self.Shard, Topology: s.topology, Disk: disk}
+func (s *server) CheckSegment(ctx context.Context, in *pb.CheckSegmentRequest) (*pb.SegmentCheck, error) {
+	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.SegmentCheck, error) { return s.part(view).CheckSegment(in) })
+}
+
+func (s *server) ReadSegment(ctx context.Context, in *pb.ReadSegmentRequest) (*pb.SegmentPiece, error) {
+	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.SegmentPiece, error) { return s.part(view).ReadSegment(in) })
+}
+
+func (s *server) part(view *pacedView) cutpart.Part {
+	return cutpart.Part{Shard: s.self.Shard, Topology: s.topology, Disk: view, Lender: view.Segments, Pause: view.pause}
 }
 
 // readCut runs read on the caller's goroutine, once this replica has the cut.
@@ -65,7 +76,7 @@ func readCut[T any](ctx context.Context, s *server, number uint64, read func(*pa
 		view, err = s.node.Cut(number)
 	}
 	defer store.Recover(&err)
-	paced := &pacedView{View: view, ctx: ctx, turn: &s.readingCut}
+	paced := &pacedView{CutView: view, ctx: ctx, turn: &s.readingCut}
 	paced.begin()
 	defer paced.rest()
 	return read(paced)
@@ -73,7 +84,7 @@ func readCut[T any](ctx context.Context, s *server, number uint64, read func(*pa
 
 // A pacedView is read slowly, and only while its caller waits.
 type pacedView struct {
-	*store.View
+	node.CutView
 	ctx   context.Context
 	turn  *sync.Mutex
 	began time.Time
@@ -91,17 +102,40 @@ func (v *pacedView) rest() {
 	v.turn.Unlock()
 }
 
+// pause rests if the turn is over. It fails once the caller has gone.
+func (v *pacedView) pause() error {
+	if time.Since(v.began) < readSlice {
+		return nil
+	}
+	v.rest()
+	v.begin()
+	return v.ctx.Err()
+}
+
+func (v *pacedView) countRow() {
+	v.rows++
+	if v.rows%32 != 0 {
+		return
+	}
+	if err := v.pause(); err != nil {
+		panic(rows.Failure{Err: err})
+	}
+}
+
 func (v *pacedView) Scan(prefix []byte, visit func(key, value []byte)) {
 	v.View.Scan(prefix, func(key, value []byte) {
 		visit(key, value)
-		v.rows++
-		if v.rows%32 != 0 || time.Since(v.began) < readSlice {
-			return
-		}
-		v.rest()
-		v.begin()
-		if err := v.ctx.Err(); err != nil {
-			panic(rows.Failure{Err: err})
-		}
+		v.countRow()
 	})
+}
+
+func (v *pacedView) Range(r rows.Range) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for key, value := range v.View.Range(r) {
+			if !yield(key, value) {
+				return
+			}
+			v.countRow()
+		}
+	}
 }

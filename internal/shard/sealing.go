@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -39,6 +40,7 @@ type Segment struct {
 	Postings uint64
 	Begun    domain.WallTime
 	Version  version.Number // of its postings' encoding
+	Tally    Tally          // zero until it is sealed
 	// Hash is that of its rows, and Chain that of the last segment's Chain and all the above. Both are zero until it is sealed.
 	Hash, Chain [sha256.Size]byte
 }
@@ -50,6 +52,7 @@ func (g *Segment) Fields(c *codec.Coder) {
 	codec.Uint(c, &g.Postings)
 	codec.Int(c, &g.Begun)
 	codec.Uint(c, &g.Version)
+	g.Tally.Fields(c)
 	c.Fixed(g.Hash[:])
 	c.Fixed(g.Chain[:])
 }
@@ -72,6 +75,17 @@ type Seal struct {
 func (s *Seal) Fields(c *codec.Coder) {
 	codec.Uint(c, &s.Number)
 	c.Fixed(s.Hash[:])
+}
+
+// A Sealing is a Seal as it is logged, with the tally of the same rows.
+type Sealing struct {
+	Seal
+	Tally Tally
+}
+
+func (s *Sealing) Fields(c *codec.Coder) {
+	s.Seal.Fields(c)
+	s.Tally.Fields(c)
 }
 
 // A Catalogue says how far a shard's history has come.
@@ -155,6 +169,18 @@ func Unsealed(disk rows.Disk) rows.Disk {
 	return unsealed{disk, RowsBetween(Segment{}, CatalogueOf(disk).Sealed).All()}
 }
 
+// UnsealedRanges returns, in order, the ranges that have Unsealed's rows.
+func UnsealedRanges(disk rows.Disk) (live []rows.Range) {
+	hidden := RowsBetween(Segment{}, CatalogueOf(disk).Sealed).All()
+	slices.SortFunc(hidden, func(a, b rows.Range) int { return bytes.Compare(a.From, b.From) })
+	var from []byte
+	for _, r := range hidden {
+		live = append(live, rows.Range{From: from, To: r.From})
+		from = r.To
+	}
+	return append(live, rows.Range{From: from, To: rows.Local.Key()})
+}
+
 type unsealed struct {
 	disk   rows.Disk
 	hidden []rows.Range
@@ -185,6 +211,7 @@ func (s *Shard) advanceHistory(e *Entry) {
 	k.IDClock = max(k.IDClock, e.IDClock)
 	if e.Seal != nil && e.Seal.Number == k.Begun.Number && k.Sealed.Number < k.Begun.Number {
 		k.Begun.Hash = e.Seal.Hash
+		k.Begun.Tally = e.Seal.Tally
 		k.Begun.Chain = k.Begun.Link(k.Sealed.Chain)
 		k.Sealed = k.Begun
 		s.dirty.Put(rows.Segments.Key(k.Sealed.Number), &k.Sealed)

@@ -37,7 +37,7 @@ type Entry struct {
 	NewLeader bool
 	// IDClock is the highest time that a door may have handed out, as far as the leader knows.
 	IDClock  domain.IDTime
-	Seal     *Seal
+	Seal     *Sealing
 	Archival *Archival
 	// Cut is the highest cut that the leader has heard of. If it is a new one,
 	// the state just before this entry is this shard's part of that cut.

@@ -16,7 +16,10 @@ func (r *run) takeCut() *cut.Cut {
 }
 
 func (r *run) audit(c *cut.Cut, which string) *cut.AuditReport {
-	report := c.Audit(r.ctx)
+	return r.judge(c.Audit(r.ctx), which)
+}
+
+func (r *run) judge(report *cut.AuditReport, which string) *cut.AuditReport {
 	r.must(nil)
 	if !report.Passed() {
 		r.violate("the %s cluster fails its audit:\n%s", which, report)

@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -17,26 +18,38 @@ import (
 
 // A past is what the lost cluster told the prober about one shard.
 type past struct {
-	committed client.PaymentID // before the backup
+	sealed    client.PaymentID // long before the backup
+	committed client.PaymentID // just before it
 	held      client.Fence     // during the backup
 	lastToken uint64           // granted after it
 }
 
 // backupRestore backs a cluster up under load, loses it, and restores it as a new
-// one, which must know what had committed and issue no token twice.
+// one, which must know what had committed and issue no token twice. Its window is so short
+// that most of its history is sealed, and the backup is the second in its folder.
 func backupRestore(r *run) {
-	r.start(r.workload(), localcluster.Options{}, 5*time.Second)
+	limits := domain.DefaultLimits()
+	limits.Shard.Window = sized(r, 3*time.Second, 10*time.Second)
+	limits.Shard.SegmentRows = sized(r, 300, 100_000)
+	r.start(r.workload(), localcluster.Options{Limits: &limits}, 5*time.Second)
 	dir, err := os.MkdirTemp(r.Dir, "backup-")
 	r.must(err)
 	if r.Dir == "" {
 		r.cleanups = append(r.cleanups, func() error { return os.RemoveAll(dir) })
 	}
-	r.sleep(sized(r, 2*time.Second, 30*time.Second))
 	p, pasts := r.prober(), make([]past, len(r.shards()))
+	for _, shard := range r.shards() {
+		pasts[shard].sealed = r.commitOn(shard)
+	}
+	r.sleep(limits.Shard.Window + sized(r, time.Second, 10*time.Second))
+	_, err = r.takeCut().BackUp(r.ctx, dir)
+	r.must(err)
+	r.sleep(sized(r, time.Second, 10*time.Second))
 	leases := make([]*client.Lease, len(pasts))
 	for _, shard := range r.shards() {
 		leases[shard] = r.leaseOn(p, shard)
-		pasts[shard] = past{committed: r.commitOn(shard), held: leases[shard].Fence()}
+		pasts[shard].committed = r.commitOn(shard)
+		pasts[shard].held = leases[shard].Fence()
 	}
 
 	before := r.backUp(dir)
@@ -48,7 +61,7 @@ func backupRestore(r *run) {
 	r.cluster.Kill(r.cluster.Servers()...)
 	r.inject("lost the whole cluster")
 
-	began, options := time.Now(), localcluster.Options{Shards: len(pasts), Restore: provision.Restore{Backup: dir, Replaces: r.cluster.Dir}}
+	began, options := time.Now(), localcluster.Options{Shards: len(pasts), Limits: &limits, Restore: provision.Restore{Backup: dir, Replaces: r.cluster.Dir}}
 	r.refuseDamaged(options)
 	if r.Dir != "" {
 		r.Dir = filepath.Join(r.Dir, "restored")
@@ -57,7 +70,7 @@ func backupRestore(r *run) {
 	r.figure("restore_s", time.Since(began).Seconds())
 
 	// No new payment has been proposed, and those that were open can only go on to commit or abort.
-	after := r.audit(r.takeCut(), "restored")
+	after := r.judge(r.takeCut().AuditFully(r.ctx), "restored")
 	if after.Accounts != before.Accounts || after.Payments != before.Payments || after.Committed < before.Committed {
 		r.violate("the backup had\n%sand the restored cluster has\n%s", before, after)
 	}
@@ -79,6 +92,9 @@ func (r *run) backUp(dir string) *cut.AuditReport {
 	report := r.audit(c, "loaded")
 	r.figure("audit_s", time.Since(began).Seconds())
 	r.figure("payments_backed_up", float64(report.Payments))
+	if len(report.Chains) < report.Shards {
+		r.must(fmt.Errorf("only %d shards have sealed any history, so the backup would prove too little", len(report.Chains)))
+	}
 
 	victim := r.cluster.Topology.Replicas(0)[0]
 	r.cluster.Kill(victim)
@@ -126,8 +142,10 @@ func (r *run) compareWithPast(shard domain.ShardID, past past) {
 	p := r.prober()
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
-	if payment, err := p.Status(ctx, past.committed); !payment.Committed() {
-		r.violate("payment %v committed before the backup, and is now %v (%v)", past.committed, payment.State, err)
+	for _, id := range []client.PaymentID{past.sealed, past.committed} {
+		if payment, err := p.Status(ctx, id); !payment.Committed() {
+			r.violate("payment %v committed before the backup, and is now %v (%v)", id, payment.State, err)
+		}
 	}
 	if _, err := p.CheckToken(ctx, past.held); !errors.Is(err, client.StaleToken) {
 		r.violate("token %d had a successor on shard %d, and checking it now gives error %v", past.held.Token, shard, err)

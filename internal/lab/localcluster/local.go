@@ -36,6 +36,8 @@ type Options struct {
 	Dir string
 	// Restore, if set, has a new cluster start from a backup. Unless it is a rehearsal, it is activated too.
 	Restore provision.Restore
+	// BackupKey is the file that decrypts the backup, if it is encrypted.
+	BackupKey string
 	// Port is the first of the servers' ports; zero for any that are free.
 	Port int
 	// Binary is the tollgate program; empty for the one that is running.

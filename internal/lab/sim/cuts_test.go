@@ -21,7 +21,7 @@ func TestLateAndRepeatedCutsChangeNothing(t *testing.T) {
 		s.once(s.operator, door, &call.Cut{Number: number})
 	}
 	s.runFor(time.Second)
-	if kept, err := door.node().Cut(1); kept != oldest {
+	if kept, err := door.node().Cut(1); kept.View != oldest.View {
 		t.Fatalf("the oldest cut was taken again or let go: %v", err)
 	}
 	for shard := range domain.ShardID(2) { // the second has heard only through the links

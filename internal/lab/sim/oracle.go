@@ -175,7 +175,7 @@ func (o *oracle) checkRows(n *node.Node) {
 	defer view.Close()
 	check(view)
 	if cut, err := n.Cut(n.Shard.Cut); err == nil {
-		check(cut)
+		check(cut.View)
 	}
 }
 

@@ -85,7 +85,7 @@ func (h *History) Load() {
 }
 
 // Work starts whatever the shard's state calls for. It returns the last segment that this replica has written.
-func (h *History) Work(s *shard.Shard) shard.Seal {
+func (h *History) Work(s *shard.Shard) shard.Sealing {
 	h.startReads(s)
 	h.mend(&s.Catalogue)
 	h.startTidying(&s.Catalogue)

@@ -33,12 +33,12 @@ type sealer struct {
 	busy, stopped atomic.Bool
 	next          atomic.Int64 // when the next step may start
 	// written is not kept over a restart. A file that the log has not vouched for may be of a past that was lost.
-	written   atomic.Pointer[shard.Seal]
+	written   atomic.Pointer[shard.Sealing]
 	collected atomic.Uint64
 	failure   atomic.Pointer[error]
 }
 
-func (h *History) startSealing(k *shard.Catalogue) (written shard.Seal) {
+func (h *History) startSealing(k *shard.Catalogue) (written shard.Sealing) {
 	s := h.state
 	if last := s.written.Load(); last != nil {
 		written = *last
@@ -82,14 +82,16 @@ func (h *History) seal(s *state) (err error) {
 
 	written := s.written.Load()
 	if written == nil || written.Number != number {
+		var tally shard.Tally
+		postings, payments := Tallied(&tally, s.postings(view, its), s.payments(view, its))
 		hash, err := h.Files.Create(number, func(w io.Writer) (segment.Hash, error) {
-			summary, err := segment.Write(w, g.Version, s.postings(view, its), s.payments(view, its))
+			summary, err := segment.Write(w, g.Version, postings, payments)
 			return summary.Hash, err
 		})
 		if err != nil {
 			return err
 		}
-		written = &shard.Seal{Number: number, Hash: hash}
+		written = &shard.Sealing{Seal: shard.Seal{Number: number, Hash: hash}, Tally: tally}
 		s.written.Store(written)
 	}
 	if !sealed {
@@ -104,7 +106,7 @@ func (h *History) seal(s *state) (err error) {
 	return nil
 }
 
-func (s *sealer) postings(view *store.View, its shard.SegmentRows) iter.Seq2[domain.Posting, error] {
+func (s *sealer) postings(view rows.RangeDisk, its shard.SegmentRows) iter.Seq2[domain.Posting, error] {
 	return func(yield func(domain.Posting, error) bool) {
 		var page ledger.Page
 		for key, value := range view.Range(its.Postings) {
@@ -123,7 +125,7 @@ func (s *sealer) postings(view *store.View, its shard.SegmentRows) iter.Seq2[dom
 }
 
 // payments merges those that settled late with the rest.
-func (s *sealer) payments(view *store.View, its shard.SegmentRows) iter.Seq2[segment.Payment, error] {
+func (s *sealer) payments(view rows.RangeDisk, its shard.SegmentRows) iter.Seq2[segment.Payment, error] {
 	return func(yield func(segment.Payment, error) bool) {
 		var late []segment.Payment
 		for key, value := range view.Range(its.Late) {

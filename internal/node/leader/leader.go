@@ -215,7 +215,7 @@ func (l *Leader) Due() time.Duration {
 }
 
 // Seal logs the hash that this replica has found for a segment, unless one has been logged.
-func (l *Leader) Seal(seal shard.Seal) {
+func (l *Leader) Seal(seal shard.Sealing) {
 	if seal.Number > max(l.sealed, l.shard.Catalogue.Sealed.Number) {
 		l.sealed = seal.Number
 		l.next.entry.Seal = &seal

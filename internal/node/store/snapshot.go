@@ -94,6 +94,11 @@ func Collected(disk rows.Disk) uint64 {
 	return 0
 }
 
+// SetCollected says that rows which are being restored lack those of the segments through a number.
+func SetCollected(w rows.Writer, segment uint64) {
+	w.Set(collectedKey, binary.BigEndian.AppendUint64(nil, segment))
+}
+
 // Collect deletes the rows of the next segment of history from the state that this is a view of.
 // That follows the Save which the view shows, and no crash can keep it without keeping that too.
 func (v *View) Collect(segment uint64, ranges []rows.Range) {

@@ -2,10 +2,14 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/ops/cut"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 )
@@ -18,23 +22,48 @@ func withCut(cmd *cobra.Command, do func(*run, *cut.Cut) error) *cobra.Command {
 			return err
 		}
 		defer c.Close()
+		c.Progress = progressPrinter(cmd.ErrOrStderr())
 		return do(r, c)
 	})
 }
 
+// progressPrinter prints how far a shard has come, but not at once, and not too often.
+func progressPrinter(w io.Writer) func(domain.ShardID, string) {
+	const every = 2 * time.Second
+	var mu sync.Mutex
+	began := time.Now()
+	printedAt := map[domain.ShardID]time.Duration{}
+	return func(shard domain.ShardID, state string) {
+		mu.Lock()
+		defer mu.Unlock()
+		if now := time.Since(began); now-printedAt[shard] >= every {
+			printedAt[shard] = now
+			fmt.Fprintf(w, "%v: shard %d: %s\n", now.Round(time.Second), shard, state)
+		}
+	}
+}
+
 func auditCommand() *cobra.Command {
-	return withCut(&cobra.Command{
+	var full bool
+	cmd := withCut(&cobra.Command{
 		Use:   "audit",
 		Short: "Check that money is conserved, and that shards and replicas agree",
 		Long: `Check that money is conserved, that each balance is its opening balance plus its postings,
 that shards agree on every outcome, and that replicas agree.
 
+It reads the live state, which has a tally of each sealed segment. With --full, every replica also
+reads all its segments and computes their hashes again, which proves that no sealed row was changed.
+
 Payments go on meanwhile: each server reads its part of one consistent picture, slowly.
 The exit code is 1 if anything differs, and 4 if nothing does but a server could not be read.`,
-		Example: "  tollgate audit",
+		Example: "  tollgate audit\n  tollgate audit --full",
 		Args:    cobra.NoArgs,
 	}, func(r *run, c *cut.Cut) error {
-		report := c.Audit(r.cmd.Context())
+		audit := c.Audit
+		if full {
+			audit = c.AuditFully
+		}
+		report := audit(r.cmd.Context())
 		switch err := r.print(report, func(w io.Writer) { _, _ = io.WriteString(w, report.String()) }); {
 		case err != nil || report.Passed():
 			return err
@@ -43,25 +72,32 @@ The exit code is 1 if anything differs, and 4 if nothing does but a server could
 		}
 		return exit{exitUnknown, errors.New("the audit is not complete: see tollgate status, and audit again")}
 	})
+	cmd.Flags().BoolVar(&full, "full", false, "read all of history too")
+	return cmd
 }
 
 func backupCommand() *cobra.Command {
+	var recipients []string
 	cmd := withCut(&cobra.Command{
 		Use:   "backup FOLDER",
-		Short: "Copy the whole cluster to a new folder, while it runs",
-		Long: `Copy one consistent picture of the whole cluster to a new folder, while payments go on.
+		Short: "Copy the whole cluster to a folder, while it runs",
+		Long: `Copy one consistent picture of the whole cluster to a folder, while payments go on.
 It has every payment that was known to be committed when the command began.
+
+If the folder holds an earlier backup of the cluster, the new one takes its place, and only the
+live state and the new segments of history are copied. Until that is done, the earlier one stays whole.
 
 To start a new cluster from it, use tollgate init --restore. To rehearse that, use tollgate up --restore.`,
 		Example: "  tollgate backup /backups/monday\n  tollgate backup verify /backups/monday",
 		Args:    cobra.ExactArgs(1),
 	}, func(r *run, c *cut.Cut) error {
-		m, err := c.BackUp(r.cmd.Context(), r.args[0])
+		m, err := c.BackUp(r.cmd.Context(), r.args[0], recipients...)
 		if err != nil {
 			return err
 		}
 		return r.say(m, "Backup %s is in %s: %d shards, %.1f MB.", m.ID, r.args[0], len(m.Shards), float64(m.Bytes())/1e6)
 	})
+	cmd.Flags().StringSliceVar(&recipients, "encrypt-to", nil, "public `keys` of age, any of whose secret keys can then decrypt the backup")
 	cmd.AddCommand(verifyCommand())
 	return cmd
 }

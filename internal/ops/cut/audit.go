@@ -26,6 +26,8 @@ type auditor struct {
 	*Cut
 	ctx    context.Context
 	shards []shard
+	// withSealed is whether the sums are of the sealed rows, and not of their tallies.
+	withSealed bool
 
 	mu     sync.Mutex
 	report AuditReport
@@ -45,14 +47,24 @@ type shard struct {
 // on record as having created. What it could not read, the report lists as unchecked.
 //
 // The rows stay on the servers. Each sums its own cutpart.Part, Audit compares the
-// sums, and only where they differ does it ask for more.
-func (c *Cut) Audit(ctx context.Context) *AuditReport {
+// sums, and only where they differ does it ask for more. It reads only the live state,
+// which has a shard.Tally of each segment.
+func (c *Cut) Audit(ctx context.Context) *AuditReport { return c.audit(ctx, false) }
+
+// AuditFully also has every replica read every segment, and so proves that no sealed row was changed.
+func (c *Cut) AuditFully(ctx context.Context) *AuditReport { return c.audit(ctx, true) }
+
+func (c *Cut) audit(ctx context.Context, full bool) *AuditReport {
 	a := &auditor{Cut: c, ctx: ctx, shards: make([]shard, c.Topology.Shards())}
-	a.report = AuditReport{Cut: c.Number, Shards: len(a.shards), Money: map[string]*Money{}, Differences: []string{}, Unchecked: []string{}}
+	a.report = AuditReport{Cut: c.Number, Full: full, Shards: len(a.shards), Money: map[string]*Money{}, Differences: []string{}, Unchecked: []string{}}
 	for i := range a.shards {
 		a.shards[i].id = domain.ShardID(i)
 	}
 	if a.onEach(a.compareReplicas) && a.onEach(a.summary) && a.onEach(a.sum) {
+		if full {
+			a.onEach(a.checkSegments)
+			a.lookCloser()
+		}
 		a.compareLinks()
 		a.compareOutcomes()
 		a.addUp()
@@ -62,6 +74,61 @@ func (c *Cut) Audit(ctx context.Context) *AuditReport {
 	slices.Sort(a.report.Differences)
 	slices.Sort(a.report.Unchecked)
 	return &a.report
+}
+
+// checkSegments has each replica check its own copy of each segment.
+func (a *auditor) checkSegments(s *shard) bool {
+	replicas := a.Topology.Replicas(s.id)
+	for number := uint64(1); number <= s.sums.Segments; number++ {
+		a.progress(s.id, "checking segment %d of %d", number, s.sums.Segments)
+		answered := make([]domain.ServerID, len(replicas))
+		var group sync.WaitGroup
+		for i, id := range replicas {
+			group.Go(func() {
+				check, err := a.Server(id).CheckSegment(a.ctx, &pb.CheckSegmentRequest{Cut: a.Number, Segment: number})
+				if a.answered(id, err) {
+					answered[i] = id
+				}
+				if check.GetFinding() != "" {
+					a.differ("shard %d: server %d: %s", s.id, id, check.Finding)
+				}
+			})
+		}
+		group.Wait()
+		// The audit cannot pass now, so one line is enough for a server that fails.
+		replicas = slices.DeleteFunc(answered, func(id domain.ServerID) bool { return id == 0 })
+	}
+	return true
+}
+
+// lookCloser sums the sealed rows themselves if the tallies do not add up, since a tally cannot say where.
+func (a *auditor) lookCloser() {
+	wrong := a.unmatchedLegs() != 0 || slices.ContainsFunc(a.shards, func(s shard) bool { return s.sums.FindingCount > 0 })
+	if !wrong || !a.tallied() {
+		return
+	}
+	byTallies := slices.Clone(a.shards)
+	a.withSealed = true
+	if !a.onEach(a.sum) {
+		a.shards = byTallies
+		a.withSealed = false
+	}
+}
+
+// tallied reports whether the sums have taken some rows from tallies.
+func (a *auditor) tallied() bool {
+	return !a.withSealed && slices.ContainsFunc(a.shards, func(s shard) bool { return s.sums.Segments > 0 })
+}
+
+// unmatchedLegs is the fingerprint of all committed legs, less that of all their postings.
+func (a *auditor) unmatchedLegs() (sum uint64) {
+	for _, s := range a.shards {
+		sum += s.sums.SealedLegs
+		for other := range a.shards {
+			sum += s.sums.LegsFor[other] - s.sums.PostingsFrom[other]
+		}
+	}
+	return sum
 }
 
 // onEach takes a step on all shards at once, and reports whether all could take it.
@@ -93,6 +160,7 @@ func (a *auditor) answered(server domain.ServerID, err error) bool {
 
 // compareReplicas compares every row, and picks a speaker from the largest group that agrees.
 func (a *auditor) compareReplicas(s *shard) bool {
+	a.progress(s.id, "comparing replicas")
 	var lists []*list
 	var group sync.WaitGroup
 	for _, id := range a.Topology.Replicas(s.id) {
@@ -134,7 +202,8 @@ func (a *auditor) summary(s *shard) bool {
 }
 
 func (a *auditor) sum(s *shard) bool {
-	s.request = &pb.SumCutRequest{Cut: a.Number}
+	a.progress(s.id, "adding up")
+	s.request = &pb.SumCutRequest{Cut: a.Number, WithSealed: a.withSealed}
 	for i := range a.shards {
 		summary := a.shards[i].summary
 		s.request.Delivered = append(s.request.Delivered, summary.Links[s.id].Applied)
@@ -147,12 +216,6 @@ func (a *auditor) sum(s *shard) bool {
 	}
 	var err error
 	s.sums, err = a.Server(s.speaker).SumCut(a.ctx, s.request)
-	for _, finding := range s.sums.GetFindings() {
-		a.differ("shard %d: %s", s.id, finding)
-	}
-	if more := s.sums.GetFindingCount() - uint64(len(s.sums.GetFindings())); more > 0 {
-		a.differ("shard %d: %d further things are wrong", s.id, more)
-	}
 	return a.answered(s.speaker, err)
 }
 
@@ -170,6 +233,12 @@ func (a *auditor) compareLinks() {
 
 // compareOutcomes sees that what each coordinator has committed is exactly what each shard has posted.
 func (a *auditor) compareOutcomes() {
+	if a.tallied() {
+		if a.unmatchedLegs() != 0 {
+			a.differ("the shards' postings are not what was committed")
+		}
+		return
+	}
 	explained := 0
 	for _, from := range a.shards {
 		for _, to := range a.shards {
@@ -181,9 +250,9 @@ func (a *auditor) compareOutcomes() {
 			if explained <= maxExplained {
 				why = a.explain(
 					&list{server: from.speaker, name: "the coordinator", request: &pb.ChecksumCutRequest{
-						Cut: a.Number, List: pb.CutList_CUT_LIST_LEGS, Shard: uint32(to.id), Delivered: from.request.Delivered}},
+						Cut: a.Number, List: pb.CutList_CUT_LIST_LEGS, Shard: uint32(to.id), Delivered: from.request.Delivered, WithSealed: a.withSealed}},
 					&list{server: to.speaker, name: "the ledger", request: &pb.ChecksumCutRequest{
-						Cut: a.Number, List: pb.CutList_CUT_LIST_POSTINGS, Shard: uint32(from.id)}})
+						Cut: a.Number, List: pb.CutList_CUT_LIST_POSTINGS, Shard: uint32(from.id), WithSealed: a.withSealed}})
 			}
 			a.differ("shard %d's postings are not what shard %d committed: %s", to.id, from.id, why)
 		}
@@ -193,6 +262,15 @@ func (a *auditor) compareOutcomes() {
 func (a *auditor) addUp() {
 	r := &a.report
 	for _, s := range a.shards {
+		for _, finding := range s.sums.Findings {
+			a.differ("shard %d: %s", s.id, finding)
+		}
+		if more := s.sums.FindingCount - uint64(len(s.sums.Findings)); more > 0 {
+			a.differ("shard %d: %d further things are wrong", s.id, more)
+		}
+		if s.sums.Segments > 0 {
+			r.Chains = append(r.Chains, Chain{s.id, s.sums.Segments, fmt.Sprintf("%x", s.sums.Chain)})
+		}
 		r.Accounts += s.sums.Accounts
 		r.Postings += s.sums.Postings
 		r.Payments += s.sums.Payments

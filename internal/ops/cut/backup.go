@@ -2,95 +2,118 @@ package cut
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	machine "github.com/tollgate-clearing/tollgate/internal/shard"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// BackUp copies the cut into a folder, which must be new or empty. If it fails, it
-// leaves no file behind.
-func (c *Cut) BackUp(ctx context.Context, dir string) (*backup.Manifest, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	if entries, err := os.ReadDir(dir); err != nil {
-		return nil, err
-	} else if len(entries) > 0 {
-		return nil, fmt.Errorf("%s is not empty: give each backup a folder of its own", dir)
-	}
-	m := &backup.Manifest{Layout: backup.Layout, Cluster: c.Cluster, Cut: c.Number, Origin: c.Origin,
+// A segment that has just been sealed may have a file only at a leader that has since gone.
+// The other replicas write theirs within seconds, so a backup asks them again.
+const (
+	segmentRounds = 10
+	betweenRounds = time.Second
+)
+
+// BackUp copies the cut into a folder: the live state, and the segments that it names. The folder
+// may hold an earlier backup of the cluster, whose segments are then kept and not copied again.
+// With recipients, which are age's public keys, it is encrypted. If it fails, it leaves no file behind.
+func (c *Cut) BackUp(ctx context.Context, dir string, recipients ...string) (*backup.Manifest, error) {
+	m := &backup.Manifest{Layout: backup.Layout, Cluster: c.Cluster, Cut: c.Number, Origin: c.Origin, Recipients: slices.Sorted(slices.Values(recipients)),
 		Taken: time.Now().UTC().Truncate(time.Second), Shards: make([]backup.File, c.Topology.Shards())}
-	contents := make([]backup.Contents, len(m.Shards))
+	w, err := backup.Begin(dir, m)
+	if err != nil {
+		return nil, err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range domain.ShardID(len(m.Shards)) {
-		group.Go(func() (err error) {
-			m.Shards[shard], err = save(ctx, c, shard, backup.ShardFile(dir, shard), &contents[shard])
-			return err
-		})
+		group.Go(func() error { return c.save(ctx, w, shard) })
 	}
 	if err := group.Wait(); err != nil {
-		for shard := range domain.ShardID(len(m.Shards)) {
-			_ = os.Remove(backup.ShardFile(dir, shard)) // tidying up
-		}
+		w.Abandon()
 		return nil, err
 	}
-	m.Describe(contents)
-	return m, m.Write(dir)
+	return m, w.Finish()
 }
 
-func save(ctx context.Context, c *Cut, shard domain.ShardID, path string, contents *backup.Contents) (file backup.File, err error) {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+func (c *Cut) save(ctx context.Context, w *backup.Writer, shard domain.ShardID) error {
+	sealed, err := w.WriteRows(shard, c.chunks(ctx, shard))
 	if err != nil {
-		return file, err
+		return err
 	}
-	defer func() { err = errors.Join(err, f.Close()) }()
-	hash := sha256.New()
-	out, err := zstd.NewWriter(io.MultiWriter(f, hash), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
-	if err != nil {
-		return file, err
-	}
-	file.Rows, err = fetch(ctx, c, shard, out, contents)
-	if err := errors.Join(err, out.Close(), f.Sync()); err != nil {
-		return file, err
-	}
-	file.SHA256 = fmt.Sprintf("%x", hash.Sum(nil))
-	file.Bytes, err = f.Seek(0, io.SeekCurrent)
-	return file, err
-}
-
-// fetch reads from one replica. Replicas hold the same rows, so if it fails the
-// next goes on from the same key.
-func fetch(ctx context.Context, c *Cut, shard domain.ShardID, out io.Writer, contents *backup.Contents) (rows int64, _ error) {
-	request := &pb.ReadCutRequest{Cut: c.Number}
-	var failures []error
-	for replicas := c.Topology.Replicas(shard); len(replicas) > 0; {
-		chunk, err := c.Server(replicas[0]).ReadCut(ctx, request)
-		if err != nil {
-			failures = append(failures, fmt.Errorf("server %d: %w", replicas[0], plain(err)))
-			replicas = replicas[1:]
+	for _, g := range sealed {
+		if w.Keep(shard, &g) {
 			continue
 		}
-		request.After = store.EachRow(chunk.Rows, func(key, value []byte) {
-			rows++
-			contents.Note(key, value)
-		})
-		length := binary.BigEndian.AppendUint32(nil, uint32(len(chunk.Rows)))
-		if _, err := out.Write(slices.Concat(length, chunk.Rows)); err != nil || chunk.Last {
-			return rows, err
+		c.progress(shard, "copying segment %d of %d", g.Number, len(sealed))
+		content, err := c.fetchSegment(ctx, shard, &g)
+		if err != nil {
+			return err
+		}
+		if err := w.WriteSegment(shard, &g, content); err != nil {
+			return err
 		}
 	}
-	return 0, fmt.Errorf("no replica of shard %d can be read:\n%w", shard, errors.Join(failures...))
+	return nil
+}
+
+// chunks reads the live rows from one replica. Replicas hold the same ones, so if
+// it fails the next goes on from the same key.
+func (c *Cut) chunks(ctx context.Context, shard domain.ShardID) func() ([]byte, bool, error) {
+	request, replicas := &pb.ReadCutRequest{Cut: c.Number}, c.Topology.Replicas(shard)
+	var failures []error
+	var copied int
+	return func() ([]byte, bool, error) {
+		for ; len(replicas) > 0; replicas = replicas[1:] {
+			chunk, err := c.Server(replicas[0]).ReadCut(ctx, request)
+			if err != nil {
+				failures = append(failures, fmt.Errorf("server %d: %w", replicas[0], plain(err)))
+				continue
+			}
+			request.After = store.EachRow(chunk.Rows, func(_, _ []byte) {})
+			copied += len(chunk.Rows)
+			c.progress(shard, "copied %d MB of the live state", copied/1e6)
+			return chunk.Rows, chunk.Last, nil
+		}
+		return nil, false, fmt.Errorf("no replica of shard %d can be read:\n%w", shard, errors.Join(failures...))
+	}
+}
+
+// fetchSegment returns a sound copy of a segment's file, from any replica that has one.
+func (c *Cut) fetchSegment(ctx context.Context, shard domain.ShardID, g *machine.Segment) ([]byte, error) {
+	for round := 1; ; round++ {
+		var failures []error
+		for _, id := range c.Topology.Replicas(shard) {
+			content, err := c.readSegment(ctx, id, g)
+			if err == nil {
+				return content, nil
+			}
+			failures = append(failures, fmt.Errorf("server %d: %w", id, err))
+		}
+		if round == segmentRounds || ctx.Err() != nil {
+			return nil, fmt.Errorf("no replica of shard %d can give segment %d:\n%w", shard, g.Number, errors.Join(failures...))
+		}
+		time.Sleep(betweenRounds)
+	}
+}
+
+func (c *Cut) readSegment(ctx context.Context, from domain.ServerID, g *machine.Segment) (content []byte, _ error) {
+	for {
+		piece, err := c.Server(from).ReadSegment(ctx, &pb.ReadSegmentRequest{Cut: c.Number, Segment: g.Number, Offset: uint64(len(content))})
+		if err != nil {
+			return nil, plain(err)
+		}
+		content = append(content, piece.Content...)
+		if piece.Last {
+			return content, backup.CheckSegment(g, content)
+		}
+	}
 }

@@ -78,7 +78,7 @@ func restore(t *testing.T, dir string, config *clusterfile.Config) []rows.Memory
 	for shard, disk := range disks {
 		fill, err := backup.Filler(dir, config, domain.ShardID(shard))
 		check(t, err)
-		check(t, fill(disk))
+		check(t, fill(disk, nil))
 	}
 	return disks
 }
@@ -174,10 +174,10 @@ func TestDamagedBackupsAreRefused(t *testing.T) {
 		{"manifest.json", nil, "never finished"},
 		{"manifest.json", func(b []byte) []byte { return b[:len(b)/2] }, "is damaged"},
 		{"manifest.json", replace(`"cut": 1`, `"cut": 2`), "is damaged"},
-		{"manifest.json", replace(`"layout": 2`, `"layout": 3`), "run the release that wrote it"},
-		{"shard-1.rows.zst", nil, "not complete"},
-		{"shard-1.rows.zst", func(b []byte) []byte { return b[:len(b)-1] }, "bytes and should have"},
-		{"shard-1.rows.zst", func(b []byte) []byte { b[len(b)/2] ^= 1; return b }, "is damaged"},
+		{"manifest.json", replace(`"layout": 3`, `"layout": 4`), "run the release that wrote it"},
+		{"shard-1.cut-1.rows.zst", nil, "not complete"},
+		{"shard-1.cut-1.rows.zst", func(b []byte) []byte { return b[:len(b)-1] }, "bytes and should have"},
+		{"shard-1.cut-1.rows.zst", func(b []byte) []byte { b[len(b)/2] ^= 1; return b }, "is damaged"},
 	} {
 		dir := take(t, c)
 		config, path := adopt(t, dir, 1), filepath.Join(dir, test.file)
@@ -220,6 +220,8 @@ func TestWrongClustersAreRefused(t *testing.T) {
 
 	taken, _ := cuttest.New(busy(t).Rows(), 1)
 	_, err = taken.BackUp(t.Context(), dir)
+	refuses(t, err, "not before cut 1")
+	_, err = taken.BackUp(t.Context(), filepath.Dir(dir))
 	refuses(t, err, "not empty")
 }
 

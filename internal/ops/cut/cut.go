@@ -27,6 +27,8 @@ type Cut struct {
 	Topology *domain.Topology
 	// Server returns the line to a server.
 	Server func(domain.ServerID) pb.OperatorClient
+	// Progress, if set, is told how far each shard has come. Several goroutines call it.
+	Progress func(shard domain.ShardID, state string)
 
 	conns []*grpc.ClientConn
 }
@@ -82,6 +84,12 @@ func open(taken *pb.Cut, operator *tls.Config) (*Cut, error) {
 func dial(address string, operator *tls.Config) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewTLS(operator)),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}))
+}
+
+func (c *Cut) progress(shard domain.ShardID, format string, args ...any) {
+	if c.Progress != nil {
+		c.Progress(shard, fmt.Sprintf(format, args...))
+	}
 }
 
 // Close closes the lines to the servers, which let the cut go by themselves.

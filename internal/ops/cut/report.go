@@ -15,16 +15,25 @@ import (
 // An AuditReport is what an audit read and what it found.
 type AuditReport struct {
 	Cut       uint64            `json:"cut"`
+	Full      bool              `json:"full,omitempty"` // whether the sealed rows were read
 	Shards    int               `json:"shards"`
 	Replicas  int               `json:"replicas"` // that were read
 	Accounts  uint64            `json:"accounts"`
 	Payments  uint64            `json:"payments"`
 	Committed uint64            `json:"committed"`
 	Postings  uint64            `json:"postings"`
-	Money     map[string]*Money `json:"money"` // by currency
+	Money     map[string]*Money `json:"money"`            // by currency
+	Chains    []Chain           `json:"chains,omitempty"` // of the shards that have sealed anything
 
 	Differences []string `json:"differences"`
 	Unchecked   []string `json:"unchecked"`
+}
+
+// A Chain is how far a shard's sealed history went. Its hash stands for every row in it.
+type Chain struct {
+	Shard    domain.ShardID `json:"shard"`
+	Segments uint64         `json:"segments"`
+	Hash     string         `json:"hash"`
 }
 
 // Money is conserved if Opening = Balances + OnItsWay.
@@ -87,6 +96,9 @@ func (r *AuditReport) String() string {
 			fmt.Fprintf(&b, "  operator %s created %s in %d accounts, and allowed overdrafts of %s.\n", operator, money(c.Opening), c.Accounts, money(c.Overdraft))
 		}
 	}
+	for _, c := range r.Chains {
+		fmt.Fprintf(&b, "Shard %d has sealed %d segments, whose chain ends in %s.\n", c.Shard, c.Segments, c.Hash)
+	}
 	for _, difference := range r.Differences {
 		fmt.Fprintln(&b, "DIFFERS:", difference)
 	}
@@ -95,6 +107,12 @@ func (r *AuditReport) String() string {
 	}
 	if r.Passed() {
 		b.WriteString("Money is conserved, balances match their postings, shards agree on every outcome, and replicas agree.\n")
+	}
+	switch sealed := len(r.Chains) > 0; {
+	case sealed && r.Full && r.Passed():
+		b.WriteString("No sealed row has changed, on any replica.\n")
+	case sealed && !r.Full && len(r.Differences) > 0:
+		b.WriteString("The sealed rows were not read. To see which rows differ, run tollgate audit --full.\n")
 	}
 	return b.String()
 }

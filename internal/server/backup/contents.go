@@ -16,7 +16,7 @@ type Contents struct{ kept rows.Memory }
 
 // Note is given each row of the shard.
 func (c *Contents) Note(key, value []byte) {
-	if table := rows.Table(key[0]); table != rows.Globals && table != rows.Outboxes {
+	if table := rows.Table(key[0]); table != rows.Globals && table != rows.Outboxes && table != rows.Segments {
 		return
 	}
 	if c.kept == nil {
@@ -25,8 +25,13 @@ func (c *Contents) Note(key, value []byte) {
 	c.kept.Set(key, slices.Clone(value))
 }
 
-// Describe sets the versions and the generation, from every shard's contents.
-func (m *Manifest) Describe(shards []Contents) {
+func (c *Contents) segments() (sealed []shard.Segment) {
+	rows.Load(c.kept, rows.Segments, func(g *shard.Segment) { sealed = append(sealed, *g) })
+	return sealed
+}
+
+// describe sets the versions and the generation, from every shard's contents.
+func (m *Manifest) describe(shards []Contents) {
 	for _, c := range shards {
 		m.Generation = max(m.Generation, lease.GenerationOf(c.kept))
 		current := shard.VersionOf(c.kept)

@@ -1,8 +1,13 @@
 // Package backup is the format of a backup, and fills a new replica from one.
 // Package cut takes them.
 //
-// A backup is a folder with a file for each shard and a manifest. The manifest
-// is written last, so a folder without one is not a backup.
+// A backup is a folder:
+//
+//	manifest.json              written last, so a folder without one is not a backup
+//	shard-N.cut-C.rows.zst     shard N's live state
+//	history-N/                 the segments that this names, as a server keeps them
+//
+// If it is encrypted, every file but the manifest is in the format of age, and ends in .age.
 package backup
 
 import (
@@ -24,7 +29,7 @@ import (
 
 const (
 	// Layout is the version of the files. The rows in them carry their own.
-	Layout       = 2
+	Layout       = 3
 	manifestFile = "manifest.json"
 )
 
@@ -37,10 +42,13 @@ type Manifest struct {
 	// The two differ if an upgrade was being finished. A release needs both to restore the backup.
 	OldestVersion version.Number `json:"oldest_version"`
 
-	Cluster string    `json:"cluster"`
-	Cut     uint64    `json:"cut"`
-	Taken   time.Time `json:"taken"`
-	Shards  []File    `json:"shards"`
+	Cluster string      `json:"cluster"`
+	Cut     uint64      `json:"cut"`
+	Taken   time.Time   `json:"taken"`
+	Shards  []File      `json:"shards"`
+	History [][]Segment `json:"history"` // by shard
+	// Recipients are the public keys to which it is encrypted, if it is.
+	Recipients []string `json:"recipients,omitempty"`
 
 	// The cluster's place among those that replace one another.
 	Origin     string            `json:"origin"`
@@ -50,25 +58,48 @@ type Manifest struct {
 	ID string `json:"id"`
 }
 
-// A File is one shard's rows, in order: chunks as a server sent them, each after
-// its length in four bytes, all in one Zstandard stream.
+// A File is described as it is stored, so checking it needs no key. One of a shard's live state has
+// its rows in order: chunks as a server sent them, each after its length in four bytes, all in one Zstandard stream.
 type File struct {
-	Rows   int64  `json:"rows"`
+	Rows   int64  `json:"rows,omitempty"`
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
 }
 
+// A Segment is the file of one.
+type Segment struct {
+	Name string `json:"name"`
+	File
+}
+
 // Bytes returns the size of the shards' files together.
 func (m *Manifest) Bytes() (n int64) {
-	for _, f := range m.Shards {
+	for shard, f := range m.Shards {
 		n += f.Bytes
+		for _, g := range m.History[shard] {
+			n += g.Bytes
+		}
 	}
 	return n
 }
 
-// ShardFile returns the path of a shard's file.
-func ShardFile(dir string, shard domain.ShardID) string {
-	return filepath.Join(dir, fmt.Sprintf("shard-%d.rows.zst", shard))
+func (m *Manifest) rowsPath(dir string, shard domain.ShardID) string {
+	return filepath.Join(dir, fmt.Sprintf("shard-%d.cut-%d.rows.zst%s", shard, m.Cut, m.suffix()))
+}
+
+func historyDir(dir string, shard domain.ShardID) string {
+	return filepath.Join(dir, fmt.Sprint("history-", shard))
+}
+
+func (m *Manifest) segmentPath(dir string, shard domain.ShardID, name string) string {
+	return filepath.Join(historyDir(dir, shard), filepath.Base(name)+m.suffix())
+}
+
+func (m *Manifest) suffix() string {
+	if len(m.Recipients) > 0 {
+		return ".age"
+	}
+	return ""
 }
 
 func (m Manifest) checksum() string {
@@ -77,13 +108,17 @@ func (m Manifest) checksum() string {
 	return fmt.Sprintf("%.16x", sha256.Sum256(text))
 }
 
-// Write sets the ID and makes the backup durable. The shards' files must be synced already.
-func (m *Manifest) Write(dir string) error {
+// write sets the ID and makes the backup durable. The shards' files must be synced already.
+func (m *Manifest) write(dir string) error {
 	m.ID = m.checksum()
 	text, _ := json.MarshalIndent(m, "", "  ")
 	if err := atomicfile.Write(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600); err != nil {
 		return err
 	}
+	return syncDir(dir)
+}
+
+func syncDir(dir string) error {
 	folder, err := os.Open(dir)
 	if err != nil {
 		return err
@@ -124,12 +159,21 @@ func Verify(dir string) (*Manifest, error) {
 }
 
 func (m *Manifest) verify(dir string, shard domain.ShardID) error {
-	f, err := os.Open(ShardFile(dir, shard))
+	for _, g := range m.History[shard] {
+		if err := g.verify(m.segmentPath(dir, shard, g.Name)); err != nil {
+			return err
+		}
+	}
+	return m.Shards[shard].verify(m.rowsPath(dir, shard))
+}
+
+func (want File) verify(path string) error {
+	f, err := os.Open(path)
 	if err != nil {
 		return fmt.Errorf("the backup is not complete: %w", err)
 	}
 	defer f.Close()
-	hash, want := sha256.New(), m.Shards[shard]
+	hash := sha256.New()
 	switch n, err := io.Copy(hash, f); {
 	case err != nil:
 		return err

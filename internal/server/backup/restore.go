@@ -1,14 +1,18 @@
 package backup
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
 
+	"filippo.io/age"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
@@ -29,9 +33,25 @@ func (m *Manifest) Fits(config *clusterfile.Config) error {
 	return nil
 }
 
-// Filler verifies one shard of a backup, and returns what store.Format needs to
-// make a replica of it. Every replica gets exactly the same rows.
-func Filler(dir string, config *clusterfile.Config, shard domain.ShardID) (func(rows.Writer) error, error) {
+// ReadKeys reads a file of secret keys, as age-keygen writes it. With no path there are none.
+func ReadKeys(path string) ([]age.Identity, error) {
+	if path == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := age.ParseIdentities(bytes.NewReader(text))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return keys, nil
+}
+
+// Filler verifies one shard of a backup, and returns what gives a new replica its
+// rows and its segments. Every replica gets exactly the same.
+func Filler(dir string, config *clusterfile.Config, id domain.ShardID, keys ...age.Identity) (func(rows.Writer, *history.Files) error, error) {
 	m, err := readManifest(dir)
 	switch {
 	case err != nil:
@@ -40,35 +60,82 @@ func Filler(dir string, config *clusterfile.Config, shard domain.ShardID) (func(
 		return nil, fmt.Errorf("cluster %s was not made for a restore: make a new one with tollgate init --restore %s", config.ID, dir)
 	case config.Restore.Backup != m.ID:
 		return nil, fmt.Errorf("%s is backup %s, and cluster %s is to start from backup %s: give every server that one", dir, m.ID, config.ID, config.Restore.Backup)
+	case len(m.Recipients) > 0 && len(keys) == 0:
+		return nil, fmt.Errorf("the backup in %s is encrypted: name a file with its secret key in --key", dir)
 	}
 	if err := m.Fits(config); err != nil {
 		return nil, err
 	}
-	if err := m.verify(dir, shard); err != nil {
+	if err := m.verify(dir, id); err != nil {
 		return nil, err
 	}
-	return func(w rows.Writer) error {
-		leases := rows.Memory{}
-		err := scan(ShardFile(dir, shard), func(key, value []byte) {
+	r := restorer{m, dir, id, keys}
+	if err := r.read(m.rowsPath(dir, id), func(io.Reader) error { return nil }); err != nil {
+		return nil, err
+	}
+	return r.fill, nil
+}
+
+type restorer struct {
+	*Manifest
+	dir   string
+	shard domain.ShardID
+	keys  []age.Identity
+}
+
+func (r restorer) fill(w rows.Writer, files *history.Files) error {
+	var contents Contents
+	leases := rows.Memory{}
+	err := r.read(r.rowsPath(r.dir, r.shard), func(in io.Reader) error {
+		return scan(in, func(key, value []byte) {
 			if table := rows.Table(key[0]); table == rows.Claims || table == rows.Globals {
 				leases.Set(key, value)
 			}
+			contents.Note(key, value)
 			w.Set(key, value) // the old log position is among them, and Format replaces it
+		})
+	})
+	if err != nil {
+		return err
+	}
+	sealed := contents.segments()
+	for _, g := range sealed {
+		_, err := files.Create(g.Number, func(to io.Writer) (segment.Hash, error) {
+			return g.Hash, r.read(r.segmentPath(r.dir, r.shard, history.Name(g.Number, g.Hash)), func(in io.Reader) error {
+				_, err := io.Copy(to, in)
+				return err
+			})
 		})
 		if err != nil {
 			return err
 		}
-		lease.Restore(leases, w)
-		return nil
-	}, nil
+	}
+	store.SetCollected(w, uint64(len(sealed)))
+	lease.Restore(leases, w)
+	return nil
 }
 
-func scan(path string, visit func(key, value []byte)) error {
+// read lends one of the backup's files, decrypted if need be.
+func (r restorer) read(path string, read func(io.Reader) error) error {
 	f, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
+	var in io.Reader = f
+	if len(r.Recipients) > 0 {
+		in, err = age.Decrypt(f, r.keys...)
+		if err != nil {
+			return fmt.Errorf("decrypt %s: %w", path, err)
+		}
+	}
+	if err := read(in); err != nil {
+		return fmt.Errorf("restore %s: %w", path, err)
+	}
+	return nil
+}
+
+func scan(f io.Reader, visit func(key, value []byte)) error {
 	in, err := zstd.NewReader(f, zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return err
@@ -79,11 +146,11 @@ func scan(path string, visit func(key, value []byte)) error {
 		if err := binary.Read(in, binary.BigEndian, &length); err == io.EOF {
 			return nil
 		} else if err != nil {
-			return fmt.Errorf("read %s: %w", path, err)
+			return err
 		}
 		chunk := make([]byte, length)
 		if _, err := io.ReadFull(in, chunk); err != nil {
-			return fmt.Errorf("read %s: %w", path, err)
+			return err
 		}
 		store.EachRow(chunk, visit)
 	}

@@ -3,6 +3,7 @@ package cutpart
 import (
 	"github.com/tollgate-clearing/tollgate/internal/base/amount"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -14,6 +15,7 @@ type book struct {
 	currency    domain.Currency
 	act         uint64 // that opened it
 	opening     int64  // by that act, until it is posted
+	begun       bool   // whether it has what the postings that are not read made of it
 }
 
 func (b *book) format(number any) string { return amount.Format(number, b.currency.String()) }
@@ -27,17 +29,19 @@ func (s *sums) sumAccounts() {
 	})
 	s.sumActs(accounts, books)
 
-	var number uint64
-	ledger.ScanPostings(s.Disk, func(p domain.Posting) {
+	number := s.unread
+	s.Postings = s.unread
+	s.scanPostings(s.withSealed, func(p domain.Posting) {
 		if p.Number != number+1 {
 			s.find("posting %d follows posting %d", p.Number, number)
 		}
 		number = p.Number
 		s.Postings++
 		if p.Act == 0 {
-			s.PostingsFrom[s.Topology.ShardOfAccount(p.Payment.Anchor)] += legOf(p).hash()
+			s.PostingsFrom[s.Topology.ShardOfAccount(p.Payment.Anchor)] += shard.MovementOf(&p).Hash()
 		}
 		if place := accounts.Place(p.Account); place >= 0 {
+			s.begin(&books[place], shard.PositionBefore(&p))
 			s.post(&books[place], p)
 		} else {
 			s.find("posting %d is on account %d, which does not exist", p.Number, p.Account)
@@ -45,11 +49,32 @@ func (s *sums) sumAccounts() {
 	})
 
 	accounts.Rows(func(place int, a ledger.AccountRow) {
+		s.begin(&books[place], shard.Position{Account: a.ID, Currency: a.Currency, Posting: a.LastPosting, Balance: a.Balance})
 		s.compare(&a, books[place])
 		s.Accounts++
 		m := s.in(a.Currency)
 		m.balances = m.balances.Plus(a.Balance)
 	})
+	if s.tally.Books != 0 {
+		s.find("the sealed postings do not lead from the opening balances to those of the live state")
+	}
+}
+
+// begin takes the live state's word for where the postings that are not read left an account,
+// and takes that from their tally. If every account's word is true, nothing is left of it.
+func (s *sums) begin(b *book, at shard.Position) {
+	first := !b.begun
+	b.begun = true
+	if !first || at.Posting == 0 || at.Posting > s.unread {
+		return
+	}
+	b.balance = at.Balance
+	b.lastPosting = at.Posting
+	s.tally.Books -= at.Hash()
+	if b.opening != 0 {
+		s.tally.Books -= shard.OpeningHash(at.Account, b.act, b.opening)
+		b.opening = 0
+	}
 }
 
 func (s *sums) post(b *book, p domain.Posting) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/amount"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -22,26 +23,10 @@ const (
 	MaxPrefix = 7
 )
 
-// A leg is what a committed payment's coordinator and the account's shard must both have.
-type leg struct {
-	payment  domain.PaymentID
-	account  domain.AccountID
-	amount   int64
-	currency domain.Currency
-}
+type leg = shard.Movement
 
-func legOf(p domain.Posting) leg { return leg{p.Payment, p.Account, p.Amount, p.Currency} }
-
-// hash need not resist an attacker, since servers do not lie.
-func (l leg) hash() uint64 {
-	b := l.payment.AppendKey(make([]byte, 0, 64))
-	b = binary.BigEndian.AppendUint64(b, uint64(l.account))
-	b = binary.BigEndian.AppendUint64(b, uint64(l.amount))
-	return xxhash.Sum64(append(b, l.currency[:]...))
-}
-
-func (l leg) String() string {
-	return fmt.Sprintf("%s on account %d for payment %s", amount.Change(l.amount, l.currency.String()), l.account, l.payment)
+func describeLeg(l leg) string {
+	return fmt.Sprintf("%s on account %d for payment %s", amount.Change(l.Amount, l.Currency.String()), l.Account, l.Payment)
 }
 
 type checksummer struct {
@@ -58,22 +43,22 @@ func (p Part) RangeChecksums(in *pb.ChecksumCutRequest) (*pb.CutChecksums, error
 	case len(in.Prefix) > MaxPrefix:
 		return nil, malformed("prefix")
 	case in.List == pb.CutList_CUT_LIST_ROWS:
-		p.Disk.Scan(nil, func(key, value []byte) {
+		p.live().Scan(nil, func(key, value []byte) {
 			var d xxhash.Digest
 			d.ResetWithSeed(xxhash.Sum64(key))
 			_, _ = d.Write(value) // never fails
 			s.add(d.Sum64(), func() string { return describeRow(key, value) })
 		})
 	case in.List == pb.CutList_CUT_LIST_LEGS && len(in.Delivered) == p.Topology.Shards():
-		p.scanLegs(in.Delivered, func(l leg, on domain.ShardID, onItsWay bool) {
+		p.scanLegs(in.WithSealed, in.Delivered, func(l leg, on domain.ShardID, onItsWay bool) {
 			if on == other && !onItsWay {
-				s.add(l.hash(), l.String)
+				s.addLeg(l)
 			}
 		})
 	case in.List == pb.CutList_CUT_LIST_POSTINGS:
-		ledger.ScanPostings(p.Disk, func(posting domain.Posting) {
-			if l := legOf(posting); posting.Act == 0 && p.Topology.ShardOfAccount(l.payment.Anchor) == other {
-				s.add(l.hash(), l.String)
+		p.scanPostings(in.WithSealed, func(posting domain.Posting) {
+			if l := shard.MovementOf(&posting); posting.Act == 0 && p.Topology.ShardOfAccount(l.Payment.Anchor) == other {
+				s.addLeg(l)
 			}
 		})
 	default:
@@ -84,6 +69,8 @@ func (p Part) RangeChecksums(in *pb.ChecksumCutRequest) (*pb.CutChecksums, error
 	}
 	return s.CutChecksums, nil
 }
+
+func (s checksummer) addLeg(l leg) { s.add(l.Hash(), func() string { return describeLeg(l) }) }
 
 func (s checksummer) add(hash uint64, text func() string) {
 	var b [8]byte

@@ -9,6 +9,8 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/link"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
@@ -27,7 +29,11 @@ const (
 type Part struct {
 	Shard    domain.ShardID
 	Topology *domain.Topology
-	Disk     rows.Disk
+	// Disk may have the rows of the last few sealed segments. Lender has the others.
+	Disk   rows.RangeDisk
+	Lender history.Lender
+	// Pause is called before each read of a file, which fails if it does.
+	Pause func() error
 }
 
 // Summary returns what other shards must know to sum their parts.
@@ -49,6 +55,11 @@ type sums struct {
 	Part
 	*pb.CutSums
 	money map[string]*money // by currency
+
+	withSealed bool
+	// Unless the sealed rows are read, they are the postings through this one, and have this tally.
+	unread uint64
+	tally  shard.Tally
 }
 
 type money struct {
@@ -62,7 +73,12 @@ func (p Part) Sum(in *pb.SumCutRequest) (*pb.CutSums, error) {
 	if len(in.Delivered) != shards {
 		return nil, malformed("delivered")
 	}
-	s := &sums{p, &pb.CutSums{LegsFor: make([]uint64, shards), PostingsFrom: make([]uint64, shards)}, map[string]*money{}}
+	s := &sums{Part: p, money: map[string]*money{}, withSealed: in.WithSealed,
+		CutSums: &pb.CutSums{LegsFor: make([]uint64, shards), PostingsFrom: make([]uint64, shards)}}
+	if tally := s.sumTallies(); !in.WithSealed {
+		s.unread = shard.CatalogueOf(p.Disk).Sealed.Postings
+		s.tally = tally
+	}
 	for _, hold := range in.Holds {
 		var id domain.PaymentID
 		if codec.Decode(hold.Payment, &id) != nil || hold.Shard >= uint32(shards) {
@@ -110,19 +126,22 @@ func (s *sums) in(currency domain.Currency) *money {
 }
 
 func (s *sums) sumPayments(delivered []uint64) {
-	s.Payments, s.Committed = s.scanLegs(delivered, func(l leg, on domain.ShardID, onItsWay bool) {
+	payments, committed := s.scanLegs(s.withSealed, delivered, func(l leg, on domain.ShardID, onItsWay bool) {
 		if onItsWay {
-			m := s.in(l.currency)
-			m.onItsWay = m.onItsWay.Plus(domain.SumOf(l.amount))
+			m := s.in(l.Currency)
+			m.onItsWay = m.onItsWay.Plus(domain.SumOf(l.Amount))
 		} else {
-			s.LegsFor[on] += l.hash()
+			s.LegsFor[on] += l.Hash()
 		}
 	})
+	s.Payments = s.tally.Payments + payments
+	s.Committed = s.tally.Committed + committed
+	s.SealedLegs = s.tally.Legs
 }
 
 // scanLegs visits the legs of the payments that this shard has committed.
-func (p Part) scanLegs(delivered []uint64, visit func(l leg, on domain.ShardID, onItsWay bool)) (payments, committed uint64) {
-	commit.ScanPayments(p.Disk, func(to domain.ShardID) uint64 { return delivered[to] }, func(r *commit.Record, awaited []domain.ShardID) {
+func (p Part) scanLegs(withSealed bool, delivered []uint64, visit func(l leg, on domain.ShardID, onItsWay bool)) (payments, committed uint64) {
+	p.scanPayments(withSealed, delivered, func(r *commit.Record, awaited []domain.ShardID) {
 		payments++
 		if r.State != domain.Committed {
 			return
@@ -130,7 +149,7 @@ func (p Part) scanLegs(delivered []uint64, visit func(l leg, on domain.ShardID, 
 		committed++
 		for _, l := range r.Terms.Legs {
 			on := p.Topology.ShardOfAccount(l.Account)
-			visit(leg{r.ID, l.Account, l.Amount, l.Currency}, on, slices.Contains(awaited, on))
+			visit(leg{Payment: r.ID, Account: l.Account, Amount: l.Amount, Currency: l.Currency}, on, slices.Contains(awaited, on))
 		}
 	})
 	return payments, committed

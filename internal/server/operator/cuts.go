@@ -20,6 +20,8 @@ type Cuts interface {
 	SummariseCut(context.Context, *pb.SummariseCutRequest) (*pb.CutSummary, error)
 	SumCut(context.Context, *pb.SumCutRequest) (*pb.CutSums, error)
 	ChecksumCut(context.Context, *pb.ChecksumCutRequest) (*pb.CutChecksums, error)
+	CheckSegment(context.Context, *pb.CheckSegmentRequest) (*pb.SegmentCheck, error)
+	ReadSegment(context.Context, *pb.ReadSegmentRequest) (*pb.SegmentPiece, error)
 }
 
 // takeCut numbers a cut only after every shard has said that it has not reached that

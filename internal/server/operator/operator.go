@@ -105,6 +105,10 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 		return readCut(ctx, o, c, o.Backend.SumCut, in)
 	case *pb.ChecksumCutRequest:
 		return readCut(ctx, o, c, o.Backend.ChecksumCut, in)
+	case *pb.CheckSegmentRequest:
+		return readCut(ctx, o, c, o.Backend.CheckSegment, in)
+	case *pb.ReadSegmentRequest:
+		return readCut(ctx, o, c, o.Backend.ReadSegment, in)
 	}
 	return c.Forward(ctx, in)
 }

@@ -1,6 +1,7 @@
 package rows
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -25,5 +26,11 @@ func (m Memory) ScanWhile(prefix []byte, visit func(key, value []byte) bool) {
 		if strings.HasPrefix(key, string(prefix)) && !visit([]byte(key), m[key]) {
 			return
 		}
+	}
+}
+
+func (m Memory) Range(r Range) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		m.ScanWhile(nil, func(key, value []byte) bool { return !r.Has(key) || yield(key, value) })
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"iter"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
@@ -72,6 +73,13 @@ type HaltingDisk interface {
 	Disk
 	// ScanWhile is Scan, until visit returns false.
 	ScanWhile(prefix []byte, visit func(key, value []byte) bool)
+}
+
+// A RangeDisk can read any range of keys.
+type RangeDisk interface {
+	Disk
+	// Range yields the rows of a range, in order. The slices are only lent.
+	Range(Range) iter.Seq2[[]byte, []byte]
 }
 
 // A Failure is what a read panics with. The replica recovers it and stops.

@@ -26,7 +26,7 @@ type CutList int32
 
 const (
 	CutList_CUT_LIST_UNSPECIFIED CutList = 0
-	// Every row.
+	// Every row of the live state.
 	CutList_CUT_LIST_ROWS CutList = 1
 	// The legs that this shard has committed and another should have posted.
 	CutList_CUT_LIST_LEGS CutList = 2
@@ -563,7 +563,9 @@ type SumCutRequest struct {
 	// By shard: how many of this shard's messages it had applied.
 	Delivered []uint64 `protobuf:"varint,2,rep,packed,name=delivered,proto3" json:"delivered,omitempty"`
 	// What shards hold for payments that this one coordinates.
-	Holds         []*Hold `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
+	Holds []*Hold `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
+	// Whether to read the sealed rows, instead of their segments' tallies.
+	WithSealed    bool `protobuf:"varint,4,opt,name=with_sealed,json=withSealed,proto3" json:"with_sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +621,13 @@ func (x *SumCutRequest) GetHolds() []*Hold {
 	return nil
 }
 
+func (x *SumCutRequest) GetWithSealed() bool {
+	if x != nil {
+		return x.WithSealed
+	}
+	return false
+}
+
 type CutSums struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Accounts  uint64                 `protobuf:"varint,1,opt,name=accounts,proto3" json:"accounts,omitempty"`
@@ -630,8 +639,13 @@ type CutSums struct {
 	LegsFor      []uint64 `protobuf:"fixed64,6,rep,packed,name=legs_for,json=legsFor,proto3" json:"legs_for,omitempty"`
 	PostingsFrom []uint64 `protobuf:"fixed64,7,rep,packed,name=postings_from,json=postingsFrom,proto3" json:"postings_from,omitempty"`
 	// The first of the things that are wrong, and how many are.
-	Findings      []string `protobuf:"bytes,8,rep,name=findings,proto3" json:"findings,omitempty"`
-	FindingCount  uint64   `protobuf:"varint,9,opt,name=finding_count,json=findingCount,proto3" json:"finding_count,omitempty"`
+	Findings     []string `protobuf:"bytes,8,rep,name=findings,proto3" json:"findings,omitempty"`
+	FindingCount uint64   `protobuf:"varint,9,opt,name=finding_count,json=findingCount,proto3" json:"finding_count,omitempty"`
+	// How many segments are sealed, and the last hash of their chain.
+	Segments uint64 `protobuf:"varint,10,opt,name=segments,proto3" json:"segments,omitempty"`
+	Chain    []byte `protobuf:"bytes,11,opt,name=chain,proto3" json:"chain,omitempty"`
+	// The fingerprint of the sealed legs that were not read, less that of the sealed postings.
+	SealedLegs    uint64 `protobuf:"fixed64,12,opt,name=sealed_legs,json=sealedLegs,proto3" json:"sealed_legs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +739,27 @@ func (x *CutSums) GetFindings() []string {
 func (x *CutSums) GetFindingCount() uint64 {
 	if x != nil {
 		return x.FindingCount
+	}
+	return 0
+}
+
+func (x *CutSums) GetSegments() uint64 {
+	if x != nil {
+		return x.Segments
+	}
+	return 0
+}
+
+func (x *CutSums) GetChain() []byte {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *CutSums) GetSealedLegs() uint64 {
+	if x != nil {
+		return x.SealedLegs
 	}
 	return 0
 }
@@ -878,7 +913,9 @@ type ChecksumCutRequest struct {
 	// As in SumCutRequest.
 	Delivered []uint64 `protobuf:"varint,4,rep,packed,name=delivered,proto3" json:"delivered,omitempty"`
 	// Only items whose hashes start with these bytes, of which there are at most 7.
-	Prefix        []byte `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix []byte `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// As in SumCutRequest.
+	WithSealed    bool `protobuf:"varint,6,opt,name=with_sealed,json=withSealed,proto3" json:"with_sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,6 +983,13 @@ func (x *ChecksumCutRequest) GetPrefix() []byte {
 		return x.Prefix
 	}
 	return nil
+}
+
+func (x *ChecksumCutRequest) GetWithSealed() bool {
+	if x != nil {
+		return x.WithSealed
+	}
+	return false
 }
 
 type CutChecksums struct {
@@ -1062,6 +1106,216 @@ func (x *CutItem) GetText() string {
 	return ""
 }
 
+type CheckSegmentRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cut           uint64                 `protobuf:"varint,1,opt,name=cut,proto3" json:"cut,omitempty"`
+	Segment       uint64                 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckSegmentRequest) Reset() {
+	*x = CheckSegmentRequest{}
+	mi := &file_tollgate_v1_cut_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckSegmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckSegmentRequest) ProtoMessage() {}
+
+func (x *CheckSegmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_cut_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckSegmentRequest.ProtoReflect.Descriptor instead.
+func (*CheckSegmentRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CheckSegmentRequest) GetCut() uint64 {
+	if x != nil {
+		return x.Cut
+	}
+	return 0
+}
+
+func (x *CheckSegmentRequest) GetSegment() uint64 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
+type SegmentCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What is wrong with this replica's copy, if anything.
+	Finding       string `protobuf:"bytes,1,opt,name=finding,proto3" json:"finding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentCheck) Reset() {
+	*x = SegmentCheck{}
+	mi := &file_tollgate_v1_cut_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentCheck) ProtoMessage() {}
+
+func (x *SegmentCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_cut_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentCheck.ProtoReflect.Descriptor instead.
+func (*SegmentCheck) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SegmentCheck) GetFinding() string {
+	if x != nil {
+		return x.Finding
+	}
+	return ""
+}
+
+type ReadSegmentRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cut     uint64                 `protobuf:"varint,1,opt,name=cut,proto3" json:"cut,omitempty"`
+	Segment uint64                 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	// Replicas' files may differ, so take all of one from the same replica.
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadSegmentRequest) Reset() {
+	*x = ReadSegmentRequest{}
+	mi := &file_tollgate_v1_cut_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadSegmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadSegmentRequest) ProtoMessage() {}
+
+func (x *ReadSegmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_cut_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadSegmentRequest.ProtoReflect.Descriptor instead.
+func (*ReadSegmentRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReadSegmentRequest) GetCut() uint64 {
+	if x != nil {
+		return x.Cut
+	}
+	return 0
+}
+
+func (x *ReadSegmentRequest) GetSegment() uint64 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
+func (x *ReadSegmentRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type SegmentPiece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Last          bool                   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentPiece) Reset() {
+	*x = SegmentPiece{}
+	mi := &file_tollgate_v1_cut_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentPiece) ProtoMessage() {}
+
+func (x *SegmentPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_cut_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentPiece.ProtoReflect.Descriptor instead.
+func (*SegmentPiece) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SegmentPiece) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *SegmentPiece) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 var File_tollgate_v1_cut_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_cut_proto_rawDesc = "" +
@@ -1095,11 +1349,13 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\x06queued\x18\x03 \x01(\x04R\x06queued\"6\n" +
 	"\x04Hold\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\apayment\x18\x02 \x01(\fR\apayment\"h\n" +
+	"\apayment\x18\x02 \x01(\fR\apayment\"\x89\x01\n" +
 	"\rSumCutRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\tdelivered\x18\x02 \x03(\x04R\tdelivered\x12'\n" +
-	"\x05holds\x18\x03 \x03(\v2\x11.tollgate.v1.HoldR\x05holds\"\xa6\x02\n" +
+	"\x05holds\x18\x03 \x03(\v2\x11.tollgate.v1.HoldR\x05holds\x12\x1f\n" +
+	"\vwith_sealed\x18\x04 \x01(\bR\n" +
+	"withSealed\"\xf9\x02\n" +
 	"\aCutSums\x12\x1a\n" +
 	"\baccounts\x18\x01 \x01(\x04R\baccounts\x12\x1a\n" +
 	"\bpayments\x18\x02 \x01(\x04R\bpayments\x12\x1c\n" +
@@ -1109,7 +1365,12 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\blegs_for\x18\x06 \x03(\x06R\alegsFor\x12#\n" +
 	"\rpostings_from\x18\a \x03(\x06R\fpostingsFrom\x12\x1a\n" +
 	"\bfindings\x18\b \x03(\tR\bfindings\x12#\n" +
-	"\rfinding_count\x18\t \x01(\x04R\ffindingCount\"\x8d\x01\n" +
+	"\rfinding_count\x18\t \x01(\x04R\ffindingCount\x12\x1a\n" +
+	"\bsegments\x18\n" +
+	" \x01(\x04R\bsegments\x12\x14\n" +
+	"\x05chain\x18\v \x01(\fR\x05chain\x12\x1f\n" +
+	"\vsealed_legs\x18\f \x01(\x06R\n" +
+	"sealedLegs\"\x8d\x01\n" +
 	"\x05Money\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12.\n" +
 	"\acreated\x18\x02 \x03(\v2\x14.tollgate.v1.CreatedR\acreated\x12\x1a\n" +
@@ -1120,20 +1381,34 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\boperator\x18\x01 \x01(\rR\boperator\x12\x1a\n" +
 	"\baccounts\x18\x02 \x01(\x04R\baccounts\x12\x18\n" +
 	"\aopening\x18\x03 \x01(\tR\aopening\x12\x1c\n" +
-	"\toverdraft\x18\x04 \x01(\tR\toverdraft\"\x9c\x01\n" +
+	"\toverdraft\x18\x04 \x01(\tR\toverdraft\"\xbd\x01\n" +
 	"\x12ChecksumCutRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12(\n" +
 	"\x04list\x18\x02 \x01(\x0e2\x14.tollgate.v1.CutListR\x04list\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tdelivered\x18\x04 \x03(\x04R\tdelivered\x12\x16\n" +
-	"\x06prefix\x18\x05 \x01(\fR\x06prefix\"j\n" +
+	"\x06prefix\x18\x05 \x01(\fR\x06prefix\x12\x1f\n" +
+	"\vwith_sealed\x18\x06 \x01(\bR\n" +
+	"withSealed\"j\n" +
 	"\fCutChecksums\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\x06R\abuckets\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12*\n" +
 	"\x05items\x18\x03 \x03(\v2\x14.tollgate.v1.CutItemR\x05items\"1\n" +
 	"\aCutItem\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text*`\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"A\n" +
+	"\x13CheckSegmentRequest\x12\x10\n" +
+	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x18\n" +
+	"\asegment\x18\x02 \x01(\x04R\asegment\"(\n" +
+	"\fSegmentCheck\x12\x18\n" +
+	"\afinding\x18\x01 \x01(\tR\afinding\"X\n" +
+	"\x12ReadSegmentRequest\x12\x10\n" +
+	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x18\n" +
+	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"<\n" +
+	"\fSegmentPiece\x12\x18\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last*`\n" +
 	"\aCutList\x12\x18\n" +
 	"\x14CUT_LIST_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCUT_LIST_ROWS\x10\x01\x12\x11\n" +
@@ -1153,7 +1428,7 @@ func file_tollgate_v1_cut_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_cut_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tollgate_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tollgate_v1_cut_proto_goTypes = []any{
 	(CutList)(0),                // 0: tollgate.v1.CutList
 	(*TakeCutRequest)(nil),      // 1: tollgate.v1.TakeCutRequest
@@ -1172,6 +1447,10 @@ var file_tollgate_v1_cut_proto_goTypes = []any{
 	(*ChecksumCutRequest)(nil),  // 14: tollgate.v1.ChecksumCutRequest
 	(*CutChecksums)(nil),        // 15: tollgate.v1.CutChecksums
 	(*CutItem)(nil),             // 16: tollgate.v1.CutItem
+	(*CheckSegmentRequest)(nil), // 17: tollgate.v1.CheckSegmentRequest
+	(*SegmentCheck)(nil),        // 18: tollgate.v1.SegmentCheck
+	(*ReadSegmentRequest)(nil),  // 19: tollgate.v1.ReadSegmentRequest
+	(*SegmentPiece)(nil),        // 20: tollgate.v1.SegmentPiece
 }
 var file_tollgate_v1_cut_proto_depIdxs = []int32{
 	3,  // 0: tollgate.v1.Cut.servers:type_name -> tollgate.v1.CutHolder
@@ -1200,7 +1479,7 @@ func file_tollgate_v1_cut_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_cut_proto_rawDesc), len(file_tollgate_v1_cut_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1934,7 +1934,8 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\"G\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\bR\x04undo\x12#\n" +
-	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\xb2\t\n" +
+	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\xca\n" +
+	"\n" +
 	"\bOperator\x12C\n" +
 	"\fOpenAccounts\x12 .tollgate.v1.OpenAccountsRequest\x1a\x11.tollgate.v1.Done\x127\n" +
 	"\x06Revoke\x12\x1a.tollgate.v1.RevokeRequest\x1a\x11.tollgate.v1.Done\x12?\n" +
@@ -1955,7 +1956,9 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\aReadCut\x12\x1b.tollgate.v1.ReadCutRequest\x1a\x15.tollgate.v1.CutChunk\x12I\n" +
 	"\fSummariseCut\x12 .tollgate.v1.SummariseCutRequest\x1a\x17.tollgate.v1.CutSummary\x12:\n" +
 	"\x06SumCut\x12\x1a.tollgate.v1.SumCutRequest\x1a\x14.tollgate.v1.CutSums\x12I\n" +
-	"\vChecksumCut\x12\x1f.tollgate.v1.ChecksumCutRequest\x1a\x19.tollgate.v1.CutChecksumsBDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
+	"\vChecksumCut\x12\x1f.tollgate.v1.ChecksumCutRequest\x1a\x19.tollgate.v1.CutChecksums\x12K\n" +
+	"\fCheckSegment\x12 .tollgate.v1.CheckSegmentRequest\x1a\x19.tollgate.v1.SegmentCheck\x12I\n" +
+	"\vReadSegment\x12\x1f.tollgate.v1.ReadSegmentRequest\x1a\x19.tollgate.v1.SegmentPieceBDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
 
 var (
 	file_tollgate_v1_operator_proto_rawDescOnce sync.Once
@@ -2013,12 +2016,16 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*SummariseCutRequest)(nil), // 39: tollgate.v1.SummariseCutRequest
 	(*SumCutRequest)(nil),       // 40: tollgate.v1.SumCutRequest
 	(*ChecksumCutRequest)(nil),  // 41: tollgate.v1.ChecksumCutRequest
-	(*Released)(nil),            // 42: tollgate.v1.Released
-	(*Cut)(nil),                 // 43: tollgate.v1.Cut
-	(*CutChunk)(nil),            // 44: tollgate.v1.CutChunk
-	(*CutSummary)(nil),          // 45: tollgate.v1.CutSummary
-	(*CutSums)(nil),             // 46: tollgate.v1.CutSums
-	(*CutChecksums)(nil),        // 47: tollgate.v1.CutChecksums
+	(*CheckSegmentRequest)(nil), // 42: tollgate.v1.CheckSegmentRequest
+	(*ReadSegmentRequest)(nil),  // 43: tollgate.v1.ReadSegmentRequest
+	(*Released)(nil),            // 44: tollgate.v1.Released
+	(*Cut)(nil),                 // 45: tollgate.v1.Cut
+	(*CutChunk)(nil),            // 46: tollgate.v1.CutChunk
+	(*CutSummary)(nil),          // 47: tollgate.v1.CutSummary
+	(*CutSums)(nil),             // 48: tollgate.v1.CutSums
+	(*CutChecksums)(nil),        // 49: tollgate.v1.CutChecksums
+	(*SegmentCheck)(nil),        // 50: tollgate.v1.SegmentCheck
+	(*SegmentPiece)(nil),        // 51: tollgate.v1.SegmentPiece
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
@@ -2062,27 +2069,31 @@ var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	39, // 38: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
 	40, // 39: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
 	41, // 40: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
-	0,  // 41: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
-	0,  // 42: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	42, // 43: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	6,  // 44: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	9,  // 45: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	43, // 46: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	0,  // 47: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
-	0,  // 48: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
-	14, // 49: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
-	0,  // 50: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
-	23, // 51: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	18, // 52: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
-	0,  // 53: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 54: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 55: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	44, // 56: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	45, // 57: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
-	46, // 58: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	47, // 59: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
-	41, // [41:60] is the sub-list for method output_type
-	22, // [22:41] is the sub-list for method input_type
+	42, // 41: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
+	43, // 42: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
+	0,  // 43: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
+	0,  // 44: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	44, // 45: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	6,  // 46: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	9,  // 47: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	45, // 48: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	0,  // 49: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
+	0,  // 50: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
+	14, // 51: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
+	0,  // 52: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
+	23, // 53: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	18, // 54: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
+	0,  // 55: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 56: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 57: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	46, // 58: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	47, // 59: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
+	48, // 60: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	49, // 61: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
+	50, // 62: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
+	51, // 63: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
+	43, // [43:64] is the sub-list for method output_type
+	22, // [22:43] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name

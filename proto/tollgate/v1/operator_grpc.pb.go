@@ -38,6 +38,8 @@ const (
 	Operator_SummariseCut_FullMethodName = "/tollgate.v1.Operator/SummariseCut"
 	Operator_SumCut_FullMethodName       = "/tollgate.v1.Operator/SumCut"
 	Operator_ChecksumCut_FullMethodName  = "/tollgate.v1.Operator/ChecksumCut"
+	Operator_CheckSegment_FullMethodName = "/tollgate.v1.Operator/CheckSegment"
+	Operator_ReadSegment_FullMethodName  = "/tollgate.v1.Operator/ReadSegment"
 )
 
 // OperatorClient is the client API for Operator service.
@@ -84,7 +86,7 @@ type OperatorClient interface {
 	HandOver(ctx context.Context, in *HandOverRequest, opts ...grpc.CallOption) (*Done, error)
 	// Drain gives up leadership and sends terminals elsewhere, or ends that.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*Done, error)
-	// ReadCut returns the next rows.
+	// ReadCut returns the next rows of the live state.
 	ReadCut(ctx context.Context, in *ReadCutRequest, opts ...grpc.CallOption) (*CutChunk, error)
 	// SummariseCut returns what the other shards need for their SumCut.
 	SummariseCut(ctx context.Context, in *SummariseCutRequest, opts ...grpc.CallOption) (*CutSummary, error)
@@ -92,6 +94,10 @@ type OperatorClient interface {
 	SumCut(ctx context.Context, in *SumCutRequest, opts ...grpc.CallOption) (*CutSums, error)
 	// ChecksumCut checksums a list in 256 ranges, to find where two lists differ.
 	ChecksumCut(ctx context.Context, in *ChecksumCutRequest, opts ...grpc.CallOption) (*CutChecksums, error)
+	// CheckSegment hashes the rows of a sealed segment again.
+	CheckSegment(ctx context.Context, in *CheckSegmentRequest, opts ...grpc.CallOption) (*SegmentCheck, error)
+	// ReadSegment returns a piece of a sealed segment's file.
+	ReadSegment(ctx context.Context, in *ReadSegmentRequest, opts ...grpc.CallOption) (*SegmentPiece, error)
 }
 
 type operatorClient struct {
@@ -292,6 +298,26 @@ func (c *operatorClient) ChecksumCut(ctx context.Context, in *ChecksumCutRequest
 	return out, nil
 }
 
+func (c *operatorClient) CheckSegment(ctx context.Context, in *CheckSegmentRequest, opts ...grpc.CallOption) (*SegmentCheck, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SegmentCheck)
+	err := c.cc.Invoke(ctx, Operator_CheckSegment_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) ReadSegment(ctx context.Context, in *ReadSegmentRequest, opts ...grpc.CallOption) (*SegmentPiece, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SegmentPiece)
+	err := c.cc.Invoke(ctx, Operator_ReadSegment_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OperatorServer is the server API for Operator service.
 // All implementations must embed UnimplementedOperatorServer
 // for forward compatibility.
@@ -336,7 +362,7 @@ type OperatorServer interface {
 	HandOver(context.Context, *HandOverRequest) (*Done, error)
 	// Drain gives up leadership and sends terminals elsewhere, or ends that.
 	Drain(context.Context, *DrainRequest) (*Done, error)
-	// ReadCut returns the next rows.
+	// ReadCut returns the next rows of the live state.
 	ReadCut(context.Context, *ReadCutRequest) (*CutChunk, error)
 	// SummariseCut returns what the other shards need for their SumCut.
 	SummariseCut(context.Context, *SummariseCutRequest) (*CutSummary, error)
@@ -344,6 +370,10 @@ type OperatorServer interface {
 	SumCut(context.Context, *SumCutRequest) (*CutSums, error)
 	// ChecksumCut checksums a list in 256 ranges, to find where two lists differ.
 	ChecksumCut(context.Context, *ChecksumCutRequest) (*CutChecksums, error)
+	// CheckSegment hashes the rows of a sealed segment again.
+	CheckSegment(context.Context, *CheckSegmentRequest) (*SegmentCheck, error)
+	// ReadSegment returns a piece of a sealed segment's file.
+	ReadSegment(context.Context, *ReadSegmentRequest) (*SegmentPiece, error)
 	mustEmbedUnimplementedOperatorServer()
 }
 
@@ -410,6 +440,12 @@ func (UnimplementedOperatorServer) SumCut(context.Context, *SumCutRequest) (*Cut
 }
 func (UnimplementedOperatorServer) ChecksumCut(context.Context, *ChecksumCutRequest) (*CutChecksums, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChecksumCut not implemented")
+}
+func (UnimplementedOperatorServer) CheckSegment(context.Context, *CheckSegmentRequest) (*SegmentCheck, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckSegment not implemented")
+}
+func (UnimplementedOperatorServer) ReadSegment(context.Context, *ReadSegmentRequest) (*SegmentPiece, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadSegment not implemented")
 }
 func (UnimplementedOperatorServer) mustEmbedUnimplementedOperatorServer() {}
 func (UnimplementedOperatorServer) testEmbeddedByValue()                  {}
@@ -774,6 +810,42 @@ func _Operator_ChecksumCut_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Operator_CheckSegment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckSegmentRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).CheckSegment(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_CheckSegment_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).CheckSegment(ctx, req.(*CheckSegmentRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_ReadSegment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadSegmentRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).ReadSegment(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_ReadSegment_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).ReadSegment(ctx, req.(*ReadSegmentRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Operator_ServiceDesc is the grpc.ServiceDesc for Operator service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -856,6 +928,14 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChecksumCut",
 			Handler:    _Operator_ChecksumCut_Handler,
+		},
+		{
+			MethodName: "CheckSegment",
+			Handler:    _Operator_CheckSegment_Handler,
+		},
+		{
+			MethodName: "ReadSegment",
+			Handler:    _Operator_ReadSegment_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -17,17 +17,21 @@ import (
 type Segment struct {
 	Summary
 	table table
+	bytes *io.SectionReader
 }
 
 // Open opens a file of so many bytes, with one read of its end. It cannot know that
 // this is the segment that was wanted: compare its Hash with the one that is expected.
 func Open(r io.ReaderAt, size int64) (*Segment, error) {
-	s := new(Segment)
+	s := &Segment{bytes: io.NewSectionReader(r, 0, size)}
 	if err := s.table.open(r, size, &s.Summary); err != nil {
 		return nil, err
 	}
 	return s, nil
 }
+
+// Bytes returns the whole file, unchecked.
+func (s *Segment) Bytes() *io.SectionReader { return io.NewSectionReader(s.bytes, 0, s.bytes.Size()) }
 
 // Payment returns the row of the payment with a key, if the segment has it.
 func (s *Segment) Payment(key []byte) (row []byte, found bool, err error) {
@@ -110,7 +114,10 @@ func (s *Segment) NewestAtOrBefore(account domain.AccountID, t domain.WallTime) 
 
 // Verify reads the whole segment. It checks that the rows have the Summary, Hash
 // included, and that the indexes are those of the rows. It takes as much memory as Write.
-func (s *Segment) Verify() error {
+func (s *Segment) Verify() error { return s.VerifyWith(s.PostingsAfter(0), s.AllPayments()) }
+
+// VerifyWith is Verify for a caller that wants to see the rows pass. They must be the segment's own.
+func (s *Segment) VerifyWith(postings iter.Seq2[Posting, error], payments iter.Seq2[Payment, error]) error {
 	stored := s.table.cursor()
 	defer stored.close()
 	compare := func(key, value []byte) error {
@@ -120,7 +127,7 @@ func (s *Segment) Verify() error {
 		}
 		return err
 	}
-	summary, err := build(compare, s.Version, s.PostingsAfter(0), s.AllPayments())
+	summary, err := build(compare, s.Version, postings, payments)
 	if err != nil {
 		return err
 	}

@@ -6,10 +6,11 @@ import (
 	"errors"
 	"maps"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/ops/cut"
 	"github.com/tollgate-clearing/tollgate/internal/server/cutpart"
@@ -17,11 +18,13 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-const rowsPerChunk = 4
+const chunkSize = 256
 
 // A Server holds one replica's part.
 type Server struct {
 	Rows rows.Memory
+	// Files is empty at first, so Rows must have the sealed rows too.
+	Files *history.Files
 	// CallsLeft is how many calls it answers before it dies. Negative is for ever.
 	CallsLeft int
 
@@ -40,7 +43,9 @@ func New(shards []rows.Memory, replicas int) (*cut.Cut, []*Server) {
 	var servers []*Server
 	for _, shard := range shardOf {
 		disk := maps.Clone(shards[shard])
-		servers = append(servers, &Server{Rows: disk, CallsLeft: -1, part: cutpart.Part{Shard: shard, Topology: topology, Disk: disk}})
+		files := &history.Files{FS: vfs.NewMem(), Dir: "/" + history.Folder}
+		part := cutpart.Part{Shard: shard, Topology: topology, Disk: disk, Lender: files.Read, Pause: func() error { return nil }}
+		servers = append(servers, &Server{Rows: disk, Files: files, CallsLeft: -1, part: part})
 	}
 	return &cut.Cut{Number: 1, Cluster: "test", Topology: topology,
 		Server: func(id domain.ServerID) pb.OperatorClient { return servers[id-1] }}, servers
@@ -57,17 +62,15 @@ func answer[T any](s *Server, work func() (*T, error)) (_ *T, err error) {
 }
 
 func (s *Server) ReadCut(_ context.Context, in *pb.ReadCutRequest, _ ...grpc.CallOption) (*pb.CutChunk, error) {
-	return answer(s, func() (*pb.CutChunk, error) {
-		c, n := codec.Writer(nil), 0
-		s.Rows.Scan(nil, func(key, value []byte) {
-			if n < rowsPerChunk && string(key) > string(in.After) {
-				n++
-				c.Bytes(&key)
-				c.Bytes(&value)
-			}
-		})
-		return &pb.CutChunk{Rows: c.Buffer(), Last: n < rowsPerChunk}, nil
-	})
+	return answer(s, func() (*pb.CutChunk, error) { return s.part.ReadRows(in, chunkSize), nil })
+}
+
+func (s *Server) CheckSegment(_ context.Context, in *pb.CheckSegmentRequest, _ ...grpc.CallOption) (*pb.SegmentCheck, error) {
+	return answer(s, func() (*pb.SegmentCheck, error) { return s.part.CheckSegment(in) })
+}
+
+func (s *Server) ReadSegment(_ context.Context, in *pb.ReadSegmentRequest, _ ...grpc.CallOption) (*pb.SegmentPiece, error) {
+	return answer(s, func() (*pb.SegmentPiece, error) { return s.part.ReadSegment(in) })
 }
 
 func (s *Server) SummariseCut(context.Context, *pb.SummariseCutRequest, ...grpc.CallOption) (*pb.CutSummary, error) {

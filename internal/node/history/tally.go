@@ -1,0 +1,48 @@
+package history
+
+import (
+	"iter"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// Postings and Payments are a segment's rows, in order.
+type (
+	Postings = iter.Seq2[domain.Posting, error]
+	Payments = iter.Seq2[segment.Payment, error]
+)
+
+// RowsOf returns a segment's rows from a disk that has yet to delete them.
+func RowsOf(disk rows.RangeDisk, its shard.SegmentRows) (Postings, Payments) {
+	var s sealer
+	return s.postings(disk, its), s.payments(disk, its)
+}
+
+// Tallied returns the same rows, and adds each to a tally as it passes.
+func Tallied(tally *shard.Tally, postings Postings, payments Payments) (Postings, Payments) {
+	var record commit.Record
+	addPosting := func(p domain.Posting) { tally.AddPosting(&p) }
+	addPayment := func(p segment.Payment) {
+		record = commit.Record{}
+		rows.Decode(p.Key, p.Row, &record)
+		tally.AddPayment(&record)
+	}
+	return watched(postings, addPosting), watched(payments, addPayment)
+}
+
+func watched[Row any](all iter.Seq2[Row, error], see func(Row)) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		for row, err := range all {
+			if err == nil {
+				see(row)
+			}
+			if !yield(row, err) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,228 @@
+package backup
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"filippo.io/age"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+// lockFile keeps two backups from writing to a folder at once.
+const lockFile = "LOCK"
+
+// A Writer adds a backup to a folder. Each shard may be written by a goroutine of its own.
+//
+// Invariant (durability): no file that the folder's manifest names is changed or removed before
+// another manifest has taken its place. So a backup that fails leaves the earlier one whole.
+type Writer struct {
+	manifest   *Manifest
+	earlier    *Manifest // nil if the folder had none
+	dir        string
+	recipients []age.Recipient
+	contents   []Contents
+	lock       io.Closer
+
+	mu      sync.Mutex
+	created []string
+}
+
+// Begin starts the backup that m describes, in a folder that is new, is empty, or has an earlier one
+// of the same cluster. It needs m's cluster, cut, recipients and number of shards, and fills in the rest.
+func Begin(dir string, m *Manifest) (_ *Writer, err error) {
+	w := &Writer{manifest: m, dir: dir, contents: make([]Contents, len(m.Shards))}
+	m.History = make([][]Segment, len(m.Shards))
+	if len(m.Recipients) > 0 {
+		w.recipients, err = age.ParseRecipients(strings.NewReader(strings.Join(m.Recipients, "\n")))
+		if err != nil {
+			return nil, fmt.Errorf("%w: give public keys as age-keygen prints them", err)
+		}
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	if len(entries) > 0 && !exists(dir, lockFile) && !exists(dir, manifestFile) {
+		return nil, fmt.Errorf("%s is not empty, and holds no backup: name a new folder, or that of an earlier backup", dir)
+	}
+	w.lock, err = vfs.Default.Lock(filepath.Join(dir, lockFile))
+	if err != nil {
+		return nil, fmt.Errorf("another backup may be writing to %s: %w", dir, err)
+	}
+	if err := w.readEarlier(); err != nil {
+		return nil, errors.Join(err, w.lock.Close())
+	}
+	return w, nil
+}
+
+func exists(dir, name string) bool {
+	_, err := os.Stat(filepath.Join(dir, name))
+	return err == nil
+}
+
+func (w *Writer) readEarlier() (err error) {
+	if !exists(w.dir, manifestFile) {
+		return nil
+	}
+	w.earlier, err = readManifest(w.dir)
+	switch m, earlier := w.manifest, w.earlier; {
+	case err != nil:
+		return err
+	case earlier.Cluster != m.Cluster:
+		return fmt.Errorf("%s holds a backup of another cluster, %s: name a new folder", w.dir, earlier.Cluster)
+	case earlier.Cut >= m.Cut:
+		return fmt.Errorf("%s holds a backup of cut %d, which is not before cut %d: name a new folder", w.dir, earlier.Cut, m.Cut)
+	case !slices.Equal(earlier.Recipients, m.Recipients):
+		return fmt.Errorf("the backup in %s is encrypted to %d keys, %q: give the same ones, or name a new folder", w.dir, len(earlier.Recipients), earlier.Recipients)
+	}
+	return nil
+}
+
+// WriteRows takes a shard's live rows from next, a chunk at a time. It returns the segments that they name.
+func (w *Writer) WriteRows(id domain.ShardID, next func() (chunk []byte, last bool, err error)) (sealed []shard.Segment, err error) {
+	contents, count := &w.contents[id], int64(0)
+	file, err := w.create(w.manifest.rowsPath(w.dir, id), func(to io.Writer) (err error) {
+		out, err := zstd.NewWriter(to, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, out.Close()) }()
+		for {
+			chunk, last, err := next()
+			if err != nil {
+				return err
+			}
+			store.EachRow(chunk, func(key, value []byte) {
+				count++
+				contents.Note(key, value)
+			})
+			length := binary.BigEndian.AppendUint32(nil, uint32(len(chunk)))
+			if _, err := out.Write(slices.Concat(length, chunk)); err != nil || last {
+				return err
+			}
+		}
+	})
+	file.Rows = count
+	w.manifest.Shards[id] = file
+	return contents.segments(), err
+}
+
+// Keep takes a shard's next segment from the earlier backup, and reports whether that has it.
+func (w *Writer) Keep(id domain.ShardID, g *shard.Segment) bool {
+	if w.earlier == nil || uint64(len(w.earlier.History[id])) < g.Number {
+		return false
+	}
+	kept := w.earlier.History[id][g.Number-1]
+	info, err := os.Stat(w.manifest.segmentPath(w.dir, id, kept.Name))
+	if err != nil || info.Size() != kept.Bytes || kept.Name != history.Name(g.Number, g.Hash) {
+		return false
+	}
+	w.manifest.History[id] = append(w.manifest.History[id], kept)
+	return true
+}
+
+// WriteSegment takes the file of a shard's next segment, which CheckSegment has passed.
+func (w *Writer) WriteSegment(id domain.ShardID, g *shard.Segment, content []byte) error {
+	name := history.Name(g.Number, g.Hash)
+	file, err := w.create(w.manifest.segmentPath(w.dir, id, name), func(to io.Writer) error {
+		_, err := to.Write(content)
+		return err
+	})
+	w.manifest.History[id] = append(w.manifest.History[id], Segment{name, file})
+	return err
+}
+
+// CheckSegment computes the hash of a file's rows, so that no backup keeps a damaged copy for ever.
+func CheckSegment(g *shard.Segment, content []byte) error {
+	s, err := segment.Open(bytes.NewReader(content), int64(len(content)))
+	if err != nil {
+		return err
+	}
+	if s.Hash != g.Hash {
+		return fmt.Errorf("%w: it holds another segment", segment.ErrDamaged)
+	}
+	return s.Verify()
+}
+
+// create makes a synced file, which is encrypted if the backup is.
+func (w *Writer) create(path string, write func(io.Writer) error) (file File, err error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return file, err
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return file, err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	w.mu.Lock()
+	w.created = append(w.created, path)
+	w.mu.Unlock()
+
+	hash := sha256.New()
+	if err := w.encrypt(io.MultiWriter(f, hash), write); err != nil {
+		return file, err
+	}
+	file.SHA256 = fmt.Sprintf("%x", hash.Sum(nil))
+	file.Bytes, err = f.Seek(0, io.SeekCurrent)
+	return file, errors.Join(err, f.Sync(), syncDir(filepath.Dir(path)))
+}
+
+func (w *Writer) encrypt(to io.Writer, write func(io.Writer) error) error {
+	if w.recipients == nil {
+		return write(to)
+	}
+	plain, err := age.Encrypt(to, w.recipients...)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(plain), plain.Close())
+}
+
+// Finish puts the backup in the place of the earlier one.
+func (w *Writer) Finish() (err error) {
+	defer func() { err = errors.Join(err, w.lock.Close()) }()
+	w.manifest.describe(w.contents)
+	if err := syncDir(w.dir); err != nil {
+		return err
+	}
+	if err := w.manifest.write(w.dir); err != nil || w.earlier == nil {
+		return err
+	}
+	for id := range domain.ShardID(len(w.earlier.Shards)) {
+		_ = os.Remove(w.earlier.rowsPath(w.dir, id)) // tidying up
+	}
+	return nil
+}
+
+// Abandon leaves the folder as Begin found it. All of that is tidying up, so it ignores errors.
+func (w *Writer) Abandon() {
+	for _, path := range w.created {
+		_ = os.Remove(path)
+	}
+	for id := range domain.ShardID(len(w.contents)) {
+		_ = os.Remove(historyDir(w.dir, id)) // if it is empty
+	}
+	if w.earlier == nil {
+		_ = os.Remove(filepath.Join(w.dir, lockFile))
+	}
+	_ = w.lock.Close()
+}

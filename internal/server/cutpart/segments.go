@@ -1,0 +1,189 @@
+package cutpart
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// pieceSize is how much of a segment's file one call returns.
+const pieceSize = 1 << 20
+
+// live returns the rows that every replica has.
+func (p Part) live() rows.Disk { return shard.Unsealed(p.Disk) }
+
+// sumTallies checks the chain of segments, and adds up their tallies.
+func (s *sums) sumTallies() (total shard.Tally) {
+	var last shard.Segment
+	rows.Load(s.Disk, rows.Segments, func(g *shard.Segment) {
+		if g.Number != last.Number+1 || g.Chain != g.Link(last.Chain) {
+			s.find("segment %d does not follow from segment %d in the chain of hashes", g.Number, last.Number)
+		}
+		total.Add(g.Tally)
+		last = *g
+	})
+	if sealed := shard.CatalogueOf(s.Disk).Sealed; last != sealed {
+		s.find("the chain of hashes ends with segment %d at %x, and should with %d at %x", last.Number, last.Chain, sealed.Number, sealed.Chain)
+	}
+	s.Segments = last.Number
+	s.Chain = last.Chain[:]
+	return total
+}
+
+func (p Part) sealed(number uint64) (*shard.Segment, error) {
+	g := shard.SegmentOn(p.Disk, number)
+	if g.Number == 0 {
+		return nil, malformed("segment")
+	}
+	return &g, nil
+}
+
+// sealedRows are a segment's, from wherever this replica has them.
+type sealedRows struct {
+	postings iter.Seq2[domain.Posting, error]
+	payments iter.Seq2[segment.Payment, error]
+	file     *segment.Segment // nil if they are still in the store
+}
+
+// readSegment lends a segment's rows. Until a replica has deleted them from its store, it may have no file.
+func (p Part) readSegment(g *shard.Segment, read func(sealedRows) error) error {
+	if g.Number > store.Collected(p.Disk) {
+		postings, payments := history.RowsOf(p.Disk, shard.RowsBetween(shard.SegmentOn(p.Disk, g.Number-1), *g))
+		return read(sealedRows{postings: postings, payments: payments})
+	}
+	return p.Lender.Read(g, func(lent *segment.Segment) error {
+		content := lent.Bytes()
+		file, err := segment.Open(pacedFile{content, p.Pause}, content.Size())
+		if err != nil {
+			return err
+		}
+		return read(sealedRows{file.PostingsAfter(0), file.AllPayments(), file})
+	})
+}
+
+type pacedFile struct {
+	io.ReaderAt
+	pause func() error
+}
+
+func (f pacedFile) ReadAt(into []byte, offset int64) (int, error) {
+	if err := f.pause(); err != nil {
+		return 0, err
+	}
+	return f.ReaderAt.ReadAt(into, offset)
+}
+
+// CheckSegment computes a segment's hash and tally from this replica's copy, and compares them with the chain's.
+func (p Part) CheckSegment(in *pb.CheckSegmentRequest) (*pb.SegmentCheck, error) {
+	g, err := p.sealed(in.Segment)
+	if err != nil {
+		return nil, err
+	}
+	var tally shard.Tally
+	err = p.readSegment(g, func(r sealedRows) error {
+		postings, payments := history.Tallied(&tally, r.postings, r.payments)
+		if r.file != nil {
+			return r.file.VerifyWith(postings, payments)
+		}
+		summary, err := segment.Write(io.Discard, g.Version, postings, payments)
+		if err == nil && summary.Hash != g.Hash {
+			return fmt.Errorf("segment %d: %w: its rows have the hash %s, and the chain has %x", g.Number, segment.ErrDamaged, summary.Hash, g.Hash)
+		}
+		return err
+	})
+	switch {
+	case errors.Is(err, segment.ErrDamaged):
+		return &pb.SegmentCheck{Finding: err.Error()}, nil
+	case err != nil:
+		return nil, err
+	case tally != g.Tally:
+		return &pb.SegmentCheck{Finding: fmt.Sprintf("segment %d: its rows have the tally %+v, and the chain has %+v", g.Number, tally, g.Tally)}, nil
+	}
+	return new(pb.SegmentCheck), nil
+}
+
+// ReadSegment returns a piece of a segment's file.
+func (p Part) ReadSegment(in *pb.ReadSegmentRequest) (piece *pb.SegmentPiece, _ error) {
+	g, err := p.sealed(in.Segment)
+	if err != nil {
+		return nil, err
+	}
+	err = p.Lender.Read(g, func(file *segment.Segment) error {
+		content := file.Bytes()
+		offset := min(in.Offset, uint64(content.Size()))
+		left := uint64(content.Size()) - offset
+		piece = &pb.SegmentPiece{Content: make([]byte, min(left, pieceSize)), Last: left <= pieceSize}
+		_, err := io.ReadFull(io.NewSectionReader(content, int64(offset), int64(left)), piece.Content)
+		return err
+	})
+	return piece, err
+}
+
+// ReadRows returns the next of the live rows.
+func (p Part) ReadRows(in *pb.ReadCutRequest, size int) *pb.CutChunk {
+	out := codec.Writer(nil)
+	for _, stretch := range shard.UnsealedRanges(p.Disk) {
+		if bytes.Compare(stretch.From, in.After) <= 0 {
+			stretch.From = append(bytes.Clone(in.After), 0)
+		}
+		for key, value := range p.Disk.Range(stretch) {
+			if len(out.Buffer()) >= size {
+				return &pb.CutChunk{Rows: out.Buffer()}
+			}
+			out.Bytes(&key)
+			out.Bytes(&value)
+		}
+	}
+	return &pb.CutChunk{Rows: out.Buffer(), Last: true}
+}
+
+// scanSealed reads every segment, in order. Like a disk, it fails by panicking.
+func scanSealed[Row any](p Part, choose func(sealedRows) iter.Seq2[Row, error], visit func(Row)) {
+	rows.Load(p.Disk, rows.Segments, func(g *shard.Segment) {
+		err := p.readSegment(g, func(r sealedRows) error {
+			for row, err := range choose(r) {
+				if err != nil {
+					return err
+				}
+				visit(row)
+			}
+			return nil
+		})
+		if err != nil {
+			panic(rows.Failure{Err: err})
+		}
+	})
+}
+
+// scanPostings visits the live postings in order, after the sealed ones if those are wanted.
+func (p Part) scanPostings(withSealed bool, visit func(domain.Posting)) {
+	if withSealed {
+		scanSealed(p, func(r sealedRows) iter.Seq2[domain.Posting, error] { return r.postings }, visit)
+	}
+	ledger.ScanPostings(p.live(), visit)
+}
+
+// scanPayments is commit.ScanPayments, with the sealed ones if those are wanted.
+func (p Part) scanPayments(withSealed bool, delivered []uint64, visit func(r *commit.Record, awaited []domain.ShardID)) {
+	if withSealed {
+		scanSealed(p, func(r sealedRows) iter.Seq2[segment.Payment, error] { return r.payments }, func(payment segment.Payment) {
+			record := new(commit.Record)
+			rows.Decode(payment.Key, payment.Row, record)
+			visit(record, nil)
+		})
+	}
+	commit.ScanPayments(p.live(), func(to domain.ShardID) uint64 { return delivered[to] }, visit)
+}
