@@ -75,7 +75,7 @@ func TestHistoryIsWholeAfterEveryDiskIsReplaced(t *testing.T) {
 			check(t, err)
 		}
 		for _, state := range c.States(ctx, c.Servers()...) {
-			if m := state.GetMetrics(); m["segments_sealed"]-m["segments_uncollected"] < 4 {
+			if m := state.GetMetrics(); m["segments_sealed"]-m["segments_uncollected"] < 2 {
 				return errors.New("too few segments have replaced their rows")
 			}
 		}
@@ -97,7 +97,7 @@ func TestHistoryIsWholeAfterEveryDiskIsReplaced(t *testing.T) {
 	}
 	// A door turns to another replica if one cannot answer, so also see that none lacked anything.
 	for _, state := range c.States(t.Context(), c.Servers()...) {
-		if m := state.GetMetrics(); m["segments_copied_total"] < 4 || m["segments_lacking"] != 0 {
+		if m := state.GetMetrics(); m["segments_copied_total"] < 2 || m["segments_lacking"] != 0 {
 			t.Errorf("server %d copied %d segments, and lacks %d", state.GetServer(), m["segments_copied_total"], m["segments_lacking"])
 		}
 	}

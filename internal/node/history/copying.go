@@ -37,6 +37,7 @@ func (c *copying) offset() int64 { return c.written + int64(len(c.received)) }
 func (h *History) beginCopy(g shard.Seal) {
 	c := &copying{Seal: g}
 	h.mender.lastCopied = g.Number
+	h.mender.swept = false
 	h.runJob(func() { c.written = h.Files.partialSize(g) }, func() { h.mender.copying = c })
 }
 

@@ -51,6 +51,8 @@ type mender struct {
 	scrubAt                  time.Duration
 	donor                    int // an index into Others, which is kept while it serves
 	copied                   int64
+	// swept means that no copy has left part of a file behind, as one does if its segment is archived meanwhile.
+	swept bool
 
 	mu     sync.Mutex
 	failed map[shard.Seal]bool // reads
@@ -211,7 +213,10 @@ func nextAfter(list []shard.Seal, number uint64) shard.Seal {
 func (h *History) scrub(now time.Duration) {
 	m := &h.mender
 	m.scrubAt = now + scrubEvery
-	if len(m.own) > 0 {
+	if m.idle && !m.swept {
+		h.runJob(h.Files.removePartials, func() { m.swept = true })
+		m.scrubAt = now
+	} else if len(m.own) > 0 {
 		g := nextAfter(m.own, m.lastScrubbed)
 		m.lastScrubbed = g.Number
 		h.examine([]shard.Seal{g}, sound)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,7 +15,19 @@ import (
 
 // What Files does for copies. A copy has a name of its own until it has been verified.
 
-func partialName(g shard.Seal) string { return Name(g.Number, g.Hash) + ".partial" }
+const partialEnding = ".partial"
+
+func partialName(g shard.Seal) string { return Name(g.Number, g.Hash) + partialEnding }
+
+// removePartials must not run during a copy. What it fails to remove only takes room.
+func (f *Files) removePartials() {
+	names, _ := f.FS.List(f.Dir)
+	for _, name := range names {
+		if strings.HasSuffix(name, partialEnding) {
+			_ = f.FS.Remove(f.FS.PathJoin(f.Dir, name))
+		}
+	}
+}
 
 // readBytes returns part of a segment's file, and whether that is its end.
 func (f *Files) readBytes(g shard.Seal, offset int64, limit int) (part []byte, last bool, err error) {
@@ -65,7 +78,7 @@ func (f *Files) createVerified(g shard.Seal, write func(io.Writer) error) error 
 		return err
 	}
 	// What replicas have sent so far stays, in case this fails.
-	name := Name(g.Number, g.Hash) + ".fetched"
+	name := Name(g.Number, g.Hash) + ".fetched" + partialEnding
 	file, err := f.FS.Create(f.FS.PathJoin(f.Dir, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -93,7 +106,6 @@ func (f *Files) adopt(name string, g shard.Seal) error {
 	if err := f.FS.Rename(path, f.FS.PathJoin(f.Dir, Name(g.Number, g.Hash))); err != nil {
 		return err
 	}
-	_ = f.FS.Remove(f.FS.PathJoin(f.Dir, partialName(g))) // there is one only if another source was quicker
 	f.forget(g.Hash)
 	return f.syncFolder()
 }
