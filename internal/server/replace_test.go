@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
 func check(t testing.TB, err error) {
@@ -27,7 +28,8 @@ func check(t testing.TB, err error) {
 	}
 }
 
-// oneShard starts three replicas, whose budgets hold no payer back, and opens accounts from 1 for member 1.
+// oneShard starts three replicas, whose budgets hold no payer back and whose archive is out of reach.
+// It opens accounts from 1 for member 1.
 func oneShard(t testing.TB, accounts uint64, window time.Duration, segmentRows int) *localcluster.Cluster {
 	limits := domain.DefaultLimits()
 	limits.Shard.Window = window
@@ -36,7 +38,9 @@ func oneShard(t testing.TB, accounts uint64, window time.Duration, segmentRows i
 	limits.Budget.KeptBytes = 1e9
 	limits.Budget.TerminalKeptBytes = 1e9
 	limits.Total.KeptBytes = 1e9
-	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3, Limits: &limits})
+	nowhere := clusterfile.Place{Name: "nowhere", Address: filepath.Join(t.TempDir(), "unmounted"), Replicated: true}
+	archive := clusterfile.Archive{Places: []clusterfile.Place{nowhere}}
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3, Limits: &limits, Archive: &archive})
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: accounts, Owner: 1, Currency: "EUR", OpeningBalance: 1e9})
 	return c
 }

@@ -1,0 +1,51 @@
+# Copying to a replica
+
+A snapshot used to be all of a shard's rows, pulled one chunk to a round trip. With 50 million payments, a replacement had not ended after nine minutes.
+Any pause of three seconds, or any election, began it again. The leader kept its log for a fixed number of entries, so a long copy was obsolete when it arrived.
+
+Sealing bounds the rows, but it brought a worse fault: a snapshot had no segment files. In the simulator, a replica that was given an empty disk said that it was
+ready with none of its history. After three such replacements, the history would have been nowhere.
+
+## Which segments, and when
+
+| Option | Result |
+|---|---|
+| Install the state, and fetch the files afterwards | A replica that was only behind would throw away rows that may be the last copy. It loses a segment in [the model](../spec/archive.pml), if the replica then counts as ready. |
+| Ask for the list once, copy those, and then take a snapshot | It misses what is sealed meanwhile. The model loses a segment. |
+| Keep one view of the rows while the files are copied | The log must then be kept for as long as the files take, which has no bound while the archive is down. |
+| Put the list in each offer, and let offers lapse until the files are there | The list is exact, since it is read from the very rows that will be installed. The log is kept only while the live state is copied. **Chosen.** |
+
+Two releases may write the same rows as different bytes, so half a file from one donor may not fit the rest from another. I did not give files an identity to prevent that.
+The whole must be verified anyway, so a mixture fails like any other damage, and is begun again.
+
+## Outlasting a leader
+
+| Option | Result |
+|---|---|
+| Begin again with each new leader | A shard that changes its leader often never finishes. |
+| Go on from another replica's rows, and reconcile the two by checksums of ranges | It would outlast the donor's death too. But payments touch accounts everywhere, so most of those ranges would differ. Not built. |
+| The old leader keeps serving its view, and the follower shows Raft the result as if the new leader had sent it | The rows are those of replicated entries, so any later log agrees with them. **Chosen.** |
+
+That alone was not enough. The new leader had cut its log while it was a follower, so the finished copy was useless. Each request now goes to every replica,
+and each keeps the log that follows that view. If the donor dies, the live state is copied afresh, which is bounded.
+
+An index no longer names a view. Each replica deletes sealed rows in its own time, so two views at one index can differ, and a late chunk of one could have been joined to the other.
+Each view now has an id.
+
+## The log
+
+`log_megabytes` bounds it, at 2,048 by default. While nobody is catching up, a replica keeps a sixteenth of that, since a start reads the whole log. It also keeps no more than 60,000 entries
+then, because each takes memory however small it is.
+
+## Speed
+
+A request is now answered with eight chunks, which the donor reads off its replica's goroutine, and the limit of 50 MB a second is gone. `BenchmarkReplace` in
+[internal/server](../internal/server/replace_test.go) empties a follower of a shard with 1.25 million accounts and 3 million unsealed payments, while 2,500 payments a second go on.
+Each figure is the mean of three replacements, on one busy machine over loopback.
+
+| | From an empty disk to ready, in two runs | The longest that a payment waited |
+|---|---|---|
+| One chunk to a round trip | 19.0 s and 19.1 s | 46 ms and 77 ms |
+| Eight | 6.1 s and 7.3 s | 25 ms and 62 ms |
+
+Between distant sites the round trip is the limit again: 2 MB in 30 ms is at most 70 MB a second. That has not been measured.
