@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"log/slog"
 	"slices"
@@ -105,16 +106,14 @@ func TestACopyThatBeganWithOtherBytesBeginsAgain(t *testing.T) {
 	}
 }
 
-func TestASourceIsTriedAfterTheReplicasAndIsNotTrusted(t *testing.T) {
+func TestAFileThatIsFetchedWholeIsNotTrusted(t *testing.T) {
 	r := newCopyRig(t)
-	r.wanter.Source = func(_ shard.Seal, w io.Writer) error { return r.write(w) }
 	r.contents[10] ^= 1
-	if r.gathersWithin(3 * time.Second) {
-		t.Fatal("a damaged copy was taken")
+	if err := r.wanter.Files.createVerified(r.seal, r.write); !errors.Is(err, segment.ErrDamaged) {
+		t.Fatalf("got %v, want damage", err)
 	}
-	r.contents[10] ^= 1
-	if !r.gathersWithin(3 * time.Second) {
-		t.Fatal("a sound copy was not taken")
+	if names, _ := r.wanter.Files.FS.List(r.wanter.Files.Dir); len(names) > 0 {
+		t.Errorf("it left %v", names)
 	}
 }
 

@@ -78,7 +78,7 @@ func (f *Files) createVerified(g shard.Seal, write func(io.Writer) error) error 
 		return err
 	}
 	// What replicas have sent so far stays, in case this fails.
-	name := Name(g.Number, g.Hash) + ".fetched" + partialEnding
+	name := Name(g.Number, g.Hash) + ".fetched"
 	file, err := f.FS.Create(f.FS.PathJoin(f.Dir, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
