@@ -19,6 +19,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Handovers and readiness](handovers-and-readiness.md) | Asking first, and resting between attempts; ReadIndex for readiness | Trusting peers; the commit index in heartbeats |
 | [The record of acts](acts.md) | Keeping the calls themselves; asking a majority about an operator | An event for each kind; trusting the local replica |
 | [What a yes signs](consent.md) | Only the debits and leases that the application names | Trusting it to read the terms; a check in the server |
+| [Forgetting](history.md) | A time in each id, from a clock of its own, and a floor | Sequence numbers; filters; wall clocks |
 | [Consistent cuts](consistent-cuts.md) | A number on every link packet | Pausing the cluster |
 | [Tokens after a restore](token-generations.md) | A generation from the operator's folder, given by activating | The clock; a counter in the backup; a generation in the cluster file |
 

@@ -54,6 +54,9 @@ func TestSeeds(t *testing.T) {
 				next++
 				mu.Unlock()
 				result := Run(seed, nil)
+				if result.Err == nil && seed%2 == 0 && seed < Sealing {
+					result, seed = withSealing(result, seed)
+				}
 				mu.Lock()
 				for what, n := range result.Counts {
 					counts[what] += n
@@ -69,6 +72,23 @@ func TestSeeds(t *testing.T) {
 	t.Logf("%d seeds from %d, of which %d failed", next-first, first, failed)
 	for _, what := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%12d  %s", counts[what], what)
+	}
+}
+
+// withSealing runs a seed's twin among those that seal, and adds the first run's counts to it.
+func withSealing(first Result, seed uint64) (Result, uint64) {
+	twin := Run(Sealing+seed, nil)
+	for what, n := range first.Counts {
+		twin.Counts[what] += n
+	}
+	return twin, Sealing + seed
+}
+
+func TestASeedThatSealsReplaysExactly(t *testing.T) {
+	for seed := uint64(Sealing); seed < Sealing+*seedCount/12; seed++ {
+		if once, again := Run(seed, nil), Run(seed, nil); once.Digest != again.Digest {
+			t.Errorf("seed %d gave packets %x and then %x", seed, once.Digest, again.Digest)
+		}
 	}
 }
 
