@@ -52,12 +52,9 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 
 | | Chosen | Over |
 |---|---|---|
-| [Shedding at the door](overload.md) | A window for each shard at each door | A fixed limit; one limit for a whole door |
-| [The length of the queue](queue-length.md) | 300 ms | 30, 100, 150 and 200 ms |
+| [Admission](admission.md) | One queue at the leader, with deposits, and a window for each caller | Doors that infer a queue; passes; a throttle in the client |
 | [Making an overload cheaper](overload-costs.md) | Fewer and larger reads and writes | Other priorities for polls and fenced payments |
 | [Compaction](late-compaction.md) | Leaving it as it is | Putting it off |
-| [A leader's refusals](who-refuses.md) | Doors do not act on them | Narrowing everyone's window, which was unfair |
-| [A lease holder's payment](lease-pass.md) | It is shed like any other | A pass, which could be abused |
 | [Measuring goodput](measuring-overload.md) | A share of the best 2 s of two rising loads | One rising load; a steady one |
 
 **Clients and outages**

@@ -12,7 +12,7 @@ crash or a shard that never recovers fails it, and a late generator is reported 
 - The demo printed "€0.00 is held": a proposer that voted later reserved nothing. Its own debit is now prepared at once.
 - In `failover` the outage was 0.5 s but the p99 was 5.0 s. Voters that only listen stayed on the cut-off server. A server that
   loses every shard's leader now tells its terminals to leave, once, and the p99 was 1.7 s.
-- In `storm`, goodput was 0.02 to 0.05 of the best. See [overload.md](overload.md).
+- In `storm`, goodput was 0.02 to 0.05 of the best. See [admission.md](admission.md).
 
 ### A rolling restart on an overloaded machine
 

@@ -16,7 +16,7 @@ Both ran on one 32-core machine, on which one commit's best rate ranged from 43,
 | Refusals a second by leaders, in that storm | 23,000 and 28,000 | 11,000 |
 | Commits a second in `hot-debit.yaml`, with 70,000 offered for 8 s, alternating | 43,224, 50,048 and 52,240 | 65,078, 67,693 and 57,417 |
 
-The last cell was measured at `4b58633`, which also had [a rule that was later removed](who-refuses.md).
+The last cell was measured at `4b58633`, which also had [a rule that was later removed](admission.md).
 
 ## The choice
 

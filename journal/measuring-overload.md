@@ -18,7 +18,7 @@ The rig changed in two other ways. Each server is kept to one core, because with
 
 ## What the measure can show
 
-These are the ratios of the full drill, through several rounds of changes to [the shedding](overload.md). [The results](../docs/results/runs.md#drills-storm) have each run, with its best rate and its recovery.
+These are the ratios of the full drill, through several rounds of changes to [the shedding](admission.md). [The results](../docs/results/runs.md#drills-storm) have each run, with its best rate and its recovery.
 
 | Commit | Ratios |
 |---|---|

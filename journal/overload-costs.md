@@ -2,7 +2,7 @@
 
 ## The problem
 
-Once [clients held back](client.md), the profile of a storm had nearly the same shape as that of the best rate. Refusals, handshakes and the hostile gateway were only a tenth of it,
+Under [the former rules](admission.md#what-lost), once clients held back, the profile of a storm had nearly the same shape as that of the best rate. Refusals, handshakes and the hostile gateway were only a tenth of it,
 and the drill still missed its target. To do better, a payment had to cost less in a storm than on a good day. A quarter of a server's time went to reading and writing
 single messages, for terminals that were waiting anyway.
 
@@ -14,7 +14,7 @@ A *patient* client does not send a probe while it has a call outstanding. Each o
 | Variant | Commits a second |
 |---|---|
 | No change | 27,709 |
-| [A queue](queue-length.md) of 150 ms | 28,612 |
+| [A queue](admission.md) of 150 ms | 28,612 |
 | Patient clients, and slower writes to refused terminals | 28,864 |
 | Clients that are holding back send in batches | 34,910 |
 | Fenced payments go first | 32,848 |
@@ -30,9 +30,9 @@ Timing could not tell small changes apart, so most of the others were judged by 
 
 | Change | Result | Kept |
 |---|---|---|
-| Write to a refused terminal every 40 ms. | 19,600 and 18,400 commits a second became 21,800 and 19,300. At 100 ms it was 21,200. | Yes |
-| Make that up to 200 ms, as the retry hint grows. A gateway still waits at most 40 ms. | Writes fell from 21% of the profile to 15%. The full drill kept 0.75 and 0.78. | Yes |
-| Pause the reading of a refused terminal. | A terminal sends 13 requests a second, so there is nothing to batch, and each pause costs a timer. Without it, applying entries took 20% of a leader's time, against 18% and 20%. | Only for gateways |
+| Write to a refused terminal every 40 ms. | 19,600 and 18,400 commits a second became 21,800 and 19,300. At 100 ms it was 21,200. | No longer |
+| Make that up to 200 ms, as the retry hint grows. A gateway still waits at most 40 ms. | Writes fell from 21% of the profile to 15%. The full drill kept 0.75 and 0.78. | No longer |
+| Pause the reading of a refused terminal. | A terminal sends 13 requests a second, so there is nothing to batch, and each pause costs a timer. Without it, applying entries took 20% of a leader's time, against 18% and 20%. | No |
 | Let a busy door read for as long as all its other work took. It had written for 50 ms and then read for 1, admitting 20 requests in one round and 4,000 in the next. | Half as many connections waited to be read. | Yes |
 | [Keep recent records in memory](storage.md#looking-up-new-ids), because retries, polls and late votes each read Pebble. | Finding payments fell from 6.5% of a leader's time to 4%. | Yes |
 | Make a large checkpoint wait for 48 entries. Each had written all open work, which the next one deleted. | Checkpoints and Pebble fell from about 16% of a server's time to 11%. | Yes |
@@ -46,8 +46,8 @@ Timing could not tell small changes apart, so most of the others were judged by 
 
 ## The choice
 
-Clients are patient, and batch their proposals, votes and polls for 100 ms while they hold back. Doors write less often to the terminals that they refuse.
-Fenced payments do not go first, because that showed no clear gain and a liar can name any fence.
+Three changes remain: a busy door's share of time for reading, recent records in memory, and checkpoints that wait.
+The batching by clients and the slower writes were kept at first. They went when [admission](admission.md) was redesigned, since a client now sends only what its window allows.
 
 ## What we got wrong
 
