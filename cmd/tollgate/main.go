@@ -54,7 +54,7 @@ func rootCommand() *cobra.Command {
 	group("Payments", cli.PaymentCommands()...)
 	group("Leases", cli.LeaseCommands()...)
 	group("Deploying", initCommand(), formatCommand(), serverCommand(), enrolCommand(), renewCommand(), moveCommand(), restoreCommand(), activateCommand())
-	group("Operating", cli.OperatorCommands()...)
+	group("Operating", append(cli.OperatorCommands(), exportCommand())...)
 	group("Testing", testingCommands()...)
 	return root
 }

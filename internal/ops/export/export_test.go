@@ -3,17 +3,13 @@ package export
 import (
 	"bytes"
 	"errors"
-	"io"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment/segmenttest"
 )
-
-var tables = map[string]func(io.Writer, domain.ShardID, *segment.Segment) error{"postings": Postings, "payments": Payments}
 
 func open(t testing.TB, file []byte) *segment.Segment {
 	t.Helper()

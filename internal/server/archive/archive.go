@@ -1,6 +1,6 @@
 // Package archive keeps named objects in a place: a folder, or a store that speaks S3.
 //
-// An object is written once and never replaced. Every call ends within a time limit, and none
+// An object is written once and never replaced. Every call that a server makes ends within a time limit, and none
 // is tried again here: the caller knows whether to wait, or to go to another place.
 package archive
 
@@ -61,6 +61,7 @@ type store interface {
 	put(ctx context.Context, o Object, md5 []byte, content io.Reader) error
 	// get copies part of an object, or less if the object ends there. A length of whole means all of it.
 	get(ctx context.Context, name string, offset, length int64, to io.Writer) error
+	list(ctx context.Context) ([]Object, error)
 }
 
 const whole = -1
@@ -150,6 +151,12 @@ func (p *Place) Fetch(ctx context.Context, o Object, to io.Writer) error {
 		err = ErrCorrupt
 	}
 	return p.failed("reading", o.Name, err)
+}
+
+// List returns every object's name and size. It is for commands, and ends only when ctx does or the place has answered.
+func (p *Place) List(ctx context.Context) ([]Object, error) {
+	objects, err := p.store.list(ctx)
+	return objects, p.failed("listing", "its objects", err)
 }
 
 // Verify reads an object back, as Fetch does.

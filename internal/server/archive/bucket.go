@@ -72,6 +72,17 @@ func (b *bucket) get(ctx context.Context, name string, offset, length int64, to 
 	return err
 }
 
+func (b *bucket) list(ctx context.Context) (objects []Object, _ error) {
+	prefix := strings.TrimPrefix(b.prefix+"/", "/")
+	for o := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+		if o.Err != nil {
+			return nil, o.Err
+		}
+		objects = append(objects, Object{Name: strings.TrimPrefix(o.Key, prefix), Size: o.Size})
+	}
+	return objects, ctx.Err()
+}
+
 // explain adds one of this package's errors to a store's, if one fits.
 func explain(err error) error {
 	var meaning error

@@ -80,3 +80,19 @@ func (f folder) get(_ context.Context, name string, offset, length int64, to io.
 	_, err = io.Copy(to, part)
 	return err
 }
+
+func (f folder) list(ctx context.Context) (objects []Object, _ error) {
+	err := fs.WalkDir(os.DirFS(string(f)), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		info, err := entry.Info()
+		if err == nil {
+			objects = append(objects, Object{Name: name, Size: info.Size()})
+		} else if !errors.Is(err, fs.ErrNotExist) { // it may have been a draft
+			return err
+		}
+		return ctx.Err()
+	})
+	return objects, err
+}

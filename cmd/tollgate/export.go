@@ -1,0 +1,62 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/ops/export"
+	"github.com/tollgate-clearing/tollgate/internal/server/archive"
+)
+
+func exportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export FROM TO",
+		Short: "Write sealed history as Parquet, without touching the cluster",
+		Long: `Write sealed history as Parquet files, in the folders postings and payments under TO.
+
+FROM is the address of one of the archive's places or, with --shard, a replica's history folder.
+Each segment is verified first. Those that TO has already are skipped, so run it again for what is new.`,
+		Example: `  tollgate export tollgate-cluster/archive parquet
+  tollgate export 's3://ledger/history?region=eu-west-1' parquet
+  tollgate export /var/lib/tollgate/4/history parquet --shard 1`,
+		Args: cobra.ExactArgs(2),
+	}
+	cluster := cmd.Flags().String("cluster-id", "", "whose history to export, if the archive has that of several clusters")
+	shard := cmd.Flags().Uint16("shard", 0, "the shard whose history folder FROM is")
+	cmd.MarkFlagsMutuallyExclusive("cluster-id", "shard")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		from, err := archive.Open(args[0])
+		if err != nil {
+			return err
+		}
+		objects, err := from.List(cmd.Context())
+		if err != nil {
+			return err
+		}
+		var parts []export.Part
+		if cmd.Flags().Changed("shard") {
+			parts, err = export.InFolder(objects, domain.ShardID(*shard))
+		} else {
+			parts, err = export.InArchive(objects, *cluster)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", from, err)
+		}
+		fresh := 0
+		for _, part := range parts {
+			wrote, err := part.Export(cmd.Context(), from, args[1])
+			if err != nil {
+				return err
+			}
+			if wrote {
+				fresh++
+				fmt.Fprintf(cmd.ErrOrStderr(), "shard %d, segment %d\n", part.Shard, part.Number)
+			}
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Exported %d segments to %s, which had %d already.\n", fresh, args[1], len(parts)-fresh)
+		return nil
+	}
+	return cmd
+}

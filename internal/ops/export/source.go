@@ -1,0 +1,174 @@
+package export
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
+	"github.com/tollgate-clearing/tollgate/internal/server/archive"
+)
+
+// tables are the folders of an export.
+var tables = map[string]func(io.Writer, domain.ShardID, *segment.Segment) error{"postings": Postings, "payments": Payments}
+
+// A Part is one segment of a shard's history, and the objects that claim to hold it.
+// A failed upload leaves one too, so some may be damaged.
+type Part struct {
+	Shard   domain.ShardID
+	Number  uint64
+	Hash    string
+	Objects []archive.Object
+}
+
+// InArchive returns a cluster's segments among an archive's objects. cluster may be empty if there is only one. It follows
+// the links back from each shard's last, so a restored cluster gets those that it inherited, and none that it lost.
+func InArchive(objects []archive.Object, cluster string) ([]Part, error) {
+	type link struct {
+		shard domain.ShardID
+		link  string
+	}
+	labels, holders := map[link]archive.Label{}, map[link][]archive.Object{}
+	lasts := map[string]map[domain.ShardID]archive.Label{}
+	for _, o := range objects {
+		l, ok := archive.ParseLabel(o.Name)
+		if !ok {
+			continue
+		}
+		at := link{l.Shard, l.Link}
+		labels[at] = l
+		holders[at] = append(holders[at], o)
+		if lasts[l.Cluster] == nil {
+			lasts[l.Cluster] = map[domain.ShardID]archive.Label{}
+		}
+		if l.Number > lasts[l.Cluster][l.Shard].Number {
+			lasts[l.Cluster][l.Shard] = l
+		}
+	}
+	clusters := slices.Sorted(maps.Keys(lasts))
+	if cluster == "" && len(clusters) == 1 {
+		cluster = clusters[0]
+	}
+	switch {
+	case len(clusters) == 0:
+		return nil, errors.New("it has no archived segments: if it is a server's history folder, give --shard")
+	case lasts[cluster] == nil:
+		return nil, fmt.Errorf("it has the history of clusters %v: name one of them with --cluster-id", clusters)
+	}
+	var parts []Part
+	for _, l := range lasts[cluster] {
+		for number, at := l.Number, (link{l.Shard, l.Link}); number > 0; number-- {
+			found := labels[at]
+			if found.Number != number {
+				return nil, fmt.Errorf("it lacks segment %d of shard %d: export from another place of the archive", number, l.Shard)
+			}
+			parts = append(parts, Part{l.Shard, number, found.Hash, holders[at]})
+			at.link = found.Previous
+		}
+	}
+	slices.SortFunc(parts, func(a, b Part) int { return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Number, b.Number)) })
+	return parts, nil
+}
+
+var fileName = regexp.MustCompile(`^(\d{1,18})-([0-9a-f]{64})\.seg$`)
+
+// InFolder returns the segments among the files of one replica's history folder, which may have dropped the oldest.
+func InFolder(objects []archive.Object, shard domain.ShardID) (parts []Part, _ error) {
+	for _, o := range objects {
+		if m := fileName.FindStringSubmatch(o.Name); m != nil {
+			number, _ := strconv.ParseUint(m[1], 10, 64) // the pattern admits only numbers that fit
+			parts = append(parts, Part{shard, number, m[2], []archive.Object{o}})
+		}
+	}
+	if len(parts) == 0 {
+		return nil, errors.New("it has no segments: if it is an archive, leave out --shard")
+	}
+	slices.SortFunc(parts, func(a, b Part) int { return cmp.Compare(a.Number, b.Number) })
+	return parts, nil
+}
+
+// Export verifies a part, and writes a file for it in each table's folder. It reports false if they were there already.
+func (p Part) Export(ctx context.Context, from *archive.Place, dir string) (wrote bool, _ error) {
+	stem := fmt.Sprintf("shard-%d-%08d-", p.Shard, p.Number)
+	paths := map[string]string{}
+	for table := range tables {
+		folder := filepath.Join(dir, table)
+		if err := os.MkdirAll(folder, 0o700); err != nil {
+			return false, err
+		}
+		path := filepath.Join(folder, stem+p.Hash[:16]+".parquet")
+		there, err := fs.Glob(os.DirFS(folder), stem+"*.parquet")
+		switch {
+		case err != nil:
+			return false, err
+		case len(there) == 0:
+			paths[table] = path
+		case len(there) > 1 || there[0] != filepath.Base(path):
+			return false, fmt.Errorf("%s has another segment %d of shard %d, as from before a restore: export to a new folder", folder, p.Number, p.Shard)
+		}
+	}
+	if len(paths) == 0 {
+		return false, nil
+	}
+	scratch, err := os.CreateTemp(dir, ".segment-*")
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = errors.Join(scratch.Close(), os.Remove(scratch.Name())) }() // tidying up
+	s, err := p.fetch(ctx, from, scratch)
+	if err != nil {
+		return false, err
+	}
+	for table, path := range paths {
+		if err := writeWhole(path, func(w io.Writer) error { return tables[table](w, p.Shard, s) }); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// fetch returns the first of the objects whose rows have the part's hash.
+func (p Part) fetch(ctx context.Context, from *archive.Place, scratch *os.File) (*segment.Segment, error) {
+	var errs []error
+	for _, o := range p.Objects {
+		var s *segment.Segment
+		_, err := io.CopyBuffer(io.NewOffsetWriter(scratch, 0), io.NewSectionReader(from.ReaderAt(ctx, o), 0, o.Size), make([]byte, 8<<20))
+		if err == nil {
+			s, err = segment.Open(scratch, o.Size)
+		}
+		if err == nil && s.Hash.String() != p.Hash {
+			err = fmt.Errorf("%w: it holds another segment", segment.ErrDamaged)
+		}
+		if err == nil {
+			err = s.Verify()
+		}
+		if err == nil {
+			return s, nil
+		}
+		errs = append(errs, fmt.Errorf("%s: %w", o.Name, err))
+	}
+	return nil, fmt.Errorf("there is no sound copy of segment %d of shard %d: %w", p.Number, p.Shard, errors.Join(errs...))
+}
+
+// writeWhole gives a file its name only once it is whole, since a later export skips it.
+func writeWhole(path string, write func(io.Writer) error) error {
+	draft, err := os.CreateTemp(filepath.Dir(path), ".draft-*")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.Remove(draft.Name()) }() // it is gone already if all went well
+	if err := errors.Join(write(draft), draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	return os.Rename(draft.Name(), path)
+}

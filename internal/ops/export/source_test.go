@@ -1,0 +1,82 @@
+package export
+
+import (
+	"bytes"
+	"encoding/hex"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	"github.com/tollgate-clearing/tollgate/internal/node/history/segment/segmenttest"
+	"github.com/tollgate-clearing/tollgate/internal/server/archive"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// The old cluster goes on after the backup, and seals other rows under the numbers that the new one uses.
+func TestARestoredClusterSharesAnArchiveWithTheOneThatItReplaced(t *testing.T) {
+	place := must(archive.Open(t.TempDir()))
+	put := func(cluster string, previous shard.Segment, payments int, spoil bool) shard.Segment {
+		file := segmenttest.Peak(payments).Bytes()
+		g := shard.Segment{Number: previous.Number + 1, Hash: open(t, file).Hash}
+		g.Chain = g.Link(previous.Chain)
+		if spoil {
+			file[10] ^= 1
+		}
+		a := &archive.Segments{Cluster: cluster, ByName: map[string]*archive.Place{"only": place}}
+		must(a.Put(t.Context(), "only", g, previous, bytes.NewReader(file), int64(len(file))))
+		return g
+	}
+	first := put("old", shard.Segment{}, 10, false)
+	lost := put("old", first, 20, false)
+	second := put("new", first, 21, false)
+	for range 8 { // a deposed leader's uploads, damaged on their way
+		put("new", first, 21, true)
+	}
+	put("old", lost, 30, false)
+
+	objects, dir := must(place.List(t.Context())), t.TempDir()
+	if _, err := InArchive(objects, ""); err == nil {
+		t.Error("it chose a cluster by itself")
+	}
+	parts := must(InArchive(objects, "new"))
+	if len(parts) != 2 || parts[0].Hash != hex.EncodeToString(first.Hash[:]) || parts[1].Hash != hex.EncodeToString(second.Hash[:]) {
+		t.Fatalf("the new cluster has %+v", parts)
+	}
+	for _, want := range []bool{true, false} {
+		for _, part := range parts {
+			if wrote := must(part.Export(t.Context(), place, dir)); wrote != want {
+				t.Errorf("segment %d was written: %v", part.Number, wrote)
+			}
+		}
+	}
+	if _, err := must(InArchive(objects, "old"))[1].Export(t.Context(), place, dir); err == nil {
+		t.Error("two histories were mixed in one folder")
+	}
+	if _, err := InArchive(slices.DeleteFunc(objects, func(o archive.Object) bool { return o == parts[0].Objects[0] }), "new"); err == nil {
+		t.Error("a history with a hole was taken for whole")
+	}
+}
+
+func TestAReplicasFolderIsExported(t *testing.T) {
+	from, to, file := t.TempDir(), t.TempDir(), segmenttest.Peak(10).Bytes()
+	name := history.Name(7, open(t, file).Hash)
+	for _, name := range []string{name, name + ".partial", "draft-1"} {
+		must(0, os.WriteFile(filepath.Join(from, name), file, 0o600))
+	}
+	place := must(archive.Open(from))
+	for _, part := range must(InFolder(must(place.List(t.Context())), 3)) {
+		must(part.Export(t.Context(), place, to))
+	}
+	if all, named := must(filepath.Glob(to+"/*/*")), must(filepath.Glob(to+"/*/shard-3-00000007-*.parquet")); len(all) != 2 || len(named) != 2 {
+		t.Errorf("the export has %q", all)
+	}
+}
