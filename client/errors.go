@@ -30,6 +30,7 @@ const (
 	Unavailable = Code(pb.Code_CODE_UNAVAILABLE)
 	Overloaded  = Code(pb.Code_CODE_OVERLOADED)
 	Quota       = Code(pb.Code_CODE_QUOTA)
+	DiskFull    = Code(pb.Code_CODE_DISK_FULL)
 
 	Malformed     = Code(pb.Code_CODE_MALFORMED)
 	Unbalanced    = Code(pb.Code_CODE_UNBALANCED)

@@ -132,6 +132,21 @@ groups:
           summary: "Server {{ $labels.server }}'s disk will be full within 12 hours."
           runbook: docs/runbook.md#diskfilling
 
+      - alert: DiskNearlyFull
+        expr: tollgate_disk_full_in_seconds == 0 or increase(tollgate_disk_full_refusals_total[5m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Server {{ $labels.server }} is using its disk's reserve, or refuses payments because others are."
+          runbook: docs/runbook.md#disknearlyfull
+
+      - alert: ArchiveFailing
+        expr: increase(tollgate_archive_failures_total[15m]) > 0 or tollgate_segments_unarchived > 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Server {{ $labels.server }} cannot use the archive, or shard {{ $labels.shard }} is behind with archiving."
+          runbook: docs/runbook.md#archivefailing
+
       - alert: RunningOutOfDescriptors
         expr: process_open_fds{job="tollgate"} / process_max_fds > 0.8
         for: 5m

@@ -141,6 +141,28 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tollgate_disk_full_in_seconds{server="1",shard="0"}', values: 60 0 0}
+      - {series: 'tollgate_disk_full_in_seconds{server="2",shard="0"}', values: -1 -1 9000}
+      - {series: 'tollgate_disk_full_refusals_total{server="4",shard="1"}', values: 0 0 7}
+      - {series: 'tollgate_disk_full_refusals_total{server="5",shard="1"}', values: 7 7 7}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="DiskNearlyFull", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{server="1",shard="0"}', value: 1}, {labels: '{server="4",shard="1"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_archive_failures_total{server="1",shard="0"}', values: 0 0 1x8}
+      - {series: 'tollgate_archive_failures_total{server="2",shard="0"}', values: 3x10}
+      - {series: 'tollgate_segments_unarchived{server="4",shard="1"}', values: 3x10}
+      - {series: 'tollgate_segments_unarchived{server="7",shard="2"}', values: 1x10}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="ArchiveFailing", alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: '{server="1",shard="0"}', value: 1}, {labels: '{server="4",shard="1"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'process_open_fds{job="tollgate"}', values: 900x8}
       - {series: 'process_max_fds{job="tollgate"}', values: 1000x8}
     promql_expr_test:

@@ -177,7 +177,7 @@ func (c *Client) Answered(now Time, s *Stream, tag uint64, a Answer) {
 
 // Passing reports whether asking again may get another answer.
 func Passing(code pb.Code) bool {
-	return code == pb.Code_CODE_UNAVAILABLE || code == pb.Code_CODE_OVERLOADED || code == pb.Code_CODE_QUOTA
+	return code == pb.Code_CODE_UNAVAILABLE || code == pb.Code_CODE_OVERLOADED || code == pb.Code_CODE_QUOTA || code == pb.Code_CODE_DISK_FULL
 }
 
 func (c *Client) refused(now Time, call *Call, problem *pb.Problem) {

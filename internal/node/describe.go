@@ -63,6 +63,8 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 			Help: "Calls that waited long in this leader's queue, so that their terminals were told to send less."},
 		{Name: "over_budget_total", Value: n.tally.OverBudget,
 			Help: "Calls that this server refused while it led, because their terminal or member could not pay the deposit."},
+		{Name: "disk_full_refusals_total", Value: n.tally.NoRoom,
+			Help: "New payments that this server refused while it led, because the disks of a shard that they involve were nearly full."},
 		{Name: "decide_overrun_max_ms", Value: n.tally.Overrun.Milliseconds(),
 			Help: "The longest time from a vote deadline until every shard had applied the abort, while this server led."},
 	}...)

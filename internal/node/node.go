@@ -179,6 +179,12 @@ func (n *Node) IDTime() domain.IDTime {
 	return domain.IDTimeAt(0, n.Clock.Wall())
 }
 
+// NoteShortOfRoom says whether the disk is nearly full. Any goroutine may call it.
+func (n *Node) NoteShortOfRoom(short bool) {
+	n.Mesh.SetShortOfRoom(short)
+	n.History.NoteShortOfRoom(short)
+}
+
 // Revoked reports whether this replica has applied a revocation.
 func (n *Node) Revoked(terminal domain.TerminalID) bool {
 	_, revoked := n.revoked.Load(terminal)

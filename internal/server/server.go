@@ -62,6 +62,7 @@ type server struct {
 
 	readingCut sync.Mutex
 	cpuSteal   atomic.Int64 // percent
+	disk       diskGauge
 }
 
 // Run runs a server until ctx ends, and then hands leadership and terminals
@@ -103,6 +104,7 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 	go func() { stopped <- s.runReplica(running) }()
 	go s.tickDoor(running)
 	go s.watchHost(running)
+	go s.watchDisk(running)
 	s.Log.Info("serving", "release", s.Release.Name, "door", s.self.Door, "data", s.Data)
 
 	select {

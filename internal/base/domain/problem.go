@@ -44,6 +44,7 @@ const (
 	Expired
 	Lost
 	IDAhead
+	DiskFull
 )
 
 var codeNames = [...]string{
@@ -51,7 +52,7 @@ var codeNames = [...]string{
 	"not_permitted", "revoked", "id_reused", "not_found", "wrong_digest", "account_exists",
 	"unknown_account", "wrong_currency", "insufficient_funds", "declined", "timed_out", "cancelled",
 	"recalled", "stale_token", "not_holder", "busy", "queue_full", "not_waiting", "version_conflict",
-	"stale_serial", "expired", "lost", "id_ahead",
+	"stale_serial", "expired", "lost", "id_ahead", "disk_full",
 }
 
 func (c Code) String() string { return codeNames[c] }

@@ -53,6 +53,7 @@ func idTime(now time.Duration) domain.IDTime { return domain.IDTimeAt(0, domain.
 func (l *leaderLoop) Now() time.Duration                       { return l.now }
 func (l *leaderLoop) Wall() domain.WallTime                    { return domain.WallTime(l.now) }
 func (l *leaderLoop) Leader(domain.ShardID) peer.Leader        { return peer.Leader{Server: 1, Term: term} }
+func (*leaderLoop) ShortOfRoom(domain.ShardID) bool            { return false }
 func (l *leaderLoop) Alive(domain.ServerID) bool               { return true }
 func (l *leaderLoop) IDTime() domain.IDTime                    { return idTime(l.now) }
 func (l *leaderLoop) RaiseIDTime(domain.IDTime)                {}

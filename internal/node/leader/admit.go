@@ -49,13 +49,18 @@ func (l *Leader) enqueueWithDeposit(a *ask, class call.Class, bytes int) {
 
 func (l *Leader) shed(a *ask) {
 	l.Tally.Shed++
-	l.forgetClaim(a)
 	a.marked = true
+	l.turnAway(a, &domain.Problem{Reason: domain.Overloaded, RetryAfter: admission.RetryAfter,
+		Message: "your member has its share of this shard: wait, then ask again"})
+}
+
+// turnAway refuses an ask that will not be logged.
+func (l *Leader) turnAway(a *ask, problem *domain.Problem) {
+	l.forgetClaim(a)
 	if a.deposit > 0 {
 		l.queue.Return(a.call.Caller, int(a.deposit))
 	}
-	l.reply(a, &domain.Problem{Reason: domain.Overloaded, RetryAfter: admission.RetryAfter,
-		Message: "your member has its share of this shard: wait, then ask again"})
+	l.reply(a, problem)
 }
 
 // settleDeposit gives back the deposit of a call that has been applied, if it is due now. A payment's is due when it commits.

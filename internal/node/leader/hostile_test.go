@@ -35,6 +35,7 @@ type rigNetwork struct{ *rig }
 func (r *rig) Now() time.Duration                    { return r.time }
 func (r *rig) Wall() domain.WallTime                 { return domain.WallTime(r.time + r.jump) }
 func (rigNetwork) Leader(domain.ShardID) peer.Leader { return peer.Leader{} }
+func (rigNetwork) ShortOfRoom(domain.ShardID) bool   { return false }
 func (n rigNetwork) Alive(id domain.ServerID) bool   { return id != n.silent }
 
 func (n rigNetwork) Send(to domain.ServerID, message peer.Message) {

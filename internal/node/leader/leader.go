@@ -43,6 +43,7 @@ type Network interface {
 	Send(to domain.ServerID, m peer.Message)
 	Leader(domain.ShardID) peer.Leader
 	Alive(domain.ServerID) bool
+	ShortOfRoom(domain.ShardID) bool
 	IDTime() domain.IDTime
 	RaiseIDTime(domain.IDTime)
 	Version() version.Number
@@ -73,6 +74,8 @@ type Tally struct {
 	Entries  int64
 	// Marked counts calls that waited long in the queue, Shed those refused for that, and OverBudget those refused for want of a deposit.
 	Marked, Shed, OverBudget int64
+	// NoRoom counts payments that were refused because disks were nearly full.
+	NoRoom int64
 	// Overrun is the longest from a vote deadline until every shard had applied the abort.
 	Overrun time.Duration
 }
@@ -286,6 +289,9 @@ func (l *Leader) serve(r *round, a *ask) {
 	l.meter.Add(payer(a), admission.WorkServed, l.cost(a.call.Request))
 	if a.read {
 		r.reads = append(r.reads, a)
+	} else if problem := l.checkRoom(a.call.Request); problem != nil {
+		l.Tally.NoRoom++
+		l.turnAway(a, problem)
 	} else {
 		l.log(r, a)
 	}

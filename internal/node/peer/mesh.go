@@ -42,11 +42,12 @@ type Header struct {
 	From, To domain.ServerID
 	// Packets from one boot of a server to another server are numbered from 1.
 	// A probe of a broken path has number 0 and no messages.
-	Boot   uint32
-	Number uint64
-	Leads  uint64        // the term in which the sender serves as leader, or 0
-	Hears  bool          // packets from To have lately reached From directly
-	Time   domain.IDTime // the sender's id clock, or 0
+	Boot        uint32
+	Number      uint64
+	Leads       uint64        // the term in which the sender serves as leader, or 0
+	Hears       bool          // packets from To have lately reached From directly
+	Time        domain.IDTime // the sender's id clock, or 0
+	ShortOfRoom bool          // the sender's disk is nearly full
 }
 
 func (h *Header) Fields(c *codec.Coder) {
@@ -59,6 +60,7 @@ func (h *Header) Fields(c *codec.Coder) {
 	codec.Uint(c, &h.Leads)
 	c.Bool(&h.Hears)
 	codec.Uint(c, &h.Time)
+	c.Bool(&h.ShortOfRoom)
 }
 
 // A Delivery is a packet's contents. Between two servers, messages arrive in
@@ -113,7 +115,8 @@ type path struct {
 	queued             atomic.Bool // messages are in body
 	written            atomic.Bool // packets are with the wire
 
-	newest atomic.Uint32 // the version that its release last said it has
+	newest      atomic.Uint32 // the version that its release last said it has
+	shortOfRoom atomic.Bool   // as it last said
 
 	pacing  sync.Mutex
 	flushes ratelimit.Bucket // for FlushPaced
@@ -153,7 +156,7 @@ func (m *Mesh) path(id domain.ServerID) *path { return &m.paths[id-1] }
 
 func (m *Mesh) header(to domain.ServerID, v version.Number, number uint64, now time.Duration) []byte {
 	p := m.path(to)
-	h := Header{v, m.Release.Newest, m.self, to, m.boot, number, m.leads.Load(), counts(&p.heard, now), m.idClock.read(now)}
+	h := Header{v, m.Release.Newest, m.self, to, m.boot, number, m.leads.Load(), counts(&p.heard, now), m.idClock.read(now), m.path(m.self).shortOfRoom.Load()}
 	p.head.Reset(p.head.Buffer()[:0])
 	h.Fields(&p.head)
 	return p.head.Buffer()
@@ -196,6 +199,9 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	}
 	m.idClock.raise(h.Time, now)
 	p.newest.Store(uint32(h.Newest))
+	if h.From != m.self {
+		p.shortOfRoom.Store(h.ShortOfRoom)
+	}
 	p.alive.Store(int64(now + silence))
 	d := Delivery{From: h.From, Lost: lost, NewLeader: m.noteLeader(h)}
 	for len(c.Buffer()) > 0 {

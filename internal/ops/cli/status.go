@@ -174,15 +174,15 @@ func (s *clusterStatus) summarise(shards int) {
 }
 
 func (s *clusterStatus) write(w io.Writer) {
-	fmt.Fprintln(w, "SERVER\tADDRESS\tSHARD\tROLE\tTERM\tLAG\tSESSIONS\tPENDING\tLEASES\tWAITERS\tRELEASE\tVERSION")
+	fmt.Fprintln(w, "SERVER\tADDRESS\tSHARD\tROLE\tTERM\tLAG\tSESSIONS\tPENDING\tLEASES\tWAITERS\tDISK FREE\tFULL IN\tRELEASE\tVERSION")
 	for _, server := range s.Servers {
 		if server.Down != "" {
-			fmt.Fprintf(w, "%d\t%s\t\tdown\t\t\t\t\t\t\t\t\n", server.Server, server.Address)
+			fmt.Fprintf(w, "%d\t%s\t\tdown\t\t\t\t\t\t\t\t\t\t\n", server.Server, server.Address)
 			continue
 		}
 		f := server.Metrics
-		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%v\n", server.Server, server.Address, server.Shard, server.Role,
-			server.Term, server.Lag, f["sessions"], f["open_payments"], f["leases"], f["waiters"],
+		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%v\n", server.Server, server.Address, server.Shard, server.Role,
+			server.Term, server.Lag, f["sessions"], f["open_payments"], f["leases"], f["waiters"], gigabytes(f["disk_free_bytes"]), forecast(f["disk_full_in_seconds"]),
 			server.Versions.Release, version.Number(server.Versions.Current))
 	}
 	fmt.Fprintf(w, "\n%d of %d servers are up, and %d of %d shards have a leader.\n", s.Up, len(s.Servers), s.Shards-len(s.Leaderless), s.Shards)
@@ -197,6 +197,29 @@ func (s *clusterStatus) write(w io.Writer) {
 			fmt.Fprintf(w, "server %d: %s\n", server.Server, problem)
 		}
 	}
+}
+
+func gigabytes(bytes int64) string {
+	if bytes < 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1fGB", float64(bytes)/1e9)
+}
+
+// forecast says when only a disk's reserve will be free, or nothing if it is not known to be filling.
+func forecast(seconds int64) string {
+	const hour, day = 3600, 24 * 3600
+	switch {
+	case seconds < 0:
+		return "-"
+	case seconds == 0:
+		return "now"
+	case seconds < 2*hour:
+		return fmt.Sprint(seconds/60, "min")
+	case seconds < 2*day:
+		return fmt.Sprint(seconds/hour, "h")
+	}
+	return fmt.Sprint(seconds/day, "d")
 }
 
 // surveyAll joins the surveys of the shards that answer, and names those that do not.

@@ -32,6 +32,9 @@ func (c *Config) Check() error {
 	if c.FirstGeneration() > domain.MaxGeneration {
 		return fmt.Errorf("generation %d would issue tokens too large for JSON: the last is %d", c.FirstGeneration(), domain.MaxGeneration)
 	}
+	if c.ReserveMegabytes < 0 || c.ReserveMegabytes > 1<<40 {
+		return fmt.Errorf("reserve_megabytes is %d: give part of a disk's size, or leave it out for the default", c.ReserveMegabytes)
+	}
 	if c.Pace < 0 || c.Pace > 50*time.Millisecond {
 		return fmt.Errorf("pace is %s: give 0s to 50ms", c.Pace)
 	}

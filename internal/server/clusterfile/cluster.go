@@ -29,11 +29,13 @@ type Config struct {
 	// two hops to a call and saves most packets, so it suits crowded machines.
 	SharePackets bool `yaml:"share_packets"`
 	// LogMegabytes bounds each replica's log. It is reached only while another replica catches up.
-	LogMegabytes int           `yaml:"log_megabytes,omitempty"`
-	Limits       domain.Limits `yaml:"limits"`
-	Archive      Archive       `yaml:"archive"`
-	Restore      *Restore      `yaml:"restore,omitempty"`
-	Servers      []Server      `yaml:"servers"`
+	LogMegabytes int `yaml:"log_megabytes,omitempty"`
+	// ReserveMegabytes is the room on each disk that new payments may not take. A change needs no restart.
+	ReserveMegabytes int64         `yaml:"reserve_megabytes,omitempty"`
+	Limits           domain.Limits `yaml:"limits"`
+	Archive          Archive       `yaml:"archive"`
+	Restore          *Restore      `yaml:"restore,omitempty"`
+	Servers          []Server      `yaml:"servers"`
 }
 
 // A Restore says that a cluster starts from a backup. It is in the cluster file
@@ -57,6 +59,11 @@ func (c *Config) Origin() string {
 		return c.ID
 	}
 	return c.Restore.Origin
+}
+
+// DiskReserve returns the bytes that are reserved on a disk of a size: by default a tenth, and at most 1 GiB.
+func (c *Config) DiskReserve(size int64) int64 {
+	return cmp.Or(c.ReserveMegabytes<<20, min(size/10, 1<<30))
 }
 
 // Rehearsal reports whether the cluster is one.

@@ -130,7 +130,7 @@ func (r *request) answered(answer call.Answer, marked bool) {
 
 // passing reports whether the same request should be made again.
 func passing(p *domain.Problem) bool {
-	return p.Reason == domain.Unavailable || p.Reason == domain.Overloaded || p.Reason == domain.Quota
+	return p.Reason == domain.Unavailable || p.Reason == domain.Overloaded || p.Reason == domain.Quota || p.Reason == domain.DiskFull
 }
 
 func (r *request) finish(answer call.Answer) {

@@ -133,9 +133,10 @@ type Code int32
 const (
 	Code_CODE_UNSPECIFIED Code = 0
 	// Passing conditions: ask again.
-	Code_CODE_UNAVAILABLE Code = 1 // a shard has no reachable majority, or did not answer in time
-	Code_CODE_OVERLOADED  Code = 2 // shed, or a shard has no room
-	Code_CODE_QUOTA       Code = 3 // the caller or its member has its share already
+	Code_CODE_UNAVAILABLE Code = 1  // a shard has no reachable majority, or did not answer in time
+	Code_CODE_OVERLOADED  Code = 2  // shed, or a shard has no room
+	Code_CODE_QUOTA       Code = 3  // the caller or its member has its share already
+	Code_CODE_DISK_FULL   Code = 31 // a shard's disks are nearly full, so it takes no new payments
 	// Bad requests.
 	Code_CODE_MALFORMED      Code = 4
 	Code_CODE_UNBALANCED     Code = 5
@@ -176,6 +177,7 @@ var (
 		1:  "CODE_UNAVAILABLE",
 		2:  "CODE_OVERLOADED",
 		3:  "CODE_QUOTA",
+		31: "CODE_DISK_FULL",
 		4:  "CODE_MALFORMED",
 		5:  "CODE_UNBALANCED",
 		6:  "CODE_BAD_AMOUNT",
@@ -209,6 +211,7 @@ var (
 		"CODE_UNAVAILABLE":        1,
 		"CODE_OVERLOADED":         2,
 		"CODE_QUOTA":              3,
+		"CODE_DISK_FULL":          31,
 		"CODE_MALFORMED":          4,
 		"CODE_UNBALANCED":         5,
 		"CODE_BAD_AMOUNT":         6,
@@ -1389,13 +1392,14 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x04Fate\x12\x14\n" +
 	"\x10FATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x01\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x02*\x94\x05\n" +
+	"\fFATE_UNKNOWN\x10\x02*\xa8\x05\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CODE_UNAVAILABLE\x10\x01\x12\x13\n" +
 	"\x0fCODE_OVERLOADED\x10\x02\x12\x0e\n" +
 	"\n" +
 	"CODE_QUOTA\x10\x03\x12\x12\n" +
+	"\x0eCODE_DISK_FULL\x10\x1f\x12\x12\n" +
 	"\x0eCODE_MALFORMED\x10\x04\x12\x13\n" +
 	"\x0fCODE_UNBALANCED\x10\x05\x12\x13\n" +
 	"\x0fCODE_BAD_AMOUNT\x10\x06\x12\x12\n" +

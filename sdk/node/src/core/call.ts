@@ -13,7 +13,7 @@ export const stillPending = create(ProblemSchema, { code: Code.UNAVAILABLE, mess
 
 /** Whether asking again may get another answer. */
 export function passing(code?: Code): boolean {
-  return code === Code.UNAVAILABLE || code === Code.OVERLOADED || code === Code.QUOTA;
+  return code === Code.UNAVAILABLE || code === Code.OVERLOADED || code === Code.QUOTA || code === Code.DISK_FULL;
 }
 
 /** Held calls are sent in this order. */

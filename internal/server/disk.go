@@ -1,0 +1,90 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
+)
+
+const (
+	// The forecast compares the free room with that of up to forecastOver ago, and at least forecastAfter.
+	// Compactions make it swing from minute to minute.
+	forecastOver  = 6 * time.Hour
+	forecastAfter = 10 * time.Minute
+	sampleEvery   = time.Minute
+	noForecast    = -1
+)
+
+// A diskGauge follows the room on the data folder's disk. One goroutine calls note, and any may read the atomics.
+type diskGauge struct {
+	samples []diskSample // oldest first
+
+	free, size, reserve atomic.Int64
+	secondsLeft         atomic.Int64 // until only the reserve is free
+	short               atomic.Bool
+}
+
+type diskSample struct {
+	at   time.Time
+	free int64
+}
+
+func (g *diskGauge) note(now time.Time, free, size, reserve int64) {
+	g.free.Store(free)
+	g.size.Store(size)
+	g.reserve.Store(reserve)
+	enough := reserve
+	if g.short.Load() { // or each compaction would let payments in again for a moment
+		enough += reserve / 4
+	}
+	g.short.Store(free < enough)
+
+	if len(g.samples) == 0 || now.Sub(g.samples[len(g.samples)-1].at) >= sampleEvery {
+		g.samples = append(g.samples, diskSample{now, free})
+	}
+	for now.Sub(g.samples[0].at) > forecastOver {
+		g.samples = g.samples[1:]
+	}
+	span, used := now.Sub(g.samples[0].at), g.samples[0].free-free
+	switch {
+	case g.short.Load():
+		g.secondsLeft.Store(0)
+	case span < forecastAfter || used <= 0:
+		g.secondsLeft.Store(noForecast)
+	default:
+		g.secondsLeft.Store(int64(span.Seconds() * float64(free-reserve) / float64(used)))
+	}
+}
+
+func (g *diskGauge) healthProblems() []string {
+	if !g.short.Load() {
+		return nil
+	}
+	return []string{fmt.Sprintf("its disk is nearly full, with %d MB free and a reserve of %d MB: make room before it stops. "+
+		"New payments are refused while its shard has no majority with room", g.free.Load()>>20, g.reserve.Load()>>20)}
+}
+
+func (g *diskGauge) declareMetrics(r *metrics.Registry) {
+	g.secondsLeft.Store(noForecast)
+	r.Func("disk_size_bytes", "The size of the data folder's disk.", g.size.Load)
+	r.Func("disk_reserve_bytes", "The room on the data folder's disk that new payments may not take.", g.reserve.Load)
+	r.Func("disk_full_in_seconds", "How long until only the reserve is free, at the rate of the last six hours. It is -1 if the disk is not filling, or that is not yet known.", g.secondsLeft.Load)
+}
+
+// watchDisk tells the node every second whether its disk is nearly full.
+func (s *server) watchDisk(ctx context.Context) {
+	for ticks := time.Tick(time.Second); ctx.Err() == nil; <-ticks {
+		usage, err := vfs.Default.GetDiskUsage(s.Data)
+		if err != nil {
+			continue // disk_free_bytes shows that it is not known
+		}
+		size := int64(usage.TotalBytes)
+		s.disk.note(time.Now(), int64(usage.AvailBytes), size, s.current().DiskReserve(size))
+		s.node.NoteShortOfRoom(s.disk.short.Load())
+	}
+}
