@@ -38,6 +38,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [From 4 shards to 64](scale.md) | What limits a large cluster | A grid of leaders |
 | [Storage](storage.md) | Segment files for the log; accounts in pages | Pebble for the log; a row for each account |
 | [Segments and the archive](segments.md) | Sorted tables, with Parquet as an export; minio-go | Parquet as the format; gocloud.dev |
+| [Using the archive](archive.md) | Every segment in every place; ranged reads on their own workers; a full disk as a bit in each packet | Any two places; fetching whole segments; logging that a shard is full |
 | [Copying to a replica](snapshots.md) | Segments first, listed in each offer; the old leader keeps serving | Listing once; beginning again with each leader; reconciling by checksums |
 | [The terminals' transport](terminal-transport.md) | Plain frames beside gRPC | gRPC alone |
 | [Protobuf by hand](protobuf.md) | Hand-written code for the common messages | vtprotobuf, which took twice as long |
