@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -86,9 +87,10 @@ func (p *process) giveTurn(t *thread) {
 }
 
 // runOutIfDead lets a dead process's threads end. The main one goes last, since it waits for the others.
+// One that is in the manifest goes first, since the others may wait for it.
 func (p *process) runOutIfDead() {
 	for p.dead && len(p.all) > 0 {
-		p.giveTurn(p.all[len(p.all)-1])
+		p.giveTurn(cmp.Or(p.inManifest, p.all[len(p.all)-1]))
 	}
 }
 
