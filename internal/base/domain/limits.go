@@ -95,7 +95,7 @@ func DefaultLimits() Limits {
 			ClaimsPerTerminal:   64,
 			ClaimsPerGateway:    20_000,
 			StoredPerMember:     100_000,
-			Window:              100 * 365 * 24 * time.Hour,
+			Window:              time.Hour,
 			SegmentRows:         1_000_000,
 		},
 		Terminal: CallerLimits{RequestsPerSecond: 4_000, InFlight: 512, Connections: 8},
