@@ -18,6 +18,8 @@ type Survey struct {
 	// Contended resources have waiters, longest queue first.
 	Contended []ResourceState `json:"contended,omitempty"`
 	Evidence  []Evidence      `json:"evidence,omitempty"`
+	// AwaitsActivation means that the shard has been restored, and not activated since.
+	AwaitsActivation bool `json:"awaits_activation,omitempty"`
 }
 
 // Evidence is kept against a terminal that contradicted itself.
@@ -95,13 +97,20 @@ func (c *Client) Activate(ctx context.Context, generation uint32) error {
 	return err
 }
 
+// CloseGap ends the wait after a restore, in which members may propose their lost payments again. It is for operators.
+func (c *Client) CloseGap(ctx context.Context) error {
+	_, err := operate(ctx, c, pb.OperatorClient.CloseGap, &pb.CloseGapRequest{})
+	return err
+}
+
 // Survey reads up to limit entries, at most 200, of each of a shard's lists. It is for operators.
 func (c *Client) Survey(ctx context.Context, shard, limit uint32) (Survey, error) {
 	s, err := operate(ctx, c, pb.OperatorClient.Survey, &pb.SurveyRequest{Shard: shard, Limit: limit})
 	return Survey{
-		Shard:        shard,
-		OpenPayments: each(s.GetOpenPayments(), paymentFrom),
-		Contended:    each(s.GetContended(), resourceStateFrom),
+		Shard:            shard,
+		AwaitsActivation: s.GetAwaitsActivation(),
+		OpenPayments:     each(s.GetOpenPayments(), paymentFrom),
+		Contended:        each(s.GetContended(), resourceStateFrom),
 		Evidence: each(s.GetEvidence(), func(e *pb.Evidence) Evidence {
 			return Evidence{terminalFrom(e.Terminal), e.DoubleVotes, e.DoubleTerms, idFrom(e.LastPayment), timeFrom(e.LastAtUs)}
 		}),

@@ -101,6 +101,8 @@ $ for n in 1 2; do tollgate restore --bundle "$TOLLGATE_CLUSTER/servers/$n" --fr
 	noError(t, restored.Restart(restored.Servers()...))
 	noError(t, restored.WaitReady(t.Context()))
 	sh.play(`
+$ tollgate status | grep -c "run tollgate activate"
+2
 $ tollgate lock --as 1.1 door -- printenv TOLLGATE_TOKEN
 tollgate: ... an operator must run tollgate activate
 [exit 1]

@@ -20,6 +20,8 @@ func restoreFlags(cmd *cobra.Command, r *provision.Restore) {
 	cmd.Flags().StringVar(&r.Backup, "restore", "", "a backup's `folder` to start from")
 	cmd.Flags().StringVar(&r.Replaces, "replaces", "", "with --restore: the `folder` of the cluster that ran last, which must have stopped for good")
 	cmd.Flags().Uint32Var((*uint32)(&r.Generation), "generation", 0, "with --restore, if that folder is lost: a `number` above that of every cluster restored so far")
+	cmd.Flags().StringVar(&r.Authority, "authority", "", "with --generation: a copy of the old cluster's authority `folder`, so that terminals need not be enrolled again")
+	cmd.Flags().BoolVar(&r.NewAuthority, "new-authority", false, "with --replaces: shut out every old certificate, as after the theft of a server's or the authority's key")
 }
 
 func keyFlag(cmd *cobra.Command, path *string) {
@@ -34,6 +36,12 @@ func sayGeneration(out io.Writer, config *clusterfile.Config) {
 	default:
 		fmt.Fprintf(out, "This is generation %d, whose fencing tokens are above %d. Write that down: if this\n"+
 			"cluster's folder is lost, the next restore must be given a higher generation.\n\n", r.FirstGeneration, r.FirstGeneration.Floor())
+		if config.AuthorityID() == config.ID {
+			fmt.Fprint(out, "It has a new authority, so every terminal must be enrolled again.\n\n")
+		} else {
+			fmt.Fprint(out, "It has the old authority, so terminals keep their credentials. So does anyone who was\n"+
+				"revoked after the backup: revoke them again before you let terminals in.\n\n")
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ or --generation too, the restored cluster is activated.`,
 	keyFlag(cmd, &options.BackupKey)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options.Dir = *dir
-		for _, flag := range []string{"shards", "replicas", "port", "restore", "replaces", "generation"} {
+		for _, flag := range []string{"shards", "replicas", "port", "restore", "replaces", "generation", "authority", "new-authority"} {
 			if cmd.Flags().Changed(flag) && provision.Exists(*dir) {
 				return fmt.Errorf("%s holds a cluster already: leave out --%s to restart it, or name another --dir", *dir, flag)
 			}

@@ -15,6 +15,7 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 	status := n.Replica.Status()
 	if n.leader != nil {
 		status.HealthProblems = append(status.HealthProblems, n.leader.HealthProblems()...)
+		status.HealthProblems = append(status.HealthProblems, n.awaited()...)
 	}
 	stalled := n.stalledFor()
 	// Any other replica may only be behind, and its role says so.
@@ -76,6 +77,17 @@ func (n *Node) Rates() []admission.Rate {
 		return nil
 	}
 	return n.leader.Rates()
+}
+
+// awaited says what a restored shard needs of an operator.
+func (n *Node) awaited() (problems []string) {
+	if n.Shard.Catalogue.AwaitsActivation {
+		problems = append(problems, "its shard was restored, and grants no leases: run tollgate activate, unless this is a rehearsal")
+	}
+	if n.Shard.Catalogue.FloorWaits {
+		problems = append(problems, "its shard was restored, and seals no history while members propose their lost payments again: when they have, run tollgate close-gap")
+	}
+	return problems
 }
 
 func (n *Node) divergence() string {

@@ -121,7 +121,9 @@ func (s *Shard) carryOut(c call.Call) Result {
 		s.revoke(r.Terminal)
 		return Result{Answer: &domain.Done{}}
 	case *call.Activate:
-		return answer(&domain.Done{}, s.Leases.Activate(r.Generation))
+		return answer(&domain.Done{}, s.activate(r.Generation))
+	case *call.CloseGap:
+		return answer(&domain.Done{}, s.closeGap())
 	case call.ServerAct, *call.Upgrade: // the leader has raised the entry's version
 		return Result{Answer: &domain.Done{}}
 	case *call.Cut:

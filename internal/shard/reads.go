@@ -54,6 +54,7 @@ func (s *Shard) Read(c call.Call) Result {
 		return Result{Answer: &domain.CutNumber{Number: s.Cut}}
 	case *call.Survey:
 		survey := &domain.Survey{Contended: s.Leases.Contended(r.Limit), Evidence: s.Coordinator.Evidence(r.Limit)}
+		survey.AwaitsActivation = s.Catalogue.AwaitsActivation
 		for _, p := range s.Coordinator.Urgent(r.Limit) {
 			survey.Open = append(survey.Open, domain.Payment{ID: p.ID, Outcome: p.Outcome, Detail: p.Detail(s.Ends.Trimmed)})
 		}

@@ -96,6 +96,7 @@ type Catalogue struct {
 	Sealed, Begun Segment
 	// Archived is the number through which a replica may drop its files.
 	Archived uint64
+	Recovery
 
 	marks    []mark        // since the floor's, oldest first
 	passed   mark          // the floor's
@@ -127,6 +128,7 @@ func (k *Catalogue) Fields(c *codec.Coder) {
 	k.Sealed.Fields(c)
 	k.Begun.Fields(c)
 	codec.Uint(c, &k.Archived)
+	k.Recovery.Fields(c)
 	codec.Slice(c, &k.marks)
 	k.passed.Fields(c)
 	k.begunBy.Fields(c)
@@ -222,7 +224,7 @@ func (s *Shard) advanceHistory(e *Entry) {
 		k.marks = k.marks[1:]
 		k.Floor = max(k.Floor, k.passed.clock)
 	}
-	if len(k.marks) == 0 || e.Lease.Sub(k.marks[len(k.marks)-1].at) >= window/marksPerWindow {
+	if !k.FloorWaits && (len(k.marks) == 0 || e.Lease.Sub(k.marks[len(k.marks)-1].at) >= window/marksPerWindow) {
 		k.marks = append(k.marks, mark{e.Lease, k.IDClock, k.started, s.Ledger.Recent().Count})
 	}
 	if k.Sealed.Number == k.Begun.Number {

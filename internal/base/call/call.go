@@ -39,7 +39,7 @@ var Requests = codec.NewUnion[Request](
 	&ListActs{}, &Drain{}, &HandOver{}, &Vouch{}, &LastCut{},
 	&Upgrade{},
 	&GetBudgets{}, &SetBudget{}, &GetInviters{}, &SetInviters{},
-	&Activate{},
+	&Activate{}, &CloseGap{},
 )
 
 // Answers codes any answer.

@@ -53,6 +53,9 @@ type (
 		OnShard
 		Generation domain.Generation
 	}
+	// CloseGap ends the time in which a restored shard's members may propose their lost payments
+	// again. It goes to every shard, and is answered with a *domain.Done.
+	CloseGap struct{ OnShard }
 	// Cut asks for a picture of the cluster that is consistent across shards.
 	// It goes to every shard, and is answered with a *domain.Done.
 	// A shard that has reached Number does nothing, so a late or repeated call is harmless.
@@ -135,6 +138,8 @@ func (r *Activate) Check(caller domain.TerminalID) *domain.Problem {
 		refuseIf(r.Generation == 0 || r.Generation > domain.MaxGeneration, domain.Malformed, "there is no such generation: use tollgate activate"))
 }
 
+func (r *CloseGap) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
+
 func (r *Cut) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
 
 func (r *LastCut) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
@@ -171,6 +176,8 @@ func (r *Upgrade) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Uint(c, &r.Version)
 }
+
+func (r *CloseGap) Fields(c *codec.Coder) { codec.Uint(c, &r.To) }
 
 func (r *Activate) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)

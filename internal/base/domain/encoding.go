@@ -186,6 +186,7 @@ func (s *Survey) Fields(c *codec.Coder) {
 	codec.Slice(c, &s.Open)
 	codec.Slice(c, &s.Contended)
 	codec.Slice(c, &s.Evidence)
+	c.Bool(&s.AwaitsActivation)
 }
 
 func (n *CutNumber) Fields(c *codec.Coder) { codec.Uint(c, &n.Number) }

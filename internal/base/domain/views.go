@@ -155,6 +155,8 @@ type Survey struct {
 	Open      []Payment
 	Contended []ResourceState
 	Evidence  []Evidence
+	// AwaitsActivation means that it has been restored, and not activated since.
+	AwaitsActivation bool
 }
 
 // A CutNumber is that of the last cut of which a shard has taken its part, or 0.

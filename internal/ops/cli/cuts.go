@@ -120,3 +120,22 @@ func verifyCommand() *cobra.Command {
 	}
 	return cmd
 }
+
+func closeGapCommand() *cobra.Command {
+	return connected(&cobra.Command{
+		Use:   "close-gap",
+		Short: "End the wait in which members propose the payments that a restore lost",
+		Long: `A restored cluster lacks the payments that came after its backup. Members may propose those again
+under the same ids, however long that takes them, and until then the cluster seals no history.
+
+Run this when they have. One window later, an id of that time which is still absent can start
+no payment, and is answered "lost". That cannot be undone.`,
+		Example: "  tollgate close-gap",
+		Args:    cobra.NoArgs,
+	}, func(r *run) error {
+		if err := r.CloseGap(r.ctx); err != nil {
+			return err
+		}
+		return r.say(struct{}{}, "The gap is closed. One window from now, its absent ids are lost.")
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -18,6 +19,9 @@ import (
 // Invariant (exclusion): a generation's file is durable before any server hears of it, and no generation
 // is sent by two activations. Otherwise: the cluster runs, is restored again, and issues the same tokens.
 const generationsDir = "generations"
+
+// endsGap is in the file of a generation that was taken for a cluster which had just been restored.
+const endsGap = "This generation follows a restore.\n"
 
 // Activate gives the cluster a new generation, in the name of an operator who is enrolled in the folder.
 // A restored cluster grants no leases until then. If it fails it may be run again, and takes another.
@@ -32,12 +36,17 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 	}
 	defer c.Close()
 	// There are few generations, so none is spent on a cluster that is not up.
+	note := ""
 	for shard := range uint32(f.Config.Topology().Shards()) {
-		if _, err := c.Survey(ctx, shard, 1); err != nil {
+		survey, err := c.Survey(ctx, shard, 1)
+		if err != nil {
 			return 0, fmt.Errorf("shard %d: %w", shard, err)
 		}
+		if survey.AwaitsActivation {
+			note = endsGap
+		}
 	}
-	generation, err := f.takeGeneration()
+	generation, err := f.takeGeneration(note)
 	if err != nil {
 		return 0, err
 	}
@@ -45,11 +54,11 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 }
 
 // takeGeneration returns a generation that it has never returned before, and never will again.
-func (f *Folder) takeGeneration() (domain.Generation, error) {
+func (f *Folder) takeGeneration(note string) (domain.Generation, error) {
 	if f.Config.Rehearsal() {
 		return 0, errors.New("a rehearsal replaces no cluster, so it cannot be activated: restore with --replaces")
 	}
-	taken, err := f.lastTaken()
+	taken, err := f.lastTaken("")
 	if err != nil {
 		return 0, err
 	}
@@ -61,20 +70,28 @@ func (f *Folder) takeGeneration() (domain.Generation, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return 0, err
 	}
-	if err := errors.Join(createOnce(filepath.Join(dir, fmt.Sprint(next)), ""), syncDir(f.Dir)); err != nil {
+	if err := errors.Join(createOnce(filepath.Join(dir, fmt.Sprint(next)), note), syncDir(f.Dir)); err != nil {
 		return 0, fmt.Errorf("record generation %d: %w", next, err)
 	}
 	return next, nil
 }
 
-// lastTaken returns the highest generation that was taken for this cluster, or 0.
-func (f *Folder) lastTaken() (last domain.Generation, _ error) {
+// lastTaken returns the highest generation that was taken for this cluster and whose file starts with a note, or 0.
+func (f *Folder) lastTaken(note string) (last domain.Generation, _ error) {
 	entries, err := os.ReadDir(filepath.Join(f.Dir, generationsDir))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
 	for _, entry := range entries {
-		if n, err := strconv.ParseUint(entry.Name(), 10, 16); err == nil {
+		n, err := strconv.ParseUint(entry.Name(), 10, 16)
+		if err != nil {
+			continue
+		}
+		text, err := os.ReadFile(filepath.Join(f.Dir, generationsDir, entry.Name()))
+		if err != nil {
+			return 0, err
+		}
+		if strings.HasPrefix(string(text), note) {
 			last = max(last, domain.Generation(n))
 		}
 	}

@@ -53,7 +53,15 @@ func Init(dir string, config *clusterfile.Config) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{Dir: dir, Config: config, Authority: authority}
+	return fill(dir, config, authority)
+}
+
+func folderOf(dir string, config *clusterfile.Config, authority *identity.Authority) *Folder {
+	return &Folder{Dir: dir, Config: config, Authority: authority.For(config.ID, config.FirstGeneration())}
+}
+
+func fill(dir string, config *clusterfile.Config, authority *identity.Authority) (*Folder, error) {
+	f := folderOf(dir, config, authority)
 	if err := authority.Save(authorityDir(dir)); err != nil {
 		return nil, err
 	}
@@ -95,10 +103,10 @@ func Open(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	if authority.Cluster() != config.ID {
+	if authority.Cluster() != config.AuthorityID() {
 		return nil, fmt.Errorf("%s holds the file of cluster %s but the authority of %s: restore the right one", dir, config.ID, authority.Cluster())
 	}
-	return &Folder{Dir: dir, Config: config, Authority: authority}, nil
+	return folderOf(dir, config, authority), nil
 }
 
 func authorityDir(dir string) string { return filepath.Join(dir, "authority") }

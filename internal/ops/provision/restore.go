@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 // replacedFile, in a cluster's folder, names the cluster that has replaced it.
@@ -20,7 +21,7 @@ import (
 const replacedFile = "REPLACED"
 
 // A Restore says how a new cluster starts from a backup. A backup cannot know what
-// has been restored since it was taken, so exactly one of the last three must be set.
+// has been restored since it was taken, so exactly one of Replaces, Generation and Rehearsal must be set.
 type Restore struct {
 	// Backup is the backup's folder.
 	Backup string
@@ -30,12 +31,17 @@ type Restore struct {
 	Generation domain.Generation
 	// Rehearsal makes a cluster that replaces nothing, and so grants no leases.
 	Rehearsal bool
+
+	// The new cluster keeps the authority of the one that it replaces, so that no terminal need be enrolled again.
+	// Authority is a copy of that, for use with Generation. NewAuthority makes one instead, as after a theft.
+	Authority    string
+	NewAuthority bool
 }
 
 // InitFromBackup is Init for a cluster that starts from a backup.
 func InitFromBackup(dir string, config *clusterfile.Config, r Restore) (*Folder, error) {
 	if r.Backup == "" {
-		return nil, errors.New("--replaces and --generation are for a restore: name the backup with --restore")
+		return nil, errors.New("--replaces, --generation and the flags for the authority are for a restore: name the backup with --restore")
 	}
 	if err := checkEmpty(dir); err != nil {
 		return nil, err
@@ -44,7 +50,7 @@ func InitFromBackup(dir string, config *clusterfile.Config, r Restore) (*Folder,
 	if err != nil {
 		return nil, err
 	}
-	generation, err := r.generation(m)
+	generation, old, err := r.generation(m)
 	if err != nil {
 		return nil, err
 	}
@@ -52,33 +58,77 @@ func InitFromBackup(dir string, config *clusterfile.Config, r Restore) (*Folder,
 	if err := errors.Join(m.Fits(config), config.Check()); err != nil {
 		return nil, err
 	}
+	config.Restore.Gaps, err = r.gaps(m, old, generation)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := r.authority(old, config.ID)
+	if err != nil {
+		return nil, err
+	}
+	config.Restore.Authority = authority.Cluster()
 	// The mark comes first, so that no crash leaves a new cluster beside an unmarked old one.
 	if r.Replaces != "" {
 		if err := markReplaced(r.Replaces, dir, config); err != nil {
 			return nil, err
 		}
 	}
-	return Init(dir, config)
+	return fill(dir, config, authority)
 }
 
-func (r Restore) generation(m *backup.Manifest) (domain.Generation, error) {
+func (r Restore) authority(old *Folder, cluster string) (*identity.Authority, error) {
+	switch {
+	case r.Authority != "" && (r.Generation == 0 || r.NewAuthority):
+		return nil, errors.New("--authority goes with --generation, and not with --new-authority: --replaces finds the authority by itself")
+	case r.Authority != "":
+		return identity.LoadAuthority(r.Authority)
+	case old != nil && !r.NewAuthority:
+		return old.Authority, nil
+	}
+	return identity.NewAuthority(cluster)
+}
+
+// gaps returns each shard's. A cluster that ran since the backup may have committed ids from below the
+// backup's floor, if it began from an older backup. So its gaps count too, or all times if they are not known.
+func (r Restore) gaps(m *backup.Manifest, old *Folder, first domain.Generation) (all []domain.Gaps, err error) {
+	var lastRestore domain.Generation
+	if old != nil {
+		lastRestore, err = old.lastTaken(endsGap)
+		if err != nil {
+			return nil, fmt.Errorf("--replaces: %w", err)
+		}
+	}
+	for shard, floor := range m.Floors {
+		gaps := m.Gaps[shard]
+		if old != nil {
+			gaps = gaps.With(old.Config.Gaps(domain.ShardID(shard)).Until(lastRestore)...)
+		} else if first > m.Generation+1 {
+			floor = 0
+		}
+		all = append(all, gaps.With(domain.Gap{From: floor, To: domain.IDTimeAt(first, 0)}))
+	}
+	return all, nil
+}
+
+// generation returns the new cluster's first, and the folder that it replaces, if that is known.
+func (r Restore) generation(m *backup.Manifest) (domain.Generation, *Folder, error) {
 	replaces, given := r.Replaces != "", r.Generation != 0
 	switch {
 	case r.Rehearsal && !replaces && !given:
-		return m.Generation + 1, nil
+		return m.Generation + 1, nil, nil
 	case r.Rehearsal || replaces == given:
-		return 0, errors.New("the new cluster's fencing tokens must be above all earlier ones, and a backup cannot know those: " +
+		return 0, nil, errors.New("the new cluster's fencing tokens must be above all earlier ones, and a backup cannot know those: " +
 			"give either --replaces with the folder of the cluster that ran last or, only if that is lost, " + backup.GenerationAdvice)
 	case given:
-		return r.Generation, nil
+		return r.Generation, nil, nil
 	}
 	old, err := Open(r.Replaces)
 	if err != nil {
-		return 0, fmt.Errorf("--replaces: %w", err)
+		return 0, nil, fmt.Errorf("--replaces: %w", err)
 	}
-	taken, err := old.lastTaken()
+	taken, err := old.lastTaken("")
 	if err != nil {
-		return 0, fmt.Errorf("--replaces: %w", err)
+		return 0, nil, fmt.Errorf("--replaces: %w", err)
 	}
 	last := max(taken, old.Config.FirstGeneration())
 	var wrong string
@@ -90,9 +140,9 @@ func (r Restore) generation(m *backup.Manifest) (domain.Generation, error) {
 	case last < m.Generation:
 		wrong = "a cluster that is older than the backup's"
 	default:
-		return last + 1, nil
+		return last + 1, old, nil
 	}
-	return 0, fmt.Errorf("%s holds %s: give --replaces the folder of the cluster that ran last", r.Replaces, wrong)
+	return 0, nil, fmt.Errorf("%s holds %s: give --replaces the folder of the cluster that ran last", r.Replaces, wrong)
 }
 
 // markReplaced fails if the folder has been marked already, so of two restores at once only one goes on.

@@ -3,15 +3,18 @@ package provision
 import (
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/ops/cut/cuttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
@@ -53,7 +56,11 @@ func (c *tiny) fill(t *testing.T, from string) {
 }
 
 func (c *tiny) activate() error {
-	generation, err := must(Open(c.Dir)).takeGeneration()
+	note := ""
+	if shard.CatalogueOf(c.shard.Rows()[0]).AwaitsActivation {
+		note = endsGap
+	}
+	generation, err := must(Open(c.Dir)).takeGeneration(note)
 	if err != nil {
 		return err
 	}
@@ -159,7 +166,7 @@ func TestNoTwoCommandsTakeOneGeneration(t *testing.T) {
 	var group sync.WaitGroup
 	for range 16 {
 		group.Go(func() {
-			generation, err := folder.takeGeneration()
+			generation, err := folder.takeGeneration("")
 			if err != nil {
 				return
 			}
@@ -172,5 +179,108 @@ func TestNoTwoCommandsTakeOneGeneration(t *testing.T) {
 	group.Wait()
 	if _, ok := taken.Load(domain.Generation(1)); !ok {
 		t.Error("nobody took generation 1")
+	}
+}
+
+// age lets the floor rise as far as it will, and returns it.
+func (c *tiny) age() domain.IDTime {
+	for range 2 {
+		c.shard.Advance(2 * time.Minute)
+	}
+	return c.catalogue().Floor
+}
+
+func (c *tiny) catalogue() *shard.Catalogue { return shard.CatalogueOf(c.shard.Rows()[0]) }
+
+func newAging(t *testing.T) *tiny {
+	c, limits := newTiny(t), domain.DefaultLimits().Shard
+	limits.Window = time.Minute
+	c.shard.SetLimits(limits)
+	return c
+}
+
+func (c *tiny) closeGap() call.Answer {
+	return c.shard.Call(call.Call{Caller: shardtest.Operator, Request: &call.CloseGap{}})
+}
+
+func (c *tiny) expectGaps(t *testing.T, when string, want ...domain.Gap) {
+	t.Helper()
+	if got := c.catalogue().Gaps; !slices.Equal(got, want) {
+		t.Errorf("%s, the gaps are %v, and should be %v", when, got, want)
+	}
+}
+
+func start(g domain.Generation) domain.IDTime { return domain.IDTimeAt(g, 0) }
+
+func TestTheFloorWaitsForAnOperator(t *testing.T) {
+	first := newAging(t)
+	floor := first.age()
+	from := first.backUp(t)
+	c := &tiny{Folder: must(InitFromBackup(t.TempDir(), tinyConfig(), Restore{Backup: from, Replaces: first.Dir}))}
+	c.fill(t, from)
+	if k := c.catalogue(); k.Gaps.Has(k.IDClock) || k.IDClock.Generation() != 1 {
+		t.Errorf("before it is activated, it would hand out the time %d, and has the gaps %v", k.IDClock, k.Gaps)
+	}
+	if _, refused := c.closeGap().(*domain.Problem); !refused {
+		t.Error("the gap was closed before it had an end")
+	}
+	if err := c.activate(); err != nil || c.age() != floor {
+		t.Fatalf("the floor went from %d to %d, with error %v", floor, c.catalogue().Floor, err)
+	}
+	c.closeGap()
+	if got := c.age(); got < start(1) {
+		t.Errorf("after the gap was closed, the floor is %d", got)
+	}
+}
+
+func TestGapsOutliveLaterRestores(t *testing.T) {
+	first := newAging(t)
+	earlyFloor, early := first.age(), first.backUp(t)
+	lateFloor, late := first.age(), first.backUp(t)
+	if earlyFloor == 0 || lateFloor <= earlyFloor {
+		t.Fatalf("the floor went from %d to %d", earlyFloor, lateFloor)
+	}
+
+	second := must(restoreTiny(t, Restore{Backup: early, Replaces: first.Dir}))
+	second.expectGaps(t, "after one restore", domain.Gap{From: earlyFloor, To: start(1)})
+	second.closeGap()
+	second.shard.Apply(0, shard.Entry{})
+	second.age()
+	ofFirstLife := second.backUp(t)
+
+	second.fill(t, early)
+	for range 2 { // the second is on a live cluster
+		if err := second.activate(); err != nil {
+			t.Fatal(err)
+		}
+		second.expectGaps(t, "when the same servers were restored again", domain.Gap{From: earlyFloor, To: start(2)})
+	}
+	gaps := must(Restore{}.gaps(&backup.Manifest{Floors: []domain.IDTime{start(3)}, Gaps: []domain.Gaps{nil}}, second.Folder, 4))
+	if want := (domain.Gaps{{From: earlyFloor, To: start(2)}, {From: start(3), To: start(4)}}); !slices.Equal(gaps[0], want) {
+		t.Errorf("its folder would hand on the gaps %v, and should %v", gaps[0], want)
+	}
+
+	// The second cluster may have committed ids that the late backup has below its floor.
+	third := must(restoreTiny(t, Restore{Backup: late, Replaces: second.Dir}))
+	third.expectGaps(t, "after a later backup replaced it", domain.Gap{From: earlyFloor, To: start(4)})
+
+	must(restoreTiny(t, Restore{Backup: late, Generation: 1})).expectGaps(t, "with no restore before", domain.Gap{From: lateFloor, To: start(1)})
+	must(restoreTiny(t, Restore{Backup: ofFirstLife, Generation: 9})).expectGaps(t, "with restores that are not known", domain.Gap{To: start(9)})
+}
+
+func TestARestoreKeepsTheAuthority(t *testing.T) {
+	first := newTiny(t)
+	from := first.backUp(t)
+	second := must(restoreTiny(t, Restore{Backup: from, Replaces: first.Dir}))
+	third := must(restoreTiny(t, Restore{Backup: from, Generation: 5, Authority: authorityDir(second.Dir)}))
+	for _, c := range []*tiny{second, third} {
+		if c.Authority.Cluster() != first.Config.ID {
+			t.Errorf("generation %d has another authority", c.Config.FirstGeneration())
+		}
+	}
+	for _, r := range []Restore{{Backup: from, Rehearsal: true}, {Backup: from, Replaces: third.Dir, NewAuthority: true}} {
+		if must(restoreTiny(t, r)).Authority.Cluster() == first.Config.ID {
+			t.Errorf("%+v has the old authority", r)
+		}
 	}
 }

@@ -30,10 +30,13 @@ func (c *Contents) segments() (sealed []shard.Segment) {
 	return sealed
 }
 
-// describe sets the versions and the generation, from every shard's contents.
+// describe sets the versions, the generation and the gaps, from every shard's contents.
 func (m *Manifest) describe(shards []Contents) {
 	for _, c := range shards {
 		m.Generation = max(m.Generation, lease.GenerationOf(c.kept))
+		k := shard.CatalogueOf(c.kept)
+		m.Floors = append(m.Floors, k.Floor)
+		m.Gaps = append(m.Gaps, k.Gaps)
 		current := shard.VersionOf(c.kept)
 		if current == 0 {
 			continue // it has applied nothing, so any rules will do

@@ -53,6 +53,9 @@ type Manifest struct {
 	// The cluster's place among those that replace one another.
 	Origin     string            `json:"origin"`
 	Generation domain.Generation `json:"generation"`
+	// By shard: its floor, from which a restore's gap starts, and the gaps of earlier restores.
+	Floors []domain.IDTime `json:"floors"`
+	Gaps   []domain.Gaps   `json:"gaps"`
 
 	// ID is the checksum of all the above, and so of the whole backup.
 	ID string `json:"id"`

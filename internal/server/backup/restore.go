@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -69,7 +70,7 @@ func Filler(dir string, config *clusterfile.Config, id domain.ShardID, keys ...a
 	if err := m.verify(dir, id); err != nil {
 		return nil, err
 	}
-	r := restorer{m, dir, id, keys}
+	r := restorer{m, config, dir, id, keys}
 	if err := r.read(m.rowsPath(dir, id), func(io.Reader) error { return nil }); err != nil {
 		return nil, err
 	}
@@ -78,9 +79,10 @@ func Filler(dir string, config *clusterfile.Config, id domain.ShardID, keys ...a
 
 type restorer struct {
 	*Manifest
-	dir   string
-	shard domain.ShardID
-	keys  []age.Identity
+	config *clusterfile.Config
+	dir    string
+	shard  domain.ShardID
+	keys   []age.Identity
 }
 
 func (r restorer) fill(w rows.Writer, files *history.Files) error {
@@ -112,6 +114,7 @@ func (r restorer) fill(w rows.Writer, files *history.Files) error {
 	}
 	store.SetCollected(w, uint64(len(sealed)))
 	lease.Restore(leases, w)
+	shard.RestoreHistory(contents.kept, w, r.config.FirstGeneration(), r.config.Gaps(r.shard))
 	return nil
 }
 

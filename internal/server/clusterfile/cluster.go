@@ -48,6 +48,26 @@ type Restore struct {
 	FirstGeneration domain.Generation `yaml:"first_generation"`
 	// A Rehearsal replaces no cluster. It is never activated, so it grants no leases.
 	Rehearsal bool `yaml:"rehearsal,omitempty"`
+	// Authority is the id of the earlier cluster whose authority it has kept, if it has.
+	Authority string `yaml:"authority,omitempty"`
+	// Gaps are, by shard, those of this restore and of all before it. A backup cannot know of them all.
+	Gaps []domain.Gaps `yaml:"gaps,flow,omitempty"`
+}
+
+// AuthorityID returns the id of the cluster for which its authority was made.
+func (c *Config) AuthorityID() string {
+	if c.Restore == nil || c.Restore.Authority == "" {
+		return c.ID
+	}
+	return c.Restore.Authority
+}
+
+// Gaps returns a shard's, as far as the file knows them.
+func (c *Config) Gaps(shard domain.ShardID) domain.Gaps {
+	if c.Restore == nil || int(shard) >= len(c.Restore.Gaps) {
+		return nil
+	}
+	return c.Restore.Gaps[shard]
 }
 
 // LogBytes returns the bound on each replica's log.

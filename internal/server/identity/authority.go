@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 const (
@@ -25,15 +27,16 @@ const (
 	backdating = 24 * time.Hour
 )
 
-// An Authority issues one cluster's certificates. No server needs it.
+// An Authority issues the certificates of one cluster, and of those that replace it. No server needs it.
 //
 // Every key is ECDSA P-256, because browsers do not accept Ed25519.
 type Authority struct {
 	// Validity is how long the certificates that it issues last.
 	Validity time.Duration
 
-	trust *trust
-	key   *ecdsa.PrivateKey
+	trust     *trust
+	issuedFor lineage
+	key       *ecdsa.PrivateKey
 }
 
 // NewAuthority makes the authority of a new cluster.
@@ -53,7 +56,7 @@ func NewAuthority(cluster string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{Validity: DefaultValidity, trust: trust, key: key}, nil
+	return &Authority{Validity: DefaultValidity, trust: trust, issuedFor: lineage{cluster: trust.cluster}, key: key}, nil
 }
 
 // LoadAuthority reads the folder that Save wrote.
@@ -70,7 +73,7 @@ func LoadAuthority(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
-	return &Authority{Validity: DefaultValidity, trust: trust, key: key}, nil
+	return &Authority{Validity: DefaultValidity, trust: trust, issuedFor: lineage{cluster: trust.cluster}, key: key}, nil
 }
 
 // Save writes the authority's certificate and its secret key.
@@ -84,8 +87,14 @@ func (a *Authority) Save(dir string) error {
 	return writeCertificate(filepath.Join(dir, AuthorityFile), a.trust.root.Raw)
 }
 
-// Cluster returns the id of the authority's cluster.
+// Cluster returns the id of the cluster for which the authority was made.
 func (a *Authority) Cluster() string { return a.trust.cluster }
+
+// For returns the same authority, issuing for a cluster whose first generation is given.
+func (a Authority) For(cluster string, first domain.Generation) *Authority {
+	a.issuedFor = lineage{cluster, first}
+	return &a
+}
 
 // Issue makes a key and a certificate, in memory. A server's is also good for
 // the given hosts and for localhost, so that curl and browsers accept it.
@@ -93,7 +102,10 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Credentials, error) {
 	if err := id.check(); err != nil {
 		return nil, err
 	}
-	template := newTemplate(id.String(), id.uri(a.Cluster()), a.Validity)
+	template := newTemplate(id.String(), id.uri(a.issuedFor.cluster), a.Validity)
+	if a.issuedFor.generation > 0 {
+		template.Subject.SerialNumber = fmt.Sprint(a.issuedFor.generation)
+	}
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	if id.Role == RoleServer {
@@ -110,10 +122,11 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Credentials, error) {
 		return nil, fmt.Errorf("issue a certificate for %s: %w", id, err)
 	}
 	return &Credentials{
-		Identity: id,
-		Expires:  template.NotAfter,
-		trust:    a.trust,
-		pair:     tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key},
+		Identity:  id,
+		Expires:   template.NotAfter,
+		trust:     a.trust,
+		issuedFor: a.issuedFor,
+		pair:      tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key},
 	}, nil
 }
 

@@ -26,8 +26,9 @@ type Credentials struct {
 	Identity
 	Expires time.Time
 
-	trust *trust
-	pair  tls.Certificate
+	trust     *trust
+	issuedFor lineage
+	pair      tls.Certificate
 }
 
 // trust is an authority's public half. All that it issues share one.
@@ -86,11 +87,11 @@ func load(dir string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Credentials{Identity: id, Expires: pair.Leaf.NotAfter, trust: trust, pair: pair}, nil
+	return &Credentials{Identity: id, Expires: pair.Leaf.NotAfter, trust: trust, issuedFor: lineageOf(pair.Leaf), pair: pair}, nil
 }
 
-// Cluster returns the id of the cluster that issued the credentials.
-func (c *Credentials) Cluster() string { return c.trust.cluster }
+// Cluster returns the id of the cluster for which the credentials were issued.
+func (c *Credentials) Cluster() string { return c.issuedFor.cluster }
 
 // Save writes a credentials folder, replacing what it held.
 func (c *Credentials) Save(dir string) error {

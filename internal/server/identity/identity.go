@@ -104,6 +104,19 @@ func clusterOf(cert *x509.Certificate) (string, error) {
 	return cert.URIs[0].Host, nil
 }
 
+// A lineage tells apart the clusters that share an authority, because one replaced another. A certificate
+// has the first generation of the cluster that it was issued for as its subject's serial number, unless that is 0.
+type lineage struct {
+	cluster    string
+	generation domain.Generation
+}
+
+// lineageOf takes a certificate that named has accepted.
+func lineageOf(cert *x509.Certificate) lineage {
+	generation, _ := strconv.ParseUint(cert.Subject.SerialNumber, 10, 32)
+	return lineage{cert.URIs[0].Host, domain.Generation(generation)}
+}
+
 func named(cert *x509.Certificate) (Identity, error) {
 	if _, err := clusterOf(cert); err != nil {
 		return Identity{}, err

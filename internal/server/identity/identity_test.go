@@ -165,3 +165,30 @@ func BenchmarkHandshake(b *testing.B) {
 		})
 	}
 }
+
+func TestClustersWithOneAuthorityAreToldApart(t *testing.T) {
+	before := must(NewAuthority("c1"))
+	after := before.For("c2", 1)
+	server := func(ca *Authority, id domain.ServerID) *Keeper {
+		dir := t.TempDir()
+		if err := must(ca.Issue(Server(id))).Save(dir); err != nil {
+			t.Fatal(err)
+		}
+		return must(Keep(dir))
+	}
+	terminal := func(ca *Authority) *tls.Config { return must(ca.Issue(Terminal(domain.Terminal(1, 1)))).ClientTLS() }
+	for name, test := range map[string]struct {
+		listen, dial *tls.Config
+		admitted     bool
+	}{
+		"an old terminal at a new door": {server(after, 1).DoorTLS(), terminal(before), true},
+		"a new terminal at an old door": {server(before, 1).DoorTLS(), terminal(after), false},
+		"two new servers":               {server(after, 1).PeerTLS(), server(after, 2).DialTLS(1), true},
+		"an old server calls a new":     {server(after, 1).PeerTLS(), must(before.Issue(Server(2))).ClientTLS(), false},
+		"a new server calls an old":     {server(before, 1).PeerTLS(), server(after, 2).DialTLS(1), false},
+	} {
+		if _, err := handshake(test.listen, test.dial); (err == nil) != test.admitted {
+			t.Errorf("%s: got error %v", name, err)
+		}
+	}
+}

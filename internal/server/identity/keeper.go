@@ -67,7 +67,7 @@ func (k *Keeper) reload() {
 	}
 	k.files = files
 	c, err := Load(k.dir)
-	if err == nil && (c.Identity != k.current.Identity || !c.trust.root.Equal(k.current.trust.root)) {
+	if err == nil && (c.Identity != k.current.Identity || c.issuedFor != k.current.issuedFor || !c.trust.root.Equal(k.current.trust.root)) {
 		err = fmt.Errorf("%s now holds the credentials of %s of cluster %s", k.dir, c.Identity, c.Cluster())
 	}
 	if err != nil {

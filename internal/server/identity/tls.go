@@ -51,9 +51,9 @@ func (k *Keeper) DialTLS(peer domain.ServerID) *tls.Config {
 		return &k.Current().pair, nil
 	}
 	config.InsecureSkipVerify = true // in favour of trust.verify
-	trust := k.Current().trust
+	own := k.Current()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		id, err := trust.verify(state, x509.ExtKeyUsageServerAuth)
+		id, err := own.verify(state, x509.ExtKeyUsageServerAuth)
 		if err == nil && id != Server(peer) {
 			return fmt.Errorf("%s answered in place of server %d: check the addresses in the cluster file", id, peer)
 		}
@@ -66,16 +66,32 @@ func (k *Keeper) listenTLS(port string, admitted ...Role) *tls.Config {
 	config := baseTLS()
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &k.Current().pair, nil }
 	config.ClientAuth = tls.RequireAnyClientCert // which trust.verify checks
-	trust := k.Current().trust
-	config.ClientCAs = trust.pool // tells a browser which certificate to offer
+	own := k.Current()
+	config.ClientCAs = own.trust.pool // tells a browser which certificate to offer
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		id, err := trust.verify(state, x509.ExtKeyUsageClientAuth)
+		id, err := own.verify(state, x509.ExtKeyUsageClientAuth)
 		if err == nil && !slices.Contains(admitted, id.Role) {
 			return fmt.Errorf("%s does not admit %s", port, id)
 		}
 		return err
 	}
 	return config
+}
+
+// verify is trust.verify for a server, which must also tell its cluster from others with the same authority.
+// It takes terminals that were enrolled in the clusters before its own, and nobody of those after.
+func (c *Credentials) verify(state tls.ConnectionState, usage x509.ExtKeyUsage) (Identity, error) {
+	id, err := c.trust.verify(state, usage)
+	if err != nil {
+		return Identity{}, err
+	}
+	switch theirs := lineageOf(state.PeerCertificates[0]); {
+	case theirs.generation > c.issuedFor.generation:
+		return Identity{}, fmt.Errorf("%s is of cluster %s, which has replaced this one: stop this server for good", id, theirs.cluster)
+	case id.Role == RoleServer && theirs != c.issuedFor:
+		return Identity{}, fmt.Errorf("%s is of cluster %s, which this one has replaced: stop it for good", id, theirs.cluster)
+	}
+	return id, nil
 }
 
 // verify returns whom the other end's certificate names, if the authority itself signed it.

@@ -70,6 +70,8 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 		return done, changeAll(c, func(s call.OnShard) call.Request {
 			return &call.Activate{OnShard: s, Generation: domain.Generation(in.Generation)}
 		})
+	case *pb.CloseGapRequest:
+		return done, changeAll(c, func(s call.OnShard) call.Request { return &call.CloseGap{OnShard: s} })
 	case *pb.GetBudgetsRequest:
 		return o.getBudgets(c)
 	case *pb.SetBudgetRequest:

@@ -79,9 +79,10 @@ func AnswerOut(answer call.Answer) proto.Message {
 		return &pb.ActPage{Acts: each(a.Acts, actOut), Count: a.Count}
 	case *domain.Survey:
 		return &pb.ShardSurvey{
-			OpenPayments: each(a.Open, func(p domain.Payment) *pb.Payment { return paymentOut(&p) }),
-			Contended:    each(a.Contended, resourceStateOut),
-			Evidence:     each(a.Evidence, evidenceOut),
+			OpenPayments:     each(a.Open, func(p domain.Payment) *pb.Payment { return paymentOut(&p) }),
+			Contended:        each(a.Contended, resourceStateOut),
+			Evidence:         each(a.Evidence, evidenceOut),
+			AwaitsActivation: a.AwaitsActivation,
 		}
 	}
 	panic(fmt.Sprintf("the API has no message for a %T", answer))

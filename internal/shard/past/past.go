@@ -66,7 +66,15 @@ func (r *Reader) Answer(c call.Call, h *call.InHistory) (call.Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return answerFrom(record.Payment(r.Topology), c), nil
+	if record != nil {
+		return answerFrom(record.Payment(r.Topology), c), nil
+	}
+	absent := commit.Expired(id).Payment(r.Topology)
+	if r.catalogue.Gaps.Has(id.Time) && absent.CheckReader(c.Caller) == nil {
+		return domain.Refuse(domain.Lost, "payment %s is from a time that a restore lost: it is not in today's balances, "+
+			"but may have committed before, so settle it with the operator", id).InDoubt(), nil
+	}
+	return answerFrom(absent, c), nil
 }
 
 func answerFrom(p *commit.Payment, c call.Call) call.Answer {
@@ -90,7 +98,7 @@ func answerFrom(p *commit.Payment, c call.Call) call.Answer {
 	return answer
 }
 
-// record returns a payment's record, or says that it has expired.
+// record returns a payment's record, or nil if there is none and never will be.
 //
 // Invariant (atomicity): that is said only from one state whose floor is above the id, and whose
 // open payments, rows and segments all lack it. Otherwise: a reader finds it not yet in the
@@ -122,7 +130,7 @@ func (r *Reader) record(id domain.PaymentID) (*commit.Record, error) {
 	if id.Time >= k.Floor || r.Rows.Get(append(rows.Open.Key(), key...)) != nil {
 		return nil, ErrBehind
 	}
-	return commit.Expired(id), nil
+	return nil, nil
 }
 
 func decode(key, value []byte) *commit.Record {

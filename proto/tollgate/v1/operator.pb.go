@@ -195,6 +195,42 @@ func (x *OpenAccountsRequest) GetRuns() []*AccountRun {
 	return nil
 }
 
+type CloseGapRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseGapRequest) Reset() {
+	*x = CloseGapRequest{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseGapRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseGapRequest) ProtoMessage() {}
+
+func (x *CloseGapRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseGapRequest.ProtoReflect.Descriptor instead.
+func (*CloseGapRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{3}
+}
+
 type RevokeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Terminal      *Terminal              `protobuf:"bytes,1,opt,name=terminal,proto3" json:"terminal,omitempty"`
@@ -204,7 +240,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[3]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +252,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[3]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +265,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RevokeRequest) GetTerminal() *Terminal {
@@ -249,7 +285,7 @@ type EndLeaseRequest struct {
 
 func (x *EndLeaseRequest) Reset() {
 	*x = EndLeaseRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[4]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +297,7 @@ func (x *EndLeaseRequest) String() string {
 func (*EndLeaseRequest) ProtoMessage() {}
 
 func (x *EndLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[4]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +310,7 @@ func (x *EndLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLeaseRequest.ProtoReflect.Descriptor instead.
 func (*EndLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EndLeaseRequest) GetResource() *Resource {
@@ -302,7 +338,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[5]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +350,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[5]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +363,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SurveyRequest) GetShard() uint32 {
@@ -352,14 +388,16 @@ type ShardSurvey struct {
 	// Resources with waiters, longest queue first.
 	Contended []*ResourceState `protobuf:"bytes,3,rep,name=contended,proto3" json:"contended,omitempty"`
 	// Most recent first.
-	Evidence      []*Evidence `protobuf:"bytes,4,rep,name=evidence,proto3" json:"evidence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Evidence []*Evidence `protobuf:"bytes,4,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	// The shard has been restored, and not activated since.
+	AwaitsActivation bool `protobuf:"varint,5,opt,name=awaits_activation,json=awaitsActivation,proto3" json:"awaits_activation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardSurvey) Reset() {
 	*x = ShardSurvey{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[6]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +409,7 @@ func (x *ShardSurvey) String() string {
 func (*ShardSurvey) ProtoMessage() {}
 
 func (x *ShardSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[6]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +422,7 @@ func (x *ShardSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSurvey.ProtoReflect.Descriptor instead.
 func (*ShardSurvey) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardSurvey) GetShard() uint32 {
@@ -415,6 +453,13 @@ func (x *ShardSurvey) GetEvidence() []*Evidence {
 	return nil
 }
 
+func (x *ShardSurvey) GetAwaitsActivation() bool {
+	if x != nil {
+		return x.AwaitsActivation
+	}
+	return false
+}
+
 // Evidence is kept against a terminal that contradicted itself.
 type Evidence struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -431,7 +476,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[7]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +488,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[7]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +501,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Evidence) GetTerminal() *Terminal {
@@ -507,7 +552,7 @@ type ListActsRequest struct {
 
 func (x *ListActsRequest) Reset() {
 	*x = ListActsRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +564,7 @@ func (x *ListActsRequest) String() string {
 func (*ListActsRequest) ProtoMessage() {}
 
 func (x *ListActsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +577,7 @@ func (x *ListActsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListActsRequest.ProtoReflect.Descriptor instead.
 func (*ListActsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListActsRequest) GetShard() uint32 {
@@ -568,7 +613,7 @@ type ActPage struct {
 
 func (x *ActPage) Reset() {
 	*x = ActPage{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +625,7 @@ func (x *ActPage) String() string {
 func (*ActPage) ProtoMessage() {}
 
 func (x *ActPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +638,7 @@ func (x *ActPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActPage.ProtoReflect.Descriptor instead.
 func (*ActPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ActPage) GetActs() []*Act {
@@ -628,7 +673,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +685,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +698,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Act) GetNumber() uint64 {
@@ -700,7 +745,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +757,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +770,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpgradeRequest) GetVersion() uint32 {
@@ -750,7 +795,7 @@ type Budget struct {
 
 func (x *Budget) Reset() {
 	*x = Budget{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +807,7 @@ func (x *Budget) String() string {
 func (*Budget) ProtoMessage() {}
 
 func (x *Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +820,7 @@ func (x *Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budget.ProtoReflect.Descriptor instead.
 func (*Budget) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Budget) GetPayments() uint64 {
@@ -821,7 +866,7 @@ type GetBudgetsRequest struct {
 
 func (x *GetBudgetsRequest) Reset() {
 	*x = GetBudgetsRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +878,7 @@ func (x *GetBudgetsRequest) String() string {
 func (*GetBudgetsRequest) ProtoMessage() {}
 
 func (x *GetBudgetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +891,7 @@ func (x *GetBudgetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBudgetsRequest.ProtoReflect.Descriptor instead.
 func (*GetBudgetsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 type Budgets struct {
@@ -861,7 +906,7 @@ type Budgets struct {
 
 func (x *Budgets) Reset() {
 	*x = Budgets{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +918,7 @@ func (x *Budgets) String() string {
 func (*Budgets) ProtoMessage() {}
 
 func (x *Budgets) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +931,7 @@ func (x *Budgets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budgets.ProtoReflect.Descriptor instead.
 func (*Budgets) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Budgets) GetBudgets() []*ScopedBudget {
@@ -921,7 +966,7 @@ type ScopedBudget struct {
 
 func (x *ScopedBudget) Reset() {
 	*x = ScopedBudget{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +978,7 @@ func (x *ScopedBudget) String() string {
 func (*ScopedBudget) ProtoMessage() {}
 
 func (x *ScopedBudget) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +991,7 @@ func (x *ScopedBudget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopedBudget.ProtoReflect.Descriptor instead.
 func (*ScopedBudget) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScopedBudget) GetScope() string {
@@ -998,7 +1043,7 @@ type SetBudgetRequest struct {
 
 func (x *SetBudgetRequest) Reset() {
 	*x = SetBudgetRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1055,7 @@ func (x *SetBudgetRequest) String() string {
 func (*SetBudgetRequest) ProtoMessage() {}
 
 func (x *SetBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1068,7 @@ func (x *SetBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBudgetRequest.ProtoReflect.Descriptor instead.
 func (*SetBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetBudgetRequest) GetScope() string {
@@ -1057,7 +1102,7 @@ type TopRequest struct {
 
 func (x *TopRequest) Reset() {
 	*x = TopRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1114,7 @@ func (x *TopRequest) String() string {
 func (*TopRequest) ProtoMessage() {}
 
 func (x *TopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1127,7 @@ func (x *TopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopRequest.ProtoReflect.Descriptor instead.
 func (*TopRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TopRequest) GetLimit() uint32 {
@@ -1103,7 +1148,7 @@ type Costs struct {
 
 func (x *Costs) Reset() {
 	*x = Costs{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1160,7 @@ func (x *Costs) String() string {
 func (*Costs) ProtoMessage() {}
 
 func (x *Costs) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1173,7 @@ func (x *Costs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Costs.ProtoReflect.Descriptor instead.
 func (*Costs) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Costs) GetMembers() []*Cost {
@@ -1166,7 +1211,7 @@ type Cost struct {
 
 func (x *Cost) Reset() {
 	*x = Cost{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1223,7 @@ func (x *Cost) String() string {
 func (*Cost) ProtoMessage() {}
 
 func (x *Cost) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1236,7 @@ func (x *Cost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cost.ProtoReflect.Descriptor instead.
 func (*Cost) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Cost) GetMember() uint32 {
@@ -1246,7 +1291,7 @@ type ActivateRequest struct {
 
 func (x *ActivateRequest) Reset() {
 	*x = ActivateRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1303,7 @@ func (x *ActivateRequest) String() string {
 func (*ActivateRequest) ProtoMessage() {}
 
 func (x *ActivateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1316,7 @@ func (x *ActivateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateRequest.ProtoReflect.Descriptor instead.
 func (*ActivateRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ActivateRequest) GetGeneration() uint32 {
@@ -1289,7 +1334,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1346,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1359,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 // Versions number the rules and the formats. docs/deployment.md explains upgrades.
@@ -1334,7 +1379,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1391,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1404,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Versions) GetRelease() string {
@@ -1419,7 +1464,7 @@ type ServerState struct {
 
 func (x *ServerState) Reset() {
 	*x = ServerState{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1476,7 @@ func (x *ServerState) String() string {
 func (*ServerState) ProtoMessage() {}
 
 func (x *ServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1489,7 @@ func (x *ServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerState.ProtoReflect.Descriptor instead.
 func (*ServerState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ServerState) GetServer() uint32 {
@@ -1543,7 +1588,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1600,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1613,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Histogram) GetBuckets() []*Bucket {
@@ -1603,7 +1648,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1660,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1673,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Bucket) GetUpperBound() float64 {
@@ -1654,7 +1699,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1711,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1724,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VouchRequest) GetStateVersion() uint64 {
@@ -1700,7 +1745,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1757,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1770,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HandOverRequest) GetTo() uint32 {
@@ -1752,7 +1797,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1809,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1822,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DrainRequest) GetUndo() bool {
@@ -1810,7 +1855,8 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x05floor\x18\x06 \x01(\x12R\x05floor\x12'\n" +
 	"\x0fopening_balance\x18\a \x01(\x12R\x0eopeningBalance\"B\n" +
 	"\x13OpenAccountsRequest\x12+\n" +
-	"\x04runs\x18\x01 \x03(\v2\x17.tollgate.v1.AccountRunR\x04runs\"B\n" +
+	"\x04runs\x18\x01 \x03(\v2\x17.tollgate.v1.AccountRunR\x04runs\"\x11\n" +
+	"\x0fCloseGapRequest\"B\n" +
 	"\rRevokeRequest\x121\n" +
 	"\bterminal\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bterminal\"Z\n" +
 	"\x0fEndLeaseRequest\x121\n" +
@@ -1818,12 +1864,13 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\";\n" +
 	"\rSurveyRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xcb\x01\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xf8\x01\n" +
 	"\vShardSurvey\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\ropen_payments\x18\x02 \x03(\v2\x14.tollgate.v1.PaymentR\fopenPayments\x128\n" +
 	"\tcontended\x18\x03 \x03(\v2\x1a.tollgate.v1.ResourceStateR\tcontended\x121\n" +
-	"\bevidence\x18\x04 \x03(\v2\x15.tollgate.v1.EvidenceR\bevidence\"\xdc\x01\n" +
+	"\bevidence\x18\x04 \x03(\v2\x15.tollgate.v1.EvidenceR\bevidence\x12+\n" +
+	"\x11awaits_activation\x18\x05 \x01(\bR\x10awaitsActivation\"\xdc\x01\n" +
 	"\bEvidence\x121\n" +
 	"\bterminal\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bterminal\x12!\n" +
 	"\fdouble_votes\x18\x02 \x01(\x04R\vdoubleVotes\x12!\n" +
@@ -1934,8 +1981,7 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\"G\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\bR\x04undo\x12#\n" +
-	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\xca\n" +
-	"\n" +
+	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\x87\v\n" +
 	"\bOperator\x12C\n" +
 	"\fOpenAccounts\x12 .tollgate.v1.OpenAccountsRequest\x1a\x11.tollgate.v1.Done\x127\n" +
 	"\x06Revoke\x12\x1a.tollgate.v1.RevokeRequest\x1a\x11.tollgate.v1.Done\x12?\n" +
@@ -1944,7 +1990,8 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\bListActs\x12\x1c.tollgate.v1.ListActsRequest\x1a\x14.tollgate.v1.ActPage\x128\n" +
 	"\aTakeCut\x12\x1b.tollgate.v1.TakeCutRequest\x1a\x10.tollgate.v1.Cut\x129\n" +
 	"\aUpgrade\x12\x1b.tollgate.v1.UpgradeRequest\x1a\x11.tollgate.v1.Done\x12;\n" +
-	"\bActivate\x12\x1c.tollgate.v1.ActivateRequest\x1a\x11.tollgate.v1.Done\x12B\n" +
+	"\bActivate\x12\x1c.tollgate.v1.ActivateRequest\x1a\x11.tollgate.v1.Done\x12;\n" +
+	"\bCloseGap\x12\x1c.tollgate.v1.CloseGapRequest\x1a\x11.tollgate.v1.Done\x12B\n" +
 	"\n" +
 	"GetBudgets\x12\x1e.tollgate.v1.GetBudgetsRequest\x1a\x14.tollgate.v1.Budgets\x12=\n" +
 	"\tSetBudget\x12\x1d.tollgate.v1.SetBudgetRequest\x1a\x11.tollgate.v1.Done\x12B\n" +
@@ -1972,128 +2019,131 @@ func file_tollgate_v1_operator_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_operator_proto_rawDescData
 }
 
-var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*Done)(nil),                // 0: tollgate.v1.Done
 	(*AccountRun)(nil),          // 1: tollgate.v1.AccountRun
 	(*OpenAccountsRequest)(nil), // 2: tollgate.v1.OpenAccountsRequest
-	(*RevokeRequest)(nil),       // 3: tollgate.v1.RevokeRequest
-	(*EndLeaseRequest)(nil),     // 4: tollgate.v1.EndLeaseRequest
-	(*SurveyRequest)(nil),       // 5: tollgate.v1.SurveyRequest
-	(*ShardSurvey)(nil),         // 6: tollgate.v1.ShardSurvey
-	(*Evidence)(nil),            // 7: tollgate.v1.Evidence
-	(*ListActsRequest)(nil),     // 8: tollgate.v1.ListActsRequest
-	(*ActPage)(nil),             // 9: tollgate.v1.ActPage
-	(*Act)(nil),                 // 10: tollgate.v1.Act
-	(*UpgradeRequest)(nil),      // 11: tollgate.v1.UpgradeRequest
-	(*Budget)(nil),              // 12: tollgate.v1.Budget
-	(*GetBudgetsRequest)(nil),   // 13: tollgate.v1.GetBudgetsRequest
-	(*Budgets)(nil),             // 14: tollgate.v1.Budgets
-	(*ScopedBudget)(nil),        // 15: tollgate.v1.ScopedBudget
-	(*SetBudgetRequest)(nil),    // 16: tollgate.v1.SetBudgetRequest
-	(*TopRequest)(nil),          // 17: tollgate.v1.TopRequest
-	(*Costs)(nil),               // 18: tollgate.v1.Costs
-	(*Cost)(nil),                // 19: tollgate.v1.Cost
-	(*ActivateRequest)(nil),     // 20: tollgate.v1.ActivateRequest
-	(*DescribeRequest)(nil),     // 21: tollgate.v1.DescribeRequest
-	(*Versions)(nil),            // 22: tollgate.v1.Versions
-	(*ServerState)(nil),         // 23: tollgate.v1.ServerState
-	(*Histogram)(nil),           // 24: tollgate.v1.Histogram
-	(*Bucket)(nil),              // 25: tollgate.v1.Bucket
-	(*VouchRequest)(nil),        // 26: tollgate.v1.VouchRequest
-	(*HandOverRequest)(nil),     // 27: tollgate.v1.HandOverRequest
-	(*DrainRequest)(nil),        // 28: tollgate.v1.DrainRequest
-	nil,                         // 29: tollgate.v1.Act.DetailsEntry
-	nil,                         // 30: tollgate.v1.ServerState.MetricsEntry
-	nil,                         // 31: tollgate.v1.ServerState.HistogramsEntry
-	(*Terminal)(nil),            // 32: tollgate.v1.Terminal
-	(*Resource)(nil),            // 33: tollgate.v1.Resource
-	(*Payment)(nil),             // 34: tollgate.v1.Payment
-	(*ResourceState)(nil),       // 35: tollgate.v1.ResourceState
-	(*PaymentId)(nil),           // 36: tollgate.v1.PaymentId
-	(*TakeCutRequest)(nil),      // 37: tollgate.v1.TakeCutRequest
-	(*ReadCutRequest)(nil),      // 38: tollgate.v1.ReadCutRequest
-	(*SummariseCutRequest)(nil), // 39: tollgate.v1.SummariseCutRequest
-	(*SumCutRequest)(nil),       // 40: tollgate.v1.SumCutRequest
-	(*ChecksumCutRequest)(nil),  // 41: tollgate.v1.ChecksumCutRequest
-	(*CheckSegmentRequest)(nil), // 42: tollgate.v1.CheckSegmentRequest
-	(*ReadSegmentRequest)(nil),  // 43: tollgate.v1.ReadSegmentRequest
-	(*Released)(nil),            // 44: tollgate.v1.Released
-	(*Cut)(nil),                 // 45: tollgate.v1.Cut
-	(*CutChunk)(nil),            // 46: tollgate.v1.CutChunk
-	(*CutSummary)(nil),          // 47: tollgate.v1.CutSummary
-	(*CutSums)(nil),             // 48: tollgate.v1.CutSums
-	(*CutChecksums)(nil),        // 49: tollgate.v1.CutChecksums
-	(*SegmentCheck)(nil),        // 50: tollgate.v1.SegmentCheck
-	(*SegmentPiece)(nil),        // 51: tollgate.v1.SegmentPiece
+	(*CloseGapRequest)(nil),     // 3: tollgate.v1.CloseGapRequest
+	(*RevokeRequest)(nil),       // 4: tollgate.v1.RevokeRequest
+	(*EndLeaseRequest)(nil),     // 5: tollgate.v1.EndLeaseRequest
+	(*SurveyRequest)(nil),       // 6: tollgate.v1.SurveyRequest
+	(*ShardSurvey)(nil),         // 7: tollgate.v1.ShardSurvey
+	(*Evidence)(nil),            // 8: tollgate.v1.Evidence
+	(*ListActsRequest)(nil),     // 9: tollgate.v1.ListActsRequest
+	(*ActPage)(nil),             // 10: tollgate.v1.ActPage
+	(*Act)(nil),                 // 11: tollgate.v1.Act
+	(*UpgradeRequest)(nil),      // 12: tollgate.v1.UpgradeRequest
+	(*Budget)(nil),              // 13: tollgate.v1.Budget
+	(*GetBudgetsRequest)(nil),   // 14: tollgate.v1.GetBudgetsRequest
+	(*Budgets)(nil),             // 15: tollgate.v1.Budgets
+	(*ScopedBudget)(nil),        // 16: tollgate.v1.ScopedBudget
+	(*SetBudgetRequest)(nil),    // 17: tollgate.v1.SetBudgetRequest
+	(*TopRequest)(nil),          // 18: tollgate.v1.TopRequest
+	(*Costs)(nil),               // 19: tollgate.v1.Costs
+	(*Cost)(nil),                // 20: tollgate.v1.Cost
+	(*ActivateRequest)(nil),     // 21: tollgate.v1.ActivateRequest
+	(*DescribeRequest)(nil),     // 22: tollgate.v1.DescribeRequest
+	(*Versions)(nil),            // 23: tollgate.v1.Versions
+	(*ServerState)(nil),         // 24: tollgate.v1.ServerState
+	(*Histogram)(nil),           // 25: tollgate.v1.Histogram
+	(*Bucket)(nil),              // 26: tollgate.v1.Bucket
+	(*VouchRequest)(nil),        // 27: tollgate.v1.VouchRequest
+	(*HandOverRequest)(nil),     // 28: tollgate.v1.HandOverRequest
+	(*DrainRequest)(nil),        // 29: tollgate.v1.DrainRequest
+	nil,                         // 30: tollgate.v1.Act.DetailsEntry
+	nil,                         // 31: tollgate.v1.ServerState.MetricsEntry
+	nil,                         // 32: tollgate.v1.ServerState.HistogramsEntry
+	(*Terminal)(nil),            // 33: tollgate.v1.Terminal
+	(*Resource)(nil),            // 34: tollgate.v1.Resource
+	(*Payment)(nil),             // 35: tollgate.v1.Payment
+	(*ResourceState)(nil),       // 36: tollgate.v1.ResourceState
+	(*PaymentId)(nil),           // 37: tollgate.v1.PaymentId
+	(*TakeCutRequest)(nil),      // 38: tollgate.v1.TakeCutRequest
+	(*ReadCutRequest)(nil),      // 39: tollgate.v1.ReadCutRequest
+	(*SummariseCutRequest)(nil), // 40: tollgate.v1.SummariseCutRequest
+	(*SumCutRequest)(nil),       // 41: tollgate.v1.SumCutRequest
+	(*ChecksumCutRequest)(nil),  // 42: tollgate.v1.ChecksumCutRequest
+	(*CheckSegmentRequest)(nil), // 43: tollgate.v1.CheckSegmentRequest
+	(*ReadSegmentRequest)(nil),  // 44: tollgate.v1.ReadSegmentRequest
+	(*Released)(nil),            // 45: tollgate.v1.Released
+	(*Cut)(nil),                 // 46: tollgate.v1.Cut
+	(*CutChunk)(nil),            // 47: tollgate.v1.CutChunk
+	(*CutSummary)(nil),          // 48: tollgate.v1.CutSummary
+	(*CutSums)(nil),             // 49: tollgate.v1.CutSums
+	(*CutChecksums)(nil),        // 50: tollgate.v1.CutChecksums
+	(*SegmentCheck)(nil),        // 51: tollgate.v1.SegmentCheck
+	(*SegmentPiece)(nil),        // 52: tollgate.v1.SegmentPiece
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
-	32, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
-	33, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
-	34, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
-	35, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
-	7,  // 5: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
-	32, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
-	36, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
-	10, // 8: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
-	32, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
-	29, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
-	15, // 11: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
-	12, // 12: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
-	12, // 13: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
-	12, // 14: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
-	19, // 15: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
-	19, // 16: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
-	30, // 17: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
-	22, // 18: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
-	31, // 19: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
-	25, // 20: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
-	24, // 21: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
+	33, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
+	34, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
+	35, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
+	36, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
+	8,  // 5: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
+	33, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
+	37, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
+	11, // 8: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
+	33, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
+	30, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
+	16, // 11: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
+	13, // 12: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
+	13, // 13: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
+	13, // 14: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
+	20, // 15: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
+	20, // 16: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
+	31, // 17: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
+	23, // 18: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
+	32, // 19: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
+	26, // 20: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
+	25, // 21: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
 	2,  // 22: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
-	3,  // 23: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
-	4,  // 24: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
-	5,  // 25: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
-	8,  // 26: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
-	37, // 27: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
-	11, // 28: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
-	20, // 29: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
-	13, // 30: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
-	16, // 31: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
-	21, // 32: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	17, // 33: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
-	26, // 34: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	27, // 35: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	28, // 36: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	38, // 37: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	39, // 38: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
-	40, // 39: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	41, // 40: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
-	42, // 41: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
-	43, // 42: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
-	0,  // 43: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
-	0,  // 44: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	44, // 45: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	6,  // 46: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	9,  // 47: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	45, // 48: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	0,  // 49: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
-	0,  // 50: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
-	14, // 51: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
-	0,  // 52: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
-	23, // 53: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	18, // 54: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
-	0,  // 55: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 56: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 57: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	46, // 58: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	47, // 59: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
-	48, // 60: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	49, // 61: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
-	50, // 62: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
-	51, // 63: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
-	43, // [43:64] is the sub-list for method output_type
-	22, // [22:43] is the sub-list for method input_type
+	4,  // 23: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
+	5,  // 24: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
+	6,  // 25: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
+	9,  // 26: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
+	38, // 27: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	12, // 28: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
+	21, // 29: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
+	3,  // 30: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
+	14, // 31: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
+	17, // 32: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
+	22, // 33: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	18, // 34: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
+	27, // 35: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	28, // 36: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	29, // 37: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	39, // 38: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	40, // 39: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
+	41, // 40: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	42, // 41: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
+	43, // 42: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
+	44, // 43: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
+	0,  // 44: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
+	0,  // 45: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	45, // 46: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	7,  // 47: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	10, // 48: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	46, // 49: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	0,  // 50: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
+	0,  // 51: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
+	0,  // 52: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
+	15, // 53: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
+	0,  // 54: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
+	24, // 55: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	19, // 56: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
+	0,  // 57: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 58: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 59: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	47, // 60: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	48, // 61: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
+	49, // 62: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	50, // 63: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
+	51, // 64: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
+	52, // 65: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
+	44, // [44:66] is the sub-list for method output_type
+	22, // [22:44] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -2113,7 +2163,7 @@ func file_tollgate_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_operator_proto_rawDesc), len(file_tollgate_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

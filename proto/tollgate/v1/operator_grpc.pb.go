@@ -27,6 +27,7 @@ const (
 	Operator_TakeCut_FullMethodName      = "/tollgate.v1.Operator/TakeCut"
 	Operator_Upgrade_FullMethodName      = "/tollgate.v1.Operator/Upgrade"
 	Operator_Activate_FullMethodName     = "/tollgate.v1.Operator/Activate"
+	Operator_CloseGap_FullMethodName     = "/tollgate.v1.Operator/CloseGap"
 	Operator_GetBudgets_FullMethodName   = "/tollgate.v1.Operator/GetBudgets"
 	Operator_SetBudget_FullMethodName    = "/tollgate.v1.Operator/SetBudget"
 	Operator_Describe_FullMethodName     = "/tollgate.v1.Operator/Describe"
@@ -70,6 +71,9 @@ type OperatorClient interface {
 	// cluster grants no leases until then. Use `tollgate activate`, which makes
 	// sure that no generation is given twice.
 	Activate(ctx context.Context, in *ActivateRequest, opts ...grpc.CallOption) (*Done, error)
+	// CloseGap ends the wait after a restore. One window later, the ids that the
+	// backup lacked can no longer start payments, and are answered LOST.
+	CloseGap(ctx context.Context, in *CloseGapRequest, opts ...grpc.CallOption) (*Done, error)
 	// GetBudgets reads the budgets on every shard that answers.
 	GetBudgets(ctx context.Context, in *GetBudgetsRequest, opts ...grpc.CallOption) (*Budgets, error)
 	// SetBudget replaces what is set for one scope, on every shard. If it fails
@@ -182,6 +186,16 @@ func (c *operatorClient) Activate(ctx context.Context, in *ActivateRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Done)
 	err := c.cc.Invoke(ctx, Operator_Activate_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) CloseGap(ctx context.Context, in *CloseGapRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Operator_CloseGap_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -346,6 +360,9 @@ type OperatorServer interface {
 	// cluster grants no leases until then. Use `tollgate activate`, which makes
 	// sure that no generation is given twice.
 	Activate(context.Context, *ActivateRequest) (*Done, error)
+	// CloseGap ends the wait after a restore. One window later, the ids that the
+	// backup lacked can no longer start payments, and are answered LOST.
+	CloseGap(context.Context, *CloseGapRequest) (*Done, error)
 	// GetBudgets reads the budgets on every shard that answers.
 	GetBudgets(context.Context, *GetBudgetsRequest) (*Budgets, error)
 	// SetBudget replaces what is set for one scope, on every shard. If it fails
@@ -407,6 +424,9 @@ func (UnimplementedOperatorServer) Upgrade(context.Context, *UpgradeRequest) (*D
 }
 func (UnimplementedOperatorServer) Activate(context.Context, *ActivateRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method Activate not implemented")
+}
+func (UnimplementedOperatorServer) CloseGap(context.Context, *CloseGapRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method CloseGap not implemented")
 }
 func (UnimplementedOperatorServer) GetBudgets(context.Context, *GetBudgetsRequest) (*Budgets, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetBudgets not implemented")
@@ -608,6 +628,24 @@ func _Operator_Activate_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServer).Activate(ctx, req.(*ActivateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_CloseGap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CloseGapRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).CloseGap(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_CloseGap_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).CloseGap(ctx, req.(*CloseGapRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -884,6 +922,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Activate",
 			Handler:    _Operator_Activate_Handler,
+		},
+		{
+			MethodName: "CloseGap",
+			Handler:    _Operator_CloseGap_Handler,
 		},
 		{
 			MethodName: "GetBudgets",

@@ -1,4 +1,4 @@
-import { connect, type TLSSocket } from "node:tls";
+import { checkServerIdentity, connect, type TLSSocket } from "node:tls";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import type { RequestBody } from "./core/call.js";
@@ -27,6 +27,18 @@ export function encodeRequest(body: RequestBody): Uint8Array {
   return bytes;
 }
 
+/** A restore keeps the authority, so only the generation in a server's certificate tells its cluster from the one that replaced it. */
+function shunReplaced(met: { generation: number }): typeof checkServerIdentity {
+  return (name, certificate) => {
+    const wrongName = checkServerIdentity(name, certificate);
+    if (wrongName) return wrongName;
+    const generation = Number((certificate.subject as { serialNumber?: string }).serialNumber ?? 0);
+    met.generation = Math.max(met.generation, generation);
+    if (generation < met.generation) return new Error(`its cluster, of generation ${generation}, has been replaced by one of generation ${met.generation}`);
+    return undefined;
+  };
+}
+
 /** Carries batches to and from one server, as frames over TLS. It decides nothing. */
 export class Connection {
   readonly #socket: TLSSocket;
@@ -39,11 +51,12 @@ export class Connection {
   constructor(
     private readonly address: string,
     credentials: Credentials,
+    met: { generation: number }, // the highest that any of this client's connections has found
     private readonly received: (batch: ServerBatch) => void,
     private readonly ended: (why: Problem) => void,
   ) {
     const { host, port } = splitAddress(address);
-    this.#socket = connect({ host, port, ...credentials, servername: "tollgate", minVersion: "TLSv1.3", ALPNProtocols: ["tollgate/1"] });
+    this.#socket = connect({ host, port, ...credentials, servername: "tollgate", minVersion: "TLSv1.3", ALPNProtocols: ["tollgate/1"], checkServerIdentity: shunReplaced(met) });
     this.#socket.setNoDelay();
     this.#socket.on("connect", () => this.keepAlive(1));
     this.#socket.on("data", (bytes: Buffer) => this.#read(bytes));

@@ -42,6 +42,7 @@ export class Session {
   readonly closed = this.#closing.signal;
 
   readonly #core: Core;
+  readonly #met = { generation: 0 };
   readonly #connections = new Map<Stream, Connection>();
   readonly #openingLimits = new Map<Stream, NodeJS.Timeout>();
   #timer?: NodeJS.Timeout;
@@ -123,7 +124,7 @@ export class Session {
   #connect(s: Stream, limit: number): void {
     const received = (batch: ServerBatch) => this.#receive(s, batch);
     const ended = (why: Problem) => (s.welcome ? this.#core.broken(performance.now(), s) : this.#failed(s, why));
-    const connection = new Connection(s.address, this.credentials, received, ended);
+    const connection = new Connection(s.address, this.credentials, this.#met, received, ended);
     connection.hello({ listen: !!this.invited && !s.standbyFor, standbyFor: s.standbyFor });
     this.#connections.set(s, connection);
     this.#openingLimits.set(s, setTimeout(() => this.#failed(s, unavailable(`${s.address} did not answer in time`), true), limit));
