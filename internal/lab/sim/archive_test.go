@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"encoding/binary"
 	"reflect"
 	"slices"
 	"testing"
@@ -9,6 +11,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
+	"github.com/tollgate-clearing/tollgate/internal/node/history/segment/segmenttest"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
@@ -123,13 +127,35 @@ func TestOnePlaceCanLoseEverything(t *testing.T) {
 	}
 }
 
+func TestAnAuditThatMeetsADamagedCopyCanBeRepeated(t *testing.T) {
+	for _, damaged := range []string{"east", "west"} {
+		s := newArchivedSaga(t, 0, placeFaults{})
+		s.awaitDropping()
+		for _, content := range s.place(damaged).objects {
+			content[10] ^= 1
+		}
+		n := s.servers[0].node()
+		g := shard.SegmentOn(n.Replica.Store.State, 1)
+		verify := func() error { return n.History.Lender().Read(&g, (*segment.Segment).Verify) }
+		if verify() != nil && verify() != nil {
+			t.Errorf("it keeps to the copy in %s", damaged)
+		}
+	}
+}
+
 func TestAnotherSegmentUnderOurNameIsNotBelieved(t *testing.T) {
 	s := newArchivedSaga(t, 0, placeFaults{})
 	s.awaitDropping()
-	rows := s.leaderOf(0).node().Replica.Store.State
-	for i, c := range shard.CopiesOn(rows, 1) {
-		other := s.place(c.Place).objects[shard.CopiesOn(rows, 2)[i].Name]
-		s.place(c.Place).objects[c.Name] = slices.Concat(make([]byte, c.Size), other)[len(other):]
+	// The other has no payments, so it would make ours look expired. Zeros before its table's footer give it our size.
+	other := segmenttest.Rows{}.Bytes()
+	end := len(other) - 14
+	footer := end - int(binary.BigEndian.Uint16(other[end:])) - 53
+	for _, c := range shard.CopiesOn(s.leaderOf(0).node().Replica.Store.State, 1) {
+		forged := slices.Concat(other[:footer], make([]byte, int(c.Size)-len(other)), other[footer:])
+		if _, err := segment.Open(bytes.NewReader(forged), c.Size); err != nil {
+			t.Fatal(err)
+		}
+		s.place(c.Place).objects[c.Name] = forged
 	}
 	if answer, ok := s.once(s.alice, s.servers[0], &call.Status{ID: s.oldest}).(*domain.Payment); ok {
 		t.Fatalf("the answer is %+v", answer)

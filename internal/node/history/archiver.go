@@ -122,9 +122,11 @@ func (h *History) noteOutcome(failure *atomic.Pointer[error], message string, er
 		failure.Store(nil)
 		return
 	}
-	h.Log.Error(message, "error", err)
 	h.archiver.failures.Add(1)
-	failure.Store(&err)
+	last := failure.Swap(&err)
+	if last == nil || (*last).Error() != err.Error() {
+		h.Log.Error(message, "error", err)
+	}
 }
 
 // upload puts a segment in every place, so that each has the whole of history.

@@ -37,18 +37,23 @@ func (h *History) Lender() Lender {
 		if opened {
 			return err
 		}
-		var far *segment.Segment
+		var far farSegment
 		_, copies, farErr := s.archived(g.Number)
 		if farErr == nil {
 			farErr = h.withCopy(copies, func(c shard.Copy) (err error) {
-				far, err = openAs(h.Archive.ReaderAt(h.archiver.ctx, c), c.Size, g.Hash)
+				far.from = c
+				far.Segment, err = openAs(h.Archive.ReaderAt(h.archiver.ctx, c), c.Size, g.Hash)
 				return err
 			})
 		}
 		if farErr != nil {
 			return errors.Join(err, farErr)
 		}
-		return read(far)
+		err = read(far.Segment)
+		if errors.Is(err, segment.ErrDamaged) { // so that the next attempt goes to another place
+			h.noteBadCopy(far.from, err)
+		}
+		return err
 	}
 }
 

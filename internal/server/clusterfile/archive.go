@@ -3,6 +3,7 @@ package clusterfile
 import (
 	"errors"
 	"fmt"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -41,6 +42,13 @@ func (p Place) relative() bool {
 	return !strings.Contains(p.Address, "://") && !filepath.IsAbs(p.Address)
 }
 
+// location is the same for two addresses that differ only in how a place is reached.
+func (p Place) location() string {
+	path, query, _ := strings.Cut(strings.TrimPrefix(p.Address, "file://"), "?")
+	settings, _ := url.ParseQuery(query) // archive.Open refuses one that is malformed
+	return filepath.Clean(path) + " " + settings.Get("endpoint")
+}
+
 func (c *Config) checkArchive() error {
 	a := c.Archive
 	if a.KeepBytes < 0 || a.KeepFor < 0 {
@@ -51,7 +59,7 @@ func (c *Config) checkArchive() error {
 	}
 	names, addresses := map[string]bool{}, map[string]bool{}
 	for _, p := range a.Places {
-		address := filepath.Clean(strings.TrimPrefix(p.Address, "file://"))
+		address := p.location()
 		if !validID.MatchString(p.Name) || p.Address == "" {
 			return fmt.Errorf("the archive's place %q needs an address, and a name of small letters, digits and hyphens", p.Name)
 		}

@@ -1,0 +1,43 @@
+package shard_test
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+func TestOnlyEnoughCopiesOfTheNextSegmentCount(t *testing.T) {
+	east, west := shard.Copy{Place: "east", Name: "a"}, shard.Copy{Place: "west", Name: "b"}
+	eastAgain, replicated := shard.Copy{Place: "east", Name: "c"}, shard.Copy{Place: "east", Name: "d", Replicated: true}
+	disk := rows.Memory{}
+	s := shard.Load(0, domain.NewTopology([]domain.ShardID{0}), disk)
+	s.Catalogue.Sealed.Number, s.Catalogue.Begun.Number = 2, 2
+	limits := domain.DefaultLimits().Shard
+	for _, step := range []struct {
+		why      string
+		number   uint64
+		copies   []shard.Copy
+		archived uint64
+	}{
+		{"no copy", 1, nil, 0},
+		{"one place", 1, []shard.Copy{east, eastAgain}, 0},
+		{"out of turn", 2, []shard.Copy{east, west}, 0},
+		{"two places", 1, []shard.Copy{east, west}, 1},
+		{"a second word", 1, []shard.Copy{replicated}, 1},
+		{"a replicated place", 2, []shard.Copy{replicated}, 2},
+		{"not sealed", 3, []shard.Copy{east, west}, 2},
+	} {
+		s.Apply(&shard.Entry{Version: version.This.Newest, Limits: &limits, Archival: &shard.Archival{Number: step.number, Copies: step.copies}})
+		s.Checkpoint(disk)
+		if got := shard.CatalogueOf(disk).Archived; got != step.archived {
+			t.Errorf("%s: %d segments are archived", step.why, got)
+		}
+	}
+	if got := shard.CopiesOn(disk, 1); !reflect.DeepEqual(got, []shard.Copy{east, west}) {
+		t.Errorf("the first segment's copies are %+v", got)
+	}
+}
