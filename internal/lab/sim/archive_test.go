@@ -137,7 +137,8 @@ func TestAnAuditThatMeetsADamagedCopyCanBeRepeated(t *testing.T) {
 		n := s.servers[0].node()
 		g := shard.SegmentOn(n.Replica.Store.State, 1)
 		verify := func() error { return n.History.Lender().Read(&g, (*segment.Segment).Verify) }
-		if verify() != nil && verify() != nil {
+		_ = verify() // which may meet it
+		if verify() != nil {
 			t.Errorf("it keeps to the copy in %s", damaged)
 		}
 	}
