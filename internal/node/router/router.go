@@ -250,6 +250,9 @@ func (r *Router) sendCalls(shard domain.ShardID, again bool) {
 
 // Tick answers the calls that are out of time, and tells the leaders who has come and gone.
 func (r *Router) Tick() {
+	for _, w := range r.takeStrandedWatches() {
+		w.done(nil)
+	}
 	for _, p := range r.tick() {
 		if p.sends == 0 {
 			p.done(leaderless(p.shard), false)

@@ -245,3 +245,23 @@ func TestOnlyALeadersUnavailableIsFromItsShard(t *testing.T) {
 		t.Errorf("from the shard: its own answer %t, a timeout %t", passedOn.FromShard, timedOut.FromShard)
 	}
 }
+
+// The others may have decided long ago, and a caller that waits here would never ask them.
+func TestAWatchOutlastsAnElectionButNotBeingCutOff(t *testing.T) {
+	r := newRig(t)
+	r.elect(2, 5)
+	var told []*domain.Payment
+	r.Watch(alice, domain.PaymentID{Time: 1, Anchor: 1}, func(outcome *domain.Payment) { told = append(told, outcome) })
+	r.dead = 2
+	r.run(time.Second)
+	r.elect(3, 6)
+	r.run(time.Minute)
+	if len(told) > 0 {
+		t.Fatal("an election ended the watch")
+	}
+	r.dead = 3
+	r.run(3 * time.Second)
+	if len(told) != 1 || told[0] != nil {
+		t.Errorf("after 3 s without a leader it was told %v, and should be told once to ask again", told)
+	}
+}

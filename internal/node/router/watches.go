@@ -52,6 +52,24 @@ func (r *Router) sendWatches(shard domain.ShardID) {
 	}
 }
 
+// takeStrandedWatches removes those of the shards whose leaders are out of reach. Their
+// callers then ask again, are told so, and can move to a door that is not cut off.
+func (r *Router) takeStrandedWatches() (stranded []watch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := range r.shards {
+		s := &r.shards[i]
+		if len(s.watches) == 0 || r.clock.Now()-s.ledAt <= answerWithin || r.led(domain.ShardID(i)) {
+			continue
+		}
+		for _, id := range slices.SortedFunc(maps.Keys(s.watches), domain.PaymentID.Compare) {
+			stranded = append(stranded, s.watches[id]...)
+		}
+		s.watches = nil
+	}
+	return stranded
+}
+
 func (r *Router) outcome(p *domain.Payment) {
 	r.mu.Lock()
 	s := &r.shards[r.topology.ShardOfAccount(p.ID.Anchor)]
