@@ -75,16 +75,12 @@ func (s *session) begin(hello *pb.Hello) *domain.Problem {
 		return p
 	}
 	s.begun = true
-	welcome := d.welcome(s.conn.caller().id)
-	s.out.post(func(m *mail) {
-		m.welcome = welcome
-		m.leave = d.Leaving()
-	})
+	// Nobody else has the outbox yet. Its first batch is sent only once the session has joined.
+	s.out.welcome = d.welcome(s.conn.caller().id)
+	s.out.leave = d.Leaving()
 	d.join(s, hello.Listen)
 	d.standBy(s, domain.ServerID(hello.StandbyFor))
-	if d.Leaving() { // it may have begun to, just before the session joined
-		s.out.post(func(m *mail) { m.leave = true })
-	}
+	s.out.post(func(m *mail) { m.leave = m.leave || d.Leaving() })
 	return nil
 }
 
