@@ -109,7 +109,7 @@ func (c *Client) await(ctx context.Context, call *call) error {
 	select {
 	case <-call.done:
 	case <-ctx.Done():
-		c.step(func(clientcore.Time) { c.core.Cancel(&call.Call) })
+		c.step(func(now clientcore.Time) { c.core.Cancel(now, &call.Call) })
 		<-call.done
 	}
 	if call.err == nil {

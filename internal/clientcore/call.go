@@ -108,9 +108,9 @@ func (c *Client) StartOnce(now Time, s *Stream, call *Call) bool {
 
 // Cancel ends a call whose caller has stopped waiting. An attempt that was sent
 // still counts against the window until it is answered.
-func (c *Client) Cancel(call *Call) {
+func (c *Client) Cancel(now Time, call *Call) {
 	if call.state != ended {
-		c.giveUp(call)
+		c.giveUp(now, call)
 	}
 }
 
@@ -128,7 +128,7 @@ func (call *Call) bePatient(now Time) {
 func (c *Client) attempt(now Time, call *Call) {
 	switch {
 	case c.closed || now >= call.until:
-		c.giveUp(call)
+		c.giveUp(now, call)
 	case c.hasRoom(call):
 		c.send(now, call)
 	default:
@@ -243,7 +243,7 @@ func (c *Client) pause(call *Call, why *pb.Problem, until Time) {
 }
 
 // giveUp ends a call with whatever it was waiting for as its problem.
-func (c *Client) giveUp(call *Call) {
+func (c *Client) giveUp(now Time, call *Call) {
 	switch {
 	case call.state == sent:
 		call.Unknown = true
@@ -256,6 +256,7 @@ func (c *Client) giveUp(call *Call) {
 	case c.main == nil:
 		c.end(call, NoServer)
 	default:
+		c.patience = min(now-call.since, usualPatience)
 		c.end(call, HeldBack)
 	}
 }

@@ -90,6 +90,8 @@ type Client struct {
 	held   [ranks]list.List
 	timers timers // the calls that have something to do at a set time
 
+	patience time.Duration // of the held calls' callers
+
 	started    uint64 // calls so far
 	lastSerial uint64
 	idClock    idClock
@@ -177,7 +179,7 @@ func (c *Client) Close(now Time) {
 	}
 	c.endHeld(NoServer)
 	for len(c.timers) > 0 {
-		c.giveUp(c.timers[0])
+		c.giveUp(now, c.timers[0])
 	}
 }
 

@@ -191,7 +191,7 @@ func (p *player) play(words []string) {
 		p.client.Heard(p.now, a.stream, Batch{})
 		p.client.Answered(p.now, a.stream, a.tag, Answer{Problem: o.problem(), Pending: o.has("pending"), More: o.has("more")})
 	case "cancel":
-		p.client.Cancel(p.calls[subject])
+		p.client.Cancel(p.now, p.calls[subject])
 	case "close":
 		p.client.Close(p.now)
 	case "stall":

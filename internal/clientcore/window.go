@@ -7,9 +7,10 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// While the oldest fresh call has been held for longer than this, the newest goes first.
+// While the oldest fresh call has been held for over half of its caller's patience, the newest goes first.
 // Otherwise, in a long overload, every call is sent just as its caller gives up.
-const newestFirstAfter = 500 * time.Millisecond
+// A caller's patience is taken to be this, unless the last to give up had less.
+const usualPatience = time.Second
 
 // Held calls are sent in order of rank.
 const (
@@ -36,6 +37,9 @@ func (c *Client) hasRoom(call *Call) bool {
 
 func (c *Client) hold(now Time, call *Call) {
 	c.unqueue(call)
+	if c.held[fresh].Len() == 0 {
+		c.patience = usualPatience
+	}
 	call.state, call.since = held, now
 	call.queued = c.held[call.rank()].PushBack(call)
 	if call.until != never {
@@ -54,7 +58,7 @@ func (c *Client) release(now Time) {
 				return
 			}
 			call := queue.Front().Value.(*Call)
-			if rank == fresh && now-call.since > newestFirstAfter {
+			if rank == fresh && now-call.since > c.patience/2 {
 				call = queue.Back().Value.(*Call)
 			}
 			if !c.hasRoom(call) {

@@ -102,7 +102,7 @@ export class Session {
 
   async #run(job: Job, signal?: AbortSignal): Promise<Answer> {
     if (signal?.aborted) throw new TollgateError(Code.UNAVAILABLE, false, "gave up before sending");
-    const cancel = () => this.#core.cancel(job);
+    const cancel = () => this.#core.cancel(performance.now(), job);
     signal?.addEventListener("abort", cancel);
     await new Promise<void>((resolve) => {
       job.finish = resolve;

@@ -83,7 +83,7 @@ class Player implements Effects {
         return core.answered(now, stream!, tag, { problem: problemOf(o), pending: "pending" in o, more: "more" in o });
       }
       case "cancel":
-        return core.cancel(call);
+        return core.cancel(now, call);
       case "close":
         return core.close(now);
       case "stall":

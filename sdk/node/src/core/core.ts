@@ -64,9 +64,10 @@ interface Search {
 // Pauses stay short, because they add to an outage, and a waiter that is silent for long loses its place.
 const firstPause = 10;
 const maxPause = 500;
-// While the oldest fresh call has been held for longer than this, the newest goes first.
+// While the oldest fresh call has been held for over half of its caller's patience, the newest goes first.
 // Otherwise, in a long overload, every call is sent just as its caller gives up.
-const newestFirstAfter = 500;
+// A caller's patience is taken to be this, unless the last to give up had less.
+const usualPatience = 1000;
 
 // A server that owes an answer is pinged after some steps of silence, and left after some more.
 const step = 100;
@@ -117,6 +118,7 @@ export class Core {
   // Invariant: no call is held that the main stream has room for. Callers bound how many there are.
   readonly #held = [new Queue("turn"), new Queue("turn"), new Queue("turn")]; // by rank
   readonly #timers = new Queue("due"); // the calls that have something to do at a set time
+  #patience = usualPatience; // of the held calls' callers
   #count = 0; // of starts and holds
   #lastSerial = 0n;
 
@@ -154,7 +156,7 @@ export class Core {
     for (const s of this.#retired) this.#closeStream(now, s);
     if (this.#main) this.#closeStream(now, this.#main);
     this.#endHeld(noServer);
-    while (this.#timers.first) this.cancel(this.#timers.first);
+    while (this.#timers.first) this.cancel(now, this.#timers.first);
   }
 
   /** Ends every event. It sends what there is now room for, and asks for the next tick. */
@@ -202,7 +204,7 @@ export class Core {
   }
 
   /** Ends a call, with whatever it was waiting for as its problem. An attempt that was sent counts against the window until it is answered. */
-  cancel(call: Call): void {
+  cancel(now: number, call: Call): void {
     switch (call.state) {
       case "sent":
         call.unknown = true;
@@ -213,7 +215,9 @@ export class Core {
       case "pausing":
         return this.#end(call, call.problem);
       case "held":
-        return this.#end(call, this.#main ? heldBack : noServer);
+        if (!this.#main) return this.#end(call, noServer);
+        this.#patience = Math.min(now - call.since, usualPatience);
+        return this.#end(call, heldBack);
     }
   }
 
@@ -232,7 +236,7 @@ export class Core {
   }
 
   #attempt(now: number, call: Call): void {
-    if (this.#closed || now >= call.until) this.cancel(call);
+    if (this.#closed || now >= call.until) this.cancel(now, call);
     else if (this.#main?.hasRoom(call)) this.#send(now, this.#main, call);
     else this.#hold(now, call);
   }
@@ -315,6 +319,7 @@ export class Core {
 
   #hold(now: number, call: Call): void {
     this.#unqueue(call);
+    if (!this.#held[Rank.Fresh].first) this.#patience = usualPatience;
     this.#count++;
     call.state = "held";
     call.since = now;
@@ -329,7 +334,7 @@ export class Core {
     for (const queue of this.#held) {
       while (queue.first) {
         if (!this.#main) return this.connect();
-        const newestFirst = queue.first.rank === Rank.Fresh && now - queue.first.since > newestFirstAfter;
+        const newestFirst = queue.first.rank === Rank.Fresh && now - queue.first.since > this.#patience / 2;
         const call = newestFirst ? queue.last! : queue.first;
         if (!this.#main.hasRoom(call)) return;
         this.#attempt(now, call);
