@@ -38,6 +38,7 @@ type caller struct {
 	limits             domain.CallerLimits
 	budget             ratelimit.Bucket
 	newWork, finishing admission.Window[*request]
+	impoliteUntil      time.Duration
 	tending            *task
 	listener           *connection
 }
@@ -90,6 +91,7 @@ func (d *door) accept(client *client, s stream) {
 		backlog := max(4096, 4*limits.InFlight)
 		c = &caller{door: d, limits: limits, newWork: admission.NewWindow[*request](limits.InFlight, admission.Unproven),
 			finishing: admission.NewWindow[*request](backlog, backlog)}
+		c.finishing.Roomy = true
 		c.tending = d.newTask(c.tend)
 		d.callers[client.id] = c
 	}
@@ -164,6 +166,7 @@ func (c *caller) take(r *request, step admission.Step) {
 	case admission.Refuse:
 		c.spend(refusalCost)
 		c.charge(refusalCharge)
+		c.impoliteUntil = c.now + c.budget.Used(c.now)
 		r.answer = &domain.Problem{Reason: domain.Overloaded, RetryAfter: admission.RetryAfter}
 		r.finish()
 	case admission.Answer:
@@ -219,7 +222,8 @@ func (r *request) answered(answer call.Answer, marked bool) {
 	if problem, refused := answer.(*domain.Problem); marked && refused && passing(problem) {
 		r.window.Delay(r, r.arrived)
 	} else {
-		r.window.Answered(marked)
+		hasty := r.window == &r.on.newWork && r.on.now >= r.on.impoliteUntil && r.on.budget.Used(r.on.now) > budgetBurst/2
+		r.window.Answered(marked || hasty)
 		r.finish()
 	}
 	r.on.tendLater()

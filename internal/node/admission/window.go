@@ -20,6 +20,9 @@ type Window[T any] struct {
 	size  float64 // from 1 to limit
 	// Beyond unproven, it grows only while half of it is in use.
 	unproven int
+	// Roomy is for finishing calls: a mark leaves the room that is not in use. Otherwise: one late
+	// vote shuts the window; waiters, whose calls take a second each, cannot get through; they are dropped.
+	Roomy bool
 
 	underWay int
 	parked   fifo[waiting[T]] // for room
@@ -68,6 +71,9 @@ func (w *Window[T]) Offer(item T, now time.Duration) Step {
 
 // Answered says that a call that was sent has its answer.
 func (w *Window[T]) Answered(marked bool) {
+	if marked && !w.Roomy { // room that is not in use would have to go before anything changed
+		w.size = min(w.size, float64(w.underWay+1))
+	}
 	w.resize(marked)
 	w.underWay--
 }
@@ -80,8 +86,8 @@ func (w *Window[T]) Delay(item T, arrived time.Duration) {
 }
 
 func (w *Window[T]) resize(marked bool) {
-	if marked { // room that is not in use would have to go before anything changed
-		w.size = max(min(w.size, float64(w.underWay+1))-shrink, 1)
+	if marked {
+		w.size = max(w.size-shrink, 1)
 	} else if w.Size() < max(w.unproven, 2*w.underWay) {
 		w.size = min(w.size+grow, float64(w.limit))
 	}

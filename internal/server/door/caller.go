@@ -14,8 +14,7 @@ import (
 )
 
 // A caller has one budget at a door, which its requests, its bytes and their decoding all draw on.
-// One that is over it is read more slowly. That holds up no more than its window, so a caller that
-// keeps to that is still answered in time.
+// One that is near it has its new work marked, so that the excess waits at the client. One that is over it is read more slowly.
 const (
 	// budgetBurst is how much of its budget a caller may use at once.
 	budgetBurst = time.Second
@@ -58,6 +57,8 @@ type caller struct {
 	budget    ratelimit.Bucket
 	invited   invited
 
+	impoliteUntil time.Duration // when it will have paid for last ignoring its window
+
 	// Finishing calls have a window of their own, so that they never wait behind new work.
 	newWork, finishing admission.Window[*request]
 	due, timing        bool // they are in the parking's list; a timer will put them there
@@ -70,6 +71,7 @@ func (d *Door) newCaller(who identity.Identity) *caller {
 	}
 	c.newWork = admission.NewWindow[*request](c.limits.InFlight, admission.Unproven)
 	c.finishing = admission.NewWindow[*request](c.backlog(), c.backlog()) // a gateway's waiters all come back at once
+	c.finishing.Roomy = true
 	c.window.Store(int32(c.newWork.Size()))
 	return c
 }
@@ -104,6 +106,19 @@ func (c *caller) charge(cost, now time.Duration) time.Duration {
 
 func (c *caller) chargeRequests(n int, now time.Duration) time.Duration {
 	return c.charge(ratelimit.Cost(n, c.limits.RequestsPerSecond), now)
+}
+
+// chargeRefusal is for a request that ignored the window.
+func (c *caller) chargeRefusal(now time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.budget.Charge(now, ratelimit.Cost(refusalCost, c.limits.RequestsPerSecond))
+	c.impoliteUntil = now + c.budget.Used(now)
+}
+
+// hasty reports whether a narrower window would keep the caller within its budget. Its lock is held.
+func (c *caller) hasty(now time.Duration) bool {
+	return c.budget.Used(now) > budgetBurst/2 && now >= c.impoliteUntil
 }
 
 func (c *caller) chargeBytes(bytes int, now time.Duration) time.Duration {

@@ -63,7 +63,7 @@ func TestAFloodOfPingsIsSlowed(t *testing.T) {
 
 // The goroutine that pushes here is the one that serves every other terminal.
 func TestPushingToATerminalThatNeverReadsDoesNotBlock(t *testing.T) {
-	r := newRig(t)
+	r := newRig(t, withoutADoorBudget)
 	r.frames = true
 	r.connect(alice, true)
 	c := r.door.caller(alice.Terminal)

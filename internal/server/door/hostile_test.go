@@ -169,6 +169,9 @@ func TestASlowOutcomeFollowsUnderTheSameTag(t *testing.T) {
 	})
 }
 
+// withoutADoorBudget leaves a terminal's outbox as the only bound on what it is sent.
+func withoutADoorBudget(c *Config) { c.Limits.Terminal.RequestsPerSecond = 1e7 }
+
 func TestTerminalThatNeverReadsIsBoundedAndDropped(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
 		s := r.connect(alice, false)
@@ -198,7 +201,7 @@ func TestTerminalThatNeverReadsIsBoundedAndDropped(t *testing.T) {
 		}
 		doomed[0].drop()
 		r.eventually("its session ends", func() bool { return len(c.allSessions()) == 0 })
-	}, func(c *Config) { c.Limits.Terminal.RequestsPerSecond = 1e7 })
+	}, withoutADoorBudget)
 }
 
 func TestStrangersCannotCrowdOutAnInvitation(t *testing.T) {
@@ -223,7 +226,7 @@ func TestStrangersCannotCrowdOutAnInvitation(t *testing.T) {
 		if got := s.do(voteRequest(paymentID(alice, 1))); got.GetPayment() == nil {
 			t.Errorf("the vote got {%v}", got)
 		}
-	})
+	}, withoutADoorBudget)
 }
 
 func TestConnectionsAndStreamsAreBounded(t *testing.T) {
@@ -324,4 +327,49 @@ func TestATerminalIsInvitedNoFasterThanItMayVote(t *testing.T) {
 			t.Errorf("a terminal that may make 400 requests a second got %d invitations at once", got)
 		}
 	}, func(c *Config) { c.Limits.Terminal.RequestsPerSecond = 400 })
+}
+
+// Otherwise its calls wait in the socket, where they grow too old for their callers and hold up its votes.
+func TestACallerThatOutrunsItsBudgetIsToldANarrowWindow(t *testing.T) {
+	r := newRig(t)
+	s := r.connect(alice, false)
+	r.backend.answerWith(hold)
+	s.send(payRequest(1))
+	r.eventually("the call is taken", func() bool { return r.backend.holding() == 1 })
+	r.door.caller(alice.Terminal).charge(time.Hour, r.door.now())
+	r.backend.release(payment(paymentID(alice, 1), domain.Committed))
+	if got := must(s.Recv()).Window; got != 1 {
+		t.Errorf("it was told a window of %d", got)
+	}
+}
+
+// These calls may be held for a second each. If a waiter's were refused for six, it would lose its place.
+func TestOneLateFinishingCallLeavesRoomForMany(t *testing.T) {
+	const many = 60
+	for _, request := range []*pb.Request{voteRequest(paymentID(bob, 1)), wiretest.Parse(new(pb.Request), `await {resource {name: "a"} ticket: 2}`)} {
+		r := newRig(t)
+		s := r.connect(alice, false)
+		r.backend.with(func() { r.backend.marking = true })
+		s.do(request)
+		r.backend.answerWith(hold)
+		s.send(slices.Repeat([]*pb.Request{request}, many)...)
+		r.eventually("each is passed on or refused", func() bool { return r.backend.holding()+int(r.metric("shed_total")) == many })
+		if passed := r.backend.holding(); passed != many {
+			t.Errorf("of %d copies of {%v}, %d were passed on", many, request, passed)
+		}
+	}
+}
+
+// A terminal that has used up its deposits can still read, and take locks.
+func TestOneRefusalForABudgetLeavesRoomForOtherCalls(t *testing.T) {
+	r := newRig(t)
+	s := r.connect(alice, false)
+	r.backend.with(func() {
+		r.backend.marking = true
+		r.backend.answer = func(call.Call) call.Answer { return domain.Refuse(domain.Quota, "over budget") }
+	})
+	s.send(payRequest(1))
+	if got := must(s.Recv()).Window; got < s.welcome.Window/2 {
+		t.Errorf("the window fell from %d to %d", s.welcome.Window, got)
+	}
 }

@@ -101,7 +101,7 @@ func (r *request) send() {
 }
 
 func (r *request) refuse(code domain.Code, message string) {
-	r.caller.chargeRequests(refusalCost, r.door.now())
+	r.caller.chargeRefusal(r.door.now())
 	r.finish(&domain.Problem{Reason: code, Message: message, RetryAfter: admission.RetryAfter})
 }
 
@@ -117,7 +117,7 @@ func (r *request) answered(answer call.Answer, marked bool) {
 		r.refusal = answer
 		r.window.Delay(r, r.arrived)
 	} else {
-		r.window.Answered(marked)
+		r.window.Answered(marked || r.window == &c.newWork && c.hasty(now))
 	}
 	c.window.Store(int32(c.newWork.Size()))
 	d.tendLater(c, now)
@@ -170,7 +170,7 @@ func (s *session) watch(tag uint64, pending *domain.Payment) {
 	alive := weak.Make(s) // a stream that has ended must not be kept until then
 	d.Backend.Watch(c.id, pending.ID, func(outcome *domain.Payment) {
 		c.dropWatch()
-		if outcome == nil { // it has asked twice, so one of the two must go on asking
+		if outcome == nil { // it must go on asking for itself
 			outcome = pending
 		}
 		if s := alive.Value(); s != nil {
