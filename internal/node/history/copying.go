@@ -133,7 +133,7 @@ func (h *History) endCopy(c *copying, err error) {
 		return
 	}
 	h.Log.Info("copied a segment", "segment", c.Number)
-	m.conditions[c.Seal] = sound
+	m.note(c.Seal, sound)
 	m.copied++
 }
 

@@ -118,6 +118,12 @@ func (m *mender) count(among []shard.Seal, in ...condition) (n int) {
 	return n
 }
 
+// note is the only way to give a file a condition, since any change may call for a job.
+func (m *mender) note(g shard.Seal, c condition) {
+	m.conditions[g] = c
+	m.idle = false
+}
+
 // load starts again from other rows.
 func (m *mender) load(s *state) {
 	view := s.rows.Current()
@@ -141,7 +147,7 @@ func (m *mender) update(s *state, archived uint64) {
 		m.listed++
 		g := shard.Seal{Number: m.listed, Hash: shard.SegmentOn(s.rows, m.listed).Hash}
 		m.own = append(m.own, g)
-		m.conditions[g] = present
+		m.note(g, present)
 	}
 	for _, list := range []*[]shard.Seal{&m.own, &m.offered} {
 		for len(*list) > 0 && (*list)[0].Number <= archived {
@@ -153,8 +159,7 @@ func (m *mender) update(s *state, archived uint64) {
 	defer m.mu.Unlock()
 	for g := range m.failed {
 		if m.conditions[g] == present || m.conditions[g] == sound {
-			m.conditions[g] = suspect
-			m.idle = false
+			m.note(g, suspect)
 		}
 		delete(m.failed, g)
 	}
@@ -236,10 +241,9 @@ func (h *History) examine(list []shard.Seal, hoped condition) {
 		}
 	}, func() {
 		for i, g := range list {
-			m.conditions[g] = hoped
+			m.note(g, hoped)
 			if errs[i] != nil {
-				m.conditions[g] = lacking
-				m.idle = false
+				m.note(g, lacking)
 			}
 			if errs[i] != nil && slices.Contains(m.own, g) {
 				h.Log.Error("a segment of history is missing or damaged; copying it again", "segment", g.Number, "error", errs[i])

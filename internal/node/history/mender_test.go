@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // A copyRig is an empty replica that is to gather one segment, and a donor. It is their clock, network and scheduler.
@@ -128,5 +129,21 @@ func TestPartOfAFileIsRemovedOnceNobodyWantsIt(t *testing.T) {
 	r.gathersWithin(2 * scrubEvery)
 	if r.wanter.Files.partialSize(r.seal) != 0 {
 		t.Fatal("it is still there")
+	}
+}
+
+// A replica that is to install a snapshot goes on sealing its own rows, and so may write a listed segment again.
+func TestASegmentThatIsSealedHereAfterItWasGatheredIsGatheredAgain(t *testing.T) {
+	r := newCopyRig(t)
+	r.check(r.donor.Files.createVerified(r.seal, r.write))
+	if !r.gathersWithin(5 * time.Second) {
+		t.Fatal("the segment was not gathered")
+	}
+	r.wanter.Store.State.Save(domain.Position{}, func(w rows.Writer) {
+		w.Set(rows.Segments.Key(1), rows.Encode(version.First, &shard.Segment{Number: 1, Hash: r.seal.Hash}))
+	})
+	r.wanter.state.collected.Store(1)
+	if !r.gathersWithin(5 * time.Second) {
+		t.Fatal("the snapshot waits for a segment that nothing is looking at")
 	}
 }
