@@ -66,7 +66,7 @@ type pending struct {
 type shardState struct {
 	leader  peer.Leader   // that has been told our presence and calls
 	ledAt   time.Duration // when it last had a live leader
-	watches map[domain.PaymentID][]watch
+	watches watches
 	lapsed  bool // there may be calls that have not been sent
 }
 
@@ -232,7 +232,8 @@ func (r *Router) Resync(server domain.ServerID) {
 	if leader.Server == server {
 		r.shards[shard].leader = leader
 		r.sendCalls(shard, true)
-		r.sendWatches(shard)
+		r.shards[shard].watches.retell()
+		r.sendSomeWatches(&r.shards[shard])
 		r.mesh.Send(server, &peer.Presence{Term: leader.Term, Afresh: true, Arrived: slices.Sorted(maps.Keys(r.present))})
 	}
 	r.mu.Unlock()
@@ -282,6 +283,7 @@ func (r *Router) tick() (overdue []*pending) {
 		if s.lapsed { // its leader was only quiet, and calls have gathered
 			r.sendCalls(shard, false)
 		}
+		r.sendSomeWatches(s)
 		s.ledAt = now
 		s.lapsed = false
 		r.everLed = true

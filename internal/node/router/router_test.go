@@ -27,6 +27,7 @@ type rig struct {
 
 	asks     []*peer.Ask
 	presence []*peer.Presence
+	watched  map[domain.PaymentID]bool
 	answers  []string
 }
 
@@ -47,7 +48,7 @@ func (r *rig) Now() time.Duration  { return r.now }
 func (*rig) Wall() domain.WallTime { return 0 }
 
 func newRig(t *testing.T) *rig {
-	r, topology := &rig{t: t}, domain.NewTopology([]domain.ShardID{0, 0, 0})
+	r, topology := &rig{t: t, watched: map[domain.PaymentID]bool{}}, domain.NewTopology([]domain.ShardID{0, 0, 0})
 	for _, id := range topology.Replicas(0) {
 		r.meshes[id] = peer.NewMesh(id, 1, topology, r, port{r, id})
 	}
@@ -62,6 +63,10 @@ func (r *rig) deliver(to domain.ServerID, d peer.Delivery) {
 			r.asks = append(r.asks, m)
 		case *peer.Presence:
 			r.presence = append(r.presence, m)
+		case *peer.Watch:
+			for _, id := range m.Payments {
+				r.watched[id] = true
+			}
 		default:
 			r.Receive(d.From, m)
 		}
@@ -263,5 +268,30 @@ func TestAWatchOutlastsAnElectionButNotBeingCutOff(t *testing.T) {
 	r.run(3 * time.Second)
 	if len(told) != 1 || told[0] != nil {
 		t.Errorf("after 3 s without a leader it was told %v, and should be told once to ask again", told)
+	}
+}
+
+// Otherwise a member could depose each new leader, by waiting at every door for payments that it leaves open.
+func TestANewLeaderIsToldOfWatchesAFewAtATimeAndOfEveryMembersSoon(t *testing.T) {
+	const many = 50_000
+	r := newRig(t)
+	r.elect(2, 5)
+	for n := range domain.IDTime(many) {
+		r.Watch(alice, domain.PaymentID{Time: n, Proposer: alice, Anchor: 1}, func(*domain.Payment) {})
+	}
+	bobs := domain.PaymentID{Time: many, Proposer: bob, Anchor: 1}
+	r.Watch(bob, bobs, func(*domain.Payment) {})
+	r.run(tick)
+	clear(r.watched)
+	r.elect(3, 6)
+	if len(r.watched) > many/5 || !r.watched[bobs] {
+		t.Errorf("it was told of %d at once; of the other member's: %t", len(r.watched), r.watched[bobs])
+	}
+	for range 40 { // each lost packet makes the door tell it all again
+		r.Resync(3)
+		r.run(tick)
+	}
+	if len(r.watched) != many+1 {
+		t.Errorf("after a second it has been told of %d", len(r.watched))
 	}
 }

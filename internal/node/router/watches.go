@@ -1,6 +1,7 @@
 package router
 
 import (
+	"container/list"
 	"maps"
 	"slices"
 
@@ -11,10 +12,33 @@ import (
 // A voter may take minutes. If proposers asked again every second meanwhile, a few hundred thousand
 // would be a flood. So the door waits for them: it tells the leader once, and each new leader again.
 
+// retoldEachTick is how many watches all doors together tell a leader of again in a tick. Otherwise: a member
+// waits at every door for payments that it leaves open; a new leader hears of millions at once, and is deposed.
+const retoldEachTick = 8192
+
 // A watch is one caller's wait for an outcome. The door bounds how many each caller has.
 type watch struct {
 	caller domain.TerminalID
 	done   func(*domain.Payment)
+}
+
+// watches are those of one shard.
+type watches struct {
+	// Invariant: each payment is in the list of its proposer's member, and no list is empty.
+	byPayment map[domain.PaymentID]*watchedPayment
+	byMember  map[domain.MemberID]*watchList
+	retelling bool // some list may have untold payments
+}
+
+type watchedPayment struct {
+	id      domain.PaymentID
+	watches []watch
+	place   *list.Element
+}
+
+type watchList struct {
+	list.List     // of *watchedPayment
+	untold    int // the leader knows of all but so many at the front
 }
 
 // Watch calls done with the outcome of a payment that a leader has said is pending. If
@@ -30,25 +54,81 @@ func (r *Router) watch(id domain.PaymentID, w watch) (displaced func(*domain.Pay
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := &r.shards[r.topology.ShardOfAccount(id.Anchor)]
-	watches := s.watches[id]
-	if i := slices.IndexFunc(watches, func(old watch) bool { return old.caller == w.caller }); i >= 0 {
-		displaced = watches[i].done
-		watches[i] = w
+	p := s.watches.findOrAdd(id)
+	if i := slices.IndexFunc(p.watches, func(old watch) bool { return old.caller == w.caller }); i >= 0 {
+		displaced = p.watches[i].done
+		p.watches[i] = w
 		return displaced
 	}
-	if s.watches == nil {
-		s.watches = map[domain.PaymentID][]watch{}
-	}
-	s.watches[id] = append(watches, w)
+	p.watches = append(p.watches, w)
 	if s.leader.Server != 0 {
 		r.mesh.Send(s.leader.Server, &peer.Watch{Term: s.leader.Term, Payments: []domain.PaymentID{id}})
 	}
 	return nil
 }
 
-func (r *Router) sendWatches(shard domain.ShardID) {
-	if s := &r.shards[shard]; len(s.watches) > 0 {
-		r.mesh.Send(s.leader.Server, &peer.Watch{Term: s.leader.Term, Payments: slices.SortedFunc(maps.Keys(s.watches), domain.PaymentID.Compare)})
+func (ws *watches) findOrAdd(id domain.PaymentID) *watchedPayment {
+	if p := ws.byPayment[id]; p != nil {
+		return p
+	}
+	if ws.byPayment == nil {
+		ws.byPayment = map[domain.PaymentID]*watchedPayment{}
+		ws.byMember = map[domain.MemberID]*watchList{}
+	}
+	member := id.Proposer.Member()
+	if ws.byMember[member] == nil {
+		ws.byMember[member] = new(watchList)
+	}
+	p := &watchedPayment{id: id}
+	p.place = ws.byMember[member].PushBack(p)
+	ws.byPayment[id] = p
+	return p
+}
+
+func (ws *watches) remove(id domain.PaymentID) []watch {
+	p, member := ws.byPayment[id], id.Proposer.Member()
+	if p == nil {
+		return nil
+	}
+	delete(ws.byPayment, id)
+	ws.byMember[member].Remove(p.place)
+	if ws.byMember[member].Len() == 0 {
+		delete(ws.byMember, member)
+	}
+	return p.watches
+}
+
+// retell notes that the leader may know of none.
+func (ws *watches) retell() {
+	for _, l := range ws.byMember {
+		l.untold = l.Len()
+	}
+	ws.retelling = true
+}
+
+// takeUntold returns about so many payments, shared out by member.
+func (ws *watches) takeUntold(most int) (ids []domain.PaymentID) {
+	if !ws.retelling {
+		return nil
+	}
+	members := slices.DeleteFunc(slices.Sorted(maps.Keys(ws.byMember)), func(m domain.MemberID) bool { return ws.byMember[m].untold == 0 })
+	for _, member := range members {
+		l := ws.byMember[member]
+		n := min(l.untold, l.Len(), max(most/len(members), 1))
+		l.untold = min(l.untold, l.Len()) - n
+		for range n {
+			ids = append(ids, l.Front().Value.(*watchedPayment).id)
+			l.MoveToBack(l.Front())
+		}
+	}
+	ws.retelling = len(ids) > 0
+	return ids
+}
+
+func (r *Router) sendSomeWatches(s *shardState) {
+	ids := s.watches.takeUntold(retoldEachTick / r.topology.Servers())
+	if len(ids) > 0 {
+		r.mesh.Send(s.leader.Server, &peer.Watch{Term: s.leader.Term, Payments: ids})
 	}
 }
 
@@ -59,27 +139,27 @@ func (r *Router) takeStrandedWatches() (stranded []watch) {
 	defer r.mu.Unlock()
 	for i := range r.shards {
 		s := &r.shards[i]
-		if len(s.watches) == 0 || r.clock.Now()-s.ledAt <= answerWithin || r.led(domain.ShardID(i)) {
+		if r.clock.Now()-s.ledAt <= answerWithin || r.led(domain.ShardID(i)) {
 			continue
 		}
-		for _, id := range slices.SortedFunc(maps.Keys(s.watches), domain.PaymentID.Compare) {
-			stranded = append(stranded, s.watches[id]...)
+		for _, member := range slices.Sorted(maps.Keys(s.watches.byMember)) {
+			for e := s.watches.byMember[member].Front(); e != nil; e = e.Next() {
+				stranded = append(stranded, e.Value.(*watchedPayment).watches...)
+			}
 		}
-		s.watches = nil
+		s.watches = watches{}
 	}
 	return stranded
 }
 
 func (r *Router) outcome(p *domain.Payment) {
 	r.mu.Lock()
-	s := &r.shards[r.topology.ShardOfAccount(p.ID.Anchor)]
-	watches := s.watches[p.ID]
-	delete(s.watches, p.ID)
+	ended := r.shards[r.topology.ShardOfAccount(p.ID.Anchor)].watches.remove(p.ID)
 	r.mu.Unlock()
 	if p.State != domain.Committed && p.State != domain.Aborted {
 		p = nil
 	}
-	for _, w := range watches {
+	for _, w := range ended {
 		w.done(p)
 	}
 }
