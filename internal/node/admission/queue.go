@@ -88,11 +88,7 @@ func (q *Queue[T]) Add(item T, w Work, now time.Duration) bool {
 		q.length++
 		return true
 	}
-	m := q.members[w.Member]
-	if m == nil {
-		m = &lanes[T]{id: w.Member}
-		q.members[w.Member] = m
-	}
+	m := q.lanesOf(w.Member)
 	if w.Class != call.Finishing && !quota.Admits(m.lane[w.Class].len(), q.length, capacity) {
 		return false
 	}
@@ -108,6 +104,15 @@ func (q *Queue[T]) Add(item T, w Work, now time.Duration) bool {
 	m.length++
 	q.length++
 	return true
+}
+
+func (q *Queue[T]) lanesOf(member domain.MemberID) *lanes[T] {
+	m := q.members[member]
+	if m == nil {
+		m = &lanes[T]{id: member}
+		q.members[member] = m
+	}
+	return m
 }
 
 // Wait returns how long it is until Take has anything to do.

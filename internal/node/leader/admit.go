@@ -150,9 +150,9 @@ func (l *Leader) cost(request call.Request) int {
 		return 32
 	case *call.Statement:
 		return 1 + r.Limit/2
-	case *call.Feed:
+	case *call.Feed: // however short its page, it may look through many postings of other members
 		count := l.shard.Ledger.Recent().Count
-		return 1 + int(min(uint64(r.Limit), count-min(count, r.Cursor)))/16
+		return 1 + int(min((count-min(count, r.Cursor))/16, 127))
 	}
 	return 1
 }

@@ -25,7 +25,7 @@ type ask struct {
 	guest        bool // it waits in another member's turn, so its wait is no reason to mark it
 	deposit      int32
 
-	reinvite *reinvitation // if it is no call, but a batch of invitations to send again
+	reinvite *roster // if it is no call, but a batch of invitations to send again
 
 	payment    *commit.Payment // that it is held for
 	prev, next *ask            // held for the same payment, which thousands may be

@@ -355,3 +355,66 @@ func TestAnInvitationThatIsSentAgainCostsByItsSizeAndItsCopies(t *testing.T) {
 		t.Errorf("a door got %d invitations in a second, and in the end %d of %d", soon, r.invitations[2], waiting)
 	}
 }
+
+// A leader cannot check a fence, so anyone can have its payments taken for finishing ones, which are never dropped.
+func TestFencesAreNoWayRoundABudgetOrTheQueuesBound(t *testing.T) {
+	flood := func(r *rig, payments uint64) {
+		for key := range payments {
+			pay := shardtest.Transfer(hostile, key, 1, 2, 1)
+			pay.Request.(*call.Pay).Terms.Fences = []domain.Fence{{Resource: domain.Resource{Account: 1}, Token: domain.Token(1 + key), Holder: hostile}}
+			r.ask(pay, time.Second)
+		}
+	}
+	r := newRig()
+	r.Limits.Budget.Payments = 100
+	flood(r, 1000)
+	r.passInSteps(time.Second)
+	if served := 1000 - r.count(refusedAs(domain.Overloaded)); served > 200 || len(r.answers) != 1000 {
+		t.Errorf("%d were served on a budget of 100 a second, and %d were answered", served, len(r.answers))
+	}
+
+	r = newRig()
+	flood(r, 20_000)
+	r.pass(2 * time.Second)
+	if late := 20_000 - r.count(refusedAs(domain.Overloaded)); late > 2000 {
+		t.Errorf("%d were kept until their doors had given them up", late)
+	}
+}
+
+// Invitations that are sent again are charged to the voter's member, which did not choose to have them.
+func TestInvitingAMembersTerminalsHoldsUpNoneOfItsCalls(t *testing.T) {
+	const terminals, each = 400, 150
+	r := newRig()
+	r.Limits.Budget.KeptBytes = r.Limits.Total.KeptBytes
+	var victims []domain.TerminalID
+	for n := range uint32(terminals) {
+		victims = append(victims, honest+domain.TerminalID(n))
+	}
+	for n := range terminals / 8 * each {
+		r.ask(shardtest.Transfer(hostile, uint64(n), 1, 2, 1, victims[n*8%terminals:][:8]...), time.Second)
+	}
+	r.passInSteps(time.Second)
+	r.Receive(2, &peer.Presence{Term: 1, Afresh: true, Arrived: victims})
+	read := r.ask(call.Call{Caller: honest, Request: &call.GetAccount{OnAccount: call.OnAccount{Account: 2}}}, time.Second)
+	r.passInSteps(50 * time.Millisecond)
+	if r.answers[read] == nil {
+		t.Error("its read still waits")
+	}
+	r.passInSteps(950 * time.Millisecond)
+	if sent, most := r.invitations[2], 2*r.Limits.Budget.OtherWork/5; sent == 0 || sent > most {
+		t.Errorf("%d invitations were sent in a second, and a budget is for under %d", sent, most)
+	}
+}
+
+// A page of one posting may be looked for through all the postings of other members.
+func TestAFeedCostsByHowFarItMayLook(t *testing.T) {
+	r := newRig()
+	for key := range uint64(2000) {
+		r.ask(shardtest.Transfer(honest, key, 2, 1, 1), time.Second)
+	}
+	r.passInSteps(time.Second)
+	newest := r.shard.Ledger.Recent().Count
+	if far, near := r.cost(&call.Feed{Limit: 1}), r.cost(&call.Feed{Limit: domain.MaxPage, Cursor: newest}); far < 128 || near != 1 {
+		t.Errorf("a short page from the start costs %d, and a long one from the end %d", far, near)
+	}
+}

@@ -19,8 +19,11 @@ func (l *Leader) receivePay(a *ask, r *call.Pay) {
 	}
 	// A fence on another shard cannot be checked here. A false one aborts its payment, and so loses the deposit.
 	class := call.Proposal
-	if len(r.Terms.Fences) > 0 && l.claim(a, true) == call.Finishing {
-		class = call.Finishing
+	if len(r.Terms.Fences) > 0 && !l.claims[claimOf(a.call)] {
+		expedited := l.queue.Expedite(a.call.Caller.Member(), paymentCost(&r.Terms, r.ID.Proposer), l.Clock.Now())
+		if expedited {
+			class = l.claim(a, true)
+		}
 	}
 	l.enqueueWithDeposit(a, class, paymentBytes(&r.Terms, r.ID.Proposer))
 }

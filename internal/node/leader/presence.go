@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// reinviteAtOnce is the cost of the invitations that a voter is sent again in one turn of its member.
+	// reinviteAtOnce is the cost of the invitations that a member's terminals are sent again in one of its turns.
 	// Each copy of one costs what its payment did.
 	reinviteAtOnce = 128
 	// fileAtOnce is how many terminals are filed between two bursts of work.
@@ -35,7 +35,17 @@ type presence struct {
 	unfiled []report
 
 	reinviting map[domain.TerminalID]*reinvitation
-	unqueued   []*reinvitation // that have more to send
+	// Invariant: each of these has a voter, and is either in the queue, once, or in unqueued.
+	rosters  map[domain.MemberID]*roster
+	unqueued []*roster
+}
+
+// A roster is a member's voters that are being invited again, one invitation each in turn. It takes one place in
+// the queue. Otherwise: a stranger invites hundreds of them; their member's calls wait behind hundreds of batches.
+type roster struct {
+	member domain.MemberID
+	voters []*reinvitation
+	paid   int // for its next turn
 }
 
 // A reinvitation sends a voter's open invitations again, because it has arrived at a door. That is
@@ -44,7 +54,6 @@ type presence struct {
 type reinvitation struct {
 	voter   domain.TerminalID
 	left    []*commit.Payment // newest first
-	paid    int               // for its next turn
 	started bool
 	again   bool // the voter has arrived somewhere since it started
 }
@@ -74,6 +83,7 @@ func (p *presence) init(servers int) {
 	p.places = map[domain.TerminalID][maxPlaces]place{}
 	p.eras = make([]uint16, servers+1)
 	p.reinviting = map[domain.TerminalID]*reinvitation{}
+	p.rosters = map[domain.MemberID]*roster{}
 }
 
 // move records that a terminal is now at a door, or is not.
@@ -164,50 +174,77 @@ func (l *Leader) receivePresence(door domain.ServerID, m *peer.Presence) {
 }
 
 func (l *Leader) inviteAgain(voter domain.TerminalID) {
-	if r := l.presence.reinviting[voter]; r != nil {
+	p := &l.presence
+	if r := p.reinviting[voter]; r != nil {
 		r.again = r.started
-	} else if l.shard.Coordinator.Invitations(voter) > 0 {
-		r = &reinvitation{voter: voter}
-		l.presence.reinviting[voter] = r
-		l.presence.unqueued = append(l.presence.unqueued, r)
+		return
 	}
+	if l.shard.Coordinator.Invitations(voter) == 0 {
+		return
+	}
+	ro := p.rosters[voter.Member()]
+	if ro == nil {
+		ro = &roster{member: voter.Member()}
+		p.rosters[ro.member] = ro
+		p.unqueued = append(p.unqueued, ro)
+	}
+	p.reinviting[voter] = &reinvitation{voter: voter}
+	ro.voters = append(ro.voters, p.reinviting[voter])
 }
 
 func (l *Leader) queueReinvitations() {
-	l.presence.unqueued = slices.DeleteFunc(l.presence.unqueued, func(r *reinvitation) bool {
-		r.paid = min(1+l.shard.Coordinator.Invitations(r.voter), reinviteAtOnce)
-		work := admission.Work{Member: r.voter.Member(), Class: call.Other, Cost: r.paid}
-		return l.queue.Add(&ask{reinvite: r}, work, l.Clock.Now())
+	l.presence.unqueued = slices.DeleteFunc(l.presence.unqueued, func(ro *roster) bool {
+		ro.paid = 0
+		for _, r := range ro.voters[:min(len(ro.voters), reinviteAtOnce)] {
+			ro.paid = min(ro.paid+1+l.shard.Coordinator.Invitations(r.voter), reinviteAtOnce)
+		}
+		work := admission.Work{Member: ro.member, Class: call.Other, Cost: ro.paid}
+		return l.queue.Add(&ask{reinvite: ro}, work, l.Clock.Now())
 	})
 }
 
-func (l *Leader) reinviteSome(r *reinvitation) {
+func (l *Leader) reinviteSome(ro *roster) {
+	for spent := 0; spent < ro.paid && len(ro.voters) > 0; {
+		r := ro.voters[0]
+		ro.voters = ro.voters[1:]
+		spent += l.reinviteOne(r)
+		switch {
+		case len(r.left) > 0:
+			ro.voters = append(ro.voters, r)
+		case r.again:
+			*r = reinvitation{voter: r.voter}
+			ro.voters = append(ro.voters, r)
+		default:
+			delete(l.presence.reinviting, r.voter)
+		}
+	}
+	if len(ro.voters) > 0 {
+		l.presence.unqueued = append(l.presence.unqueued, ro)
+	} else {
+		delete(l.presence.rosters, ro.member)
+	}
+}
+
+// reinviteOne sends a voter its next invitation, and returns what that cost.
+func (l *Leader) reinviteOne(r *reinvitation) (cost int) {
 	if !r.started {
 		r.left = slices.Collect(l.shard.Coordinator.Awaiting(r.voter))
 		r.started = true
+		cost = len(r.left) / 64 // for making the list
 	}
-	doors := slices.Collect(l.presence.doors(r.voter))
-	n := 0
-	for spent := 0; spent < r.paid && n < len(r.left); n++ {
-		spent += max(1, len(doors)*paymentCost(&r.left[n].Terms, r.left[n].ID.Proposer))
+	if len(r.left) == 0 {
+		return 1
 	}
-	l.meter.Add(r.voter, admission.Invitations, n) // by appearing, it has asked for them
-	for _, door := range doors {
-		for _, p := range r.left[:n] {
-			if !p.Final() {
-				l.invite(p, r.voter, door)
-			}
+	p := r.left[0]
+	r.left = r.left[1:]
+	l.meter.Add(r.voter, admission.Invitations, 1) // by appearing, it has asked for it
+	for door := range l.presence.doors(r.voter) {
+		if !p.Final() {
+			l.invite(p, r.voter, door)
+			cost += paymentCost(&p.Terms, p.ID.Proposer)
 		}
 	}
-	r.left = r.left[n:]
-	if len(r.left) > 0 {
-		l.presence.unqueued = append(l.presence.unqueued, r)
-		return
-	}
-	delete(l.presence.reinviting, r.voter)
-	if r.again {
-		l.inviteAgain(r.voter)
-	}
+	return max(cost, 1)
 }
 
 func (l *Leader) inviteAll(p *commit.Payment) {
