@@ -18,9 +18,8 @@ const (
 	// cutWithin is how far behind its leader a replica may be and still be read.
 	cutWithin = 5 * time.Second
 	// Readers of cuts take turns to work for readSlice, and after each turn all
-	// rest for restRatio times as long. So together they read for a fifth of the time.
-	readSlice = time.Millisecond
-	restRatio = 4
+	// rest for as long again. So together they use at most half of one core.
+	readSlice = 2 * time.Millisecond
 	// chunkSize is roughly how much of the live state one call returns.
 	chunkSize = 2 << 20
 )
@@ -98,7 +97,7 @@ func (v *pacedView) begin() {
 
 func (v *pacedView) rest() {
 	// A turn that seems very long was spent paused, not working.
-	time.Sleep(min(restRatio*time.Since(v.began), time.Second))
+	time.Sleep(min(time.Since(v.began), time.Second))
 	v.turn.Unlock()
 }
 

@@ -122,9 +122,9 @@ func (v *View) Get(key []byte) (value []byte) {
 // Scan reads a chunk at a time, so that a slow visitor never holds up the replica.
 func (v *View) Scan(prefix []byte, visit func(key, value []byte)) {
 	lower, upper := prefix, prefixEnd(prefix)
+	var chunk []byte
 	for last := false; !last; {
-		var chunk []byte
-		chunk, last = v.read(lower, upper)
+		chunk, last = v.read(chunk[:0], lower, upper)
 		lower = successor(EachRow(chunk, visit))
 	}
 }
@@ -133,7 +133,7 @@ func (v *View) Scan(prefix []byte, visit func(key, value []byte)) {
 func (v *View) Range(r rows.Range) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		for lower, more := r.From, bytes.Compare(r.From, r.To) < 0; more; {
-			chunk, last := v.read(lower, r.To)
+			chunk, last := v.read(nil, lower, r.To)
 			lower = successor(EachRow(chunk, func(key, value []byte) { more = more && yield(key, value) }))
 			more = more && !last
 		}
@@ -142,14 +142,14 @@ func (v *View) Range(r rows.Range) iter.Seq2[[]byte, []byte] {
 
 // Chunk returns the rows that follow a key, with their checksum.
 func (v *View) Chunk(after []byte) (chunk []byte, checksum uint32, last bool) {
-	chunk, last = v.read(successor(after), nil)
+	chunk, last = v.read(nil, successor(after), nil)
 	return chunk, crc32.Checksum(chunk, castagnoli), last
 }
 
 func successor(key []byte) []byte { return append(slices.Clip(key), 0) }
 
-func (v *View) read(lower, upper []byte) (chunk []byte, last bool) {
-	c, full := codec.Writer(nil), v.state.store.ChunkSize()
+func (v *View) read(into, lower, upper []byte) (chunk []byte, last bool) {
+	c, full := codec.Writer(into), v.state.store.ChunkSize()
 	v.reading(func(s *Store) {
 		s.scan(v.snapshot, lower, upper, func(key, value []byte) bool {
 			c.Bytes(&key)

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,25 +24,37 @@ func withCut(cmd *cobra.Command, do func(*run, *cut.Cut) error) *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		c.Progress = progressPrinter(cmd.ErrOrStderr())
+		defer showProgress(c, cmd.ErrOrStderr())()
 		return do(r, c)
 	})
 }
 
-// progressPrinter prints how far a shard has come, but not at once, and not too often.
-func progressPrinter(w io.Writer) func(domain.ShardID, string) {
-	const every = 2 * time.Second
+// showProgress prints how far each shard has come, every few seconds until it is stopped.
+func showProgress(c *cut.Cut, w io.Writer) (stop func()) {
 	var mu sync.Mutex
-	began := time.Now()
-	printedAt := map[domain.ShardID]time.Duration{}
-	return func(shard domain.ShardID, state string) {
+	states := make([]string, c.Topology.Shards())
+	c.Progress = func(shard domain.ShardID, state string) {
 		mu.Lock()
 		defer mu.Unlock()
-		if now := time.Since(began); now-printedAt[shard] >= every {
-			printedAt[shard] = now
-			fmt.Fprintf(w, "%v: shard %d: %s\n", now.Round(time.Second), shard, state)
-		}
+		states[shard] = state
 	}
+	began, ticks, done := time.Now(), time.Tick(5*time.Second), make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-done:
+				return
+			case <-ticks:
+			}
+			mu.Lock()
+			latest := slices.Clone(states)
+			mu.Unlock()
+			for shard, state := range latest {
+				fmt.Fprintf(w, "%v: shard %d: %s\n", time.Since(began).Round(time.Second), shard, cmp.Or(state, "starting"))
+			}
+		}
+	}()
+	return func() { done <- struct{}{} }
 }
 
 func auditCommand() *cobra.Command {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/amount"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -37,6 +39,7 @@ type auditor struct {
 type shard struct {
 	id      domain.ShardID
 	speaker domain.ServerID // the replica that answers for it
+	second  domain.ServerID // one that agrees with it and shares its work, or else the same
 	summary *pb.CutSummary
 	request *pb.SumCutRequest
 	sums    *pb.CutSums
@@ -183,7 +186,9 @@ func (a *auditor) compareReplicas(s *shard) bool {
 	}
 	speaker := slices.MaxFunc(lists, func(l, m *list) int { return agreeing(l) - agreeing(m) })
 	for _, l := range lists {
-		if !l.same(speaker) {
+		if l.same(speaker) {
+			s.second = l.server
+		} else {
 			a.differ("shard %d: replicas differ: %s", s.id, a.explain(l, speaker))
 		}
 	}
@@ -214,9 +219,22 @@ func (a *auditor) sum(s *shard) bool {
 			}
 		}
 	}
-	var err error
-	s.sums, err = a.Server(s.speaker).SumCut(a.ctx, s.request)
-	return a.answered(s.speaker, err)
+	ask := func(server domain.ServerID, request *pb.SumCutRequest) *pb.CutSums {
+		sums, err := a.Server(server).SumCut(a.ctx, request)
+		a.answered(server, err)
+		return sums
+	}
+	var payments *pb.CutSums
+	var group sync.WaitGroup
+	group.Go(func() { payments = ask(s.second, s.request) })
+	s.sums = ask(s.speaker, &pb.SumCutRequest{Cut: a.Number, Delivered: s.request.Delivered, WithSealed: a.withSealed, Ledger: true})
+	group.Wait()
+	if s.sums == nil || payments == nil {
+		return false
+	}
+	payments.FindingCount += s.sums.FindingCount // the only field that both have, other than lists
+	proto.Merge(s.sums, payments)
+	return true
 }
 
 func (a *auditor) compareLinks() {

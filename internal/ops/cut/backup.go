@@ -62,6 +62,7 @@ func (c *Cut) save(ctx context.Context, w *backup.Writer, shard domain.ShardID) 
 			return err
 		}
 	}
+	c.progress(shard, "done")
 	return nil
 }
 

@@ -29,6 +29,7 @@ func (s *sums) sumAccounts() {
 	})
 	s.sumActs(accounts, books)
 
+	s.PostingsFrom = make([]uint64, s.Topology.Shards())
 	number := s.unread
 	s.Postings = s.unread
 	s.scanPostings(s.withSealed, func(p domain.Posting) {

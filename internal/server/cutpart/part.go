@@ -74,10 +74,10 @@ func (p Part) Sum(in *pb.SumCutRequest) (*pb.CutSums, error) {
 		return nil, malformed("delivered")
 	}
 	s := &sums{Part: p, money: map[string]*money{}, withSealed: in.WithSealed,
-		CutSums: &pb.CutSums{LegsFor: make([]uint64, shards), PostingsFrom: make([]uint64, shards)}}
-	if tally := s.sumTallies(); !in.WithSealed {
+		CutSums: new(pb.CutSums)}
+	if !in.WithSealed {
 		s.unread = shard.CatalogueOf(p.Disk).Sealed.Postings
-		s.tally = tally
+		rows.Load(p.Disk, rows.Segments, func(g *shard.Segment) { s.tally.Add(g.Tally) })
 	}
 	for _, hold := range in.Holds {
 		var id domain.PaymentID
@@ -88,8 +88,12 @@ func (p Part) Sum(in *pb.SumCutRequest) (*pb.CutSums, error) {
 			s.find("shard %d still holds money for payment %s, which is over or unknown here", hold.Shard, id)
 		}
 	}
-	s.sumPayments(in.Delivered)
-	s.sumAccounts()
+	if in.Ledger {
+		s.checkChain()
+		s.sumAccounts()
+	} else {
+		s.sumPayments(in.Delivered)
+	}
 	for _, currency := range slices.Sorted(maps.Keys(s.money)) {
 		s.Money = append(s.Money, s.money[currency].out(currency))
 	}
@@ -126,6 +130,7 @@ func (s *sums) in(currency domain.Currency) *money {
 }
 
 func (s *sums) sumPayments(delivered []uint64) {
+	s.LegsFor = make([]uint64, s.Topology.Shards())
 	payments, committed := s.scanLegs(s.withSealed, delivered, func(l leg, on domain.ShardID, onItsWay bool) {
 		if onItsWay {
 			m := s.in(l.Currency)

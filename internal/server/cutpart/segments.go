@@ -25,14 +25,13 @@ const pieceSize = 1 << 20
 // live returns the rows that every replica has.
 func (p Part) live() rows.Disk { return shard.Unsealed(p.Disk) }
 
-// sumTallies checks the chain of segments, and adds up their tallies.
-func (s *sums) sumTallies() (total shard.Tally) {
+// checkChain computes each link again, from the segment's row and the link before.
+func (s *sums) checkChain() {
 	var last shard.Segment
 	rows.Load(s.Disk, rows.Segments, func(g *shard.Segment) {
 		if g.Number != last.Number+1 || g.Chain != g.Link(last.Chain) {
 			s.find("segment %d does not follow from segment %d in the chain of hashes", g.Number, last.Number)
 		}
-		total.Add(g.Tally)
 		last = *g
 	})
 	if sealed := shard.CatalogueOf(s.Disk).Sealed; last != sealed {
@@ -40,7 +39,6 @@ func (s *sums) sumTallies() (total shard.Tally) {
 	}
 	s.Segments = last.Number
 	s.Chain = last.Chain[:]
-	return total
 }
 
 func (p Part) sealed(number uint64) (*shard.Segment, error) {

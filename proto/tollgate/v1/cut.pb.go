@@ -565,7 +565,10 @@ type SumCutRequest struct {
 	// What shards hold for payments that this one coordinates.
 	Holds []*Hold `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
 	// Whether to read the sealed rows, instead of their segments' tallies.
-	WithSealed    bool `protobuf:"varint,4,opt,name=with_sealed,json=withSealed,proto3" json:"with_sealed,omitempty"`
+	WithSealed bool `protobuf:"varint,4,opt,name=with_sealed,json=withSealed,proto3" json:"with_sealed,omitempty"`
+	// Whether to sum the accounts and their postings, or else the holds and the
+	// payments. Two replicas can then share the work.
+	Ledger        bool `protobuf:"varint,5,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +627,13 @@ func (x *SumCutRequest) GetHolds() []*Hold {
 func (x *SumCutRequest) GetWithSealed() bool {
 	if x != nil {
 		return x.WithSealed
+	}
+	return false
+}
+
+func (x *SumCutRequest) GetLedger() bool {
+	if x != nil {
+		return x.Ledger
 	}
 	return false
 }
@@ -1349,13 +1359,14 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\x06queued\x18\x03 \x01(\x04R\x06queued\"6\n" +
 	"\x04Hold\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\apayment\x18\x02 \x01(\fR\apayment\"\x89\x01\n" +
+	"\apayment\x18\x02 \x01(\fR\apayment\"\xa1\x01\n" +
 	"\rSumCutRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\tdelivered\x18\x02 \x03(\x04R\tdelivered\x12'\n" +
 	"\x05holds\x18\x03 \x03(\v2\x11.tollgate.v1.HoldR\x05holds\x12\x1f\n" +
 	"\vwith_sealed\x18\x04 \x01(\bR\n" +
-	"withSealed\"\xf9\x02\n" +
+	"withSealed\x12\x16\n" +
+	"\x06ledger\x18\x05 \x01(\bR\x06ledger\"\xf9\x02\n" +
 	"\aCutSums\x12\x1a\n" +
 	"\baccounts\x18\x01 \x01(\x04R\baccounts\x12\x1a\n" +
 	"\bpayments\x18\x02 \x01(\x04R\bpayments\x12\x1c\n" +

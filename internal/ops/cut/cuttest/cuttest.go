@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
@@ -30,6 +31,7 @@ type Server struct {
 
 	pb.OperatorClient
 	part cutpart.Part
+	mu   sync.Mutex
 }
 
 // New returns a cut with a copy of each shard's rows on each of its replicas.
@@ -52,6 +54,8 @@ func New(shards []rows.Memory, replicas int) (*cut.Cut, []*Server) {
 }
 
 func answer[T any](s *Server, work func() (*T, error)) (_ *T, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.CallsLeft == 0 {
 		return nil, errors.New("it is down")
 	} else if s.CallsLeft > 0 {
