@@ -90,7 +90,7 @@ func (d *door) accept(client *client, s stream) {
 		limits := client.limits
 		backlog := max(4096, 4*limits.InFlight)
 		c = &caller{door: d, limits: limits, newWork: admission.NewWindow[*request](limits.InFlight, admission.Unproven),
-			finishing: admission.NewWindow[*request](backlog, backlog)}
+			finishing: admission.NewWindow[*request](backlog, admission.UnprovenFinishing)}
 		c.finishing.Roomy = true
 		c.tending = d.newTask(c.tend)
 		d.callers[client.id] = c

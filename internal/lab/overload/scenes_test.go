@@ -83,9 +83,9 @@ func TestStorms(t *testing.T) {
 		{"polite gateways, three times", 3, true, false, 0.9, 2 * second},
 		{"polite terminals, ten times", 10, false, false, 0.8, 2 * second},
 		{"polite gateways, ten times", 10, true, false, 0.9, 2 * second},
-		{"impolite terminals, three times", 3, false, true, 0.35, 4 * second},
-		{"impolite gateways, three times", 3, true, true, 0.5, 4 * second},
-		{"impolite terminals, ten times", 10, false, true, 0.2, 4 * second},
+		{"impolite terminals, three times", 3, false, true, 0.5, 4 * second},
+		{"impolite gateways, three times", 3, true, true, 0.75, 4 * second},
+		{"impolite terminals, ten times", 10, false, true, 0.25, 4 * second},
 		{"impolite gateways, ten times", 10, true, true, 0.4, 4 * second},
 	} {
 		t.Run(c.name, func(t *testing.T) {

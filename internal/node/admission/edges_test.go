@@ -141,3 +141,29 @@ func TestAWindowAsksToBeTendedWhenAWaitEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestAMarkNarrowsNewStreamsOnlyForASecond(t *testing.T) {
+	var member Pressure
+	member.Marked(time.Minute)
+	for after, want := range map[time.Duration]int{999 * time.Millisecond: 4, time.Second: 512} {
+		w := NewWindow[int](512, 512)
+		w.Start(&member, time.Minute+after)
+		if w.Size() != want {
+			t.Errorf("%v after a mark, a window starts at %d, want %d", after, w.Size(), want)
+		}
+	}
+}
+
+func TestACallThatWasParkedTooLongIsNeverSentAndIsRefusedLate(t *testing.T) {
+	w := NewWindow[int](10, 1)
+	w.Offer(1, 0)
+	w.Offer(2, 0)
+	w.Answered(false)
+	if _, step := w.Next(1699 * time.Millisecond); step != None || w.Held() != 1 {
+		t.Errorf("it got step %d early, and %d calls are held", step, w.Held())
+	}
+	at, waits := w.Due(1699 * time.Millisecond)
+	if _, step := w.Next(at); !waits || at != 1700*time.Millisecond || step != Refuse {
+		t.Errorf("at %v it got step %d", at, step)
+	}
+}

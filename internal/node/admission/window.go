@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // A marked answer takes shrink from a window, and any other adds grow. So a window halves in
 // each round trip while all its calls are marked, and grows by a quarter while none is.
@@ -11,11 +14,23 @@ const shrink, grow = 0.5, 0.25
 // by then have more under way than a leader can refuse before the doors give up, which marks nothing.
 const Unproven = 1024
 
+// UnprovenFinishing is the same for finishing calls, since a door cannot tell the false ones.
+const UnprovenFinishing = 4096
+
+// A stream that starts within pressedFor of a mark for its member gets one part in pressedShare of its caller's limit.
+const pressedFor, pressedShare = time.Second, 128
+
+// A Pressure is when a door last saw one of a member's calls marked. It is safe for concurrent use.
+type Pressure struct{ until atomic.Int64 }
+
+// Marked says that a call of the member's has been marked.
+func (p *Pressure) Marked(now time.Duration) { p.until.Store(int64(now + pressedFor)) }
+
 // A Window bounds the calls that a door has under way for one caller. The caller is told its
 // size. One that sends more gains nothing: the excess is parked, and is refused only after
-// ParkFor. So refusals come no faster than the limit allows in that time, polite or not.
+// RefuseAfter. So refusals come no faster than the limit allows in that time, polite or not.
 type Window[T any] struct {
-	// Invariant: the calls that are under way, parked or delayed are at most limit together.
+	// Invariant: the calls that are under way, parked or late are at most limit together.
 	limit int
 	size  float64 // from 1 to limit
 	// Beyond unproven, it grows only while half of it is in use.
@@ -26,6 +41,7 @@ type Window[T any] struct {
 
 	underWay int
 	parked   fifo[waiting[T]] // for room
+	late     fifo[waiting[T]] // they were parked for too long to be sent, and wait to be refused
 	delayed  fifo[waiting[T]] // they are under way still, but have been refused
 }
 
@@ -50,11 +66,19 @@ func NewWindow[T any](limit, unproven int) Window[T] {
 	return Window[T]{limit: limit, unproven: unproven, size: float64(min(limit, unproven))}
 }
 
+// Start says that the caller has a new stream. If its member has its share already, the window starts narrow.
+// Otherwise callers that move in an overload bring all that they have held back, and a leader does nothing but refuse it.
+func (w *Window[T]) Start(member *Pressure, now time.Duration) {
+	if now < time.Duration(member.until.Load()) {
+		w.size = min(w.size, float64(max(w.limit/pressedShare, 1)))
+	}
+}
+
 // Size returns how many calls may be under way.
 func (w *Window[T]) Size() int { return int(w.size) }
 
 // Held returns how many calls the window has not finished with.
-func (w *Window[T]) Held() int { return w.underWay + w.parked.len() }
+func (w *Window[T]) Held() int { return w.underWay + w.parked.len() + w.late.len() }
 
 // Offer takes a new call.
 func (w *Window[T]) Offer(item T, now time.Duration) Step {
@@ -95,12 +119,17 @@ func (w *Window[T]) resize(marked bool) {
 
 // Next returns a call whose wait is over, and what to do with it. Call it until it says None.
 func (w *Window[T]) Next(now time.Duration) (item T, _ Step) {
+	for w.parked.len() > 0 && w.parked.first().until <= now {
+		missed := w.parked.pop()
+		missed.until += RefuseAfter - ParkFor
+		w.late.push(missed)
+	}
 	switch {
 	case w.delayed.len() > 0 && w.delayed.first().until <= now:
 		w.underWay--
 		return w.delayed.pop().item, Answer
-	case w.parked.len() > 0 && w.parked.first().until <= now:
-		return w.parked.pop().item, Refuse
+	case w.late.len() > 0 && w.late.first().until <= now:
+		return w.late.pop().item, Refuse
 	case w.parked.len() > 0 && w.underWay < w.Size():
 		w.underWay++
 		return w.parked.pop().item, Send
@@ -111,6 +140,9 @@ func (w *Window[T]) Next(now time.Duration) (item T, _ Step) {
 // Due returns when Next must be called, if any call waits.
 func (w *Window[T]) Due(now time.Duration) (at time.Duration, waits bool) {
 	at = now + ParkFor
+	if w.late.len() > 0 {
+		at = min(at, w.late.first().until)
+	}
 	if w.delayed.len() > 0 {
 		at = min(at, w.delayed.first().until)
 	}
@@ -120,5 +152,5 @@ func (w *Window[T]) Due(now time.Duration) (at time.Duration, waits bool) {
 			at = now
 		}
 	}
-	return at, w.delayed.len()+w.parked.len() > 0
+	return at, w.delayed.len()+w.parked.len()+w.late.len() > 0
 }

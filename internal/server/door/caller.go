@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
 // A caller has one budget at a door, which its requests, its bytes and their decoding all draw on.
@@ -36,10 +37,17 @@ const (
 	maxReceiving = 8
 )
 
+// A member is what one member's callers have in common at this door.
+type member struct {
+	share    netpoll.Share // of the poller
+	pressure admission.Pressure
+}
+
 // A caller is one identity, over all its connections to this door. It outlives
 // them while it has calls in flight or debts, so reconnecting resets nothing.
 type caller struct {
 	id        domain.TerminalID
+	member    *member
 	gateway   bool
 	limits    domain.CallerLimits
 	receiving chan struct{}
@@ -59,21 +67,33 @@ type caller struct {
 
 	impoliteUntil time.Duration // when it will have paid for last ignoring its window
 
-	// Finishing calls have a window of their own, so that they never wait behind new work.
-	newWork, finishing admission.Window[*request]
-	due, timing        bool // they are in the parking's list; a timer will put them there
+	// Finishing calls have a window of their own, so that they never wait behind new work. Awaits have a third.
+	newWork, finishing, awaits admission.Window[*request]
+	due, timing                bool // they are in the parking's list; a timer will put them there
 }
 
 func (d *Door) newCaller(who identity.Identity) *caller {
 	c := &caller{id: who.Terminal, gateway: who.Role == identity.RoleGateway, limits: d.Limits.Gateway, receiving: make(chan struct{}, maxReceiving)}
+	shared, _ := d.members.LoadOrStore(c.id.Member(), new(member))
+	c.member = shared.(*member)
 	if who.Role == identity.RoleTerminal {
 		c.limits = d.Limits.Terminal
 	}
 	c.newWork = admission.NewWindow[*request](c.limits.InFlight, admission.Unproven)
-	c.finishing = admission.NewWindow[*request](c.backlog(), c.backlog()) // a gateway's waiters all come back at once
+	c.finishing = admission.NewWindow[*request](c.backlog(), admission.UnprovenFinishing)
+	c.awaits = admission.NewWindow[*request](c.backlog(), c.backlog()) // a gateway's waiters all come back at once
 	c.finishing.Roomy = true
+	c.awaits.Roomy = true
 	c.window.Store(int32(c.newWork.Size()))
 	return c
+}
+
+// start is for a stream that begins, or that stops being a standby.
+func (c *caller) start(now time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.newWork.Start(&c.member.pressure, now)
+	c.window.Store(int32(c.newWork.Size()))
 }
 
 // backlog bounds what others can make a caller have: its finishing calls, its watches,
@@ -245,7 +265,7 @@ func (d *Door) forgetIdle(now time.Duration) {
 	maps.DeleteFunc(d.callers, func(_ domain.TerminalID, c *caller) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return len(c.conns)+c.streams+c.calls+c.watches+c.newWork.Held()+c.finishing.Held() == 0 && c.budget.Used(now) == 0
+		return len(c.conns)+c.streams+c.calls+c.watches+c.newWork.Held()+c.finishing.Held()+c.awaits.Held() == 0 && c.budget.Used(now) == 0
 	})
 }
 

@@ -65,7 +65,7 @@ type Door struct {
 	standbys standbys
 
 	unfinished unfinished
-	shares     sync.Map // of the poller, by member
+	members    sync.Map // of *member, by id; only operators can add members
 
 	grpc      *grpc.Server
 	http      *http.Server

@@ -40,7 +40,7 @@ func (d *Door) serveFrames(c *conn) {
 	f := &frames{conn: c}
 	f.in = frame.Reader{From: f, Limit: maxMessage}
 	raw := c.under.Conn.(*netpoll.Conn)
-	raw.Share = d.shareOf(c.caller().id.Member())
+	raw.Share = &c.caller().member.share
 	c.under.queue = netpoll.NewQueue(raw)
 	var p *domain.Problem
 	f.done, p = c.caller().open(true)
@@ -56,12 +56,6 @@ func (d *Door) serveFrames(c *conn) {
 			f.done()
 		}
 	}
-}
-
-// shareOf returns a member's share of the poller. Only operators can add members.
-func (d *Door) shareOf(member domain.MemberID) *netpoll.Share {
-	share, _ := d.shares.LoadOrStore(member, new(netpoll.Share))
-	return share.(*netpoll.Share)
 }
 
 // Read is for f.in. It first accounts for what that holds already.

@@ -21,8 +21,9 @@ type parking struct {
 func (d *Door) tendLater(c *caller, now time.Duration) {
 	first, waits := c.newWork.Due(now)
 	second, finishingWaits := c.finishing.Due(now)
-	switch wait := min(first, second) - now; {
-	case !waits && !finishingWaits, c.due:
+	third, awaitsWait := c.awaits.Due(now)
+	switch wait := min(first, second, third) - now; {
+	case !waits && !finishingWaits && !awaitsWait, c.due:
 	case wait <= 0:
 		d.tendSoon(c)
 	case !c.timing: // a timer that runs already is for a call that has waited longer
@@ -53,6 +54,7 @@ func (d *Door) tendParked() {
 	d.Hold()
 	for _, c := range due {
 		d.tend(c, &c.finishing)
+		d.tend(c, &c.awaits)
 		d.tend(c, &c.newWork)
 		c.mu.Lock()
 		c.due = false

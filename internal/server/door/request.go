@@ -48,6 +48,16 @@ func (c *caller) makes(r call.Request) call.Call {
 	return call.Call{Caller: c.id, Gateway: c.gateway, Request: r}
 }
 
+func (c *caller) windowFor(r call.Request) *admission.Window[*request] {
+	if c.makes(r).Class() != call.Finishing {
+		return &c.newWork
+	}
+	if _, await := r.(*call.Await); await {
+		return &c.awaits
+	}
+	return &c.finishing
+}
+
 // submit takes a request, which is then no longer the caller's, and sees that it is
 // answered. The backend must be flushed afterwards.
 func (r *request) submit(now time.Duration) {
@@ -60,10 +70,7 @@ func (r *request) submit(now time.Duration) {
 		r.finish(d.stopped())
 		return
 	}
-	r.window = &c.newWork
-	if c.makes(r.call).Class() == call.Finishing {
-		r.window = &c.finishing
-	}
+	r.window = c.windowFor(r.call)
 
 	c.mu.Lock()
 	step := r.window.Offer(r, now)
@@ -111,6 +118,9 @@ func (r *request) answered(answer call.Answer, marked bool) {
 	r.measure(answer, now)
 	problem, refused := answer.(*domain.Problem)
 	delay := marked && refused && passing(problem)
+	if marked {
+		c.member.pressure.Marked(now)
+	}
 
 	c.mu.Lock()
 	if delay {

@@ -61,6 +61,7 @@ func (s *session) step() (pause time.Duration, _ error) {
 		}
 	}
 	if s.batch.Hello.GetListen() && s.door.standDown(s) {
+		s.conn.caller().start(s.door.now())
 		s.door.listen(s)
 	}
 	return s.take(), nil
@@ -75,6 +76,7 @@ func (s *session) begin(hello *pb.Hello) *domain.Problem {
 		return p
 	}
 	s.begun = true
+	s.conn.caller().start(d.now())
 	// Nobody else has the outbox yet. Its first batch is sent only once the session has joined.
 	s.out.welcome = d.welcome(s.conn.caller().id)
 	s.out.leave = d.Leaving()

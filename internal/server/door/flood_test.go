@@ -1,0 +1,49 @@
+package door
+
+import (
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire/wiretest"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+func TestAStreamStartsNarrowWhileItsMemberIsMarked(t *testing.T) {
+	r := newRig(t)
+	s := r.connect(alice, false)
+	r.backend.with(func() { r.backend.marking = true })
+	open := uint32(r.door.Limits.Terminal.InFlight)
+	serial := 2
+	r.eventually("a new stream of the same member is narrow", func() bool {
+		s.do(payRequest(serial))
+		serial++
+		return r.connect(identity.Terminal(domain.Terminal(1, uint32(serial))), false).welcome.Window < open/100
+	})
+	s.do(payRequest(1))
+	if got := r.connect(bob, false).welcome.Window; got != open {
+		t.Errorf("another member's first window is %d, want %d", got, open)
+	}
+}
+
+func TestOnlyAwaitsMayAllComeAtOnce(t *testing.T) {
+	const sent = admission.UnprovenFinishing + 1000
+	for text, parked := range map[string]int64{
+		`await {resource {name: "a"} ticket: 2}`:  0,
+		`release {resource {name: "a"} token: 7}`: 1000,
+	} {
+		r := newRig(t)
+		r.backend.answerWith(hold)
+		s := r.connect(identity.Gateway(alice.Terminal), false)
+		for range sent {
+			s.send(wiretest.Parse(new(pb.Request), text))
+		}
+		r.eventually("each is sent on or parked", func() bool { return int64(r.backend.holding())+r.door.counts.parked.Load() == sent })
+		if got := r.door.counts.parked.Load(); got != parked {
+			t.Errorf("of %d times {%s}, %d were parked, want %d", sent, text, got, parked)
+		}
+		r.backend.answerWith(commitAll)
+		r.backend.release(&domain.Released{})
+	}
+}
