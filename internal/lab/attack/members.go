@@ -189,12 +189,12 @@ func oldVotes(c *caller) {
 	c.floodAboutPayments(256, c.smallest, func(p *pb.PayRequest) *pb.Request { return vote(p.Id, rand.N(2) == 0) })
 }
 
-// oldIDs makes every call about a payment, with ids from any time in the past.
+// oldIDs makes every call about a payment, with ids from any time in the past, and as far in the future.
 func oldIDs(c *caller) {
 	c.flood(func() *pb.Request {
 		pay := c.pay(fresh, c.waiting())
 		id := pay.GetPay().Id
-		id.Time = 1 + rand.Uint64N(id.Time)
+		id.Time = 1 + rand.Uint64N(2*id.Time)
 		return pick([]*pb.Request{pay, vote(id, true), cancel(id), status(id, false)})
 	})
 }
@@ -244,11 +244,12 @@ func queue(c *caller) {
 	})
 }
 
-// reads asks for the longest pages, and probes for other members' accounts and payments.
+// reads asks for the longest pages and the shortest, and probes for other members' accounts and payments.
 func reads(c *caller) {
 	c.flood(func() *pb.Request {
 		return pick([]*pb.Request{
 			{Body: &pb.Request_Feed{Feed: &pb.FeedRequest{}}},
+			{Body: &pb.Request_Feed{Feed: &pb.FeedRequest{Limit: 1}}},
 			{Body: &pb.Request_Statement{Statement: &pb.StatementRequest{Account: c.account()}}},
 			{Body: &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: 1 + rand.Uint64N(100_000)}}},
 			status(&pb.PaymentId{Proposer: &pb.Terminal{Member: 1, Number: 1}, Anchor: c.account(), Key: []byte(fresh), Time: uint64(c.Time)}, false),

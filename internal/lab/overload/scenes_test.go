@@ -109,6 +109,9 @@ func TestStorms(t *testing.T) {
 			if !c.impolite && (all.SlowestAnswer > 2*second || all.Unanswered > 0) {
 				t.Errorf("the slowest answer took %v, and %d never came", all.SlowestAnswer, all.Unanswered)
 			}
+			if light.Refusals > 0 || light.Unanswered > 0 || light.SlowestAnswer > 2*second || !c.impolite && light.Wait(0.99, storm) > 500*ms {
+				t.Errorf("the light member was refused %d times, and its slowest answer took %v", light.Refusals, light.SlowestAnswer)
+			}
 			// The excess must wait at the clients, where it costs nothing.
 			if !c.impolite && c.load == 3 && all.Refusals > capacity/10 {
 				t.Errorf("%d attempts were refused", all.Refusals)
@@ -144,6 +147,16 @@ func TestMembersShareEquallyHoweverManyClientsTheyHave(t *testing.T) {
 	t.Logf("they committed %.0f and %.0f a second", few, many)
 	if min(few, many) < 0.45*capacity {
 		t.Error("one had less than its share")
+	}
+}
+
+func TestAShortStallIsNotOverload(t *testing.T) {
+	t.Parallel()
+	stalled, after := Span{second, second + 600*ms}, Span{second + 600*ms, 4 * second}
+	light, crowds := play(Scene{Length: after.To, Stalled: stalled, Crowds: fourMembers(0.5, Span{0, after.To}, false, false)})
+	all := Together(append(crowds, light)...)
+	if took := recovery(all, after); took > second || all.Refusals > 0 {
+		t.Errorf("recovery took %v, and %d attempts were refused", took, all.Refusals)
 	}
 }
 

@@ -26,6 +26,7 @@ type rig struct {
 	invitations map[domain.ServerID]int
 	outcomes    int
 	marks       int
+	logged      int // calls
 	tags        uint64
 	silent      domain.ServerID
 }
@@ -76,6 +77,7 @@ func (r *rig) ask(c call.Call, hold time.Duration) (tag uint64) {
 func (r *rig) pass(d time.Duration) {
 	r.time += d
 	for e := r.Propose(); e != nil; e = r.Propose() {
+		r.logged += len(e.Calls)
 		r.Applied(r.shard.Apply(e))
 	}
 	r.Tend()
@@ -95,6 +97,12 @@ func refusedAs(code domain.Code) func(call.Answer) bool {
 		problem, ok := answer.(*domain.Problem)
 		return ok && problem.Reason == code
 	}
+}
+
+// served reports whether a call has a result.
+func (r *rig) served(tag uint64) bool {
+	_, refused := r.answers[tag].(*domain.Problem)
+	return r.answers[tag] != nil && !refused
 }
 
 func (r *rig) passInSteps(d time.Duration) {
@@ -124,7 +132,7 @@ func TestFloodsTakeOnlyTheirMembersBudget(t *testing.T) {
 				r.ask(call.Call{Caller: shardtest.Operator, Request: &call.Feed{Limit: 1}}, time.Second)}
 			entry := r.Propose()
 			r.Applied(r.shard.Apply(entry))
-			if len(entry.Calls) > 0 || r.answers[others[0]] == nil || r.answers[others[1]] == nil {
+			if len(entry.Calls) > 0 || !r.served(others[0]) || !r.served(others[1]) {
 				t.Errorf("the first entry has %d calls, and the others got %v and %v", len(entry.Calls), r.answers[others[0]], r.answers[others[1]])
 			}
 			r.passInSteps(time.Second)
@@ -132,7 +140,59 @@ func TestFloodsTakeOnlyTheirMembersBudget(t *testing.T) {
 			if most := r.Limits.Budget.OtherWork / r.cost(request); served == 0 || served > most || len(r.answers) != int(r.tags) {
 				t.Errorf("%d were served in a second, want 1 to %d; %d of %d were answered", served, most, len(r.answers), r.tags)
 			}
+			later := r.ask(call.Call{Caller: hostile, Request: &call.Feed{Limit: 1}}, time.Second)
+			r.pass(tickEvery)
+			if r.logged != 1 || !r.served(later) {
+				t.Errorf("%d of the flood were logged, and after it its member got %v", r.logged-1, r.answers[later])
+			}
 		})
+	}
+}
+
+// Its member has no budget left, so only a call that is taken for a finishing one is served.
+func TestOnlyTrueClaimsToBeFinishingNeedNoBudget(t *testing.T) {
+	r := newRig()
+	do := func(request call.Request) call.Answer {
+		tag := r.ask(call.Call{Caller: hostile, Request: request}, 500*time.Millisecond)
+		r.passInSteps(800 * time.Millisecond)
+		return r.answers[tag]
+	}
+	lock := call.OnResource{Resource: domain.Resource{Owner: hostile.Member(), Name: "a"}}
+	token := do(&call.Acquire{OnResource: lock, Ticket: 1, Serial: 1, TTL: 20 * time.Second}).(*domain.Standing).Lease.Token
+	do(&call.Acquire{OnResource: lock, Ticket: 2, Serial: 2, TTL: time.Minute, WaitLimit: time.Minute})
+	invited := shardtest.Transfer(honest, 1, 2, 1, 1, hostile, domain.Terminal(3, 1)).Request.(*call.Pay)
+	own := shardtest.Transfer(hostile, 2, 1, 2, 1, honest).Request.(*call.Pay)
+	invited.Terms.VoteTimeout = time.Minute
+	own.Terms.VoteTimeout = time.Minute
+	r.ask(call.Call{Caller: honest, Request: invited}, time.Second)
+	do(own)
+	r.Limits.Budget.OtherWork = 1
+	do(&call.Statement{OnAccount: call.OnAccount{Account: 1}, Limit: domain.MaxPage})
+
+	vote := &call.Vote{ID: invited.ID, Digest: invited.Terms.Digest(invited.ID), Yes: true}
+	for _, step := range []struct {
+		what    string
+		request call.Request
+		served  bool
+	}{
+		{"a waiter's await", &call.Await{OnResource: lock, Ticket: 2, Wait: true}, true},
+		{"an invented await", &call.Await{OnResource: lock, Ticket: 3, Wait: true}, false},
+		{"an invented vote", &call.Vote{ID: domain.PaymentID{Proposer: honest, Anchor: 2, Time: shardtest.IDTime}, Yes: true}, false},
+		{"an invited vote", vote, true},
+		{"that vote again", vote, false},
+		{"cancelling an open payment", &call.Cancel{ID: own.ID}, true},
+		{"cancelling it again", &call.Cancel{ID: own.ID}, false},
+		{"a renewal", &call.Renew{OnResource: lock, Token: token, TTL: 40 * time.Second}, true},
+		{"a renewal that is not due", &call.Renew{OnResource: lock, Token: token, TTL: 40 * time.Second}, false},
+		{"an invented release", &call.Release{OnResource: lock, Token: token + 9}, false},
+		{"a release", &call.Release{OnResource: lock, Token: token}, true},
+		{"that release again", &call.Release{OnResource: lock, Token: token}, false},
+		{"renewing what was released", &call.Renew{OnResource: lock, Token: token, TTL: 40 * time.Second}, false},
+	} {
+		answer := do(step.request)
+		if step.served && !r.served(r.tags) || !step.served && !refusedAs(domain.Overloaded)(answer) {
+			t.Errorf("%s got %+v", step.what, answer)
+		}
 	}
 }
 

@@ -32,6 +32,8 @@ func TestADebtOutlivesTheConnection(t *testing.T) {
 	r.eventually("the connection closes", func() bool { return r.door.Connections() == 0 })
 	r.door.caller(alice.Terminal).charge(time.Hour, r.door.now())
 	r.door.forgetIdle(r.door.now())
+	r.dialFrames(alice)
+	r.eventually("it connects again", func() bool { return r.door.Connections() == 1 })
 	if c := r.door.caller(alice.Terminal); c == nil || c.charge(0, r.door.now()) < time.Hour/2 {
 		t.Error("the debt was forgotten")
 	}

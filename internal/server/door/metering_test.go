@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -29,9 +30,10 @@ func (c *trailing) Write(b []byte) (int, error) {
 }
 
 // TLS looks ahead if an alert seems to follow a record. So one step can both
-// meet the debt for bytes and return a batch, which brings a debt of its own.
+// meet the debt for bytes and return a batch, which brings a longer debt of its own.
 func TestABatchThatComesWithAPauseEndsItsSessionOnce(t *testing.T) {
-	r := newRig(t)
+	const short, long = 100 * time.Millisecond, 400 * time.Millisecond
+	r := newRig(t, func(c *Config) { c.Limits.Terminal.RequestsPerSecond = int(refusalCost * time.Second / long) })
 	config := must(r.authority.Issue(alice)).ClientTLS()
 	config.NextProtos = []string{frame.Protocol}
 	config.InsecureSkipVerify = true
@@ -42,17 +44,20 @@ func TestABatchThatComesWithAPauseEndsItsSessionOnce(t *testing.T) {
 	c.Write(documentedHello)
 	must(c.Recv())
 
-	const long = 400 * time.Millisecond
 	caller := r.door.caller(alice.Terminal)
-	full := r.door.now() + time.Second
-	caller.charge(time.Second+long, r.door.now())
+	r.eventually("the hello is charged", func() bool { return caller.charge(0, -budgetBurst) > long })
+	began := r.door.now()
+	caller.mu.Lock()
+	caller.budget = ratelimit.Bucket{}
+	caller.budget.Charge(began, budgetBurst+short)
+	caller.mu.Unlock()
 	const alert = 21
 	raw.trailer = []byte{alert}
 	c.Send(&pb.ClientBatch{})
 	raw.Conn.(*net.TCPConn).CloseWrite()
 
 	r.eventually("its session ends", func() bool { return len(caller.allSessions()) == 0 })
-	if early := full - time.Second + long - r.door.now(); early > 0 {
+	if early := began + long - r.door.now(); early > 0 {
 		t.Errorf("it was read %v before its pause was over", early)
 		time.Sleep(2 * early)
 	}
