@@ -21,6 +21,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [What a yes signs](consent.md) | Only the debits and leases that the application names | Trusting it to read the terms; a check in the server |
 | [Forgetting](history.md) | A time in each id, from a clock of its own, and a floor | Sequence numbers; filters; wall clocks |
 | [Consistent cuts](consistent-cuts.md) | A number on every link packet | Pausing the cluster |
+| [Auditing history](audit-tallies.md) | A tally in each segment's row; a restore keeps the authority | Sums kept by the auditor, or logged after each audit |
 | [Tokens after a restore](token-generations.md) | A generation from the operator's folder, given by activating | The clock; a counter in the backup; a generation in the cluster file |
 
 **Speed**

@@ -41,18 +41,5 @@ audit pays for it. Servers do not lie, so the hash need not be cryptographic.
 
 Legs that are on their way belong to neither sum. So the audit first reads each shard's link cursors and gives them to the others.
 
-Reading is limited by time and not by bytes: 1 ms of work, then four times as long at rest. A busy machine stretches both. With
-22 million accounts on 16 x 3, an audit took 16 s with no payments running and 63 s while the machine was overloaded by them.
-That cluster had under 2 million payments. For more, one shard was filled offline with a sixteenth of 20 million accounts and 48
-million payments. Its audit took 141 s and 32 s of CPU, and its garbage took the server from 0.5 to 1.0 GB resident. Its backup took 46 s and
-13 s of CPU. Collecting garbage and sending are outside the limit, which is why both are above a fifth of a core.
-
-What an audit costs the wait of payments has not been measured on a quiet machine. An audit reads all history, so it grows
-with it. Keeping the sums of the last audit would mend that, and is not built.
-
-## Numbering cuts
-
-Cuts are counted from 1. The door reads every shard's last number, and asks for one more than the highest. Its own replica's number would
-not do: if that replica lags, it names a cut that has been taken, and a backup misses payments that had committed. The read also means that
-retries while a shard is down take no cuts, which would push out one that a backup is reading. A shard that has reached a number ignores
-it, so late and repeated calls are harmless. Numbering by the clock saved the read, and [broke restores](token-generations.md).
+Reading is limited by time and not by bytes: 2 ms of work, then as long at rest. A busy machine stretches both. Collecting garbage and sending are outside the limit.
+[Auditing history](audit-tallies.md) has the figures, and says how an audit does without the sealed rows.
