@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
 // A cluster with sealed history is backed up, commits more, and is replaced while it still runs.
@@ -26,7 +27,7 @@ func TestARestoreWithHistoryAndAGap(t *testing.T) {
 	limits := domain.DefaultLimits()
 	limits.Shard.Window = 2 * time.Second
 	limits.Shard.SegmentRows = 4
-	old := localtest.Start(t, localcluster.Options{Limits: &limits})
+	old := localtest.Start(t, localcluster.Options{Limits: &limits, Archive: &clusterfile.Archive{}}) // it keeps nothing that is archived
 	localtest.Open(t, old, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 1_000_000})
 	credentials, err := client.LoadCredentials(localtest.Enrol(t, old, "1.1"))
 	noError(t, err)
@@ -64,6 +65,21 @@ func TestARestoreWithHistoryAndAGap(t *testing.T) {
 	noError(t, os.WriteFile(keyFile, []byte(key.String()), 0o600))
 	sh := newShell(t, "TOLLGATE_CLUSTER="+old.Dir, "BACKUP="+backup, "KEY="+key.Recipient().String())
 	sealed, neverSent := pay(), payer.NewID(terms)
+	_, _ = awaitFloor(neverSent)
+	localtest.Eventually(t, func(context.Context) error {
+		pay()
+		archived, _ := filepath.Glob(filepath.Join(old.Dir, clusterfile.LocalArchive, "*", "shard-0", "00000002-*"))
+		for _, id := range old.Servers() {
+			if kept, _ := filepath.Glob(filepath.Join(old.DataDir(id), history.Folder, "00000001-*")); len(kept) > 0 || len(archived) == 0 {
+				return errors.New("the first segment is not yet in the archive alone")
+			}
+		}
+		return nil
+	})
+	sh.play(`
+$ tollgate audit --full 2>/dev/null | tail -n 1
+No sealed row has changed, on any replica.
+`)
 	for range 2 {
 		_, _ = awaitFloor(payer.NewID(terms))
 		sh.play(`
