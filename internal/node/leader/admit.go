@@ -111,48 +111,17 @@ func paymentBytes(t *domain.Terms, proposer domain.TerminalID) int {
 	for _, fence := range t.Fences {
 		bytes += 16 + len(fence.Resource.Name)
 	}
-	return bytes * (1 + votersAtMost(t, proposer))
+	return bytes * (1 + admission.VotersAtMost(t, proposer))
 }
 
-// votersAtMost counts a terminal twice if it is named twice, which saves making a list.
-func votersAtMost(t *domain.Terms, proposer domain.TerminalID) int {
-	voters := len(t.Voters)
-	for _, leg := range t.Legs {
-		if leg.Signer != 0 && leg.Signer != proposer {
-			voters++
-		}
-	}
-	for _, fence := range t.Fences {
-		if fence.Holder != proposer {
-			voters++
-		}
-	}
-	return voters
-}
-
-func paymentCost(t *domain.Terms, proposer domain.TerminalID) int {
-	return 1 + (len(t.Legs)+len(t.Fences))/4 + votersAtMost(t, proposer)/2
-}
-
-// cost returns roughly what a request costs a leader, counted in small payments.
+// cost adds what only the shard knows to a request's cost.
 func (l *Leader) cost(request call.Request) int {
 	if l.shard.InHistory(request) {
-		return 8
+		return max(8, admission.Cost(request))
 	}
-	switch r := request.(type) {
-	case *call.Pay:
-		return paymentCost(&r.Terms, r.ID.Proposer)
-	case *call.Put:
-		return 1 + len(r.Data)/64
-	case *call.Get, *call.DeclarePool, *call.GetInviters, *call.SetInviters:
-		return 4
-	case *call.Inspect:
-		return 32
-	case *call.Statement:
-		return 1 + r.Limit/2
-	case *call.Feed: // however short its page, it may look through many postings of other members
+	if r, ok := request.(*call.Feed); ok { // however short its page, it may look through many postings of other members
 		count := l.shard.Ledger.Recent().Count
 		return 1 + int(min((count-min(count, r.Cursor))/16, 127))
 	}
-	return 1
+	return admission.Cost(request)
 }

@@ -178,6 +178,8 @@ func (l *Leader) Receive(from domain.ServerID, message peer.Message) {
 		if m.Term == l.term {
 			l.receiveWatch(from, m)
 		}
+	case *peer.ReceiptWanted:
+		l.Network.Send(from, &peer.Receipt{Sent: m.Sent})
 	case *peer.Link:
 		l.receiveLink(l.shard.Topology.ShardOfServer(from), m)
 	case *peer.AccountLookup:

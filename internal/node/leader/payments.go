@@ -20,7 +20,7 @@ func (l *Leader) receivePay(a *ask, r *call.Pay) {
 	// A fence on another shard cannot be checked here. A false one aborts its payment, and so loses the deposit.
 	class := call.Proposal
 	if len(r.Terms.Fences) > 0 && !l.claims[claimOf(a.call)] {
-		expedited := l.queue.Expedite(a.call.Caller.Member(), paymentCost(&r.Terms, r.ID.Proposer), l.Clock.Now())
+		expedited := l.queue.Expedite(a.call.Caller.Member(), admission.PaymentCost(&r.Terms, r.ID.Proposer), l.Clock.Now())
 		if expedited {
 			class = l.claim(a, true)
 		}

@@ -241,7 +241,7 @@ func (l *Leader) reinviteOne(r *reinvitation) (cost int) {
 	for door := range l.presence.doors(r.voter) {
 		if !p.Final() {
 			l.invite(p, r.voter, door)
-			cost += paymentCost(&p.Terms, p.ID.Proposer)
+			cost += admission.PaymentCost(&p.Terms, p.ID.Proposer)
 		}
 	}
 	return max(cost, 1)

@@ -22,7 +22,7 @@ var Messages = codec.NewUnion[Message](
 	&Ask{}, &Presence{}, &Reply{}, &Invite{}, &Notice{}, &Resync{},
 	&AccountLookup{}, &AccountFound{},
 	&RevocationQuery{}, &RevocationReport{},
-	&Watch{}, &Outcome{}, &HistoryAsk{},
+	&Watch{}, &Outcome{}, &HistoryAsk{}, &ReceiptWanted{}, &Receipt{},
 	&PiecesWanted{}, &Piece{},
 )
 
@@ -170,6 +170,8 @@ type (
 		Term     uint64
 		Payments []domain.PaymentID
 	}
+	// ReceiptWanted follows calls of this cost in all. It has no effect, and so needs no term.
+	ReceiptWanted struct{ Sent uint64 }
 	// Presence says which terminals listen at the door. Each list is in order, and no terminal is in both.
 	Presence struct {
 		Term              uint64
@@ -189,6 +191,8 @@ type (
 	}
 	// Outcome answers a Watch. If it has no outcome, the leader no longer has the payment, and history must be asked.
 	Outcome struct{ Payment domain.Payment }
+	// Receipt says that the leader has taken in everything up to a ReceiptWanted.
+	Receipt struct{ Sent uint64 }
 	// Invite is for a voter at the door.
 	Invite struct {
 		To         domain.TerminalID
@@ -325,6 +329,10 @@ func (m *Notice) Fields(c *codec.Coder) {
 	m.To.Fields(c)
 	m.Payment.Fields(c)
 }
+
+func (m *ReceiptWanted) Fields(c *codec.Coder) { codec.Uint(c, &m.Sent) }
+
+func (m *Receipt) Fields(c *codec.Coder) { codec.Uint(c, &m.Sent) }
 
 func (*Resync) Fields(*codec.Coder) {}
 

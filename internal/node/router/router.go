@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
@@ -58,8 +59,10 @@ type pending struct {
 	done     Done
 	shard    domain.ShardID
 	deadline time.Duration
+	tag      uint64
+	due      bool // to be sent, or sent again
 	sends    int
-	marked   bool // by its leader
+	marked   bool // by its leader, or for its wait on the way there
 	asked    int  // how many replicas it has been taken to, if it was left to history
 }
 
@@ -67,7 +70,8 @@ type shardState struct {
 	leader  peer.Leader   // that has been told our presence and calls
 	ledAt   time.Duration // when it last had a live leader
 	watches watches
-	lapsed  bool // there may be calls that have not been sent
+	path
+	lapsed bool // there may be calls that have not been sent
 }
 
 // New returns a router. firstTag must be random, so that a reply to an earlier
@@ -112,9 +116,10 @@ func (r *Router) submit(c call.Call, done Done) *domain.Problem {
 		}
 		return leaderless(shard) // votes, renewals and waiters must be back as soon as the shard is
 	}
-	r.calls = append(r.calls, &pending{call: c, done: done, shard: shard, deadline: now + answerWithin})
+	p := &pending{call: c, done: done, shard: shard, deadline: now + answerWithin, tag: r.firstTag + uint64(len(r.calls)), due: true}
+	r.calls = append(r.calls, p)
 	if r.led(shard) {
-		r.send(len(r.calls)-1, now)
+		r.offer(p, now)
 	} else {
 		r.shards[shard].lapsed = true
 	}
@@ -141,19 +146,13 @@ func (r *Router) Isolated() bool {
 		!slices.ContainsFunc(r.shards, func(s shardState) bool { return now-s.ledAt < isolatedAfter })
 }
 
-func (r *Router) send(i int, now time.Duration) {
-	p := r.calls[i]
-	p.sends++
-	leader := r.shards[p.shard].leader
-	r.mesh.Send(leader.Server, &peer.Ask{Term: leader.Term, Tag: r.firstTag + uint64(i),
-		Hold: min(maxHold, p.deadline-now-holdMargin), Call: p.call})
-}
-
 // Receive takes a leader's message, and reports whether it was one for a door.
 func (r *Router) Receive(from domain.ServerID, message peer.Message) bool {
 	switch m := message.(type) {
 	case *peer.Reply:
 		r.reply(m)
+	case *peer.Receipt:
+		r.receipt(from, m)
 	case *peer.Outcome:
 		r.outcome(&m.Payment)
 	case *peer.Invite:
@@ -231,6 +230,7 @@ func (r *Router) Resync(server domain.ServerID) {
 	leader := r.mesh.Leader(shard)
 	if leader.Server == server {
 		r.shards[shard].leader = leader
+		r.shards[shard].received = r.shards[shard].sent
 		r.sendCalls(shard, true)
 		r.shards[shard].watches.retell()
 		r.sendSomeWatches(&r.shards[shard])
@@ -240,22 +240,15 @@ func (r *Router) Resync(server domain.ServerID) {
 	r.mesh.Flush()
 }
 
-func (r *Router) sendCalls(shard domain.ShardID, again bool) {
-	now := r.clock.Now()
-	for i, p := range r.calls {
-		if p != nil && p.shard == shard && (again || p.sends == 0) {
-			r.send(i, now)
-		}
-	}
-}
-
 // Tick answers the calls that are out of time, and tells the leaders who has come and gone.
 func (r *Router) Tick() {
 	for _, w := range r.takeStrandedWatches() {
 		w.done(nil)
 	}
 	for _, p := range r.tick() {
-		if p.sends == 0 {
+		if p.sends == 0 && p.marked {
+			p.done(domain.Refuse(domain.Overloaded, "your member has its share of the way to shard %d: wait, then ask again", p.shard).After(admission.RetryAfter), true)
+		} else if p.sends == 0 {
 			p.done(leaderless(p.shard), false)
 		} else {
 			p.done(domain.Refuse(domain.Unavailable, "shard %d did not answer in time: ask again with the same id", p.shard).InDoubt(), false)
@@ -280,7 +273,8 @@ func (r *Router) tick() (overdue []*pending) {
 		if !r.led(shard) {
 			continue
 		}
-		if s.lapsed { // its leader was only quiet, and calls have gathered
+		// Its leader was only quiet, and calls have gathered; or it takes none in, and most that wait have run out of time.
+		if s.lapsed || s.waiting != nil && s.waiting.Len() > 2*len(r.calls) {
 			r.sendCalls(shard, false)
 		}
 		r.sendSomeWatches(s)

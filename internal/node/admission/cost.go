@@ -1,0 +1,44 @@
+package admission
+
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// VotersAtMost counts a terminal twice if it is named twice, which saves making a list.
+func VotersAtMost(t *domain.Terms, proposer domain.TerminalID) int {
+	voters := len(t.Voters)
+	for _, leg := range t.Legs {
+		if leg.Signer != 0 && leg.Signer != proposer {
+			voters++
+		}
+	}
+	for _, fence := range t.Fences {
+		if fence.Holder != proposer {
+			voters++
+		}
+	}
+	return voters
+}
+
+// PaymentCost is the Cost of a proposal, and of each invitation that is sent again.
+func PaymentCost(t *domain.Terms, proposer domain.TerminalID) int {
+	return 1 + (len(t.Legs)+len(t.Fences))/4 + VotersAtMost(t, proposer)/2
+}
+
+// Cost returns roughly what a request costs a leader, counted in small payments.
+func Cost(request call.Request) int {
+	switch r := request.(type) {
+	case *call.Pay:
+		return PaymentCost(&r.Terms, r.ID.Proposer)
+	case *call.Put:
+		return 1 + len(r.Data)/64
+	case *call.Get, *call.DeclarePool, *call.GetInviters, *call.SetInviters:
+		return 4
+	case *call.Inspect:
+		return 32
+	case *call.Statement:
+		return 1 + r.Limit/2
+	}
+	return 1
+}
