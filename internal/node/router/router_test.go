@@ -29,6 +29,7 @@ type rig struct {
 	presence []*peer.Presence
 	watched  map[domain.PaymentID]bool
 	answers  []string
+	receipts []*peer.Receipt // that the leader owes
 }
 
 type port struct {
@@ -61,6 +62,8 @@ func (r *rig) deliver(to domain.ServerID, d peer.Delivery) {
 		switch m := message.(type) {
 		case *peer.Ask:
 			r.asks = append(r.asks, m)
+		case *peer.ReceiptWanted:
+			r.receipts = append(r.receipts, &peer.Receipt{Sent: m.Sent})
 		case *peer.Presence:
 			r.presence = append(r.presence, m)
 		case *peer.Watch:

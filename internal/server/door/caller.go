@@ -51,7 +51,6 @@ type caller struct {
 	gateway   bool
 	limits    domain.CallerLimits
 	receiving chan struct{}
-	aside     sync.Mutex   // held while a long batch of frames is taken, so that they keep one thread at most
 	window    atomic.Int32 // the size of newWork, for its streams to be told
 
 	mu        sync.Mutex

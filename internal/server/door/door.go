@@ -64,6 +64,9 @@ type Door struct {
 	sender   sender
 	standbys standbys
 
+	longBatches *netpoll.Turns
+	entrances   sync.Map // to those, by member
+
 	unfinished unfinished
 	members    sync.Map // of *member, by id; only operators can add members
 
@@ -103,6 +106,7 @@ func New(config Config) *Door {
 		callers:   make(map[domain.TerminalID]*caller),
 	}
 	d.unfinished.byMember = map[domain.MemberID]*holding{}
+	d.longBatches = netpoll.NewTurns(max(1, netpoll.Threads()/4))
 	d.stopping, d.beginStop = context.WithCancel(context.Background())
 	d.sender = sender{pace: config.Pace, work: make(chan *outbox), stop: d.stopping.Done()}
 	d.sender.pacer = d.Poller.Deferred(d.sender.keepPace)

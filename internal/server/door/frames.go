@@ -131,12 +131,15 @@ func (f *frames) step() (rest func()) {
 	return nil
 }
 
-// stepAside takes a long batch.
+// stepAside takes a long batch. Members take turns at that, on a few threads. Otherwise
+// hundreds of callers would each be ready to run ahead of the poller and the replica.
 func (f *frames) stepAside() {
-	c := f.conn.caller()
-	c.aside.Lock()
+	d := f.conn.under.door
+	entrance, _ := d.entrances.LoadOrStore(f.conn.caller().id.Member(), d.longBatches.NewEntrance())
+	turn := netpoll.Turn{Of: entrance.(*netpoll.Turns)}
+	turn.Take()
 	rest := f.step()
-	c.aside.Unlock()
+	turn.Give()
 	if rest != nil {
 		rest()
 	}
