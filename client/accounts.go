@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"iter"
 	"math/big"
 	"time"
 
@@ -68,14 +69,57 @@ func (c *Client) SetDelegates(ctx context.Context, account uint64, delegates ...
 // Statement reads a page of an account's postings, newest first. The first
 // page's cursor is empty. A limit of zero means the most, which is 200.
 func (c *Client) Statement(ctx context.Context, account uint64, cursor string, limit uint32) (Page, error) {
+	return c.StatementBetween(ctx, account, time.Time{}, time.Time{}, cursor, limit)
+}
+
+// StatementBetween is Statement for the postings that are dated at or after from, and before until. A zero time
+// leaves that end open. Give the same times for every page. The first pages may be empty, and say More.
+//
+// If a server's clock has been set back, the statement is still an unbroken run of postings, so its balances add up:
+// it begins at the last that is dated before until, and stops when it meets one that is dated before from.
+func (c *Client) StatementBetween(ctx context.Context, account uint64, from, until time.Time, cursor string, limit uint32) (Page, error) {
 	return c.page(ctx, &pb.Request{Body: &pb.Request_Statement{
-		Statement: &pb.StatementRequest{Account: account, Cursor: cursor, Limit: limit}}})
+		Statement: &pb.StatementRequest{Account: account, Cursor: cursor, Limit: limit, FromUs: dateBound(from), UntilUs: dateBound(until)}}})
+}
+
+// dateBound keeps a time from before 1970 from being taken for none.
+func dateBound(t time.Time) int64 {
+	if t.IsZero() {
+		return 0
+	}
+	return max(t.UnixMicro(), 1)
 }
 
 // Feed reads a page of the postings of all the member's accounts, oldest first
 // on each shard. A cursor is good for ever: store it with what was read.
 func (c *Client) Feed(ctx context.Context, cursor string, limit uint32) (Page, error) {
 	return c.page(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: &pb.FeedRequest{Cursor: cursor, Limit: limit}}})
+}
+
+// followLimit is the page that a follower asks for while it keeps up. A leader charges by the size that is asked for.
+const followLimit = 15
+
+// Follow yields the pages of the feed that have postings, from a cursor on, and waits for more as they are posted on
+// any shard. No posting is missed or repeated, whichever servers fail. It reads no faster than the pages are taken.
+// It yields an error last, when the context ends or it is refused for a lasting reason.
+func (c *Client) Follow(ctx context.Context, cursor string) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
+		request := &pb.FeedRequest{Cursor: cursor, Wait: true}
+		for {
+			page, err := c.page(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: request}})
+			if err != nil {
+				yield(Page{}, err)
+				return
+			}
+			if len(page.Postings) > 0 && !yield(page, nil) {
+				return
+			}
+			request = &pb.FeedRequest{Cursor: page.Cursor, Wait: true}
+			if !page.More || len(page.Postings) == 0 {
+				request.Limit = followLimit
+			}
+		}
+	}
 }
 
 func (c *Client) account(ctx context.Context, request *pb.Request) (Account, error) {

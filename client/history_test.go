@@ -242,4 +242,20 @@ func TestStatementsAndFeedsPageAcrossSegmentsRowsAndMemory(t *testing.T) {
 		rest := readAll(early.Cursor, feed)
 		check("the feed, from a cursor that is older than the segments", slices.Concat(early.Postings, rest))
 	}
+
+	// Ranges that meet have each posting once, wherever they meet.
+	all := readAll("", func(cursor string) (client.Page, error) { return f.voter.Feed(ctx, cursor, 0) })
+	var joined []client.Posting
+	dates := []time.Time{{}, all[0].Posted, all[100].Posted, all[made/2].Posted, all[made-100].Posted, {}}
+	for i, until := range dates[1:] {
+		part := readAll("", func(cursor string) (client.Page, error) {
+			return f.voter.StatementBetween(ctx, 2, dates[i], until, cursor, 37)
+		})
+		slices.Reverse(part)
+		if i > 0 && (len(part) == 0 || !part[0].Posted.Equal(dates[i])) {
+			t.Fatalf("the range from %v until %v does not begin with the posting of that time: it has %d", dates[i], until, len(part))
+		}
+		joined = append(joined, part...)
+	}
+	check("the ranges", joined)
 }

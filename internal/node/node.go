@@ -250,6 +250,8 @@ func (n *Node) receive(from domain.ServerID, message peer.Message) {
 		n.answerInquiry(from, m)
 	case *peer.HistoryAsk:
 		n.History.Ask(from, m)
+	case *peer.PostingsQuery:
+		n.History.ReportPostings(from, m, n.Shard.Ledger.Recent())
 	case *peer.PiecesWanted:
 		n.History.SendPieces(from, m)
 	case *peer.Piece:

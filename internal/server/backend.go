@@ -18,6 +18,10 @@ func (s *server) Depart(t domain.TerminalID)           { s.node.Router.SetPresen
 func (s *server) IDTime() domain.IDTime                { return s.node.IDTime() }
 func (s *server) Revoked(t domain.TerminalID) bool     { return s.node.Revoked(t) }
 
+func (s *server) AwaitPostings(member domain.MemberID, cursors []uint64, done func(more bool)) []domain.ShardID {
+	return s.node.Router.AwaitPostings(member, cursors, done)
+}
+
 func (s *server) Watch(caller domain.TerminalID, id domain.PaymentID, done func(*domain.Payment)) {
 	s.node.Router.Watch(caller, id, done)
 }

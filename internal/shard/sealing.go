@@ -38,9 +38,12 @@ type Segment struct {
 	Earliest, Below domain.IDTime
 	// It has the postings after the last segment's, through this one.
 	Postings uint64
-	Begun    domain.WallTime
-	Version  version.Number // of its postings' encoding
-	Tally    Tally          // zero until it is sealed
+	// None of those is dated before PostedFrom. No posting of this segment or an earlier one is dated after PostedBy.
+	PostedFrom, PostedBy domain.WallTime
+
+	Begun   domain.WallTime
+	Version version.Number // of its postings' encoding
+	Tally   Tally          // zero until it is sealed
 	// Hash is that of its rows, and Chain that of the last segment's Chain and all the above. Both are zero until it is sealed.
 	Hash, Chain [sha256.Size]byte
 }
@@ -50,6 +53,8 @@ func (g *Segment) Fields(c *codec.Coder) {
 	codec.Uint(c, &g.Earliest)
 	codec.Uint(c, &g.Below)
 	codec.Uint(c, &g.Postings)
+	codec.Int(c, &g.PostedFrom)
+	codec.Int(c, &g.PostedBy)
 	codec.Int(c, &g.Begun)
 	codec.Uint(c, &g.Version)
 	g.Tally.Fields(c)
@@ -103,6 +108,7 @@ type Catalogue struct {
 	begunBy  mark          // the one that was the floor's when the last segment was begun
 	earliest domain.IDTime // for the next segment
 	started  uint64        // how many ids have been proposed, or cancelled before that
+	dates    postingDates
 }
 
 // A mark is how things stood at one moment. The floor rises to it one window of lease time later.
@@ -134,6 +140,7 @@ func (k *Catalogue) Fields(c *codec.Coder) {
 	k.begunBy.Fields(c)
 	codec.Uint(c, &k.earliest)
 	codec.Uint(c, &k.started)
+	k.dates.Fields(c)
 }
 
 // CatalogueOf returns the catalogue of the shard that is on a disk.
@@ -216,6 +223,7 @@ func (s *Shard) advanceHistory(e *Entry) {
 		k.Begun.Tally = e.Seal.Tally
 		k.Begun.Chain = k.Begun.Link(k.Sealed.Chain)
 		k.Sealed = k.Begun
+		k.dates.forget(k.Sealed.Postings)
 		s.dirty.Put(rows.Segments.Key(k.Sealed.Number), &k.Sealed)
 	}
 	s.noteArchival(e.Archival)
@@ -242,6 +250,8 @@ func (s *Shard) beginSegmentIfDue(window time.Duration) {
 		return
 	}
 	k.Begun = Segment{Number: k.Sealed.Number + 1, Earliest: k.earliest, Below: k.Floor, Postings: postings, Begun: s.Now.Wall, Version: s.Version}
+	k.Begun.PostedFrom = k.UnsealedFrom()
+	k.Begun.PostedBy = k.dates.latest
 	k.earliest = k.Floor
 	k.begunBy = k.passed
 	s.Ledger.Seal(postings)
@@ -261,4 +271,5 @@ func (s *Shard) noteHistory() {
 	s.Coordinator.Late = s.Coordinator.Late[:0]
 	s.Catalogue.started += s.Coordinator.Started
 	s.Coordinator.Started = 0
+	s.Catalogue.dates.note(s.Ledger.Recent().Count, s.Now.Wall, s.Catalogue.Begun.Number)
 }

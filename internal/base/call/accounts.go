@@ -33,6 +33,11 @@ type (
 		OnAccount
 		Cursor uint64 // zero for the first page
 		Limit  int
+		// From, unless it is zero, ends the statement at the first posting that is dated before it.
+		From domain.WallTime
+		// Until, unless it is zero, skips postings until one is dated before it. It is set for the
+		// first page, and after each that was Seeking. Then Cursor may be the number of any posting.
+		Until domain.WallTime
 	}
 	// Feed is answered with *domain.Postings from one shard, oldest first.
 	Feed struct {
@@ -78,6 +83,8 @@ func (r *Statement) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Account)
 	codec.Uint(c, &r.Cursor)
 	codec.Int(c, &r.Limit)
+	codec.Int(c, &r.From)
+	codec.Int(c, &r.Until)
 }
 
 func (r *Feed) Fields(c *codec.Coder) {

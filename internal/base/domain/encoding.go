@@ -146,6 +146,7 @@ func (p *Postings) Fields(c *codec.Coder) {
 	codec.Slice(c, &p.Postings)
 	codec.Uint(c, &p.Cursor)
 	c.Bool(&p.More)
+	c.Bool(&p.Seeking)
 }
 
 func (l *Lease) Fields(c *codec.Coder) {

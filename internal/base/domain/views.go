@@ -109,6 +109,7 @@ type Postings struct {
 	Postings []Posting
 	Cursor   uint64 // for the next request
 	More     bool
+	Seeking  bool // the newest posting of a statement's range has yet to be found
 }
 
 // A Lease is the right to one slot of a resource.

@@ -37,15 +37,77 @@ func (l *load) readHistory() {
 	postings := l.oracle.payments.postings[home]
 	from, limit := pick(l.world, postings...), pick(l.world, 1, 7, 300)
 	var request call.Request = &call.Feed{OnShard: call.OnShard{To: home}, Cursor: from.Number, Limit: limit}
-	switch l.rand.IntN(4) {
+	switch l.rand.IntN(6) {
 	case 0:
 		request = &call.Statement{OnAccount: call.OnAccount{Account: from.Account}, Cursor: pick(l.world, 0, from.Number), Limit: limit}
+	case 4:
+		dates := []domain.WallTime{pick(l.world, 0, pick(l.world, postings...).At), pick(l.world, postings...).At + 1}
+		l.readRange(t, call.Statement{OnAccount: call.OnAccount{Account: from.Account}, From: slices.Min(dates), Until: slices.Max(dates), Limit: limit})
+		return
+	case 5:
+		cursors := l.feedEnds()
+		cursors[home] = pick(l.world, cursors[home], from.Number)
+		l.follow(pick(l.world, l.servers...), t.id.Member(), cursors, func(bool) {})
+		return
 	case 1, 2:
 		if len(known) > 0 {
 			request = &call.Status{ID: pick(l.world, known...).id, Detail: l.chance(0.5)}
 		}
 	}
 	t.send(pick(l.world, l.servers...), request, ignore)
+}
+
+// readRange follows a statement's cursors, each at any door, until the start of its range is found.
+func (l *load) readRange(t *terminal, request call.Statement) {
+	t.send(pick(l.world, l.servers...), &request, func(answer call.Answer) {
+		if page, ok := answer.(*domain.Postings); ok && page.Seeking {
+			next := request
+			next.Cursor = page.Cursor
+			l.readRange(t, next)
+		}
+	})
+}
+
+// follow has a door wait for a member's postings. It may skip only those of others, and must not wait for long.
+func (w *world) follow(door *server, member domain.MemberID, from []uint64, then func(more bool)) {
+	if door.node() == nil {
+		return
+	}
+	p := door.process
+	p.whenAwake(func() {
+		cursors, pauses, ended := slices.Clone(from), p.pauses, false
+		end := func(more bool) {
+			if ended {
+				w.fail("answers", "%v ended a wait for postings twice", door)
+			}
+			ended = true
+			for home, cursor := range cursors {
+				for _, skipped := range w.oracle.payments.postings[home][from[home]:cursor] {
+					w.counts["postings skipped for a follower"]++
+					if member == 0 || skipped.Owner == member {
+						w.fail("history", "%v moved member %d's cursors from %v to %v, past %+v", door, member, from, cursors, skipped)
+					}
+				}
+			}
+			then(more)
+		}
+		if unread := p.node.Router.AwaitPostings(member, cursors, end); len(unread) > 0 {
+			end(true)
+		}
+		p.after(answerWithin, func() {
+			if !ended && p.pauses == pauses {
+				w.fail("termination", "%v kept a follower waiting for %v", door, answerWithin)
+			}
+		})
+	})
+}
+
+// feedEnds returns the number of each shard's last posting.
+func (w *world) feedEnds() (ends []uint64) {
+	for _, postings := range w.oracle.payments.postings {
+		ends = append(ends, uint64(len(postings)))
+	}
+	return ends
 }
 
 // historyRules check that nothing changes, or goes missing, by growing old.
@@ -139,20 +201,37 @@ func (r *historyRules) checkFeed(caller domain.TerminalID, request *call.Feed, p
 }
 
 func (r *historyRules) checkStatement(request *call.Statement, page *domain.Postings, before []domain.Posting) {
-	next := request.Cursor
-	if next == 0 && len(page.Postings) > 0 {
-		next = page.Postings[0].Number
+	all, next := r.payments.postings[page.Shard], request.Cursor
+	if request.Cursor == 0 || request.Until != 0 {
+		// The start is looked for. It is no older than it was when the question was asked.
+		next = 0
+		for _, p := range before {
+			tooNew := request.Until != 0 && p.At >= request.Until || request.Cursor != 0 && p.Number > request.Cursor
+			if p.Account == request.Account && !tooNew {
+				next = p.Number
+			}
+		}
+		if page.Seeking {
+			r.world.counts["pages spent seeking"]++
+			if page.Cursor < next || page.Cursor == request.Cursor || !page.More || len(page.Postings) > 0 {
+				r.world.fail("history", "%+v should begin at posting %d, and is %+v", request, next, page)
+			}
+			return
+		}
+		if len(page.Postings) > 0 && page.Postings[0].Number > next && (request.Until == 0 || page.Postings[0].At < request.Until) {
+			next = page.Postings[0].Number
+		}
 	}
-	if request.Cursor == 0 && slices.ContainsFunc(before, func(p domain.Posting) bool { return p.Account == request.Account && p.Number > next }) {
-		r.world.fail("fresh reads", "the statement of account %d begins at posting %d, and there was a later one", request.Account, next)
-	}
-	all := r.payments.postings[page.Shard]
+	tooOld := func() bool { return next != 0 && all[next-1].At < request.From }
 	for _, got := range page.Postings {
-		if next == 0 || got != all[next-1] || got.Account != request.Account {
-			r.world.fail("history", "the statement of account %d has %+v for posting %d", request.Account, got, next)
+		if next == 0 || got != all[next-1] || got.Account != request.Account || tooOld() {
+			r.world.fail("history", "%+v has %+v for posting %d", request, got, next)
 			return
 		}
 		next = got.Previous
+	}
+	if tooOld() && !page.More {
+		return
 	}
 	least := request.Limit
 	if r.world.archives { // a page that is slow to read ends early

@@ -214,3 +214,12 @@ func (f Lender) Postings(g *shard.Segment, owner domain.MemberID, after uint64, 
 	})
 	return found, err
 }
+
+func (f Lender) LastBefore(g *shard.Segment, account domain.AccountID, t domain.WallTime) (number uint64, err error) {
+	err = f.Read(g, func(s *segment.Segment) error {
+		posting, _, err := s.NewestAtOrBefore(account, t-1)
+		number = posting.Number
+		return err
+	})
+	return number, err
+}

@@ -23,6 +23,8 @@ const (
 	maxFarReaders = 32
 	// passOnAfter is how long a read may wait here, for the log or for its turn, before another replica should try.
 	passOnAfter = 400 * time.Millisecond
+	// maxReported bounds the postings that one report looks at, since that is done on the replica's goroutine.
+	maxReported = 1 << 14
 )
 
 // A read is a call that waits for its answer. Leaders' budgets bound how many there are.
@@ -57,6 +59,21 @@ type line struct {
 // Ask takes a call that a door has brought. Work then sees to it.
 func (h *History) Ask(door domain.ServerID, m *peer.HistoryAsk) {
 	h.readers.early = append(h.readers.early, &read{HistoryAsk: m, door: door, arrived: h.Clock.Now()})
+}
+
+// ReportPostings tells a door whose feeds have grown. It reads only memory.
+func (h *History) ReportPostings(door domain.ServerID, m *peer.PostingsQuery, recent ledger.Recent) {
+	report := &peer.PostingsReport{After: min(m.After, recent.Count), Through: recent.Count}
+	if report.After+1 < recent.First() || report.Through-report.After > maxReported {
+		report.After = report.Through
+	}
+	for number := report.After + 1; number <= report.Through; number++ {
+		report.Owners = append(report.Owners, recent.At(number).Owner)
+	}
+	slices.Sort(report.Owners)
+	report.Owners = slices.Compact(report.Owners)
+	h.Network.Send(door, report)
+	h.Network.Hurry(door)
 }
 
 func (h *History) startReads(s *shard.Shard) {

@@ -23,6 +23,7 @@ var Messages = codec.NewUnion[Message](
 	&AccountLookup{}, &AccountFound{},
 	&RevocationQuery{}, &RevocationReport{},
 	&Watch{}, &Outcome{}, &HistoryAsk{}, &ReceiptWanted{}, &Receipt{},
+	&PostingsQuery{}, &PostingsReport{},
 	&PiecesWanted{}, &Piece{},
 )
 
@@ -142,6 +143,14 @@ type (
 		Tag uint64
 		call.InHistory
 		Call call.Call
+	}
+	// PostingsQuery asks which members have postings with a number above After.
+	PostingsQuery struct{ After uint64 }
+	// PostingsReport lists the owners of the postings that follow After, through the last that the replica
+	// has applied. After is higher than the query's if the replica would have had to look too far back.
+	PostingsReport struct {
+		After, Through uint64
+		Owners         []domain.MemberID
 	}
 	// RevocationQuery asks whether an operator has been revoked.
 	RevocationQuery struct {
@@ -311,6 +320,14 @@ func (m *HistoryAsk) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Tag)
 	m.InHistory.Fields(c)
 	m.Call.Fields(c)
+}
+
+func (m *PostingsQuery) Fields(c *codec.Coder) { codec.Uint(c, &m.After) }
+
+func (m *PostingsReport) Fields(c *codec.Coder) {
+	codec.Uint(c, &m.After)
+	codec.Uint(c, &m.Through)
+	codec.Uints(c, &m.Owners)
 }
 
 func (m *Presence) Fields(c *codec.Coder) {

@@ -22,6 +22,8 @@ const (
 	maxHold    = 1200 * time.Millisecond
 	holdMargin = 300 * time.Millisecond
 	retryAfter = 100 * time.Millisecond
+	// askNextAfter is how long one replica has to answer from history before the next is asked too.
+	askNextAfter = 500 * time.Millisecond
 	// isolatedAfter counts from when the mesh has given the last leader up.
 	isolatedAfter = 300 * time.Millisecond
 )
@@ -50,6 +52,9 @@ type Router struct {
 	shards   []shardState
 	everLed  bool // some shard has had a leader within reach
 
+	historyAsks []historyAsk // those of the last askNextAfter, in order
+	following   following
+
 	present map[domain.TerminalID]struct{}
 	moved   []domain.TerminalID // since the leaders were last told
 }
@@ -66,11 +71,20 @@ type pending struct {
 	asked    int  // how many replicas it has been taken to, if it was left to history
 }
 
+// A historyAsk is one sending of a call to a replica, which may be alive and yet never answer, as when its disk stalls.
+type historyAsk struct {
+	tag   uint64
+	asked int // the call's count, with this one
+	at    time.Duration
+	call.InHistory
+}
+
 type shardState struct {
 	leader  peer.Leader   // that has been told our presence and calls
 	ledAt   time.Duration // when it last had a live leader
 	watches watches
 	path
+	feeds  feedState
 	lapsed bool // there may be calls that have not been sent
 }
 
@@ -155,6 +169,8 @@ func (r *Router) Receive(from domain.ServerID, message peer.Message) bool {
 		r.receipt(from, m)
 	case *peer.Outcome:
 		r.outcome(&m.Payment)
+	case *peer.PostingsReport:
+		wake(r.noteReport(r.topology.ShardOfServer(from), m), true)
 	case *peer.Invite:
 		r.terminals.Invite(m.To, &m.Invitation)
 	case *peer.Notice:
@@ -214,12 +230,24 @@ func (r *Router) askHistory(tag uint64, p *pending, h *call.InHistory) bool {
 		}
 		if r.mesh.Alive(next) {
 			p.asked++
+			r.historyAsks = append(r.historyAsks, historyAsk{tag, p.asked, r.clock.Now(), *h})
 			r.mesh.Send(next, &peer.HistoryAsk{Tag: tag, InHistory: *h, Call: p.call})
 			r.mesh.Hurry(next)
 			return true
 		}
 	}
 	return false
+}
+
+// askPastSilentReplicas takes calls on to another replica. The first answer wins.
+func (r *Router) askPastSilentReplicas(now time.Duration) {
+	for len(r.historyAsks) > 0 && now-r.historyAsks[0].at >= askNextAfter {
+		a := r.historyAsks[0]
+		r.historyAsks = r.historyAsks[1:]
+		if i := a.tag - r.firstTag; i < uint64(len(r.calls)) && r.calls[i] != nil && r.calls[i].asked == a.asked {
+			r.askHistory(a.tag, r.calls[i], &a.InHistory)
+		}
+	}
 }
 
 // Resync tells a server afresh who is here and what is unanswered, if it leads.
@@ -245,6 +273,7 @@ func (r *Router) Tick() {
 	for _, w := range r.takeStrandedWatches() {
 		w.done(nil)
 	}
+	wake(r.tendFeeds(), false)
 	for _, p := range r.tick() {
 		if p.sends == 0 && p.marked {
 			p.done(domain.Refuse(domain.Overloaded, "your member has its share of the way to shard %d: wait, then ask again", p.shard).After(admission.RetryAfter), true)
@@ -282,6 +311,7 @@ func (r *Router) tick() (overdue []*pending) {
 		s.lapsed = false
 		r.everLed = true
 	}
+	r.askPastSilentReplicas(now)
 	r.tellPresence()
 	return overdue
 }

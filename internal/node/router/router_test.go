@@ -29,7 +29,8 @@ type rig struct {
 	presence []*peer.Presence
 	watched  map[domain.PaymentID]bool
 	answers  []string
-	receipts []*peer.Receipt // that the leader owes
+	receipts []*peer.Receipt   // that the leader owes
+	history  []domain.ServerID // that calls were taken to
 }
 
 type port struct {
@@ -64,6 +65,8 @@ func (r *rig) deliver(to domain.ServerID, d peer.Delivery) {
 			r.asks = append(r.asks, m)
 		case *peer.ReceiptWanted:
 			r.receipts = append(r.receipts, &peer.Receipt{Sent: m.Sent})
+		case *peer.HistoryAsk:
+			r.history = append(r.history, to)
 		case *peer.Presence:
 			r.presence = append(r.presence, m)
 		case *peer.Watch:
@@ -297,4 +300,18 @@ func TestANewLeaderIsToldOfWatchesAFewAtATimeAndOfEveryMembersSoon(t *testing.T)
 	if len(r.watched) != many+1 {
 		t.Errorf("after a second it has been told of %d", len(r.watched))
 	}
+}
+
+func TestHistoryIsAskedOfAnotherReplicaIfOneIsSilent(t *testing.T) {
+	r := newRig(t)
+	r.elect(2, 5)
+	r.submit(read())
+	r.answer(2, 0, &call.InHistory{})
+	r.run(askNextAfter + tick)
+	if len(r.history) != 2 || r.history[0] == r.history[1] {
+		t.Fatalf("the call was taken to %v, want two replicas", r.history)
+	}
+	r.answer(3, 0, &domain.Payment{})
+	r.run(2 * time.Second)
+	r.expect(1, "done")
 }

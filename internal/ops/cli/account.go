@@ -70,19 +70,27 @@ func (r *run) printAccounts(accounts ...client.Account) error {
 
 func statementCommand() *cobra.Command {
 	var (
-		cursor string
-		limit  uint32
+		cursor, fromText, untilText string
+		limit                       uint32
 	)
 	cmd := connected(&cobra.Command{
 		Use: "statement ACCOUNT", Short: "Show an account's postings, newest first",
-		Example: "  tollgate account statement 7 --limit 50",
-		Args:    cobra.ExactArgs(1),
+		Example: `  tollgate account statement 7 --limit 50
+  tollgate account statement 7 --from 2027-01-01 --until 2027-02-01`,
+		Args: cobra.ExactArgs(1),
 	}, func(r *run) error {
 		number, err := parseAccount(r.args[0])
 		if err != nil {
 			return err
 		}
-		page, err := r.Statement(r.ctx, number, cursor, limit)
+		dates, err := parseAll([]string{fromText, untilText}, parseDate)
+		if err != nil {
+			return err
+		}
+		page := client.Page{Cursor: cursor, More: true}
+		for err == nil && page.More && len(page.Postings) == 0 {
+			page, err = r.StatementBetween(r.ctx, number, dates[0], dates[1], page.Cursor, limit)
+		}
 		if err != nil {
 			return err
 		}
@@ -96,7 +104,22 @@ func statementCommand() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&cursor, "cursor", "", "where the last page ended")
 	cmd.Flags().Uint32Var(&limit, "limit", 20, "postings on the page, at most 200")
+	cmd.Flags().StringVar(&fromText, "from", "", "the start of a range: a day in UTC, or a time such as 2027-01-31T09:00:00+01:00")
+	cmd.Flags().StringVar(&untilText, "until", "", "the end of the range, which is not part of it")
 	return cmd
+}
+
+// parseDate returns the zero time for an empty text.
+func parseDate(text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	for _, layout := range []string{time.DateOnly, time.RFC3339} {
+		if t, err := time.Parse(layout, text); err == nil {
+			return t, nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("%q is not a date: write 2027-01-31, or 2027-01-31T09:00:00Z", text)
 }
 
 func feedCommand() *cobra.Command {
@@ -114,18 +137,18 @@ cursor. Store the cursor with what you read: it is good for ever.`,
   tollgate account feed --follow`,
 		Args: cobra.NoArgs,
 	}, func(r *run) error {
+		if follow {
+			return r.follow(cursor)
+		}
 		for {
 			ctx, cancel := r.step()
 			page, err := r.Feed(ctx, cursor, 0)
 			cancel()
-			if follow && r.cmd.Context().Err() != nil {
-				return nil
-			}
 			if err != nil {
 				return err
 			}
 			cursor = page.Cursor
-			last := !page.More && !follow
+			last := !page.More
 			if len(page.Postings) > 0 || last && r.json {
 				if err := r.printPage(page); err != nil {
 					return err
@@ -135,14 +158,23 @@ cursor. Store the cursor with what you read: it is good for ever.`,
 				r.note("to go on from here: --cursor %s", cursor)
 				return nil
 			}
-			if !page.More {
-				time.Sleep(500 * time.Millisecond)
-			}
 		}
 	})
 	cmd.Flags().StringVar(&cursor, "cursor", "", "where the last reading ended; by default the beginning")
-	cmd.Flags().BoolVar(&follow, "follow", false, "keep reading until interrupted")
+	cmd.Flags().BoolVar(&follow, "follow", false, "print postings as they are made, until interrupted")
 	return cmd
+}
+
+func (r *run) follow(cursor string) error {
+	for page, err := range r.Follow(r.cmd.Context(), cursor) {
+		if err == nil {
+			err = r.printPage(page)
+		}
+		if err != nil && r.cmd.Context().Err() == nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *run) printPage(page client.Page) error {

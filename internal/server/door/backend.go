@@ -17,6 +17,8 @@ type Backend interface {
 	Submit(c call.Call, done router.Done)
 	// Watch is router.Router's.
 	Watch(caller domain.TerminalID, id domain.PaymentID, done func(*domain.Payment))
+	// AwaitPostings is router.Router's.
+	AwaitPostings(member domain.MemberID, cursors []uint64, done func(more bool)) (unread []domain.ShardID)
 	// Flush sends what Submit has queued. Call it once after each batch.
 	Flush()
 	// Arrive and Depart say that a terminal now listens at this door, or no

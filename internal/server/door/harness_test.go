@@ -65,6 +65,10 @@ func (b *fakeBackend) Submit(c call.Call, done router.Done) {
 	}
 }
 
+func (*fakeBackend) AwaitPostings(domain.MemberID, []uint64, func(bool)) []domain.ShardID {
+	return []domain.ShardID{0}
+}
+
 func (b *fakeBackend) Watch(_ domain.TerminalID, _ domain.PaymentID, done func(*domain.Payment)) {
 	b.with(func() { b.watches = append(b.watches, done) })
 }

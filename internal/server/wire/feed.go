@@ -14,8 +14,9 @@ const feedCursorVersion = 1
 // A Feed asks for a page of every shard's postings. It never reaches the backend itself.
 type Feed struct {
 	call.Feed
+	Wait    bool
 	first   int      // the shard whose postings come first; it rotates, so that none starves
-	cursors []uint64 // by shard
+	Cursors []uint64 // by shard
 }
 
 // A feedPage is the answer to a Feed.
@@ -25,7 +26,7 @@ type feedPage struct {
 }
 
 func feedIn(in *pb.FeedRequest, shards int) (call.Request, *domain.Problem) {
-	f := &Feed{Feed: call.Feed{Limit: int(min(in.Limit, domain.MaxPage))}, cursors: make([]uint64, shards)}
+	f := &Feed{Feed: call.Feed{Limit: int(min(in.Limit, domain.MaxPage))}, Wait: in.Wait, Cursors: make([]uint64, shards)}
 	if f.Limit == 0 {
 		f.Limit = domain.MaxPage
 	}
@@ -46,7 +47,7 @@ func feedIn(in *pb.FeedRequest, shards int) (call.Request, *domain.Problem) {
 		return nil, badCursor()
 	}
 	f.first = int(numbers[1])
-	f.cursors = numbers[2:]
+	f.Cursors = numbers[2:]
 	return f, nil
 }
 
@@ -56,21 +57,31 @@ func badCursor() *domain.Problem {
 
 func (f *Feed) cursor() string {
 	b := binary.AppendUvarint([]byte{feedCursorVersion}, uint64(f.first))
-	for _, cursor := range f.cursors {
+	for _, cursor := range f.Cursors {
 		b = binary.AppendUvarint(b, cursor)
 	}
 	return base64.RawURLEncoding.EncodeToString(b)
 }
 
-// Part returns what to ask of one shard.
-func (f *Feed) Part(s call.OnShard) call.Request {
-	return &call.Feed{OnShard: s, Cursor: f.cursors[s.To], Limit: max(f.Limit/len(f.cursors), 1)}
+// Part returns what to ask of one shard, when so many are asked.
+func (f *Feed) Part(shard domain.ShardID, asked int) call.Request {
+	return &call.Feed{OnShard: call.OnShard{To: shard}, Cursor: f.Cursors[shard], Limit: max(f.Limit/asked, 1)}
+}
+
+// Unmoved returns the answer of a shard that has nothing to read.
+func (f *Feed) Unmoved(shard domain.ShardID) call.Answer {
+	return &domain.Postings{Shard: shard, Cursor: f.Cursors[shard]}
+}
+
+// Empty returns a page with no postings.
+func (f *Feed) Empty(more bool) call.Answer {
+	return &feedPage{page: &pb.PostingPage{Cursor: f.cursor(), More: more}}
 }
 
 // Merge makes one page of the shards' answers to their parts, and reports whether
 // any cursor moved. A shard's cursor moves only past postings that are in the page.
 func (f *Feed) Merge(answers []call.Answer) (_ call.Answer, moved bool) {
-	shards, page := len(f.cursors), new(pb.PostingPage)
+	shards, page := len(f.Cursors), new(pb.PostingPage)
 	for i := range shards {
 		shard := (f.first + i) % shards
 		part, ok := answers[shard].(*domain.Postings)
@@ -80,8 +91,8 @@ func (f *Feed) Merge(answers []call.Answer) (_ call.Answer, moved bool) {
 		}
 		page.Postings = append(page.Postings, postingsOut(part)...)
 		page.More = page.More || part.More
-		moved = moved || part.Cursor != f.cursors[shard]
-		f.cursors[shard] = part.Cursor
+		moved = moved || part.Cursor != f.Cursors[shard]
+		f.Cursors[shard] = part.Cursor
 	}
 	f.first = (f.first + 1) % shards
 	page.Cursor = f.cursor()

@@ -4,7 +4,6 @@ package wire
 
 import (
 	"cmp"
-	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -98,11 +97,7 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 	case *pb.SetDelegatesRequest:
 		return &call.SetDelegates{OnAccount: account(m.Account), Delegates: numbers[domain.MemberID](m.Delegates), Replaces: domain.Revision(m.Replaces)}, nil
 	case *pb.StatementRequest:
-		cursor, err := strconv.ParseUint(cmp.Or(m.Cursor, "0"), 10, 64)
-		if err != nil {
-			return nil, badCursor()
-		}
-		return &call.Statement{OnAccount: account(m.Account), Cursor: cursor, Limit: int(m.Limit)}, nil
+		return statementIn(m)
 	case *pb.FeedRequest:
 		return feedIn(m, t.Shards())
 

@@ -3,7 +3,6 @@ package wire
 import (
 	"fmt"
 	"math"
-	"strconv"
 	"strings"
 	"time"
 
@@ -56,7 +55,7 @@ func AnswerOut(answer call.Answer) proto.Message {
 	case *domain.Account:
 		return accountOut(a)
 	case *domain.Postings:
-		return &pb.PostingPage{Postings: postingsOut(a), Cursor: strconv.FormatUint(a.Cursor, 10), More: a.More}
+		return &pb.PostingPage{Postings: postingsOut(a), Cursor: statementCursor(a), More: a.More}
 	case *feedPage:
 		return a.page
 	case *mergedInviters:

@@ -26,6 +26,8 @@ type Segments interface {
 	Posting(g *shard.Segment, number uint64) (domain.Posting, error)
 	// Postings returns up to limit of those that follow a number and are a member's, or anyone's if that is zero.
 	Postings(g *shard.Segment, owner domain.MemberID, after uint64, limit int) ([]domain.Posting, error)
+	// LastBefore returns the number of an account's last posting that is dated before a time, or zero.
+	LastBefore(g *shard.Segment, account domain.AccountID, t domain.WallTime) (uint64, error)
 }
 
 // A Reader serves one call.
@@ -43,6 +45,7 @@ type Reader struct {
 
 	catalogue *shard.Catalogue
 	page      ledger.Page // the last that was read
+	rowsRead  int
 }
 
 // Answer returns the answer to a call that the shard has permitted.

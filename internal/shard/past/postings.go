@@ -31,13 +31,21 @@ func (r *Reader) statement(request *call.Statement, last uint64) (call.Answer, e
 	if out.Cursor > last {
 		return notItsOwn(), nil
 	}
-	for out.Cursor != 0 && len(out.Postings) < request.Limit {
+	out.Seeking = request.Until != 0
+	if err := r.seek(request, out); err != nil {
+		return nil, err
+	}
+	for out.Cursor != 0 && !out.Seeking && len(out.Postings) < request.Limit {
 		posting, err := r.posting(out.Cursor)
 		if err != nil {
 			return nil, err
 		}
 		if posting.Account != request.Account {
 			return notItsOwn(), nil
+		}
+		if request.From != 0 && posting.At < request.From {
+			out.Cursor = 0
+			break
 		}
 		out.Postings = append(out.Postings, posting)
 		out.Cursor = posting.Previous
@@ -72,6 +80,7 @@ func (r *Reader) segmentOf(posting uint64) *shard.Segment {
 }
 
 func (r *Reader) row(key []byte, v codec.Value) error {
+	r.rowsRead++
 	value := r.Rows.Get(key)
 	if value == nil {
 		return fmt.Errorf("row %q is missing: %w", key, rows.ErrCorrupt)

@@ -569,7 +569,12 @@ type StatementRequest struct {
 	// From the last page; empty for the first.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// At most 200, which is the default.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// A range of dates, in microseconds since 1970. Zero leaves that end open. Send the same with every page.
+	// The statement begins at the account's last posting that is dated before until_us, and goes back until
+	// it meets one that is dated before from_us, which it leaves out.
+	FromUs        int64 `protobuf:"varint,4,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`
+	UntilUs       int64 `protobuf:"varint,5,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,11 +630,28 @@ func (x *StatementRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *StatementRequest) GetFromUs() int64 {
+	if x != nil {
+		return x.FromUs
+	}
+	return 0
+}
+
+func (x *StatementRequest) GetUntilUs() int64 {
+	if x != nil {
+		return x.UntilUs
+	}
+	return 0
+}
+
 type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From the last page; empty for the beginning of time. Good for ever.
-	Cursor        string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Limit  uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Follows the feed. If there is nothing to read, the answer waits until there is, or for about a second.
+	// It is then an empty page. Ask again at once with each page's cursor, whatever its more says.
+	Wait          bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +698,13 @@ func (x *FeedRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *FeedRequest) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
 }
 
 type PostingPage struct {
@@ -2594,14 +2623,17 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x13SetDelegatesRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1c\n" +
 	"\tdelegates\x18\x02 \x03(\rR\tdelegates\x12\x1a\n" +
-	"\breplaces\x18\x03 \x01(\rR\breplaces\"Z\n" +
+	"\breplaces\x18\x03 \x01(\rR\breplaces\"\x8e\x01\n" +
 	"\x10StatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\";\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x17\n" +
+	"\afrom_us\x18\x04 \x01(\x03R\x06fromUs\x12\x19\n" +
+	"\buntil_us\x18\x05 \x01(\x03R\auntilUs\"O\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"k\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\"k\n" +
 	"\vPostingPage\x120\n" +
 	"\bpostings\x18\x01 \x03(\v2\x14.tollgate.v1.PostingR\bpostings\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +

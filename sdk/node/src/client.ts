@@ -5,7 +5,7 @@ import { checkConsent, type Consent } from "./consent.js";
 import type { RequestBody } from "./core/call.js";
 import type { Credentials } from "./credentials.js";
 import { TollgateError } from "./errors.js";
-import type { Invitation, Inviters, Value } from "./gen/tollgate/v1/clearing_pb.js";
+import type { Invitation, Inviters, PostingPage, Value } from "./gen/tollgate/v1/clearing_pb.js";
 import {
   type Account,
   Code,
@@ -41,6 +41,19 @@ export interface Config {
   /** Told what the handlers throw, and why a yes has become a no. By default that becomes a process warning. */
   error?(error: unknown): void;
 }
+
+/** Which page of a statement to read. Give the same dates for every page. */
+export interface StatementOptions {
+  /** The postings are dated at or after `from`, and before `until`. */
+  from?: Date;
+  until?: Date;
+  cursor?: string;
+  limit?: number;
+  signal?: AbortSignal;
+}
+
+// The page that a follower asks for while it keeps up. A leader charges by the size that is asked for.
+const followLimit = 15;
 
 // A finished vote is remembered this long, so that a delayed invitation is recognised as a repeat.
 const voteMemoryMs = 10_000;
@@ -138,6 +151,25 @@ export class Client {
     return this.call({ case: "getAccount", value: { account } }, signal);
   }
 
+  /** Reads a page of an account's postings, newest first. A page may be empty and still say `more`. */
+  statement(account: bigint, { from, until, cursor, limit, signal }: StatementOptions = {}): Promise<PostingPage> {
+    return this.call({ case: "statement", value: { account, cursor, limit, fromUs: dateBound(from), untilUs: dateBound(until) } }, signal);
+  }
+
+  /**
+   * Yields the pages of the member's feed that have postings, from a cursor on, and waits for more as they are posted
+   * on any shard. No posting is missed or repeated, whichever servers fail. Store each cursor with what was read.
+   */
+  async *follow(cursor = "", signal?: AbortSignal): AsyncGenerator<PostingPage, never> {
+    let limit = 0;
+    for (;;) {
+      const page = await this.call<PostingPage>({ case: "feed", value: { cursor, limit, wait: true } }, signal);
+      cursor = page.cursor;
+      limit = page.more && page.postings.length > 0 ? 0 : followLimit;
+      if (page.postings.length > 0) yield page;
+    }
+  }
+
   /** Reads which members may invite this terminal. None means anyone. */
   inviters(signal?: AbortSignal): Promise<Inviters> {
     return this.call({ case: "getInviters", value: {} }, signal);
@@ -210,6 +242,12 @@ export class Client {
     if (refusal) (this.config.error ?? warn)(refusal);
     return !refusal;
   }
+}
+
+/** Keeps a date from before 1970 from being taken for none. */
+function dateBound(date?: Date): bigint {
+  if (date === undefined) return 0n;
+  return date.getTime() <= 0 ? 1n : BigInt(date.getTime()) * 1000n;
 }
 
 function warn(error: unknown): void {

@@ -1,4 +1,4 @@
-export { Client, type Config } from "./client.js";
+export { Client, type Config, type StatementOptions } from "./client.js";
 export { checkConsent, type Consent } from "./consent.js";
 export { loadCredentials, type Credentials } from "./credentials.js";
 export { TollgateError } from "./errors.js";
@@ -13,6 +13,7 @@ export {
   type Leg,
   type Payment,
   type PaymentId,
+  type Posting,
   type Terminal,
   type Terms,
 } from "./gen/tollgate/v1/types_pb.js";

@@ -66,6 +66,23 @@ async function awaitStandby(t: TestContext): Promise<number> {
   }
 }
 
+test("a follower is given each new posting, and a statement has a range", async (t) => {
+  const [payer, payee] = [await connect(t, "1.1"), await connect(t, "2.1")];
+  const feed = payee.follow();
+  let posted = 0n;
+  for (let i = 0; i < 3; i++) {
+    const id = payer.newId(ownPayment);
+    const [first] = await Promise.all([feed.next(), payer.pay(id, ownPayment)]);
+    let { postings } = first.value;
+    while (postings.at(-1)!.payment === undefined || formatId(postings.at(-1)!.payment!) !== formatId(id)) ({ postings } = (await feed.next()).value);
+    if (i > 0) assert.equal(postings.length, 1);
+    posted = postings.at(-1)!.postedAtUs;
+  }
+  const from = new Date(Number(posted / 1000n));
+  assert.equal((await payee.statement(2n, { from })).postings[0].postedAtUs, posted);
+  assert.notEqual((await payee.statement(2n, { until: from })).postings[0]?.postedAtUs, posted);
+});
+
 test("a terminal says who may invite it", async (t) => {
   const [chooser, stranger] = [await connect(t, "1.2"), await connect(t, "1.1")];
   const terms = { ...ownPayment, voters: [chooser.self] };

@@ -1,0 +1,37 @@
+# Following a feed
+
+A member reconciles by reading its feed. To learn of a posting soon it had to poll, and each poll went to the leader of every shard, which must put a read in order
+with its log. A thousand members that wanted their postings within 100 ms would have made 10,000 calls a second at each leader, nearly all for nothing.
+
+We wanted an idle follower to cost the shards nothing, a posting to arrive in about 100 ms, and every promise about calls to hold as before: an answer within 2 s, nothing for a
+revoked terminal, and no queue that a slow reader can fill. Only the last option below was built, so the others' figures are arithmetic.
+
+## Options
+
+**Push postings down the stream.** A replica would keep each follower's cursor and send it what is new. That needs flow control from the client through the door to the replica,
+a way to move a subscription when either fails, a check for revocation of its own, and a second way of delivery for JSON, which has no stream. A follower that is far behind
+must still page, so there would be two paths, and a seam between them at which a posting could be lost.
+
+**Hold the call at the leader,** as a wait for a lease is held. It is little code, but every idle follower asks every leader about once a second: 1,000 calls a second for
+1,000 followers. And a feed covers all shards, so when one answers, the calls that are held at the others are wasted.
+
+**Hold the call at another replica.** The leader must still permit each one, or else nothing bounds them. The waste is the same.
+
+**Wait at the door.** The door asks each shard one question for all its followers: whose are the postings after this number? That is 20 small messages a second from each
+door that has followers, shared between the replicas, whether it has one follower or thousands. Only a member that is named reads its feed, by the same call as ever.
+
+## The choice
+
+Followers wait at the door. The door polls, and is not told, so a replica keeps nothing for it. There is no subscription to renew after an election or a lost packet, and a replica
+that is stalled costs one turn. The price is a wait of up to 50 ms.
+
+A call that is woken does not go on to read. It may have waited 1.2 s, and a read may take 1.5 s. It is answered with an empty page that says there is more, and the client asks again.
+That costs one round trip, and keeps the promise of 2 s with no second kind of deadline.
+
+The reports began as mere hints. But then an idle member's cursor would stand still, and its next posting would cost a search through everything that others had posted meanwhile.
+So the door moves cursors too, and a wrong report could skip a posting. The simulator therefore checks every move of a cursor against the true postings.
+
+A leader cannot know how many postings a page will have, so it charges by the limit. At the full limit, 1,000 busy followers could ask for five times the default
+budget for all members. So the clients ask for 15 postings while they keep up, which costs 1.
+
+`go test ./client -run - -bench Follow` times the way from a commit to its follower, and counts the reads that 1,000 idle followers cause.
