@@ -23,7 +23,7 @@ door that has followers, shared between the replicas, whether it has one followe
 ## The choice
 
 Followers wait at the door. The door polls, and is not told, so a replica keeps nothing for it. There is no subscription to renew after an election or a lost packet, and a replica
-that is stalled costs one turn. The price is a wait of up to 50 ms.
+that is stalled costs one turn. The price is up to 50 ms more for each posting.
 
 A call that is woken does not go on to read. It may have waited 1.2 s, and a read may take 1.5 s. It is answered with an empty page that says there is more, and the client asks again.
 That costs one round trip, and keeps the promise of 2 s with no second kind of deadline.
@@ -35,3 +35,5 @@ A leader cannot know how many postings a page will have, so it charges by the li
 budget for all members. So the clients ask for 15 postings while they keep up, which costs 1.
 
 `go test ./client -run - -bench Follow` times the way from a commit to its follower, and counts the reads that 1,000 idle followers cause.
+In one run of 200 payments, on one shard of a machine with more work than cores, the median was 76 ms and the 99th percentile 153 ms. There was one read for each posting, so the idle followers caused none.
+The polling alone explains a median of 25 ms. We have not found where the rest goes. A replica that does not lead may learn late that a quiet shard's last entry is replicated.

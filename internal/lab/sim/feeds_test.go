@@ -60,7 +60,7 @@ func TestOldPostingsAreFoundWithoutReadingNewerOnes(t *testing.T) {
 	s.alice.send(s.servers[0], s.small(), ignore)
 	s.runFor(time.Second)
 	s.awaitCollection()
-	all := s.oracle.payments.postings[0]
+	all, rules := s.oracle.payments.postings[0], newHistoryRules(s.oracle)
 
 	// read returns a call's first page from one replica, and how many times a segment was read for it.
 	read := func(request *call.Statement) (page *domain.Postings, reads int) {
@@ -89,7 +89,20 @@ func TestOldPostingsAreFoundWithoutReadingNewerOnes(t *testing.T) {
 		if page == nil || len(page.Postings) != 1 || reads > 6 {
 			t.Fatalf("%s: got %+v after %d reads of segments", what, page, reads)
 		}
-		rules := newHistoryRules(s.oracle)
 		rules.checkStatement(request, page, all)
+	}
+
+	// From another account's posting there is no chain to follow, so this takes several pages.
+	request := &call.Statement{OnAccount: call.OnAccount{Account: s.account(0, 2)}, Cursor: 1500, Until: all[1500].At, Limit: 1}
+	for pages := 1; s.failure == nil; pages++ {
+		page, reads := read(request)
+		if page == nil || reads > 6 || pages == 1 && !page.Seeking {
+			t.Fatalf("page %d is %+v, after %d reads of segments", pages, page, reads)
+		}
+		rules.checkStatement(request, page, all)
+		if !page.Seeking {
+			break
+		}
+		request.Cursor = page.Cursor
 	}
 }
