@@ -94,18 +94,30 @@ func Load(dirty *rows.DirtySet) *Ledger {
 	dirty.Get(accountPagesKey, &l.accountPages)
 	rows.Load(dirty.Disk(), rows.Accounts, func(page *AccountPage) {
 		for _, row := range *page {
-			l.add(account{id: row.ID, AccountSettings: row.AccountSettings, balance: row.Balance,
+			l.addUnindexed(account{id: row.ID, AccountSettings: row.AccountSettings, balance: row.Balance,
 				lastPosting: row.LastPosting, delegates: l.delegates.retain(row.Delegates), delegatesVersion: row.DelegatesVersion})
 		}
 	})
+	l.buildIndex()
 	l.postings.load(dirty)
-	l.postings.scanAfter(l.postings.count-l.behind(), func(p *domain.Posting) {
+	l.postings.scanAfter(l.postings.count-l.behind(), l.catchUp)
+	return l
+}
+
+// catchUp posts whatever of a page the accounts lack.
+func (l *Ledger) catchUp(page Page) {
+	ids := make([]domain.AccountID, 0, pageSize)
+	for i := range page {
+		ids = append(ids, page[i].Account)
+	}
+	l.accounts.Warm(ids)
+	for i := range page {
+		p := &page[i]
 		if a := l.find(p.Account); a != nil && p.Number > a.lastPosting {
 			a.balance = a.balance.Plus(domain.SumOf(p.Amount))
 			a.lastPosting = p.Number
 		}
-	})
-	return l
+	}
 }
 
 // Checkpoint gives w the counters. The dirty set has the rest.

@@ -69,9 +69,6 @@ func (s *accounts) find(id domain.AccountID) *account {
 }
 
 func (s *accounts) add(a account) (place int) {
-	if s.count%blockSize == 0 {
-		s.blocks = append(s.blocks, new([blockSize]account))
-	}
 	if 4*s.count >= 3*len(s.index) {
 		old := s.index
 		s.index = make([]indexSlot, max(16, 2*len(old)))
@@ -81,10 +78,37 @@ func (s *accounts) add(a account) (place int) {
 			}
 		}
 	}
-	*s.at(s.count) = a
-	s.count++
+	s.addUnindexed(a)
 	s.insert(indexSlot{hashOf(a.id), uint32(s.count)})
 	return s.count - 1
+}
+
+// addUnindexed is for loading, which ends with buildIndex.
+func (s *accounts) addUnindexed(a account) {
+	if s.count%blockSize == 0 {
+		s.blocks = append(s.blocks, new([blockSize]account))
+	}
+	*s.at(s.count) = a
+	s.count++
+}
+
+// buildIndex makes the index at its final size. It first reads the slots for a block of accounts, so that their cache misses overlap.
+func (s *accounts) buildIndex() {
+	size := 16
+	for 4*s.count > 3*size {
+		size *= 2
+	}
+	s.index = make([]indexSlot, size)
+	clear(s.index) // or each page of memory would be mapped twice: to be read, and then to be written
+	for first := 0; first < s.count; first += blockSize {
+		end := min(first+blockSize, s.count)
+		for place := first; place < end; place++ {
+			s.warmed += uint64(s.index[s.home(hashOf(s.at(place).id))].place)
+		}
+		for place := first; place < end; place++ {
+			s.insert(indexSlot{hashOf(s.at(place).id), uint32(place + 1)})
+		}
+	}
 }
 
 func (s *accounts) insert(slot indexSlot) {

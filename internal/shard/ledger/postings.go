@@ -82,7 +82,11 @@ func (p *postings) load(dirty *rows.DirtySet) {
 	p.saving, p.saved = p.count, p.count
 	whole := p.count - p.count%BlockSize
 	p.recent = Recent{Count: whole, before: whole}
-	p.scanAfter(whole, func(posting *domain.Posting) { p.recent.append(*posting) })
+	p.scanAfter(whole, func(page Page) {
+		for _, posting := range page {
+			p.recent.append(posting)
+		}
+	})
 }
 
 func (p *postings) checkpoint(w rows.Writer) {
@@ -133,21 +137,16 @@ func (l *Ledger) Sealable(through uint64) uint64 {
 // Seal says that the postings through a number, which Sealable gave, are to leave the live state.
 func (l *Ledger) Seal(through uint64) { l.postings.sealed = through }
 
-// scanAfter visits the postings that follow a number, and perhaps a few before, in order.
-func (p *postings) scanAfter(number uint64, visit func(*domain.Posting)) {
-	visitPage := func(page Page) {
-		for i := range page {
-			visit(&page[i])
-		}
-	}
+// scanAfter visits the pages that have the postings after a number, in order.
+func (p *postings) scanAfter(number uint64, visit func(Page)) {
 	var page Page
 	for n := number / pageSize; n < p.count/pageSize; n++ {
 		if !p.dirty.Get(rows.Postings.Key(n), &page) || len(page) != pageSize {
 			panic(rows.Failure{Err: fmt.Errorf("page %d of the postings is missing: %w", n, rows.ErrCorrupt)})
 		}
-		visitPage(page)
+		visit(page)
 	}
-	visitPage(p.tail)
+	visit(p.tail)
 }
 
 // ScanPostings visits every posting on a disk, in order.
