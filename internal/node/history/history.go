@@ -89,6 +89,7 @@ func (h *History) Work(s *shard.Shard) shard.Sealing {
 	h.startReads(s)
 	h.mend(&s.Catalogue)
 	h.startTidying(&s.Catalogue)
+	h.startReclaiming()
 	return h.startSealing(&s.Catalogue)
 }
 
@@ -140,6 +141,8 @@ func (h *History) Describe(s *shard.Shard) []metric.Reading {
 			Help: "Segments of history that this shard has sealed."},
 		{Name: "segments_uncollected", Value: int64(k.Begun.Number - min(k.Begun.Number, h.state.collected.Load())),
 			Help: "Segments that have been begun, and whose rows are still in this replica's live state. It is usually 0 or 1."},
+		{Name: "segments_reclaimed", Value: int64(h.state.reclaimed),
+			Help: "Segments whose deleted rows this replica has compacted away, or is compacting. An audit or a backup holds it back until it ends."},
 		{Name: "segments_lacking", Value: int64(h.mender.count(h.mender.own, lacking)),
 			Help: "Segments that are not archived, and whose files this replica has found missing or damaged and has yet to copy again."},
 		{Name: "segments_copied_total", Value: h.mender.copied,

@@ -36,6 +36,9 @@ type sealer struct {
 	written   atomic.Pointer[shard.Sealing]
 	collected atomic.Uint64
 	failure   atomic.Pointer[error]
+
+	reclaiming atomic.Bool
+	reclaimed  uint64 // belongs to the replica's goroutine
 }
 
 func (h *History) startSealing(k *shard.Catalogue) (written shard.Sealing) {
@@ -62,6 +65,35 @@ func (h *History) startSealing(k *shard.Catalogue) (written shard.Sealing) {
 		s.next.Store(int64(h.Clock.Now() + sealAgainAfter))
 	})
 	return written
+}
+
+// startReclaiming gives back the space of the rows that have been deleted, once no view holds them.
+func (h *History) startReclaiming() {
+	s := h.state
+	if s.reclaimed >= s.collected.Load() || s.reclaiming.Load() {
+		return
+	}
+	through := s.rows.Reclaimable()
+	if through <= s.reclaimed {
+		return
+	}
+	s.reclaimed = through
+	s.reclaiming.Store(true)
+	h.start(func() {
+		defer s.reclaiming.Store(false)
+		if err := s.reclaim(through); err != nil && !s.stopped.Load() {
+			h.Log.Error("could not give back the space of sealed rows", "error", err)
+		}
+	})
+}
+
+// reclaim begins at the first segment, so that it makes up for any attempt that failed or that a crash cut short.
+func (s *state) reclaim(through uint64) (err error) {
+	defer store.Recover(&err)
+	view := s.rows.Current()
+	defer view.Close()
+	view.Reclaim(shard.RowsBetween(shard.Segment{}, shard.SegmentOn(view, through)).All())
+	return nil
 }
 
 // seal takes the oldest segment whose rows are still here as far as it can go.

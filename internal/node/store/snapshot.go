@@ -35,6 +35,8 @@ type View struct {
 	Applied domain.Position
 	Reads   atomic.Int64 // so that its owner can tell that it is in use
 	state   *State
+	// collected is a segment through which it shows no rows.
+	collected uint64
 
 	mu       sync.RWMutex
 	snapshot *pebble.Snapshot // nil once closed
@@ -52,7 +54,7 @@ func (s *State) View() *View {
 func (s *State) Current() *View {
 	s.viewsMu.Lock()
 	defer s.viewsMu.Unlock()
-	v := &View{state: s}
+	v := &View{state: s, collected: s.collected.Load()}
 	if s.views != nil {
 		v.snapshot = s.db.NewSnapshot()
 		s.views[v] = true
@@ -111,6 +113,7 @@ func (v *View) Collect(segment uint64, ranges []rows.Range) {
 		}
 		_ = batch.Set(collectedKey, binary.BigEndian.AppendUint64(nil, segment), nil)
 		s.check("delete sealed rows", errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
+		v.state.collected.Store(segment)
 	})
 }
 

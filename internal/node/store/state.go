@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"weak"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,6 +26,8 @@ type State struct {
 	viewsMu sync.Mutex
 	views   map[*View]bool // nil once the state is closing
 
+	collected atomic.Uint64 // what Collected would return, or for a moment less
+
 	// The last Save's memory serves the next, but is not kept for it: a burst needs many megabytes.
 	spare weak.Pointer[changes]
 
@@ -45,6 +48,7 @@ func openState(s *Store) *State {
 	if value := s.State.Get(appliedKey); value != nil {
 		rows.Decode(appliedKey, value, &s.State.applied)
 	}
+	s.State.collected.Store(Collected(s.State))
 	s.State.durable = s.State.applied.Index
 	return s.State
 }

@@ -1,0 +1,35 @@
+package store
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// Reclaimable returns the last segment whose rows have been deleted, and are shown by no view that is open.
+// Any goroutine may call it.
+func (s *State) Reclaimable() uint64 {
+	if s.store.Simulated {
+		return 0 // a compaction is work that no Scheduler would see
+	}
+	s.viewsMu.Lock()
+	defer s.viewsMu.Unlock()
+	through := s.collected.Load()
+	for view := range s.views {
+		through = min(through, view.collected)
+	}
+	return through
+}
+
+// Reclaim gives back the space of deleted rows. Pebble would leave it until other writes called for a
+// compaction there, and history, which only appends, makes few that do.
+func (v *View) Reclaim(ranges []rows.Range) {
+	for _, r := range ranges {
+		if bytes.Compare(r.From, r.To) < 0 {
+			v.reading(func(s *Store) {
+				s.check("compact deleted rows", v.state.db.Compact(context.Background(), r.From, r.To, false))
+			})
+		}
+	}
+}

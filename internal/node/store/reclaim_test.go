@@ -1,0 +1,54 @@
+package store_test
+
+import (
+	"crypto/rand"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+func TestDeletedRowsGiveBackTheirSpaceOnceNoViewShowsThem(t *testing.T) {
+	const count, size = 1000, 1000
+	sealed := rows.Memory{}
+	for n := range uint64(count) {
+		value := make([]byte, size)
+		rand.Read(value)
+		sealed.Set(rows.Postings.Key(n), value)
+	}
+	fs := formatted(t, sealed)
+	o := on(fs)
+	o.Simulated = false
+	s, err := store.Open(o, func(*store.Store) {})
+	check(t, err)
+	ranges := []rows.Range{{From: rows.Postings.Key(0), To: rows.Postings.Key(count)}}
+
+	before := s.State.Current()
+	before.Collect(1, ranges)
+	after := s.State.Current()
+	if through := s.State.Reclaimable(); through != 0 {
+		t.Errorf("segment %d is called reclaimable while a view shows it", through)
+	}
+	before.Close()
+	if through := s.State.Reclaimable(); through != 1 {
+		t.Errorf("with only a later view open, segments through %d are called reclaimable", through)
+	}
+	after.Reclaim(ranges)
+	check(t, s.Close()) // which waits for Pebble to remove its old files
+	if left := bytesIn(t, fs, "/data/state"); left > count*size/10 {
+		t.Errorf("%d bytes are left of %d that were deleted", left, count*size)
+	}
+}
+
+func bytesIn(t *testing.T, fs vfs.FS, dir string) (bytes int64) {
+	names, err := fs.List(dir)
+	check(t, err)
+	for _, name := range names {
+		info, err := fs.Stat(fs.PathJoin(dir, name))
+		check(t, err)
+		bytes += info.Size()
+	}
+	return bytes
+}
