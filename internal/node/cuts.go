@@ -13,6 +13,8 @@ import (
 const (
 	// keepCutFor is how long an unread cut stops the disk from dropping old rows.
 	keepCutFor = 10 * time.Minute
+	// keepReleasedFor replaces that once a reader has finished. Two operators may have been given the same cut.
+	keepReleasedFor = 5 * time.Second
 	// maxCuts lets an audit run beside a backup. Beyond it, the oldest goes.
 	maxCuts = 3
 )
@@ -22,10 +24,11 @@ const (
 // before it logs anything from a packet with a higher one. So no part has
 // received, or seen acknowledged, what another has yet to send or apply.
 type cut struct {
-	number uint64
-	view   CutView
-	usedAt time.Duration
-	reads  int64
+	number  uint64
+	view    CutView
+	usedAt  time.Duration
+	reads   int64
+	keepFor time.Duration
 }
 
 // A CutView is the rows of a cut, and the segments that they name.
@@ -34,7 +37,7 @@ type CutView struct {
 	Segments history.Lender
 }
 
-// cuts are changed only by the replica's side.
+// cuts are kept and dropped only by the replica's side.
 type cuts struct {
 	mu   sync.Mutex
 	kept []*cut // oldest first
@@ -57,7 +60,7 @@ func (n *Node) keepCut(number uint64) {
 		oldest := n.cuts.kept[0]
 		n.cuts.drop(func(c *cut) bool { return c == oldest })
 	}
-	c := &cut{number: number, view: CutView{n.Replica.View(), n.History.Lender()}, usedAt: n.Clock.Now()}
+	c := &cut{number: number, view: CutView{n.Replica.View(), n.History.Lender()}, usedAt: n.Clock.Now(), keepFor: keepCutFor}
 	n.cuts.mu.Lock()
 	defer n.cuts.mu.Unlock()
 	n.cuts.kept = append(n.cuts.kept, c)
@@ -69,8 +72,19 @@ func (n *Node) expireCuts() {
 			c.reads = reads
 			c.usedAt = n.Clock.Now()
 		}
-		return n.Clock.Now()-c.usedAt > keepCutFor
+		return n.Clock.Now()-c.usedAt > c.keepFor
 	})
+}
+
+// ReleaseCut says that a reader has finished with a cut. Any goroutine may call it.
+func (n *Node) ReleaseCut(number uint64) {
+	n.cuts.mu.Lock()
+	defer n.cuts.mu.Unlock()
+	for _, c := range n.cuts.kept {
+		if c.number == number {
+			c.keepFor = keepReleasedFor
+		}
+	}
 }
 
 // ErrNoCut means that this replica has not applied a cut yet, or no longer keeps it.

@@ -59,6 +59,11 @@ func (s *server) ReadSegment(ctx context.Context, in *pb.ReadSegmentRequest) (*p
 	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.SegmentPiece, error) { return s.part(view).ReadSegment(in) })
 }
 
+func (s *server) ReleaseCut(_ context.Context, in *pb.ReleaseCutRequest) (*pb.Done, error) {
+	s.node.ReleaseCut(in.Cut)
+	return new(pb.Done), nil
+}
+
 func (s *server) part(view *pacedView) cutpart.Part {
 	return cutpart.Part{Shard: s.self.Shard, Topology: s.topology, Disk: view, Lender: view.Segments, Pause: view.pause}
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -92,11 +93,18 @@ func (c *Cut) progress(shard domain.ShardID, format string, args ...any) {
 	}
 }
 
-// Close closes the lines to the servers, which let the cut go by themselves.
+// Close releases the cut, which keeps every replica from giving back the space of old rows, and closes the lines.
 func (c *Cut) Close() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	var group sync.WaitGroup
 	for _, conn := range c.conns {
-		conn.Close()
+		group.Go(func() {
+			defer conn.Close()
+			_, _ = pb.NewOperatorClient(conn).ReleaseCut(ctx, &pb.ReleaseCutRequest{Cut: c.Number}) // a server that misses it lets go later
+		})
 	}
+	group.Wait()
 }
 
 // plain returns a call's error without gRPC's wrapping.

@@ -22,6 +22,7 @@ type Cuts interface {
 	ChecksumCut(context.Context, *pb.ChecksumCutRequest) (*pb.CutChecksums, error)
 	CheckSegment(context.Context, *pb.CheckSegmentRequest) (*pb.SegmentCheck, error)
 	ReadSegment(context.Context, *pb.ReadSegmentRequest) (*pb.SegmentPiece, error)
+	ReleaseCut(context.Context, *pb.ReleaseCutRequest) (*pb.Done, error)
 }
 
 // takeCut numbers a cut only after every shard has said that it has not reached that

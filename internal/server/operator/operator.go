@@ -111,6 +111,8 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 		return readCut(ctx, o, c, o.Backend.CheckSegment, in)
 	case *pb.ReadSegmentRequest:
 		return readCut(ctx, o, c, o.Backend.ReadSegment, in)
+	case *pb.ReleaseCutRequest:
+		return readCut(ctx, o, c, o.Backend.ReleaseCut, in)
 	}
 	return c.Forward(ctx, in)
 }

@@ -345,6 +345,50 @@ func (x *CutChunk) GetLast() bool {
 	return false
 }
 
+type ReleaseCutRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cut           uint64                 `protobuf:"varint,1,opt,name=cut,proto3" json:"cut,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseCutRequest) Reset() {
+	*x = ReleaseCutRequest{}
+	mi := &file_tollgate_v1_cut_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseCutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseCutRequest) ProtoMessage() {}
+
+func (x *ReleaseCutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_cut_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseCutRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseCutRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReleaseCutRequest) GetCut() uint64 {
+	if x != nil {
+		return x.Cut
+	}
+	return 0
+}
+
 type SummariseCutRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cut           uint64                 `protobuf:"varint,1,opt,name=cut,proto3" json:"cut,omitempty"`
@@ -354,7 +398,7 @@ type SummariseCutRequest struct {
 
 func (x *SummariseCutRequest) Reset() {
 	*x = SummariseCutRequest{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[5]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +410,7 @@ func (x *SummariseCutRequest) String() string {
 func (*SummariseCutRequest) ProtoMessage() {}
 
 func (x *SummariseCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[5]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +423,7 @@ func (x *SummariseCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummariseCutRequest.ProtoReflect.Descriptor instead.
 func (*SummariseCutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SummariseCutRequest) GetCut() uint64 {
@@ -402,7 +446,7 @@ type CutSummary struct {
 
 func (x *CutSummary) Reset() {
 	*x = CutSummary{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[6]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +458,7 @@ func (x *CutSummary) String() string {
 func (*CutSummary) ProtoMessage() {}
 
 func (x *CutSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[6]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +471,7 @@ func (x *CutSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutSummary.ProtoReflect.Descriptor instead.
 func (*CutSummary) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CutSummary) GetLinks() []*LinkCursors {
@@ -456,7 +500,7 @@ type LinkCursors struct {
 
 func (x *LinkCursors) Reset() {
 	*x = LinkCursors{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[7]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +512,7 @@ func (x *LinkCursors) String() string {
 func (*LinkCursors) ProtoMessage() {}
 
 func (x *LinkCursors) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[7]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +525,7 @@ func (x *LinkCursors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkCursors.ProtoReflect.Descriptor instead.
 func (*LinkCursors) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkCursors) GetApplied() uint64 {
@@ -515,7 +559,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[8]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +571,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[8]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +584,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Hold) GetShard() uint32 {
@@ -575,7 +619,7 @@ type SumCutRequest struct {
 
 func (x *SumCutRequest) Reset() {
 	*x = SumCutRequest{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[9]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +631,7 @@ func (x *SumCutRequest) String() string {
 func (*SumCutRequest) ProtoMessage() {}
 
 func (x *SumCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[9]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +644,7 @@ func (x *SumCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SumCutRequest.ProtoReflect.Descriptor instead.
 func (*SumCutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SumCutRequest) GetCut() uint64 {
@@ -662,7 +706,7 @@ type CutSums struct {
 
 func (x *CutSums) Reset() {
 	*x = CutSums{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[10]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +718,7 @@ func (x *CutSums) String() string {
 func (*CutSums) ProtoMessage() {}
 
 func (x *CutSums) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[10]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +731,7 @@ func (x *CutSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutSums.ProtoReflect.Descriptor instead.
 func (*CutSums) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CutSums) GetAccounts() uint64 {
@@ -788,7 +832,7 @@ type Money struct {
 
 func (x *Money) Reset() {
 	*x = Money{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[11]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +844,7 @@ func (x *Money) String() string {
 func (*Money) ProtoMessage() {}
 
 func (x *Money) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[11]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +857,7 @@ func (x *Money) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Money.ProtoReflect.Descriptor instead.
 func (*Money) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Money) GetCurrency() string {
@@ -858,7 +902,7 @@ type Created struct {
 
 func (x *Created) Reset() {
 	*x = Created{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[12]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +914,7 @@ func (x *Created) String() string {
 func (*Created) ProtoMessage() {}
 
 func (x *Created) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[12]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +927,7 @@ func (x *Created) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Created.ProtoReflect.Descriptor instead.
 func (*Created) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Created) GetOperator() uint32 {
@@ -932,7 +976,7 @@ type ChecksumCutRequest struct {
 
 func (x *ChecksumCutRequest) Reset() {
 	*x = ChecksumCutRequest{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[13]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +988,7 @@ func (x *ChecksumCutRequest) String() string {
 func (*ChecksumCutRequest) ProtoMessage() {}
 
 func (x *ChecksumCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[13]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1001,7 @@ func (x *ChecksumCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumCutRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumCutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChecksumCutRequest) GetCut() uint64 {
@@ -1015,7 +1059,7 @@ type CutChecksums struct {
 
 func (x *CutChecksums) Reset() {
 	*x = CutChecksums{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[14]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1071,7 @@ func (x *CutChecksums) String() string {
 func (*CutChecksums) ProtoMessage() {}
 
 func (x *CutChecksums) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[14]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1084,7 @@ func (x *CutChecksums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutChecksums.ProtoReflect.Descriptor instead.
 func (*CutChecksums) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CutChecksums) GetBuckets() []uint64 {
@@ -1074,7 +1118,7 @@ type CutItem struct {
 
 func (x *CutItem) Reset() {
 	*x = CutItem{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[15]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1130,7 @@ func (x *CutItem) String() string {
 func (*CutItem) ProtoMessage() {}
 
 func (x *CutItem) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[15]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1143,7 @@ func (x *CutItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutItem.ProtoReflect.Descriptor instead.
 func (*CutItem) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CutItem) GetHash() uint64 {
@@ -1126,7 +1170,7 @@ type CheckSegmentRequest struct {
 
 func (x *CheckSegmentRequest) Reset() {
 	*x = CheckSegmentRequest{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[16]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1182,7 @@ func (x *CheckSegmentRequest) String() string {
 func (*CheckSegmentRequest) ProtoMessage() {}
 
 func (x *CheckSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[16]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1195,7 @@ func (x *CheckSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSegmentRequest.ProtoReflect.Descriptor instead.
 func (*CheckSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckSegmentRequest) GetCut() uint64 {
@@ -1178,7 +1222,7 @@ type SegmentCheck struct {
 
 func (x *SegmentCheck) Reset() {
 	*x = SegmentCheck{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[17]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1234,7 @@ func (x *SegmentCheck) String() string {
 func (*SegmentCheck) ProtoMessage() {}
 
 func (x *SegmentCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[17]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1247,7 @@ func (x *SegmentCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentCheck.ProtoReflect.Descriptor instead.
 func (*SegmentCheck) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SegmentCheck) GetFinding() string {
@@ -1225,7 +1269,7 @@ type ReadSegmentRequest struct {
 
 func (x *ReadSegmentRequest) Reset() {
 	*x = ReadSegmentRequest{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[18]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1281,7 @@ func (x *ReadSegmentRequest) String() string {
 func (*ReadSegmentRequest) ProtoMessage() {}
 
 func (x *ReadSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[18]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1294,7 @@ func (x *ReadSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSegmentRequest.ProtoReflect.Descriptor instead.
 func (*ReadSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadSegmentRequest) GetCut() uint64 {
@@ -1284,7 +1328,7 @@ type SegmentPiece struct {
 
 func (x *SegmentPiece) Reset() {
 	*x = SegmentPiece{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[19]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1340,7 @@ func (x *SegmentPiece) String() string {
 func (*SegmentPiece) ProtoMessage() {}
 
 func (x *SegmentPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[19]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1353,7 @@ func (x *SegmentPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentPiece.ProtoReflect.Descriptor instead.
 func (*SegmentPiece) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SegmentPiece) GetContent() []byte {
@@ -1346,7 +1390,9 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"2\n" +
 	"\bCutChunk\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\bR\x04last\"'\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\"%\n" +
+	"\x11ReleaseCutRequest\x12\x10\n" +
+	"\x03cut\x18\x01 \x01(\x04R\x03cut\"'\n" +
 	"\x13SummariseCutRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\"e\n" +
 	"\n" +
@@ -1439,7 +1485,7 @@ func file_tollgate_v1_cut_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_cut_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tollgate_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tollgate_v1_cut_proto_goTypes = []any{
 	(CutList)(0),                // 0: tollgate.v1.CutList
 	(*TakeCutRequest)(nil),      // 1: tollgate.v1.TakeCutRequest
@@ -1447,31 +1493,32 @@ var file_tollgate_v1_cut_proto_goTypes = []any{
 	(*CutHolder)(nil),           // 3: tollgate.v1.CutHolder
 	(*ReadCutRequest)(nil),      // 4: tollgate.v1.ReadCutRequest
 	(*CutChunk)(nil),            // 5: tollgate.v1.CutChunk
-	(*SummariseCutRequest)(nil), // 6: tollgate.v1.SummariseCutRequest
-	(*CutSummary)(nil),          // 7: tollgate.v1.CutSummary
-	(*LinkCursors)(nil),         // 8: tollgate.v1.LinkCursors
-	(*Hold)(nil),                // 9: tollgate.v1.Hold
-	(*SumCutRequest)(nil),       // 10: tollgate.v1.SumCutRequest
-	(*CutSums)(nil),             // 11: tollgate.v1.CutSums
-	(*Money)(nil),               // 12: tollgate.v1.Money
-	(*Created)(nil),             // 13: tollgate.v1.Created
-	(*ChecksumCutRequest)(nil),  // 14: tollgate.v1.ChecksumCutRequest
-	(*CutChecksums)(nil),        // 15: tollgate.v1.CutChecksums
-	(*CutItem)(nil),             // 16: tollgate.v1.CutItem
-	(*CheckSegmentRequest)(nil), // 17: tollgate.v1.CheckSegmentRequest
-	(*SegmentCheck)(nil),        // 18: tollgate.v1.SegmentCheck
-	(*ReadSegmentRequest)(nil),  // 19: tollgate.v1.ReadSegmentRequest
-	(*SegmentPiece)(nil),        // 20: tollgate.v1.SegmentPiece
+	(*ReleaseCutRequest)(nil),   // 6: tollgate.v1.ReleaseCutRequest
+	(*SummariseCutRequest)(nil), // 7: tollgate.v1.SummariseCutRequest
+	(*CutSummary)(nil),          // 8: tollgate.v1.CutSummary
+	(*LinkCursors)(nil),         // 9: tollgate.v1.LinkCursors
+	(*Hold)(nil),                // 10: tollgate.v1.Hold
+	(*SumCutRequest)(nil),       // 11: tollgate.v1.SumCutRequest
+	(*CutSums)(nil),             // 12: tollgate.v1.CutSums
+	(*Money)(nil),               // 13: tollgate.v1.Money
+	(*Created)(nil),             // 14: tollgate.v1.Created
+	(*ChecksumCutRequest)(nil),  // 15: tollgate.v1.ChecksumCutRequest
+	(*CutChecksums)(nil),        // 16: tollgate.v1.CutChecksums
+	(*CutItem)(nil),             // 17: tollgate.v1.CutItem
+	(*CheckSegmentRequest)(nil), // 18: tollgate.v1.CheckSegmentRequest
+	(*SegmentCheck)(nil),        // 19: tollgate.v1.SegmentCheck
+	(*ReadSegmentRequest)(nil),  // 20: tollgate.v1.ReadSegmentRequest
+	(*SegmentPiece)(nil),        // 21: tollgate.v1.SegmentPiece
 }
 var file_tollgate_v1_cut_proto_depIdxs = []int32{
 	3,  // 0: tollgate.v1.Cut.servers:type_name -> tollgate.v1.CutHolder
-	8,  // 1: tollgate.v1.CutSummary.links:type_name -> tollgate.v1.LinkCursors
-	9,  // 2: tollgate.v1.CutSummary.holds:type_name -> tollgate.v1.Hold
-	9,  // 3: tollgate.v1.SumCutRequest.holds:type_name -> tollgate.v1.Hold
-	12, // 4: tollgate.v1.CutSums.money:type_name -> tollgate.v1.Money
-	13, // 5: tollgate.v1.Money.created:type_name -> tollgate.v1.Created
+	9,  // 1: tollgate.v1.CutSummary.links:type_name -> tollgate.v1.LinkCursors
+	10, // 2: tollgate.v1.CutSummary.holds:type_name -> tollgate.v1.Hold
+	10, // 3: tollgate.v1.SumCutRequest.holds:type_name -> tollgate.v1.Hold
+	13, // 4: tollgate.v1.CutSums.money:type_name -> tollgate.v1.Money
+	14, // 5: tollgate.v1.Money.created:type_name -> tollgate.v1.Created
 	0,  // 6: tollgate.v1.ChecksumCutRequest.list:type_name -> tollgate.v1.CutList
-	16, // 7: tollgate.v1.CutChecksums.items:type_name -> tollgate.v1.CutItem
+	17, // 7: tollgate.v1.CutChecksums.items:type_name -> tollgate.v1.CutItem
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1490,7 +1537,7 @@ func file_tollgate_v1_cut_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_cut_proto_rawDesc), len(file_tollgate_v1_cut_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

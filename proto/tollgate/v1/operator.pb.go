@@ -1981,7 +1981,7 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\"G\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\bR\x04undo\x12#\n" +
-	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\x87\v\n" +
+	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\xc8\v\n" +
 	"\bOperator\x12C\n" +
 	"\fOpenAccounts\x12 .tollgate.v1.OpenAccountsRequest\x1a\x11.tollgate.v1.Done\x127\n" +
 	"\x06Revoke\x12\x1a.tollgate.v1.RevokeRequest\x1a\x11.tollgate.v1.Done\x12?\n" +
@@ -2005,7 +2005,9 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x06SumCut\x12\x1a.tollgate.v1.SumCutRequest\x1a\x14.tollgate.v1.CutSums\x12I\n" +
 	"\vChecksumCut\x12\x1f.tollgate.v1.ChecksumCutRequest\x1a\x19.tollgate.v1.CutChecksums\x12K\n" +
 	"\fCheckSegment\x12 .tollgate.v1.CheckSegmentRequest\x1a\x19.tollgate.v1.SegmentCheck\x12I\n" +
-	"\vReadSegment\x12\x1f.tollgate.v1.ReadSegmentRequest\x1a\x19.tollgate.v1.SegmentPieceBDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
+	"\vReadSegment\x12\x1f.tollgate.v1.ReadSegmentRequest\x1a\x19.tollgate.v1.SegmentPiece\x12?\n" +
+	"\n" +
+	"ReleaseCut\x12\x1e.tollgate.v1.ReleaseCutRequest\x1a\x11.tollgate.v1.DoneBDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
 
 var (
 	file_tollgate_v1_operator_proto_rawDescOnce sync.Once
@@ -2066,14 +2068,15 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*ChecksumCutRequest)(nil),  // 42: tollgate.v1.ChecksumCutRequest
 	(*CheckSegmentRequest)(nil), // 43: tollgate.v1.CheckSegmentRequest
 	(*ReadSegmentRequest)(nil),  // 44: tollgate.v1.ReadSegmentRequest
-	(*Released)(nil),            // 45: tollgate.v1.Released
-	(*Cut)(nil),                 // 46: tollgate.v1.Cut
-	(*CutChunk)(nil),            // 47: tollgate.v1.CutChunk
-	(*CutSummary)(nil),          // 48: tollgate.v1.CutSummary
-	(*CutSums)(nil),             // 49: tollgate.v1.CutSums
-	(*CutChecksums)(nil),        // 50: tollgate.v1.CutChecksums
-	(*SegmentCheck)(nil),        // 51: tollgate.v1.SegmentCheck
-	(*SegmentPiece)(nil),        // 52: tollgate.v1.SegmentPiece
+	(*ReleaseCutRequest)(nil),   // 45: tollgate.v1.ReleaseCutRequest
+	(*Released)(nil),            // 46: tollgate.v1.Released
+	(*Cut)(nil),                 // 47: tollgate.v1.Cut
+	(*CutChunk)(nil),            // 48: tollgate.v1.CutChunk
+	(*CutSummary)(nil),          // 49: tollgate.v1.CutSummary
+	(*CutSums)(nil),             // 50: tollgate.v1.CutSums
+	(*CutChecksums)(nil),        // 51: tollgate.v1.CutChecksums
+	(*SegmentCheck)(nil),        // 52: tollgate.v1.SegmentCheck
+	(*SegmentPiece)(nil),        // 53: tollgate.v1.SegmentPiece
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
@@ -2120,30 +2123,32 @@ var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	42, // 41: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
 	43, // 42: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
 	44, // 43: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
-	0,  // 44: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
-	0,  // 45: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	45, // 46: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	7,  // 47: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	10, // 48: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	46, // 49: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	0,  // 50: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
-	0,  // 51: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
-	0,  // 52: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
-	15, // 53: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
-	0,  // 54: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
-	24, // 55: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	19, // 56: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
-	0,  // 57: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 58: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 59: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	47, // 60: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	48, // 61: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
-	49, // 62: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	50, // 63: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
-	51, // 64: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
-	52, // 65: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
-	44, // [44:66] is the sub-list for method output_type
-	22, // [22:44] is the sub-list for method input_type
+	45, // 44: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
+	0,  // 45: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
+	0,  // 46: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	46, // 47: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	7,  // 48: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	10, // 49: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	47, // 50: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	0,  // 51: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
+	0,  // 52: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
+	0,  // 53: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
+	15, // 54: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
+	0,  // 55: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
+	24, // 56: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	19, // 57: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
+	0,  // 58: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 59: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 60: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	48, // 61: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	49, // 62: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
+	50, // 63: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	51, // 64: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
+	52, // 65: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
+	53, // 66: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
+	0,  // 67: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
+	45, // [45:68] is the sub-list for method output_type
+	22, // [22:45] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name

@@ -41,6 +41,7 @@ const (
 	Operator_ChecksumCut_FullMethodName  = "/tollgate.v1.Operator/ChecksumCut"
 	Operator_CheckSegment_FullMethodName = "/tollgate.v1.Operator/CheckSegment"
 	Operator_ReadSegment_FullMethodName  = "/tollgate.v1.Operator/ReadSegment"
+	Operator_ReleaseCut_FullMethodName   = "/tollgate.v1.Operator/ReleaseCut"
 )
 
 // OperatorClient is the client API for Operator service.
@@ -102,6 +103,9 @@ type OperatorClient interface {
 	CheckSegment(ctx context.Context, in *CheckSegmentRequest, opts ...grpc.CallOption) (*SegmentCheck, error)
 	// ReadSegment returns a piece of a sealed segment's file.
 	ReadSegment(ctx context.Context, in *ReadSegmentRequest, opts ...grpc.CallOption) (*SegmentPiece, error)
+	// ReleaseCut says that the caller has finished. The server lets the cut go once nobody
+	// has read it for a few seconds. Otherwise it waits ten minutes.
+	ReleaseCut(ctx context.Context, in *ReleaseCutRequest, opts ...grpc.CallOption) (*Done, error)
 }
 
 type operatorClient struct {
@@ -332,6 +336,16 @@ func (c *operatorClient) ReadSegment(ctx context.Context, in *ReadSegmentRequest
 	return out, nil
 }
 
+func (c *operatorClient) ReleaseCut(ctx context.Context, in *ReleaseCutRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Operator_ReleaseCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OperatorServer is the server API for Operator service.
 // All implementations must embed UnimplementedOperatorServer
 // for forward compatibility.
@@ -391,6 +405,9 @@ type OperatorServer interface {
 	CheckSegment(context.Context, *CheckSegmentRequest) (*SegmentCheck, error)
 	// ReadSegment returns a piece of a sealed segment's file.
 	ReadSegment(context.Context, *ReadSegmentRequest) (*SegmentPiece, error)
+	// ReleaseCut says that the caller has finished. The server lets the cut go once nobody
+	// has read it for a few seconds. Otherwise it waits ten minutes.
+	ReleaseCut(context.Context, *ReleaseCutRequest) (*Done, error)
 	mustEmbedUnimplementedOperatorServer()
 }
 
@@ -466,6 +483,9 @@ func (UnimplementedOperatorServer) CheckSegment(context.Context, *CheckSegmentRe
 }
 func (UnimplementedOperatorServer) ReadSegment(context.Context, *ReadSegmentRequest) (*SegmentPiece, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadSegment not implemented")
+}
+func (UnimplementedOperatorServer) ReleaseCut(context.Context, *ReleaseCutRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReleaseCut not implemented")
 }
 func (UnimplementedOperatorServer) mustEmbedUnimplementedOperatorServer() {}
 func (UnimplementedOperatorServer) testEmbeddedByValue()                  {}
@@ -884,6 +904,24 @@ func _Operator_ReadSegment_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Operator_ReleaseCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReleaseCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).ReleaseCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_ReleaseCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).ReleaseCut(ctx, req.(*ReleaseCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Operator_ServiceDesc is the grpc.ServiceDesc for Operator service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -978,6 +1016,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadSegment",
 			Handler:    _Operator_ReadSegment_Handler,
+		},
+		{
+			MethodName: "ReleaseCut",
+			Handler:    _Operator_ReleaseCut_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
