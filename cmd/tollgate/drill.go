@@ -35,6 +35,7 @@ The drills:`,
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "a new folder in which to keep data, logs and history")
 	cmd.Flags().StringVar(&options.OldBinary, "old-binary", "", "for upgrade: an earlier release's `program`, to upgrade from")
 	cmd.Flags().StringSliceVar(&options.Attacks, "attacks", nil, "for hostile: make only the attacks with these `names`")
+	cmd.Flags().Int64Var(&options.Payments, "payments", 0, "for long-life: make at least this `many`; with --full the default is 100 million")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		out := cmd.OutOrStdout()
 		options.Log = out

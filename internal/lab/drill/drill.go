@@ -40,6 +40,7 @@ var All = []Drill{
 	{"storm", "three times the load that the cluster can take, and a hostile gateway", storm},
 	{"hostile", "one member and then ten try every known attack, beside honest payments", hostileMembers},
 	{"backup-restore", "a cluster is backed up under load, lost, and restored as a new one", backupRestore},
+	{"long-life", "one shard makes a long history, and is compared with itself when young", longLife},
 	{"late-calls", "abandoned attempts of every call arrive after their clients have moved on", lateCalls},
 	{"upgrade", "a loaded cluster rolls to a release with other rules, back, and forward, and finishes", upgrade},
 	{"chaos", "every fault, at random", chaos},
@@ -70,6 +71,8 @@ type Options struct {
 	OldBinary string
 	// Attacks names those that the hostile drill is to make; empty for all.
 	Attacks []string
+	// Payments is how many the long-life drill is to make at least; zero for its own number.
+	Payments int64
 	// Log is told the story as it happens.
 	Log io.Writer
 }

@@ -41,7 +41,7 @@ type Config struct {
 	// Invited, if set, makes the line listen. It must neither block nor keep the invitation.
 	Invited func(Invitation)
 
-	History *recording.Writer
+	History *recording.Writer // nil to record nothing
 	Agenda  *Agenda
 }
 

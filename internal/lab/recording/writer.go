@@ -143,6 +143,9 @@ func (w *Writer) record(kind Kind, who uint64, message proto.Message) uint64 {
 
 // append writes one record and returns its offset, or zero if it could not.
 func (w *Writer) append(kind Kind, who uint64, body []byte) uint64 {
+	if w == nil {
+		return 0
+	}
 	now := w.now().UnixNano()
 	w.mu.Lock()
 	defer w.mu.Unlock()
