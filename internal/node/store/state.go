@@ -86,6 +86,27 @@ func (s *State) ScanWhile(prefix []byte, visit func(key, value []byte) bool) {
 	s.store.scan(s.db, prefix, prefixEnd(prefix), visit)
 }
 
+// ReadTogether serves rows.ReadTogether. If reads panic, it panics as the first of them did, once all have ended.
+func (s *State) ReadTogether(reads ...func()) {
+	panics := make([]any, len(reads))
+	var group sync.WaitGroup
+	for i, read := range reads {
+		group.Go(func() {
+			defer func() { panics[i] = recover() }()
+			read()
+		})
+		if s.store.Simulated {
+			group.Wait()
+		}
+	}
+	group.Wait()
+	for _, p := range panics {
+		if p != nil {
+			panic(p)
+		}
+	}
+}
+
 func (s *Store) get(from pebble.Reader, key []byte) []byte {
 	value, closer, err := from.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {

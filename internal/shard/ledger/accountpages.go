@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -83,39 +84,86 @@ func (l *Ledger) WriteChanged() {
 	l.accountPages.changed = l.accountPages.changed[:0]
 }
 
-// behind returns how many postings the oldest page of accounts may lack. Every page has been written since the sealed ones.
-func (l *Ledger) behind() uint64 {
-	return min(l.postings.count-l.postings.sealed, uint64(l.accountPageCount()+1)*accountsPerPage)
+// behind returns how many postings the oldest of so many pages of accounts may lack. Every page has been written since the sealed ones.
+func (p *postings) behind(pages int) uint64 {
+	return min(p.count-p.sealed, uint64(pages+1)*accountsPerPage)
 }
 
 // Load returns the ledger that is on disk, with nothing held.
 func Load(dirty *rows.DirtySet) *Ledger {
 	l := &Ledger{dirty: dirty}
 	dirty.Get(accountPagesKey, &l.accountPages)
-	rows.Load(dirty.Disk(), rows.Accounts, func(page *AccountPage) {
+	l.postings.load(dirty)
+	var older, newer []change
+	first, end := (l.postings.count-l.postings.behind(pagesOn(dirty.Disk())))/pageSize, l.postings.count/pageSize
+	middle := (first + end) / 2
+	rows.ReadTogether(dirty.Disk(),
+		l.loadAccounts,
+		func() { older = l.postings.changes(first, middle) },
+		func() { newer = appendChanges(l.postings.changes(middle, end), l.postings.tail) },
+	)
+	l.catchUp(older)
+	l.catchUp(newer)
+	return l
+}
+
+// pagesOn counts the pages of accounts without reading them all.
+func pagesOn(disk rows.Disk) int {
+	missing := func(number int) bool { return disk.Get(rows.Accounts.Key(uint64(number))) == nil }
+	bound := 1
+	for !missing(bound) {
+		bound *= 2
+	}
+	return sort.Search(bound, missing)
+}
+
+func (l *Ledger) loadAccounts() {
+	rows.Load(l.dirty.Disk(), rows.Accounts, func(page *AccountPage) {
 		for _, row := range *page {
 			l.addUnindexed(account{id: row.ID, AccountSettings: row.AccountSettings, balance: row.Balance,
 				lastPosting: row.LastPosting, delegates: l.delegates.retain(row.Delegates), delegatesVersion: row.DelegatesVersion})
 		}
 	})
 	l.buildIndex()
-	l.postings.load(dirty)
-	l.postings.scanAfter(l.postings.count-l.behind(), l.catchUp)
-	return l
 }
 
-// catchUp posts whatever of a page the accounts lack.
-func (l *Ledger) catchUp(page Page) {
-	ids := make([]domain.AccountID, 0, pageSize)
+// A change is what loading needs of a posting.
+type change struct {
+	account domain.AccountID
+	posting uint64
+	amount  int64
+}
+
+func appendChanges(changes []change, page Page) []change {
 	for i := range page {
-		ids = append(ids, page[i].Account)
+		changes = append(changes, change{page[i].Account, page[i].Number, page[i].Amount})
 	}
-	l.accounts.Warm(ids)
-	for i := range page {
-		p := &page[i]
-		if a := l.find(p.Account); a != nil && p.Number > a.lastPosting {
-			a.balance = a.balance.Plus(domain.SumOf(p.Amount))
-			a.lastPosting = p.Number
+	return changes
+}
+
+// changes reads the pages from one up to another, and leaves room for one more.
+func (p *postings) changes(first, end uint64) []change {
+	changes := make([]change, 0, (end-first+1)*pageSize)
+	for number := first; number < end; number++ {
+		changes = appendChanges(changes, p.pageOnDisk(number))
+	}
+	return changes
+}
+
+// catchUp makes those of the changes that the accounts lack.
+func (l *Ledger) catchUp(changes []change) {
+	var ids []domain.AccountID
+	for batch := range slices.Chunk(changes, BlockSize) {
+		ids = ids[:0]
+		for _, c := range batch {
+			ids = append(ids, c.account)
+		}
+		l.accounts.Warm(ids)
+		for _, c := range batch {
+			if a := l.find(c.account); a != nil && c.posting > a.lastPosting {
+				a.balance = a.balance.Plus(domain.SumOf(c.amount))
+				a.lastPosting = c.posting
+			}
 		}
 	}
 }

@@ -82,11 +82,13 @@ func (p *postings) load(dirty *rows.DirtySet) {
 	p.saving, p.saved = p.count, p.count
 	whole := p.count - p.count%BlockSize
 	p.recent = Recent{Count: whole, before: whole}
-	p.scanAfter(whole, func(page Page) {
-		for _, posting := range page {
-			p.recent.append(posting)
-		}
-	})
+	var newest Page
+	for number := whole / pageSize; number < p.count/pageSize; number++ {
+		newest = append(newest, p.pageOnDisk(number)...)
+	}
+	for _, posting := range append(newest, p.tail...) {
+		p.recent.append(posting)
+	}
 }
 
 func (p *postings) checkpoint(w rows.Writer) {
@@ -130,23 +132,22 @@ func (l *Ledger) LastPosting(id domain.AccountID) uint64 { return l.find(id).las
 // Sealable returns the last posting that may be sealed, of those through a number. Load needs those that
 // the accounts' pages may lack, and they stay in the live state.
 func (l *Ledger) Sealable(through uint64) uint64 {
-	through = min(through, l.postings.count-l.behind())
+	through = min(through, l.postings.count-l.postings.behind(l.accountPageCount()))
 	return max(through-through%BlockSize, l.postings.sealed)
 }
 
 // Seal says that the postings through a number, which Sealable gave, are to leave the live state.
 func (l *Ledger) Seal(through uint64) { l.postings.sealed = through }
 
-// scanAfter visits the pages that have the postings after a number, in order.
-func (p *postings) scanAfter(number uint64, visit func(Page)) {
-	var page Page
-	for n := number / pageSize; n < p.count/pageSize; n++ {
-		if !p.dirty.Get(rows.Postings.Key(n), &page) || len(page) != pageSize {
-			panic(rows.Failure{Err: fmt.Errorf("page %d of the postings is missing: %w", n, rows.ErrCorrupt)})
-		}
-		visit(page)
+func (p *postings) pageOnDisk(number uint64) (page Page) {
+	key := rows.Postings.Key(number)
+	if value := p.dirty.Disk().Get(key); value != nil {
+		rows.Decode(key, value, &page)
 	}
-	visit(p.tail)
+	if len(page) != pageSize {
+		panic(rows.Failure{Err: fmt.Errorf("page %d of the postings is missing: %w", number, rows.ErrCorrupt)})
+	}
+	return page
 }
 
 // ScanPostings visits every posting on a disk, in order.

@@ -125,6 +125,17 @@ func Load[T any, P interface {
 	})
 }
 
+// ReadTogether runs reads that share nothing but the disk. They run side by side if the disk can arrange that.
+func ReadTogether(disk Disk, reads ...func()) {
+	if d, ok := disk.(interface{ ReadTogether(...func()) }); ok {
+		d.ReadTogether(reads...)
+		return
+	}
+	for _, read := range reads {
+		read()
+	}
+}
+
 // A Writer takes one checkpoint's changes. It copies what it is given, and the last change to a key counts.
 type Writer interface {
 	Set(key, value []byte)
