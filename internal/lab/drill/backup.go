@@ -61,8 +61,10 @@ func backupRestore(r *run) {
 	r.cluster.Kill(r.cluster.Servers()...)
 	r.inject("lost the whole cluster")
 
-	began, options := time.Now(), localcluster.Options{Shards: len(pasts), Limits: &limits, Restore: provision.Restore{Backup: dir, Replaces: r.cluster.Dir}}
-	r.refuseDamaged(options)
+	options := localcluster.Options{Shards: len(pasts), Limits: &limits, Restore: provision.Restore{Backup: dir, Replaces: r.cluster.Dir}}
+	r.refuseDamaged(options, "history-*/*")
+	began := time.Now()
+	r.refuseDamaged(options, "shard-*")
 	if r.Dir != "" {
 		r.Dir = filepath.Join(r.Dir, "restored")
 	}
@@ -118,9 +120,9 @@ func (r *run) leaseOn(p *prober, shard domain.ShardID) *client.Lease {
 	return lease
 }
 
-// refuseDamaged flips a bit of the backup for one attempt to restore it.
-func (r *run) refuseDamaged(options localcluster.Options) {
-	files, err := filepath.Glob(filepath.Join(options.Restore.Backup, "shard-*"))
+// refuseDamaged flips a bit of the backup's first file that matches a pattern, for one attempt to restore it.
+func (r *run) refuseDamaged(options localcluster.Options, pattern string) {
+	files, err := filepath.Glob(filepath.Join(options.Restore.Backup, pattern))
 	r.must(err)
 	content, err := os.ReadFile(files[0])
 	r.must(err)
@@ -129,7 +131,7 @@ func (r *run) refuseDamaged(options localcluster.Options) {
 		r.must(os.WriteFile(files[0], content, 0o600))
 	}
 	flip()
-	r.inject("flipped a bit of the backup")
+	r.inject("flipped a bit of the backup's %s", filepath.Base(files[0]))
 	options.Binary = r.Binary
 	if c, err := localcluster.Start(r.ctx, options); err == nil {
 		r.violate("a cluster started from a damaged backup")

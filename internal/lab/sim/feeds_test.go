@@ -89,7 +89,7 @@ func TestOldPostingsAreFoundWithoutReadingNewerOnes(t *testing.T) {
 		if page == nil || len(page.Postings) != 1 || reads > 6 {
 			t.Fatalf("%s: got %+v after %d reads of segments", what, page, reads)
 		}
-		rules.checkStatement(request, page, all)
+		rules.checkStatement(request, page, all, 0)
 	}
 
 	// From another account's posting there is no chain to follow, so this takes several pages.
@@ -99,7 +99,7 @@ func TestOldPostingsAreFoundWithoutReadingNewerOnes(t *testing.T) {
 		if page == nil || reads > 6 || pages == 1 && !page.Seeking {
 			t.Fatalf("page %d is %+v, after %d reads of segments", pages, page, reads)
 		}
-		rules.checkStatement(request, page, all)
+		rules.checkStatement(request, page, all, 0)
 		if !page.Seeking {
 			break
 		}

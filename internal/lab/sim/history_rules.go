@@ -17,6 +17,9 @@ import (
 // collectWithin is how long a quiet replica may take over each segment that it has yet to write.
 const collectWithin = 3 * time.Second
 
+// slowPage is how long the archive must have taken before a page of a statement may end early.
+const slowPage = 500 * time.Millisecond
+
 // A heardTime is the last that any door gave a terminal.
 type heardTime struct {
 	time domain.IDTime
@@ -172,7 +175,7 @@ func (f frozenRows) check(key []byte) {
 // sent judges a page of postings. It must leave none out, and be no older than the question.
 func (r *historyRules) sent(a *attempt) func(call.Answer) {
 	home := a.Request.Shard(r.world.topology)
-	before := r.payments.postings[home]
+	before, asked := r.payments.postings[home], r.world.now
 	return func(answer call.Answer) {
 		page, ok := answer.(*domain.Postings)
 		if !ok {
@@ -183,7 +186,7 @@ func (r *historyRules) sent(a *attempt) func(call.Answer) {
 		case *call.Feed:
 			r.checkFeed(a.Caller, request, page, uint64(len(before)))
 		case *call.Statement:
-			r.checkStatement(request, page, before)
+			r.checkStatement(request, page, before, r.world.now-asked)
 		}
 	}
 }
@@ -200,25 +203,28 @@ func (r *historyRules) checkFeed(caller domain.TerminalID, request *call.Feed, p
 	}
 }
 
-func (r *historyRules) checkStatement(request *call.Statement, page *domain.Postings, before []domain.Posting) {
+func (r *historyRules) checkStatement(request *call.Statement, page *domain.Postings, before []domain.Posting, took time.Duration) {
 	all, next := r.payments.postings[page.Shard], request.Cursor
 	if request.Cursor == 0 || request.Until != 0 {
 		// The start is looked for. It is no older than it was when the question was asked.
 		next = 0
+		tooNew := func(p domain.Posting) bool {
+			return request.Until != 0 && p.At >= request.Until || request.Cursor != 0 && p.Number > request.Cursor
+		}
 		for _, p := range before {
-			tooNew := request.Until != 0 && p.At >= request.Until || request.Cursor != 0 && p.Number > request.Cursor
-			if p.Account == request.Account && !tooNew {
+			if p.Account == request.Account && !tooNew(p) {
 				next = p.Number
 			}
 		}
 		if page.Seeking {
 			r.world.counts["pages spent seeking"]++
-			if page.Cursor < next || page.Cursor == request.Cursor || !page.More || len(page.Postings) > 0 {
+			advances := request.Cursor == 0 || page.Cursor < request.Cursor
+			if request.Until == 0 || page.Cursor < next || !advances || !page.More || len(page.Postings) > 0 {
 				r.world.fail("history", "%+v should begin at posting %d, and is %+v", request, next, page)
 			}
 			return
 		}
-		if len(page.Postings) > 0 && page.Postings[0].Number > next && (request.Until == 0 || page.Postings[0].At < request.Until) {
+		if len(page.Postings) > 0 && page.Postings[0].Number > next && !tooNew(page.Postings[0]) {
 			next = page.Postings[0].Number
 		}
 	}
@@ -231,10 +237,10 @@ func (r *historyRules) checkStatement(request *call.Statement, page *domain.Post
 		next = got.Previous
 	}
 	if tooOld() && !page.More {
-		return
+		next = 0
 	}
 	least := request.Limit
-	if r.world.archives { // a page that is slow to read ends early
+	if r.world.archives && took >= slowPage {
 		least = 1
 	}
 	if page.Cursor != next || page.More != (next != 0) || page.More && len(page.Postings) < least {

@@ -207,7 +207,7 @@ func TestTerminalThatNeverReadsIsBoundedAndDropped(t *testing.T) {
 }
 
 func TestStrangersCannotCrowdOutAnInvitation(t *testing.T) {
-	overBoth(t, func(t *testing.T, r *rig) {
+	flood := func(t *testing.T, r *rig) {
 		s := r.connect(bob, true)
 		for stranger := range domain.MemberID(3) {
 			for n := range 20_000 {
@@ -228,7 +228,9 @@ func TestStrangersCannotCrowdOutAnInvitation(t *testing.T) {
 		if got := s.do(voteRequest(paymentID(alice, 1))); got.GetPayment() == nil {
 			t.Errorf("the vote got {%v}", got)
 		}
-	}, withoutADoorBudget)
+	}
+	t.Run("of its budget", func(t *testing.T) { overBoth(t, flood) })
+	t.Run("of its outbox", func(t *testing.T) { overBoth(t, flood, withoutADoorBudget) })
 }
 
 func TestConnectionsAndStreamsAreBounded(t *testing.T) {
