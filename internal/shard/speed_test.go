@@ -39,9 +39,8 @@ func BenchmarkPayment(b *testing.B) {
 		for range batch {
 			proposer, voter := domain.Terminal(1, 1+rand.Uint32N(1e5)), domain.Terminal(2, 1+rand.Uint32N(1e5))
 			payer, merchant := domain.AccountID(merchants+2+rand.IntN(accounts-merchants-2)), domain.AccountID(2+rand.IntN(merchants))
-			pay := &call.Pay{ID: domain.PaymentID{Time: 1, Anchor: payer}, Terms: domain.Terms{Voters: []domain.TerminalID{voter},
+			pay := &call.Pay{ID: domain.PaymentID{Time: domain.IDTimeAt(0, now.Wall), Anchor: payer}, Terms: domain.Terms{Voters: []domain.TerminalID{voter},
 				Legs: []domain.Leg{{Account: payer, Amount: -100, Currency: euro}, {Account: merchant, Amount: 99, Currency: euro}, {Account: 1, Amount: 1, Currency: euro}}}}
-			binary.BigEndian.PutUint64(pay.ID.Key[:], uint64(now.Wall/1e6)<<16)
 			binary.BigEndian.PutUint64(pay.ID.Key[8:], rand.Uint64())
 			pay.Check(proposer)
 			for i, leg := range pay.Terms.Legs {
@@ -61,6 +60,7 @@ func BenchmarkPayment(b *testing.B) {
 				e.Acks = append(e.Acks, link.Ack{From: other.Self, Through: other.Ends.Applied(s.Self)})
 			}
 			e.Stamp = now
+			e.IDClock = domain.IDTimeAt(0, now.Wall)
 			encoded[i] = codec.Append(nil, e)
 			*e = shard.Entry{}
 		}

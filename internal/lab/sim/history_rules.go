@@ -295,9 +295,12 @@ func (r *historyRules) readThrough(n *node.Node) {
 		if r.ofAccount(p.id.Anchor).Self != home || !n.Shard.Coordinator.InHistory(p.id) {
 			continue
 		}
-		if said, ok := ask(&call.Status{ID: p.id}).(*domain.Payment); ok {
+		answer := ask(&call.Status{ID: p.id})
+		if said, ok := answer.(*domain.Payment); ok && said.State != domain.Pending {
 			r.world.counts["old outcomes read back"]++
 			r.payments.told(said)
+		} else if answer != nil {
+			r.world.fail("durability", "server %d has no outcome for %v, and says %+v", n.Self, p.id, answer)
 		}
 	}
 }

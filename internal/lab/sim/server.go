@@ -37,6 +37,8 @@ type server struct {
 	corrupted bool  // so it may stop at any time, when it reads the bad place
 	// rowsSlowness is added to the longest that a save or a flush takes, as when compactions are behind.
 	rowsSlowness time.Duration
+	// rowsLag is added to every one, and to every job of history.
+	rowsLag time.Duration
 	// trip, if set, is told of each sync and rename before it happens.
 	trip func(path string)
 

@@ -125,7 +125,7 @@ func (s scheduler) delay(usually time.Duration) time.Duration {
 	if s.dead {
 		return 0
 	}
-	return s.world.between(0, usually+s.rowsSlowness)
+	return s.rowsLag + s.world.between(0, usually+s.rowsSlowness)
 }
 
 // Begin gives a flush a thread, which stops inside each of its syncs.
