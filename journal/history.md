@@ -41,8 +41,10 @@ The hash is of rows and not of a file's bytes, so that a release may compress di
 
 ## Payments that stay open
 
-Holding a segment back until its last authorisation ends would let one terminal stop all sealing for the longest vote timeout. Such a payment goes into a later segment instead, which notes its earliest time.
-One old payment therefore costs a look-up in one more segment, for each id between its time and that segment's.
+Holding a segment back until its last authorisation ends would let one terminal stop all sealing for the longest vote timeout. Such a payment goes into a later segment instead.
+
+**A wrong guess.** At first that was simply the next one. But where authorisations last for weeks, every segment has an old one, and a look-up must try them all: 100 in a test with as many
+authorisations, where an archive has time for a few. Now only the segments 1, 4, 16 and so on later may have it, and that test reads at most 6. The outcome waits in the live state for its segment.
 
 ## Who reads
 

@@ -128,7 +128,10 @@ inline pay() {
 
 inline seal() {
 	shard.chain++;
-	when(SETTLED(shard) && shard.sealedIn == 0, shard.sealedIn = shard.chain; shard.sealed = shard.row);
+	if
+	:: when(SETTLED(shard) && shard.sealedIn == 0, shard.sealedIn = shard.chain; shard.sealed = shard.row)
+	:: shard.ofItsTime != 0     /* one that settled late may wait for a later segment still */
+	fi;
 	when(id < shard.floor && shard.ofItsTime == 0, shard.ofItsTime = shard.chain)
 }
 

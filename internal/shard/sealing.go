@@ -33,9 +33,9 @@ const (
 // A Segment is what the replicated state knows of one part of history.
 type Segment struct {
 	Number uint64 // from 1
-	// It has the settled payments whose times are from the last segment's Below up to its own. It also has
-	// those with earlier times that settled since the last was begun. None of those is before Earliest.
-	Earliest, Below domain.IDTime
+	// It is the home of the ids whose times are from the last segment's Below up to its own. It has those
+	// that had settled when it was begun, and some from earlier homes that had not: see Places.
+	Below domain.IDTime
 	// It has the postings after the last segment's, through this one.
 	Postings uint64
 	// None of those is dated before PostedFrom. No posting of this segment or an earlier one is dated after PostedBy.
@@ -50,7 +50,6 @@ type Segment struct {
 
 func (g *Segment) Fields(c *codec.Coder) {
 	codec.Uint(c, &g.Number)
-	codec.Uint(c, &g.Earliest)
 	codec.Uint(c, &g.Below)
 	codec.Uint(c, &g.Postings)
 	codec.Int(c, &g.PostedFrom)
@@ -103,12 +102,11 @@ type Catalogue struct {
 	Archived uint64
 	Recovery
 
-	marks    []mark        // since the floor's, oldest first
-	passed   mark          // the floor's
-	begunBy  mark          // the one that was the floor's when the last segment was begun
-	earliest domain.IDTime // for the next segment
-	started  uint64        // how many ids have been proposed, or cancelled before that
-	dates    postingDates
+	marks   []mark // since the floor's, oldest first
+	passed  mark   // the floor's
+	begunBy mark   // the one that was the floor's when the last segment was begun
+	started uint64 // how many ids have been proposed, or cancelled before that
+	dates   postingDates
 }
 
 // A mark is how things stood at one moment. The floor rises to it one window of lease time later.
@@ -138,7 +136,6 @@ func (k *Catalogue) Fields(c *codec.Coder) {
 	codec.Slice(c, &k.marks)
 	k.passed.Fields(c)
 	k.begunBy.Fields(c)
-	codec.Uint(c, &k.earliest)
 	codec.Uint(c, &k.started)
 	k.dates.Fields(c)
 }
@@ -249,10 +246,9 @@ func (s *Shard) beginSegmentIfDue(window time.Duration) {
 	if size == 0 || size < uint64(s.Limits.SegmentRows) && !overdue {
 		return
 	}
-	k.Begun = Segment{Number: k.Sealed.Number + 1, Earliest: k.earliest, Below: k.Floor, Postings: postings, Begun: s.Now.Wall, Version: s.Version}
+	k.Begun = Segment{Number: k.Sealed.Number + 1, Below: k.Floor, Postings: postings, Begun: s.Now.Wall, Version: s.Version}
 	k.Begun.PostedFrom = k.UnsealedFrom()
 	k.Begun.PostedBy = k.dates.latest
-	k.earliest = k.Floor
 	k.begunBy = k.passed
 	s.Ledger.Seal(postings)
 }
@@ -260,15 +256,11 @@ func (s *Shard) beginSegmentIfDue(window time.Duration) {
 func (s *Shard) tellCoordinator() {
 	k := &s.Catalogue
 	s.IDClock, s.Floor = k.IDClock, k.Floor
-	s.Sealed, s.Segment = k.Begun.Below, k.Begun.Number+1
+	s.Sealed = k.Begun.Below
 }
 
 // noteHistory comes after an entry's calls.
 func (s *Shard) noteHistory() {
-	for _, time := range s.Coordinator.Late {
-		s.Catalogue.earliest = min(s.Catalogue.earliest, time)
-	}
-	s.Coordinator.Late = s.Coordinator.Late[:0]
 	s.Catalogue.started += s.Coordinator.Started
 	s.Coordinator.Started = 0
 	s.Catalogue.dates.note(s.Ledger.Recent().Count, s.Now.Wall, s.Catalogue.Begun.Number)

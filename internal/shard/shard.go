@@ -90,6 +90,7 @@ type Shard struct {
 	inviters map[domain.TerminalID]domain.Inviters // one at most for each terminal that an operator has enrolled
 	local    []commit.Message                      // to this shard itself
 	results  []Result
+	belows   map[uint64]domain.IDTime // of the sealed segments that lateSegment has looked at
 
 	// Scratch space.
 	arrived  []commit.Message
@@ -113,8 +114,8 @@ func VersionOf(disk rows.Disk) version.Number { return rows.Reader(disk.Get(shar
 
 // Load returns the shard that is on disk. An empty disk holds a new shard.
 func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk) *Shard {
-	s := &Shard{dirty: rows.NewDirtySet(disk), revoked: map[domain.TerminalID]bool{}, reader: codec.Reader(nil)}
-	s.Env = commit.Env{Self: self, Topology: topology, Links: links{s}, Accepts: s.accepts, IsRevoked: func(t domain.TerminalID) bool { return s.revoked[t] }}
+	s := &Shard{dirty: rows.NewDirtySet(disk), revoked: map[domain.TerminalID]bool{}, belows: map[uint64]domain.IDTime{}, reader: codec.Reader(nil)}
+	s.Env = commit.Env{Self: self, Topology: topology, Links: links{s}, Accepts: s.accepts, LateSegment: s.lateSegment, IsRevoked: func(t domain.TerminalID) bool { return s.revoked[t] }}
 	s.dirty.Get(shardKey, s)
 	s.dirty.Version = s.Version
 	s.remember()

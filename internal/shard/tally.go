@@ -10,13 +10,15 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
-// A Tally is all that an audit needs of a segment, so that it need not read one. It is taken from the
+// A Tally is what an audit or a look-up needs to know of a segment without reading it. It is taken from the
 // rows as they are written out, and not from the state machine whose work the audit checks.
 //
 // Legs and Books are sums of hashes, which wrap around. The hashes are part of the data format.
 // They need not resist an attacker, since the segment's Hash does that.
 type Tally struct {
 	Payments, Committed uint64
+	// Earliest is the lowest time among the payments' ids. Add leaves it alone.
+	Earliest domain.IDTime
 	// Legs adds each leg that was committed, and takes away each that was posted.
 	// Invariant (atomicity): over all shards, with the live rows and less what is on its way, it comes to zero.
 	Legs uint64
@@ -29,6 +31,7 @@ type Tally struct {
 func (t *Tally) Fields(c *codec.Coder) {
 	codec.Uint(c, &t.Payments)
 	codec.Uint(c, &t.Committed)
+	codec.Uint(c, &t.Earliest)
 	codec.Uint(c, &t.Legs)
 	codec.Uint(c, &t.Books)
 }
@@ -43,6 +46,9 @@ func (t *Tally) Add(other Tally) {
 
 // AddPayment counts a settled payment.
 func (t *Tally) AddPayment(r *commit.Record) {
+	if t.Payments == 0 || r.ID.Time < t.Earliest {
+		t.Earliest = r.ID.Time
+	}
 	t.Payments++
 	if r.State != domain.Committed {
 		return

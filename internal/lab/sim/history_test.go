@@ -122,14 +122,22 @@ func TestProposalsRaceTheFloor(t *testing.T) {
 func TestNotInTheSegmentsIsNotExpired(t *testing.T) {
 	s := ageing(t, 1)
 	leader, followers := s.cast(0)
-	followers[0].rowsSlowness = time.Minute
+	// Only one save is slow. Otherwise the follower's reads would be too, and it would answer none.
+	state := followers[0].node().Replica.Store.State
+	followers[0].rowsLag = time.Minute
+	last := state.Applied()
+	s.busyUntil("a save is held up", func() bool { return state.Applied() != last })
+	followers[0].rowsLag = 0
+	held := state.Applied()
 	pay := s.small()
 	s.expect("committed", s.once(s.alice, leader, pay))
 	s.busyUntil("the floor passes it", func() bool { return s.oracle.truths[0].Floor > pay.ID.Time })
 	for range 10 {
 		s.expect("committed", s.alice.await(&call.Status{ID: pay.ID}))
 	}
-	followers[0].rowsSlowness = 0
+	if state.Applied() != held || !state.Saving() {
+		t.Error("the follower saved its rows too soon")
+	}
 	s.runFor(time.Minute)
 	s.end()
 }
@@ -145,8 +153,13 @@ func TestAnAuthorisationOutlivesManyWindows(t *testing.T) {
 	}
 	s.expect("committed", s.bob.await(yes))
 	s.expect("committed", s.alice.await(pay))
-	s.sealPast(s.small().ID)
-	s.expect("committed", s.alice.await(pay))
+	for range 4 * s.oracle.truths[0].Catalogue.Begun.Number { // its outcome waits for its segment
+		s.sealPast(s.small().ID)
+		s.expect("committed", s.alice.await(pay))
+		if s.counts["payments sealed far from their time"] > 0 {
+			break
+		}
+	}
 	s.end()
 	if s.counts["payments sealed far from their time"] == 0 {
 		t.Error("it was sealed with the others of its time")

@@ -51,8 +51,6 @@ type Coordinator struct {
 
 	// What the last entry did, for the leader. The shard empties them.
 	Proposed, Decided []*Payment
-	// Late has the times of the payments that it settled below Sealed.
-	Late []domain.IDTime
 	// Started counts the ids that it saw for the first time.
 	Started uint64
 }
@@ -274,8 +272,7 @@ func (c *Coordinator) save(p *Payment) {
 	case c.open.get(p.ID) != nil:
 		c.dirty.Touch(p)
 	case p.ID.Time < c.Sealed: // the rows of its time must not change any more
-		c.dirty.Put(p.ID.AppendKey(rows.Late.Key(c.Segment)), &p.Record)
-		c.Late = append(c.Late, p.ID.Time)
+		c.dirty.Put(p.ID.AppendKey(rows.Late.Key(c.LateSegment(p.ID.Time))), &p.Record)
 	default:
 		c.settled.put(&p.Record)
 	}

@@ -35,10 +35,11 @@ type Env struct {
 	// Invariant (atomicity): neither ever falls, and an id below the floor never starts a payment.
 	IDClock, Floor domain.IDTime
 	// Sealed is the time below which settled payments are in segments, or on their way
-	// there. Segment is the number of the next. Invariant: Sealed is at most Floor.
-	Sealed  domain.IDTime
-	Segment uint64
-	Limits  domain.ShardLimits
+	// there. Invariant: Sealed is at most Floor.
+	Sealed domain.IDTime
+	// LateSegment returns the number of the segment, not yet begun, for a payment that settles with a time below Sealed.
+	LateSegment func(domain.IDTime) uint64
+	Limits      domain.ShardLimits
 	// IsRevoked reports whether an operator has barred a terminal.
 	IsRevoked func(domain.TerminalID) bool
 	// Accepts reports whether a terminal lets a member invite it.

@@ -108,21 +108,18 @@ func answerFrom(p *commit.Payment, c call.Call) call.Answer {
 // segments; it is sealed and its row deleted; and the reader finds it no longer in the rows.
 func (r *Reader) record(id domain.PaymentID) (*commit.Record, error) {
 	k, key := r.catalogue, id.AppendKey(nil)
-	places := [][]byte{rows.Late.Key(k.Sealed.Number + 1), rows.Late.Key(k.Sealed.Number + 2)}
-	if id.Time >= k.Sealed.Below {
-		places = append(places, rows.Settled.Key())
-	}
-	for _, prefix := range places {
-		if value := r.Rows.Get(append(prefix, key...)); value != nil {
-			return decode(key, value), nil
+	home := 1 + uint64(sort.Search(len(r.Sealed), func(i int) bool { return r.Sealed[i].Below > id.Time }))
+	for _, number := range shard.Places(home, k.Begun.Number+1) {
+		var value []byte
+		var err error
+		switch {
+		case number > k.Sealed.Number && number == home:
+			value = r.Rows.Get(append(rows.Settled.Key(), key...))
+		case number > k.Sealed.Number:
+			value = r.Rows.Get(append(rows.Late.Key(number), key...))
+		case r.Sealed[number-1].Tally.Earliest <= id.Time:
+			value, err = r.Segments.Payment(&r.Sealed[number-1], key)
 		}
-	}
-	first := sort.Search(len(r.Sealed), func(i int) bool { return r.Sealed[i].Below > id.Time })
-	for i := first; i < len(r.Sealed); i++ {
-		if r.Sealed[i].Earliest > id.Time {
-			continue
-		}
-		value, err := r.Segments.Payment(&r.Sealed[i], key)
 		if err != nil {
 			return nil, err
 		}
