@@ -47,6 +47,8 @@ func (p *process) archive() history.Archive {
 	return archive{p}
 }
 
+func (archive) Readers() int { return 32 }
+
 func (archive) Places() []string { return []string{"east", "west"} }
 
 type deadlineKey struct{}

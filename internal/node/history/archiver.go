@@ -32,6 +32,8 @@ const (
 // An Archive keeps segments in one or more places. Each call ends within a time limit of its own, or sooner if ctx does.
 type Archive interface {
 	Places() []string
+	// Readers returns how many statements, feeds and calls about old payments may read it at once. It is at least 2.
+	Readers() int
 	// Put stores a segment's file in a place, under a name that has never been used, and reads it back.
 	// previous is the segment before it.
 	Put(ctx context.Context, place string, g, previous shard.Segment, file io.ReaderAt, size int64) (shard.Copy, error)

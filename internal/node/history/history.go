@@ -70,7 +70,10 @@ func New(cfg Config) *History {
 	h.prepareMending()
 	h.prepareArchiving()
 	h.Files.Misread = h.noteMisread
-	h.readers.most, h.farReaders.most = maxReaders, maxFarReaders
+	h.readers.most = maxReaders
+	if h.Archive != nil {
+		h.farReaders.most = h.Archive.Readers()
+	}
 	return h
 }
 

@@ -19,8 +19,6 @@ import (
 const (
 	// maxReaders is how many reads run at once. One member may have half of them.
 	maxReaders = 4
-	// maxFarReaders is the same for reads of the archive, which mostly wait.
-	maxFarReaders = 32
 	// passOnAfter is how long a read may wait here, for the log or for its turn, before another replica should try.
 	passOnAfter = 400 * time.Millisecond
 	// maxReported bounds the postings that one report looks at, since that is done on the replica's goroutine.

@@ -54,6 +54,16 @@ func ParseLabel(name string) (Label, bool) {
 
 func (s *Segments) Places() []string { return slices.Sorted(maps.Keys(s.ByName)) }
 
+// Readers of a bucket mostly wait. Those of a folder mostly compute, so many of them would take the processors from payments.
+func (s *Segments) Readers() int {
+	for _, p := range s.ByName {
+		if _, isFolder := p.store.(folder); isFolder {
+			return 2
+		}
+	}
+	return 32
+}
+
 func (s *Segments) Put(ctx context.Context, place string, g, previous shard.Segment, file io.ReaderAt, size int64) (shard.Copy, error) {
 	p := s.ByName[place]
 	label := Label{s.Cluster, s.Shard, g.Number, hex.EncodeToString(g.Hash[:]), hex.EncodeToString(g.Chain[:8]), hex.EncodeToString(previous.Chain[:8])}
