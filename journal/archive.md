@@ -15,7 +15,7 @@ mounted on one machine alone. So each replica opens a copy before it drops its o
 Nothing is cached between calls, so there is no lock to hold while the archive is slow. On a busy machine, three runs of `go test ./internal/server -bench OldStatus -benchtime 3000x`
 gave a p99 of 7.8, 3.5 and 4.0 ms from a folder, against a target of 100. Those segments are small and in the page cache.
 
-Recent statements and feeds have four workers. A read that finds its segment dropped leaves them, and starts again among 32 others that mostly wait.
+Recent statements and feeds have four workers. A read that finds its segment dropped leaves them, and starts again among others: 32 for a bucket, where they mostly wait, and 2 for a folder, where they compute.
 If a copy fails half way, the whole answer is made again from another. Going on from the middle would save a few requests, but each kind of read would have to
 undo its own half-made result, and a slip there is a wrong answer.
 
