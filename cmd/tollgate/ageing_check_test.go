@@ -128,7 +128,7 @@ func (a *ageing) checkReadings(outcomes map[client.PaymentID]client.Payment) {
 	defer cancel()
 	final := map[uint64][]client.Posting{}
 	for account := uint64(1); account <= 2*accountsEach; account++ {
-		statement, err := a.read(ctx, int(account-1)/accountsEach, account, 0)
+		statement, err := a.read(ctx, reading{member: int(account-1) / accountsEach, account: account}, 0)
 		noError(t, err)
 		final[account] = statement.postings
 		var balance int64
@@ -151,7 +151,7 @@ func (a *ageing) checkReadings(outcomes map[client.PaymentID]client.Payment) {
 	}
 
 	for member := range a.payers {
-		feed, err := a.read(ctx, member, 0, 0)
+		feed, err := a.read(ctx, reading{member: member}, 0)
 		noError(t, err)
 		a.readings = append(a.readings, feed)
 	}
@@ -164,6 +164,9 @@ func (a *ageing) checkReadings(outcomes map[client.PaymentID]client.Payment) {
 			got := byAccount[account]
 			if int(account-1)/accountsEach != r.member || r.account != 0 && r.account != account {
 				all = nil
+			}
+			if !r.from.IsZero() {
+				all = slices.DeleteFunc(slices.Clone(all), func(p client.Posting) bool { return p.Posted.Before(r.from) || !p.Posted.Before(r.until) })
 			}
 			if len(got) > len(all) || len(got) > 0 && !reflect.DeepEqual(got, all[:len(got)]) {
 				t.Fatalf("member %d's reading of %d has %d postings of account %d, which are not the first of its %d", r.member+1, r.account, len(got), account, len(all))

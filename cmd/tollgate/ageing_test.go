@@ -65,12 +65,14 @@ type agedCall struct {
 	err        error
 }
 
-// A reading is a member's whole feed, or an account's whole statement, oldest first.
+// A reading is a member's whole feed, or an account's statement, oldest first.
 type reading struct {
-	member   int
-	account  uint64 // zero for a feed
-	start    time.Time
-	postings []client.Posting
+	member  int
+	account uint64 // zero for a feed
+	// from and until are zero, unless a statement is for a range of dates.
+	from, until time.Time
+	start       time.Time
+	postings    []client.Posting
 }
 
 func TestAgeing(t *testing.T) {
@@ -99,10 +101,18 @@ func TestAgeing(t *testing.T) {
 	for shard := range domain.ShardID(a.Topology.Shards()) {
 		repeat(1, time.Second, func() { a.harmShard(shard) })
 	}
+	following, stopFollowing := context.WithCancel(t.Context())
+	var followers sync.WaitGroup
+	for member := range a.payers {
+		followers.Go(func() { a.follow(following, member) })
+	}
 	workers.Wait()
-	noError(t, a.WaitReady(t.Context()))
-
+	ready := a.WaitReady(t.Context())
 	time.Sleep(longestTimeout + 5*time.Second) // by when every payment must be decided, though nobody comes back to it
+	stopFollowing()
+	followers.Wait()
+	noError(t, ready)
+
 	outcomes := a.readOutcomes(a.operator)
 	a.checkCalls(outcomes)
 	a.checkReadings(outcomes)
@@ -218,28 +228,45 @@ func (a *ageing) voteOrReuse(p *agedPayment, digest []byte) {
 }
 
 func (a *ageing) readAtRandom(ctx context.Context) {
-	member, account := rand.N(2), uint64(0)
-	if rand.N(2) == 0 {
-		account = uint64(1 + member*accountsEach + rand.N(accountsEach))
+	r := reading{member: rand.N(2)}
+	if rand.N(3) != 0 {
+		r.account = uint64(1 + r.member*accountsEach + rand.N(accountsEach))
 	}
-	r, err := a.read(ctx, member, account, uint32(20+rand.N(180)))
+	if r.account != 0 && rand.N(2) == 0 {
+		r.from = time.Now().Add(-rand.N(*ageingFor))
+		r.until = r.from.Add(time.Second + rand.N(10*time.Second))
+	}
+	r, err := a.read(ctx, r, uint32(20+rand.N(180)))
 	if err == nil {
 		a.record(func() { a.readings = append(a.readings, r) })
 	} else if ctx.Err() == nil {
-		a.t.Errorf("member %d could not read account %d: %v", member+1, account, err)
+		a.t.Errorf("member %d could not read account %d: %v", r.member+1, r.account, err)
 	}
 }
 
+// follow has one stream through the whole run. In the end it must have everything, so it counts as a reading that began then.
+func (a *ageing) follow(ctx context.Context, member int) {
+	r := reading{member: member}
+	for page, err := range a.payers[member].Follow(ctx, "") {
+		if err != nil && ctx.Err() == nil {
+			a.t.Errorf("member %d could not follow its feed: %v", member+1, err)
+		}
+		r.postings = append(r.postings, page.Postings...)
+	}
+	r.start = time.Now()
+	a.record(func() { a.readings = append(a.readings, r) })
+}
+
 // read keeps its cursor through any outage.
-func (a *ageing) read(ctx context.Context, member int, account uint64, limit uint32) (reading, error) {
-	r := reading{member: member, account: account, start: time.Now()}
+func (a *ageing) read(ctx context.Context, r reading, limit uint32) (reading, error) {
+	r.start = time.Now()
 	for last := (client.Page{More: true}); last.More; {
 		var page client.Page
 		var err error
-		if account == 0 {
-			page, err = a.payers[member].Feed(ctx, last.Cursor, limit)
+		if r.account == 0 {
+			page, err = a.payers[r.member].Feed(ctx, last.Cursor, limit)
 		} else {
-			page, err = a.payers[member].Statement(ctx, account, last.Cursor, limit)
+			page, err = a.payers[r.member].StatementBetween(ctx, r.account, r.from, r.until, last.Cursor, limit)
 		}
 		if passes(err) && ctx.Err() == nil {
 			continue
@@ -250,7 +277,7 @@ func (a *ageing) read(ctx context.Context, member int, account uint64, limit uin
 		r.postings = append(r.postings, page.Postings...)
 		last = page
 	}
-	if account != 0 {
+	if r.account != 0 {
 		slices.Reverse(r.postings)
 	}
 	return r, nil
