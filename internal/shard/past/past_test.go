@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/shard/past"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
@@ -162,5 +163,46 @@ func TestOldPaymentsThatSettleTogetherShareTheirReadsOfTheDisk(t *testing.T) {
 	l.second(captures...)
 	if *l.disk.segmentRows > 10 {
 		t.Errorf("the catalogue was read %d times", *l.disk.segmentRows)
+	}
+}
+
+func (l *longLife) Posting(_ *shard.Segment, number uint64) (domain.Posting, error) {
+	var page ledger.Page
+	rows.Decode(nil, l.disk.Get(ledger.PageKey(number)), &page)
+	return page[number-page[0].Number], nil
+}
+
+func (l *longLife) LastBefore(g *shard.Segment, account domain.AccountID, _ domain.WallTime) (uint64, error) {
+	for number := g.Postings; ; number-- {
+		if posting, _ := l.Posting(g, number); posting.Account == account {
+			return number, nil
+		}
+	}
+}
+
+// A replica that is catching up can seal a segment between a read's arrival and its turn.
+func TestASegmentMayBeNewerThanTheRecentPostings(t *testing.T) {
+	l := newLongLife(t)
+	l.shard.Limits.SegmentRows = 3000
+	var recent ledger.Recent
+	for len(l.sealed) == 0 {
+		var calls []call.Call
+		for n := range uint64(100) {
+			propose, id := l.authorisation(n)
+			calls = append(calls, propose, capture(id))
+		}
+		l.second(calls...)
+		if recent.First() == 1 {
+			recent = l.shard.Ledger.Recent()
+		}
+	}
+	if l.sealed[0].Postings <= recent.Count {
+		t.Fatal("the segment is not newer")
+	}
+	reader := past.Reader{Topology: l.shard.Topology, Recent: recent, Rows: shard.Unsealed(l.disk.Memory), Sealed: l.sealed, Segments: l}
+	request := &call.Statement{OnAccount: call.OnAccount{Account: 1}, Cursor: 1, Until: 1, Limit: 1}
+	answer, err := reader.Answer(call.Call{Caller: payer, Request: request}, &call.InHistory{Through: recent.Count})
+	if page, ok := answer.(*domain.Postings); !ok || len(page.Postings) != 1 || page.Postings[0].Account != 1 {
+		t.Errorf("got %+v, %v", answer, err)
 	}
 }

@@ -61,7 +61,7 @@ func (r *Reader) hurried() bool { return r.Hurried != nil && r.Hurried() }
 
 // posting returns one that exists.
 func (r *Reader) posting(number uint64) (domain.Posting, error) {
-	if number >= r.Recent.First() {
+	if number >= r.Recent.First() && number <= r.Recent.Count { // a segment may have later ones
 		return *r.Recent.At(number), nil
 	}
 	if number <= r.catalogue.Sealed.Postings {
