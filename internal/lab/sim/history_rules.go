@@ -227,6 +227,12 @@ func (r *historyRules) checkStatement(request *call.Statement, page *domain.Post
 		if len(page.Postings) > 0 && page.Postings[0].Number > next && !tooNew(page.Postings[0]) {
 			next = page.Postings[0].Number
 		}
+		// An empty page does not say where it began. That may be at a posting since the question, if a clock was set back.
+		for _, p := range all[len(before):] {
+			if len(page.Postings) == 0 && p.Account == request.Account && !tooNew(p) && p.At < request.From {
+				next = p.Number
+			}
+		}
 	}
 	tooOld := func() bool { return next != 0 && all[next-1].At < request.From }
 	for _, got := range page.Postings {
