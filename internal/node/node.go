@@ -43,6 +43,7 @@ type Config struct {
 	Topology *domain.Topology
 	Limits   domain.Limits
 	Pace     time.Duration // the least between a busy leader's entries
+	Threads  int           // that the server has
 	// SharePackets trades some wait for far fewer packets.
 	SharePackets bool
 	Store        store.Options

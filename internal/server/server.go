@@ -157,7 +157,7 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 	exit := disk.Failed
 	disk.Failed = func(err error) { exit(explainStop(err)) }
 	s.node, err = node.Open(node.Config{Self: s.self.ID, Release: s.Release, Topology: s.topology, Limits: limits,
-		Pace: s.current().Pace, SharePackets: s.current().SharePackets,
+		Pace: s.current().Pace, Threads: netpoll.Threads(), SharePackets: s.current().SharePackets,
 		Store: disk, SyncMarker: replica.SyncMarker{File: syncMarker, Boot: bootID()}, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries, LogBytes: s.current().LogBytes(),
 		Archive: archive, Keep: keep, Wake: s.notifier.Notify})

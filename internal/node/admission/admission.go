@@ -2,7 +2,7 @@
 // Tollgate's overload control, and has no clock, socket or goroutine. docs/admission.md explains it.
 //
 // A leader has one Queue, which serves members in turn and holds each to its budget. So a member
-// that sends too much delays only itself. The Queue marks the calls that were delayed.
+// that sends too much delays mostly itself. The Queue marks the calls that were delayed.
 //
 // A door has a Window for each caller, which shrinks when that caller's calls are marked. So
 // the excess waits at the client, where it costs the servers nothing.

@@ -33,9 +33,10 @@ const (
 	// An entry that is full, of calls or of what is overdue, gains nothing by waiting.
 	// So many of those skip the pace, and share their packets and syncs.
 	fullInFlight = 4
-	// maxCost bounds the cost of the calls in one entry, and so how long it takes to apply. What is
-	// in flight has left the queue, so every member waits behind it, and it delays the marks.
-	maxCost = 256
+	// An entry holds calls that cost maxCost for each of the server's threads, up to maxThreads. What is
+	// in flight has left the queue, so every member waits behind it, and it delays the marks. But
+	// entries that suit a leader which shares one thread with its door would halve a larger server's rate.
+	maxCost, maxThreads = 256, 4
 )
 
 // Network is the mesh as a leader uses it.
@@ -58,10 +59,11 @@ type Config struct {
 	Network     Network
 	Limits      domain.Limits
 	// Newest is the release's newest version, at which a new cluster starts.
-	Newest version.Number
-	Pace   time.Duration // the least between entries, when busy
-	Tally  *Tally
-	Log    *slog.Logger
+	Newest  version.Number
+	Pace    time.Duration // the least between entries, when busy
+	Threads int           // that the server has
+	Tally   *Tally
+	Log     *slog.Logger
 }
 
 // A Tally counts what a server has done while leading.
@@ -163,6 +165,8 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 
 func (l *Leader) now() domain.LeaseTime { return domain.LeaseTime(l.Clock.Now() + l.offset) }
 
+func (l *Leader) entryCost() int { return maxCost * min(max(l.Threads, 1), maxThreads) }
+
 // Receive takes a message from a door or from another shard's leader.
 func (l *Leader) Receive(from domain.ServerID, message peer.Message) {
 	switch m := message.(type) {
@@ -206,7 +210,7 @@ func (l *Leader) Due() time.Duration {
 		return tickEvery
 	case l.handover && len(l.inFlight) <= 1:
 		return 0
-	case len(l.inFlight) < fullInFlight && (queued == 0 && l.queue.Backlog() >= maxCost || timing && due <= l.shard.Now.Lease):
+	case len(l.inFlight) < fullInFlight && (queued == 0 && l.queue.Backlog() >= l.entryCost() || timing && due <= l.shard.Now.Lease):
 		return 0
 	case l.urgent || l.Network.Version() > l.version:
 		wanted = 0
@@ -261,7 +265,7 @@ func (l *Leader) Propose() *shard.Entry {
 	l.Network.RaiseIDTime(domain.IDTimeAt(l.shard.Leases.Generation(), r.entry.Wall))
 	r.entry.IDClock = l.Network.IDTime()
 	r.entry.Acks = l.takeAcks()
-	l.queue.Take(l.Clock.Now(), maxCost, func(a *ask, verdict admission.Verdict) { l.take(r, a, verdict) })
+	l.queue.Take(l.Clock.Now(), l.entryCost(), func(a *ask, verdict admission.Verdict) { l.take(r, a, verdict) })
 	l.queueReinvitations()
 	l.version = max(l.version, l.Network.Version())
 	r.entry.Version = l.version
