@@ -96,9 +96,6 @@ func (c *Client) Feed(ctx context.Context, cursor string, limit uint32) (Page, e
 	return c.page(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: &pb.FeedRequest{Cursor: cursor, Limit: limit}}})
 }
 
-// followLimit is the page that a follower asks for while it keeps up. A leader charges by the size that is asked for.
-const followLimit = 15
-
 // Follow yields the pages of the feed that have postings, from a cursor on, and waits for more as they are posted on
 // any shard. No posting is missed or repeated, whichever servers fail. It reads no faster than the pages are taken.
 // It yields an error last, when the context ends or it is refused for a lasting reason.
@@ -115,9 +112,6 @@ func (c *Client) Follow(ctx context.Context, cursor string) iter.Seq2[Page, erro
 				return
 			}
 			request = &pb.FeedRequest{Cursor: page.Cursor, Wait: true}
-			if !page.More || len(page.Postings) == 0 {
-				request.Limit = followLimit
-			}
 		}
 	}
 }

@@ -28,22 +28,25 @@ The leader knows how long each call has waited, and who sent it, so it decides. 
 
 - **A deposit, not a rate, for disk space.** Any rate that suits an honest gateway lets a hostile one fill a disk. What tells them apart is whether their payments commit, so that is what gives the deposit back.
 - **The leader checks a claim to be finishing.** Passes at the door had to guess, and could be hoarded. The shard knows whether a vote is an invited voter's first.
-- **A refusal is slow.** A call beyond the window waits 300 ms before it is refused. That bounds the rate of refusals with no further bucket, and most such calls are served instead.
+- **A refusal is slow.** A call beyond the window may be sent on for 300 ms, and is refused only after 1.7 s. That bounds the rate of refusals with no further bucket.
 
 | | Before | After |
 |---|---|---|
-| Rules about overload, in servers and clients | 25 | 12 |
-| All rules of overload, pacing and liveness | 68 | 55 |
-| Named constants in the files that hold the first row | 58 | 24 |
-| Lines in those files | 2,111 | 1,775 |
+| Rules about overload, in servers and clients | 25 | 18 |
+| All rules of overload, pacing and liveness | 68 | 61 |
+| Named constants in the files that hold the first row | 58 | 31 |
+| Lines in those files | 2,111 | 2,099 |
 
-The twelve are turns, budgets, deposits, claims, the window, the finishing window, parking, the budget at a door, the pace of invitations, lists of inviters, waiting without polling, and the client's holding back.
-The other 43 are about connections, batching and elections, and are as they were.
+The design began with twelve. Drills added six: turns on the way to the leader, turns at the door's sockets and long batches, a window for awaits, narrow new streams,
+a narrower window near the door's budget, and watches that are retold in slices. The other 43 are about connections, batching and elections.
 
 ## What we got wrong
 
-- **Windows started fully open.** The first storm collapsed to 0.01, with elections: a gateway let its whole limit in before one mark came back. The old design had learned this too. They now start at 1,024, and entries are a quarter as large.
+- **Windows started fully open.** The first storm collapsed to 0.01, with elections: a gateway let its whole limit in before one mark came back. The old design had learned this too. They now start at 1,024.
+- **Entries a quarter as large** helped one-core servers, and took a larger shard from about 60,000 commits a second to 32,000 to 46,000. Their size now follows the threads, which gave 42,000 to 67,000.
+  Marking after 300 ms gave 67,000 and 71,000, but fails the simulation's test of equal shares.
+- **We made the leader's queue fair, and not the way to it.** Ten members' windows together put seconds of work ahead of everyone's: 4,108 honest payments failed, with five elections. Turns on that way, and at decoding, made that 149 and none.
 - **A repeated proposal lost its deposit,** so a terminal that retried through an outage was refused for 17 s. `drill impatient` found it.
-- **We expected slow refusals to make impolite clients harmless.** In [the simulation](../docs/admission.md#the-yardstick), polite clients keep 0.95 to 0.99 of capacity at three times that, and impolite ones 0.43 to 0.58. A door shares its
-  processor with a leader, and reading a request costs nearly the same whatever the answer. Holding refusals for 1.7 s raised gateways only to 0.74.
+- **We expected slow refusals to make impolite clients harmless.** The full storm, run once, kept 0.85 of its sustained rate with polite clients and 0.50 with impolite ones. A door shares its
+  processor with a leader, and reading a request costs nearly the same whatever the answer. Refusing after 1.7 s instead of 0.3 took a short impolite storm from 13,571 commits a second to 15,537.
 - In the old design, we believed a gain that was noise, because the runs had not alternated. And we reasoned that a narrower window refuses the heaviest member first, and did not test it.

@@ -52,9 +52,6 @@ export interface StatementOptions {
   signal?: AbortSignal;
 }
 
-// The page that a follower asks for while it keeps up. A leader charges by the size that is asked for.
-const followLimit = 15;
-
 // A finished vote is remembered this long, so that a delayed invitation is recognised as a repeat.
 const voteMemoryMs = 10_000;
 
@@ -161,11 +158,9 @@ export class Client {
    * on any shard. No posting is missed or repeated, whichever servers fail. Store each cursor with what was read.
    */
   async *follow(cursor = "", signal?: AbortSignal): AsyncGenerator<PostingPage, never> {
-    let limit = 0;
     for (;;) {
-      const page = await this.call<PostingPage>({ case: "feed", value: { cursor, limit, wait: true } }, signal);
+      const page = await this.call<PostingPage>({ case: "feed", value: { cursor, wait: true } }, signal);
       cursor = page.cursor;
-      limit = page.more && page.postings.length > 0 ? 0 : followLimit;
       if (page.postings.length > 0) yield page;
     }
   }
