@@ -128,7 +128,7 @@ func randomValue(r *rand.Rand, field protoreflect.FieldDescriptor, blank protore
 		return protoreflect.ValueOf(make([]byte, pick(r, 16, 16, 16, 32, 5000)))
 	case protoreflect.Uint32Kind:
 		return protoreflect.ValueOf(uint32(number))
-	case protoreflect.Sint64Kind:
+	case protoreflect.Sint64Kind, protoreflect.Int64Kind:
 		return protoreflect.ValueOf(int64(number))
 	}
 	return protoreflect.ValueOf(number)
