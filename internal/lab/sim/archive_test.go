@@ -56,7 +56,7 @@ func (s *saga) mustAnswerAsBefore(feed []domain.Posting) {
 func TestSeedsWithAnArchive(t *testing.T) {
 	t.Parallel()
 	counts := map[string]int{}
-	for seed := range usualSeeds() / 6 {
+	for seed := range uint64(8) { // under the race detector too, since one seed may not reach the archive
 		result := Run(Archiving+seed, nil)
 		if result.Err != nil {
 			t.Errorf("%v\nreplay: go test ./internal/lab/sim -run TestSeeds -seed %d", result.Err, Archiving+seed)
