@@ -137,11 +137,21 @@ func (q *Queue[T]) Wait(now time.Duration) time.Duration {
 // Take passes calls to do, which must not add any, until it has served a cost of
 // limit or nothing more may be served. It drops those that have waited too long.
 func (q *Queue[T]) Take(now time.Duration, limit int, do func(T, Verdict)) {
+	// Only operators' own calls can hold up theirs. Without a bound, bulk reads that time out and are repeated would stop the shard for good.
+	flooded := q.control.len() > limit
 	for q.control.len() > 0 && limit > 0 {
 		next := q.control.pop()
 		q.length--
+		switch waited := now - next.arrived; {
+		case flooded && waited >= dropAfter:
+			do(next.item, Dropped)
+			continue
+		case flooded && waited > markAfter:
+			do(next.item, Marked)
+		default:
+			do(next.item, Served)
+		}
 		limit -= next.cost
-		do(next.item, Served)
 	}
 	for stuck := 0; limit > 0 && stuck < q.turns.len(); {
 		m := q.turns.pop()
