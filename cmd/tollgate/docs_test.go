@@ -14,6 +14,15 @@ import (
 
 func TestTutorial(t *testing.T) { playDocument(t, "../../docs/tutorial.md") }
 
+// Each recipe is played on a cluster of its own, after the commands at the top of the page.
+func TestRecipes(t *testing.T) {
+	sections := strings.Split(read(t, "../../docs/recipes.md"), "\n## ")
+	for _, recipe := range sections[1:] {
+		title, _, _ := strings.Cut(recipe, "\n")
+		t.Run(title, func(t *testing.T) { playSteps(t, append(stepsIn(t, sections[0]), stepsIn(t, recipe)...)) })
+	}
+}
+
 var (
 	codeBlock = regexp.MustCompile("(?ms)^```(console|sh|bash)\n(.*?)^```")
 	// These are what is running now, or has been done before it.
@@ -21,10 +30,12 @@ var (
 	staysUp     = regexp.MustCompile(`^tollgate (up|demo)\b`)
 )
 
-// documentSteps returns the commands in a document's blocks. A console block
+func documentSteps(t *testing.T, path string) []step { return stepsIn(t, read(t, path)) }
+
+// stepsIn returns the commands in a document's blocks. A console block
 // shows their output; in a shell block they need only succeed.
-func documentSteps(t *testing.T, path string) (steps []step) {
-	for _, block := range codeBlock.FindAllStringSubmatch(read(t, path), -1) {
+func stepsIn(t *testing.T, document string) (steps []step) {
+	for _, block := range codeBlock.FindAllStringSubmatch(document, -1) {
 		if block[1] == "console" {
 			steps = append(steps, parseSteps(block[2])...)
 			continue
@@ -36,13 +47,15 @@ func documentSteps(t *testing.T, path string) (steps []step) {
 		}
 	}
 	if len(steps) == 0 {
-		t.Fatal(path, "has no commands")
+		t.Fatal("the document has no commands")
 	}
 	return steps
 }
 
-// playDocument runs a document's commands as a reader would, but on free ports.
-func playDocument(t *testing.T, path string) {
+func playDocument(t *testing.T, path string) { playSteps(t, documentSteps(t, path)) }
+
+// playSteps runs a document's commands as a reader would, but on free ports.
+func playSteps(t *testing.T, steps []step) {
 	const firstDoor = "127.0.0.1:7100"
 	sh, door, stop := newShell(t), firstDoor, func() {}
 	workloads, err := filepath.Abs("../../workloads")
@@ -50,7 +63,7 @@ func playDocument(t *testing.T, path string) {
 	noError(t, os.Symlink(workloads, filepath.Join(sh.dir, "workloads")))
 	_, noCurl := exec.LookPath("curl")
 
-	for _, s := range documentSteps(t, path) {
+	for _, s := range steps {
 		s.command = strings.NewReplacer("go run ./cmd/tollgate", "tollgate", firstDoor, door).Replace(s.command)
 		switch {
 		case alreadyDone.MatchString(s.command):
