@@ -6,10 +6,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/lab/lossy"
 	"github.com/tollgate-clearing/tollgate/internal/server"
 )
 
 // These are in the ordinary build. release.go has what a release has in their place.
+
+// A process that the flaky drill starts has its connections on that drill's network.
+func init() { cobra.CheckErr(lossy.JoinFromEnv()) }
 
 func demoCommands() []*cobra.Command { return []*cobra.Command{demoCommand()} }
 

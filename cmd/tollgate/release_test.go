@@ -35,7 +35,7 @@ func TestAReleaseLeavesOutTheLab(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, word := range []string{"trial-release", "SIGSTOP", ") CorruptDisk(", ") Partition("} {
+		for _, word := range []string{"trial-release", "SIGSTOP", ") CorruptDisk(", ") Partition(", "var Intercept"} {
 			if strings.Contains(string(source), word) {
 				t.Errorf("it compiles %s, which has %q", path, word)
 			}

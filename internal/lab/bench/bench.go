@@ -37,6 +37,8 @@ type Options struct {
 	Fresh localcluster.Options
 	// Parts is how many processes share the terminals; zero for as few as will do.
 	Parts int
+	// Env is added to the environment of each part that is started here.
+	Env []string
 	// Listen is an address at which to wait for parts on other machines. If set, none is started here.
 	Listen string
 	// Followers keeps terminals off the servers that lead at the start.

@@ -80,6 +80,7 @@ func (l *Load) spawn(file string, which load.Part) (err error) {
 	name := fmt.Sprint("part-", which.Index)
 	cmd := exec.Command(binary, "terminal", file, "--wait", "--cluster", l.options.Cluster, "--records", l.History(),
 		"--part", which.String(), fmt.Sprint("--followers=", l.options.Followers))
+	cmd.Env = append(os.Environ(), l.options.Env...)
 	if l.options.Profiles != "" {
 		cmd.Args = append(cmd.Args, "--profile", filepath.Join(l.options.Profiles, name+".pprof"))
 	}

@@ -30,6 +30,7 @@ var All = []Drill{
 	{"failover", "the busiest leader is killed, frozen and cut off; then comes a rolling restart", failover},
 	{"drained", "leaders are killed while some or all of their replicas are drained", drained},
 	{"lost-site", "a whole site freezes, with and without standbys", lostSite},
+	{"flaky", "one server or path at a time goes dark for a moment, or loses packets", flaky},
 	{"blackout", "every server is killed at once, and every terminal connects again", blackout},
 	{"no-majority", "a shard loses its majority in three ways", noMajority},
 	{"impatient", "busy terminals retry and poll without pause while a shard has no majority", impatient},

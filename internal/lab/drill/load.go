@@ -53,7 +53,7 @@ func (r *run) start(w *workload.Workload, options localcluster.Options, stall ti
 // things late; zero means that there is no bound.
 func (r *run) startLoad(w *workload.Workload, stall time.Duration) {
 	l, plan := new(load), workload.NewPlan(w)
-	options := bench.Options{Workload: w, Cluster: r.cluster.Dir, Binary: r.Binary}
+	options := bench.Options{Workload: w, Cluster: r.cluster.Dir, Binary: r.Binary, Env: r.partEnv}
 	options.Parts = cmp.Or(r.parts, sized(r, 1, max(8, int(w.Payments.Rate.Peak()/paymentsPerPart), w.Size.Terminals/terminalsPerPart)))
 	options.Observe = func(t bench.Timed) { l.clean.add(t, plan, r.cluster.Topology) }
 	if !r.Untimed {

@@ -24,7 +24,8 @@ type run struct {
 
 	cluster *localcluster.Cluster
 	load    *load
-	parts   int // of the load, if not the usual number
+	parts   int      // of the load, if not the usual number
+	partEnv []string // added to their environment
 	probe   *prober
 
 	stormLoads int // how many of them have been made

@@ -44,6 +44,8 @@ type Options struct {
 	Binary string
 	// Env is added to each server's environment.
 	Env []string
+	// EnvOf, if set, adds to one server's.
+	EnvOf func(domain.ServerID) []string
 	// OneCore keeps each server to one core.
 	OneCore bool
 	// Partitionable sends traffic between servers through proxies, which Partition needs.

@@ -113,6 +113,9 @@ func (c *Cluster) spawn(id domain.ServerID) (*Process, error) {
 		cmd.Args = append(cmd.Args, release.Flag)
 	}
 	cmd.Env = slices.Concat(os.Environ(), []string{fmt.Sprint("GOMAXPROCS=", threads)}, c.options.Env)
+	if c.options.EnvOf != nil {
+		cmd.Env = append(cmd.Env, c.options.EnvOf(id)...)
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	start := cmd.Start
 	if c.options.OneCore {

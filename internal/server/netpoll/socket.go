@@ -33,6 +33,7 @@ type Conn struct {
 	Share *Share
 
 	read, write transfer
+	lab         labState
 
 	mu      sync.Mutex
 	watched io.Closer // or nil
@@ -57,6 +58,7 @@ func Wrap(tcp *net.TCPConn) *Conn {
 	c.read.attempt = c.read.reading
 	c.write.poll = raw.Write
 	c.write.attempt = c.write.writing
+	c.offerToLab()
 	return c
 }
 
@@ -67,10 +69,17 @@ func (c *Conn) Read(b []byte) (int, error) {
 	return c.read.run(b, false)
 }
 
-func (c *Conn) Write(b []byte) (int, error) { return c.write.run(b, false) }
+func (c *Conn) Write(b []byte) (int, error) { return c.transmit(b, false) }
 
 // Offer writes as much as the kernel takes without waiting.
-func (c *Conn) Offer(b []byte) (int, error) { return c.write.run(b, true) }
+func (c *Conn) Offer(b []byte) (int, error) { return c.transmit(b, true) }
+
+func (c *Conn) transmit(b []byte, once bool) (int, error) {
+	if c.takenByLab(b) {
+		return len(b), nil
+	}
+	return c.write.run(b, once)
+}
 
 // HungUp reports whether the other end has gone, leaving nothing to read. It does not
 // wait, and is not for a watched connection.
