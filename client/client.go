@@ -50,7 +50,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 }
 
 func newClient(cfg Config, staysConnected bool) *Client {
-	cfg.TLS = shunReplaced(cfg.TLS)
+	cfg.TLS = keepTicket(shunReplaced(cfg.TLS))
 	c := &Client{cfg: cfg, started: time.Now()}
 	c.ctx, c.close = context.WithCancelCause(context.Background())
 	c.core = clientcore.New(clientcore.Config{

@@ -32,3 +32,14 @@ func LoadCredentials(folder string) (*tls.Config, error) {
 		MinVersion:   tls.VersionTLS13,
 	}, nil
 }
+
+// keepTicket returns settings that keep the newest session ticket, unless the caller has a cache of
+// its own. Every server honours it, which spares both ends most of a handshake.
+func keepTicket(settings *tls.Config) *tls.Config {
+	if settings == nil || settings.ClientSessionCache != nil {
+		return settings
+	}
+	keeping := settings.Clone()
+	keeping.ClientSessionCache = tls.NewLRUClientSessionCache(1) // all servers have one name
+	return keeping
+}

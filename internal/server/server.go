@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,7 @@ type server struct {
 	door      *door.Door
 	transport *transport.Transport
 	gate      *accept.Gate
+	tickets   *identity.Tickets
 	registry  *metrics.Registry
 
 	poller *netpoll.Poller // is the door's side
@@ -105,6 +107,7 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 	go s.tickDoor(running)
 	go s.watchHost(running)
 	go s.watchDisk(running)
+	go s.shareTickets(running)
 	s.Log.Info("serving", "release", s.Release.Name, "door", s.self.Door, "data", s.Data)
 
 	select {
@@ -129,17 +132,18 @@ func explainStop(err error) error {
 func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 	files := netpoll.MaxFiles()
 	s.gate = accept.NewGate(func() int { return files - s.door.Connections() }, s.Log)
+	s.tickets = s.keeper.OpenTickets(filepath.Join(s.Data, ticketsFile), func() bool { return s.current().NoTickets })
 	s.transport = transport.New(transport.Config{
 		Self: s.self.ID, Servers: s.topology.Servers(), Log: s.Log, Poller: s.poller, Mates: s.topology.Replicas(s.self.Shard),
 		Address:   func(id domain.ServerID) string { return s.current().Server(id).Peer },
-		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS, Gate: s.gate,
+		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS, Gate: s.gate, Aside: s.swapTickets,
 		Identify: func(state tls.ConnectionState) (domain.ServerID, error) {
 			who, err := identity.Of(state)
 			return who.Server, err
 		},
 	})
 	limits := s.current().Limits
-	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, TLS: s.keeper.DoorTLS(),
+	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, TLS: s.tickets.DoorTLS(),
 		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders,
 		Standbys: s.current().Standbys(s.self.ID), Files: files, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log, Registry: s.registry})
 	s.declareMetrics(s.registry)

@@ -49,6 +49,7 @@ type Config struct {
 type Line struct {
 	config Config
 	onWake func() // l.wake, made once
+	ticket tls.ClientSessionCache
 
 	mu   sync.Mutex // guards its sessions and calls too
 	core *clientcore.Client
@@ -70,7 +71,7 @@ type call struct {
 
 // New returns a line that connects when it is first used.
 func New(config Config) *Line {
-	l := &Line{config: config}
+	l := &Line{config: config, ticket: tls.NewLRUClientSessionCache(1)}
 	l.onWake = l.wake
 	listens := config.Invited != nil
 	l.core = clientcore.New(clientcore.Config{

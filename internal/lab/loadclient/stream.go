@@ -38,13 +38,14 @@ func (s secured) close()                       { s.tcp.Close() }
 func (s secured) keepAlive(idle time.Duration) { _ = s.tcp.SetKeepAlivePeriod(idle) } // the connection works without it
 
 // dialStream uses frames if the server offers them, unless told to use gRPC.
-func dialStream(ctx context.Context, address string, config *Config) (stream, error) {
+func dialStream(ctx context.Context, address string, config *Config, ticket tls.ClientSessionCache) (stream, error) {
 	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: config.KeepAlive, Interval: time.Second, Count: 3}}
 	tcp, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	settings := config.TLS.Clone()
+	settings.ClientSessionCache = ticket
 	settings.DynamicRecordSizingDisabled = true // one record, and so one write, for a batch
 	settings.NextProtos = []string{frame.Protocol, "h2"}
 	if config.GRPC {

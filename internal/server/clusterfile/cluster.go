@@ -28,6 +28,8 @@ type Config struct {
 	// SharePackets makes doors reach other shards through their own leader. It adds
 	// two hops to a call and saves most packets, so it suits crowded machines.
 	SharePackets bool `yaml:"share_packets"`
+	// NoTickets makes doors neither give nor honour TLS session tickets. A change needs no restart.
+	NoTickets bool `yaml:"no_tickets,omitempty"`
 	// LogMegabytes bounds each replica's log. It is reached only while another replica catches up.
 	LogMegabytes int `yaml:"log_megabytes,omitempty"`
 	// ReserveMegabytes is the room on each disk that new payments may not take. A change needs no restart.

@@ -33,6 +33,9 @@ func (d *Door) greet(stranger *accept.Stranger) {
 		stranger.Refuse(err)
 		return
 	}
+	if state.DidResume {
+		d.counts.resumed.Add(1)
+	}
 	c := &conn{Conn: secure, under: s, expires: state.PeerCertificates[0].NotAfter.Sub(d.started)}
 	forgetCertificates(state)
 	d.connect(who, c)

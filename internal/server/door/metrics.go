@@ -12,7 +12,7 @@ type counts struct {
 	connections, sessions, inFlight                atomic.Int64
 	requests, parked, shed, overQuota, unavailable atomic.Int64
 	invitations, dropped, connectionsDropped       atomic.Int64
-	standbys, takeOvers                            atomic.Int64
+	standbys, takeOvers, resumed                   atomic.Int64
 	waits                                          prometheus.Observer
 }
 
@@ -34,6 +34,7 @@ func (d *Door) declareMetrics(r *metrics.Registry) {
 	r.Func("notices_dropped_total", "Invitations and outcomes that were dropped because too many were waiting for their terminal to read.", c.dropped.Load)
 	r.Func("connections_dropped_total", "Connections that this door closed: they did not read, their certificate was no longer good, or there were too many.", c.connectionsDropped.Load)
 	r.Func("handshakes_failed_total", "Connections to this door that were refused before they were admitted as a terminal's or an operator's.", d.port.Refused)
+	r.Func("handshakes_resumed_total", "Connections to this door that came with a good session ticket, and so were spared most of a handshake.", c.resumed.Load)
 	r.Func("parked_total", "Requests that had to wait at this door, because their terminal sent more than its window.", c.parked.Load)
 	r.Func("draining", "1 if this door is asking terminals to leave, because it was drained or is stopping.", func() int64 {
 		if d.Leaving() {

@@ -151,21 +151,6 @@ func BenchmarkIssue(b *testing.B) {
 	}
 }
 
-// BenchmarkHandshake times both ends together. Run it with -cpu 1.
-func BenchmarkHandshake(b *testing.B) {
-	ca := must(NewAuthority("c1"))
-	listen, dial := must(ca.Issue(Server(1))).Keeper().DoorTLS(), must(ca.Issue(Operator(1))).ClientTLS()
-	for _, curve := range []tls.CurveID{tls.CurveP256, tls.X25519, tls.X25519MLKEM768} {
-		b.Run(curve.String(), func(b *testing.B) {
-			listen, dial := listen.Clone(), dial.Clone()
-			listen.CurvePreferences, dial.CurvePreferences = []tls.CurveID{curve}, []tls.CurveID{curve}
-			for b.Loop() {
-				must(handshake(listen, dial))
-			}
-		})
-	}
-}
-
 func TestClustersWithOneAuthorityAreToldApart(t *testing.T) {
 	before := must(NewAuthority("c1"))
 	after := before.For("c2", 1)

@@ -13,8 +13,8 @@ import (
 // server at any address.
 const ServerName = "tollgate"
 
-// baseTLS leaves out the post-quantum exchange and session tickets, which cost
-// every handshake. journal/handshakes.md has the figures.
+// baseTLS leaves out the post-quantum exchange, which costs every handshake. journal/handshakes.md
+// has the figures. Only Tickets.DoorTLS gives session tickets.
 func baseTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
@@ -26,6 +26,7 @@ func baseTLS() *tls.Config {
 // ClientTLS returns the settings for calling any door of the cluster.
 func (c *Credentials) ClientTLS() *tls.Config {
 	config := baseTLS()
+	config.SessionTicketsDisabled = false // but it keeps none without a ClientSessionCache
 	config.ServerName = ServerName
 	config.RootCAs = c.trust.pool
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.pair, nil }

@@ -51,6 +51,8 @@ type Config struct {
 	Poller *netpoll.Poller
 	Mates  []domain.ServerID
 	Log    *slog.Logger
+	// Aside is run at both ends of each CallAside.
+	Aside func(io.ReadWriter)
 }
 
 // A Transport is a peer.Wire of framed TLS connections. Two servers share one
@@ -69,6 +71,8 @@ type Transport struct {
 // New returns a transport that drops every packet until it runs.
 func New(cfg Config) *Transport {
 	t := &Transport{Config: cfg, conns: make([]atomic.Pointer[conn], cfg.Servers), own: make(chan []byte, 4096)}
+	t.AcceptTLS = cfg.AcceptTLS.Clone()
+	t.AcceptTLS.NextProtos = []string{asideProtocol}
 	t.readOwn = t.Poller.Deferred(func() {
 		for range len(t.own) {
 			t.report(context.Background(), "itself", t.receive(t.Self, <-t.own))
@@ -117,7 +121,11 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func
 func (t *Transport) answer(ctx context.Context, s *accept.Stranger) {
 	queue := netpoll.NewQueue(s.Conn)
 	secure, err := s.Handshake(t.AcceptTLS, queue)
-	if err == nil {
+	switch {
+	case err != nil:
+	case secure.ConnectionState().NegotiatedProtocol == asideProtocol:
+		t.serveAside(secure)
+	default:
 		t.report(ctx, s.RemoteAddr().String(), t.serve(ctx, &conn{Queue: queue, secure: secure}))
 	}
 }

@@ -27,12 +27,22 @@ export function encodeRequest(body: RequestBody): Uint8Array {
   return bytes;
 }
 
+/** What one client's connections have learnt. */
+export interface Met {
+  /** The highest that any server's certificate has had. */
+  generation: number;
+  /** The newest TLS session of a server of that generation. Every server resumes it, which spares both ends most of a handshake. */
+  session?: Buffer;
+}
+
 /** A restore keeps the authority, so only the generation in a server's certificate tells its cluster from the one that replaced it. */
-function shunReplaced(met: { generation: number }): typeof checkServerIdentity {
+function shunReplaced(met: Met, found: (generation: number) => void): typeof checkServerIdentity {
   return (name, certificate) => {
     const wrongName = checkServerIdentity(name, certificate);
     if (wrongName) return wrongName;
     const generation = Number((certificate.subject as { serialNumber?: string }).serialNumber ?? 0);
+    found(generation);
+    if (generation > met.generation) met.session = undefined; // this check is not made of a server that resumes
     met.generation = Math.max(met.generation, generation);
     if (generation < met.generation) return new Error(`its cluster, of generation ${generation}, has been replaced by one of generation ${met.generation}`);
     return undefined;
@@ -51,12 +61,17 @@ export class Connection {
   constructor(
     private readonly address: string,
     credentials: Credentials,
-    met: { generation: number }, // the highest that any of this client's connections has found
+    met: Met,
     private readonly received: (batch: ServerBatch) => void,
     private readonly ended: (why: Problem) => void,
   ) {
     const { host, port } = splitAddress(address);
-    this.#socket = connect({ host, port, ...credentials, servername: "tollgate", minVersion: "TLSv1.3", ALPNProtocols: ["tollgate/1"], checkServerIdentity: shunReplaced(met) });
+    let { generation } = met; // the server's, if it resumes
+    const checkServerIdentity = shunReplaced(met, (found) => (generation = found));
+    this.#socket = connect({ host, port, ...credentials, servername: "tollgate", minVersion: "TLSv1.3", ALPNProtocols: ["tollgate/1"], checkServerIdentity, session: met.session });
+    this.#socket.on("session", (session) => {
+      if (generation === met.generation) met.session = session;
+    });
     this.#socket.setNoDelay();
     this.#socket.on("connect", () => this.keepAlive(1));
     this.#socket.on("data", (bytes: Buffer) => this.#read(bytes));

@@ -51,10 +51,12 @@ function freezeServerOf(t: TestContext, client: Client): () => void {
   return thaw;
 }
 
-async function standbysAt(address: string): Promise<number> {
+const standbysAt = (address: string) => metricAt(address, "standbys");
+
+async function metricAt(address: string, name: string): Promise<number> {
   const options = { ...loadCredentials(join(cluster.dir, "operator")), method: "POST", servername: "tollgate", agent: false };
   const [response] = await once(request(`https://${address}/tollgate.v1.Operator/Describe`, options).end("{}"), "response");
-  return Number(((await json(response)) as { metrics: Record<string, string> }).metrics.standbys);
+  return Number(((await json(response)) as { metrics: Record<string, string> }).metrics[name]);
 }
 
 /** Waits until the cluster has one standby, and returns the number of its server. */
@@ -65,6 +67,17 @@ async function awaitStandby(t: TestContext): Promise<number> {
     await sleep(100, undefined, { signal: t.signal });
   }
 }
+
+test("a client's second connection resumes its first one's session", async (t) => {
+  const resumed = async () => (await Promise.all(cluster.servers.map((address) => metricAt(address, "handshakes_resumed_total")))).reduce((a, b) => a + b);
+  const before = await resumed();
+  // Servers that have only just started may not have each other's keys yet.
+  while ((await resumed()) === before) {
+    const client = await connect(t, "1.1", { vote: () => true });
+    await awaitStandby(t);
+    client.close();
+  }
+});
 
 test("a follower is given each new posting, and a statement has a range", async (t) => {
   const [payer, payee] = [await connect(t, "1.1"), await connect(t, "2.1")];

@@ -1,0 +1,32 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// asideProtocol names, in the handshake, a short connection that carries no packets.
+// It is for secrets, which packets would take through other servers and into the node.
+const asideProtocol = "tollgate-aside/1"
+
+// CallAside runs Config.Aside here and at another server, at the two ends of a
+// connection of their own. It does nothing if that server cannot be reached.
+func (t *Transport) CallAside(ctx context.Context, id domain.ServerID) {
+	ctx, cancel := context.WithTimeout(ctx, deadAfter)
+	defer cancel()
+	dialer := tls.Dialer{Config: t.DialTLS(id).Clone()}
+	dialer.Config.NextProtos = []string{asideProtocol}
+	conn, err := dialer.DialContext(ctx, "tcp", t.Address(id))
+	if err == nil {
+		t.serveAside(conn.(*tls.Conn))
+	}
+}
+
+func (t *Transport) serveAside(conn *tls.Conn) {
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(deadAfter))
+	t.Aside(conn)
+}
