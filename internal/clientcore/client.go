@@ -9,8 +9,8 @@
 //  3. Ping a server that owes an answer, and leave it if it stays silent (watch.go).
 //  4. Move when told to, or when a server says only its own "unavailable" (stream.go).
 //
-// search.go finds a server, and standby.go keeps a second one in reserve. The scripts in
-// testdata pin all of this, in a form that a client in any language can run.
+// search.go finds a server, standby.go keeps a second one in reserve, and home.go returns to the first.
+// The scripts in testdata pin all of this, in a form that a client in any language can run.
 package clientcore
 
 import (
@@ -80,7 +80,8 @@ type Client struct {
 	tried   string      // the address in use, or tried last
 	used    bool        // there has been a main stream
 	moves   int         // away from "unavailable", since the last useful answer
-	search  *search     // nil unless a server is being looked for
+	home    home
+	search  *search // nil unless a server is being looked for
 
 	// Invariant: a standby exists or is planned only beside a main stream, and stands by for that one.
 	standby   *Stream
@@ -102,7 +103,7 @@ func New(config Config, out Effects) *Client {
 	if config.Silence == 0 {
 		config.Silence = time.Second
 	}
-	return &Client{config: config, out: out, wakeAt: never, standbyAt: never}
+	return &Client{config: config, out: out, wakeAt: never, standbyAt: never, home: home{at: never}}
 }
 
 // Main returns the stream in use, or nil.
@@ -138,13 +139,16 @@ func (c *Client) Tick(now Time) {
 	if c.standbyAt <= now {
 		c.connectStandby()
 	}
+	if c.home.at <= now {
+		c.connectHome()
+	}
 	c.settle(now)
 }
 
 // settle ends every event. It sends what there is now room for, and asks for the next Tick.
 func (c *Client) settle(now Time) {
 	c.release(now)
-	next := c.standbyAt
+	next := min(c.standbyAt, c.home.at)
 	if c.search != nil {
 		next = min(next, c.search.at)
 	}

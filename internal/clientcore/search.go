@@ -40,7 +40,7 @@ func (c *Client) Connect() {
 func (c *Client) Adopt(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 	s.welcome = welcome
 	c.idClock.hear(now, first.Time)
-	c.use(now, s)
+	c.use(now, s, true)
 }
 
 func (c *Client) searchIdly(now Time) {
@@ -118,10 +118,12 @@ func (c *Client) Opened(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 	switch {
 	case s == c.standby:
 		c.openedStandby(now)
+	case s == c.home.stream:
+		c.openedHome(now, s)
 	case c.welcome == nil && c.leaveLeader(now, s):
 	default:
 		c.search = nil
-		c.use(now, s)
+		c.use(now, s, !c.used)
 	}
 	c.settle(now)
 }
@@ -143,11 +145,12 @@ func (c *Client) leaveLeader(now Time, s *Stream) bool {
 	return true
 }
 
-func (c *Client) use(now Time, s *Stream) {
-	first := !c.used
+// use makes s the main stream. It is calm unless a fault has forced the move, which others may be making too.
+func (c *Client) use(now Time, s *Stream, calm bool) {
 	c.main, c.welcome, c.tried, c.used = s, s.welcome, s.Address, true
 	s.quietSince, s.idleAfter, s.doubtedAt = now, c.between(idleFrom, idleUntil), never
-	c.planStandby(now, first)
+	c.planStandby(now, calm)
+	c.planReturn(now)
 }
 
 // Failed says that a stream could not be opened. The problem is the reason, if one is known.
@@ -155,10 +158,10 @@ func (c *Client) Failed(now Time, s *Stream, problem *pb.Problem, timedOut bool)
 	if s.closed {
 		return
 	}
-	standby := s == c.standby
+	spare := s == c.standby || s == c.home.stream
 	c.closeStream(now, s)
 	switch {
-	case standby:
+	case spare:
 	case c.barred(problem):
 		c.search = nil
 		c.endHeld(problem)

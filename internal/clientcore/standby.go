@@ -46,7 +46,7 @@ func (c *Client) openedStandby(now Time) {
 func (c *Client) promoteStandby(now Time) {
 	s := c.standby
 	c.standby = nil
-	c.use(now, s)
+	c.use(now, s, false)
 	s.unproven = true
 	c.out.Listen(s)
 	c.out.KeepAlive(s, 1)

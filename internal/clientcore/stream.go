@@ -146,6 +146,7 @@ func (c *Client) judge(now Time, s *Stream, call *Call, problem *pb.Problem) {
 func (c *Client) retire(now Time) {
 	s := c.main
 	c.main = nil
+	c.dropReturn()
 	c.retired = append(c.retired, s)
 	for _, tag := range slices.Sorted(maps.Keys(s.following)) {
 		c.askAgain(now, s.take(tag))
@@ -175,6 +176,8 @@ func (c *Client) closeStream(now Time, s *Stream) {
 	switch s {
 	case c.standby:
 		c.lostStandby(now)
+	case c.home.stream:
+		c.planReturn(now)
 	case c.main:
 		c.retire(now)
 	}

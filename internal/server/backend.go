@@ -31,7 +31,7 @@ func (s *server) Flush() { s.flush.Wake() }
 
 func (s *server) leaders() (ids []uint32) {
 	for shard := range s.topology.Shards() {
-		if id := s.node.Mesh.Leader(domain.ShardID(shard)).Server; id != 0 {
+		if id := s.node.Mesh.Leader(domain.ShardID(shard)).Server; id != 0 && s.node.Mesh.Alive(id) {
 			ids = append(ids, uint32(id))
 		}
 	}

@@ -97,6 +97,9 @@ const [standbyFrom, standbyUntil] = [10_000, 60_000];
 // While there is a standby, keepalives are this many times further apart.
 const [calmMain, calmStandby] = [2, 12];
 
+// A client tries to go home between these times after it moved, and after each failure. By then the rush is over, and it causes no other.
+const [homeFrom, homeUntil] = [60_000, 120_000];
+
 /** One terminal's state. */
 export class Core {
   /** Of the main stream, or the last one. */
@@ -114,6 +117,12 @@ export class Core {
   // Invariant: a standby exists or is planned only beside a main stream, and stands by for that one.
   #standby?: Stream;
   #standbyAt = Infinity;
+
+  #home = 0; // the first server that it used
+  #shards = 0; // the most leaders that any welcome has named
+  // Invariant: a return is under way or planned only beside a main stream at another server.
+  #returning?: Stream;
+  #returnAt = Infinity;
 
   // Invariant: no call is held that the main stream has room for. Callers bound how many there are.
   readonly #held = [new Queue("turn"), new Queue("turn"), new Queue("turn")]; // by rank
@@ -144,6 +153,7 @@ export class Core {
     while (this.#timers.first && this.#timers.first.due <= now) this.#attempt(now, this.#timers.first);
     if (this.#search && this.#search.at <= now) this.#tryServer(this.#nextAddress());
     if (this.#standbyAt <= now) this.#connectStandby();
+    if (this.#returnAt <= now) this.#connectHome();
     this.#settle(now);
   }
 
@@ -162,7 +172,7 @@ export class Core {
   /** Ends every event. It sends what there is now room for, and asks for the next tick. */
   #settle(now: number): void {
     this.#release(now);
-    let next = Math.min(this.#standbyAt, this.#search?.at ?? Infinity, this.#timers.first?.due ?? Infinity);
+    let next = Math.min(this.#standbyAt, this.#returnAt, this.#search?.at ?? Infinity, this.#timers.first?.due ?? Infinity);
     if (this.#main) next = Math.min(next, this.#nextLook(this.#main));
     for (const s of this.#retired) next = Math.min(next, this.#nextLook(s));
     if (next >= this.#wakeAt) return;
@@ -414,6 +424,7 @@ export class Core {
   /** Stops using the main stream, which may still answer what it has taken. */
   #retire(now: number, s: Stream): void {
     this.#main = undefined;
+    this.#dropReturn();
     this.#retired.add(s);
     for (const tag of s.following.keys()) this.#askAgain(now, s.take(tag)!);
     if (this.#standby?.welcome) return this.#promoteStandby(now, this.#standby);
@@ -431,6 +442,7 @@ export class Core {
     s.closed = true;
     this.out.close(s);
     if (s === this.#standby) this.#lostStandby(now, s);
+    else if (s === this.#returning) this.#planReturn(now);
     else if (s === this.#main) this.#retire(now, s);
     this.#retired.delete(s);
     for (const tag of s.open.keys()) this.#lose(now, s, tag);
@@ -453,6 +465,7 @@ export class Core {
     s.window = window;
     if (time) this.#idClock = { time, at: now };
     if (s === this.#standby) this.#openedStandby(now, s);
+    else if (s === this.#returning) this.#openedHome(now, s);
     else this.#found(now, s, welcome);
     this.#settle(now);
   }
@@ -460,9 +473,9 @@ export class Core {
   /** Says that a stream could not be opened, and why if that is known. */
   failed(now: number, s: Stream, problem: Problem | undefined, timedOut: boolean): void {
     if (s.closed) return;
-    const standby = s === this.#standby;
+    const spare = s === this.#standby || s === this.#returning;
     this.#closeStream(now, s);
-    if (!standby) this.#searchOn(now, problem, timedOut);
+    if (!spare) this.#searchOn(now, problem, timedOut);
     this.#settle(now);
   }
 
@@ -505,18 +518,19 @@ export class Core {
       return this.#tryServer(this.#pick(followers));
     }
     this.#search = undefined;
-    this.#use(now, s);
+    this.#use(now, s, !this.#used);
   }
 
-  #use(now: number, s: Stream): void {
-    const first = !this.#used;
+  /** Makes s the main stream. It is calm unless a fault has forced the move, which others may be making too. */
+  #use(now: number, s: Stream, calm: boolean): void {
     this.#used = true;
     this.#main = s;
     this.#tried = s.address;
     this.welcome = s.welcome;
     s.quietSince = now;
     s.idleAfter = this.#between(idleFrom, idleUntil);
-    this.#planStandby(now, first);
+    this.#planStandby(now, calm);
+    this.#planReturn(now);
   }
 
   #searchOn(now: number, problem: Problem | undefined, timedOut: boolean): void {
@@ -533,6 +547,49 @@ export class Core {
     if (search.failures <= freeFailures) return;
     search.at += this.#backoff(search.failures - freeFailures - 1, search.idle ? maxIdlePause : maxPause);
     search.limit = Math.max(search.limit, queuedLimit);
+  }
+
+  // Clients start evenly spread, but faults drive them from whole sites, and after a blackout
+  // they pile up at the doors that open first. So each goes home again, to the first server that it used.
+
+  /** Follows each change of the main stream, and each failure to return. */
+  #planReturn(now: number): void {
+    const { server, leaders } = this.welcome!;
+    this.#home ||= server;
+    this.#shards = Math.max(this.#shards, leaders.length);
+    this.#returning = undefined;
+    this.#returnAt = server === this.#home ? Infinity : now + this.#between(homeFrom, homeUntil);
+  }
+
+  #connectHome(): void {
+    this.#returnAt = Infinity;
+    for (const address of this.#addresses((server) => server === this.#home)) {
+      this.#returning = new Stream(address);
+      this.out.connect(this.#returning, queuedLimit);
+    }
+  }
+
+  /** Costs no call a wait: the new stream is open before the old one stops taking calls, and the old one answers what it has. */
+  #openedHome(now: number, s: Stream): void {
+    // A server that is cut off still welcomes. An idle listener that went there would hear no invitation.
+    if (s.welcome!.leaders.length < Math.max(1, this.#shards)) return this.#closeStream(now, s);
+    const old = this.#main!;
+    this.#returning = undefined;
+    this.#dropStandby();
+    this.#retire(now, old);
+    this.#search = undefined;
+    this.#use(now, s, true);
+    this.#closeIfDrained(now, old);
+  }
+
+  /** Leaves no return, and no plan for one. */
+  #dropReturn(): void {
+    if (this.#returning) {
+      this.#returning.closed = true;
+      this.out.close(this.#returning);
+    }
+    this.#returning = undefined;
+    this.#returnAt = Infinity;
   }
 
   // A standby is an idle stream to another site, whose server says when the one in use has fallen silent.
@@ -559,7 +616,7 @@ export class Core {
   /** Watches the new main stream until it speaks, since its server may have died unnoticed. */
   #promoteStandby(now: number, s: Stream): void {
     this.#standby = undefined;
-    this.#use(now, s);
+    this.#use(now, s, false);
     s.unproven = true;
     this.out.listen(s);
     this.out.keepAlive(s, 1);
