@@ -34,7 +34,7 @@ func (t *Terminal) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// A Key tells a proposer's payments apart.
+// A Key tells a member's payments apart.
 type Key [16]byte
 
 // NewKey returns a UUIDv7. Any key works, but servers store time-ordered ones faster.
@@ -61,7 +61,10 @@ func ParseKey(s string) (Key, error) {
 // A PaymentID names a payment for ever. Store all of it before paying, and use the same
 // one on every retry: a new id is a new payment. A key alone prevents no duplicate, since
 // the same key with another time is another id. It is written "12.3:ANCHOR:TIME:KEY".
+//
+// An id belongs to a member. Any of its terminals may send it, and it is one payment.
 type PaymentID struct {
+	// Proposer made the id. Its Number is only a label: see Same. [Terms.Proposer] says which terminal proposed.
 	Proposer Terminal
 	// Anchor is the account whose shard coordinates.
 	Anchor uint64
@@ -73,6 +76,13 @@ type PaymentID struct {
 
 func (id PaymentID) String() string {
 	return fmt.Sprintf("%s:%d:%d:%s", id.Proposer, id.Anchor, id.Time, id.Key)
+}
+
+// Same reports whether two ids name one payment: whether they are equal, but for the
+// proposer's number. The cluster keeps the one that came first, and answers with that.
+func (id PaymentID) Same(other PaymentID) bool {
+	id.Proposer.Number = other.Proposer.Number
+	return id == other
 }
 
 // ParsePaymentID reads what String writes.

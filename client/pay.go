@@ -29,8 +29,8 @@ func (c *Client) NewID(terms Terms) PaymentID {
 // Proposing signs each debit in the terms that has no other signer. If someone
 // else supplied an account or a signer, see [Consent.Check].
 //
-// After ErrUnknown, call Pay again with the same id and terms, or Cancel. Never
-// pay again under a new id until this one has aborted.
+// After ErrUnknown, call Pay again with the same id and terms, or Cancel, from
+// any terminal of the same member. Never pay again under a new id until this one has aborted.
 func (c *Client) Pay(ctx context.Context, id PaymentID, terms Terms) (Payment, error) {
 	return c.decide(ctx, id, payRequest(id, terms, true))
 }
@@ -42,7 +42,7 @@ func (c *Client) Propose(ctx context.Context, id PaymentID, terms Terms) (Paymen
 	return c.payment(ctx, payRequest(id, terms, false))
 }
 
-// Capture casts the proposer's own yes, and waits for the outcome.
+// Capture casts the proposer's yes, from any terminal of its member, and waits for the outcome.
 func (c *Client) Capture(ctx context.Context, id PaymentID) (Payment, error) {
 	return c.decide(ctx, id, voteRequest(id, nil, true, true))
 }
@@ -53,7 +53,7 @@ func (c *Client) Capture(ctx context.Context, id PaymentID) (Payment, error) {
 // A yes that would sign a debit or lend a lease is refused as NotPermitted: use Sign.
 func (c *Client) Vote(ctx context.Context, id PaymentID, digest []byte, yes bool) (Payment, error) {
 	if yes {
-		if err := c.checkYes(ctx, id, Consent{}); err != nil {
+		if err := c.checkYes(ctx, id, digest, Consent{}); err != nil {
 			return Payment{ID: id}, err
 		}
 	}
@@ -71,29 +71,29 @@ func (c *Client) Cast(ctx context.Context, id PaymentID, digest []byte, yes bool
 // Sign casts a yes that may give away what the consent names. If the terms ask for more,
 // it is refused as NotPermitted, and no vote is cast. Wait then gives the outcome.
 func (c *Client) Sign(ctx context.Context, id PaymentID, digest []byte, consent Consent) (Payment, error) {
-	if err := c.checkYes(ctx, id, consent); err != nil {
+	if err := c.checkYes(ctx, id, digest, consent); err != nil {
 		return Payment{ID: id}, err
 	}
 	return c.payment(ctx, voteRequest(id, digest, true, false))
 }
 
 // checkYes reads a payment's terms, which never change, and holds them to a consent.
-func (c *Client) checkYes(ctx context.Context, id PaymentID, consent Consent) error {
+func (c *Client) checkYes(ctx context.Context, id PaymentID, digest []byte, consent Consent) error {
 	self := c.Self()
-	if id.Proposer == self || id.Proposer == (Terminal{}) {
-		return nil // it named its debits when it proposed
+	if len(digest) == 0 {
+		return nil // it can only be the proposer's vote, which named its debits when it proposed
 	}
 	p, err := c.Explain(ctx, id)
 	if err != nil {
 		return err
 	}
-	if p.Decided() || !slices.Contains(p.Detail.AwaitedVoters, self) {
+	if p.Decided() || p.Detail.Terms.Proposer == self || !slices.Contains(p.Detail.AwaitedVoters, self) {
 		return nil // a yes would give nothing more
 	}
 	return consent.Check(self, p.Detail.Terms)
 }
 
-// Cancel aborts the caller's own payment unless it is decided, and returns the
+// Cancel aborts a payment of the caller's member unless it is decided, and returns the
 // outcome, which may be committed. An id that was never proposed now never can be.
 func (c *Client) Cancel(ctx context.Context, id PaymentID) (Payment, error) {
 	return c.decide(ctx, id, &pb.Request{Body: &pb.Request_Cancel{Cancel: &pb.CancelRequest{Id: id.Proto()}}})

@@ -17,6 +17,8 @@ type Terms struct {
 	Memo        string        `json:"memo,omitempty"`
 	// VoteLater holds back the proposer's own yes: see Propose.
 	VoteLater bool `json:"vote_later,omitzero"`
+	// Proposer is the terminal whose proposal came first. The cluster fills it in, and ignores it in a proposal.
+	Proposer Terminal `json:"proposer,omitzero"`
 }
 
 // A Leg moves money out of one account (a negative amount) or into it.

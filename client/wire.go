@@ -67,6 +67,7 @@ func termsFrom(t *pb.Terms) Terms {
 		VoteTimeout: time.Duration(t.GetVoteTimeoutMs()) * time.Millisecond,
 		Memo:        t.GetMemo(),
 		VoteLater:   t.GetVoteLater(),
+		Proposer:    terminalFrom(t.GetProposer()),
 	}
 }
 

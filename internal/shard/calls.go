@@ -89,7 +89,7 @@ func (s *Shard) carryOut(c call.Call) Result {
 	case *call.Vote:
 		return payment(s.Coordinator.Vote(c.Caller, r.ID, r.Digest, r.Yes))
 	case *call.Cancel:
-		return payment(s.Coordinator.Cancel(r.ID))
+		return payment(s.Coordinator.Cancel(c.Caller, r.ID))
 
 	case *call.Acquire:
 		return answer(s.Leases.Acquire(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, r.Serial, r.TTL, r.WaitLimit, c.Gateway))

@@ -131,7 +131,7 @@ func (g *generator) step(c *shardtest.Cluster) {
 // makeLikely mends what would otherwise keep nearly every proposal from passing Check.
 func (g *generator) makeLikely(r *call.Pay, caller domain.TerminalID) {
 	r.Certain = 0 // only the leader sets it
-	r.ID.Proposer = caller
+	r.ID.Maker = caller
 	if g.rarely() {
 		return
 	}

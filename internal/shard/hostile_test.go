@@ -95,7 +95,7 @@ func (d *countingDisk) ScanWhile(prefix []byte, visit func(key, value []byte) bo
 func TestARangeOfKeysFilledInAdvanceIsNotReadToItsEnd(t *testing.T) {
 	const filled, moment = 40_000, 50 * time.Second
 	cancel := func(n uint64) call.Call {
-		id := domain.PaymentID{Proposer: payer, Anchor: 1}
+		id := domain.PaymentID{Maker: payer, Anchor: 1}
 		id.Time = id.Time.Add(moment)
 		binary.BigEndian.PutUint64(id.Key[8:], n)
 		return call.Call{Caller: payer, Request: &call.Cancel{ID: id}}

@@ -194,17 +194,19 @@ func (s *story) payment(proposer domain.TerminalID, name string, anchor domain.A
 	} else if id, known := s.payments[name]; known {
 		return id
 	}
-	id := domain.PaymentID{Time: shardtest.IDTime, Proposer: proposer, Anchor: anchor}
+	id := domain.PaymentID{Time: shardtest.IDTime, Maker: proposer, Anchor: anchor}
 	copy(id.Key[:], name)
 	s.payments[name] = id
 	return id
 }
 
-// vote uses the digest that an invitation would have brought, unless it is forged.
+// vote uses the digest that an invitation would have brought, unless it is forged or bare.
 func (s *story) vote(id domain.PaymentID) *call.Vote {
 	vote := &call.Vote{ID: id, Yes: s.word(2) == "yes", Digest: domain.Digest{1}}
 	p, found := s.Call(call.Call{Caller: shardtest.Operator, Request: &call.Status{ID: id}}).(*domain.Payment)
-	if found && !s.line.HasArg("forged") {
+	if s.line.HasArg("bare") {
+		vote.Digest = domain.Digest{}
+	} else if found && !s.line.HasArg("forged") {
 		vote.Digest = p.Detail.Digest
 	}
 	return vote

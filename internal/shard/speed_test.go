@@ -95,7 +95,7 @@ func BenchmarkExpiry(b *testing.B) {
 			Legs:   []domain.Leg{{Account: on[0], Amount: -2, Currency: euro}, {Account: on[1], Amount: 1, Currency: euro}, {Account: on[2], Amount: 1, Currency: euro}}}}
 		binary.BigEndian.PutUint64(pay.ID.Key[8:], uint64(n))
 		pay.Check(domain.Terminal(1, 1))
-		e.Calls = append(e.Calls, call.Call{Caller: pay.ID.Proposer, Request: pay})
+		e.Calls = append(e.Calls, call.Call{Caller: pay.ID.Maker, Request: pay})
 	}
 	s.Apply(&e)
 	s.Checkpoint(nowhere{})

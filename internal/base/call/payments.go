@@ -17,7 +17,8 @@ type (
 		// Certain has a bit for each credit that cannot be refused. Only the leader sets it.
 		Certain uint16
 	}
-	// Vote says yes or no. The proposer's digest may be zero.
+	// Vote says yes or no. The proposer's digest may be zero. If the proposer
+	// votes later, any terminal of its member may vote for it in that way.
 	Vote struct {
 		ID        domain.PaymentID
 		Digest    domain.Digest
@@ -47,7 +48,7 @@ func (r *Cancel) Check(caller domain.TerminalID) *domain.Problem { return checkO
 func (r *Status) Check(caller domain.TerminalID) *domain.Problem { return checkID(&r.ID, caller) }
 
 func checkID(id *domain.PaymentID, caller domain.TerminalID) *domain.Problem {
-	id.Proposer = cmp.Or(id.Proposer, caller)
+	id.Maker = cmp.Or(id.Maker, caller)
 	return cmp.Or(
 		refuseIf(id.Anchor == 0, domain.Malformed, "the payment id has no anchor: use a payer's account"),
 		refuseIf(id.Time == 0, domain.Malformed, "the payment id has no time: take a whole id from NewId, or the time from ServerBatch.time, and store it with the key"))
@@ -57,7 +58,9 @@ func checkOwnID(id *domain.PaymentID, caller domain.TerminalID) *domain.Problem 
 	if p := cmp.Or(terminalsOnly(caller), checkID(id, caller)); p != nil {
 		return p
 	}
-	return refuseIf(id.Proposer != caller, domain.NotPermitted, "the payment id names another proposer: use an id of your own")
+	return cmp.Or(
+		refuseIf(id.Member() != caller.Member(), domain.NotPermitted, "the payment id is another member's: use an id of your own"),
+		refuseIf(id.Maker.Number() == 0, domain.Malformed, "the payment id names terminal number 0: name one of your member's terminals, or none"))
 }
 
 func (r *Pay) Shard(t *domain.Topology) domain.ShardID    { return t.ShardOfAccount(r.ID.Anchor) }

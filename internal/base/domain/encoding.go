@@ -18,7 +18,7 @@ func (t *TerminalID) Fields(c *codec.Coder) {
 
 func (id *PaymentID) Fields(c *codec.Coder) {
 	codec.Uint(c, &id.Time)
-	id.Proposer.Fields(c)
+	id.Maker.Fields(c)
 	codec.Uint(c, &id.Anchor)
 	c.Fixed(id.Key[:])
 	if c.Version == version.Trial {
@@ -51,6 +51,7 @@ func (f *Fence) Fields(c *codec.Coder) {
 }
 
 func (t *Terms) Fields(c *codec.Coder) {
+	t.Proposer.Fields(c)
 	codec.Slice(c, &t.Legs)
 	codec.Slice(c, &t.Fences)
 	codec.Slice(c, &t.Voters)

@@ -71,30 +71,45 @@ func IDTimeAt(g Generation, wall WallTime) IDTime {
 
 // A PaymentID names a payment and, through its anchor, the one shard that may
 // decide it. Naming two coordinators therefore makes two payments.
+//
+// An id belongs to a member, and any of its terminals may use it. So compare ids with Same, unless
+// both are a coordinator's: it keeps the one that came first, and every message and posting has that.
 type PaymentID struct {
-	Time     IDTime
-	Proposer TerminalID
-	Anchor   AccountID
-	Key      [16]byte
+	Time IDTime
+	// Maker is the terminal that made the id. Its number is a label, which nothing checks. Terms.Proposer says who proposed.
+	Maker  TerminalID
+	Anchor AccountID
+	Key    [16]byte
 }
 
-// AppendKey appends the id so that ids sort by time. The proposer comes last, so
-// that ids which differ only in which of a member's terminals made them are neighbours.
+// Member returns the member that the id belongs to.
+func (id PaymentID) Member() MemberID { return id.Maker.Member() }
+
+// Unlabelled returns the id without its maker's number, for use as a map's key.
+func (id PaymentID) Unlabelled() PaymentID {
+	id.Maker = Terminal(id.Member(), 0)
+	return id
+}
+
+// Same reports whether two ids name one payment.
+func (id PaymentID) Same(other PaymentID) bool { return id.Unlabelled() == other.Unlabelled() }
+
+// AppendKey appends bytes that only ids of the same payment have, and that sort by time.
 func (id PaymentID) AppendKey(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(b, uint64(id.Time))
 	b = append(b, id.Key[:]...)
 	b = binary.BigEndian.AppendUint64(b, uint64(id.Anchor))
-	return binary.BigEndian.AppendUint64(b, uint64(id.Proposer))
+	return binary.BigEndian.AppendUint32(b, uint32(id.Member()))
 }
 
 // Compare orders ids as AppendKey does.
 func (id PaymentID) Compare(other PaymentID) int {
 	return cmp.Or(cmp.Compare(id.Time, other.Time), bytes.Compare(id.Key[:], other.Key[:]),
-		cmp.Compare(id.Anchor, other.Anchor), cmp.Compare(id.Proposer, other.Proposer))
+		cmp.Compare(id.Anchor, other.Anchor), cmp.Compare(id.Member(), other.Member()))
 }
 
 func (id PaymentID) String() string {
-	return fmt.Sprintf("%s:%d:%d:%x", id.Proposer, id.Anchor, id.Time, id.Key)
+	return fmt.Sprintf("%s:%d:%d:%x", id.Maker, id.Anchor, id.Time, id.Key)
 }
 
 // A Resource is an account, or else a member's named lock or pool.

@@ -13,6 +13,7 @@ import (
 
 // Terms are what a payment does and who must agree. They never change.
 type Terms struct {
+	Proposer    TerminalID // the caller, which Check fills in
 	Legs        []Leg
 	Fences      []Fence
 	Voters      []TerminalID // besides signers and holders
@@ -55,8 +56,8 @@ func (t *Terms) Digest(id PaymentID) Digest {
 }
 
 // Parties returns everyone who must say yes, once each, the proposer first.
-func (t *Terms) Parties(proposer TerminalID) []TerminalID {
-	parties := append(make([]TerminalID, 0, 2), proposer)
+func (t *Terms) Parties() []TerminalID {
+	parties := append(make([]TerminalID, 0, 2), t.Proposer)
 	add := func(party TerminalID) {
 		if party != 0 && !slices.Contains(parties, party) {
 			parties = append(parties, party)
@@ -74,6 +75,27 @@ func (t *Terms) Parties(proposer TerminalID) []TerminalID {
 	return parties
 }
 
+// Repeats reports whether the terms ask for the same as the first that came under their id.
+// Another of the member's terminals may have sent them, and so be their signer or holder by default.
+func (t *Terms) Repeats(first *Terms) bool {
+	sameRole := func(mine, its TerminalID) bool { return mine == its || mine == t.Proposer && its == first.Proposer }
+	sameLeg := func(a, b Leg) bool {
+		return a.Account == b.Account && a.Amount == b.Amount && a.Currency == b.Currency && sameRole(a.Signer, b.Signer)
+	}
+	sameFence := func(a, b Fence) bool {
+		return a.Resource == b.Resource && a.Token == b.Token && sameRole(a.Holder, b.Holder)
+	}
+	if !slices.EqualFunc(t.Legs, first.Legs, sameLeg) || !slices.EqualFunc(t.Fences, first.Fences, sameFence) {
+		return false
+	}
+	// The digest compares all the other fields, so that none can be forgotten here.
+	rest := *t
+	rest.Proposer = first.Proposer
+	rest.Legs = first.Legs
+	rest.Fences = first.Fences
+	return rest.Digest(PaymentID{}) == first.Digest(PaymentID{})
+}
+
 // Check fills in defaults, and refuses terms that no state could make good.
 func (t *Terms) Check(proposer TerminalID) *Problem {
 	switch {
@@ -88,6 +110,7 @@ func (t *Terms) Check(proposer TerminalID) *Problem {
 	case len(t.Memo) > MaxMemo:
 		return Refuse(TooLarge, "a memo of %d bytes: shorten it to %d", len(t.Memo), MaxMemo)
 	}
+	t.Proposer = proposer
 	if t.VoteTimeout <= 0 {
 		t.VoteTimeout = DefaultVoteTimeout
 	}
@@ -97,7 +120,7 @@ func (t *Terms) Check(proposer TerminalID) *Problem {
 	if p := t.checkFences(proposer); p != nil {
 		return p
 	}
-	for _, party := range append(t.Parties(proposer), t.Voters...) {
+	for _, party := range append(t.Parties(), t.Voters...) {
 		if party.Member() == 0 || party.Number() == 0 {
 			return Refuse(Malformed, "%s cannot be a party: name a member's terminal, both numbered from 1", party)
 		}

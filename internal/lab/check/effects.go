@@ -92,7 +92,7 @@ func (w *worker) postRejectedFences(p *payment) {
 	}
 	for _, e := range p.events {
 		if pay := e.Request.GetPay(); pay != nil {
-			t := p.terms(pay.Terms)
+			t := terms{pay.Terms, e.Terminal}
 			for _, f := range t.GetFences() {
 				w.postWrite(paymentWrite{resource: t.resource(f), id: p.id, writer: t.holder(f), token: f.Token, from: e.Start, by: never})
 			}

@@ -98,19 +98,25 @@ func orDefault(ms uint32) time.Duration {
 // server's clock advances by d.
 func lessDrift(d time.Duration) time.Duration { return d - d/1000 }
 
+// A paymentID belongs to a member. The terminal's number that comes with it is only a label.
 type paymentID struct {
-	proposer terminal
-	anchor   uint64
-	time     uint64
-	key      string
+	member uint32
+	anchor uint64
+	time   uint64
+	key    string
+}
+
+// label returns a terminal to write the id with. Any of its member's would do.
+func (id paymentID) label() terminal {
+	return recording.TerminalOf(&pb.Terminal{Member: id.member, Number: 1})
 }
 
 func (id paymentID) String() string {
-	return fmt.Sprintf("payment %v:%d:%d:%x", id.proposer, id.anchor, id.time, id.key)
+	return fmt.Sprintf("payment %v:%d:%d:%x", id.label(), id.anchor, id.time, id.key)
 }
 
 func (id paymentID) proto() *pb.PaymentId {
-	return &pb.PaymentId{Proposer: id.proposer.Proto(), Anchor: id.anchor, Time: id.time, Key: []byte(id.key)}
+	return &pb.PaymentId{Proposer: id.label().Proto(), Anchor: id.anchor, Time: id.time, Key: []byte(id.key)}
 }
 
 // paymentOf returns the payment that an event is about, if any.
@@ -118,7 +124,7 @@ func paymentOf(e *event) (paymentID, bool) {
 	r := e.Request
 	id := cmp.Or(r.GetPay().GetId(), r.GetVote().GetId(), r.GetCancel().GetId(), r.GetStatus().GetId(),
 		e.Invitation.GetId(), e.Outcome.GetId())
-	return paymentID{orCaller(id.GetProposer(), e.Terminal), id.GetAnchor(), id.GetTime(), string(id.GetKey())}, id != nil
+	return paymentID{orCaller(id.GetProposer(), e.Terminal).Member(), id.GetAnchor(), id.GetTime(), string(id.GetKey())}, id != nil
 }
 
 type resourceID struct {

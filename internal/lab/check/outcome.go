@@ -118,7 +118,7 @@ func (w *worker) checkParties(p *payment) {
 		if e.told() == nil && e.Invitation == nil {
 			continue
 		}
-		if (e.Request.GetPay() != nil || e.Request.GetCancel() != nil) && e.Terminal != p.id.proposer {
+		if (e.Request.GetPay() != nil || e.Request.GetCancel() != nil) && e.Terminal.Member() != p.id.member {
 			w.paymentBreach(OnlyTheParties, p, "%v was allowed to act as its proposer", e.Terminal)
 			return
 		}
@@ -176,7 +176,7 @@ func (w *worker) checkVotes(p *payment, q *proposal) {
 			continue
 		}
 		against := p.cancels(e)
-		if vote := e.Request.GetVote(); vote != nil && !vote.Yes && q.votes(e.Terminal) && slices.Contains(voters, e.Terminal) {
+		if vote := e.Request.GetVote(); vote != nil && !vote.Yes && (q.standsIn(e) || q.votes(e.Terminal) && slices.Contains(voters, e.Terminal)) {
 			_, against = p.digestFits(q.terms, e)
 		}
 		if against {

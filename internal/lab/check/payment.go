@@ -33,6 +33,19 @@ type payment struct {
 type proposal struct {
 	terms
 	from instant // its first attempt that was not refused
+	// senders are the terminals that made those attempts. Any of them may have become the proposer.
+	senders []terminal
+}
+
+// votes reports whether a voter says yes by voting, and not by proposing.
+func (q *proposal) votes(voter terminal) bool {
+	return !slices.Contains(q.senders, voter) || q.GetVoteLater()
+}
+
+// castFor reports whether a vote may be that of a voter: its own, or one without a digest
+// that another terminal of its member cast for a proposer that votes later.
+func (q *proposal) castFor(voter terminal, vote *event) bool {
+	return vote.Terminal == voter || slices.Contains(q.senders, voter) && q.standsIn(vote)
 }
 
 func newPayment(id paymentID, events []*event) *payment {
@@ -42,11 +55,9 @@ func newPayment(id paymentID, events []*event) *payment {
 		if pay != nil {
 			p.timeout = max(p.timeout, orDefault(pay.GetTerms().GetVoteTimeoutMs()))
 		}
-		if pay != nil && e.Terminal == id.proposer && !e.refused() {
-			t := p.terms(pay.Terms)
-			if p.proposal(t) == nil {
-				p.proposals = append(p.proposals, proposal{t, e.Start})
-			}
+		if pay != nil && e.Terminal.Member() == id.member && !e.refused() {
+			t := terms{pay.Terms, e.Terminal}
+			p.propose(t, e.Start)
 			// An id that was cancelled first, or has expired, is aborted whatever terms follow.
 			if told != nil && told.Reason != pb.Code_CODE_CANCELLED && !expired(told) {
 				p.accept(t)
@@ -60,6 +71,9 @@ func newPayment(id paymentID, events []*event) *payment {
 		}
 		if t := told.GetDetail().GetTerms(); t != nil {
 			p.accept(p.terms(t))
+			if q := p.proposal(p.terms(t)); q != nil && slices.Contains(q.senders, recording.TerminalOf(t.Proposer)) {
+				q.terms = p.terms(t)
+			}
 		}
 		if !expired(told) {
 			p.loggedBy = min(p.loggedBy, e.End)
@@ -81,7 +95,16 @@ func expired(told *pb.Payment) bool {
 	return told.GetState() == pb.State_STATE_ABORTED && told.Reason == pb.Code_CODE_EXPIRED
 }
 
-func (p *payment) terms(t *pb.Terms) terms { return terms{t, p.id.proposer} }
+// terms reads those that a server has shown.
+func (p *payment) terms(t *pb.Terms) terms { return terms{t, orCaller(t.GetProposer(), p.id.label())} }
+
+func (p *payment) propose(t terms, at instant) {
+	if q := p.proposal(t); q == nil {
+		p.proposals = append(p.proposals, proposal{t, at, []terminal{t.proposer}})
+	} else if !slices.Contains(q.senders, t.proposer) {
+		q.senders = append(q.senders, t.proposer)
+	}
+}
 
 func (p *payment) accept(t terms) {
 	if !slices.ContainsFunc(p.accepted, t.same) {
@@ -119,7 +142,7 @@ func (p *payment) firstSent(fits func(*event) bool) instant {
 }
 
 func (p *payment) cancels(e *event) bool {
-	return e.Request.GetCancel() != nil && e.Terminal == p.id.proposer
+	return e.Request.GetCancel() != nil && e.Terminal.Member() == p.id.member
 }
 
 // digestFits compares a vote's digest with those that servers gave out for the
@@ -127,7 +150,8 @@ func (p *payment) cancels(e *event) bool {
 func (p *payment) digestFits(t terms, vote *event) (may, must bool) {
 	digest := vote.Request.GetVote().GetDigest()
 	if len(digest) == 0 {
-		return vote.Terminal == t.proposer, vote.Terminal == t.proposer
+		fits := vote.Terminal == t.proposer || t.standsIn(vote)
+		return fits, fits
 	}
 	may = true
 	for _, e := range p.events {
@@ -152,7 +176,7 @@ func (p *payment) yesFrom(q *proposal, voter terminal) instant {
 		return q.from
 	}
 	return max(q.from, p.firstSent(func(e *event) bool {
-		if e.Terminal != voter || !e.Request.GetVote().GetYes() {
+		if !e.Request.GetVote().GetYes() || !q.castFor(voter, e) {
 			return false
 		}
 		may, _ := p.digestFits(q.terms, e)
@@ -163,7 +187,7 @@ func (p *payment) yesFrom(q *proposal, voter terminal) instant {
 // preparedFrom returns the earliest that a signer's debit or fence can have been
 // prepared. A proposer that votes later has authorised its own by proposing.
 func (p *payment) preparedFrom(q *proposal, signer terminal) instant {
-	if signer == q.proposer {
+	if slices.Contains(q.senders, signer) {
 		return q.from
 	}
 	return min(p.yesFrom(q, signer), p.committedBy)
@@ -181,7 +205,7 @@ func (p *payment) commitFrom(q *proposal) instant {
 // party reports whether a terminal may learn of the payment. If the terms are
 // not known, only the proposer's member and operators are certain to.
 func (p *payment) party(t terminal) (may, must bool) {
-	if t.Member() == 0 || t.Member() == p.id.proposer.Member() {
+	if t.Member() == 0 || t.Member() == p.id.member {
 		return true, true
 	}
 	q := p.logged()

@@ -38,6 +38,20 @@ func TestAtomicity(t *testing.T) {
 			s.do(alice, s.pay(transfer(1, 2, 10, bob)), unknown)
 			s.do(bob, s.vote(true, digest), committed)
 		}},
+		{"two terminals send one id, and it is paid twice", Balance, func(s *story) {
+			s.do(alice, s.pay(transfer(1, 2, 10)), committed)
+			twin := &pb.Terminal{Member: alice.Member, Number: alice.Number + 1}
+			s.id = &pb.PaymentId{Proposer: twin, Anchor: 1, Key: s.id.Key}
+			s.do(twin, s.pay(transfer(1, 2, 10)), committed)
+			s.do(alice, accountRequest(1), balance(either(s, 90, 80), 0))
+		}},
+		{"a yes for the proposer comes from another member", EveryYes, func(s *story) {
+			terms := transfer(1, 2, 10)
+			terms.VoteLater = true
+			s.do(alice, s.pay(terms), pending)
+			s.begin(either(s, &pb.Terminal{Member: alice.Member, Number: alice.Number + 1}, bob), s.vote(true, ""))
+			s.do(alice, s.status(), committed)
+		}},
 		{"other terms are told committed", OneTerms, func(s *story) {
 			s.do(alice, s.pay(transfer(1, 2, 10)), committed)
 			s.do(alice, s.pay(transfer(1, 2, 20)), either(s, refusal(pb.Code_CODE_ID_REUSED), committed))

@@ -34,19 +34,24 @@ func (t terms) voters() []terminal {
 	return slices.Compact(voters)
 }
 
-// votes reports whether a voter says yes by voting, and not by proposing.
-func (t terms) votes(voter terminal) bool { return voter != t.proposer || t.GetVoteLater() }
+// standsIn reports whether a vote is cast for a proposer that votes later.
+func (t terms) standsIn(vote *event) bool {
+	return t.GetVoteLater() && vote.Terminal.Member() == t.proposer.Member() && len(vote.Request.GetVote().GetDigest()) == 0
+}
 
-// same reports whether two sets of terms mean the same. It ignores the timeout.
+// same reports whether two sets of terms mean the same. It ignores the timeout, and which terminal of a member sent them.
 func (t terms) same(u terms) bool {
+	sameRole := func(a, b terminal) bool { return a == b || a == t.proposer && b == u.proposer }
 	return t.Terms == u.Terms || t.GetMemo() == u.GetMemo() && t.GetVoteLater() == u.GetVoteLater() &&
 		slices.EqualFunc(t.GetLegs(), u.GetLegs(), func(a, b *pb.Leg) bool {
-			return a.Account == b.Account && a.Amount == b.Amount && a.Currency == b.Currency && t.signer(a) == u.signer(b)
+			return a.Account == b.Account && a.Amount == b.Amount && a.Currency == b.Currency && sameRole(t.signer(a), u.signer(b))
 		}) &&
 		slices.EqualFunc(t.GetFences(), u.GetFences(), func(a, b *pb.Fence) bool {
-			return t.resource(a) == u.resource(b) && a.Token == b.Token && t.holder(a) == u.holder(b)
+			return t.resource(a) == u.resource(b) && a.Token == b.Token && sameRole(t.holder(a), u.holder(b))
 		}) &&
-		slices.Equal(t.voters(), u.voters())
+		slices.EqualFunc(t.GetVoters(), u.GetVoters(), func(a, b *pb.Terminal) bool {
+			return orCaller(a, t.proposer) == orCaller(b, u.proposer)
+		})
 }
 
 // fence returns the fence on an account, or nil.

@@ -70,12 +70,13 @@ func (c *client) arrive() {
 // newPayment names a voter in one of four.
 func (c *client) newPayment() *call.Pay {
 	c.keys++
-	pay := &call.Pay{ID: domain.PaymentID{Time: idTime(c.now), Proposer: c.id, Anchor: c.account()}, Wait: true}
+	pay := &call.Pay{ID: domain.PaymentID{Time: idTime(c.now), Maker: c.id, Anchor: c.account()}, Wait: true}
 	binary.BigEndian.PutUint64(pay.ID.Key[8:], c.keys)
 	amount := int64(1)
 	if c.random.Float64() < c.crowd.Aborts {
 		amount = 1 << 41
 	}
+	pay.Terms.Proposer = c.id
 	pay.Terms.VoteTimeout = domain.DefaultVoteTimeout
 	pay.Terms.Legs = []domain.Leg{
 		{Account: c.account(), Amount: -amount, Currency: euro, Signer: c.id},

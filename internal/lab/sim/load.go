@@ -25,8 +25,9 @@ type load struct {
 	*world
 	operator  *terminal
 	payers    []*terminal
-	prober    *terminal          // of a member that does nothing else
-	accounts  []domain.AccountID // the first of each shard, then the second, and so on
+	twins     map[*terminal]*terminal // for each payer, another terminal of its member, which does not listen
+	prober    *terminal               // of a member that does nothing else
+	accounts  []domain.AccountID      // the first of each shard, then the second, and so on
 	resources []domain.Resource
 	numbers   uint64 // for keys, tickets and cuts
 
@@ -39,10 +40,12 @@ type load struct {
 // newLoad opens the accounts and declares the resources.
 func newLoad(w *world) *load {
 	l := &load{world: w, operator: w.addTerminal(domain.Terminal(0, 1)), prober: w.addTerminal(domain.Terminal(members+1, 1))}
+	l.twins = map[*terminal]*terminal{}
 	var everyone []domain.MemberID
 	for member := range domain.MemberID(members) {
 		everyone = append(everyone, member+1)
 		l.payers = append(l.payers, w.addTerminal(domain.Terminal(member+1, 1)))
+		l.twins[l.payers[member]] = w.addTerminal(domain.Terminal(member+1, 2))
 	}
 	var runs []domain.AccountRun
 	settings := domain.AccountSettings{Owner: l.prober.id.Member(), Currency: euro, Opening: opening}
@@ -132,7 +135,7 @@ func (l *load) soon(within time.Duration, do func()) { l.after(l.between(0, with
 
 // transfer returns a payment of one to each of the other accounts.
 func (l *load) transfer(t *terminal, from domain.AccountID, to ...domain.AccountID) *call.Pay {
-	pay := &call.Pay{ID: domain.PaymentID{Proposer: t.id, Anchor: from}, Wait: true,
+	pay := &call.Pay{ID: domain.PaymentID{Maker: t.id, Anchor: from}, Wait: true,
 		Terms: domain.Terms{VoteTimeout: maxVoteTimeout, Legs: []domain.Leg{{Account: from, Amount: -int64(len(to)), Currency: euro}}}}
 	binary.BigEndian.PutUint64(pay.ID.Key[8:], l.number())
 	pay.ID.Time = l.idTime()
@@ -191,13 +194,25 @@ func (l *load) pay(t *terminal, fence *domain.Fence) {
 	}
 	terms.VoteLater = l.chance(0.1)
 	pay.Wait = l.chance(0.8)
+	if fence == nil && l.chance(0.2) {
+		l.sendFromTwin(t, *pay)
+	}
 	l.ask(t, pay, ignore)
+	t = pick(l.world, t, l.twins[t])
 	if terms.VoteLater {
 		l.soon(300*time.Millisecond, func() { l.ask(t, &call.Vote{ID: pay.ID, Yes: true, Wait: true}, ignore) })
 	}
 	if l.chance(0.05) {
 		l.soon(10*l.latency, func() { l.ask(t, &call.Cancel{ID: pay.ID}, ignore) })
 	}
+}
+
+// sendFromTwin sends a proposal from a second terminal too, as gateways behind a load balancer do. Its defaults are not yet filled in.
+func (l *load) sendFromTwin(t *terminal, pay call.Pay) {
+	pay.Terms.Legs = slices.Clone(pay.Terms.Legs)
+	pay.ID.Maker = pick(l.world, t.id, l.twins[t].id)
+	l.counts["proposals sent by two terminals"]++
+	l.soon(pick(l.world, l.latency, 3*time.Second), func() { l.ask(l.twins[t], &pay, ignore) })
 }
 
 func (l *load) vote(t *terminal, invitation *domain.Invitation) {

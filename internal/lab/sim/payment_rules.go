@@ -25,6 +25,7 @@ type payment struct {
 	firstSentAt time.Duration
 	unrefused   map[domain.Digest]int // attempts to propose these terms that may have had effect
 	yes         map[yes]bool
+	bareYes     bool // a terminal of its member has sent a yes without a digest
 
 	proposed bool
 	terms    domain.Terms
@@ -37,7 +38,7 @@ type payment struct {
 // stranger reports whether the caller has no right to know of the payment.
 func (p *payment) stranger(caller domain.TerminalID) bool {
 	ofItsMember := func(party domain.TerminalID) bool { return party.Member() == caller.Member() }
-	return !caller.Operator() && !slices.ContainsFunc(p.terms.Parties(p.id.Proposer), ofItsMember)
+	return !caller.Operator() && caller.Member() != p.id.Member() && !slices.ContainsFunc(p.terms.Parties(), ofItsMember)
 }
 
 type yes struct {
@@ -51,11 +52,12 @@ func newPaymentRules(o *oracle) paymentRules {
 }
 
 func (r *paymentRules) payment(id domain.PaymentID) *payment {
-	if r.byID[id] == nil {
-		r.byID[id] = &payment{id: id, firstSentAt: r.world.now, unrefused: map[domain.Digest]int{}, yes: map[yes]bool{}}
-		r.all = append(r.all, r.byID[id])
+	key := id.Unlabelled()
+	if r.byID[key] == nil {
+		r.byID[key] = &payment{id: id, firstSentAt: r.world.now, unrefused: map[domain.Digest]int{}, yes: map[yes]bool{}}
+		r.all = append(r.all, r.byID[key])
 	}
-	return r.byID[id]
+	return r.byID[key]
 }
 
 func (r *paymentRules) sent(a *attempt) (judge func(call.Answer)) {
@@ -64,7 +66,9 @@ func (r *paymentRules) sent(a *attempt) (judge func(call.Answer)) {
 		return r.proposing(request)
 	case *call.Vote:
 		if request.Yes {
-			r.payment(request.ID).yes[yes{a.Caller, request.Digest}] = true
+			p := r.payment(request.ID)
+			p.yes[yes{a.Caller, request.Digest}] = true
+			p.bareYes = p.bareYes || request.Digest == domain.Digest{} && a.Caller.Member() == p.id.Member()
 		}
 		return r.asking(a.Caller, request.ID)
 	case *call.Cancel:
@@ -80,10 +84,10 @@ func (r *paymentRules) sent(a *attempt) (judge func(call.Answer)) {
 func (r *paymentRules) proposing(request *call.Pay) func(call.Answer) {
 	p := r.payment(request.ID)
 	digest := request.Terms.Digest(request.ID)
-	judge := r.asking(request.ID.Proposer, request.ID)
+	judge := r.asking(request.Terms.Proposer, request.ID)
 	p.unrefused[digest]++
 	if !request.Terms.VoteLater {
-		p.yes[yes{p.id.Proposer, digest}] = true
+		p.yes[yes{request.Terms.Proposer, digest}] = true
 	}
 	return func(answer call.Answer) {
 		judge(answer)
@@ -94,7 +98,7 @@ func (r *paymentRules) proposing(request *call.Pay) func(call.Answer) {
 				r.checkRefusals(p)
 			}
 		case *domain.Payment:
-			if p.proposed && digest != p.digest && a.State != domain.Aborted {
+			if p.proposed && !request.Terms.Repeats(&p.terms) && a.State != domain.Aborted {
 				r.world.fail("atomicity", "other terms for %v were told %v", p.id, a.State)
 			}
 		}
@@ -175,6 +179,7 @@ func (r *paymentRules) applied(t *truth, entry *shard.Entry, results []shard.Res
 			r.world.fail("atomicity", "%v was started twice", p.id)
 		}
 		p.proposed = true
+		p.id = logged.ID
 		p.terms = logged.Terms
 		p.digest = logged.Terms.Digest(p.id)
 		p.deadline = t.Now.Lease.Add(p.terms.VoteTimeout)
@@ -214,8 +219,8 @@ func (r *paymentRules) decided(p *payment, outcome domain.Outcome, now domain.Le
 		return
 	}
 	r.world.counts["committed"]++
-	for _, party := range p.terms.Parties(p.id.Proposer) {
-		if !p.yes[yes{party, p.digest}] && (party != p.id.Proposer || !p.yes[yes{voter: party}]) {
+	for _, party := range p.terms.Parties() {
+		if !p.yes[yes{party, p.digest}] && (party != p.terms.Proposer || !p.bareYes) {
 			r.world.fail("atomicity", "%v committed, and %v never said yes to its terms", p.id, party)
 		}
 	}

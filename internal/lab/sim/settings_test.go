@@ -25,7 +25,7 @@ func (s *story) restartAll() {
 func TestATerminalChoosesWhoInvitesIt(t *testing.T) {
 	s := newStory(t, calm(2, 3))
 	heard := map[domain.TerminalID]bool{}
-	s.bob.invited = func(i *domain.Invitation) { heard[i.ID.Proposer] = true }
+	s.bob.invited = func(i *domain.Invitation) { heard[i.ID.Maker] = true }
 	accept := func(shard domain.ShardID, replaces domain.Revision, from *terminal) call.Request {
 		return &call.SetInviters{OnShard: call.OnShard{To: shard}, Members: []domain.MemberID{from.id.Member()}, Replaces: replaces}
 	}

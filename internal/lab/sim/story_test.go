@@ -129,7 +129,7 @@ func needing(pay *call.Pay, voter *terminal) *call.Vote {
 	pay.Terms.Voters = []domain.TerminalID{voter.id}
 	pay.Terms.VoteTimeout = time.Minute
 	pay.Wait = false
-	pay.Check(pay.ID.Proposer)
+	pay.Check(pay.ID.Maker)
 	return &call.Vote{ID: pay.ID, Digest: pay.Terms.Digest(pay.ID), Yes: true}
 }
 

@@ -6,15 +6,15 @@ import (
 )
 
 // VotersAtMost counts a terminal twice if it is named twice, which saves making a list.
-func VotersAtMost(t *domain.Terms, proposer domain.TerminalID) int {
+func VotersAtMost(t *domain.Terms) int {
 	voters := len(t.Voters)
 	for _, leg := range t.Legs {
-		if leg.Signer != 0 && leg.Signer != proposer {
+		if leg.Signer != 0 && leg.Signer != t.Proposer {
 			voters++
 		}
 	}
 	for _, fence := range t.Fences {
-		if fence.Holder != proposer {
+		if fence.Holder != t.Proposer {
 			voters++
 		}
 	}
@@ -22,15 +22,15 @@ func VotersAtMost(t *domain.Terms, proposer domain.TerminalID) int {
 }
 
 // PaymentCost is the Cost of a proposal, and of each invitation that is sent again.
-func PaymentCost(t *domain.Terms, proposer domain.TerminalID) int {
-	return 1 + (len(t.Legs)+len(t.Fences))/4 + VotersAtMost(t, proposer)/2
+func PaymentCost(t *domain.Terms) int {
+	return 1 + (len(t.Legs)+len(t.Fences))/4 + VotersAtMost(t)/2
 }
 
 // Cost returns roughly what a request costs a leader, counted in small payments.
 func Cost(request call.Request) int {
 	switch r := request.(type) {
 	case *call.Pay:
-		return PaymentCost(&r.Terms, r.ID.Proposer)
+		return PaymentCost(&r.Terms)
 	case *call.Put:
 		return 1 + len(r.Data)/64
 	case *call.Get, *call.DeclarePool, *call.GetInviters, *call.SetInviters:

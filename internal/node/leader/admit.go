@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -92,12 +93,7 @@ func overwrites(request call.Request) bool {
 }
 
 // payer returns who is charged for an ask's work. An invited vote is its proposer's doing.
-func payer(a *ask) domain.TerminalID {
-	if vote, ok := a.call.Request.(*call.Vote); ok && a.claimed {
-		return vote.ID.Proposer
-	}
-	return a.call.Caller
-}
+func payer(a *ask) domain.TerminalID { return cmp.Or(a.inviter, a.call.Caller) }
 
 // Rates returns what members and terminals have lately cost this leader.
 func (l *Leader) Rates() []admission.Rate { return l.meter.Rates(l.Clock.Now()) }
@@ -106,12 +102,12 @@ func (l *Leader) Rates() []admission.Rate { return l.meter.Rates(l.Clock.Now()) 
 const rowBytes = 64
 
 // paymentBytes counts the terms once for each party, since each voter is sent them.
-func paymentBytes(t *domain.Terms, proposer domain.TerminalID) int {
+func paymentBytes(t *domain.Terms) int {
 	bytes := rowBytes + 14*len(t.Legs) + 6*len(t.Voters) + len(t.Memo)
 	for _, fence := range t.Fences {
 		bytes += 16 + len(fence.Resource.Name)
 	}
-	return bytes * (1 + admission.VotersAtMost(t, proposer))
+	return bytes * (1 + admission.VotersAtMost(t))
 }
 
 // cost adds what only the shard knows to a request's cost.

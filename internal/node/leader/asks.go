@@ -24,6 +24,7 @@ type ask struct {
 	marked       bool // its door is to slow its caller down
 	guest        bool // it waits in another member's turn, so its wait is no reason to mark it
 	deposit      int32
+	inviter      domain.TerminalID // of a vote that has been claimed
 
 	reinvite *roster // if it is no call, but a batch of invitations to send again
 
@@ -98,11 +99,11 @@ type claim struct {
 func claimOf(c call.Call) claim {
 	switch r := c.Request.(type) {
 	case *call.Vote:
-		return claim{caller: c.Caller, payment: r.ID, yes: r.Yes}
+		return claim{caller: c.Caller, payment: r.ID.Unlabelled(), yes: r.Yes}
 	case *call.Pay: // one at a time for each lease that it names first
-		return claim{caller: c.Caller, payment: domain.PaymentID{Proposer: c.Caller}, token: r.Terms.Fences[0].Token}
+		return claim{caller: c.Caller, payment: domain.PaymentID{Maker: c.Caller}, token: r.Terms.Fences[0].Token}
 	case *call.Cancel:
-		return claim{caller: c.Caller, payment: r.ID}
+		return claim{caller: c.Caller, payment: r.ID.Unlabelled()}
 	case *call.Renew:
 		return claim{caller: c.Caller, token: r.Token, yes: true}
 	case *call.Await:

@@ -53,14 +53,14 @@ func TestAProposerIsChargedForItsInvitationsItsVotesAndItsAborts(t *testing.T) {
 	r.answerTo(declined)
 	r.answerTo(call.Call{Caller: honest, Request: &call.Vote{ID: pay.ID, Digest: pay.Terms.Digest(pay.ID)}})
 	r.answerTo(shardtest.Transfer(honest, 2, 2, 1, 1))
-	r.answerTo(call.Call{Caller: hostile, Request: &call.Cancel{ID: domain.PaymentID{Time: shardtest.IDTime, Proposer: hostile, Anchor: 1}}})
+	r.answerTo(call.Call{Caller: hostile, Request: &call.Cancel{ID: domain.PaymentID{Time: shardtest.IDTime, Maker: hostile, Anchor: 1}}})
 
 	var spammer, victim admission.Rate
 	spammer.Who, victim.Who = hostile, honest
 	seconds := r.time.Seconds()
 	spammer.PerSecond[admission.WorkServed] = 3 / seconds
 	spammer.PerSecond[admission.Invitations] = 1 / seconds
-	spammer.PerSecond[admission.KeptBytes] = float64(paymentBytes(&pay.Terms, hostile)+rowBytes) / seconds
+	spammer.PerSecond[admission.KeptBytes] = float64(paymentBytes(&pay.Terms)+rowBytes) / seconds
 	victim.PerSecond[admission.WorkServed] = 1 / seconds
 	if _, got := admission.Costliest(r.Rates(), 10); len(got) != 2 || got[0] != spammer || got[1] != victim {
 		t.Errorf("got %v, want %v and %v", got, spammer, victim)

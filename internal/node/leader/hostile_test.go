@@ -177,7 +177,7 @@ func TestOnlyTrueClaimsToBeFinishingNeedNoBudget(t *testing.T) {
 	}{
 		{"a waiter's await", &call.Await{OnResource: lock, Ticket: 2, Wait: true}, true},
 		{"an invented await", &call.Await{OnResource: lock, Ticket: 3, Wait: true}, false},
-		{"an invented vote", &call.Vote{ID: domain.PaymentID{Proposer: honest, Anchor: 2, Time: shardtest.IDTime}, Yes: true}, false},
+		{"an invented vote", &call.Vote{ID: domain.PaymentID{Maker: honest, Anchor: 2, Time: shardtest.IDTime}, Yes: true}, false},
 		{"an invited vote", vote, true},
 		{"that vote again", vote, false},
 		{"cancelling an open payment", &call.Cancel{ID: own.ID}, true},

@@ -20,12 +20,12 @@ func (l *Leader) receivePay(a *ask, r *call.Pay) {
 	// A fence on another shard cannot be checked here. A false one aborts its payment, and so loses the deposit.
 	class := call.Proposal
 	if len(r.Terms.Fences) > 0 && !l.claims[claimOf(a.call)] {
-		expedited := l.queue.Expedite(a.call.Caller.Member(), admission.PaymentCost(&r.Terms, r.ID.Proposer), l.Clock.Now())
+		expedited := l.queue.Expedite(a.call.Caller.Member(), admission.PaymentCost(&r.Terms), l.Clock.Now())
 		if expedited {
 			class = l.claim(a, true)
 		}
 	}
-	l.enqueueWithDeposit(a, class, paymentBytes(&r.Terms, r.ID.Proposer))
+	l.enqueueWithDeposit(a, class, paymentBytes(&r.Terms))
 }
 
 func (l *Leader) receiveCancel(a *ask, r *call.Cancel) {
@@ -39,10 +39,11 @@ func (l *Leader) receiveCancel(a *ask, r *call.Cancel) {
 // receiveVote lets only an invited voter's first yes and first no into the log, and charges them to the
 // member that invited it. Any other vote is answered as a read, and the disk is not looked at until its turn.
 func (l *Leader) receiveVote(a *ask, r *call.Vote) {
-	if l.shard.Coordinator.FindOpen(r.ID) != nil {
+	if p := l.shard.Coordinator.FindOpen(r.ID); p != nil {
 		_, news, _ := l.shard.Coordinator.Weigh(a.call.Caller, r.ID, r.Digest, r.Yes)
 		if l.claim(a, news) == call.Finishing {
-			l.enqueueFor(r.ID.Proposer.Member(), a, call.Finishing)
+			a.inviter = p.Terms.Proposer
+			l.enqueueFor(r.ID.Member(), a, call.Finishing)
 			return
 		}
 	}
@@ -60,6 +61,9 @@ func (l *Leader) rereadVote(a *ask, r *call.Vote) {
 		l.answerIfReady(a)
 	default:
 		class := l.claim(a, true)
+		if class == call.Finishing {
+			a.inviter = p.Terms.Proposer
+		}
 		a.read = class != call.Finishing // if another copy is on its way to the log, this one looks again after it
 		l.enqueue(a, class)
 	}
@@ -138,7 +142,7 @@ func (l *Leader) answerAboutPayment(a *ask) {
 func (l *Leader) decided(p *commit.Payment) {
 	if p.State == domain.Aborted {
 		l.Tally.Aborted++
-		l.meter.Add(p.ID.Proposer, admission.KeptBytes, paymentBytes(&p.Terms, p.ID.Proposer))
+		l.meter.Add(p.Terms.Proposer, admission.KeptBytes, paymentBytes(&p.Terms))
 		l.announce(p)
 	}
 	if p.Delivered(l.acknowledged) {
@@ -150,7 +154,7 @@ func (l *Leader) decided(p *commit.Payment) {
 func (l *Leader) delivered(p *commit.Payment) {
 	if p.State == domain.Committed {
 		l.Tally.Committed++
-		l.queue.Reward(p.ID.Proposer, paymentBytes(&p.Terms, p.ID.Proposer))
+		l.queue.Reward(p.Terms.Proposer, paymentBytes(&p.Terms))
 		l.announce(p)
 		// A lease may be waiting to hear that this is settled.
 		l.urgent = l.urgent || len(p.Terms.Fences) > 0 && p.Settled == 0

@@ -241,7 +241,7 @@ func (l *Leader) reinviteOne(r *reinvitation) (cost int) {
 	for door := range l.presence.doors(r.voter) {
 		if !p.Final() {
 			l.invite(p, r.voter, door)
-			cost += admission.PaymentCost(&p.Terms, p.ID.Proposer)
+			cost += admission.PaymentCost(&p.Terms)
 		}
 	}
 	return max(cost, 1)
@@ -251,7 +251,7 @@ func (l *Leader) inviteAll(p *commit.Payment) {
 	if p.Final() {
 		return
 	}
-	l.meter.Add(p.ID.Proposer, admission.Invitations, len(p.Parties())-1)
+	l.meter.Add(p.Terms.Proposer, admission.Invitations, len(p.Parties())-1)
 	for _, voter := range p.Parties()[1:] {
 		for door := range l.presence.doors(voter) {
 			l.invite(p, voter, door)

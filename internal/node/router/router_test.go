@@ -283,9 +283,9 @@ func TestANewLeaderIsToldOfWatchesAFewAtATimeAndOfEveryMembersSoon(t *testing.T)
 	r := newRig(t)
 	r.elect(2, 5)
 	for n := range domain.IDTime(many) {
-		r.Watch(alice, domain.PaymentID{Time: n, Proposer: alice, Anchor: 1}, func(*domain.Payment) {})
+		r.Watch(alice, domain.PaymentID{Time: n, Maker: alice, Anchor: 1}, func(*domain.Payment) {})
 	}
-	bobs := domain.PaymentID{Time: many, Proposer: bob, Anchor: 1}
+	bobs := domain.PaymentID{Time: many, Maker: bob, Anchor: 1}
 	r.Watch(bob, bobs, func(*domain.Payment) {})
 	r.run(tick)
 	clear(r.watched)

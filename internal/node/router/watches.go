@@ -75,7 +75,7 @@ func (ws *watches) findOrAdd(id domain.PaymentID) *watchedPayment {
 		ws.byPayment = map[domain.PaymentID]*watchedPayment{}
 		ws.byMember = map[domain.MemberID]*watchList{}
 	}
-	member := id.Proposer.Member()
+	member := id.Member()
 	if ws.byMember[member] == nil {
 		ws.byMember[member] = new(watchList)
 	}
@@ -86,7 +86,7 @@ func (ws *watches) findOrAdd(id domain.PaymentID) *watchedPayment {
 }
 
 func (ws *watches) remove(id domain.PaymentID) []watch {
-	p, member := ws.byPayment[id], id.Proposer.Member()
+	p, member := ws.byPayment[id], id.Member()
 	if p == nil {
 		return nil
 	}

@@ -62,6 +62,9 @@ func whyCommand() *cobra.Command {
 		return r.print(p, func(w io.Writer) {
 			fmt.Fprintln(w, headline(p))
 			writeTerms(w, p.Detail.Terms)
+			if proposer := p.Detail.Terms.Proposer; proposer != p.ID.Proposer && proposer != (client.Terminal{}) {
+				fmt.Fprintf(w, "  proposer\t%s\n", proposer)
+			}
 			writeProgress(w, p)
 		})
 	})

@@ -69,18 +69,19 @@ A yes to an authorisation does not wait: the payment is pending until its propos
 }
 
 func (r *run) voteYes(id client.PaymentID, detail *client.Detail, consent client.Consent, wait bool) error {
+	proposer := detail.Terms.Proposer
 	p, err := r.Sign(r.ctx, id, detail.Digest, consent)
-	if errors.Is(err, client.NotPermitted) && id.Proposer != r.Self() && consent.Check(r.Self(), detail.Terms) != nil {
+	if errors.Is(err, client.NotPermitted) && proposer != r.Self() && consent.Check(r.Self(), detail.Terms) != nil {
 		return fmt.Errorf("%w\n%s", err, consentRemedy)
 	}
 	if err != nil {
 		return err
 	}
-	awaitsCapture := id.Proposer != r.Self() && slices.Contains(detail.AwaitedVoters, id.Proposer)
+	awaitsCapture := proposer != r.Self() && slices.Contains(detail.AwaitedVoters, proposer)
 	switch {
 	case p.Decided() || !wait:
 	case awaitsCapture:
-		r.note("The yes is logged. This is an authorisation: it is pending until %s captures or cancels it.", id.Proposer)
+		r.note("The yes is logged. This is an authorisation: it is pending until %s captures or cancels it.", proposer)
 	default:
 		p, err = r.Wait(r.ctx, id)
 		if err != nil {
@@ -179,9 +180,9 @@ do not name. Those limits are for each payment, and anyone may send any number o
 func cancelCommand() *cobra.Command {
 	return connected(&cobra.Command{
 		Use:   "cancel ID",
-		Short: "Abort one's own payment, unless it is decided",
-		Long: `Abort one's own payment, unless it is decided. An id that was never proposed can
-then never be. The exit code is 1 if the payment had committed.`,
+		Short: "Abort a payment of one's own member, unless it is decided",
+		Long: `Abort a payment of one's own member, unless it is decided. An id that was never proposed
+can then never be. The exit code is 1 if the payment had committed.`,
 		Example: "  tollgate cancel 2.1:7:1799150400000:019b8a2f6c1e7d34a1c05e9f3b7d2468",
 		Args:    cobra.ExactArgs(1),
 	}, func(r *run) error {

@@ -219,7 +219,7 @@ func (d *Door) Invite(to domain.TerminalID, invitation *domain.Invitation) {
 	if s == nil {
 		return
 	}
-	if s.conn.caller().mayInvite(invitation.ID.Proposer.Member(), d.now()) && s.out.invite(invitation) {
+	if s.conn.caller().mayInvite(invitation.ID.Member(), d.now()) && s.out.invite(invitation) {
 		d.counts.invitations.Add(1)
 	} else {
 		d.counts.dropped.Add(1)

@@ -347,7 +347,7 @@ func bareDoor(t *testing.T) *Door {
 }
 
 func paymentID(proposer identity.Identity, n int) domain.PaymentID {
-	return domain.PaymentID{Time: 1, Proposer: proposer.Terminal, Anchor: 1, Key: [16]byte{byte(n), byte(n >> 8), byte(n >> 16)}}
+	return domain.PaymentID{Time: 1, Maker: proposer.Terminal, Anchor: 1, Key: [16]byte{byte(n), byte(n >> 8), byte(n >> 16)}}
 }
 
 func pay(n int) *pb.PayRequest {
@@ -366,7 +366,7 @@ func voteRequest(id domain.PaymentID) *pb.Request {
 }
 
 func invitation(id domain.PaymentID) *domain.Invitation {
-	return &domain.Invitation{ID: id, Terms: wire.TermsIn(id.Proposer, pay(0).Terms), Remaining: time.Minute}
+	return &domain.Invitation{ID: id, Terms: wire.TermsIn(id.Maker, pay(0).Terms), Remaining: time.Minute}
 }
 
 func payRequests(n int) (all []*pb.Request) {

@@ -121,7 +121,7 @@ func (o *outbox) respond(r response) {
 func (o *outbox) invite(i *domain.Invitation) bool {
 	o.mu.Lock()
 	defer o.unlockAndSend()
-	room := o.invited.admit(i.ID.Proposer.Member(), len(o.invitations), o.session.conn.caller().backlog())
+	room := o.invited.admit(i.ID.Member(), len(o.invitations), o.session.conn.caller().backlog())
 	if room {
 		o.invitations = append(o.invitations, i)
 	}
@@ -131,7 +131,7 @@ func (o *outbox) invite(i *domain.Invitation) bool {
 func (o *outbox) notify(p *domain.Payment) bool {
 	o.mu.Lock()
 	defer o.unlockAndSend()
-	room := o.noticed.admit(p.ID.Proposer.Member(), len(o.outcomes), o.session.conn.caller().backlog())
+	room := o.noticed.admit(p.ID.Member(), len(o.outcomes), o.session.conn.caller().backlog())
 	if room {
 		o.outcomes = append(o.outcomes, p)
 	}
@@ -239,10 +239,10 @@ func (o *outbox) take(m *mail) bool {
 	move(&m.invitations, &o.invitations, maxSent)
 	move(&m.outcomes, &o.outcomes, maxSent)
 	for _, i := range m.invitations {
-		o.invited.release(i.ID.Proposer.Member())
+		o.invited.release(i.ID.Member())
 	}
 	for _, p := range m.outcomes {
-		o.noticed.release(p.ID.Proposer.Member())
+		o.noticed.release(p.ID.Member())
 	}
 	o.due = len(o.responses)+len(o.invitations)+len(o.outcomes) > 0
 	return true

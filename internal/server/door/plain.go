@@ -67,7 +67,7 @@ func (d *Door) plain(ctx context.Context, c *caller, m method, in proto.Message)
 
 // newID makes an id for a caller that has no stream to tell it the time. It refuses one that the caller could not use.
 func (d *Door) newID(c *caller, anchor domain.AccountID) (proto.Message, *domain.Problem) {
-	id := domain.PaymentID{Time: d.Backend.IDTime(), Proposer: c.id, Anchor: anchor}
+	id := domain.PaymentID{Time: d.Backend.IDTime(), Maker: c.id, Anchor: anchor}
 	rand.Read(id.Key[:])
 	if p := (&call.Cancel{ID: id}).Check(c.id); p != nil {
 		return nil, p

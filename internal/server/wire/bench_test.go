@@ -30,7 +30,7 @@ func samplePayment(n int) (domain.PaymentID, domain.Terms) {
 	if n%3 != 2 {
 		terms.Legs[0].Signer = domain.Terminal(31, 4000)
 	}
-	return domain.PaymentID{Proposer: alice, Anchor: payer, Key: [16]byte{1, byte(n)}}, terms
+	return domain.PaymentID{Maker: alice, Anchor: payer, Key: [16]byte{1, byte(n)}}, terms
 }
 
 // A reply is what a door has to send, before it is encoded.

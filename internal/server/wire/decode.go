@@ -166,7 +166,7 @@ func (r *reader) terminal(field byte) domain.TerminalID {
 
 func (r *reader) id(field byte, caller domain.TerminalID) domain.PaymentID {
 	m := r.enter(field)
-	id := domain.PaymentID{Proposer: cmp.Or(m.terminal(1), caller), Anchor: domain.AccountID(m.uint(2))}
+	id := domain.PaymentID{Maker: cmp.Or(m.terminal(1), caller), Anchor: domain.AccountID(m.uint(2))}
 	m.exactly(3, id.Key[:])
 	id.Time = domain.IDTime(m.uint(4))
 	r.leave(&m)

@@ -115,11 +115,12 @@ func (e *Encoder) terms(field byte, t *domain.Terms) {
 	e.uint(4, uint64(millisOut(t.VoteTimeout)))
 	appendBytes(e, 5, t.Memo)
 	e.flag(6, t.VoteLater)
+	e.terminal(7, t.Proposer)
 }
 
 func (e *Encoder) id(field byte, id *domain.PaymentID) {
 	defer e.end(e.begin(field))
-	e.terminal(1, id.Proposer)
+	e.terminal(1, id.Maker)
 	e.uint(2, uint64(id.Anchor))
 	appendBytes(e, 3, id.Key[:])
 	e.uint(4, uint64(id.Time))

@@ -151,7 +151,7 @@ func idIn(caller domain.TerminalID, in *pb.PaymentId) (id domain.PaymentID, _ *d
 	if len(in.Key) != len(id.Key) {
 		return id, domain.Refuse(domain.Malformed, "a key of %d bytes: use exactly %d, such as a UUID's", len(in.Key), len(id.Key))
 	}
-	return domain.PaymentID{Time: domain.IDTime(in.Time), Proposer: cmp.Or(TerminalIn(in.Proposer), caller), Anchor: domain.AccountID(in.Anchor), Key: [16]byte(in.Key)}, nil
+	return domain.PaymentID{Time: domain.IDTime(in.Time), Maker: cmp.Or(TerminalIn(in.Proposer), caller), Anchor: domain.AccountID(in.Anchor), Key: [16]byte(in.Key)}, nil
 }
 
 // TermsIn converts terms that caller proposes.

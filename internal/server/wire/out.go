@@ -124,7 +124,7 @@ func invitationOut(i *domain.Invitation) *pb.Invitation {
 
 // IDOut returns a message that shares the id's key.
 func IDOut(id *domain.PaymentID) *pb.PaymentId {
-	return &pb.PaymentId{Proposer: TerminalOut(id.Proposer), Anchor: uint64(id.Anchor), Key: id.Key[:], Time: uint64(id.Time)}
+	return &pb.PaymentId{Proposer: TerminalOut(id.Maker), Anchor: uint64(id.Anchor), Key: id.Key[:], Time: uint64(id.Time)}
 }
 
 func termsOut(t *domain.Terms) *pb.Terms {
@@ -136,6 +136,7 @@ func termsOut(t *domain.Terms) *pb.Terms {
 			return &pb.Fence{Resource: resourceOut(f.Resource), Token: uint64(f.Token), Holder: TerminalOut(f.Holder)}
 		}),
 		Voters: each(t.Voters, TerminalOut), VoteTimeoutMs: millisOut(t.VoteTimeout), Memo: t.Memo, VoteLater: t.VoteLater,
+		Proposer: TerminalOut(t.Proposer),
 	}
 }
 

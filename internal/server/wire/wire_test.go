@@ -91,7 +91,7 @@ func FuzzBatch(f *testing.F) {
 }
 
 func TestEncodingMatchesTheGeneratedCode(t *testing.T) {
-	id := domain.PaymentID{Proposer: alice, Anchor: 1, Key: [16]byte{77}}
+	id := domain.PaymentID{Maker: alice, Anchor: 1, Key: [16]byte{77}}
 	aborted := &domain.Payment{ID: id, Outcome: domain.Outcome{State: domain.Aborted, Reason: domain.Declined, Culprit: bob, Account: 1 << 40}}
 	var e Encoder
 	want := &pb.ServerBatch{Welcome: &pb.Welcome{Server: 3}, Leave: true, TakeOver: true, Window: 300}

@@ -3,6 +3,7 @@ package commit
 import (
 	"fmt"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -78,7 +79,7 @@ func (c *Coordinator) Checkpoint(w rows.Writer) { c.dirty.Write(w, coordinatorKe
 
 func (c *Coordinator) track(p *Payment) {
 	c.open.add(p)
-	c.byMember.Add(p.ID.Proposer.Member(), 1)
+	c.byMember.Add(p.ID.Member(), 1)
 	if p.Final() {
 		c.noteOwed(p)
 	} else {
@@ -144,7 +145,9 @@ func (c *Coordinator) checkTime(id domain.PaymentID) *domain.Problem {
 func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms, certain uint16) (*Payment, *domain.Problem) {
 	if p := c.Find(id); p != nil {
 		if problem := p.CheckRepeat(&terms); problem != nil {
-			c.evidence.note(id.Proposer, id, c.Now.Wall).DoubleTerms++
+			if terms.Proposer == p.Terms.Proposer {
+				c.evidence.note(terms.Proposer, p.ID, c.Now.Wall).DoubleTerms++
+			}
 			return nil, problem
 		}
 		return p, nil
@@ -157,7 +160,7 @@ func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms, certain u
 		return nil, problem
 	}
 	if !terms.VoteLater {
-		p.Yes = p.bit(id.Proposer)
+		p.Yes = proposerBit
 	}
 	timeout := terms.VoteTimeout
 	c.arrivals++
@@ -177,7 +180,7 @@ func (c *Coordinator) admit(p *Payment) *domain.Problem {
 		return domain.Refuse(domain.TooLarge, "a vote timeout of %s: give at most %s, which is this cluster's max_vote_timeout",
 			p.Terms.VoteTimeout, c.Limits.MaxVoteTimeout)
 	}
-	member := p.ID.Proposer.Member()
+	member := p.ID.Member()
 	for _, voter := range p.parties[1:] {
 		if !c.Accepts(voter, member) {
 			return domain.Refuse(domain.NotPermitted, "%s takes no invitations from member %d: leave it out of the payment, or ask it to add you to its inviters", voter, member)
@@ -208,7 +211,7 @@ func (c *Coordinator) Weigh(voter domain.TerminalID, id domain.PaymentID, digest
 	if problem != nil {
 		return nil, false, problem
 	}
-	bit := p.bit(voter)
+	bit := p.seat(voter, digest)
 	same, opposite := p.Yes, p.No
 	if !yes {
 		same, opposite = opposite, same
@@ -216,7 +219,7 @@ func (c *Coordinator) Weigh(voter domain.TerminalID, id domain.PaymentID, digest
 	if problem := p.CheckVote(voter, digest); problem != nil {
 		return nil, false, problem
 	}
-	return p, same&bit == 0 && (!p.Final() || opposite&bit != 0), nil
+	return p, same&bit == 0 && (!p.Final() || opposite&bit&^p.sharedSeat() != 0), nil
 }
 
 // Vote counts a vote. The log puts a liar's yes and no in one order: a no aborts a payment
@@ -227,20 +230,20 @@ func (c *Coordinator) Vote(voter domain.TerminalID, id domain.PaymentID, digest 
 		return p, problem
 	}
 	c.expireIfDue(p) // Expire takes only so many at a time, and may not have reached it
-	bit := p.bit(voter)
+	bit := p.seat(voter, digest)
 	if yes {
 		p.Yes |= bit
 	} else {
 		p.No |= bit
 	}
-	if p.Yes&p.No&bit != 0 {
-		c.evidence.note(voter, id, c.Now.Wall).DoubleVotes++
+	if p.Yes&p.No&bit&^p.sharedSeat() != 0 {
+		c.evidence.note(voter, p.ID, c.Now.Wall).DoubleVotes++
 	}
 	switch {
 	case p.Final():
 		c.save(p)
 	case yes:
-		c.invited.answered(p, voter)
+		c.invited.answered(p, p.parties[bits.TrailingZeros32(bit)])
 		c.advance(p)
 	default:
 		c.abort(p, domain.Outcome{Reason: domain.Declined, Culprit: voter})
@@ -250,14 +253,14 @@ func (c *Coordinator) Vote(voter domain.TerminalID, id domain.PaymentID, digest 
 
 // Cancel aborts a payment unless it is decided. An unknown id is recorded as
 // aborted, so that a proposal still on its way can have no effect.
-func (c *Coordinator) Cancel(id domain.PaymentID) (*Payment, *domain.Problem) {
-	cancelled := domain.Outcome{State: domain.Aborted, Reason: domain.Cancelled, Culprit: id.Proposer}
+func (c *Coordinator) Cancel(caller domain.TerminalID, id domain.PaymentID) (*Payment, *domain.Problem) {
+	cancelled := domain.Outcome{State: domain.Aborted, Reason: domain.Cancelled, Culprit: caller}
 	p := c.Find(id)
 	if p == nil {
 		if problem := c.checkTime(id); problem != nil {
 			return nil, problem
 		}
-		p = (&Payment{Record: Record{ID: id, Outcome: cancelled}}).derive(c.Topology)
+		p = (&Payment{Record: Record{ID: id, Terms: domain.Terms{Proposer: caller}, Outcome: cancelled}}).derive(c.Topology)
 		p.Decided, p.Settled = c.Now.Wall, c.Now.Wall
 		c.Started++
 		c.save(p)

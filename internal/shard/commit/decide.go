@@ -107,7 +107,7 @@ func (c *Coordinator) settle(p *Payment) {
 	}
 	p.Settled = c.Now.Wall
 	c.open.remove(p.ID)
-	c.byMember.Add(p.ID.Proposer.Member(), -1)
+	c.byMember.Add(p.ID.Member(), -1)
 	c.dirty.Drop(p)
 	c.save(p)
 }

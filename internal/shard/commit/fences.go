@@ -32,7 +32,7 @@ func (s *Participant) Unblock(account domain.AccountID) {
 	for _, p := range s.blocked[account] {
 		i := p.leg(account)
 		p.waiting &^= 1 << i
-		s.ties.Add(p.ID.Proposer.Member(), -1)
+		s.ties.Add(p.ID.Member(), -1)
 		s.dirty.Touch(p)
 		if s.hold(p, i) {
 			s.answerIfPrepared(p)
@@ -43,7 +43,7 @@ func (s *Participant) Unblock(account domain.AccountID) {
 
 // mayTie rejects a part whose member has its share of ties.
 func (s *Participant) mayTie(p *part) bool {
-	admitted := s.ties.Admits(p.ID.Proposer.Member(), maxTies)
+	admitted := s.ties.Admits(p.ID.Member(), maxTies)
 	if !admitted {
 		s.reject(p.ID, domain.Overloaded, 0)
 	}
@@ -52,13 +52,13 @@ func (s *Participant) mayTie(p *part) bool {
 
 // tie puts a part on a list of pins or of blocked debits.
 func tie[K comparable](s *Participant, lists map[K][]*part, key K, p *part) {
-	s.ties.Add(p.ID.Proposer.Member(), 1)
+	s.ties.Add(p.ID.Member(), 1)
 	lists[key] = append(lists[key], p)
 }
 
 // untie takes a part off its list, and reports whether that emptied it.
 func untie[K comparable](s *Participant, lists map[K][]*part, key K, p *part) (emptied bool) {
-	s.ties.Add(p.ID.Proposer.Member(), -1)
+	s.ties.Add(p.ID.Member(), -1)
 	list := lists[key]
 	if len(list) == 1 {
 		delete(lists, key)

@@ -11,7 +11,7 @@ func (r *Record) Payment(topology *domain.Topology) *Payment {
 
 // Expired returns the record of an id that fell below the floor without ever arriving.
 func Expired(id domain.PaymentID) *Record {
-	return &Record{ID: id, Outcome: domain.Outcome{State: domain.Aborted, Reason: domain.Expired}}
+	return &Record{ID: id, Terms: domain.Terms{Proposer: id.Maker}, Outcome: domain.Outcome{State: domain.Aborted, Reason: domain.Expired}}
 }
 
 // CheckReader refuses a stranger, in the same words whether or not there was ever a payment.
@@ -24,7 +24,7 @@ func (p *Payment) CheckReader(caller domain.TerminalID) *domain.Problem {
 
 // CheckRepeat refuses a proposal whose terms are not the payment's.
 func (p *Payment) CheckRepeat(terms *domain.Terms) *domain.Problem {
-	if len(p.Terms.Legs) > 0 && p.digest != terms.Digest(p.ID) {
+	if len(p.Terms.Legs) > 0 && !terms.Repeats(&p.Terms) {
 		return reused(p.ID)
 	}
 	return nil
@@ -32,10 +32,10 @@ func (p *Payment) CheckRepeat(terms *domain.Terms) *domain.Problem {
 
 // CheckVote refuses a vote that is not a party's, or not for these terms.
 func (p *Payment) CheckVote(voter domain.TerminalID, digest domain.Digest) *domain.Problem {
-	switch {
-	case p.bit(voter) == 0:
+	switch seat := p.seat(voter, digest); {
+	case seat == 0:
 		return domain.Refuse(domain.NotPermitted, "%s is not a voter on payment %s: vote only when invited", voter, p.ID)
-	case digest != p.digest && (voter != p.ID.Proposer || digest != domain.Digest{}):
+	case digest != p.digest && (seat != proposerBit || digest != domain.Digest{}):
 		return domain.Refuse(domain.WrongDigest, "the vote is for other terms than payment %s has: use the digest in the invitation", p.ID)
 	}
 	return nil

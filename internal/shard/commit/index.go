@@ -29,7 +29,9 @@ type indexSlot[T any] struct {
 // The seed is secret, since terminals choose ids. Nothing depends on the order of slots.
 var indexSeed = maphash.MakeSeed()
 
-func hashOf(id domain.PaymentID) uint32 { return uint32(maphash.Comparable(indexSeed, id)) | 1<<31 }
+func hashOf(id domain.PaymentID) uint32 {
+	return uint32(maphash.Comparable(indexSeed, id.Unlabelled())) | 1<<31
+}
 
 func (x *index[T]) wrap(i int) int { return i & (len(x.slots) - 1) }
 
@@ -40,7 +42,7 @@ func (x *index[T]) find(id domain.PaymentID) int {
 	}
 	hash := hashOf(id)
 	for i := x.wrap(int(hash)); x.slots[i].hash != 0; i = x.wrap(i + 1) {
-		if x.slots[i].hash == hash && *x.slots[i].item.id() == id {
+		if x.slots[i].hash == hash && x.slots[i].item.id().Same(id) {
 			return i
 		}
 	}

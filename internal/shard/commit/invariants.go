@@ -44,10 +44,10 @@ func (c *Coordinator) CheckInvariants(inOutbox func(to domain.ShardID, number ui
 				return fmt.Errorf("payment %s will not hear when shard %d acknowledges message %d", p.ID, sent.to, sent.number)
 			}
 		}
-		byMember.Add(p.ID.Proposer.Member(), 1)
+		byMember.Add(p.ID.Member(), 1)
 		for _, voter := range p.parties[1:] {
 			if !p.Final() && p.Yes&p.bit(voter) == 0 {
-				invited.Add(pair{voter, p.ID.Proposer.Member()}, 1)
+				invited.Add(pair{voter, p.ID.Member()}, 1)
 			}
 		}
 	}
@@ -88,8 +88,8 @@ func (s *Participant) CheckInvariants() error {
 		if p.held&p.waiting != 0 {
 			return fmt.Errorf("payment %s has legs %b both held and blocked", p.ID, p.held&p.waiting)
 		}
-		byMember.Add(p.ID.Proposer.Member(), 1)
-		ties.Add(p.ID.Proposer.Member(), int32(bits.OnesCount32(uint32(p.pinned))+bits.OnesCount32(uint32(p.waiting))))
+		byMember.Add(p.ID.Member(), 1)
+		ties.Add(p.ID.Member(), int32(bits.OnesCount32(uint32(p.pinned))+bits.OnesCount32(uint32(p.waiting))))
 		for i, fence := range p.Fences {
 			if p.pinned.has(i) {
 				pins[fence.Token] = append(pins[fence.Token], p)

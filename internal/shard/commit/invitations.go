@@ -51,7 +51,7 @@ func (v *invitations) add(p *Payment) {
 			list.newest.newer = added
 		}
 		v.byVoter[voter] = invitationList{added, list.count + 1}
-		v.byPair.Add(pair{voter, p.ID.Proposer.Member()}, 1)
+		v.byPair.Add(pair{voter, p.ID.Member()}, 1)
 	}
 }
 
@@ -76,7 +76,7 @@ func (v *invitations) answered(p *Payment, voter domain.TerminalID) {
 	} else {
 		v.byVoter[voter] = list
 	}
-	v.byPair.Add(pair{voter, p.ID.Proposer.Member()}, -1)
+	v.byPair.Add(pair{voter, p.ID.Member()}, -1)
 }
 
 func (v *invitations) remove(p *Payment) {

@@ -92,7 +92,7 @@ func LoadParticipant(env *Env, dirty *rows.DirtySet, accounts *ledger.Ledger) *P
 func (s *Participant) Checkpoint(w rows.Writer) { s.dirty.Write(w, participantKey, s) }
 
 func (s *Participant) track(p *part) {
-	s.byMember.Add(p.ID.Proposer.Member(), 1)
+	s.byMember.Add(p.ID.Member(), 1)
 	last := s.parts.get(p.ID)
 	if last == nil {
 		s.parts.add(p)
@@ -107,7 +107,7 @@ func (s *Participant) track(p *part) {
 // Prepare takes on a part. If it rejects the part halfway, what it has taken stays until
 // the abort arrives, which a rejection always brings.
 func (s *Participant) Prepare(m *Prepare) {
-	if !s.byMember.Admits(m.ID.Proposer.Member(), s.Limits.OpenPayments) {
+	if !s.byMember.Admits(m.ID.Member(), s.Limits.OpenPayments) {
 		s.reject(m.ID, domain.Overloaded, 0)
 		return
 	}
@@ -221,7 +221,7 @@ func (s *Participant) Settled(id domain.PaymentID) {
 				s.Leases.Unpinned(fence.Token)
 			}
 		}
-		s.byMember.Add(id.Proposer.Member(), -1)
+		s.byMember.Add(id.Member(), -1)
 		s.dirty.Drop(p)
 	}
 	s.parts.remove(id)

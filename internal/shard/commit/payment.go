@@ -77,7 +77,7 @@ func (p *Payment) Fields(c *codec.Coder) {
 
 func (p *Payment) derive(topology *domain.Topology) *Payment {
 	p.digest = p.Terms.Digest(p.ID)
-	p.parties = p.Terms.Parties(p.ID.Proposer)
+	p.parties = p.Terms.Parties()
 	p.shards = make([]domain.ShardID, 0, len(p.Terms.Legs)+len(p.Terms.Fences))
 	for _, leg := range p.Terms.Legs {
 		p.shards = append(p.shards, topology.ShardOfAccount(leg.Account))
@@ -109,11 +109,32 @@ func (p *Payment) bit(terminal domain.TerminalID) uint32 {
 	return 0
 }
 
+// proposerBit is the proposer's among the parties.
+const proposerBit = 1
+
+// sharedSeat returns the proposer's bit if it votes later, since any terminal of its member may then
+// vote for it. Those need not know of each other, so a yes and a no there are no lie.
+func (p *Payment) sharedSeat() uint32 {
+	if p.Terms.VoteLater {
+		return proposerBit
+	}
+	return 0
+}
+
+// seat returns the bit of the party that a vote is cast for, or 0. A terminal may both sign a debit and
+// stand in for its proposer, so the digest tells which it means: only an invitation brings one.
+func (p *Payment) seat(voter domain.TerminalID, digest domain.Digest) uint32 {
+	if p.sharedSeat() != 0 && voter.Member() == p.ID.Member() && digest == (domain.Digest{}) {
+		return proposerBit
+	}
+	return p.bit(voter)
+}
+
 // signed returns the items that may be prepared: credits, and whatever its
 // signer has said yes to or proposed. So nobody can tie up another's money or
 // lease, and a proposer that votes later still holds its own: that is an authorisation.
 func (p *Payment) signed() (s items) {
-	willing := p.Yes | p.bit(p.ID.Proposer)
+	willing := p.Yes | proposerBit
 	for i, leg := range p.Terms.Legs {
 		if !leg.Debit() || willing&p.bit(leg.Signer) != 0 {
 			s |= 1 << i

@@ -87,7 +87,7 @@ func (s *settled) get(id domain.PaymentID, now domain.IDTime) *Record {
 		}
 		if record := new(Record); at != onDisk {
 			record.Fields(rows.Reader(r.records[at:]))
-			if record.ID == id {
+			if record.ID.Same(id) {
 				return record
 			}
 		}

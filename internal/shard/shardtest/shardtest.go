@@ -295,7 +295,7 @@ const IDTime domain.IDTime = 1
 // Transfer returns a proposal to move euros, whose id has the number n for its key.
 func Transfer(proposer domain.TerminalID, n uint64, from, to domain.AccountID, amount int64, voters ...domain.TerminalID) call.Call {
 	eur := domain.CurrencyOf("EUR")
-	pay := &call.Pay{ID: domain.PaymentID{Time: IDTime, Proposer: proposer, Anchor: from}, Terms: domain.Terms{Voters: voters, VoteTimeout: domain.DefaultVoteTimeout,
+	pay := &call.Pay{ID: domain.PaymentID{Time: IDTime, Maker: proposer, Anchor: from}, Terms: domain.Terms{Proposer: proposer, Voters: voters, VoteTimeout: domain.DefaultVoteTimeout,
 		Legs: []domain.Leg{{Account: from, Amount: -amount, Currency: eur, Signer: proposer}, {Account: to, Amount: amount, Currency: eur}}}}
 	binary.BigEndian.PutUint64(pay.ID.Key[8:], n)
 	return call.Call{Caller: proposer, Request: pay}

@@ -130,7 +130,8 @@ func (x *PayRequest) GetWait() bool {
 type VoteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *PaymentId             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// From the invitation. A proposer that votes later may leave it out.
+	// From the invitation. To cast the vote of a proposer that votes later, from
+	// any terminal of its member, leave it out.
 	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Yes           bool   `protobuf:"varint,3,opt,name=yes,proto3" json:"yes,omitempty"`
 	Wait          bool   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`

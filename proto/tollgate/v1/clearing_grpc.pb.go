@@ -64,8 +64,8 @@ type ClearingClient interface {
 	// Vote answers an invitation. Once a Payment is returned, the vote is logged
 	// or no longer matters.
 	Vote(ctx context.Context, in *VoteRequest, opts ...grpc.CallOption) (*Payment, error)
-	// Cancel aborts the caller's own payment unless it is decided. An id that was
-	// never proposed is recorded as aborted, so that it never can be.
+	// Cancel aborts a payment of the caller's member unless it is decided. An id that
+	// was never proposed is recorded as aborted, so that it never can be.
 	Cancel(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*Payment, error)
 	// Status is for operators, and terminals of the proposer's or a voter's member.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*Payment, error)
@@ -346,8 +346,8 @@ type ClearingServer interface {
 	// Vote answers an invitation. Once a Payment is returned, the vote is logged
 	// or no longer matters.
 	Vote(context.Context, *VoteRequest) (*Payment, error)
-	// Cancel aborts the caller's own payment unless it is decided. An id that was
-	// never proposed is recorded as aborted, so that it never can be.
+	// Cancel aborts a payment of the caller's member unless it is decided. An id that
+	// was never proposed is recorded as aborted, so that it never can be.
 	Cancel(context.Context, *CancelRequest) (*Payment, error)
 	// Status is for operators, and terminals of the proposer's or a voter's member.
 	Status(context.Context, *StatusRequest) (*Payment, error)

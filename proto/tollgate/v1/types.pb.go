@@ -323,10 +323,14 @@ func (x *Terminal) GetNumber() uint32 {
 	return 0
 }
 
-// A PaymentId is fixed once by the proposer and reused on every retry.
+// A PaymentId is fixed once and reused on every retry. It belongs to a member,
+// and is the same payment whichever of that member's terminals sends it.
 type PaymentId struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In Pay and Cancel this must be the caller, and may be left out.
+	// The terminal that made the id; the caller if left out. In Pay and Cancel it
+	// must be of the caller's member. Its number is only a label: ids that differ
+	// in nothing else are one payment, which keeps the id that came first.
+	// Terms.proposer says which terminal proposed.
 	Proposer *Terminal `protobuf:"bytes,1,opt,name=proposer,proto3" json:"proposer,omitempty"`
 	// The anchor account's shard coordinates. A payer is fastest: one that
 	// another terminal signs for, if there is one.
@@ -614,7 +618,9 @@ type Terms struct {
 	Memo string `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"`
 	// Proposing is the proposer's yes, unless it asks to vote later: authorise
 	// now, then capture with a yes or void with Cancel. The proposer is not invited.
-	VoteLater     bool `protobuf:"varint,6,opt,name=vote_later,json=voteLater,proto3" json:"vote_later,omitempty"`
+	VoteLater bool `protobuf:"varint,6,opt,name=vote_later,json=voteLater,proto3" json:"vote_later,omitempty"`
+	// The terminal whose proposal came first. The cluster fills it in, and ignores it in a request.
+	Proposer      *Terminal `protobuf:"bytes,7,opt,name=proposer,proto3" json:"proposer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +695,13 @@ func (x *Terms) GetVoteLater() bool {
 		return x.VoteLater
 	}
 	return false
+}
+
+func (x *Terms) GetProposer() *Terminal {
+	if x != nil {
+		return x.Proposer
+	}
+	return nil
 }
 
 // A Payment is what the coordinator knows of one.
@@ -1320,7 +1333,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x05Fence\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12-\n" +
-	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"\xe3\x01\n" +
+	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"\x96\x02\n" +
 	"\x05Terms\x12$\n" +
 	"\x04legs\x18\x01 \x03(\v2\x10.tollgate.v1.LegR\x04legs\x12-\n" +
 	"\x06voters\x18\x02 \x03(\v2\x15.tollgate.v1.TerminalR\x06voters\x12*\n" +
@@ -1328,7 +1341,8 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x0fvote_timeout_ms\x18\x04 \x01(\rR\rvoteTimeoutMs\x12\x12\n" +
 	"\x04memo\x18\x05 \x01(\tR\x04memo\x12\x1d\n" +
 	"\n" +
-	"vote_later\x18\x06 \x01(\bR\tvoteLater\"\x94\x02\n" +
+	"vote_later\x18\x06 \x01(\bR\tvoteLater\x121\n" +
+	"\bproposer\x18\a \x01(\v2\x15.tollgate.v1.TerminalR\bproposer\"\x94\x02\n" +
 	"\aPayment\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.tollgate.v1.StateR\x05state\x12)\n" +
@@ -1468,23 +1482,24 @@ var file_tollgate_v1_types_proto_depIdxs = []int32{
 	5,  // 4: tollgate.v1.Terms.legs:type_name -> tollgate.v1.Leg
 	3,  // 5: tollgate.v1.Terms.voters:type_name -> tollgate.v1.Terminal
 	7,  // 6: tollgate.v1.Terms.fences:type_name -> tollgate.v1.Fence
-	4,  // 7: tollgate.v1.Payment.id:type_name -> tollgate.v1.PaymentId
-	0,  // 8: tollgate.v1.Payment.state:type_name -> tollgate.v1.State
-	2,  // 9: tollgate.v1.Payment.reason:type_name -> tollgate.v1.Code
-	3,  // 10: tollgate.v1.Payment.culprit:type_name -> tollgate.v1.Terminal
-	10, // 11: tollgate.v1.Payment.detail:type_name -> tollgate.v1.PaymentDetail
-	8,  // 12: tollgate.v1.PaymentDetail.terms:type_name -> tollgate.v1.Terms
-	3,  // 13: tollgate.v1.PaymentDetail.awaited_voters:type_name -> tollgate.v1.Terminal
-	4,  // 14: tollgate.v1.Posting.payment:type_name -> tollgate.v1.PaymentId
-	6,  // 15: tollgate.v1.Lease.resource:type_name -> tollgate.v1.Resource
-	3,  // 16: tollgate.v1.Lease.holder:type_name -> tollgate.v1.Terminal
-	1,  // 17: tollgate.v1.Problem.fate:type_name -> tollgate.v1.Fate
-	2,  // 18: tollgate.v1.Problem.code:type_name -> tollgate.v1.Code
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	3,  // 7: tollgate.v1.Terms.proposer:type_name -> tollgate.v1.Terminal
+	4,  // 8: tollgate.v1.Payment.id:type_name -> tollgate.v1.PaymentId
+	0,  // 9: tollgate.v1.Payment.state:type_name -> tollgate.v1.State
+	2,  // 10: tollgate.v1.Payment.reason:type_name -> tollgate.v1.Code
+	3,  // 11: tollgate.v1.Payment.culprit:type_name -> tollgate.v1.Terminal
+	10, // 12: tollgate.v1.Payment.detail:type_name -> tollgate.v1.PaymentDetail
+	8,  // 13: tollgate.v1.PaymentDetail.terms:type_name -> tollgate.v1.Terms
+	3,  // 14: tollgate.v1.PaymentDetail.awaited_voters:type_name -> tollgate.v1.Terminal
+	4,  // 15: tollgate.v1.Posting.payment:type_name -> tollgate.v1.PaymentId
+	6,  // 16: tollgate.v1.Lease.resource:type_name -> tollgate.v1.Resource
+	3,  // 17: tollgate.v1.Lease.holder:type_name -> tollgate.v1.Terminal
+	1,  // 18: tollgate.v1.Problem.fate:type_name -> tollgate.v1.Fate
+	2,  // 19: tollgate.v1.Problem.code:type_name -> tollgate.v1.Code
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_types_proto_init() }

@@ -129,12 +129,12 @@ export class Client {
     return this.call({ case: "pay", value: { id, terms } }, signal);
   }
 
-  /** Casts the proposer's own yes, and waits for the outcome. */
+  /** Casts the proposer's yes, from any terminal of its member, and waits for the outcome. */
   capture(id: PaymentId, signal?: AbortSignal): Promise<Payment> {
     return this.#session.decide({ case: "vote", value: { id, yes: true, wait: true } }, signal);
   }
 
-  /** Aborts the caller's own payment unless it is decided. The outcome may be committed. */
+  /** Aborts a payment of the caller's member unless it is decided. The outcome may be committed. */
   cancel(id: PaymentId, signal?: AbortSignal): Promise<Payment> {
     return this.#session.decide({ case: "cancel", value: { id } }, signal);
   }

@@ -20,6 +20,14 @@ export function formatId({ proposer, anchor, time, key }: PaymentId): string {
   return `${proposer?.member}.${proposer?.number}:${anchor}:${time}:${Buffer.from(key).toString("hex")}`;
 }
 
+/**
+ * Whether two ids name one payment. An id belongs to a member, and the number of the terminal
+ * that made it is only a label. The cluster keeps the id that came first, and answers with that.
+ */
+export function sameId(a: PaymentId, b: PaymentId): boolean {
+  return a.proposer?.member === b.proposer?.member && a.anchor === b.anchor && a.time === b.time && Buffer.from(a.key).equals(b.key);
+}
+
 /** Reads what formatId writes. */
 export function parseId(text: string): PaymentId {
   const parts = /^(\d+)\.(\d+):(\d+):(\d+):([0-9a-f]{32})$/.exec(text);

@@ -15,6 +15,7 @@ function payment(p) {
     html('h3', {}, 'Payment ', pill({pending: 'warn', committed: 'good', aborted: 'bad'}[state], state)),
     facts([
       ['Id', paymentId(p.id)],
+      ['Proposer', terms?.proposer && terminal(terms.proposer)],
       ['Reason', state === 'aborted' && words(p.reason) + about],
       ['Waits for', state === 'pending' && awaited(detail)],
       ['Memo', terms?.memo && quoted(terms.memo)],

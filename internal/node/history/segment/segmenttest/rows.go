@@ -139,7 +139,7 @@ func (g *generator) payment() *commit.Record {
 	proposed := g.stamp(took)
 	r.PaymentTimes = domain.PaymentTimes{Proposed: proposed, Deadline: proposed + 10e9, Decided: g.stamp(4 * time.Millisecond), Settled: g.stamp(0)}
 	r.ID.Time = domain.IDTimeAt(0, proposed)
-	r.ID.Proposer = r.Terms.Legs[0].Signer
+	r.ID.Maker = r.Terms.Legs[0].Signer
 	r.ID.Anchor = r.Terms.Legs[0].Account
 	binary.BigEndian.PutUint64(r.ID.Key[:], uint64(proposed/1e6)<<16|0x7000|g.Uint64N(0x1000)) // a UUIDv7
 	binary.BigEndian.PutUint64(r.ID.Key[8:], g.Uint64())

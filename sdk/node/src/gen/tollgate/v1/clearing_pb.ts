@@ -72,7 +72,8 @@ export type VoteRequest = Message<"tollgate.v1.VoteRequest"> & {
   id?: PaymentId | undefined;
 
   /**
-   * From the invitation. A proposer that votes later may leave it out.
+   * From the invitation. To cast the vote of a proposer that votes later, from
+   * any terminal of its member, leave it out.
    *
    * @generated from field: bytes digest = 2;
    */
@@ -1293,8 +1294,8 @@ export const Clearing: GenService<{
     output: typeof PaymentSchema;
   },
   /**
-   * Cancel aborts the caller's own payment unless it is decided. An id that was
-   * never proposed is recorded as aborted, so that it never can be.
+   * Cancel aborts a payment of the caller's member unless it is decided. An id that
+   * was never proposed is recorded as aborted, so that it never can be.
    *
    * @generated from rpc tollgate.v1.Clearing.Cancel
    */
