@@ -29,6 +29,7 @@ func (n machine) Apply(data []byte) {
 	var entry *shard.Entry
 	if n.leader != nil {
 		entry = n.leader.Oldest()
+		n.leader.NoteReplicated()
 	} else {
 		entry = n.decode(data)
 	}
@@ -91,7 +92,7 @@ func (n machine) Pending() int             { return n.Shard.Pending() }
 
 func (n machine) Lead(term uint64) {
 	n.leader = leader.New(leader.Config{Clock: n.Clock, OtherClocks: n.Replica.OtherClocks, Network: n.Mesh,
-		Newest: n.Release.Newest, Limits: n.Limits, Pace: n.Pace, Threads: n.Threads, Tally: &n.tally, Log: n.Log}, n.Shard, term)
+		Newest: n.Release.Newest, Limits: n.Limits, Pace: n.Pace, Threads: n.Threads, Tally: &n.tally, Trace: n.Trace, Log: n.Log}, n.Shard, term)
 	n.Mesh.Lead(term)
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 	"github.com/tollgate-clearing/tollgate/internal/node/router"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/node/trace"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
@@ -64,6 +65,8 @@ type Config struct {
 	LogBytes int64
 	// EnoughPending is how many changed rows call for an early checkpoint, if not the usual number.
 	EnoughPending int
+	// Trace, if set, is told where payments' waits go.
+	Trace *trace.Recorder
 	// Observe, if set, is shown each log entry just before it is applied.
 	Observe func(at domain.Position, entry []byte)
 }
@@ -121,6 +124,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n.Router = router.New(n.Topology, n.Clock, n.Mesh, n.Terminals, n.Rand.Uint64()>>16)
+	n.Router.Trace = n.Trace
 	return n, nil
 }
 
@@ -210,6 +214,9 @@ func (n *Node) Guard(f func()) (err error) {
 func (n *Node) work() time.Duration {
 	n.resting.Store(false)
 	for _, d := range n.inbox.take() {
+		if n.leader != nil {
+			n.leader.NoteArrival(d.At)
+		}
 		for _, m := range d.Messages {
 			n.receive(d.From, m)
 		}

@@ -18,6 +18,7 @@ func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
 	if err != nil {
 		return nil, err
 	}
+	state.SlowPayments = s.slowPayments()
 	return state, view.Fill(state)
 }
 

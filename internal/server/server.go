@@ -164,7 +164,7 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 		Pace: s.current().Pace, Threads: netpoll.Threads(), SharePackets: s.current().SharePackets,
 		Store: disk, SyncMarker: replica.SyncMarker{File: syncMarker, Boot: bootID()}, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries, LogBytes: s.current().LogBytes(),
-		Archive: archive, Keep: keep, Wake: s.notifier.Notify})
+		Archive: archive, Keep: keep, Trace: newRecorder(s.registry), Wake: s.notifier.Notify})
 	return err
 }
 

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -18,7 +19,8 @@ type ask struct {
 	tag          uint64
 	call         call.Call
 	arrived      domain.LeaseTime
-	read         bool // it waits for an entry, but is not in it
+	reached      time.Duration // this server, on the Clock
+	read         bool          // it waits for an entry, but is not in it
 	answered     bool
 	claimed      bool // as finishing
 	marked       bool // its door is to slow its caller down
@@ -35,6 +37,7 @@ type ask struct {
 func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 	l.arrivals++
 	a := &ask{door: door, tag: m.Tag, call: m.Call, arrived: l.now(), read: call.Reads(m.Call.Request)}
+	a.reached = l.tracer.message
 	a.Timer = timers.Timer{Due: a.arrived.Add(m.Hold), Arrival: l.arrivals}
 	if problem := l.shard.Barred(a.call); problem != nil {
 		l.reply(a, problem)
@@ -137,7 +140,7 @@ func (l *Leader) reply(a *ask, answer call.Answer) {
 	}
 	a.answered = true
 	l.held.Stop(a)
-	l.Network.Send(a.door, &peer.Reply{Tag: a.tag, Marked: a.marked, Answer: answer})
+	l.Network.Send(a.door, &peer.Reply{Tag: a.tag, Marked: a.marked, Held: l.Clock.Now() - a.reached, Answer: answer})
 }
 
 // takeResult answers an ask, or holds it if it is about a payment.

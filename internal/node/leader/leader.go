@@ -19,7 +19,9 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/trace"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 )
 
@@ -63,6 +65,7 @@ type Config struct {
 	Pace    time.Duration // the least between entries, when busy
 	Threads int           // that the server has
 	Tally   *Tally
+	Trace   *trace.Recorder // may be nil
 	Log     *slog.Logger
 }
 
@@ -113,6 +116,7 @@ type Leader struct {
 	links    []linkState // by shard
 	presence presence
 	known    knowledge
+	tracer   tracer
 	clocks   [5]domain.WallTime // scratch space
 
 	// Invariant (termination): between calls of the Leader's methods, every ask in
@@ -139,6 +143,8 @@ type round struct {
 	// costs no packet.
 	reads []*ask
 	after []func()
+
+	batchArrivals []time.Duration // on the Clock
 }
 
 // New returns the leader of a shard that has applied every entry of earlier terms.
@@ -155,6 +161,8 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 		l.urgent = true
 	}
 	l.version = cmp.Or(s.Version, cfg.Network.Version(), cfg.Newest)
+	l.Trace = cmp.Or(cfg.Trace, new(trace.Recorder))
+	l.tracer = tracer{open: map[*commit.Payment]*milestones{}, message: cfg.Clock.Now()}
 	l.presence.init(s.Topology.Servers())
 	l.initLinks()
 	for waiter := range s.Leases.Waiters() {
@@ -330,6 +338,7 @@ func (l *Leader) Applied(results []shard.Result) {
 	l.inFlight[0] = nil
 	l.inFlight = l.inFlight[1:]
 	l.pace.observe(l.now().Sub(r.entry.Lease))
+	l.traceEntry(r, results)
 
 	// Calls about payments are held first, so that a party whose call decided
 	// its payment is not also sent a notice.

@@ -75,6 +75,7 @@ func (l *Leader) receiveLink(from domain.ShardID, m *peer.Link) {
 	batch := link.Batch{From: from, First: m.First, Messages: m.Messages}
 	if fresh := batch.After(k.logged); len(fresh) > 0 {
 		l.next.entry.Batches = append(l.next.entry.Batches, link.Batch{From: from, First: k.logged + 1, Messages: fresh})
+		l.next.batchArrivals = append(l.next.batchArrivals, l.tracer.message)
 		k.logged += uint64(len(fresh))
 		l.urgent = true
 	} else if len(m.Messages) > 0 {
@@ -88,6 +89,7 @@ func (l *Leader) acknowledge(from domain.ShardID, through uint64) {
 	k.acked = through
 	k.sent = max(k.sent, through)
 	k.movedAt = l.now()
+	l.tracer.acker = from
 	for p := range l.shard.Coordinator.Owed(from, before, through) {
 		l.Tally.Messages++
 		if p.Delivered(l.acknowledged) {

@@ -152,6 +152,7 @@ func (l *Leader) decided(p *commit.Payment) {
 
 // delivered is called once, when every shard has applied a payment's outcome.
 func (l *Leader) delivered(p *commit.Payment) {
+	l.traceDelivery(p)
 	if p.State == domain.Committed {
 		l.Tally.Committed++
 		l.queue.Reward(p.Terms.Proposer, paymentBytes(&p.Terms))

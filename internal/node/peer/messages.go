@@ -196,6 +196,8 @@ type (
 		Tag uint64
 		// Marked means that the caller's member has more than its share, so the caller should send less.
 		Marked bool
+		// Held is how long the call was at the leader's server. The rest of its time was spent on the way.
+		Held   time.Duration
 		Answer call.Answer
 	}
 	// Outcome answers a Watch. If it has no outcome, the leader no longer has the payment, and history must be asked.
@@ -238,6 +240,7 @@ func (m *Raft) Fields(c *codec.Coder) {
 func (m *Reply) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Tag)
 	c.Bool(&m.Marked)
+	codec.Int(c, &m.Held)
 	call.Answers.Fields(c, &m.Answer)
 }
 

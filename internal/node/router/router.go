@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/trace"
 )
 
 const (
@@ -39,6 +40,9 @@ type Terminals interface {
 
 // A Router is safe for concurrent use.
 type Router struct {
+	// Trace may be set before use.
+	Trace *trace.Recorder
+
 	topology  *domain.Topology
 	clock     domain.Clock
 	mesh      *peer.Mesh
@@ -213,6 +217,7 @@ func (r *Router) reply(m *peer.Reply) {
 			m.Answer = problem.InDoubt()
 		}
 	}
+	r.traceTrip(p, m)
 	p.done(m.Answer, p.marked)
 }
 

@@ -112,6 +112,7 @@ func TestInABrowser(t *testing.T) {
 	b.shows("shards", `^(?!.*Kill).*Shard 1.*leader`)
 	b.shows("locks", `1/<b>bold</b>\s+1\.1\s+1\.2`)
 	b.shows("evidence", `1\.1\s+0\s+1`)
+	b.shows("slow", `Voters took\s+1\.2:3:\S+\s+[\d.]+ m?s\s+\w+ [\d.]+ m?s.*server \d`)
 	b.shows("members", `Invitations\s+1\s+[1-9]`)
 	b.shows("terminals", `Invitations\s+1\.2\s+[1-9]`)
 	b.shows("open", `12\.50 EUR.*vote of 9\.9`)

@@ -198,6 +198,14 @@ func (p *Payment) prepare(part items) *Prepare {
 // Parties returns everyone who must say yes, the proposer first.
 func (p *Payment) Parties() []domain.TerminalID { return p.parties }
 
+// AskedShards returns those that have been asked to prepare something.
+func (p *Payment) AskedShards() (shards []domain.ShardID) {
+	for shard := range p.byShard(p.asked) {
+		shards = append(shards, shard)
+	}
+	return shards
+}
+
 // readable reports whether a caller may see the payment.
 func (p *Payment) readable(caller domain.TerminalID) bool {
 	return caller.Operator() ||

@@ -127,6 +127,19 @@ function drawCosts(list, heading, name) {
     'Nobody has called lately.'));
 }
 
+// drawSlowest shows voters' time apart, since it is no part of the wait.
+function drawSlowest() {
+  const all = view.servers.flatMap(s => s.state?.slow_payments.map(p => ({...p, server: s.id})) ?? []);
+  show('slow', table(['Payment', 'Wait', 'Longest stages', 'Seen by', 'Waited for', 'Voters took'],
+    all.sort((a, b) => b.wait_us - a.wait_us).slice(0, 6).map(p => {
+      const {voters, ...stages} = p.stages_us;
+      const longest = Object.entries(stages).sort(([, a], [, b]) => b - a).filter(([, us]) => 10 * us >= p.wait_us);
+      return [paymentLink(p.id), duration(p.wait_us / 1000), longest.map(([name, us]) => `${name} ${duration(us / 1000)}`).join(', '),
+        `server ${p.server}`, p.awaited_shards.map(s => pill('info', `shard ${s}`)),
+        p.last_voter ? [duration((voters ?? 0) / 1000), soft(` until ${terminal(p.last_voter)}`)] : ''];
+    }), 'No payment has ended lately.'));
+}
+
 function draw() {
   const shards = shardsOf(view.servers), leaders = shards.map(shard => shard.leader).filter(Boolean), last = samples.at(-1);
   drawHealth(shards);
@@ -135,6 +148,7 @@ function draw() {
   drawChart($('wait'), samples, {p99: 'info', p50: 'good'}, duration);
   drawShards(shards, last);
   drawSurveys(leaders);
+  drawSlowest();
   drawCosts('members', 'Member', c => `${c.member}`);
   drawCosts('terminals', 'Terminal', c => `${c.member}.${c.terminal}`);
   Object.assign($('lie'), {hidden: !view.demo, className: view.lying ? 'warn' : '', textContent: view.lying ? 'Stop the lying' : 'Make terminals lie'});

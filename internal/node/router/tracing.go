@@ -1,0 +1,21 @@
+package router
+
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/trace"
+)
+
+// traceTrip records how long an answered proposal spent anywhere but at the leader that answered it.
+func (r *Router) traceTrip(p *pending, m *peer.Reply) {
+	pay, proposal := p.call.Request.(*call.Pay)
+	_, accepted := m.Answer.(*domain.Payment)
+	if r.Trace == nil || !proposal || !accepted {
+		return
+	}
+	traced := trace.Payment{ID: pay.ID, Ended: r.clock.Now()}
+	submitted := p.deadline - answerWithin
+	traced.Stages[trace.Door] = max(traced.Ended-submitted-m.Held, 0)
+	r.Trace.Record(&traced, func() []domain.ShardID { return []domain.ShardID{p.shard} })
+}
