@@ -1,8 +1,10 @@
 package drill
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"time"
 
@@ -26,6 +28,8 @@ type flake struct {
 	dark   bool // otherwise it loses some packets
 	leader bool // otherwise the victim is a follower
 	far    farEnd
+	// severity is how long the dark lasts, or how much is lost, from 0 up to 1.
+	severity float64
 }
 
 // flakes are what every full run has, so that runs differ little in what they ask. A small run has the first four.
@@ -44,6 +48,25 @@ var flakes = []flake{
 	{far: toTerminals},
 }
 
+// dealFlakes shuffles the first n flakes. It spreads the severities of the dark ones evenly, and
+// those of the others, so that no seed has only mild faults.
+func dealFlakes(n int, random *rand.Rand) []flake {
+	dealt := slices.Clone(flakes[:n])
+	for _, dark := range []bool{true, false} {
+		var alike []*flake
+		for i := range dealt {
+			if dealt[i].dark == dark {
+				alike = append(alike, &dealt[i])
+			}
+		}
+		for i, rank := range random.Perm(len(alike)) {
+			alike[i].severity = (float64(rank) + random.Float64()) / float64(len(alike))
+		}
+	}
+	random.Shuffle(n, func(i, j int) { dealt[i], dealt[j] = dealt[j], dealt[i] })
+	return dealt
+}
+
 // A spell is the time from one fault until the next.
 type spell struct {
 	span
@@ -58,6 +81,8 @@ func flaky(r *run) {
 	r.cleanups = append(r.cleanups, network.Close)
 	r.partEnv = network.Env(lossy.Terminals)
 	w := r.workload()
+	// At the peak's mix, a machine is about half idle with 625 payments a second for each core.
+	w.SetRate(cmp.Or(r.Rate, sized(r, 200, 625*float64(min(runtime.NumCPU(), 32)))))
 	r.startCluster(localcluster.Options{
 		Shards: w.Size.Shards, Replicas: w.Size.Replicas,
 		EnvOf: func(id domain.ServerID) []string { return network.Env(lossy.End(id)) },
@@ -75,12 +100,12 @@ func flaky(r *run) {
 		r.sleep(from + length - r.now())
 		return spell{span{from, r.now()}, told, uint64(r.terms() - terms)}
 	}
-	quiet := during(sized(r, time.Second, 15*time.Second), func() string { return "no fault" })
+	quiet := during(sized(r, time.Second, 10*time.Second), func() string { return "no fault" })
 
 	random, period := rand.New(rand.NewPCG(r.Seed, 0)), sized(r, 2*time.Second, 10*time.Second)
 	var spells []spell
-	for _, i := range random.Perm(sized(r, 4, len(flakes))) {
-		spells = append(spells, during(period, func() string { return r.flake(network, flakes[i], period, random) }))
+	for _, kind := range dealFlakes(sized(r, 4, len(flakes)), random) {
+		spells = append(spells, during(period, func() string { return r.flake(network, kind, period, random) }))
 	}
 	result := r.finish()
 	r.figure("cores", result.ServerCores+result.GeneratorCores)
@@ -104,10 +129,10 @@ func (r *run) flake(network *lossy.Network, kind flake, period time.Duration, ra
 	var length time.Duration
 	if kind.dark {
 		fault.Loss = 1
-		length = time.Duration(200+random.IntN(1301)) * time.Millisecond
+		length = time.Duration(200+1300*kind.severity) * time.Millisecond
 		told += fmt.Sprintf(" is dark for %v", length)
 	} else {
-		percent := 1 + random.IntN(10)
+		percent := 1 + int(10*kind.severity)
 		fault.Loss = float64(percent) / 100
 		length = period * time.Duration(20+random.IntN(31)) / 100
 		told += fmt.Sprintf(" loses %d%% for %v", percent, length)
