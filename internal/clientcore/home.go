@@ -5,8 +5,9 @@ import "time"
 // A client's home is the first server that it used. Clients start evenly spread, but faults drive them
 // from whole sites, and after a blackout they pile up at the doors that open first. So each goes home again.
 //
-// It tries between these times after it moved, and after each failure. By then the rush is over, and it causes no other.
-const homeFrom, homeUntil = time.Minute, 2 * time.Minute
+// It tries between these times after it moved, and after each failure. By then the
+// rush is over and the new standbys are in, and it causes no rush of its own.
+const homeFrom, homeUntil = 90 * time.Second, 150 * time.Second
 
 type home struct {
 	server uint32

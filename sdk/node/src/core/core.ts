@@ -98,7 +98,7 @@ const [standbyFrom, standbyUntil] = [10_000, 60_000];
 const [calmMain, calmStandby] = [2, 12];
 
 // A client tries to go home between these times after it moved, and after each failure. By then the rush is over, and it causes no other.
-const [homeFrom, homeUntil] = [60_000, 120_000];
+const [homeFrom, homeUntil] = [90_000, 150_000];
 
 /** One terminal's state. */
 export class Core {
