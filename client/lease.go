@@ -135,10 +135,29 @@ func (l *Lease) Fence() Fence { return Fence{Resource: l.Resource, Token: l.Toke
 
 // Put writes the resource's value under the lease. See [Client.Put].
 func (l *Lease) Put(ctx context.Context, version uint64, data []byte) (Value, error) {
+	return l.put(ctx, &pb.PutRequest{Version: version, Data: data})
+}
+
+// PutSlot writes the value of the lease's slot. See [Client.PutSlot].
+func (l *Lease) PutSlot(ctx context.Context, version uint64, data []byte) (Value, error) {
+	return l.put(ctx, &pb.PutRequest{Slot: slotProto(l.Slot), Version: version, Data: data})
+}
+
+// Delete deletes the resource's value under the lease. See [Client.Delete].
+func (l *Lease) Delete(ctx context.Context, version uint64) (Value, error) {
+	return l.put(ctx, &pb.PutRequest{Version: version, Delete: true})
+}
+
+// DeleteSlot deletes the value of the lease's slot. See [Client.DeleteSlot].
+func (l *Lease) DeleteSlot(ctx context.Context, version uint64) (Value, error) {
+	return l.put(ctx, &pb.PutRequest{Slot: slotProto(l.Slot), Version: version, Delete: true})
+}
+
+func (l *Lease) put(ctx context.Context, put *pb.PutRequest) (Value, error) {
 	if err := l.Err(); err != nil {
 		return Value{}, &Error{Code: StaleToken, Message: "acquire a new lease and read again before writing", cause: err}
 	}
-	return l.client.Put(ctx, l.Fence(), version, data)
+	return l.client.put(ctx, l.Fence(), put)
 }
 
 // Release ends the lease's context and then the lease. If it fails, the lease runs out.

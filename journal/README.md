@@ -13,6 +13,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Wall clocks](wall-clocks.md) | The replicas' median, and only across a change of leader | The leader's clock, in every entry |
 | [Versions](versions.md) | One number for rules and formats, named by each entry | Flushing at a stop; logging effects; translating messages |
 | [Late attempts](late-attempts.md) | Versions on settings, and one serial for each terminal | Remembering tickets; attempts that expire |
+| [Long holds, watching and deleting](deleting.md) | A hold that the owner declares; one version for a member's undeclared names; tombstones that end with their leases | Longer leases; a tombstone for each name; subscriptions |
 | [Leases and payments](leases-and-payments.md) | Credits pass, and debits wait for the next handover | Blocking, refusing or queueing them |
 | [A lock's command](lock-supervisor.md) | A supervisor that adopts orphans and knows the lease's end | Process groups; signal handlers; cgroups |
 | [Rejoining](rejoining.md) | A sync marker in memory, or else ask every other replica | Believing the disk |

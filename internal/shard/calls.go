@@ -104,10 +104,13 @@ func (s *Shard) carryOut(c call.Call) Result {
 	case *call.EndLease:
 		return s.release(domain.Fence{Resource: r.Resource, Token: r.Token})
 	case *call.DeclarePool:
-		problem := s.Leases.Declare(r.Resource, r.Replaces, r.Slots, r.SharedWith)
-		return answer(s.Leases.Summary(r.Resource), problem)
+		return s.asOwner(c.Caller, r.Resource, func() *domain.Problem {
+			return s.Leases.Declare(r.Resource, r.Replaces, lease.Settings{Slots: r.Slots, SharedWith: r.SharedWith, MaxHold: r.MaxHold})
+		})
+	case *call.DeletePool:
+		return s.asOwner(c.Caller, r.Resource, func() *domain.Problem { return s.Leases.Delete(r.Resource, r.Replaces) })
 	case *call.Put:
-		return answer(&r.Value, s.Leases.Put(r.Resource, c.Caller, r.Value))
+		return answer(&r.Value, s.Leases.Put(r.Resource, r.Cell, c.Caller, r.Value))
 
 	case *call.SetDelegates:
 		return answer(s.setDelegates(c.Caller, r))
@@ -147,6 +150,22 @@ func (s *Shard) revoke(terminal domain.TerminalID) {
 func (s *Shard) release(f domain.Fence) Result {
 	ended, problem := s.Leases.Release(f)
 	return answer(&domain.Released{Ended: ended}, problem)
+}
+
+// asOwner makes a change to a resource that is only for its owner and operators. A name's owner has been checked already.
+func (s *Shard) asOwner(caller domain.TerminalID, r domain.Resource, change func() *domain.Problem) Result {
+	if r.Account != 0 {
+		if problem := s.mayRead(caller, r.Account); problem != nil {
+			return Result{Answer: problem}
+		}
+		if owner := s.Ledger.Account(r.Account).Owner; owner != caller.Member() && !caller.Operator() {
+			return Result{Answer: domain.Refuse(domain.NotPermitted, "delegates cannot declare or delete %s: ask member %d, who owns it", r, owner)}
+		}
+	}
+	if problem := change(); problem != nil {
+		return Result{Answer: problem}
+	}
+	return Result{Answer: s.Leases.Summary(r)}
 }
 
 func (s *Shard) setDelegates(caller domain.TerminalID, r *call.SetDelegates) (*domain.Account, *domain.Problem) {

@@ -36,8 +36,13 @@ func (s *Shard) Read(c call.Call) Result {
 			return Result{Answer: problem}
 		}
 		return Result{Answer: s.Leases.Inspect(r.Resource)}
+	case *call.Watch:
+		if problem := s.Leases.Permit(r.Resource, c.Caller); problem != nil {
+			return Result{Answer: problem}
+		}
+		return Result{Answer: s.Leases.Summary(r.Resource)}
 	case *call.Get:
-		return answer(s.Leases.Get(r.Resource), s.Leases.Permit(r.Resource, c.Caller))
+		return answer(s.Leases.Get(r.Resource, r.Cell), s.Leases.Permit(r.Resource, c.Caller))
 	case *call.CheckToken:
 		if problem := s.Leases.Permit(r.Resource, c.Caller); problem != nil {
 			return Result{Answer: problem}

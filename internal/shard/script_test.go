@@ -91,6 +91,8 @@ func (s *story) run() string {
 		}
 	case "know-accounts": // from now on, leaders know which accounts exist
 		s.KnowsAccounts = true
+	case "stored": // the rows of declarations and values on all disks
+		return s.showStored()
 	case "memory":
 		return s.showMemory()
 	default: // CALLER SUBJECT ...
@@ -159,11 +161,14 @@ func (s *story) request(caller domain.TerminalID, subject string) call.Request {
 		return &call.Inspect{OnResource: resource()}
 	case "declare":
 		return &call.DeclarePool{OnResource: resource(), Slots: number[uint32](s, "slots"), SharedWith: s.members("share"),
-			Replaces: number[domain.Revision](s, "replaces")}
+			Replaces: number[domain.Revision](s, "replaces"), MaxHold: s.duration(s.value("hold"))}
+	case "delete":
+		return &call.DeletePool{OnResource: resource(), Replaces: number[domain.Revision](s, "replaces")}
 	case "put":
-		return &call.Put{OnResource: resource(), Value: domain.Value{Version: number[uint64](s, "version"), Token: token, Data: []byte(s.value("data"))}}
+		return &call.Put{OnResource: resource(), Cell: s.cell(),
+			Value: domain.Value{Version: number[uint64](s, "version"), Token: token, Data: []byte(s.value("data")), Deleted: s.line.HasArg("delete")}}
 	case "get":
-		return &call.Get{OnResource: resource()}
+		return &call.Get{OnResource: resource(), Cell: s.cell()}
 	case "check":
 		return &call.CheckToken{OnResource: resource(), Token: token, Holder: s.terminal(s.value("holder"))}
 	}
@@ -253,9 +258,19 @@ func (s *story) duration(text string) time.Duration {
 	if text == "" {
 		return 0
 	}
+	if text == "forever" {
+		return domain.NoMaxHold
+	}
 	d, err := time.ParseDuration(text)
 	s.must(err)
 	return d
+}
+
+func (s *story) cell() domain.Cell {
+	if !s.line.HasArg("slot") {
+		return 0
+	}
+	return domain.CellOf(number[uint32](s, "slot"))
 }
 
 func (s *story) ticket() domain.Ticket { return max(1, number[domain.Ticket](s, "ticket")) }

@@ -164,6 +164,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	s.results = reset(s.results)
 	s.NewlyRevoked = reset(s.NewlyRevoked)
 	s.Leases.Moved = reset(s.Leases.Moved)
+	s.Leases.Changed = reset(s.Leases.Changed)
 	s.Coordinator.Proposed = reset(s.Coordinator.Proposed)
 	s.Coordinator.Decided = reset(s.Coordinator.Decided)
 

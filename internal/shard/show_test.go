@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // This file is what the stories print.
@@ -80,7 +81,7 @@ func (s *story) show(answer call.Answer) string {
 		return fmt.Sprintf("slots=%d", a.Slots) + list("holders", a.Holders, func(l domain.Lease) string { return l.Holder.String() }) +
 			list("waiters", a.Waiters, text) + field("draining", a.Draining) + field("blocked-debits", a.BlockedDebits)
 	case *domain.Value:
-		return fmt.Sprintf("version=%d", a.Version) + field("token", a.Token) + field("data", string(a.Data))
+		return fmt.Sprintf("version=%d", a.Version) + field("token", a.Token) + field("data", string(a.Data)) + field("deleted", a.Deleted)
 	case *domain.Survey:
 		var lines []string
 		for _, p := range a.Open {
@@ -95,6 +96,15 @@ func (s *story) show(answer call.Answer) string {
 		return strings.Join(lines, "\n")
 	}
 	return fmt.Sprintf("%+v", answer)
+}
+
+func (s *story) showStored() string {
+	var pools, values int
+	for _, disk := range s.Rows() {
+		disk.Scan(rows.Pools.Key(), func(_, _ []byte) { pools++ })
+		disk.Scan(rows.Values.Key(), func(_, _ []byte) { values++ })
+	}
+	return fmt.Sprintf("declarations=%d values=%d", pools, values)
 }
 
 func (s *story) showPayment(p domain.Payment) string {

@@ -57,7 +57,6 @@ func TestAStrangerCannotTellWhatExists(t *testing.T) {
 		&call.Statement{OnAccount: account},
 		&call.Statement{OnAccount: account, Cursor: 1},
 		&call.SetDelegates{OnAccount: account, Delegates: []domain.MemberID{9}},
-		&call.DeclarePool{OnResource: pool, Slots: 2},
 		shardtest.Transfer(stranger, 1, theirs, own, 1).Request,
 	}
 	for i, on := range []call.OnResource{lock, pool} {
@@ -71,6 +70,10 @@ func TestAStrangerCannotTellWhatExists(t *testing.T) {
 			&call.Put{OnResource: on, Value: domain.Value{Token: token, Version: 1}},
 			&call.Get{OnResource: on},
 			&call.Inspect{OnResource: on},
+			&call.Watch{OnResource: on},
+			&call.DeclarePool{OnResource: on, Slots: 2},
+			&call.DeclarePool{OnResource: on, Slots: 1, MaxHold: domain.NoMaxHold},
+			&call.DeletePool{OnResource: on},
 			&call.CheckToken{OnResource: on, Token: token},
 			fenced(on, token))
 	}

@@ -40,6 +40,7 @@ var Requests = codec.NewUnion[Request](
 	&Upgrade{},
 	&GetBudgets{}, &SetBudget{}, &GetInviters{}, &SetInviters{},
 	&Activate{}, &CloseGap{},
+	&Watch{}, &DeletePool{},
 )
 
 // Answers codes any answer.
@@ -59,7 +60,7 @@ func (k *Call) Fields(c *codec.Coder) {
 // Reads reports whether a request changes nothing, and so need not be logged.
 func Reads(r Request) bool {
 	switch r := r.(type) {
-	case *Status, *GetAccount, *Statement, *Feed, *Await, *Inspect, *Get, *CheckToken, *Survey, *ListActs, *LastCut, *GetBudgets, *GetInviters:
+	case *Status, *GetAccount, *Statement, *Feed, *Await, *Inspect, *Watch, *Get, *CheckToken, *Survey, *ListActs, *LastCut, *GetBudgets, *GetInviters:
 		return true
 	case *OpenAccounts:
 		return r.CheckOnly

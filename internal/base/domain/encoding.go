@@ -176,12 +176,15 @@ func (s *ResourceState) Fields(c *codec.Coder) {
 	codec.Uint(c, &s.WaiterCount)
 	codec.Uint(c, &s.Draining)
 	codec.Uint(c, &s.BlockedDebits)
+	codec.Int(c, &s.MaxHold)
+	codec.Uint(c, &s.NewestToken)
 }
 
 func (v *Value) Fields(c *codec.Coder) {
 	codec.Uint(c, &v.Version)
 	codec.Uint(c, &v.Token)
 	c.Bytes(&v.Data)
+	c.Bool(&v.Deleted)
 }
 
 func (s *Survey) Fields(c *codec.Coder) {

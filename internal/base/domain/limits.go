@@ -1,6 +1,9 @@
 package domain
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Bounds that are part of the API.
 const (
@@ -18,6 +21,8 @@ const (
 
 	DefaultVoteTimeout = 10 * time.Second
 	DefaultLease       = 10 * time.Second
+	// NoMaxHold is the maximum hold that stands for no limit. It is the longest that the API can express.
+	NoMaxHold = math.MaxUint32 * time.Millisecond
 )
 
 // Limits are the bounds that a cluster chooses.
@@ -54,7 +59,7 @@ type TotalBudget struct {
 type ShardLimits struct {
 	MaxVoteTimeout time.Duration `yaml:"max_vote_timeout"`
 	MaxLease       time.Duration `yaml:"max_lease"`
-	// MaxHold is how long renewals can keep a lease while others wait.
+	// MaxHold is how long renewals can keep a lease while others wait, unless its resource is declared with another.
 	MaxHold time.Duration `yaml:"max_hold"`
 
 	// These are shared out between members: each may hold as many as remain free.

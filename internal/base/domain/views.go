@@ -135,7 +135,9 @@ type Released struct{ Ended bool }
 // A ResourceState is a resource's holders and queue.
 type ResourceState struct {
 	Resource                 Resource
-	Version                  Revision // of the slots and the sharing
+	Version                  Revision      // of the declaration
+	MaxHold                  time.Duration // as declared: zero for the cluster's
+	NewestToken              Token         // among the holders
 	Slots                    uint32
 	SharedWith               []MemberID
 	Holders                  []Lease
@@ -149,7 +151,14 @@ type Value struct {
 	Version uint64
 	Token   Token
 	Data    []byte
+	Deleted bool
 }
+
+// A Cell is one of a resource's places for a value. Zero is the resource's own, and each slot has another.
+type Cell uint32
+
+// CellOf returns a slot's cell. One beyond any pool's slots stays beyond them.
+func CellOf(slot uint32) Cell { return Cell(min(slot, MaxSlots)) + 1 }
 
 // A Survey is what a shard is working on.
 type Survey struct {

@@ -35,6 +35,8 @@ func Cost(request call.Request) int {
 		return 1 + len(r.Data)/64
 	case *call.Get, *call.DeclarePool, *call.GetInviters, *call.SetInviters:
 		return 4
+	case *call.Watch, *call.DeletePool:
+		return 8
 	case *call.Inspect:
 		return 32
 	case *call.Statement:

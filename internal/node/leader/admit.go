@@ -74,7 +74,7 @@ func (l *Leader) settleDeposit(a *ask, result shard.Result) {
 		l.queue.Return(a.call.Caller, int(a.deposit))
 	case result.Repeat && result.Payment.State != domain.Aborted: // or an aborted payment could fill the log for nothing
 		l.queue.Return(a.call.Caller, int(a.deposit))
-	case !refused && overwrites(a.call.Request): // or a value could be written empty, and then filled for nothing
+	case !refused && paysForGrowth(a.call.Request):
 		l.queue.Return(a.call.Caller, int(a.deposit)-result.Grew)
 		l.meter.Add(a.call.Caller, admission.KeptBytes, max(result.Grew, 0))
 	case !refused && !proposal:
@@ -82,12 +82,11 @@ func (l *Leader) settleDeposit(a *ask, result shard.Result) {
 	}
 }
 
-func overwrites(request call.Request) bool {
-	switch r := request.(type) {
-	case *call.Put:
-		return r.Version > 1
-	case *call.DeclarePool:
-		return r.Replaces > 0
+// paysForGrowth reports whether a request pays only for the bytes that it adds, and is paid for those that it removes.
+func paysForGrowth(request call.Request) bool {
+	switch request.(type) {
+	case *call.Put, *call.DeclarePool, *call.DeletePool:
+		return true
 	}
 	return false
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 )
 
 // An ask is a call from a door, until it is answered.
@@ -67,7 +68,9 @@ func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 	case *call.Put:
 		l.receivePut(a, r)
 	case *call.DeclarePool:
-		l.enqueueWithDeposit(a, call.Other, rowBytes+len(r.Resource.Name)+4*len(r.SharedWith))
+		l.enqueueWithDeposit(a, call.Other, lease.RowSize(r.Resource, 4*len(r.SharedWith)))
+	case *call.DeletePool:
+		l.enqueueWithDeposit(a, call.Other, rowBytes)
 	case *call.SetDelegates:
 		l.enqueueWithDeposit(a, call.Other, rowBytes+4*len(r.Delegates))
 	case *call.SetInviters:
@@ -174,6 +177,8 @@ func (l *Leader) read(a *ask) {
 		l.rereadAwait(a, r)
 	case *call.Put:
 		l.rereadPut(a, r)
+	case *call.Watch:
+		l.readWatch(a, r)
 	default:
 		l.takeResult(a, l.shard.Read(a.call))
 		l.answerIfReady(a)
@@ -182,9 +187,12 @@ func (l *Leader) read(a *ask) {
 
 // holdEnded answers an ask that has been held for as long as its door allows.
 func (l *Leader) holdEnded(a *ask) {
-	if r, ok := a.call.Request.(*call.Await); ok {
+	switch r := a.call.Request.(type) {
+	case *call.Await:
 		l.answerAwait(a, keyOf(a, r.Resource, r.Ticket))
-	} else {
+	case *call.Watch:
+		l.watchEnded(a, r.Resource)
+	default:
 		l.answerAboutPayment(a)
 	}
 }

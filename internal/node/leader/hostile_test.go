@@ -117,6 +117,7 @@ func TestFloodsTakeOnlyTheirMembersBudget(t *testing.T) {
 	settled := shardtest.Transfer(hostile, 1, 1, 2, 1)
 	for name, request := range map[string]call.Request{
 		"statements":   &call.Statement{OnAccount: call.OnAccount{Account: 1}, Limit: domain.MaxPage},
+		"watches":      &call.Watch{OnResource: lock},
 		"old votes":    &call.Vote{ID: settled.Request.(*call.Pay).ID, Yes: true},
 		"refused puts": &call.Put{OnResource: lock, Value: domain.Value{Version: 1, Token: 9, Data: make([]byte, domain.MaxValue)}},
 	} {

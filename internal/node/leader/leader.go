@@ -120,12 +120,13 @@ type Leader struct {
 	clocks   [5]domain.WallTime // scratch space
 
 	// Invariant (termination): between calls of the Leader's methods, every ask in
-	// onPayment or onLease has its timer in held, so it is answered even if nothing happens.
+	// onPayment, onLease or onHolders has its timer in held, so it is answered even if nothing happens.
 	held      timers.Queue[*ask]
 	arrivals  uint64
 	onPayment map[domain.PaymentID]*ask              // held asks, chained
 	watched   map[domain.PaymentID][]domain.ServerID // open payments, and the doors that wait for their outcomes
 	onLease   map[lease.Key]*ask
+	onHolders map[domain.Resource][]*ask // each has been through the queue, so budgets bound them
 
 	// When each waiter was last heard from. Invariant (fairness): a waiter is dropped
 	// only after a whole grace period of silence under this leader.
@@ -152,7 +153,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l := &Leader{Config: cfg, shard: s, term: term,
 		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
 		claims: map[claim]bool{}, watched: map[domain.PaymentID][]domain.ServerID{}, onPayment: map[domain.PaymentID]*ask{},
-		onLease: map[lease.Key]*ask{}, waiters: map[lease.Key]domain.LeaseTime{}}
+		onLease: map[lease.Key]*ask{}, onHolders: map[domain.Resource][]*ask{}, waiters: map[lease.Key]domain.LeaseTime{}}
 	l.queue = admission.NewQueue[*ask](budgets{l})
 	l.meter = admission.NewMeter(cfg.Clock.Now())
 	l.next.entry = shard.Entry{NewLeader: true, Cut: s.Cut}
@@ -356,6 +357,9 @@ func (l *Leader) Applied(results []shard.Result) {
 	}
 	for _, waiter := range l.shard.Leases.Moved {
 		l.waiterMoved(waiter)
+	}
+	for _, resource := range l.shard.Leases.Changed {
+		l.holdersChanged(resource)
 	}
 	for _, a := range r.reads {
 		l.read(a)

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/base/printable"
 )
 
 // onResource is like connected, for a command whose first argument is a resource.
@@ -28,16 +26,21 @@ func onResource(cmd *cobra.Command, do func(*run, client.Resource) error) *cobra
 }
 
 func holdersCommand() *cobra.Command {
-	return connected(&cobra.Command{
+	var watch bool
+	cmd := connected(&cobra.Command{
 		Use:     "holders [RESOURCE]",
 		Aliases: []string{"inspect"},
 		Short:   "Show who holds a resource and who waits for it",
 		Long:    "Show who holds a resource and who waits for it. With none, show an operator the longest queues.\n" + resourceHelp,
 		Example: `  tollgate holders end-of-day
   tollgate holders account:7
+  tollgate holders scheduler --watch
   tollgate holders --as operator`,
 		Args: cobra.MaximumNArgs(1),
 	}, func(r *run) error {
+		if len(r.args) == 0 && watch {
+			return errors.New("name the resource to watch")
+		}
 		if len(r.args) == 0 {
 			return r.printContended()
 		}
@@ -45,12 +48,29 @@ func holdersCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if watch {
+			return r.watchHolders(resource)
+		}
 		state, err := r.Inspect(r.ctx, resource)
 		if err != nil {
 			return err
 		}
 		return r.printResource(state)
 	})
+	cmd.Flags().BoolVar(&watch, "watch", false, "show it again whenever its holders change, until interrupted")
+	return cmd
+}
+
+func (r *run) watchHolders(resource client.Resource) error {
+	for state, err := range r.Watch(r.cmd.Context(), resource) {
+		if err == nil {
+			err = r.printResource(state)
+		}
+		if err != nil && r.cmd.Context().Err() == nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *run) printContended() error {
@@ -68,13 +88,18 @@ func (r *run) printResource(s client.ResourceState) error {
 		if len(s.SharedWith) > 0 {
 			fmt.Fprintf(w, "  shared with\tmember %s\n", list(s.SharedWith))
 		}
+		if s.MaxHold == client.Forever {
+			fmt.Fprint(w, "  max hold\tforever\n")
+		} else if s.MaxHold > 0 {
+			fmt.Fprintf(w, "  max hold\t%v\n", s.MaxHold)
+		}
 		for _, h := range s.Holders {
 			fmt.Fprintf(w, "  slot %d\t%s\n", h.Slot, holding(h))
 		}
 		if s.Draining > 0 {
 			fmt.Fprintf(w, "  draining\t%d, until the last holder's payments settle\n", s.Draining)
 		}
-		if s.WaiterCount > shownWaiters {
+		if s.WaiterCount > min(shownWaiters, len(s.Waiters)) {
 			fmt.Fprintf(w, "  queue\t%s, ...\n", list(s.Waiters[:min(shownWaiters, len(s.Waiters))]))
 		} else if s.WaiterCount > 0 {
 			fmt.Fprintf(w, "  queue\t%s\n", list(s.Waiters))
@@ -116,69 +141,56 @@ func poolCommand() *cobra.Command {
 	return cmd
 }
 
-func putCommand() *cobra.Command {
-	var (
-		token   string
-		version uint64
-	)
-	cmd := onResource(&cobra.Command{
-		Use:   "put RESOURCE VALUE",
-		Short: "Write a resource's value under a lease",
-		Example: `  tollgate lock settings -- tollgate put settings "fee=5"
-  tollgate put settings "fee=6" --token 41 --version 2`,
+func maxHoldCommand() *cobra.Command {
+	return onResource(&cobra.Command{
+		Use:   "max-hold RESOURCE DURATION|forever|default",
+		Short: "Set how long a holder may keep a resource while others wait",
+		Long: `Set how long a holder may keep a resource while others wait. Only its owner or an operator may.
+A holder that dies still loses its lease after its --ttl.`,
+		Example: `  tollgate max-hold end-of-day 4h
+  tollgate max-hold scheduler forever`,
 		Args: cobra.ExactArgs(2),
-	}, func(r *run, resource client.Resource) (err error) {
-		token = cmp.Or(token, os.Getenv("TOLLGATE_TOKEN"))
-		if token == "" {
-			return errors.New("a write needs a lease: run this under `tollgate lock`, or give --token")
-		}
-		fence := client.Fence{Resource: resource}
-		fence.Token, err = parseToken(token)
+	}, func(r *run, resource client.Resource) error {
+		hold, err := parseMaxHold(r.args[1])
 		if err != nil {
 			return err
 		}
-		if version == 0 {
-			present, err := r.Get(r.ctx, resource)
-			if err != nil {
-				return err
-			}
-			version = present.Version + 1
-		}
-		value, err := r.Put(r.ctx, fence, version, []byte(r.args[1]))
+		state, err := r.SetMaxHold(r.ctx, resource, hold)
 		if err != nil {
 			return err
 		}
-		return r.say(value, "wrote version %d of %s", value.Version, resource)
+		return r.printResource(state)
 	})
-	cmd.Flags().StringVar(&token, "token", "", "the lease's token ($TOLLGATE_TOKEN)")
-	cmd.Flags().Uint64Var(&version, "version", 0, "the version to write (default: the next)")
-	return cmd
 }
 
-func getCommand() *cobra.Command {
-	var raw bool
-	cmd := onResource(&cobra.Command{
-		Use: "get RESOURCE", Short: "Read a resource's value", Example: "  tollgate get settings", Args: cobra.ExactArgs(1),
+func parseMaxHold(text string) (time.Duration, error) {
+	switch text {
+	case "forever":
+		return client.Forever, nil
+	case "default":
+		return 0, nil
+	}
+	hold, err := time.ParseDuration(text)
+	if err != nil || hold <= 0 || hold >= client.Forever {
+		return 0, fmt.Errorf("%q is not a maximum hold: write a time of up to 49 days such as 90m, or forever, or default", text)
+	}
+	return hold, nil
+}
+
+func deletePoolCommand() *cobra.Command {
+	return onResource(&cobra.Command{
+		Use:   "delete-pool RESOURCE",
+		Short: "Delete a pool's or a lock's settings, and all its values",
+		Long: `Delete a pool's or a lock's settings, and all its values. Only its owner or an operator may,
+and only while it is not leased. If it is used again, its tokens go on rising.`,
+		Example: "  tollgate delete-pool card-network",
+		Args:    cobra.ExactArgs(1),
 	}, func(r *run, resource client.Resource) error {
-		value, err := r.Get(r.ctx, resource)
-		if err != nil {
+		if err := r.DeletePool(r.ctx, resource); err != nil {
 			return err
 		}
-		switch {
-		case r.json:
-			err = r.print(value, nil)
-		case raw:
-			_, err = os.Stdout.Write(value.Data)
-		case !printable.Text(string(value.Data)): // a script could take its escaped form for the value
-			err = fmt.Errorf("the value %q has bytes that cannot be printed: give --raw or --json", value.Data)
-		default:
-			_, err = fmt.Fprintf(r.cmd.OutOrStdout(), "%s\n", value.Data) // with its tabs as they are
-		}
-		return err
+		return r.say(object{"deleted": resource}, "deleted the settings and values of %s", resource)
 	})
-	cmd.Flags().BoolVar(&raw, "raw", false, "write exactly the value's bytes, even those that could steer a screen")
-	cmd.MarkFlagsMutuallyExclusive("raw", "json")
-	return cmd
 }
 
 func checkTokenCommand() *cobra.Command {

@@ -47,6 +47,10 @@ func BodyOf(r *pb.Request) proto.Message {
 		return b.Inspect
 	case *pb.Request_DeclarePool:
 		return b.DeclarePool
+	case *pb.Request_DeletePool:
+		return b.DeletePool
+	case *pb.Request_Watch:
+		return b.Watch
 	case *pb.Request_Put:
 		return b.Put
 	case *pb.Request_Get:
@@ -113,11 +117,16 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 	case *pb.InspectRequest:
 		return &call.Inspect{OnResource: on(m.Resource)}, nil
 	case *pb.DeclarePoolRequest:
-		return &call.DeclarePool{OnResource: on(m.Resource), Slots: m.Slots, SharedWith: numbers[domain.MemberID](m.SharedWith), Replaces: domain.Revision(m.Replaces)}, nil
+		return &call.DeclarePool{OnResource: on(m.Resource), Slots: m.Slots, SharedWith: numbers[domain.MemberID](m.SharedWith), Replaces: domain.Revision(m.Replaces),
+			MaxHold: millisIn(m.MaxHoldMs)}, nil
+	case *pb.DeletePoolRequest:
+		return &call.DeletePool{OnResource: on(m.Resource), Replaces: domain.Revision(m.Replaces)}, nil
+	case *pb.WatchRequest:
+		return &call.Watch{OnResource: on(m.Resource), NewestToken: domain.Token(m.NewestToken), HolderCount: m.HolderCount, Wait: m.Wait}, nil
 	case *pb.PutRequest:
-		return &call.Put{OnResource: on(m.Resource), Value: domain.Value{Version: m.Version, Token: domain.Token(m.Token), Data: m.Data}}, nil
+		return &call.Put{OnResource: on(m.Resource), Value: domain.Value{Version: m.Version, Token: domain.Token(m.Token), Data: m.Data, Deleted: m.Delete}, Cell: cellIn(m.Slot)}, nil
 	case *pb.GetRequest:
-		return &call.Get{OnResource: on(m.Resource)}, nil
+		return &call.Get{OnResource: on(m.Resource), Cell: cellIn(m.Slot)}, nil
 	case *pb.CheckTokenRequest:
 		return &call.CheckToken{OnResource: on(m.Resource), Token: domain.Token(m.Token), Holder: TerminalIn(m.Holder)}, nil
 
@@ -177,6 +186,13 @@ func ResourceIn(caller domain.TerminalID, in *pb.Resource) domain.Resource {
 		r.Owner = cmp.Or(r.Owner, caller.Member())
 	}
 	return r
+}
+
+func cellIn(slot *uint32) domain.Cell {
+	if slot == nil {
+		return 0
+	}
+	return domain.CellOf(*slot)
 }
 
 // RunsIn converts the accounts that an operator opens.

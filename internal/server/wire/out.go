@@ -73,7 +73,7 @@ func AnswerOut(answer call.Answer) proto.Message {
 	case *domain.ResourceState:
 		return resourceStateOut(*a)
 	case *domain.Value:
-		return &pb.Value{Version: a.Version, Token: uint64(a.Token), Data: a.Data}
+		return &pb.Value{Version: a.Version, Token: uint64(a.Token), Data: a.Data, Deleted: a.Deleted}
 	case *call.Acts:
 		return &pb.ActPage{Acts: each(a.Acts, actOut), Count: a.Count}
 	case *domain.Survey:
@@ -171,6 +171,7 @@ func resourceStateOut(s domain.ResourceState) *pb.ResourceState {
 		Resource: resourceOut(s.Resource), Version: uint32(s.Version), Slots: s.Slots, SharedWith: numbers[uint32](s.SharedWith),
 		Holders: each(s.Holders, leaseOut), Waiters: each(s.Waiters, TerminalOut),
 		HolderCount: s.HolderCount, WaiterCount: s.WaiterCount, Draining: s.Draining, BlockedDebits: s.BlockedDebits,
+		MaxHoldMs: millisOut(s.MaxHold), NewestToken: uint64(s.NewestToken),
 	}
 }
 

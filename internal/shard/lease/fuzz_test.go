@@ -7,5 +7,5 @@ import (
 )
 
 func FuzzRow(f *testing.F) {
-	codectest.Fuzz(f, &claim{claimKey: claimKey{pool: new(pool)}}, &declaration{}, &serialMark{})
+	codectest.Fuzz(f, &claim{claimKey: claimKey{pool: new(pool)}}, &declaration{}, &serialMark{}, &OwnerRow{})
 }

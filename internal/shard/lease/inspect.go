@@ -22,13 +22,13 @@ func (t *Table) Inspect(r domain.Resource) *domain.ResourceState {
 	return t.describe(t.pool(r), maxListed)
 }
 
-// Summary is Inspect with short lists, for an answer that every replica works out.
+// Summary is Inspect with short lists, for an answer that every replica works out or many watchers are sent.
 func (t *Table) Summary(r domain.Resource) *domain.ResourceState {
 	return t.describe(t.pool(r), maxInSummary)
 }
 
 func (t *Table) describe(p *pool, listed int) *domain.ResourceState {
-	s := &domain.ResourceState{Resource: p.resource, Version: p.version, Slots: p.slots, SharedWith: p.sharedWith,
+	s := &domain.ResourceState{Resource: p.resource, Version: t.version(p), MaxHold: p.MaxHold, Slots: p.Slots, SharedWith: p.SharedWith,
 		WaiterCount: uint32(len(p.waiters)), BlockedDebits: uint32(t.payments.Blocked(p.resource.Account))}
 	for _, c := range p.leases {
 		if c.draining || c.Due <= t.now.Lease {
@@ -36,6 +36,7 @@ func (t *Table) describe(p *pool, listed int) *domain.ResourceState {
 			continue
 		}
 		s.HolderCount++
+		s.NewestToken = c.token
 		if len(s.Holders) < listed {
 			s.Holders = append(s.Holders, *c.lease(t.now.Lease))
 		}

@@ -56,7 +56,7 @@ func (p *pool) checkSlots() error {
 	case taken != len(p.leases):
 		return fmt.Errorf("%s has %d slots taken by %d leases", p.resource, taken, len(p.leases))
 	case len(p.waiters) > 0 && p.hasRoom():
-		return fmt.Errorf("%s waits while only %d of %d slots are taken", p.waiters[0], taken, p.slots)
+		return fmt.Errorf("%s waits while only %d of %d slots are taken", p.waiters[0], taken, p.Slots)
 	}
 	return nil
 }

@@ -51,6 +51,8 @@ type claim struct {
 	// reads D; and then the old token's write lands there.
 	// Invariant (termination): a draining lease is pinned, so its last payment will end it.
 	draining bool
+	// Invariant: every tombstone has a lease that may write its value and that sweeps when it ends.
+	sweeps bool
 	rows.Mark
 }
 
@@ -82,14 +84,15 @@ func (c *claim) Fields(d *codec.Coder) {
 	codec.Int(d, &c.granted)
 	codec.Uint(d, &c.slot)
 	d.Bool(&c.draining)
+	d.Bool(&c.sweeps)
 }
 
-func (p *pool) hasRoom() bool { return len(p.leases) < int(p.slots) }
+func (p *pool) hasRoom() bool { return len(p.leases) < int(p.Slots) }
 
 // wanted reports whether a lease must end for those who wait to be served: one for
 // each waiter, and any by which the pool has shrunk. The oldest go first.
 func (p *pool) wanted(c *claim) bool {
-	return len(p.waiters) > 0 && indexOf(p.leases, c) < len(p.waiters)+len(p.leases)-int(p.slots)
+	return len(p.waiters) > 0 && indexOf(p.leases, c) < len(p.waiters)+len(p.leases)-int(p.Slots)
 }
 
 func (p *pool) isTaken(slot uint32) bool {

@@ -66,7 +66,7 @@ func (t *Table) Acquire(k Key, serial domain.Serial, ttl, waitLimit time.Duratio
 // grant makes a claim a lease, with a token above every earlier one.
 func (t *Table) grant(c *claim) {
 	if !c.pool.hasRoom() {
-		panic(fmt.Sprintf("lease: %s would be granted with %d leases on %d slots", c, len(c.pool.leases), c.pool.slots))
+		panic(fmt.Sprintf("lease: %s would be granted with %d leases on %d slots", c, len(c.pool.leases), c.pool.Slots))
 	}
 	if waiters := c.pool.waiters; len(waiters) > 0 && waiters[0].Arrival < c.Arrival {
 		panic(fmt.Sprintf("lease: %s would overtake %s", c, waiters[0]))
@@ -76,6 +76,7 @@ func (t *Table) grant(c *claim) {
 	c.granted = t.now.Lease
 	c.slot = c.pool.lowestFreeSlot()
 	t.seat(c)
+	t.Changed = append(t.Changed, c.pool.resource)
 	t.timers.Set(c, t.now.Lease.Add(c.ttl))
 	t.dirty.Touch(c)
 }
@@ -91,8 +92,9 @@ func (t *Table) Renew(f domain.Fence, ttl time.Duration) (*domain.Lease, *domain
 		return nil, problem
 	}
 	expiry := t.now.Lease.Add(min(ttl, t.limits.MaxLease))
-	if c.pool.wanted(c) || t.payments.Blocked(f.Resource.Account) > 0 {
-		expiry = min(expiry, c.granted.Add(t.limits.MaxHold))
+	wanted := c.pool.wanted(c) || t.payments.Blocked(f.Resource.Account) > 0
+	if wanted && c.pool.MaxHold < domain.NoMaxHold {
+		expiry = min(expiry, c.granted.Add(cmp.Or(c.pool.MaxHold, t.limits.MaxHold)))
 	}
 	t.timers.Set(c, max(c.Due, expiry))
 	t.dirty.Touch(c)
@@ -157,6 +159,9 @@ func (t *Table) NextDue() (domain.LeaseTime, bool) {
 
 // end ends a wait or a lease. A lease with payments still under way drains first.
 func (t *Table) end(c *claim) {
+	if c.token != 0 {
+		t.Changed = append(t.Changed, c.pool.resource)
+	}
 	switch {
 	case c.token == 0:
 		t.leaveQueue(c)
@@ -192,6 +197,7 @@ func (t *Table) Unpinned(token domain.Token) {
 // few long leases would keep every one of them past its deadline.
 func (t *Table) handOver(c *claim) {
 	t.unseat(c)
+	t.sweep(c)
 	t.forget(c)
 	t.payments.Unblock(c.pool.resource.Account)
 	t.promote(c.pool)

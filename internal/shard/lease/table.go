@@ -26,8 +26,9 @@ type Payments interface {
 	Unblock(domain.AccountID)
 }
 
-// Accounts says who may lease an account.
+// Accounts says who owns an account, and who may lease it.
 type Accounts interface {
+	Account(domain.AccountID) *domain.Account
 	Permits(domain.AccountID, domain.MemberID) bool
 }
 
@@ -75,6 +76,8 @@ type Table struct {
 	// Moved lists the waiters that have left their queues, granted or not. The
 	// shard empties it before each entry.
 	Moved []Key
+	// Changed lists the resources whose holders have changed, some perhaps twice. The shard empties it likewise.
+	Changed []domain.Resource
 	// Written counts the bytes that writes have added to values and declarations, less those that they
 	// have removed. It is for the leader's deposits, and is not kept, so only its changes mean anything.
 	Written int

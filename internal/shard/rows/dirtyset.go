@@ -88,6 +88,13 @@ func (d *DirtySet) Put(key []byte, v codec.Value) []byte {
 	return value
 }
 
+// Delete removes a row that Put wrote. Until the checkpoint it is a row with an empty value, which Put never writes.
+func (d *DirtySet) Delete(key []byte) {
+	d.changes++
+	d.Checksum += xxhash.Sum64(key)
+	d.fresh.put(key, nil)
+}
+
 // Get reads a row of history into v, and reports whether there is one.
 func (d *DirtySet) Get(key []byte, v codec.Value) bool {
 	value := d.fresh.get(key)
@@ -97,7 +104,7 @@ func (d *DirtySet) Get(key []byte, v codec.Value) bool {
 	if value == nil {
 		value = d.disk.Get(key)
 	}
-	if value == nil {
+	if len(value) == 0 {
 		return false
 	}
 	Decode(key, value, v)
@@ -105,7 +112,7 @@ func (d *DirtySet) Get(key []byte, v codec.Value) bool {
 }
 
 // Keys visits the keys of history that have a prefix, in no order and some
-// perhaps twice, until visit returns false. The keys are only lent. It needs a HaltingDisk.
+// perhaps twice, until visit returns false. The keys are only lent. It needs a HaltingDisk, and a table without deletions.
 func (d *DirtySet) Keys(prefix []byte, visit func(key []byte) bool) {
 	for _, unsaved := range []*history{&d.fresh, &d.saving} {
 		for key := range unsaved.all() {
@@ -143,7 +150,11 @@ func (d *DirtySet) Checkpoint(w Writer) {
 		m.saved = true
 	}
 	for key, value := range d.fresh.all() {
-		w.Set(key, value)
+		if len(value) == 0 {
+			w.Delete(key)
+		} else {
+			w.Set(key, value)
+		}
 	}
 	clear(d.live)
 	d.live = d.live[:0]
@@ -155,7 +166,7 @@ func (d *DirtySet) Checkpoint(w Writer) {
 // Pending returns how many rows the next checkpoint will look at.
 func (d *DirtySet) Pending() int { return len(d.live) - d.passed + len(d.fresh.rows) }
 
-// Changes returns a number that rises with every Touch, Drop and Put.
+// Changes returns a number that rises with every Touch, Drop, Put and Delete.
 func (d *DirtySet) Changes() uint64 { return d.changes }
 
 func (d *DirtySet) encode(at version.Number, v codec.Value) []byte {

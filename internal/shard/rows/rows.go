@@ -42,7 +42,7 @@ const (
 	Revoked        Table = 'r'
 	Settled        Table = 's' // outcomes, until they are sealed
 	Segments       Table = 't' // what is known of each segment of history
-	StoredFor      Table = 'u' // how many pools and values each member keeps
+	StoredFor      Table = 'u' // how many pools and values each member keeps, and the version of its undeclared resources
 	Values         Table = 'v'
 	Archivals      Table = 'w' // where each segment is in the archive
 )

@@ -1190,6 +1190,77 @@ func (x *InspectRequest) GetResource() *Resource {
 	return nil
 }
 
+type WatchRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Resource *Resource              `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	// From the last answer. Together they tell one set of holders from any other.
+	NewestToken uint64 `protobuf:"varint,2,opt,name=newest_token,json=newestToken,proto3" json:"newest_token,omitempty"`
+	HolderCount uint32 `protobuf:"varint,3,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
+	// If the holders are still those, the answer waits until they change, or for
+	// about a second. Ask again as soon as it comes.
+	Wait          bool `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *WatchRequest) GetResource() *Resource {
+	if x != nil {
+		return x.Resource
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetNewestToken() uint64 {
+	if x != nil {
+		return x.NewestToken
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetHolderCount() uint32 {
+	if x != nil {
+		return x.HolderCount
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
+}
+
 type ResourceState struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Resource   *Resource              `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
@@ -1204,15 +1275,20 @@ type ResourceState struct {
 	Draining uint32 `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Debits without the token that wait for the next handover.
 	BlockedDebits uint32 `protobuf:"varint,9,opt,name=blocked_debits,json=blockedDebits,proto3" json:"blocked_debits,omitempty"`
-	// Counts the times that it has been declared.
-	Version       uint32 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
+	// Rises each time that it is declared or deleted. While it is not declared, it
+	// may also rise when its owner deletes another resource.
+	Version uint32 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
+	// As declared.
+	MaxHoldMs uint32 `protobuf:"varint,11,opt,name=max_hold_ms,json=maxHoldMs,proto3" json:"max_hold_ms,omitempty"`
+	// The highest token among the holders, or zero if there is none.
+	NewestToken   uint64 `protobuf:"varint,12,opt,name=newest_token,json=newestToken,proto3" json:"newest_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResourceState) Reset() {
 	*x = ResourceState{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1300,7 @@ func (x *ResourceState) String() string {
 func (*ResourceState) ProtoMessage() {}
 
 func (x *ResourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1313,7 @@ func (x *ResourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceState.ProtoReflect.Descriptor instead.
 func (*ResourceState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ResourceState) GetResource() *Resource {
@@ -1310,23 +1386,40 @@ func (x *ResourceState) GetVersion() uint32 {
 	return 0
 }
 
+func (x *ResourceState) GetMaxHoldMs() uint32 {
+	if x != nil {
+		return x.MaxHoldMs
+	}
+	return 0
+}
+
+func (x *ResourceState) GetNewestToken() uint64 {
+	if x != nil {
+		return x.NewestToken
+	}
+	return 0
+}
+
 type DeclarePoolRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Resource *Resource              `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
-	// 1 to 10,000. Shrinking ends no lease; it only delays grants.
+	// 1 to 10,000; for an account, 1. Shrinking ends no lease; it only delays grants.
 	Slots uint32 `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
-	// Up to 256 further members that may lease and read it.
+	// Up to 256 further members that may lease and read it. An account has delegates instead.
 	SharedWith []uint32 `protobuf:"varint,3,rep,packed,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"`
-	// The version that Inspect gave: zero for a new name. If it has changed since,
+	// The version that Inspect gave, even for a new name. If it has changed since,
 	// the request is refused, so an abandoned attempt can never undo a later one.
-	Replaces      uint32 `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces uint32 `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// How long renewals can keep a lease while others wait, counted from its grant.
+	// Zero means the cluster's max_hold, and 4294967295 means no limit.
+	MaxHoldMs     uint32 `protobuf:"varint,5,opt,name=max_hold_ms,json=maxHoldMs,proto3" json:"max_hold_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeclarePoolRequest) Reset() {
 	*x = DeclarePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1431,7 @@ func (x *DeclarePoolRequest) String() string {
 func (*DeclarePoolRequest) ProtoMessage() {}
 
 func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1444,7 @@ func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeclarePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeclarePoolRequest) GetResource() *Resource {
@@ -1382,6 +1475,66 @@ func (x *DeclarePoolRequest) GetReplaces() uint32 {
 	return 0
 }
 
+func (x *DeclarePoolRequest) GetMaxHoldMs() uint32 {
+	if x != nil {
+		return x.MaxHoldMs
+	}
+	return 0
+}
+
+type DeletePoolRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Resource *Resource              `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	// As in DeclarePoolRequest.
+	Replaces      uint32 `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletePoolRequest) Reset() {
+	*x = DeletePoolRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletePoolRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletePoolRequest) ProtoMessage() {}
+
+func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletePoolRequest.ProtoReflect.Descriptor instead.
+func (*DeletePoolRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *DeletePoolRequest) GetResource() *Resource {
+	if x != nil {
+		return x.Resource
+	}
+	return nil
+}
+
+func (x *DeletePoolRequest) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
 type PutRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Resource *Resource              `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
@@ -1390,14 +1543,18 @@ type PutRequest struct {
 	// an earlier Put can never overwrite a later one.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// Up to 4 KiB.
-	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// If set, the write is to this slot's own value, and the lease must be on that slot.
+	Slot *uint32 `protobuf:"varint,5,opt,name=slot,proto3,oneof" json:"slot,omitempty"`
+	// Deletes the value. That is a write like any other, with a version and no data.
+	Delete        bool `protobuf:"varint,6,opt,name=delete,proto3" json:"delete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1566,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1579,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PutRequest) GetResource() *Resource {
@@ -1453,16 +1610,32 @@ func (x *PutRequest) GetData() []byte {
 	return nil
 }
 
+func (x *PutRequest) GetSlot() uint32 {
+	if x != nil && x.Slot != nil {
+		return *x.Slot
+	}
+	return 0
+}
+
+func (x *PutRequest) GetDelete() bool {
+	if x != nil {
+		return x.Delete
+	}
+	return false
+}
+
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Resource      *Resource              `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Resource *Resource              `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	// If set, this slot's own value is read instead of the resource's.
+	Slot          *uint32 `protobuf:"varint,2,opt,name=slot,proto3,oneof" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1647,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1660,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetRequest) GetResource() *Resource {
@@ -1497,20 +1670,30 @@ func (x *GetRequest) GetResource() *Resource {
 	return nil
 }
 
+func (x *GetRequest) GetSlot() uint32 {
+	if x != nil && x.Slot != nil {
+		return *x.Slot
+	}
+	return 0
+}
+
 type Value struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero if never written.
+	// Zero if there is no value.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The token that it was written under.
-	Token         uint64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
-	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Token uint64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Data  []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// This version deleted it. Once no lease that may write it is left, nothing
+	// remains of it, and its version is zero again.
+	Deleted       bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1705,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1718,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Value) GetVersion() uint64 {
@@ -1559,6 +1742,13 @@ func (x *Value) GetData() []byte {
 	return nil
 }
 
+func (x *Value) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
 type CheckTokenRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Resource *Resource              `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
@@ -1571,7 +1761,7 @@ type CheckTokenRequest struct {
 
 func (x *CheckTokenRequest) Reset() {
 	*x = CheckTokenRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1773,7 @@ func (x *CheckTokenRequest) String() string {
 func (*CheckTokenRequest) ProtoMessage() {}
 
 func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1786,7 @@ func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTokenRequest.ProtoReflect.Descriptor instead.
 func (*CheckTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckTokenRequest) GetResource() *Resource {
@@ -1632,7 +1822,7 @@ type ClientBatch struct {
 
 func (x *ClientBatch) Reset() {
 	*x = ClientBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1834,7 @@ func (x *ClientBatch) String() string {
 func (*ClientBatch) ProtoMessage() {}
 
 func (x *ClientBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1847,7 @@ func (x *ClientBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientBatch.ProtoReflect.Descriptor instead.
 func (*ClientBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClientBatch) GetHello() *Hello {
@@ -1689,7 +1879,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1891,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1904,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Hello) GetListen() bool {
@@ -1756,6 +1946,8 @@ type Request struct {
 	//	*Request_CheckToken
 	//	*Request_GetInviters
 	//	*Request_SetInviters
+	//	*Request_Watch
+	//	*Request_DeletePool
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1763,7 +1955,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1967,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1980,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -1976,6 +2168,24 @@ func (x *Request) GetSetInviters() *SetInvitersRequest {
 	return nil
 }
 
+func (x *Request) GetWatch() *WatchRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Watch); ok {
+			return x.Watch
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetDeletePool() *DeletePoolRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_DeletePool); ok {
+			return x.DeletePool
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -2056,6 +2266,14 @@ type Request_SetInviters struct {
 	SetInviters *SetInvitersRequest `protobuf:"bytes,20,opt,name=set_inviters,json=setInviters,proto3,oneof"`
 }
 
+type Request_Watch struct {
+	Watch *WatchRequest `protobuf:"bytes,40,opt,name=watch,proto3,oneof"`
+}
+
+type Request_DeletePool struct {
+	DeletePool *DeletePoolRequest `protobuf:"bytes,41,opt,name=delete_pool,json=deletePool,proto3,oneof"`
+}
+
 func (*Request_Pay) isRequest_Body() {}
 
 func (*Request_Vote) isRequest_Body() {}
@@ -2094,6 +2312,10 @@ func (*Request_GetInviters) isRequest_Body() {}
 
 func (*Request_SetInviters) isRequest_Body() {}
 
+func (*Request_Watch) isRequest_Body() {}
+
+func (*Request_DeletePool) isRequest_Body() {}
+
 type ServerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the first batch.
@@ -2124,7 +2346,7 @@ type ServerBatch struct {
 
 func (x *ServerBatch) Reset() {
 	*x = ServerBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2358,7 @@ func (x *ServerBatch) String() string {
 func (*ServerBatch) ProtoMessage() {}
 
 func (x *ServerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2371,7 @@ func (x *ServerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerBatch.ProtoReflect.Descriptor instead.
 func (*ServerBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ServerBatch) GetWelcome() *Welcome {
@@ -2226,7 +2448,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2460,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2473,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Welcome) GetYou() *Terminal {
@@ -2315,7 +2537,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2549,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2562,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -2532,7 +2754,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2766,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2779,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Invitation) GetId() *PaymentId {
@@ -2664,7 +2886,12 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\bReleased\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\"C\n" +
 	"\x0eInspectRequest\x121\n" +
-	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\"\xfb\x02\n" +
+	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\"\x9b\x01\n" +
+	"\fWatchRequest\x121\n" +
+	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12!\n" +
+	"\fnewest_token\x18\x02 \x01(\x04R\vnewestToken\x12!\n" +
+	"\fholder_count\x18\x03 \x01(\rR\vholderCount\x12\x12\n" +
+	"\x04wait\x18\x04 \x01(\bR\x04wait\"\xbe\x03\n" +
 	"\rResourceState\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x1f\n" +
@@ -2677,26 +2904,38 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\bdraining\x18\b \x01(\rR\bdraining\x12%\n" +
 	"\x0eblocked_debits\x18\t \x01(\rR\rblockedDebits\x12\x18\n" +
 	"\aversion\x18\n" +
-	" \x01(\rR\aversion\"\x9a\x01\n" +
+	" \x01(\rR\aversion\x12\x1e\n" +
+	"\vmax_hold_ms\x18\v \x01(\rR\tmaxHoldMs\x12!\n" +
+	"\fnewest_token\x18\f \x01(\x04R\vnewestToken\"\xba\x01\n" +
 	"\x12DeclarePoolRequest\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x1f\n" +
 	"\vshared_with\x18\x03 \x03(\rR\n" +
 	"sharedWith\x12\x1a\n" +
-	"\breplaces\x18\x04 \x01(\rR\breplaces\"\x83\x01\n" +
+	"\breplaces\x18\x04 \x01(\rR\breplaces\x12\x1e\n" +
+	"\vmax_hold_ms\x18\x05 \x01(\rR\tmaxHoldMs\"b\n" +
+	"\x11DeletePoolRequest\x121\n" +
+	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x1a\n" +
+	"\breplaces\x18\x02 \x01(\rR\breplaces\"\xbd\x01\n" +
 	"\n" +
 	"PutRequest\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"?\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x17\n" +
+	"\x04slot\x18\x05 \x01(\rH\x00R\x04slot\x88\x01\x01\x12\x16\n" +
+	"\x06delete\x18\x06 \x01(\bR\x06deleteB\a\n" +
+	"\x05_slot\"a\n" +
 	"\n" +
 	"GetRequest\x121\n" +
-	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\"K\n" +
+	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x17\n" +
+	"\x04slot\x18\x02 \x01(\rH\x00R\x04slot\x88\x01\x01B\a\n" +
+	"\x05_slot\"e\n" +
 	"\x05Value\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x8b\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x18\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"\x8b\x01\n" +
 	"\x11CheckTokenRequest\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12-\n" +
@@ -2707,7 +2946,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x05Hello\x12\x16\n" +
 	"\x06listen\x18\x01 \x01(\bR\x06listen\x12\x1f\n" +
 	"\vstandby_for\x18\x02 \x01(\rR\n" +
-	"standbyFor\"\xe7\b\n" +
+	"standbyFor\"\xdd\t\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x03pay\x18\x02 \x01(\v2\x17.tollgate.v1.PayRequestH\x00R\x03pay\x12.\n" +
@@ -2731,7 +2970,10 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\vcheck_token\x18\x12 \x01(\v2\x1e.tollgate.v1.CheckTokenRequestH\x00R\n" +
 	"checkToken\x12D\n" +
 	"\fget_inviters\x18\x13 \x01(\v2\x1f.tollgate.v1.GetInvitersRequestH\x00R\vgetInviters\x12D\n" +
-	"\fset_inviters\x18\x14 \x01(\v2\x1f.tollgate.v1.SetInvitersRequestH\x00R\vsetInvitersB\x06\n" +
+	"\fset_inviters\x18\x14 \x01(\v2\x1f.tollgate.v1.SetInvitersRequestH\x00R\vsetInviters\x121\n" +
+	"\x05watch\x18( \x01(\v2\x19.tollgate.v1.WatchRequestH\x00R\x05watch\x12A\n" +
+	"\vdelete_pool\x18) \x01(\v2\x1e.tollgate.v1.DeletePoolRequestH\x00R\n" +
+	"deletePoolB\x06\n" +
 	"\x04body\"\xbe\x02\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
@@ -2768,8 +3010,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs2\xb6\n" +
-	"\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs2\xc0\v\n" +
 	"\bClearing\x12A\n" +
 	"\aConnect\x12\x18.tollgate.v1.ClientBatch\x1a\x18.tollgate.v1.ServerBatch(\x010\x01\x12:\n" +
 	"\x05NewId\x12\x19.tollgate.v1.NewIdRequest\x1a\x16.tollgate.v1.PaymentId\x124\n" +
@@ -2788,8 +3029,11 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x05Await\x12\x19.tollgate.v1.AwaitRequest\x1a\x15.tollgate.v1.Standing\x126\n" +
 	"\x05Renew\x12\x19.tollgate.v1.RenewRequest\x1a\x12.tollgate.v1.Lease\x12=\n" +
 	"\aRelease\x12\x1b.tollgate.v1.ReleaseRequest\x1a\x15.tollgate.v1.Released\x12B\n" +
-	"\aInspect\x12\x1b.tollgate.v1.InspectRequest\x1a\x1a.tollgate.v1.ResourceState\x12J\n" +
-	"\vDeclarePool\x12\x1f.tollgate.v1.DeclarePoolRequest\x1a\x1a.tollgate.v1.ResourceState\x122\n" +
+	"\aInspect\x12\x1b.tollgate.v1.InspectRequest\x1a\x1a.tollgate.v1.ResourceState\x12>\n" +
+	"\x05Watch\x12\x19.tollgate.v1.WatchRequest\x1a\x1a.tollgate.v1.ResourceState\x12J\n" +
+	"\vDeclarePool\x12\x1f.tollgate.v1.DeclarePoolRequest\x1a\x1a.tollgate.v1.ResourceState\x12H\n" +
+	"\n" +
+	"DeletePool\x12\x1e.tollgate.v1.DeletePoolRequest\x1a\x1a.tollgate.v1.ResourceState\x122\n" +
 	"\x03Put\x12\x17.tollgate.v1.PutRequest\x1a\x12.tollgate.v1.Value\x122\n" +
 	"\x03Get\x12\x17.tollgate.v1.GetRequest\x1a\x12.tollgate.v1.Value\x12@\n" +
 	"\n" +
@@ -2807,7 +3051,7 @@ func file_tollgate_v1_clearing_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_clearing_proto_rawDescData
 }
 
-var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*NewIdRequest)(nil),        // 0: tollgate.v1.NewIdRequest
 	(*PayRequest)(nil),          // 1: tollgate.v1.PayRequest
@@ -2829,135 +3073,145 @@ var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*ReleaseRequest)(nil),      // 17: tollgate.v1.ReleaseRequest
 	(*Released)(nil),            // 18: tollgate.v1.Released
 	(*InspectRequest)(nil),      // 19: tollgate.v1.InspectRequest
-	(*ResourceState)(nil),       // 20: tollgate.v1.ResourceState
-	(*DeclarePoolRequest)(nil),  // 21: tollgate.v1.DeclarePoolRequest
-	(*PutRequest)(nil),          // 22: tollgate.v1.PutRequest
-	(*GetRequest)(nil),          // 23: tollgate.v1.GetRequest
-	(*Value)(nil),               // 24: tollgate.v1.Value
-	(*CheckTokenRequest)(nil),   // 25: tollgate.v1.CheckTokenRequest
-	(*ClientBatch)(nil),         // 26: tollgate.v1.ClientBatch
-	(*Hello)(nil),               // 27: tollgate.v1.Hello
-	(*Request)(nil),             // 28: tollgate.v1.Request
-	(*ServerBatch)(nil),         // 29: tollgate.v1.ServerBatch
-	(*Welcome)(nil),             // 30: tollgate.v1.Welcome
-	(*Response)(nil),            // 31: tollgate.v1.Response
-	(*Invitation)(nil),          // 32: tollgate.v1.Invitation
-	(*PaymentId)(nil),           // 33: tollgate.v1.PaymentId
-	(*Terms)(nil),               // 34: tollgate.v1.Terms
-	(*Posting)(nil),             // 35: tollgate.v1.Posting
-	(*Resource)(nil),            // 36: tollgate.v1.Resource
-	(*Lease)(nil),               // 37: tollgate.v1.Lease
-	(*Terminal)(nil),            // 38: tollgate.v1.Terminal
-	(*Payment)(nil),             // 39: tollgate.v1.Payment
-	(*Problem)(nil),             // 40: tollgate.v1.Problem
-	(*Account)(nil),             // 41: tollgate.v1.Account
+	(*WatchRequest)(nil),        // 20: tollgate.v1.WatchRequest
+	(*ResourceState)(nil),       // 21: tollgate.v1.ResourceState
+	(*DeclarePoolRequest)(nil),  // 22: tollgate.v1.DeclarePoolRequest
+	(*DeletePoolRequest)(nil),   // 23: tollgate.v1.DeletePoolRequest
+	(*PutRequest)(nil),          // 24: tollgate.v1.PutRequest
+	(*GetRequest)(nil),          // 25: tollgate.v1.GetRequest
+	(*Value)(nil),               // 26: tollgate.v1.Value
+	(*CheckTokenRequest)(nil),   // 27: tollgate.v1.CheckTokenRequest
+	(*ClientBatch)(nil),         // 28: tollgate.v1.ClientBatch
+	(*Hello)(nil),               // 29: tollgate.v1.Hello
+	(*Request)(nil),             // 30: tollgate.v1.Request
+	(*ServerBatch)(nil),         // 31: tollgate.v1.ServerBatch
+	(*Welcome)(nil),             // 32: tollgate.v1.Welcome
+	(*Response)(nil),            // 33: tollgate.v1.Response
+	(*Invitation)(nil),          // 34: tollgate.v1.Invitation
+	(*PaymentId)(nil),           // 35: tollgate.v1.PaymentId
+	(*Terms)(nil),               // 36: tollgate.v1.Terms
+	(*Posting)(nil),             // 37: tollgate.v1.Posting
+	(*Resource)(nil),            // 38: tollgate.v1.Resource
+	(*Lease)(nil),               // 39: tollgate.v1.Lease
+	(*Terminal)(nil),            // 40: tollgate.v1.Terminal
+	(*Payment)(nil),             // 41: tollgate.v1.Payment
+	(*Problem)(nil),             // 42: tollgate.v1.Problem
+	(*Account)(nil),             // 43: tollgate.v1.Account
 }
 var file_tollgate_v1_clearing_proto_depIdxs = []int32{
-	33, // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
-	34, // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
-	33, // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
-	33, // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
-	33, // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
-	35, // 5: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
-	36, // 6: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
-	36, // 7: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
-	37, // 8: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
-	36, // 9: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
-	36, // 10: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
-	36, // 11: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
-	36, // 12: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
-	37, // 13: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
-	38, // 14: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
-	36, // 15: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
-	36, // 16: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
-	36, // 17: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
-	36, // 18: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
-	38, // 19: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
-	27, // 20: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
-	28, // 21: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
-	1,  // 22: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
-	2,  // 23: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
-	3,  // 24: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
-	4,  // 25: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
-	8,  // 26: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
-	9,  // 27: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
-	10, // 28: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
-	11, // 29: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
-	13, // 30: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
-	14, // 31: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
-	16, // 32: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
-	17, // 33: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
-	19, // 34: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
-	21, // 35: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
-	22, // 36: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
-	23, // 37: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
-	25, // 38: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
-	5,  // 39: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
-	6,  // 40: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
-	30, // 41: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
-	31, // 42: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
-	32, // 43: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
-	39, // 44: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
-	38, // 45: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
-	40, // 46: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
-	39, // 47: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
-	41, // 48: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
-	12, // 49: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
-	15, // 50: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
-	37, // 51: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
-	18, // 52: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
-	20, // 53: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
-	24, // 54: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
-	7,  // 55: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
-	33, // 56: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
-	34, // 57: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
-	26, // 58: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
-	0,  // 59: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
-	1,  // 60: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
-	2,  // 61: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
-	3,  // 62: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
-	4,  // 63: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
-	5,  // 64: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
-	6,  // 65: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
-	8,  // 66: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
-	9,  // 67: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
-	10, // 68: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
-	11, // 69: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
-	13, // 70: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
-	14, // 71: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
-	16, // 72: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
-	17, // 73: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
-	19, // 74: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
-	21, // 75: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
-	22, // 76: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
-	23, // 77: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
-	25, // 78: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
-	29, // 79: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
-	33, // 80: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
-	39, // 81: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
-	39, // 82: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
-	39, // 83: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
-	39, // 84: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
-	7,  // 85: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
-	7,  // 86: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
-	41, // 87: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
-	41, // 88: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
-	12, // 89: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
-	12, // 90: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
-	15, // 91: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
-	15, // 92: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
-	37, // 93: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
-	18, // 94: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
-	20, // 95: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
-	20, // 96: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
-	24, // 97: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
-	24, // 98: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
-	37, // 99: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
-	79, // [79:100] is the sub-list for method output_type
-	58, // [58:79] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	35, // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
+	36, // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
+	35, // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
+	35, // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
+	35, // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
+	37, // 5: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
+	38, // 6: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
+	38, // 7: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
+	39, // 8: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
+	38, // 9: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
+	38, // 10: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
+	38, // 11: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
+	38, // 12: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
+	38, // 13: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
+	39, // 14: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
+	40, // 15: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
+	38, // 16: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
+	38, // 17: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
+	38, // 18: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
+	38, // 19: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
+	38, // 20: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
+	40, // 21: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
+	29, // 22: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
+	30, // 23: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
+	1,  // 24: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
+	2,  // 25: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
+	3,  // 26: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
+	4,  // 27: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
+	8,  // 28: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
+	9,  // 29: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
+	10, // 30: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
+	11, // 31: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
+	13, // 32: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
+	14, // 33: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
+	16, // 34: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
+	17, // 35: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
+	19, // 36: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
+	22, // 37: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
+	24, // 38: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
+	25, // 39: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
+	27, // 40: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
+	5,  // 41: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
+	6,  // 42: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
+	20, // 43: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
+	23, // 44: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
+	32, // 45: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
+	33, // 46: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
+	34, // 47: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
+	41, // 48: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
+	40, // 49: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
+	42, // 50: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
+	41, // 51: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
+	43, // 52: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
+	12, // 53: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
+	15, // 54: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
+	39, // 55: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
+	18, // 56: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
+	21, // 57: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
+	26, // 58: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
+	7,  // 59: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
+	35, // 60: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
+	36, // 61: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
+	28, // 62: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
+	0,  // 63: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
+	1,  // 64: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
+	2,  // 65: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
+	3,  // 66: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
+	4,  // 67: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
+	5,  // 68: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
+	6,  // 69: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
+	8,  // 70: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
+	9,  // 71: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
+	10, // 72: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
+	11, // 73: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
+	13, // 74: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
+	14, // 75: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
+	16, // 76: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
+	17, // 77: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
+	19, // 78: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
+	20, // 79: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
+	22, // 80: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
+	23, // 81: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
+	24, // 82: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
+	25, // 83: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
+	27, // 84: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
+	31, // 85: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
+	35, // 86: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
+	41, // 87: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
+	41, // 88: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
+	41, // 89: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
+	41, // 90: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
+	7,  // 91: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
+	7,  // 92: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
+	43, // 93: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
+	43, // 94: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
+	12, // 95: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
+	12, // 96: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
+	15, // 97: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
+	15, // 98: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
+	39, // 99: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
+	18, // 100: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
+	21, // 101: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
+	21, // 102: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
+	21, // 103: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
+	21, // 104: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
+	26, // 105: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
+	26, // 106: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
+	39, // 107: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
+	85, // [85:108] is the sub-list for method output_type
+	62, // [62:85] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_clearing_proto_init() }
@@ -2966,7 +3220,9 @@ func file_tollgate_v1_clearing_proto_init() {
 		return
 	}
 	file_tollgate_v1_types_proto_init()
-	file_tollgate_v1_clearing_proto_msgTypes[28].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[24].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[25].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[30].OneofWrappers = []any{
 		(*Request_Pay)(nil),
 		(*Request_Vote)(nil),
 		(*Request_Cancel)(nil),
@@ -2986,8 +3242,10 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Request_CheckToken)(nil),
 		(*Request_GetInviters)(nil),
 		(*Request_SetInviters)(nil),
+		(*Request_Watch)(nil),
+		(*Request_DeletePool)(nil),
 	}
-	file_tollgate_v1_clearing_proto_msgTypes[31].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[33].OneofWrappers = []any{
 		(*Response_Problem)(nil),
 		(*Response_Payment)(nil),
 		(*Response_Account)(nil),
@@ -3005,7 +3263,7 @@ func file_tollgate_v1_clearing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_clearing_proto_rawDesc), len(file_tollgate_v1_clearing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

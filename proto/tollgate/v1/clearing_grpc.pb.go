@@ -36,7 +36,9 @@ const (
 	Clearing_Renew_FullMethodName        = "/tollgate.v1.Clearing/Renew"
 	Clearing_Release_FullMethodName      = "/tollgate.v1.Clearing/Release"
 	Clearing_Inspect_FullMethodName      = "/tollgate.v1.Clearing/Inspect"
+	Clearing_Watch_FullMethodName        = "/tollgate.v1.Clearing/Watch"
 	Clearing_DeclarePool_FullMethodName  = "/tollgate.v1.Clearing/DeclarePool"
+	Clearing_DeletePool_FullMethodName   = "/tollgate.v1.Clearing/DeletePool"
 	Clearing_Put_FullMethodName          = "/tollgate.v1.Clearing/Put"
 	Clearing_Get_FullMethodName          = "/tollgate.v1.Clearing/Get"
 	Clearing_CheckToken_FullMethodName   = "/tollgate.v1.Clearing/CheckToken"
@@ -87,16 +89,21 @@ type ClearingClient interface {
 	// Await tells where a ticket stands, and keeps its place: a waiter that has
 	// not asked for 6 s is dropped. It never joins a queue.
 	Await(ctx context.Context, in *AwaitRequest, opts ...grpc.CallOption) (*Standing, error)
-	// Renew extends a lease. While others wait, it stops at the maximum hold.
+	// Renew extends a lease. While others wait, it stops at the resource's maximum hold.
 	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*Lease, error)
 	// Release ends the caller's lease, or takes it out of the queue.
 	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*Released, error)
 	// Inspect shows a resource's holders and queue.
 	Inspect(ctx context.Context, in *InspectRequest, opts ...grpc.CallOption) (*ResourceState, error)
-	// DeclarePool creates, resizes or shares a named resource of the caller's
-	// member. A name that was never declared is a lock for that member alone.
+	// Watch waits for a resource's holders to change. It lists at most 10 of them.
+	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (*ResourceState, error)
+	// DeclarePool sets a resource's size, sharing and maximum hold. It is for the
+	// owner and operators. A name that is not declared is a lock for its owner alone.
 	DeclarePool(ctx context.Context, in *DeclarePoolRequest, opts ...grpc.CallOption) (*ResourceState, error)
-	// Put writes a resource's value under a lease.
+	// DeletePool removes a resource's declaration and all its values, unless it is
+	// leased. It is for the owner and operators. Tokens go on rising.
+	DeletePool(ctx context.Context, in *DeletePoolRequest, opts ...grpc.CallOption) (*ResourceState, error)
+	// Put writes or deletes a resource's value, or a slot's, under a lease.
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*Value, error)
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*Value, error)
 	// CheckToken lets outside storage ask whether a token is a current lease's.
@@ -284,10 +291,30 @@ func (c *clearingClient) Inspect(ctx context.Context, in *InspectRequest, opts .
 	return out, nil
 }
 
+func (c *clearingClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (*ResourceState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ResourceState)
+	err := c.cc.Invoke(ctx, Clearing_Watch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clearingClient) DeclarePool(ctx context.Context, in *DeclarePoolRequest, opts ...grpc.CallOption) (*ResourceState, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ResourceState)
 	err := c.cc.Invoke(ctx, Clearing_DeclarePool_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clearingClient) DeletePool(ctx context.Context, in *DeletePoolRequest, opts ...grpc.CallOption) (*ResourceState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ResourceState)
+	err := c.cc.Invoke(ctx, Clearing_DeletePool_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -369,16 +396,21 @@ type ClearingServer interface {
 	// Await tells where a ticket stands, and keeps its place: a waiter that has
 	// not asked for 6 s is dropped. It never joins a queue.
 	Await(context.Context, *AwaitRequest) (*Standing, error)
-	// Renew extends a lease. While others wait, it stops at the maximum hold.
+	// Renew extends a lease. While others wait, it stops at the resource's maximum hold.
 	Renew(context.Context, *RenewRequest) (*Lease, error)
 	// Release ends the caller's lease, or takes it out of the queue.
 	Release(context.Context, *ReleaseRequest) (*Released, error)
 	// Inspect shows a resource's holders and queue.
 	Inspect(context.Context, *InspectRequest) (*ResourceState, error)
-	// DeclarePool creates, resizes or shares a named resource of the caller's
-	// member. A name that was never declared is a lock for that member alone.
+	// Watch waits for a resource's holders to change. It lists at most 10 of them.
+	Watch(context.Context, *WatchRequest) (*ResourceState, error)
+	// DeclarePool sets a resource's size, sharing and maximum hold. It is for the
+	// owner and operators. A name that is not declared is a lock for its owner alone.
 	DeclarePool(context.Context, *DeclarePoolRequest) (*ResourceState, error)
-	// Put writes a resource's value under a lease.
+	// DeletePool removes a resource's declaration and all its values, unless it is
+	// leased. It is for the owner and operators. Tokens go on rising.
+	DeletePool(context.Context, *DeletePoolRequest) (*ResourceState, error)
+	// Put writes or deletes a resource's value, or a slot's, under a lease.
 	Put(context.Context, *PutRequest) (*Value, error)
 	Get(context.Context, *GetRequest) (*Value, error)
 	// CheckToken lets outside storage ask whether a token is a current lease's.
@@ -444,8 +476,14 @@ func (UnimplementedClearingServer) Release(context.Context, *ReleaseRequest) (*R
 func (UnimplementedClearingServer) Inspect(context.Context, *InspectRequest) (*ResourceState, error) {
 	return nil, status.Error(codes.Unimplemented, "method Inspect not implemented")
 }
+func (UnimplementedClearingServer) Watch(context.Context, *WatchRequest) (*ResourceState, error) {
+	return nil, status.Error(codes.Unimplemented, "method Watch not implemented")
+}
 func (UnimplementedClearingServer) DeclarePool(context.Context, *DeclarePoolRequest) (*ResourceState, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeclarePool not implemented")
+}
+func (UnimplementedClearingServer) DeletePool(context.Context, *DeletePoolRequest) (*ResourceState, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeletePool not implemented")
 }
 func (UnimplementedClearingServer) Put(context.Context, *PutRequest) (*Value, error) {
 	return nil, status.Error(codes.Unimplemented, "method Put not implemented")
@@ -772,6 +810,24 @@ func _Clearing_Inspect_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Clearing_Watch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).Watch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_Watch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).Watch(ctx, req.(*WatchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Clearing_DeclarePool_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DeclarePoolRequest)
 	if err := dec(in); err != nil {
@@ -786,6 +842,24 @@ func _Clearing_DeclarePool_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClearingServer).DeclarePool(ctx, req.(*DeclarePoolRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Clearing_DeletePool_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeletePoolRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).DeletePool(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_DeletePool_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).DeletePool(ctx, req.(*DeletePoolRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -916,8 +990,16 @@ var Clearing_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Clearing_Inspect_Handler,
 		},
 		{
+			MethodName: "Watch",
+			Handler:    _Clearing_Watch_Handler,
+		},
+		{
 			MethodName: "DeclarePool",
 			Handler:    _Clearing_DeclarePool_Handler,
+		},
+		{
+			MethodName: "DeletePool",
+			Handler:    _Clearing_DeletePool_Handler,
 		},
 		{
 			MethodName: "Put",

@@ -5,7 +5,7 @@ import { checkConsent, type Consent } from "./consent.js";
 import type { RequestBody } from "./core/call.js";
 import type { Credentials } from "./credentials.js";
 import { TollgateError } from "./errors.js";
-import type { Invitation, Inviters, PostingPage, Value } from "./gen/tollgate/v1/clearing_pb.js";
+import type { Invitation, Inviters, PostingPage, ResourceState, Value } from "./gen/tollgate/v1/clearing_pb.js";
 import {
   type Account,
   Code,
@@ -51,6 +51,16 @@ export interface StatementOptions {
   limit?: number;
   signal?: AbortSignal;
 }
+
+/** A resource's settings. One that is left out stays as it is. */
+export interface PoolSettings {
+  slots?: number;
+  sharedWith?: number[];
+  /** How long renewals can keep a lease while others wait. Zero means the cluster's limit, and Infinity none. */
+  maxHoldMs?: number;
+}
+
+const noMaxHold = 2 ** 32 - 1;
 
 // A finished vote is remembered this long, so that a delayed invitation is recognised as a repeat.
 const voteMemoryMs = 10_000;
@@ -203,6 +213,62 @@ export class Client {
     return this.call({ case: "get", value: { resource } }, signal);
   }
 
+  /** Reads a slot's own value, which passes from each holder of the slot to the next. It needs no lease. */
+  async getSlot(resource: ResourceInit, slot: number, signal?: AbortSignal): Promise<Value> {
+    checkUint32("a slot", slot);
+    return this.call({ case: "get", value: { resource, slot } }, signal);
+  }
+
+  /** Shows a resource's settings, holders and queue. */
+  inspect(resource: ResourceInit, signal?: AbortSignal): Promise<ResourceState> {
+    return this.call({ case: "inspect", value: { resource } }, signal);
+  }
+
+  /**
+   * Yields a resource's state now, and again as soon as its holders change. A lease that begins and ends
+   * between two answers is not seen. It lists at most 10 holders and 10 waiters.
+   */
+  async *watch(resource: ResourceInit, signal?: AbortSignal): AsyncGenerator<ResourceState, never> {
+    let seen = { newestToken: 0n, holderCount: 0, wait: false };
+    for (;;) {
+      const state = await this.call<ResourceState>({ case: "watch", value: { resource, ...seen } }, signal);
+      const news = !seen.wait || state.newestToken !== seen.newestToken || state.holderCount !== seen.holderCount;
+      seen = { newestToken: state.newestToken, holderCount: state.holderCount, wait: true };
+      if (news) yield state;
+    }
+  }
+
+  /** Changes the settings of a resource of the caller's member. Once it has succeeded, no attempt of an earlier call can take effect. */
+  declarePool(resource: ResourceInit, settings: PoolSettings, signal?: AbortSignal): Promise<ResourceState> {
+    return this.#changeResource(resource, signal, (present) => {
+      const { slots = present.slots, sharedWith = present.sharedWith } = settings;
+      const maxHoldMs = Math.min(Math.ceil(settings.maxHoldMs ?? present.maxHoldMs), noMaxHold);
+      checkUint32("a number of slots", slots);
+      checkUint32("a maximum hold", maxHoldMs);
+      for (const member of sharedWith) checkUint32("a member", member);
+      return { case: "declarePool", value: { resource, slots, sharedWith, maxHoldMs, replaces: present.version } };
+    });
+  }
+
+  /** Removes a resource's settings and all its values. It is refused as BUSY while the resource is leased. Tokens go on rising. */
+  async deletePool(resource: ResourceInit, signal?: AbortSignal): Promise<void> {
+    await this.#changeResource(resource, signal, (present) => ({ case: "deletePool", value: { resource, replaces: present.version } }));
+  }
+
+  /** Names the version that it has just read. If another gets there first it starts again, unless an attempt may have had effect. */
+  async #changeResource(resource: ResourceInit, signal: AbortSignal | undefined, request: (present: ResourceState) => RequestBody) {
+    for (;;) {
+      const present = await this.inspect(resource, signal).catch((error) => {
+        throw error instanceof TollgateError ? error.withFate(false) : error; // only a read was sent
+      });
+      try {
+        return await this.call<ResourceState>(request(present), signal);
+      } catch (error) {
+        if (!(error instanceof TollgateError) || error.code !== Code.VERSION_CONFLICT || error.unknown) throw error;
+      }
+    }
+  }
+
   /** Makes any request of the API, with the same retries. T is the result that the API gives it. */
   async call<T>(request: RequestBody, signal?: AbortSignal): Promise<T> {
     return (await this.#session.call(request, signal)).body.value as T;
@@ -237,6 +303,10 @@ export class Client {
     if (refusal) (this.config.error ?? warn)(refusal);
     return !refusal;
   }
+}
+
+function checkUint32(what: string, value: number): void {
+  if (value >>> 0 !== value) throw new TollgateError(Code.MALFORMED, false, `${value} is not ${what}: give a whole number that is not negative`);
 }
 
 /** Keeps a date from before 1970 from being taken for none. */

@@ -60,8 +60,27 @@ export class Lease {
   }
 
   /** Writes the resource's value. The version must be one more than the present one. */
-  async put(version: bigint, data: Uint8Array, signal?: AbortSignal): Promise<Value> {
-    const { body } = await this.session.call({ case: "put", value: { ...this.fence, version, data } }, signal);
+  put(version: bigint, data: Uint8Array, signal?: AbortSignal): Promise<Value> {
+    return this.#write({ version, data }, signal);
+  }
+
+  /** Is put for the value of the lease's own slot. */
+  putSlot(version: bigint, data: Uint8Array, signal?: AbortSignal): Promise<Value> {
+    return this.#write({ version, data, slot: this.slot }, signal);
+  }
+
+  /** Deletes the resource's value. That is a write too, and names the next version. */
+  delete(version: bigint, signal?: AbortSignal): Promise<Value> {
+    return this.#write({ version, delete: true }, signal);
+  }
+
+  /** Is delete for the value of the lease's own slot. */
+  deleteSlot(version: bigint, signal?: AbortSignal): Promise<Value> {
+    return this.#write({ version, delete: true, slot: this.slot }, signal);
+  }
+
+  async #write(write: { version: bigint; data?: Uint8Array; slot?: number; delete?: boolean }, signal?: AbortSignal): Promise<Value> {
+    const { body } = await this.session.call({ case: "put", value: { ...this.fence, ...write } }, signal);
     return body.value as Value;
   }
 

@@ -206,6 +206,35 @@ test("a lease renews itself, excludes, hands over and fences", async (t) => {
   }
 });
 
+test("a pool is declared, watched, written by slot and deleted", async (t) => {
+  const [owner, partner] = [await connect(t, "1.1"), await connect(t, "2.1")];
+  const pool = { owner: 1, name: "lines" };
+  await owner.declarePool(pool, { maxHoldMs: Infinity });
+  assert.equal((await owner.declarePool(pool, { slots: 2, sharedWith: [2] })).maxHoldMs, 2 ** 32 - 1);
+  await assert.rejects(owner.declarePool(pool, { maxHoldMs: -1 }), { code: Code.MALFORMED });
+  await assert.rejects(partner.declarePool(pool, { maxHoldMs: 1 }), { code: Code.NOT_PERMITTED });
+
+  const states = partner.watch(pool);
+  assert.equal((await states.next()).value.holderCount, 0);
+  const [changed, first] = await Promise.all([states.next(), owner.acquire(pool, { ttlMs: 60_000 })]);
+  assert.equal(changed.value.holders[0].token, first.token);
+
+  const second = await partner.acquire(pool, { ttlMs: 60_000 });
+  await first.putSlot(1n, Buffer.from("first"));
+  await second.putSlot(1n, Buffer.from("second"));
+  await second.put(1n, Buffer.from("shared"));
+  assert.equal(Buffer.from((await partner.getSlot(pool, 0)).data).toString(), "first");
+  await first.deleteSlot(2n);
+  await first.delete(2n);
+  assert.ok((await owner.getSlot(pool, 0)).deleted && (await owner.get(pool)).deleted);
+
+  await assert.rejects(owner.deletePool(pool), { code: Code.BUSY });
+  await Promise.all([first.release(), second.release()]);
+  await owner.deletePool(pool);
+  assert.equal((await owner.getSlot(pool, 1)).version, 0n);
+  await assert.rejects(states.next(), { code: Code.NOT_PERMITTED });
+});
+
 test("a holder that was paused knows before any timer has run", async (t) => {
   const lease = await (await connect(t, "1.1")).acquire({ name: "paused" }, { ttlMs: 1000 });
   Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1000);

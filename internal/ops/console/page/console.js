@@ -95,10 +95,11 @@ function drawSurveys(leaders) {
     }), 'No payment is open.'));
 
   const few = (terminals, total, most) => [terminals.slice(0, most).map(terminal).join(', '), total > most && soft(` and ${count(total - most)} more`)];
-  show('locks', table(['Resource', 'Held by', 'Queue', 'Waiting'],
+  const maxHold = ms => !ms ? soft('default') : ms === 2 ** 32 - 1 ? 'none' : duration(ms);
+  show('locks', table(['Resource', 'Held by', 'Queue', 'Waiting', 'Max hold'],
     all('contended', (a, b) => b.waiter_count - a.waiter_count, 4).map(lock => [
       lock.resource.name ? html('span', {class: 'name'}, resource(lock.resource)) : link(lock.resource.account, resource(lock.resource)),
-      few(lock.holders.map(lease => lease.holder), lock.holder_count, 1), few(lock.waiters, lock.waiter_count, 3), count(lock.waiter_count),
+      few(lock.holders.map(lease => lease.holder), lock.holder_count, 1), few(lock.waiters, lock.waiter_count, 3), count(lock.waiter_count), maxHold(lock.max_hold_ms),
     ]), 'Nobody is waiting for a lock.'));
 
   show('evidence', table(['Terminal', 'Voted both ways', 'Changed terms', 'Last payment', 'When'],

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/clearing.proto.
  */
 export const file_tollgate_v1_clearing: GenFile = /*@__PURE__*/
-  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiHgoMTmV3SWRSZXF1ZXN0Eg4KBmFuY2hvchgBIAEoBCJhCgpQYXlSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDAoEd2FpdBgDIAEoCCJcCgtWb3RlUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZkaWdlc3QYAiABKAwSCwoDeWVzGAMgASgIEgwKBHdhaXQYBCABKAgiMwoNQ2FuY2VsUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZCJRCg1TdGF0dXNSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEgwKBHdhaXQYAiABKAgSDgoGZGV0YWlsGAMgASgIIhQKEkdldEludml0ZXJzUmVxdWVzdCI3ChJTZXRJbnZpdGVyc1JlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIQCghyZXBsYWNlcxgCIAEoDSI9CghJbnZpdGVycxIPCgdtZW1iZXJzGAEgAygNEg8KB3ZlcnNpb24YAiABKA0SDwoHcGFydGlhbBgDIAEoCCIkChFHZXRBY2NvdW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEIksKE1NldERlbGVnYXRlc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIRCglkZWxlZ2F0ZXMYAiADKA0SEAoIcmVwbGFjZXMYAyABKA0iZQoQU3RhdGVtZW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg4KBmN1cnNvchgCIAEoCRINCgVsaW1pdBgDIAEoDRIPCgdmcm9tX3VzGAQgASgDEhAKCHVudGlsX3VzGAUgASgDIjoKC0ZlZWRSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRINCgVsaW1pdBgCIAEoDRIMCgR3YWl0GAMgASgIIlMKC1Bvc3RpbmdQYWdlEiYKCHBvc3RpbmdzGAEgAygLMhQudG9sbGdhdGUudjEuUG9zdGluZxIOCgZjdXJzb3IYAiABKAkSDAoEbW9yZRgDIAEoCCKAAQoOQWNxdWlyZVJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIOCgZ0aWNrZXQYAiABKAQSDgoGdHRsX21zGAMgASgNEhUKDXdhaXRfbGltaXRfbXMYBCABKA0SDgoGc2VyaWFsGAUgASgEIlUKDEF3YWl0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIMCgR3YWl0GAMgASgIIj8KCFN0YW5kaW5nEiEKBWxlYXNlGAEgASgLMhIudG9sbGdhdGUudjEuTGVhc2USEAoIcG9zaXRpb24YAiABKA0iVgoMUmVuZXdSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdHRsX21zGAMgASgNImgKDlJlbGVhc2VSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdGlja2V0GAMgASgEEg4KBnNlcmlhbBgEIAEoBCIZCghSZWxlYXNlZBINCgVlbmRlZBgBIAEoCCI5Cg5JbnNwZWN0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlIpACCg1SZXNvdXJjZVN0YXRlEicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SIwoHaG9sZGVycxgEIAMoCzISLnRvbGxnYXRlLnYxLkxlYXNlEiYKB3dhaXRlcnMYBSADKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIUCgxob2xkZXJfY291bnQYBiABKA0SFAoMd2FpdGVyX2NvdW50GAcgASgNEhAKCGRyYWluaW5nGAggASgNEhYKDmJsb2NrZWRfZGViaXRzGAkgASgNEg8KB3ZlcnNpb24YCiABKA0icwoSRGVjbGFyZVBvb2xSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SEAoIcmVwbGFjZXMYBCABKA0iYwoKUHV0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEg8KB3ZlcnNpb24YAyABKAQSDAoEZGF0YRgEIAEoDCI1CgpHZXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2UiNQoFVmFsdWUSDwoHdmVyc2lvbhgBIAEoBBINCgV0b2tlbhgCIAEoBBIMCgRkYXRhGAMgASgMInIKEUNoZWNrVG9rZW5SZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSJQoGaG9sZGVyGAMgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwiWAoLQ2xpZW50QmF0Y2gSIQoFaGVsbG8YASABKAsyEi50b2xsZ2F0ZS52MS5IZWxsbxImCghyZXF1ZXN0cxgCIAMoCzIULnRvbGxnYXRlLnYxLlJlcXVlc3QiLAoFSGVsbG8SDgoGbGlzdGVuGAEgASgIEhMKC3N0YW5kYnlfZm9yGAIgASgNIrYHCgdSZXF1ZXN0EgsKA3RhZxgBIAEoBBImCgNwYXkYAiABKAsyFy50b2xsZ2F0ZS52MS5QYXlSZXF1ZXN0SAASKAoEdm90ZRgDIAEoCzIYLnRvbGxnYXRlLnYxLlZvdGVSZXF1ZXN0SAASLAoGY2FuY2VsGAQgASgLMhoudG9sbGdhdGUudjEuQ2FuY2VsUmVxdWVzdEgAEiwKBnN0YXR1cxgFIAEoCzIaLnRvbGxnYXRlLnYxLlN0YXR1c1JlcXVlc3RIABI1CgtnZXRfYWNjb3VudBgGIAEoCzIeLnRvbGxnYXRlLnYxLkdldEFjY291bnRSZXF1ZXN0SAASOQoNc2V0X2RlbGVnYXRlcxgHIAEoCzIgLnRvbGxnYXRlLnYxLlNldERlbGVnYXRlc1JlcXVlc3RIABIyCglzdGF0ZW1lbnQYCCABKAsyHS50b2xsZ2F0ZS52MS5TdGF0ZW1lbnRSZXF1ZXN0SAASKAoEZmVlZBgJIAEoCzIYLnRvbGxnYXRlLnYxLkZlZWRSZXF1ZXN0SAASLgoHYWNxdWlyZRgKIAEoCzIbLnRvbGxnYXRlLnYxLkFjcXVpcmVSZXF1ZXN0SAASKgoFYXdhaXQYCyABKAsyGS50b2xsZ2F0ZS52MS5Bd2FpdFJlcXVlc3RIABIqCgVyZW5ldxgMIAEoCzIZLnRvbGxnYXRlLnYxLlJlbmV3UmVxdWVzdEgAEi4KB3JlbGVhc2UYDSABKAsyGy50b2xsZ2F0ZS52MS5SZWxlYXNlUmVxdWVzdEgAEi4KB2luc3BlY3QYDiABKAsyGy50b2xsZ2F0ZS52MS5JbnNwZWN0UmVxdWVzdEgAEjcKDGRlY2xhcmVfcG9vbBgPIAEoCzIfLnRvbGxnYXRlLnYxLkRlY2xhcmVQb29sUmVxdWVzdEgAEiYKA3B1dBgQIAEoCzIXLnRvbGxnYXRlLnYxLlB1dFJlcXVlc3RIABImCgNnZXQYESABKAsyFy50b2xsZ2F0ZS52MS5HZXRSZXF1ZXN0SAASNQoLY2hlY2tfdG9rZW4YEiABKAsyHi50b2xsZ2F0ZS52MS5DaGVja1Rva2VuUmVxdWVzdEgAEjcKDGdldF9pbnZpdGVycxgTIAEoCzIfLnRvbGxnYXRlLnYxLkdldEludml0ZXJzUmVxdWVzdEgAEjcKDHNldF9pbnZpdGVycxgUIAEoCzIfLnRvbGxnYXRlLnYxLlNldEludml0ZXJzUmVxdWVzdEgAQgYKBGJvZHki9AEKC1NlcnZlckJhdGNoEiUKB3dlbGNvbWUYASABKAsyFC50b2xsZ2F0ZS52MS5XZWxjb21lEigKCXJlc3BvbnNlcxgCIAMoCzIVLnRvbGxnYXRlLnYxLlJlc3BvbnNlEiwKC2ludml0YXRpb25zGAMgAygLMhcudG9sbGdhdGUudjEuSW52aXRhdGlvbhImCghvdXRjb21lcxgEIAMoCzIULnRvbGxnYXRlLnYxLlBheW1lbnQSDQoFbGVhdmUYBSABKAgSEQoJdGFrZV9vdmVyGAYgASgIEg4KBndpbmRvdxgHIAEoDRIMCgR0aW1lGAggASgEInEKB1dlbGNvbWUSIgoDeW91GAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwSDgoGc2VydmVyGAIgASgNEg8KB3NlcnZlcnMYAyADKAkSDwoHbGVhZGVycxgEIAMoDRIQCghzdGFuZGJ5cxgFIAMoDSLRAwoIUmVzcG9uc2USCwoDdGFnGAEgASgEEicKB3Byb2JsZW0YAiABKAsyFC50b2xsZ2F0ZS52MS5Qcm9ibGVtSAASJwoHcGF5bWVudBgDIAEoCzIULnRvbGxnYXRlLnYxLlBheW1lbnRIABInCgdhY2NvdW50GAQgASgLMhQudG9sbGdhdGUudjEuQWNjb3VudEgAEiwKCHBvc3RpbmdzGAUgASgLMhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2VIABIpCghzdGFuZGluZxgGIAEoCzIVLnRvbGxnYXRlLnYxLlN0YW5kaW5nSAASIwoFbGVhc2UYByABKAsyEi50b2xsZ2F0ZS52MS5MZWFzZUgAEikKCHJlbGVhc2VkGAggASgLMhUudG9sbGdhdGUudjEuUmVsZWFzZWRIABIuCghyZXNvdXJjZRgJIAEoCzIaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGVIABIjCgV2YWx1ZRgKIAEoCzISLnRvbGxnYXRlLnYxLlZhbHVlSAASKQoIaW52aXRlcnMYCyABKAsyFS50b2xsZ2F0ZS52MS5JbnZpdGVyc0gAEgwKBG1vcmUYDyABKAhCBgoEYm9keSJ5CgpJbnZpdGF0aW9uEiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDgoGZGlnZXN0GAMgASgMEhQKDHJlbWFpbmluZ19tcxgEIAEoDTK2CgoIQ2xlYXJpbmcSQQoHQ29ubmVjdBIYLnRvbGxnYXRlLnYxLkNsaWVudEJhdGNoGhgudG9sbGdhdGUudjEuU2VydmVyQmF0Y2goATABEjoKBU5ld0lkEhkudG9sbGdhdGUudjEuTmV3SWRSZXF1ZXN0GhYudG9sbGdhdGUudjEuUGF5bWVudElkEjQKA1BheRIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjYKBFZvdGUSGC50b2xsZ2F0ZS52MS5Wb3RlUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGQ2FuY2VsEhoudG9sbGdhdGUudjEuQ2FuY2VsUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGU3RhdHVzEhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSRQoLR2V0SW52aXRlcnMSHy50b2xsZ2F0ZS52MS5HZXRJbnZpdGVyc1JlcXVlc3QaFS50b2xsZ2F0ZS52MS5JbnZpdGVycxJFCgtTZXRJbnZpdGVycxIfLnRvbGxnYXRlLnYxLlNldEludml0ZXJzUmVxdWVzdBoVLnRvbGxnYXRlLnYxLkludml0ZXJzEkIKCkdldEFjY291bnQSHi50b2xsZ2F0ZS52MS5HZXRBY2NvdW50UmVxdWVzdBoULnRvbGxnYXRlLnYxLkFjY291bnQSRgoMU2V0RGVsZWdhdGVzEiAudG9sbGdhdGUudjEuU2V0RGVsZWdhdGVzUmVxdWVzdBoULnRvbGxnYXRlLnYxLkFjY291bnQSRAoJU3RhdGVtZW50Eh0udG9sbGdhdGUudjEuU3RhdGVtZW50UmVxdWVzdBoYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlEjoKBEZlZWQSGC50b2xsZ2F0ZS52MS5GZWVkUmVxdWVzdBoYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlEj0KB0FjcXVpcmUSGy50b2xsZ2F0ZS52MS5BY3F1aXJlUmVxdWVzdBoVLnRvbGxnYXRlLnYxLlN0YW5kaW5nEjkKBUF3YWl0EhkudG9sbGdhdGUudjEuQXdhaXRSZXF1ZXN0GhUudG9sbGdhdGUudjEuU3RhbmRpbmcSNgoFUmVuZXcSGS50b2xsZ2F0ZS52MS5SZW5ld1JlcXVlc3QaEi50b2xsZ2F0ZS52MS5MZWFzZRI9CgdSZWxlYXNlEhsudG9sbGdhdGUudjEuUmVsZWFzZVJlcXVlc3QaFS50b2xsZ2F0ZS52MS5SZWxlYXNlZBJCCgdJbnNwZWN0EhsudG9sbGdhdGUudjEuSW5zcGVjdFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEkoKC0RlY2xhcmVQb29sEh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRIyCgNQdXQSFy50b2xsZ2F0ZS52MS5QdXRSZXF1ZXN0GhIudG9sbGdhdGUudjEuVmFsdWUSMgoDR2V0EhcudG9sbGdhdGUudjEuR2V0UmVxdWVzdBoSLnRvbGxnYXRlLnYxLlZhbHVlEkAKCkNoZWNrVG9rZW4SHi50b2xsZ2F0ZS52MS5DaGVja1Rva2VuUmVxdWVzdBoSLnRvbGxnYXRlLnYxLkxlYXNlQkRaQmdpdGh1Yi5jb20vdG9sbGdhdGUtY2xlYXJpbmcvdG9sbGdhdGUvcHJvdG8vdG9sbGdhdGUvdjE7dG9sbGdhdGV2MWIGcHJvdG8z", [file_tollgate_v1_types]);
+  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiHgoMTmV3SWRSZXF1ZXN0Eg4KBmFuY2hvchgBIAEoBCJhCgpQYXlSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDAoEd2FpdBgDIAEoCCJcCgtWb3RlUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZkaWdlc3QYAiABKAwSCwoDeWVzGAMgASgIEgwKBHdhaXQYBCABKAgiMwoNQ2FuY2VsUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZCJRCg1TdGF0dXNSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEgwKBHdhaXQYAiABKAgSDgoGZGV0YWlsGAMgASgIIhQKEkdldEludml0ZXJzUmVxdWVzdCI3ChJTZXRJbnZpdGVyc1JlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIQCghyZXBsYWNlcxgCIAEoDSI9CghJbnZpdGVycxIPCgdtZW1iZXJzGAEgAygNEg8KB3ZlcnNpb24YAiABKA0SDwoHcGFydGlhbBgDIAEoCCIkChFHZXRBY2NvdW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEIksKE1NldERlbGVnYXRlc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIRCglkZWxlZ2F0ZXMYAiADKA0SEAoIcmVwbGFjZXMYAyABKA0iZQoQU3RhdGVtZW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg4KBmN1cnNvchgCIAEoCRINCgVsaW1pdBgDIAEoDRIPCgdmcm9tX3VzGAQgASgDEhAKCHVudGlsX3VzGAUgASgDIjoKC0ZlZWRSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRINCgVsaW1pdBgCIAEoDRIMCgR3YWl0GAMgASgIIlMKC1Bvc3RpbmdQYWdlEiYKCHBvc3RpbmdzGAEgAygLMhQudG9sbGdhdGUudjEuUG9zdGluZxIOCgZjdXJzb3IYAiABKAkSDAoEbW9yZRgDIAEoCCKAAQoOQWNxdWlyZVJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIOCgZ0aWNrZXQYAiABKAQSDgoGdHRsX21zGAMgASgNEhUKDXdhaXRfbGltaXRfbXMYBCABKA0SDgoGc2VyaWFsGAUgASgEIlUKDEF3YWl0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIMCgR3YWl0GAMgASgIIj8KCFN0YW5kaW5nEiEKBWxlYXNlGAEgASgLMhIudG9sbGdhdGUudjEuTGVhc2USEAoIcG9zaXRpb24YAiABKA0iVgoMUmVuZXdSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdHRsX21zGAMgASgNImgKDlJlbGVhc2VSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdGlja2V0GAMgASgEEg4KBnNlcmlhbBgEIAEoBCIZCghSZWxlYXNlZBINCgVlbmRlZBgBIAEoCCI5Cg5JbnNwZWN0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlInEKDFdhdGNoUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEhQKDG5ld2VzdF90b2tlbhgCIAEoBBIUCgxob2xkZXJfY291bnQYAyABKA0SDAoEd2FpdBgEIAEoCCK7AgoNUmVzb3VyY2VTdGF0ZRInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXNsb3RzGAIgASgNEhMKC3NoYXJlZF93aXRoGAMgAygNEiMKB2hvbGRlcnMYBCADKAsyEi50b2xsZ2F0ZS52MS5MZWFzZRImCgd3YWl0ZXJzGAUgAygLMhUudG9sbGdhdGUudjEuVGVybWluYWwSFAoMaG9sZGVyX2NvdW50GAYgASgNEhQKDHdhaXRlcl9jb3VudBgHIAEoDRIQCghkcmFpbmluZxgIIAEoDRIWCg5ibG9ja2VkX2RlYml0cxgJIAEoDRIPCgd2ZXJzaW9uGAogASgNEhMKC21heF9ob2xkX21zGAsgASgNEhQKDG5ld2VzdF90b2tlbhgMIAEoBCKIAQoSRGVjbGFyZVBvb2xSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SEAoIcmVwbGFjZXMYBCABKA0SEwoLbWF4X2hvbGRfbXMYBSABKA0iTgoRRGVsZXRlUG9vbFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIQCghyZXBsYWNlcxgCIAEoDSKPAQoKUHV0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEg8KB3ZlcnNpb24YAyABKAQSDAoEZGF0YRgEIAEoDBIRCgRzbG90GAUgASgNSACIAQESDgoGZGVsZXRlGAYgASgIQgcKBV9zbG90IlEKCkdldFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIRCgRzbG90GAIgASgNSACIAQFCBwoFX3Nsb3QiRgoFVmFsdWUSDwoHdmVyc2lvbhgBIAEoBBINCgV0b2tlbhgCIAEoBBIMCgRkYXRhGAMgASgMEg8KB2RlbGV0ZWQYBCABKAgicgoRQ2hlY2tUb2tlblJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIlCgZob2xkZXIYAyABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbCJYCgtDbGllbnRCYXRjaBIhCgVoZWxsbxgBIAEoCzISLnRvbGxnYXRlLnYxLkhlbGxvEiYKCHJlcXVlc3RzGAIgAygLMhQudG9sbGdhdGUudjEuUmVxdWVzdCIsCgVIZWxsbxIOCgZsaXN0ZW4YASABKAgSEwoLc3RhbmRieV9mb3IYAiABKA0imQgKB1JlcXVlc3QSCwoDdGFnGAEgASgEEiYKA3BheRgCIAEoCzIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3RIABIoCgR2b3RlGAMgASgLMhgudG9sbGdhdGUudjEuVm90ZVJlcXVlc3RIABIsCgZjYW5jZWwYBCABKAsyGi50b2xsZ2F0ZS52MS5DYW5jZWxSZXF1ZXN0SAASLAoGc3RhdHVzGAUgASgLMhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdEgAEjUKC2dldF9hY2NvdW50GAYgASgLMh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3RIABI5Cg1zZXRfZGVsZWdhdGVzGAcgASgLMiAudG9sbGdhdGUudjEuU2V0RGVsZWdhdGVzUmVxdWVzdEgAEjIKCXN0YXRlbWVudBgIIAEoCzIdLnRvbGxnYXRlLnYxLlN0YXRlbWVudFJlcXVlc3RIABIoCgRmZWVkGAkgASgLMhgudG9sbGdhdGUudjEuRmVlZFJlcXVlc3RIABIuCgdhY3F1aXJlGAogASgLMhsudG9sbGdhdGUudjEuQWNxdWlyZVJlcXVlc3RIABIqCgVhd2FpdBgLIAEoCzIZLnRvbGxnYXRlLnYxLkF3YWl0UmVxdWVzdEgAEioKBXJlbmV3GAwgASgLMhkudG9sbGdhdGUudjEuUmVuZXdSZXF1ZXN0SAASLgoHcmVsZWFzZRgNIAEoCzIbLnRvbGxnYXRlLnYxLlJlbGVhc2VSZXF1ZXN0SAASLgoHaW5zcGVjdBgOIAEoCzIbLnRvbGxnYXRlLnYxLkluc3BlY3RSZXF1ZXN0SAASNwoMZGVjbGFyZV9wb29sGA8gASgLMh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0SAASJgoDcHV0GBAgASgLMhcudG9sbGdhdGUudjEuUHV0UmVxdWVzdEgAEiYKA2dldBgRIAEoCzIXLnRvbGxnYXRlLnYxLkdldFJlcXVlc3RIABI1CgtjaGVja190b2tlbhgSIAEoCzIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0SAASNwoMZ2V0X2ludml0ZXJzGBMgASgLMh8udG9sbGdhdGUudjEuR2V0SW52aXRlcnNSZXF1ZXN0SAASNwoMc2V0X2ludml0ZXJzGBQgASgLMh8udG9sbGdhdGUudjEuU2V0SW52aXRlcnNSZXF1ZXN0SAASKgoFd2F0Y2gYKCABKAsyGS50b2xsZ2F0ZS52MS5XYXRjaFJlcXVlc3RIABI1CgtkZWxldGVfcG9vbBgpIAEoCzIeLnRvbGxnYXRlLnYxLkRlbGV0ZVBvb2xSZXF1ZXN0SABCBgoEYm9keSL0AQoLU2VydmVyQmF0Y2gSJQoHd2VsY29tZRgBIAEoCzIULnRvbGxnYXRlLnYxLldlbGNvbWUSKAoJcmVzcG9uc2VzGAIgAygLMhUudG9sbGdhdGUudjEuUmVzcG9uc2USLAoLaW52aXRhdGlvbnMYAyADKAsyFy50b2xsZ2F0ZS52MS5JbnZpdGF0aW9uEiYKCG91dGNvbWVzGAQgAygLMhQudG9sbGdhdGUudjEuUGF5bWVudBINCgVsZWF2ZRgFIAEoCBIRCgl0YWtlX292ZXIYBiABKAgSDgoGd2luZG93GAcgASgNEgwKBHRpbWUYCCABKAQicQoHV2VsY29tZRIiCgN5b3UYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIOCgZzZXJ2ZXIYAiABKA0SDwoHc2VydmVycxgDIAMoCRIPCgdsZWFkZXJzGAQgAygNEhAKCHN0YW5kYnlzGAUgAygNItEDCghSZXNwb25zZRILCgN0YWcYASABKAQSJwoHcHJvYmxlbRgCIAEoCzIULnRvbGxnYXRlLnYxLlByb2JsZW1IABInCgdwYXltZW50GAMgASgLMhQudG9sbGdhdGUudjEuUGF5bWVudEgAEicKB2FjY291bnQYBCABKAsyFC50b2xsZ2F0ZS52MS5BY2NvdW50SAASLAoIcG9zdGluZ3MYBSABKAsyGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZUgAEikKCHN0YW5kaW5nGAYgASgLMhUudG9sbGdhdGUudjEuU3RhbmRpbmdIABIjCgVsZWFzZRgHIAEoCzISLnRvbGxnYXRlLnYxLkxlYXNlSAASKQoIcmVsZWFzZWQYCCABKAsyFS50b2xsZ2F0ZS52MS5SZWxlYXNlZEgAEi4KCHJlc291cmNlGAkgASgLMhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZUgAEiMKBXZhbHVlGAogASgLMhIudG9sbGdhdGUudjEuVmFsdWVIABIpCghpbnZpdGVycxgLIAEoCzIVLnRvbGxnYXRlLnYxLkludml0ZXJzSAASDAoEbW9yZRgPIAEoCEIGCgRib2R5InkKCkludml0YXRpb24SIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSIQoFdGVybXMYAiABKAsyEi50b2xsZ2F0ZS52MS5UZXJtcxIOCgZkaWdlc3QYAyABKAwSFAoMcmVtYWluaW5nX21zGAQgASgNMsALCghDbGVhcmluZxJBCgdDb25uZWN0EhgudG9sbGdhdGUudjEuQ2xpZW50QmF0Y2gaGC50b2xsZ2F0ZS52MS5TZXJ2ZXJCYXRjaCgBMAESOgoFTmV3SWQSGS50b2xsZ2F0ZS52MS5OZXdJZFJlcXVlc3QaFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSNAoDUGF5EhcudG9sbGdhdGUudjEuUGF5UmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSNgoEVm90ZRIYLnRvbGxnYXRlLnYxLlZvdGVSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBI6CgZDYW5jZWwSGi50b2xsZ2F0ZS52MS5DYW5jZWxSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBI6CgZTdGF0dXMSGi50b2xsZ2F0ZS52MS5TdGF0dXNSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBJFCgtHZXRJbnZpdGVycxIfLnRvbGxnYXRlLnYxLkdldEludml0ZXJzUmVxdWVzdBoVLnRvbGxnYXRlLnYxLkludml0ZXJzEkUKC1NldEludml0ZXJzEh8udG9sbGdhdGUudjEuU2V0SW52aXRlcnNSZXF1ZXN0GhUudG9sbGdhdGUudjEuSW52aXRlcnMSQgoKR2V0QWNjb3VudBIeLnRvbGxnYXRlLnYxLkdldEFjY291bnRSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJGCgxTZXREZWxlZ2F0ZXMSIC50b2xsZ2F0ZS52MS5TZXREZWxlZ2F0ZXNSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJECglTdGF0ZW1lbnQSHS50b2xsZ2F0ZS52MS5TdGF0ZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2USOgoERmVlZBIYLnRvbGxnYXRlLnYxLkZlZWRSZXF1ZXN0GhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2USPQoHQWNxdWlyZRIbLnRvbGxnYXRlLnYxLkFjcXVpcmVSZXF1ZXN0GhUudG9sbGdhdGUudjEuU3RhbmRpbmcSOQoFQXdhaXQSGS50b2xsZ2F0ZS52MS5Bd2FpdFJlcXVlc3QaFS50b2xsZ2F0ZS52MS5TdGFuZGluZxI2CgVSZW5ldxIZLnRvbGxnYXRlLnYxLlJlbmV3UmVxdWVzdBoSLnRvbGxnYXRlLnYxLkxlYXNlEj0KB1JlbGVhc2USGy50b2xsZ2F0ZS52MS5SZWxlYXNlUmVxdWVzdBoVLnRvbGxnYXRlLnYxLlJlbGVhc2VkEkIKB0luc3BlY3QSGy50b2xsZ2F0ZS52MS5JbnNwZWN0UmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSPgoFV2F0Y2gSGS50b2xsZ2F0ZS52MS5XYXRjaFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEkoKC0RlY2xhcmVQb29sEh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRJICgpEZWxldGVQb29sEh4udG9sbGdhdGUudjEuRGVsZXRlUG9vbFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEjIKA1B1dBIXLnRvbGxnYXRlLnYxLlB1dFJlcXVlc3QaEi50b2xsZ2F0ZS52MS5WYWx1ZRIyCgNHZXQSFy50b2xsZ2F0ZS52MS5HZXRSZXF1ZXN0GhIudG9sbGdhdGUudjEuVmFsdWUSQAoKQ2hlY2tUb2tlbhIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0GhIudG9sbGdhdGUudjEuTGVhc2VCRFpCZ2l0aHViLmNvbS90b2xsZ2F0ZS1jbGVhcmluZy90b2xsZ2F0ZS9wcm90by90b2xsZ2F0ZS92MTt0b2xsZ2F0ZXYxYgZwcm90bzM", [file_tollgate_v1_types]);
 
 /**
  * @generated from message tollgate.v1.NewIdRequest
@@ -580,6 +580,43 @@ export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/
   messageDesc(file_tollgate_v1_clearing, 19);
 
 /**
+ * @generated from message tollgate.v1.WatchRequest
+ */
+export type WatchRequest = Message<"tollgate.v1.WatchRequest"> & {
+  /**
+   * @generated from field: tollgate.v1.Resource resource = 1;
+   */
+  resource?: Resource | undefined;
+
+  /**
+   * From the last answer. Together they tell one set of holders from any other.
+   *
+   * @generated from field: uint64 newest_token = 2;
+   */
+  newestToken: bigint;
+
+  /**
+   * @generated from field: uint32 holder_count = 3;
+   */
+  holderCount: number;
+
+  /**
+   * If the holders are still those, the answer waits until they change, or for
+   * about a second. Ask again as soon as it comes.
+   *
+   * @generated from field: bool wait = 4;
+   */
+  wait: boolean;
+};
+
+/**
+ * Describes the message tollgate.v1.WatchRequest.
+ * Use `create(WatchRequestSchema)` to create a new message.
+ */
+export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 20);
+
+/**
  * @generated from message tollgate.v1.ResourceState
  */
 export type ResourceState = Message<"tollgate.v1.ResourceState"> & {
@@ -635,11 +672,26 @@ export type ResourceState = Message<"tollgate.v1.ResourceState"> & {
   blockedDebits: number;
 
   /**
-   * Counts the times that it has been declared.
+   * Rises each time that it is declared or deleted. While it is not declared, it
+   * may also rise when its owner deletes another resource.
    *
    * @generated from field: uint32 version = 10;
    */
   version: number;
+
+  /**
+   * As declared.
+   *
+   * @generated from field: uint32 max_hold_ms = 11;
+   */
+  maxHoldMs: number;
+
+  /**
+   * The highest token among the holders, or zero if there is none.
+   *
+   * @generated from field: uint64 newest_token = 12;
+   */
+  newestToken: bigint;
 };
 
 /**
@@ -647,7 +699,7 @@ export type ResourceState = Message<"tollgate.v1.ResourceState"> & {
  * Use `create(ResourceStateSchema)` to create a new message.
  */
 export const ResourceStateSchema: GenMessage<ResourceState> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 20);
+  messageDesc(file_tollgate_v1_clearing, 21);
 
 /**
  * @generated from message tollgate.v1.DeclarePoolRequest
@@ -659,26 +711,34 @@ export type DeclarePoolRequest = Message<"tollgate.v1.DeclarePoolRequest"> & {
   resource?: Resource | undefined;
 
   /**
-   * 1 to 10,000. Shrinking ends no lease; it only delays grants.
+   * 1 to 10,000; for an account, 1. Shrinking ends no lease; it only delays grants.
    *
    * @generated from field: uint32 slots = 2;
    */
   slots: number;
 
   /**
-   * Up to 256 further members that may lease and read it.
+   * Up to 256 further members that may lease and read it. An account has delegates instead.
    *
    * @generated from field: repeated uint32 shared_with = 3;
    */
   sharedWith: number[];
 
   /**
-   * The version that Inspect gave: zero for a new name. If it has changed since,
+   * The version that Inspect gave, even for a new name. If it has changed since,
    * the request is refused, so an abandoned attempt can never undo a later one.
    *
    * @generated from field: uint32 replaces = 4;
    */
   replaces: number;
+
+  /**
+   * How long renewals can keep a lease while others wait, counted from its grant.
+   * Zero means the cluster's max_hold, and 4294967295 means no limit.
+   *
+   * @generated from field: uint32 max_hold_ms = 5;
+   */
+  maxHoldMs: number;
 };
 
 /**
@@ -686,7 +746,31 @@ export type DeclarePoolRequest = Message<"tollgate.v1.DeclarePoolRequest"> & {
  * Use `create(DeclarePoolRequestSchema)` to create a new message.
  */
 export const DeclarePoolRequestSchema: GenMessage<DeclarePoolRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 21);
+  messageDesc(file_tollgate_v1_clearing, 22);
+
+/**
+ * @generated from message tollgate.v1.DeletePoolRequest
+ */
+export type DeletePoolRequest = Message<"tollgate.v1.DeletePoolRequest"> & {
+  /**
+   * @generated from field: tollgate.v1.Resource resource = 1;
+   */
+  resource?: Resource | undefined;
+
+  /**
+   * As in DeclarePoolRequest.
+   *
+   * @generated from field: uint32 replaces = 2;
+   */
+  replaces: number;
+};
+
+/**
+ * Describes the message tollgate.v1.DeletePoolRequest.
+ * Use `create(DeletePoolRequestSchema)` to create a new message.
+ */
+export const DeletePoolRequestSchema: GenMessage<DeletePoolRequest> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 23);
 
 /**
  * @generated from message tollgate.v1.PutRequest
@@ -716,6 +800,20 @@ export type PutRequest = Message<"tollgate.v1.PutRequest"> & {
    * @generated from field: bytes data = 4;
    */
   data: Uint8Array;
+
+  /**
+   * If set, the write is to this slot's own value, and the lease must be on that slot.
+   *
+   * @generated from field: optional uint32 slot = 5;
+   */
+  slot?: number | undefined;
+
+  /**
+   * Deletes the value. That is a write like any other, with a version and no data.
+   *
+   * @generated from field: bool delete = 6;
+   */
+  delete: boolean;
 };
 
 /**
@@ -723,7 +821,7 @@ export type PutRequest = Message<"tollgate.v1.PutRequest"> & {
  * Use `create(PutRequestSchema)` to create a new message.
  */
 export const PutRequestSchema: GenMessage<PutRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 22);
+  messageDesc(file_tollgate_v1_clearing, 24);
 
 /**
  * @generated from message tollgate.v1.GetRequest
@@ -733,6 +831,13 @@ export type GetRequest = Message<"tollgate.v1.GetRequest"> & {
    * @generated from field: tollgate.v1.Resource resource = 1;
    */
   resource?: Resource | undefined;
+
+  /**
+   * If set, this slot's own value is read instead of the resource's.
+   *
+   * @generated from field: optional uint32 slot = 2;
+   */
+  slot?: number | undefined;
 };
 
 /**
@@ -740,14 +845,14 @@ export type GetRequest = Message<"tollgate.v1.GetRequest"> & {
  * Use `create(GetRequestSchema)` to create a new message.
  */
 export const GetRequestSchema: GenMessage<GetRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 23);
+  messageDesc(file_tollgate_v1_clearing, 25);
 
 /**
  * @generated from message tollgate.v1.Value
  */
 export type Value = Message<"tollgate.v1.Value"> & {
   /**
-   * Zero if never written.
+   * Zero if there is no value.
    *
    * @generated from field: uint64 version = 1;
    */
@@ -764,6 +869,14 @@ export type Value = Message<"tollgate.v1.Value"> & {
    * @generated from field: bytes data = 3;
    */
   data: Uint8Array;
+
+  /**
+   * This version deleted it. Once no lease that may write it is left, nothing
+   * remains of it, and its version is zero again.
+   *
+   * @generated from field: bool deleted = 4;
+   */
+  deleted: boolean;
 };
 
 /**
@@ -771,7 +884,7 @@ export type Value = Message<"tollgate.v1.Value"> & {
  * Use `create(ValueSchema)` to create a new message.
  */
 export const ValueSchema: GenMessage<Value> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 24);
+  messageDesc(file_tollgate_v1_clearing, 26);
 
 /**
  * @generated from message tollgate.v1.CheckTokenRequest
@@ -800,7 +913,7 @@ export type CheckTokenRequest = Message<"tollgate.v1.CheckTokenRequest"> & {
  * Use `create(CheckTokenRequestSchema)` to create a new message.
  */
 export const CheckTokenRequestSchema: GenMessage<CheckTokenRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 25);
+  messageDesc(file_tollgate_v1_clearing, 27);
 
 /**
  * The first batch on a stream carries hello. A batch holds at most 1,024
@@ -825,7 +938,7 @@ export type ClientBatch = Message<"tollgate.v1.ClientBatch"> & {
  * Use `create(ClientBatchSchema)` to create a new message.
  */
 export const ClientBatchSchema: GenMessage<ClientBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 26);
+  messageDesc(file_tollgate_v1_clearing, 28);
 
 /**
  * @generated from message tollgate.v1.Hello
@@ -854,7 +967,7 @@ export type Hello = Message<"tollgate.v1.Hello"> & {
  * Use `create(HelloSchema)` to create a new message.
  */
 export const HelloSchema: GenMessage<Hello> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 27);
+  messageDesc(file_tollgate_v1_clearing, 29);
 
 /**
  * @generated from message tollgate.v1.Request
@@ -984,6 +1097,18 @@ export type Request = Message<"tollgate.v1.Request"> & {
      */
     value: SetInvitersRequest;
     case: "setInviters";
+  } | {
+    /**
+     * @generated from field: tollgate.v1.WatchRequest watch = 40;
+     */
+    value: WatchRequest;
+    case: "watch";
+  } | {
+    /**
+     * @generated from field: tollgate.v1.DeletePoolRequest delete_pool = 41;
+     */
+    value: DeletePoolRequest;
+    case: "deletePool";
   } | { case: undefined; value?: undefined };
 };
 
@@ -992,7 +1117,7 @@ export type Request = Message<"tollgate.v1.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 28);
+  messageDesc(file_tollgate_v1_clearing, 30);
 
 /**
  * @generated from message tollgate.v1.ServerBatch
@@ -1065,7 +1190,7 @@ export type ServerBatch = Message<"tollgate.v1.ServerBatch"> & {
  * Use `create(ServerBatchSchema)` to create a new message.
  */
 export const ServerBatchSchema: GenMessage<ServerBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 29);
+  messageDesc(file_tollgate_v1_clearing, 31);
 
 /**
  * @generated from message tollgate.v1.Welcome
@@ -1110,7 +1235,7 @@ export type Welcome = Message<"tollgate.v1.Welcome"> & {
  * Use `create(WelcomeSchema)` to create a new message.
  */
 export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 30);
+  messageDesc(file_tollgate_v1_clearing, 32);
 
 /**
  * @generated from message tollgate.v1.Response
@@ -1201,7 +1326,7 @@ export type Response = Message<"tollgate.v1.Response"> & {
  * Use `create(ResponseSchema)` to create a new message.
  */
 export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 31);
+  messageDesc(file_tollgate_v1_clearing, 33);
 
 /**
  * An Invitation asks a terminal to vote. Its terms have every default filled in.
@@ -1237,7 +1362,7 @@ export type Invitation = Message<"tollgate.v1.Invitation"> & {
  * Use `create(InvitationSchema)` to create a new message.
  */
 export const InvitationSchema: GenMessage<Invitation> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 32);
+  messageDesc(file_tollgate_v1_clearing, 34);
 
 /**
  * Clearing is what terminals call. Any server takes any request; the caller is
@@ -1396,7 +1521,7 @@ export const Clearing: GenService<{
     output: typeof StandingSchema;
   },
   /**
-   * Renew extends a lease. While others wait, it stops at the maximum hold.
+   * Renew extends a lease. While others wait, it stops at the resource's maximum hold.
    *
    * @generated from rpc tollgate.v1.Clearing.Renew
    */
@@ -1426,8 +1551,18 @@ export const Clearing: GenService<{
     output: typeof ResourceStateSchema;
   },
   /**
-   * DeclarePool creates, resizes or shares a named resource of the caller's
-   * member. A name that was never declared is a lock for that member alone.
+   * Watch waits for a resource's holders to change. It lists at most 10 of them.
+   *
+   * @generated from rpc tollgate.v1.Clearing.Watch
+   */
+  watch: {
+    methodKind: "unary";
+    input: typeof WatchRequestSchema;
+    output: typeof ResourceStateSchema;
+  },
+  /**
+   * DeclarePool sets a resource's size, sharing and maximum hold. It is for the
+   * owner and operators. A name that is not declared is a lock for its owner alone.
    *
    * @generated from rpc tollgate.v1.Clearing.DeclarePool
    */
@@ -1437,7 +1572,18 @@ export const Clearing: GenService<{
     output: typeof ResourceStateSchema;
   },
   /**
-   * Put writes a resource's value under a lease.
+   * DeletePool removes a resource's declaration and all its values, unless it is
+   * leased. It is for the owner and operators. Tokens go on rising.
+   *
+   * @generated from rpc tollgate.v1.Clearing.DeletePool
+   */
+  deletePool: {
+    methodKind: "unary";
+    input: typeof DeletePoolRequestSchema;
+    output: typeof ResourceStateSchema;
+  },
+  /**
+   * Put writes or deletes a resource's value, or a slot's, under a lease.
    *
    * @generated from rpc tollgate.v1.Clearing.Put
    */

@@ -1,0 +1,133 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// Settings are what a resource's owner has said of it. Those who lease it never bring their own.
+type Settings struct {
+	Slots      uint32
+	SharedWith []domain.MemberID
+	MaxHold    time.Duration // zero for the cluster's
+}
+
+// A declaration is the row that keeps a resource's settings, until it is deleted.
+type declaration struct {
+	Settings
+	declared bool // if not, there is no row, and the resource is a lock for its owner
+	version  domain.Revision
+	// Invariant: no higher slot has a value. Deletion looks no further.
+	lastFilled uint32
+}
+
+func (d *declaration) Fields(c *codec.Coder) {
+	codec.Uint(c, &d.version)
+	codec.Uint(c, &d.Slots)
+	codec.Uints(c, &d.SharedWith)
+	codec.Int(c, &d.MaxHold)
+	codec.Uint(c, &d.lastFilled)
+}
+
+func declarationKey(r domain.Resource) []byte { return r.AppendKey(rows.Pools.Key()) }
+
+func (t *Table) declaration(r domain.Resource) declaration {
+	d := declaration{Settings: Settings{Slots: 1}}
+	d.declared = t.dirty.Get(declarationKey(r), &d)
+	return d
+}
+
+// size is for deposits.
+func (d *declaration) size(r domain.Resource) int {
+	if !d.declared {
+		return 0
+	}
+	return RowSize(r, 4*len(d.SharedWith))
+}
+
+// version returns the version that a declaration or a deletion must name.
+func (t *Table) version(p *pool) domain.Revision {
+	if p.declared {
+		return p.version
+	}
+	return t.ownerRow(p.resource).undeclared
+}
+
+func versionConflict(r domain.Resource, present, named domain.Revision) *domain.Problem {
+	return domain.Refuse(domain.VersionConflict, "%s is at version %d, not %d: inspect it, and name the version that you replace",
+		r, present, named).At(uint64(present))
+}
+
+// Declare replaces a resource's settings. They apply to the leases that it has already, from their next renewal.
+func (t *Table) Declare(r domain.Resource, replaces domain.Revision, s Settings) *domain.Problem {
+	p := t.pool(r)
+	switch present := t.version(p); {
+	case p.declared && present == replaces+1 && p.Slots == s.Slots && p.MaxHold == s.MaxHold && slices.Equal(p.SharedWith, s.SharedWith):
+		return nil // a retry
+	case present != replaces:
+		return versionConflict(r, present, replaces)
+	}
+	d := declaration{Settings: s, declared: true, version: replaces + 1, lastFilled: p.lastFilled}
+	if problem := t.resize(r, p.size(r), d.size(r)); problem != nil {
+		return problem
+	}
+	t.dirty.Put(declarationKey(r), &d)
+	p.declaration = d
+	t.promote(p)
+	return nil
+}
+
+// Delete removes an idle resource's declaration and values. Tokens come from the
+// shard's one counter, so they go on rising if the resource is used again.
+func (t *Table) Delete(r domain.Resource, replaces domain.Revision) *domain.Problem {
+	p := t.pool(r)
+	switch present := t.version(p); {
+	case present != replaces && !p.declared && !exists(t.Get(r, 0)) && !exists(t.Get(r, domain.CellOf(0))):
+		return nil // there is nothing to delete, as after an earlier attempt
+	case present != replaces:
+		return versionConflict(r, present, replaces)
+	case len(p.leases) > 0:
+		return domain.Refuse(domain.Busy, "%s is leased: stop those who use it, or share it with nobody, and let their leases end", r)
+	}
+
+	owner := t.ownerRow(r)
+	if next := replaces + 1; int32(next-owner.undeclared) > 0 { // which stays right when versions wrap around
+		owner.undeclared = next
+	}
+	remove := func(key []byte, size int) {
+		if size > 0 {
+			t.dirty.Delete(key)
+			t.Written -= size
+			owner.rows -= quotaRows(r, size)
+		}
+	}
+	remove(declarationKey(r), p.size(r))
+	for cell := range domain.CellOf(p.lastFilled) + 1 {
+		remove(valueKey(r, cell), valueSize(r, t.Get(r, cell)))
+	}
+	t.dirty.Put(t.ownerKey(r), &owner)
+	return nil
+}
+
+// Permit says whether a caller may lease or read a resource.
+func (t *Table) Permit(r domain.Resource, caller domain.TerminalID) *domain.Problem {
+	if caller.Operator() {
+		return nil
+	}
+	return t.permit(t.pool(r), caller)
+}
+
+func (t *Table) permit(p *pool, caller domain.TerminalID) *domain.Problem {
+	r, member := p.resource, caller.Member()
+	if r.Account != 0 && !t.accounts.Permits(r.Account, member) {
+		return domain.NotYourAccount(r.Account, member)
+	}
+	if r.Account == 0 && r.Owner != member && !slices.Contains(p.SharedWith, member) {
+		return domain.Refuse(domain.NotPermitted, "%s is not shared with member %d: ask member %d to share it", r, member, r.Owner)
+	}
+	return nil
+}
