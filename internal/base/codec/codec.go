@@ -9,6 +9,7 @@ import (
 	"errors"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"slices"
 )
 
 // ErrMalformed means that bytes are not the encoding of what was asked for.
@@ -203,6 +204,17 @@ type pointerTo[T any] interface {
 // Slice codes a slice of values.
 func Slice[T any, P pointerTo[T]](c *Coder, v *[]T) {
 	Each(c, v, func(c *Coder, e *T) { P(e).Fields(c) })
+}
+
+// Refill reads what Slice wrote, into the memory of v if that has room.
+func Refill[T any, P pointerTo[T]](c *Coder, v []T) []T {
+	n := c.length(0)
+	v = slices.Grow(v[:0], n)[:n]
+	clear(v)
+	for i := range v {
+		P(&v[i]).Fields(c)
+	}
+	return v
 }
 
 // Optional codes a pointer that may be nil.

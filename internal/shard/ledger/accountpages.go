@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 
@@ -118,8 +119,8 @@ func pagesOn(disk rows.Disk) int {
 }
 
 func (l *Ledger) loadAccounts() {
-	rows.Load(l.dirty.Disk(), rows.Accounts, func(page *AccountPage) {
-		for _, row := range *page {
+	rows.ScanSlices(l.dirty.Disk(), rows.Accounts.Key(), func(_ []byte, page []AccountRow) {
+		for _, row := range page {
 			l.addUnindexed(account{id: row.ID, AccountSettings: row.AccountSettings, balance: row.Balance,
 				lastPosting: row.LastPosting, delegates: l.delegates.retain(row.Delegates), delegatesVersion: row.DelegatesVersion})
 		}
@@ -144,8 +145,17 @@ func appendChanges(changes []change, page Page) []change {
 // changes reads the pages from one up to another, and leaves room for one more.
 func (p *postings) changes(first, end uint64) []change {
 	changes := make([]change, 0, (end-first+1)*pageSize)
-	for number := first; number < end; number++ {
-		changes = appendChanges(changes, p.pageOnDisk(number))
+	// Scans let the disk read ahead. Each covers the keys that differ only in their last byte.
+	for from := first &^ 0xff; from < end; from += 0x100 {
+		key := rows.Postings.Key(from)
+		rows.ScanSlices(p.dirty.Disk(), key[:len(key)-1], func(key []byte, page []domain.Posting) {
+			if number := from + uint64(key[len(key)-1]); first <= number && number < end {
+				changes = appendChanges(changes, page)
+			}
+		})
+	}
+	if uint64(len(changes)) != (end-first)*pageSize {
+		panic(rows.Failure{Err: fmt.Errorf("some of pages %d to %d of the postings are missing: %w", first, end-1, rows.ErrCorrupt)})
 	}
 	return changes
 }

@@ -125,6 +125,24 @@ func Load[T any, P interface {
 	})
 }
 
+// ScanSlices visits the rows with a prefix, each of which is a slice of T. The slice is only lent.
+// A start reads millions, and their garbage would make it map half as much memory again.
+func ScanSlices[T any, P interface {
+	*T
+	codec.Value
+}](disk Disk, prefix []byte, visit func(key []byte, row []T)) {
+	var row []T
+	refill := fields(func(c *codec.Coder) { row = codec.Refill[T, P](c, row) })
+	disk.Scan(prefix, func(key, value []byte) {
+		Decode(key, value, refill)
+		visit(key, row)
+	})
+}
+
+type fields func(*codec.Coder)
+
+func (f fields) Fields(c *codec.Coder) { f(c) }
+
 // ReadTogether runs reads that share nothing but the disk. They run side by side if the disk can arrange that.
 func ReadTogether(disk Disk, reads ...func()) {
 	if d, ok := disk.(interface{ ReadTogether(...func()) }); ok {
