@@ -58,6 +58,21 @@ func TestStallersMakeRoomAndTheBusyDoNot(t *testing.T) {
 	}
 }
 
+func TestACallerThatHasNotSaidHelloMakesRoomSooner(t *testing.T) {
+	s, _ := connect(t, newPort(Door, ampleFiles))
+	stalled := func() bool {
+		s.waitingFrom.Store(int64(time.Minute))
+		return s.stalled(time.Minute+Door.Patience/2, Door.Patience)
+	}
+	if !stalled() {
+		t.Error("a silent caller keeps its place as long as one that is half way through")
+	}
+	must(s.Write([]byte{0}))
+	if stalled() {
+		t.Error("a caller that has been answered was not given the port's whole patience")
+	}
+}
+
 func TestOnlyTheTimeThatTheCallerTakesCountsAgainstIt(t *testing.T) {
 	p := newPort(Door, ampleFiles)
 	s, caller := connect(t, p)

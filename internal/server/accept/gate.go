@@ -24,19 +24,23 @@ import (
 // Limits are one port's. When its places are full, a stranger that has kept it waiting for
 // Patience is closed to make room. Until one has, newcomers wait in the kernel's backlog.
 //
+// A TLS client speaks first and at once, and nothing has been spent on it until it is answered.
+// So until then the port's patience is Haste times shorter.
+//
 // So a port gets through Places/Patience stallers a second. That must empty a full
 // backlog, which is 4,096 on Linux, before an honest caller gives up.
 type Limits struct {
 	Name     string
 	Places   int
 	Patience time.Duration
+	Haste    int
 }
 
 // Terminals may be far away and slow. Servers and scrapers are neither.
 var (
-	Door    = Limits{"door", 2048, time.Second}
-	Peer    = Limits{"peer", 1024, 250 * time.Millisecond}
-	Monitor = Limits{"monitor", 512, 125 * time.Millisecond}
+	Door    = Limits{"door", 2048, time.Second, 4}
+	Peer    = Limits{"peer", 1024, 250 * time.Millisecond, 1}
+	Monitor = Limits{"monitor", 512, 125 * time.Millisecond, 1}
 )
 
 const (
@@ -106,6 +110,7 @@ func (p *Port) Serve(ctx context.Context, l net.Listener, greet func(*Stranger))
 			continue
 		}
 		s := &Stranger{Conn: netpoll.Wrap(raw.(*net.TCPConn)), port: p, turn: netpoll.Turn{Of: p.turns}}
+		s.unanswered.Store(true)
 		for !p.enter(s, p.gate.now()) {
 			if ctx.Err() != nil {
 				raw.Close()

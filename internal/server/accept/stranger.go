@@ -40,6 +40,7 @@ type Stranger struct {
 	waited time.Duration
 	// waitingFrom is zero unless the server is waiting now. Then it is when the wait would have begun, had it been unbroken.
 	waitingFrom atomic.Int64
+	unanswered  atomic.Bool // the server has written nothing yet
 }
 
 // Handshake runs TLS, and refuses the caller if that fails. Otherwise the caller is no longer a
@@ -94,7 +95,10 @@ func (s *Stranger) Read(b []byte) (int, error) {
 	return n, nil
 }
 
-func (s *Stranger) Write(b []byte) (int, error) { return s.await(s.Conn.Write, b) }
+func (s *Stranger) Write(b []byte) (int, error) {
+	s.unanswered.Store(false)
+	return s.await(s.Conn.Write, b)
+}
 
 // await makes a read or a write, either of which the caller can hold up.
 func (s *Stranger) await(transfer func([]byte) (int, error), b []byte) (int, error) {
@@ -108,6 +112,9 @@ func (s *Stranger) await(transfer func([]byte) (int, error), b []byte) (int, err
 }
 
 func (s *Stranger) stalled(now, patience time.Duration) bool {
+	if s.unanswered.Load() {
+		patience /= time.Duration(s.port.limits.Haste)
+	}
 	from := time.Duration(s.waitingFrom.Load())
 	return from != 0 && now-from >= patience
 }
