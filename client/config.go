@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"github.com/tollgate-clearing/tollgate/internal/clientcore"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -128,7 +129,7 @@ func (cfg *Config) dial(ctx context.Context, address string) (net.Conn, error) {
 	if cfg.Dial != nil {
 		return cfg.Dial(ctx, address)
 	}
-	dialer := net.Dialer{KeepAlive: -1}
+	dialer := net.Dialer{KeepAlive: -1, Timeout: max(clientcore.DialLimit, cfg.Silence)}
 	if idle := cfg.keepAlive(); idle > 0 {
 		dialer.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: idle, Interval: time.Second, Count: 3}
 	}

@@ -20,6 +20,10 @@ const (
 	maxLimit = 16 * time.Second
 )
 
+// DialLimit is the longest that a driver should wait for TCP to connect, unless Config.Silence is longer.
+// The kernel's pauses double, so in a long attempt a client would sleep through its server's return.
+const DialLimit = 3 * time.Second
+
 // A search tries one server at a time until one welcomes the client.
 type search struct {
 	stream   *Stream // nil during a pause

@@ -14,6 +14,8 @@ const maxRequestBytes = maxBatchBytes - 32;
 
 const headerBytes = 4; // a frame's kind, and then its length in three bytes
 const keepAliveMs = 5000;
+// For TCP to connect. The kernel's pauses double, so in a long attempt a client would sleep through its server's return.
+const dialLimitMs = 3000;
 
 /** Encodes a request by itself, so that a bad one fails its own caller, and not the stream that others share. */
 export function encodeRequest(body: RequestBody): Uint8Array {
@@ -73,7 +75,11 @@ export class Connection {
       if (generation === met.generation) met.session = session;
     });
     this.#socket.setNoDelay();
-    this.#socket.on("connect", () => this.keepAlive(1));
+    const dialLimit = setTimeout(() => this.#end(this.#explain("no answer")), dialLimitMs).unref();
+    this.#socket.on("connect", () => {
+      clearTimeout(dialLimit);
+      this.keepAlive(1);
+    });
     this.#socket.on("data", (bytes: Buffer) => this.#read(bytes));
     this.#socket.on("error", (error) => this.#end(this.#explain(error.message)));
     this.#socket.on("close", () => this.#end(this.#explain("the server closed the connection")));
