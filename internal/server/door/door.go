@@ -252,6 +252,7 @@ func (d *Door) sweep() {
 				conn.drop()
 			}
 		}
+		d.renewStandbys(now)
 		d.forgetIdle(now)
 	}
 }

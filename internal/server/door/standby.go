@@ -1,7 +1,10 @@
 package door
 
 import (
+	"math"
+	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -13,11 +16,15 @@ const (
 	dropStandbysAt   = 0.9
 )
 
+// A session ticket lasts six days, and comes only with a handshake. So each standby is told to leave, at random between
+// renewStandbyAfter and twice that. Its replacement brings the ticket that its terminal will need after a blackout.
+const renewStandbyAfter = 48 * time.Hour
+
 // standbys are the sessions that wait for another server to fall silent. No
 // leader knows of them, and nothing is sent on them until then.
 type standbys struct {
 	mu      sync.Mutex
-	waiting map[domain.ServerID]map[*session]struct{} // by the server that they stand by for
+	waiting map[domain.ServerID]map[*session]time.Duration // by the server that they stand by for, with when each is renewed
 }
 
 func (d *Door) filesOver(share float64) bool {
@@ -46,12 +53,33 @@ func (d *Door) standBy(s *session, server domain.ServerID) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.waiting == nil {
-		b.waiting = map[domain.ServerID]map[*session]struct{}{}
+		b.waiting = map[domain.ServerID]map[*session]time.Duration{}
 	}
 	if b.waiting[server] == nil {
-		b.waiting[server] = map[*session]struct{}{}
+		b.waiting[server] = map[*session]time.Duration{}
 	}
-	b.waiting[server][s] = struct{}{}
+	b.waiting[server][s] = d.now() + renewStandbyAfter + rand.N(renewStandbyAfter)
+}
+
+func (d *Door) renewStandbys(now time.Duration) {
+	for _, s := range d.standbys.due(now) {
+		s.out.post(func(m *mail) { m.leave = true })
+	}
+}
+
+// due returns each session once.
+func (b *standbys) due(now time.Duration) (due []*session) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, sessions := range b.waiting {
+		for s, at := range sessions {
+			if at <= now {
+				due = append(due, s)
+				sessions[s] = math.MaxInt64
+			}
+		}
+	}
+	return due
 }
 
 // standDown reports whether the session was a standby until now.

@@ -55,6 +55,22 @@ func TestAStandbyIsToldOnceAndIsPresentOnlyWhenItListens(t *testing.T) {
 	})
 }
 
+func TestAStandbyIsRenewedBeforeItsTicketExpires(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		idle, promoted := r.standBy(alice, 2), r.standBy(bob, 2)
+		promoted.Send(&pb.ClientBatch{Hello: &pb.Hello{Listen: true}, Requests: payRequests(1)})
+		promoted.responses(1)
+		r.door.renewStandbys(r.door.now() + 24*time.Hour)
+		if idle.ping().Leave {
+			t.Fatal("it was told to leave after a day")
+		}
+		r.door.renewStandbys(r.door.now() + 5*24*time.Hour)
+		if !idle.ping().Leave || promoted.ping().Leave {
+			t.Error("after five days the standby must be told to leave, and not the one that has taken over")
+		}
+	})
+}
+
 func TestAStandbyMustNameAnotherServer(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
 		for _, hello := range []*pb.Hello{{StandbyFor: 1}, {StandbyFor: 5}, {StandbyFor: 1<<16 + 2}, {StandbyFor: 2, Listen: true}} {
