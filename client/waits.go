@@ -27,7 +27,7 @@ type SlowPayment struct {
 	StagesUS map[string]int64 `json:"stages_us"`
 	// LastVoter is nil if there was no vote.
 	LastVoter *Terminal `json:"last_voter,omitempty"`
-	// AwaitedShards are the other shards that it waited for longest. At a door, it is the coordinator.
+	// AwaitedShards are those that it waited for longest. At a door, it is the coordinator.
 	AwaitedShards []uint32 `json:"awaited_shards,omitempty"`
 }
 

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -30,6 +29,7 @@ type passage struct{ arrived, proposed, replicated, applied time.Duration }
 type milestones struct {
 	proposal, lastVote passage
 	voter              domain.TerminalID
+	preparing          []domain.ShardID // after the last of those two
 	decided            time.Duration
 }
 
@@ -63,12 +63,13 @@ func (t *tracer) noteCall(a *ask, result shard.Result) {
 	switch a.call.Request.(type) {
 	case *call.Pay:
 		if result.Payment != nil && !result.Repeat && len(t.open) < maxTraced {
-			t.open[result.Payment] = &milestones{proposal: passed}
+			t.open[result.Payment] = &milestones{proposal: passed, preparing: result.Payment.Preparing()}
 		}
 	case *call.Vote:
 		if m := t.open[result.Payment]; m != nil && m.decided == 0 && passed.arrived >= m.lastVote.arrived {
 			m.lastVote = passed
 			m.voter = a.call.Caller
+			m.preparing = result.Payment.Preparing()
 		}
 	}
 }
@@ -103,7 +104,7 @@ func (l *Leader) traceDelivery(p *commit.Payment) {
 
 	l.Trace.Record(&traced, func() []domain.ShardID {
 		if traced.Stages[trace.Prepare] > traced.Stages[trace.Deliver] {
-			return slices.DeleteFunc(p.AskedShards(), func(s domain.ShardID) bool { return s == l.shard.Self })
+			return m.preparing
 		} else if traced.Stages[trace.Deliver] > 0 {
 			return []domain.ShardID{l.tracer.acker}
 		}

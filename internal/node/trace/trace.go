@@ -41,7 +41,7 @@ var Stages = [stages]struct{ Name, Meaning string }{
 	Voters:     {"voters", "until the last vote arrives: thinking, and the way there and back"},
 	VoteQueue:  {"vote_queue", "that vote waits for an entry"},
 	VoteLog:    {"vote_log", "until that entry is replicated and applied"},
-	Prepare:    {"prepare", "other shards hold their debits, and their yes is logged here"},
+	Prepare:    {"prepare", "until every debit is held: on another shard, or after a wait for a lease"},
 	Deliver:    {"deliver", "other shards log the decision, and the last acknowledgement arrives"},
 	Answer:     {"answer", "that acknowledgement waits to be read"},
 	OtherShard: {"other_shard", "within prepare and deliver: a link's message is queued, logged and applied"},

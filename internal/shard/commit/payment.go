@@ -198,9 +198,9 @@ func (p *Payment) prepare(part items) *Prepare {
 // Parties returns everyone who must say yes, the proposer first.
 func (p *Payment) Parties() []domain.TerminalID { return p.parties }
 
-// AskedShards returns those that have been asked to prepare something.
-func (p *Payment) AskedShards() (shards []domain.ShardID) {
-	for shard := range p.byShard(p.asked) {
+// Preparing returns the shards that have been asked to prepare something, and have yet to say yes.
+func (p *Payment) Preparing() (shards []domain.ShardID) {
+	for shard := range p.byShard(p.asked &^ p.prepared) {
 		shards = append(shards, shard)
 	}
 	return shards
@@ -232,9 +232,7 @@ func (p *Payment) Detail(acknowledged func(domain.ShardID) uint64) *domain.Payme
 		}
 	}
 	if !p.Final() {
-		for shard := range p.byShard(p.asked &^ p.prepared) {
-			d.AwaitedShards = append(d.AwaitedShards, shard)
-		}
+		d.AwaitedShards = p.Preparing()
 	}
 	for _, sent := range p.owed {
 		if acknowledged(sent.to) < sent.number {

@@ -1596,7 +1596,7 @@ type SlowPayment struct {
 	// By name. `tollgate slow --help` explains them.
 	StagesUs  map[string]int64 `protobuf:"bytes,4,rep,name=stages_us,json=stagesUs,proto3" json:"stages_us,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	LastVoter *Terminal        `protobuf:"bytes,5,opt,name=last_voter,json=lastVoter,proto3" json:"last_voter,omitempty"`
-	// The other shards that it waited for longest. At a door, the coordinator.
+	// The shards that it waited for longest. At a door, the coordinator.
 	AwaitedShards []uint32 `protobuf:"varint,6,rep,packed,name=awaited_shards,json=awaitedShards,proto3" json:"awaited_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
