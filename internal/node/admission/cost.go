@@ -26,6 +26,11 @@ func PaymentCost(t *domain.Terms) int {
 	return 1 + (len(t.Legs)+len(t.Fences))/4 + VotersAtMost(t)/2
 }
 
+// InvitationsCost is what a proposal costs the doors, which write out its terms for each voter.
+func InvitationsCost(t *domain.Terms) int {
+	return (1 + (len(t.Legs)+len(t.Fences))/4) * VotersAtMost(t)
+}
+
 // Cost returns roughly what a request costs a leader, counted in small payments.
 func Cost(request call.Request) int {
 	switch r := request.(type) {

@@ -118,5 +118,8 @@ func (l *Leader) cost(request call.Request) int {
 		count := l.shard.Ledger.Recent().Count
 		return 1 + int(min((count-min(count, r.Cursor))/16, 127))
 	}
+	if r, ok := request.(*call.Pay); ok && crowded(r) {
+		return admission.Cost(r) + admission.InvitationsCost(&r.Terms)
+	}
 	return admission.Cost(request)
 }

@@ -19,7 +19,9 @@ func (l *Leader) receivePay(a *ask, r *call.Pay) {
 	}
 	// A fence on another shard cannot be checked here. A false one aborts its payment, and so loses the deposit.
 	class := call.Proposal
-	if len(r.Terms.Fences) > 0 && !l.claims[claimOf(a.call)] {
+	if crowded(r) {
+		class = call.Other
+	} else if len(r.Terms.Fences) > 0 && !l.claims[claimOf(a.call)] {
 		expedited := l.queue.Expedite(a.call.Caller.Member(), admission.PaymentCost(&r.Terms), l.Clock.Now())
 		if expedited {
 			class = l.claim(a, true)
@@ -27,6 +29,10 @@ func (l *Leader) receivePay(a *ask, r *call.Pay) {
 	}
 	l.enqueueWithDeposit(a, class, paymentBytes(&r.Terms))
 }
+
+// crowded reports whether a payment's invitations cost much more than it does. Such a payment is Other work, which
+// has a total rate. Otherwise a leader could send invitations far faster than doors can write them.
+func crowded(r *call.Pay) bool { return admission.InvitationsCost(&r.Terms) > 8 }
 
 func (l *Leader) receiveCancel(a *ask, r *call.Cancel) {
 	if p := l.shard.Coordinator.FindOpen(r.ID); p != nil {
