@@ -23,6 +23,8 @@ type door struct {
 	*processor
 	id      domain.ServerID
 	callers map[domain.TerminalID]*caller
+	credit  admission.Credit
+	members map[domain.MemberID]*admission.Account
 
 	inbox   mailbox[peer.Message]
 	outbox  []fromDoor
@@ -37,6 +39,8 @@ type caller struct {
 	*door
 	limits             domain.CallerLimits
 	budget             ratelimit.Bucket
+	debtor             admission.Debtor
+	nap                time.Duration
 	newWork, finishing admission.Window[*request]
 	impoliteUntil      time.Duration
 	tending            *task
@@ -73,7 +77,7 @@ type batch struct {
 }
 
 func newDoor(w *world, id domain.ServerID) *door {
-	d := &door{processor: &processor{world: w}, id: id, callers: map[domain.TerminalID]*caller{}}
+	d := &door{processor: &processor{world: w}, id: id, callers: map[domain.TerminalID]*caller{}, members: map[domain.MemberID]*admission.Account{}}
 	d.inbox.reader = d.newTask(d.hearLeader)
 	d.flusher = d.newTask(func() {
 		w.leader.inbox.post(d.processor, d.outbox)
@@ -92,6 +96,10 @@ func (d *door) accept(client *client, s stream) {
 		c = &caller{door: d, limits: limits, newWork: admission.NewWindow[*request](limits.InFlight, admission.Unproven),
 			finishing: admission.NewWindow[*request](backlog, admission.UnprovenFinishing)}
 		c.finishing.Roomy = true
+		if d.members[client.id.Member()] == nil {
+			d.members[client.id.Member()] = new(admission.Account)
+		}
+		c.debtor.Account = d.members[client.id.Member()]
 		c.tending = d.newTask(c.tend)
 		d.callers[client.id] = c
 	}
@@ -119,6 +127,12 @@ func (c *connection) read() {
 		c.reader.wakeAt(c.now + wait)
 		return
 	}
+	if wait := c.credit.Wait(&c.debtor, c.now); wait > 0 {
+		c.nap = min(max(2*c.nap, time.Millisecond), time.Second)
+		c.reader.wakeAt(c.now + min(wait+time.Millisecond, c.nap))
+		return
+	}
+	c.nap = 0
 	c.spend(packetCost)
 	requests := c.unread[:min(len(c.unread), maxBatch)]
 	c.unread = c.unread[len(requests):]
@@ -150,6 +164,7 @@ func (c *caller) charge(requests int) {
 func (c *caller) offer(r *request) {
 	c.spend(requestCost)
 	r.arrived = c.now
+	c.credit.Charge(&c.debtor, admission.CreditCost(r.call.Request), c.now)
 	r.window = &c.newWork
 	if r.call.Class() == call.Finishing {
 		r.window = &c.finishing
@@ -234,6 +249,9 @@ func passing(p *domain.Problem) bool {
 }
 
 func (r *request) finish() {
+	if p, refused := r.answer.(*domain.Problem); !refused || p.Reason != domain.Overloaded && p.Reason != domain.Quota {
+		r.on.credit.Refund(&r.on.debtor, admission.CreditCost(r.call.Request))
+	}
 	r.on.unsent.answered = append(r.on.unsent.answered, r)
 	r.on.writer.wake()
 }

@@ -73,7 +73,7 @@ type metered struct {
 func (s *metered) Read(b []byte) (int, error) {
 	if s.queue == nil {
 		s.repay()
-	} else if s.debt > 0 || s.queue.Backlog() > maxBacklog { // TLS answers some records by itself, which no outbox bounds
+	} else if s.debt > 0 || s.caller.inDebt.Load() && !s.closed.Load() || s.queue.Backlog() > maxBacklog { // TLS answers some records by itself, which no outbox bounds
 		s.halted = true
 		return 0, netpoll.ErrWouldBlock
 	}
@@ -89,6 +89,14 @@ func (s *metered) Read(b []byte) (int, error) {
 func (s *metered) repay() {
 	for ; s.debt > 0 && !s.closed.Load(); s.debt -= time.Second {
 		time.Sleep(min(s.debt, time.Second))
+	}
+	// Refunds may end the wait for credit at any time, so it is looked at again, ever less often.
+	for nap := time.Millisecond; !s.closed.Load(); nap = min(2*nap, time.Second) {
+		wait := s.door.creditWait(s.caller)
+		if wait == 0 {
+			break
+		}
+		time.Sleep(min(wait+time.Millisecond, nap))
 	}
 	if s.queue != nil {
 		s.queue.Wait()

@@ -41,6 +41,7 @@ const (
 type member struct {
 	share    netpoll.Share // of the poller
 	pressure admission.Pressure
+	account  admission.Account
 }
 
 // A caller is one identity, over all its connections to this door. It outlives
@@ -52,6 +53,9 @@ type caller struct {
 	limits    domain.CallerLimits
 	receiving chan struct{}
 	window    atomic.Int32 // the size of newWork, for its streams to be told
+
+	debtor admission.Debtor
+	inDebt atomic.Bool // it may have to wait for credit
 
 	mu        sync.Mutex
 	revoked   bool       // as far as its connections have found
@@ -75,6 +79,7 @@ func (d *Door) newCaller(who identity.Identity) *caller {
 	c := &caller{id: who.Terminal, gateway: who.Role == identity.RoleGateway, limits: d.Limits.Gateway, receiving: make(chan struct{}, maxReceiving)}
 	shared, _ := d.members.LoadOrStore(c.id.Member(), new(member))
 	c.member = shared.(*member)
+	c.debtor.Account = &c.member.account
 	if who.Role == identity.RoleTerminal {
 		c.limits = d.Limits.Terminal
 	}

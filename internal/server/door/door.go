@@ -61,6 +61,7 @@ type Door struct {
 	parking  parking
 	counts   counts
 	refusals refusals
+	credit   credit
 	sender   sender
 	standbys standbys
 

@@ -121,7 +121,7 @@ func (f *frames) step() (rest func()) {
 	switch pause, err := f.session.step(); {
 	case err != nil:
 		return func() { f.end(err) }
-	case pause > 0 || f.session.out.full():
+	case pause > 0 || f.conn.caller().inDebt.Load() || f.session.out.full():
 		return func() {
 			f.conn.under.debt = pause
 			f.conn.under.repay()

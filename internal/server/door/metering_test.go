@@ -64,19 +64,21 @@ func TestABatchThatComesWithAPauseEndsItsSessionOnce(t *testing.T) {
 	r.wantServed(bob)
 }
 
+// sleepers counts the connections that are waiting to be read again.
+func sleepers() int {
+	stacks := make([]byte, 4<<20)
+	all := strings.Split(string(stacks[:runtime.Stack(stacks, true)]), "\n\n")
+	return len(slices.DeleteFunc(all, func(s string) bool {
+		return !strings.Contains(s, "[sleep") || !strings.Contains(s, "(*metered)")
+	}))
+}
+
 // Each new connection may read once, so a debt can grow faster than it is paid.
 func TestAClosedConnectionDoesNotSleepOffItsDebt(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
 		r.connect(alice, false)
 		caller := r.door.caller(alice.Terminal)
 		caller.charge(time.Hour, r.door.now())
-		sleepers := func() int {
-			stacks := make([]byte, 4<<20)
-			all := strings.Split(string(stacks[:runtime.Stack(stacks, true)]), "\n\n")
-			return len(slices.DeleteFunc(all, func(s string) bool {
-				return !strings.Contains(s, "[sleep") || !strings.Contains(s, "(*metered)")
-			}))
-		}
 		before := sleepers()
 		for n := 1; n <= 4; n++ {
 			if r.frames {

@@ -20,6 +20,7 @@ type request struct {
 	caller  *caller
 	call    call.Request
 	arrived time.Duration
+	cost    int // to its member's credit
 
 	// The answer goes to session under tag, or else to reply.
 	session *session
@@ -66,6 +67,8 @@ func (r *request) submit(now time.Duration) {
 	// Counted first, so that Stop either waits for this request or is seen by it.
 	d.counts.inFlight.Add(1)
 	r.arrived = now
+	r.cost = admission.CreditCost(r.call)
+	d.chargeCredit(c, r.cost, now)
 	if d.stopping.Err() != nil {
 		r.finish(d.stopped())
 		return
@@ -145,6 +148,7 @@ func passing(p *domain.Problem) bool {
 
 func (r *request) finish(answer call.Answer) {
 	r.door.countRefusal(r.caller, answer)
+	r.door.refundCredit(r.caller, r.cost, answer)
 	if r.session == nil {
 		r.reply <- answer
 	} else {

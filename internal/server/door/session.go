@@ -30,6 +30,7 @@ type session struct {
 	carrier    carrier
 	decode     func([]byte) *domain.Problem // into batch
 	batch      wire.Batch                   // the one being taken
+	batchBytes int
 	out        outbox
 	begun      bool
 	standbyFor domain.ServerID // or zero; only the reader uses it
@@ -41,6 +42,7 @@ func (d *Door) newSession(conn *conn, carrier carrier) *session {
 	s.decode = func(data []byte) (p *domain.Problem) {
 		c, began := s.conn.caller(), d.now()
 		s.batch, p = wire.BatchIn(d.Topology, c.id, data)
+		s.batchBytes = len(data)
 		c.chargeDecoding(len(data), len(s.batch.Asks), began, d.now())
 		return p
 	}
@@ -140,7 +142,8 @@ func (s *session) take() (pause time.Duration) {
 		if a.Problem == nil {
 			s.newRequest(a).submit(now)
 		} else {
-			d.countRefusal(s.conn.caller(), a.Problem)
+			d.countRefusal(c, a.Problem)
+			d.chargeCredit(c, 1+s.batchBytes/len(s.batch.Asks)/bytesPerRequest, now)
 			s.out.respond(response{tag: a.Tag, weight: 1, answer: a.Problem})
 		}
 	}

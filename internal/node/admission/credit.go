@@ -1,0 +1,96 @@
+package admission
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+)
+
+// Credit is counted as cost is, in small payments.
+const (
+	// firstCredit is what a member may have unanswered at a door, or have had refused, before any of its callers waits.
+	firstCredit = 4096
+	// mostCredit is what it can save up by keeping calls under way that are then served.
+	mostCredit = 4 * firstCredit
+	// creditPerSecond is what a door gives back to all members together. So it bounds the work that a door does in vain.
+	creditPerSecond = 60_000
+	refillEvery     = time.Second / creditPerSecond
+	// smallDebt is what a caller may owe and never wait, so that a flood does not stop its member's other terminals.
+	smallDebt = 32
+	// mostCharged keeps one window of the largest calls, if a leader refuses them, from stopping a polite caller for seconds.
+	mostCharged = 8
+)
+
+// CreditCost returns what a request is charged.
+func CreditCost(request call.Request) int { return min(Cost(request), mostCharged) }
+
+// Credit decides when a door stops reading a member's callers. Each request is charged when it
+// is read, and refunded when it is served. So useful work is not limited, and a flood costs the
+// door what it is served and creditPerSecond more, however many callers and members make it.
+type Credit struct {
+	// Invariant: these are the accounts that are marked short, and every account below firstCredit is.
+	short    []*Account
+	refilled time.Duration
+}
+
+// An Account is one member's credit at one door. Its zero value is ready.
+type Account struct {
+	charged, paid int64 // ever; the balance is firstCredit + paid - charged
+	short         bool
+}
+
+// A Debtor is one caller of a member.
+type Debtor struct {
+	Account *Account
+	owes    int64 // since it last had to wait
+	turn    int64 // it waits until its account has paid so much, so a member's callers go on one at a time
+}
+
+// Charge is for requests that have been read, and reports whether the caller must now Wait.
+func (c *Credit) Charge(d *Debtor, cost int, now time.Duration) (waits bool) {
+	c.refill(now)
+	a := d.Account
+	a.charged += int64(cost)
+	d.owes += int64(cost)
+	if a.charged > a.paid && !a.short {
+		a.short = true
+		c.short = append(c.short, a)
+	}
+	if a.charged-firstCredit > a.paid && d.owes > smallDebt {
+		d.turn = a.charged - firstCredit
+		d.owes = 0
+	}
+	return d.turn > a.paid
+}
+
+// Refund is for a request that was served.
+func (c *Credit) Refund(d *Debtor, cost int) {
+	a := d.Account
+	a.paid = min(a.paid+int64(cost), a.charged+mostCredit-firstCredit)
+	d.owes = max(d.owes-int64(cost), 0)
+}
+
+// Wait returns how long a caller has yet to wait, if nothing is refunded and no other member runs short.
+func (c *Credit) Wait(d *Debtor, now time.Duration) time.Duration {
+	c.refill(now)
+	return time.Duration(max(d.turn-d.Account.paid, 0)) * time.Duration(len(c.short)) * refillEvery
+}
+
+// refill shares out what has come due, equally between the accounts that need it.
+func (c *Credit) refill(now time.Duration) {
+	due := int64((now - c.refilled) / refillEvery)
+	if due < int64(len(c.short)) {
+		return
+	}
+	c.refilled += time.Duration(due) * refillEvery
+	slices.SortFunc(c.short, func(a, b *Account) int { return cmp.Compare(a.charged-a.paid, b.charged-b.paid) })
+	for i, a := range c.short {
+		given := min(due/int64(len(c.short)-i), max(a.charged-a.paid, 0))
+		a.paid += given
+		due -= given
+		a.short = a.charged > a.paid
+	}
+	c.short = slices.DeleteFunc(c.short, func(a *Account) bool { return !a.short })
+}

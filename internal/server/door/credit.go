@@ -1,0 +1,57 @@
+package door
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
+)
+
+// credit is what members may waste at this door. It guards their accounts and their callers' debts.
+type credit struct {
+	mu sync.Mutex // nothing is taken under it
+	admission.Credit
+}
+
+// chargeCredit is for what has been read. Operators are never made to wait.
+func (d *Door) chargeCredit(c *caller, cost int, now time.Duration) {
+	if c.id.Operator() {
+		return
+	}
+	d.credit.mu.Lock()
+	defer d.credit.mu.Unlock()
+	c.inDebt.Store(d.credit.Charge(&c.debtor, cost, now))
+}
+
+// refundCredit gives back a request's cost, unless it was refused for want of room or budget.
+func (d *Door) refundCredit(c *caller, cost int, answer call.Answer) {
+	if p, ok := answer.(*domain.Problem); ok && wasted(p) {
+		return
+	}
+	d.credit.mu.Lock()
+	defer d.credit.mu.Unlock()
+	d.credit.Refund(&c.debtor, cost)
+}
+
+// wasted reports whether a refusal was one that no leader's budget has paid for. An outage is not the caller's doing.
+func wasted(p *domain.Problem) bool {
+	switch p.Reason {
+	case domain.Overloaded, domain.Quota, domain.Malformed, domain.Unbalanced, domain.BadAmount, domain.TooLarge, domain.NotPermitted, domain.Revoked:
+		return true
+	}
+	return false
+}
+
+// creditWait returns how long it may be until the caller's connections are read again.
+func (d *Door) creditWait(c *caller) time.Duration {
+	if !c.inDebt.Load() {
+		return 0
+	}
+	d.credit.mu.Lock()
+	defer d.credit.mu.Unlock()
+	wait := d.credit.Wait(&c.debtor, d.now())
+	c.inDebt.Store(wait > 0)
+	return wait
+}

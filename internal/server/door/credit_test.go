@@ -1,0 +1,50 @@
+package door
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// The member starts with a debt of hours, so that no clock is needed.
+func TestAMemberThatIsOutOfCreditHasOnlyItsQuietCallersRead(t *testing.T) {
+	for name, request := range map[string]*pb.Request{"refused": payRequest(1), "malformed": {Tag: 1}} {
+		t.Run(name, func(t *testing.T) {
+			overBoth(t, func(t *testing.T, r *rig) {
+				r.backend.answerWith(func(c call.Call) call.Answer {
+					if c.Caller.Number() > 1 {
+						return domain.Refuse(domain.Overloaded, "wait")
+					}
+					return commitAll(c)
+				})
+				spender, flooder := identity.Terminal(domain.Terminal(1, 2)), identity.Terminal(domain.Terminal(1, 3))
+				r.connect(spender, false)
+				r.door.chargeCredit(r.door.caller(spender.Terminal), 1<<31-1, r.door.now())
+
+				s := r.connect(flooder, false)
+				c := r.door.caller(flooder.Terminal)
+				batch := slices.Repeat([]*pb.Request{request}, 100)
+				s.send(batch...)
+				s.responses(len(batch))
+				r.eventually("the flooder has to wait for hours", func() bool { return r.door.creditWait(c) > time.Hour })
+
+				s.send(payRequest(2)) // a read that had begun may still take this
+				r.eventually("its connection rests", func() bool { return sleepers() > 0 })
+				quiet := r.connect(alice, false)
+				for n := range 100 {
+					if got := quiet.do(payRequest(n)); got.GetPayment() == nil {
+						t.Fatalf("its member's quiet terminal got {%v}", got)
+					}
+				}
+				r.wantServed(bob)
+				c.hangUp()
+				r.eventually("nothing is kept for it", func() bool { return sleepers()+len(c.allSessions()) == 0 })
+			})
+		})
+	}
+}
