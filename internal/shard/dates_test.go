@@ -14,12 +14,12 @@ func TestAClockThatIsSetBackLowersTheBoundUntilItsPostingsAreSealed(t *testing.T
 	k.dates.note(30, 1, 2) // no posting has this date
 	k.dates.note(40, 60, 2)
 	for _, step := range []struct {
-		sealed uint64
-		from   domain.WallTime
-	}{{0, 50}, {10, 50}, {29, 50}, {30, 60}} {
+		sealed   uint64
+		from, by domain.WallTime
+	}{{0, 50, 200}, {10, 50, 200}, {29, 50, 200}, {30, 60, 60}} {
 		k.dates.forget(step.sealed)
-		if k.UnsealedFrom() != step.from || k.dates.latest != 200 {
-			t.Errorf("after posting %d the bounds are %d and %d, want %d and 200", step.sealed, k.UnsealedFrom(), k.dates.latest, step.from)
+		if from, by := k.UnsealedDates(); from != step.from || by != step.by {
+			t.Errorf("after posting %d the bounds are %d and %d, want %d and %d", step.sealed, from, by, step.from, step.by)
 		}
 	}
 }

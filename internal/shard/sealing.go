@@ -38,7 +38,7 @@ type Segment struct {
 	Below domain.IDTime
 	// It has the postings after the last segment's, through this one.
 	Postings uint64
-	// None of those is dated before PostedFrom. No posting of this segment or an earlier one is dated after PostedBy.
+	// None of those is dated before PostedFrom, or after PostedBy.
 	PostedFrom, PostedBy domain.WallTime
 
 	Begun   domain.WallTime
@@ -247,8 +247,7 @@ func (s *Shard) beginSegmentIfDue(window time.Duration) {
 		return
 	}
 	k.Begun = Segment{Number: k.Sealed.Number + 1, Below: k.Floor, Postings: postings, Begun: s.Now.Wall, Version: s.Version}
-	k.Begun.PostedFrom = k.UnsealedFrom()
-	k.Begun.PostedBy = k.dates.latest
+	k.Begun.PostedFrom, k.Begun.PostedBy = k.UnsealedDates()
 	k.begunBy = k.passed
 	s.Ledger.Seal(postings)
 }

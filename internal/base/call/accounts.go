@@ -33,11 +33,9 @@ type (
 		OnAccount
 		Cursor uint64 // zero for the first page
 		Limit  int
-		// From, unless it is zero, ends the statement at the first posting that is dated before it.
-		From domain.WallTime
-		// Until, unless it is zero, skips postings until one is dated before it. It is set for the
-		// first page, and after each that was Seeking. Then Cursor may be the number of any posting.
-		Until domain.WallTime
+		// It has the postings that are dated from From, and before Until. Zero leaves that end open.
+		// With either, a page may end during a search, so Cursor may be the number of any account's posting.
+		From, Until domain.WallTime
 	}
 	// Feed is answered with *domain.Postings from one shard, oldest first.
 	Feed struct {

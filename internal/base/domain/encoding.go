@@ -140,6 +140,7 @@ func (p *Posting) Fields(c *codec.Coder) {
 	c.Fixed(p.Currency[:])
 	p.Balance.Fields(c)
 	codec.Int(c, &p.At)
+	codec.Int(c, &p.SetBack)
 }
 
 func (p *Postings) Fields(c *codec.Coder) {
@@ -147,7 +148,6 @@ func (p *Postings) Fields(c *codec.Coder) {
 	codec.Slice(c, &p.Postings)
 	codec.Uint(c, &p.Cursor)
 	c.Bool(&p.More)
-	c.Bool(&p.Seeking)
 }
 
 func (l *Lease) Fields(c *codec.Coder) {

@@ -101,6 +101,8 @@ type Posting struct {
 	Currency Currency
 	Balance  Sum
 	At       WallTime
+	// SetBack is how far At is before the latest date of the shard's earlier postings. It is zero unless a clock was set back.
+	SetBack time.Duration
 }
 
 // Postings are a page from one shard.
@@ -109,7 +111,6 @@ type Postings struct {
 	Postings []Posting
 	Cursor   uint64 // for the next request
 	More     bool
-	Seeking  bool // the newest posting of a statement's range has yet to be found
 }
 
 // A Lease is the right to one slot of a resource.

@@ -60,10 +60,10 @@ func (l *load) readHistory() {
 	t.send(pick(l.world, l.servers...), request, ignore)
 }
 
-// readRange follows a statement's cursors, each at any door, until the start of its range is found.
+// readRange follows a statement's cursors, each at any door, to its end or for a few pages with postings.
 func (l *load) readRange(t *terminal, request call.Statement) {
 	t.send(pick(l.world, l.servers...), &request, func(answer call.Answer) {
-		if page, ok := answer.(*domain.Postings); ok && page.Seeking {
+		if page, ok := answer.(*domain.Postings); ok && page.More && (len(page.Postings) == 0 || l.chance(0.5)) {
 			next := request
 			next.Cursor = page.Cursor
 			l.readRange(t, next)
@@ -203,54 +203,46 @@ func (r *historyRules) checkFeed(caller domain.TerminalID, request *call.Feed, p
 	}
 }
 
+// checkStatement wants exactly the account's postings that are in the range of dates, from the request's cursor down to the page's.
 func (r *historyRules) checkStatement(request *call.Statement, page *domain.Postings, before []domain.Posting, took time.Duration) {
-	all, next := r.payments.postings[page.Shard], request.Cursor
-	if request.Cursor == 0 || request.Until != 0 {
-		// The start is looked for. It is no older than it was when the question was asked.
-		next = 0
-		tooNew := func(p domain.Posting) bool {
-			return request.Until != 0 && p.At >= request.Until || request.Cursor != 0 && p.Number > request.Cursor
-		}
-		for _, p := range before {
-			if p.Account == request.Account && !tooNew(p) {
-				next = p.Number
-			}
-		}
-		if page.Seeking {
-			r.world.counts["pages spent seeking"]++
-			advances := request.Cursor == 0 || page.Cursor < request.Cursor
-			if request.Until == 0 || page.Cursor < next || !advances || !page.More || len(page.Postings) > 0 {
-				r.world.fail("history", "%+v should begin at posting %d, and is %+v", request, next, page)
-			}
-			return
-		}
-		if len(page.Postings) > 0 && page.Postings[0].Number > next && !tooNew(page.Postings[0]) {
-			next = page.Postings[0].Number
-		}
-		// An empty page does not say where it began. That may be at a posting since the question, if a clock was set back.
-		for _, p := range all[len(before):] {
-			if len(page.Postings) == 0 && p.Account == request.Account && !tooNew(p) && p.At < request.From {
-				next = p.Number
-			}
+	all, top := r.payments.postings[page.Shard], request.Cursor
+	if top == 0 { // it is no older than the question
+		top = uint64(len(before))
+		if len(page.Postings) > 0 {
+			top = max(top, page.Postings[0].Number)
 		}
 	}
-	tooOld := func() bool { return next != 0 && all[next-1].At < request.From }
-	for _, got := range page.Postings {
-		if next == 0 || got != all[next-1] || got.Account != request.Account || tooOld() {
-			r.world.fail("history", "%+v has %+v for posting %d", request, got, next)
-			return
+	wanted := func(p domain.Posting) bool {
+		return p.Account == request.Account && (request.From == 0 || p.At >= request.From) && (request.Until == 0 || p.At < request.Until)
+	}
+	var want []domain.Posting
+	for _, p := range slices.Backward(all[min(page.Cursor, top):top]) {
+		if wanted(p) {
+			want = append(want, p)
 		}
-		next = got.Previous
 	}
-	if tooOld() && !page.More {
-		next = 0
+	advances := request.Cursor == 0 || page.Cursor < request.Cursor
+	if !slices.Equal(page.Postings, want) || len(want) > request.Limit || !advances || page.More != (page.Cursor != 0) {
+		r.world.fail("history", "%+v is %+v, where %+v is right", request, page, want)
+		return
 	}
-	least := request.Limit
-	if r.world.archives && took >= slowPage {
-		least = 1
+	if !page.More {
+		return
 	}
-	if page.Cursor != next || page.More != (next != 0) || page.More && len(page.Postings) < least {
-		r.world.fail("history", "%+v should go on at posting %d, and is %+v", request, next, page)
+
+	// Only a search for the next posting that is in the range, or a slow archive, can end a page early.
+	if len(want) == 0 {
+		r.world.counts["pages spent seeking"]++
+		if request.From == 0 && request.Until == 0 {
+			r.world.fail("history", "%+v has nothing to search for, and is %+v", request, page)
+		}
+		return
+	}
+	next := want[len(want)-1].Previous
+	searched := next != 0 && !wanted(all[next-1])
+	short := len(want) < request.Limit && !(r.world.archives && took >= slowPage)
+	if !searched && (page.Cursor != next || short) {
+		r.world.fail("history", "%+v should be full, and go on at posting %d, and is %+v", request, next, page)
 	}
 }
 

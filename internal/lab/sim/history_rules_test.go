@@ -16,7 +16,7 @@ func TestWrongPagesOfAStatementAreCaught(t *testing.T) {
 	from := func(number uint64) domain.Postings {
 		return domain.Postings{Postings: all[number-1 : number], Cursor: number - 1, More: true}
 	}
-	seeking := func(cursor uint64) domain.Postings { return domain.Postings{Cursor: cursor, More: true, Seeking: true} }
+	seeking := func(cursor uint64) domain.Postings { return domain.Postings{Cursor: cursor, More: true} }
 	for _, c := range []struct {
 		what    string
 		request call.Statement
@@ -30,6 +30,8 @@ func TestWrongPagesOfAStatementAreCaught(t *testing.T) {
 		{"a search that turns back", call.Statement{Cursor: 2, Until: 15, Limit: 1}, seeking(3), 0, true},
 		{"a search with nothing to look for", call.Statement{Limit: 1}, seeking(4), 0, true},
 		{"a last page with a cursor", call.Statement{From: 35, Limit: 2}, domain.Postings{Postings: all[3:], Cursor: 3}, 0, true},
+		{"an end before the range's last posting", call.Statement{From: 15, Limit: 4}, domain.Postings{Postings: all[3:]}, 0, true},
+		{"a posting that is too new", call.Statement{Cursor: 3, Until: 25, Limit: 1}, from(3), 0, true},
 		{"a short page that was slow", call.Statement{Limit: 2}, from(4), slowPage, false},
 		{"a short page that was quick", call.Statement{Limit: 2}, from(4), slowPage - 1, true},
 	} {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -30,8 +31,9 @@ func (o *Owners) Fields(c *codec.Coder) { codec.Uints(c, (*[]domain.MemberID)(o)
 type postings struct {
 	dirty  *rows.DirtySet
 	count  uint64
-	sealed uint64 // the postings through this one are in segments, or on their way there
-	tail   Page   // the last page, while it is not full
+	sealed uint64          // the postings through this one are in segments, or on their way there
+	tail   Page            // the last page, while it is not full
+	latest domain.WallTime // of any posting
 
 	recent Recent
 	// The counts at the last two checkpoints. The older is certainly readable from the disk.
@@ -74,6 +76,7 @@ func (p *postings) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.count)
 	codec.Uint(c, &p.sealed)
 	p.tail.Fields(c)
+	codec.Int(c, &p.latest)
 }
 
 func (p *postings) load(dirty *rows.DirtySet) {
@@ -104,6 +107,8 @@ func (p *postings) checkpoint(w rows.Writer) {
 func (p *postings) append(posting domain.Posting) (number uint64) {
 	p.count++
 	posting.Number = p.count
+	p.latest = max(p.latest, posting.At)
+	posting.SetBack = time.Duration(p.latest - posting.At)
 	p.recent.append(posting)
 	p.tail = append(p.tail, posting)
 	if len(p.tail) == pageSize {

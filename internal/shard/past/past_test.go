@@ -24,7 +24,9 @@ type longLife struct {
 	shard    *shard.Shard
 	disk     countingDisk
 	now      time.Duration
+	wall     domain.WallTime
 	sealed   []shard.Segment
+	lastPage ledger.Page
 	segments int // that the last look-up read
 }
 
@@ -45,7 +47,10 @@ func newLongLife(t *testing.T) *longLife {
 	l.shard = shard.Load(0, domain.NewTopology([]domain.ShardID{0}), l.disk)
 	limits := domain.DefaultLimits().Shard
 	limits.Window, limits.SegmentRows, limits.MaxVoteTimeout = time.Second, 1, time.Hour
-	open := &call.OpenAccounts{Runs: []domain.AccountRun{{First: 1, Count: 2, AccountSettings: shardtest.Euros(1, 1e9)}}}
+	open := &call.OpenAccounts{Runs: []domain.AccountRun{
+		{First: 1, Count: 2, AccountSettings: shardtest.Euros(1, 1e9)},
+		{First: 3, Count: 1, AccountSettings: shardtest.Euros(2, 0)},
+	}}
 	l.shard.Apply(&shard.Entry{Version: version.This.Newest, Limits: &limits, Calls: []call.Call{{Caller: shardtest.Operator, Request: open}}})
 	return l
 }
@@ -69,7 +74,7 @@ func capture(id domain.PaymentID) call.Call {
 // second seals the segment that has been begun, and logs some calls.
 func (l *longLife) second(calls ...call.Call) {
 	l.now += time.Second
-	e := &shard.Entry{Version: version.This.Newest, Stamp: domain.Stamp{Lease: domain.LeaseTime(l.now)}, IDClock: domain.IDTime(0).Add(l.now), Calls: calls}
+	e := &shard.Entry{Version: version.This.Newest, Stamp: domain.Stamp{Lease: domain.LeaseTime(l.now), Wall: l.wall}, IDClock: domain.IDTime(0).Add(l.now), Calls: calls}
 	if k := &l.shard.Catalogue; k.Begun.Number > k.Sealed.Number {
 		e.Seal = &shard.Sealing{Seal: k.Begun.Seal()}
 		its := shard.RowsBetween(k.Sealed, k.Begun)
@@ -167,17 +172,20 @@ func TestOldPaymentsThatSettleTogetherShareTheirReadsOfTheDisk(t *testing.T) {
 }
 
 func (l *longLife) Posting(_ *shard.Segment, number uint64) (domain.Posting, error) {
-	var page ledger.Page
-	rows.Decode(nil, l.disk.Get(ledger.PageKey(number)), &page)
-	return page[number-page[0].Number], nil
+	if len(l.lastPage) == 0 || number < l.lastPage[0].Number || number > l.lastPage[len(l.lastPage)-1].Number {
+		rows.Decode(nil, l.disk.Memory.Get(ledger.PageKey(number)), &l.lastPage)
+	}
+	return l.lastPage[number-l.lastPage[0].Number], nil
 }
 
-func (l *longLife) LastBefore(g *shard.Segment, account domain.AccountID, _ domain.WallTime) (uint64, error) {
-	for number := g.Postings; ; number-- {
-		if posting, _ := l.Posting(g, number); posting.Account == account {
+func (l *longLife) LastBefore(g *shard.Segment, account domain.AccountID, t domain.WallTime) (uint64, error) {
+	before := shard.SegmentOn(l.disk.Memory, g.Number-1).Postings
+	for number := g.Postings; number > before; number-- {
+		if posting, _ := l.Posting(g, number); posting.Account == account && posting.At < t {
 			return number, nil
 		}
 	}
+	return 0, nil
 }
 
 // A replica that is catching up can seal a segment between a read's arrival and its turn.

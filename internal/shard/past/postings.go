@@ -1,7 +1,6 @@
 package past
 
 import (
-	"cmp"
 	"fmt"
 	"sort"
 
@@ -22,41 +21,6 @@ const (
 // slowBatch is how many postings are read from a slow segment between two looks at the time.
 const slowBatch = 8
 
-// statement follows an account's postings back from the cursor, or from its last.
-func (r *Reader) statement(request *call.Statement, last uint64) (call.Answer, error) {
-	notItsOwn := func() call.Answer {
-		return domain.Refuse(domain.Malformed, "the cursor is not from a statement of account %d: start again without one", request.Account)
-	}
-	out := &domain.Postings{Shard: r.Shard, Cursor: cmp.Or(request.Cursor, last)}
-	if out.Cursor > last {
-		return notItsOwn(), nil
-	}
-	out.Seeking = request.Until != 0
-	if err := r.seek(request, out); err != nil {
-		return nil, err
-	}
-	for out.Cursor != 0 && !out.Seeking && len(out.Postings) < request.Limit {
-		posting, err := r.posting(out.Cursor)
-		if err != nil {
-			return nil, err
-		}
-		if posting.Account != request.Account {
-			return notItsOwn(), nil
-		}
-		if request.From != 0 && posting.At < request.From {
-			out.Cursor = 0
-			break
-		}
-		out.Postings = append(out.Postings, posting)
-		out.Cursor = posting.Previous
-		if r.hurried() {
-			break
-		}
-	}
-	out.More = out.Cursor != 0
-	return out, nil
-}
-
 func (r *Reader) hurried() bool { return r.Hurried != nil && r.Hurried() }
 
 // posting returns one that exists.
@@ -65,6 +29,7 @@ func (r *Reader) posting(number uint64) (domain.Posting, error) {
 		return *r.Recent.At(number), nil
 	}
 	if number <= r.catalogue.Sealed.Postings {
+		r.rowsRead++
 		return r.Segments.Posting(r.segmentOf(number), number)
 	}
 	if len(r.page) == 0 || number < r.page[0].Number || number > r.page[len(r.page)-1].Number {

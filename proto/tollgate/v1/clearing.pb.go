@@ -572,8 +572,8 @@ type StatementRequest struct {
 	// At most 200, which is the default.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// A range of dates, in microseconds since 1970. Zero leaves that end open. Send the same with every page.
-	// The statement begins at the account's last posting that is dated before until_us, and goes back until
-	// it meets one that is dated before from_us, which it leaves out.
+	// The statement has the postings that are dated at or after from_us, and before until_us.
+	// A page may be short or empty, and still say that there is more.
 	FromUs        int64 `protobuf:"varint,4,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`
 	UntilUs       int64 `protobuf:"varint,5,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -291,8 +291,8 @@ export type StatementRequest = Message<"tollgate.v1.StatementRequest"> & {
 
   /**
    * A range of dates, in microseconds since 1970. Zero leaves that end open. Send the same with every page.
-   * The statement begins at the account's last posting that is dated before until_us, and goes back until
-   * it meets one that is dated before from_us, which it leaves out.
+   * The statement has the postings that are dated at or after from_us, and before until_us.
+   * A page may be short or empty, and still say that there is more.
    *
    * @generated from field: int64 from_us = 4;
    */
