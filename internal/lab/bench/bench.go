@@ -49,6 +49,8 @@ type Options struct {
 	Check check.Options
 	// Observe, if set, is shown every timed payment during Finish, one at a time and in no order.
 	Observe func(Timed)
+	// Observed, if set, is called after the last of those, without waiting for the check of the history.
+	Observed func()
 	// Log is told of progress.
 	Log io.Writer
 }
@@ -190,6 +192,10 @@ func (l *Load) Finish(ctx context.Context) (*Result, error) {
 		l.log("some profiles are missing: %v", err)
 	}
 
+	return l.result(ctx)
+}
+
+func (l *Load) settleAndCheck(ctx context.Context) (*check.Report, error) {
 	l.log("reading the final state")
 	var doors []pb.ClearingClient
 	for _, conn := range l.target.Conns {
@@ -199,23 +205,26 @@ func (l *Load) Finish(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	l.meter.stop()
-	return l.result()
+	l.log("checking the history")
+	return check.Run(l.History(), l.options.Check)
 }
 
 // result checks the history and tallies the records, side by side.
-func (l *Load) result() (*Result, error) {
-	l.log("checking the history")
+func (l *Load) result(ctx context.Context) (*Result, error) {
 	var (
 		group  errgroup.Group
 		report *check.Report
 		tally  *tally
 	)
 	group.Go(func() (err error) {
-		report, err = check.Run(l.History(), l.options.Check)
+		report, err = l.settleAndCheck(ctx)
 		return err
 	})
 	group.Go(func() (err error) {
 		tally, err = newTally(l.plan, l.target.Config.Topology(), l.History(), l.end, l.options.Observe)
+		if err == nil && l.options.Observed != nil {
+			l.options.Observed()
+		}
 		return err
 	})
 	if err := group.Wait(); err != nil {

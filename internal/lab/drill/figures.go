@@ -31,6 +31,9 @@ func (r *run) violate(format string, args ...any) {
 
 // figure reports a number, to three decimal places.
 func (r *run) figure(key string, value float64) {
+	if r.sayFigures {
+		r.say("%s is %.3f", key, value)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.result.Figures[key] = math.Round(1000*value) / 1000

@@ -20,6 +20,7 @@ const paymentsPerPart, terminalsPerPart = 1250, 2500
 type load struct {
 	*bench.Load
 	clean timeline // filled by finish
+	timed func()   // if set, finish calls it once clean is filled, and before the history has been checked
 }
 
 // workload returns the reference mix, at a rate that leaves room to recover. It
@@ -56,6 +57,11 @@ func (r *run) startLoad(w *workload.Workload, stall time.Duration) {
 	options := bench.Options{Workload: w, Cluster: r.cluster.Dir, Binary: r.Binary, Env: r.partEnv}
 	options.Parts = cmp.Or(r.parts, sized(r, 1, max(8, int(w.Payments.Rate.Peak()/paymentsPerPart), w.Size.Terminals/terminalsPerPart)))
 	options.Observe = func(t bench.Timed) { l.clean.add(t, plan, r.cluster.Topology) }
+	options.Observed = func() {
+		if l.timed != nil {
+			l.timed()
+		}
+	}
 	if !r.Untimed {
 		options.Check.Stall = stall
 	}

@@ -36,6 +36,7 @@ type age struct {
 
 // longLife takes a shard through a long history, and compares the end with the time just after its window first filled.
 func longLife(r *run) {
+	r.sayFigures = true // a late failure would otherwise lose half an hour
 	l := r.startLife()
 	stopPaying := l.pay(l.steady)
 	l.awaitArchive()
@@ -49,6 +50,7 @@ func longLife(r *run) {
 	l.awaitArchive()
 	l.auditAndBackUp()
 	old := l.measure()
+	l.compareSizes(young, old)
 	audit, backup := l.auditAndBackUp()
 	r.atMost("audit_s", audit.Seconds(), 30)
 	r.atMost("backup_s", backup.Seconds(), 30)
@@ -59,30 +61,39 @@ func longLife(r *run) {
 	l.restartAndReplace()
 	stopPaying()
 	l.checkBalances()
+	r.say("the gateways have made %d payments, and %d violations have been found so far", l.committed.Load(), r.result.Violations)
+	r.load.timed = func() { l.compareWaits(young.span, old.span, withFeeds, without) }
 	r.finish()
 	r.result.Committed += int(l.committed.Load())
 	r.figure("payments", float64(r.result.Committed))
 	// The archive has the opening balances too, and lacks the last window or so.
 	r.figure("bytes_per_payment", folderBytes(filepath.Join(r.cluster.Dir, clusterfile.LocalArchive))/float64(r.result.Committed))
+}
 
+func (l *life) compareWaits(young, old span, withFeeds, without []span) {
 	p99 := func(spans ...span) float64 {
-		return ms(r.load.clean.where(func(p payment) bool {
+		return ms(l.load.clean.where(func(p payment) bool {
 			return slices.ContainsFunc(spans, func(s span) bool { return s.holds(p.due) })
 		}).wait(0.99))
 	}
-	r.figure("p99_young_ms", p99(young.span))
-	r.figure("p99_old_ms", p99(old.span))
-	r.atMost("p99_growth_ratio", p99(old.span)/p99(young.span), 1.2)
-	r.atMost("feed_p99_ratio", p99(withFeeds...)/p99(without...), 1.2)
-	r.figure("rows_young_mb", young.rows/1e6)
-	r.figure("rows_old_mb", old.rows/1e6)
-	r.figure("memory_young_mb", young.memory/1e6)
-	r.figure("memory_old_mb", old.memory/1e6)
-	// A small run ends before any cache has filled, so its ratio has no target.
+	l.figure("p99_young_ms", p99(young))
+	l.figure("p99_old_ms", p99(old))
+	l.atMost("p99_growth_ratio", p99(old)/p99(young), 1.2)
+	l.figure("p99_with_feeds_ms", p99(withFeeds...))
+	l.figure("p99_without_feeds_ms", p99(without...))
+	l.atMost("feed_p99_ratio", p99(withFeeds...)/p99(without...), 1.2)
+}
+
+func (l *life) compareSizes(young, old age) {
+	l.figure("rows_young_mb", young.rows/1e6)
+	l.figure("rows_old_mb", old.rows/1e6)
+	l.figure("memory_young_mb", young.memory/1e6)
+	l.figure("memory_old_mb", old.memory/1e6)
 	growth := (old.rows + old.memory) / (young.rows + young.memory)
-	r.figure("live_bytes_growth_ratio", growth)
-	if r.Full {
-		r.atMost("live_bytes_growth_ratio", growth, 1.2)
+	if l.Full {
+		l.atMost("live_bytes_growth_ratio", growth, 1.2)
+	} else { // it ends before any cache has filled, so its ratio has no target
+		l.figure("live_bytes_growth_ratio", growth)
 	}
 }
 
@@ -198,8 +209,21 @@ func (l *life) backUpNow() time.Duration {
 	defer c.Close()
 	_, err := c.BackUp(l.ctx, l.backups)
 	l.must(err)
-	l.say("a backup took %.1f s", time.Since(began).Seconds())
-	return time.Since(began)
+	took := time.Since(began)
+	l.say("a backup took %.1f s", took.Seconds())
+	l.must(hollowSegments(l.backups))
+	return took
+}
+
+// hollowSegments gives back the disk of a backup's segments, which would be as much again as the archive.
+// Each has been verified and synced, and of those that it keeps, the next backup looks only at the size.
+func hollowSegments(dir string) error {
+	return filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
+		if err != nil || filepath.Ext(path) != ".seg" {
+			return err
+		}
+		return errors.Join(os.Truncate(path, 0), os.Truncate(path, info.Size()))
+	})
 }
 
 // readFeeds has every payee ask for a page of its feed each second, from the beginning of its history.

@@ -28,6 +28,8 @@ type run struct {
 	partEnv []string // added to their environment
 	probe   *prober
 
+	sayFigures bool // as soon as each is known
+
 	stormLoads int // how many of them have been made
 
 	mu       sync.Mutex
