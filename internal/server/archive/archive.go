@@ -162,9 +162,13 @@ func (p *Place) List(ctx context.Context) ([]Object, error) {
 // Verify reads an object back, as Fetch does.
 func (p *Place) Verify(ctx context.Context, o Object) error { return p.Fetch(ctx, o, io.Discard) }
 
-// ReaderAt reads an object with one request for each call, for as long as ctx lasts.
+// ReaderAt reads an object with one request for each call, for as long as ctx lasts. If that is short, a folder's file is opened only once.
 // It cannot check part of an object: that is for the object's own format, as in a segment.
 func (p *Place) ReaderAt(ctx context.Context, o Object) io.ReaderAt {
+	deadline, bounded := ctx.Deadline()
+	if f, isFolder := p.store.(folder); isFolder && bounded && time.Until(deadline) <= p.timeout {
+		return io.NewSectionReader(p.hold(ctx, f, o.Name), 0, o.Size)
+	}
 	return io.NewSectionReader(ranges{ctx, p, o.Name}, 0, o.Size)
 }
 

@@ -59,16 +59,21 @@ func syncFolder(root *os.Root, name string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-func (f folder) get(_ context.Context, name string, offset, length int64, to io.Writer) error {
+func (f folder) open(name string) (*os.File, error) {
 	root, err := os.OpenRoot(string(f))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer root.Close()
 	file, err := root.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return ErrMissing
+		return nil, ErrMissing
 	}
+	return file, err
+}
+
+func (f folder) get(_ context.Context, name string, offset, length int64, to io.Writer) error {
+	file, err := f.open(name)
 	if err != nil {
 		return err
 	}

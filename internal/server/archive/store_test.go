@@ -5,12 +5,14 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
+	"time"
 )
 
 func TestAFullFolderSaysSoAndKeepsNothing(t *testing.T) {
@@ -71,5 +73,41 @@ func TestAStoreThatHangsUpHasNotStoredAnything(t *testing.T) {
 	place.store = hangsUp{}
 	if _, err := place.Put(t.Context(), "a", strings.NewReader("a"), 1); err == nil {
 		t.Error("the upload succeeded")
+	}
+}
+
+// Opening a named pipe hangs until something writes to it.
+func TestAShortReadOfAFolderOpensItsFileOnceAndEndsInTime(t *testing.T) {
+	dir := t.TempDir()
+	place, _ := Open(dir)
+	if err := errors.Join(os.WriteFile(filepath.Join(dir, "a"), []byte("abcd"), 0o600), syscall.Mkfifo(filepath.Join(dir, "hung"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), defaultTimeout)
+	defer cancel()
+	r, buffer := place.ReaderAt(ctx, Object{Name: "a", Size: 5}), make([]byte, 2)
+	for i, want := range []string{"ab", "cd"} {
+		if _, err := r.ReadAt(buffer, int64(2*i)); err != nil || string(buffer) != want {
+			t.Fatalf("read %d gave %q, %v", i, buffer, err)
+		}
+		_ = os.Remove(filepath.Join(dir, "a")) // the second time, it is gone
+	}
+	if _, err := r.ReadAt(buffer, 3); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("a file that is cut short gave %v", err)
+	}
+	if _, err := place.ReaderAt(ctx, Object{Name: "a", Size: 4}).ReadAt(buffer, 0); !errors.Is(err, ErrMissing) {
+		t.Errorf("a file that is gone gave %v", err)
+	}
+
+	ctx, cancel = context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	r = place.ReaderAt(ctx, Object{Name: "hung", Size: 4})
+	for range 3 {
+		if _, err := r.ReadAt(buffer, 0); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("a file that hangs gave %v", err)
+		}
+	}
+	if writer, err := os.OpenFile(filepath.Join(dir, "hung"), os.O_RDWR, 0); err == nil {
+		writer.Close()
 	}
 }
