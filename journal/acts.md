@@ -12,6 +12,9 @@ once before its token was granted. So a call is left out only if it is in the re
 
 Members can change their delegates as often as their quota allows. In one list, they could push an operator's act out of anyone's sight. They have a list of their own.
 
+That list grew the live state by 69 GB a day for one hostile gateway. Keeping only its newest acts would let any member erase another's, and keeping the newest for each account would let a thief
+erase its own. So members' acts are sealed with the payments of their time, as rows of the same kind under other keys. Operators' acts stay live, since every audit opens the books from them.
+
 **Opening balances** are ordinary postings. They could have been made up when read, from the account's row, which costs no disk. But a feed is read by posting number, and
 those would have had none. These are two runs each of `tollgate account open 1000 --count 20000000 --balance 1000000 ...` on `tollgate up --shards 4 --replicas 1`,
 on a machine that other work kept busy:

@@ -31,8 +31,8 @@ That costs one round trip, and keeps the promise of 2 s with no second kind of d
 The reports began as mere hints. But then an idle member's cursor would stand still, and its next posting would cost a search through everything that others had posted meanwhile.
 So the door moves cursors too, and a wrong report could skip a posting. The simulator therefore checks every move of a cursor against the true postings.
 
-A leader cannot know how many postings a page will have. It first charged by the limit, and followers asked for 15 at a time. But a short page may look through as many of other members' postings
-as a long one, so it now charges by how far the cursor is behind. That is dear on a busy shard: in `drill long-life`, 1,000 readers got only about 400 pages a second.
+A leader cannot know how many postings a page from far back will have. For a while it charged by how far the cursor was behind, since a short page could look through as many of other members' postings
+as a long one. Then 1,000 readers got only about 400 pages a second. Now an index bounds a page's work by its limit, and it is charged for that. A follower's cursor is near the end, where the leader counts its postings in memory.
 
 `go test ./client -run - -bench Follow` times the way from a commit to its follower, and counts the reads that 1,000 idle followers cause.
 In one run of 200 payments, on one shard of a machine with more work than cores, the median was 76 ms and the 99th percentile 153 ms. There was one read for each posting, so the idle followers caused none.

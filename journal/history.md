@@ -52,3 +52,7 @@ Reading at any replica without the leader would need a ReadIndex round, and a se
 which is a look-up in memory, and moved the rest. It costs a second round trip on each read of history.
 
 An index row for each posting would make live feeds exact, and double the rows that a payment writes. One row of owners for each 256 postings adds only a member's number to each.
+That alone made a quiet member read every such row: 640 for 8 postings, in a test. So one more row for each 64 of them says which each member is in.
+
+**Dates.** A statement first ended at the first posting that was too old, and so left postings out after a clock was set back. Dates that never fall would be a year wrong for a year after
+one bad jump. So each posting says how far it is behind the latest date so far, which is usually one byte, and a statement ends when even that date is too old.

@@ -107,6 +107,43 @@ func (a *archived) exported(from, to string) (postings int64) {
 	return postings
 }
 
+func TestChangesOfDelegatesAreReadFromTheArchive(t *testing.T) {
+	t.Parallel()
+	const changes = 250 // more than a page
+	a := startArchived(t, 30)
+	change := func(member uint32) {
+		_, err := a.payer.SetDelegates(t.Context(), 1, member)
+		check(t, err)
+	}
+	for n := range uint32(changes) {
+		change(2 + n)
+	}
+	operator := localtest.Operator(t, a.Cluster)
+	localtest.Eventually(t, func(ctx context.Context) error {
+		a.payUntil("time has passed", func(*pb.ServerState) bool { return true })
+		_, err := operator.Acts(ctx, 0, client.ByMembers, changes-1)
+		if err == nil && a.Sum(ctx, "archive_reads_total") == 0 {
+			err = errors.New("the last change was not read from the archive")
+		}
+		return err
+	})
+	change(2 + changes)
+
+	for after := uint64(0); after <= changes; {
+		page, err := operator.Acts(t.Context(), 0, client.ByMembers, after)
+		if err != nil || len(page.Acts) == 0 || page.Count != changes+1 {
+			t.Fatalf("after act %d comes %+v, %v", after, page, err)
+		}
+		for _, act := range page.Acts {
+			after++
+			if act.Number != after || !strings.Contains(act.Details["delegates"], fmt.Sprint(1+after)) {
+				t.Fatalf("act %d is %+v", after, act)
+			}
+		}
+	}
+	a.exported(filepath.Join(a.Dir, clusterfile.LocalArchive), t.TempDir())
+}
+
 func TestHistoryMovesToAFolderAndIsReadFromThere(t *testing.T) {
 	t.Parallel()
 	a := startArchived(t, 30)

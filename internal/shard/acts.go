@@ -1,8 +1,12 @@
 package shard
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
@@ -17,6 +21,8 @@ const actPageBytes = 64 << 10
 // keeps the calls themselves, so a new kind of call needs no code here.
 //
 // Invariant: a call of those kinds that changes any row is recorded, in the same entry.
+//
+// Members can make acts without end, so theirs are sealed as payments are. Audits read the operators', which stay.
 type acts struct {
 	dirty *rows.DirtySet
 	count [2]uint64 // by list
@@ -72,9 +78,35 @@ func (a *acts) append(list call.ActList, c call.Call, at domain.WallTime) (numbe
 	return number
 }
 
+// MemberActKey returns the key of the row of a member's act.
+func MemberActKey(number uint64) []byte { return rows.Acts.Key(uint64(call.ByMembers), number) }
+
+// In a segment, acts follow the payments, under keys that begin with the highest time. No floor is above that, so no sealed payment has it.
+var sealedActPrefix = binary.BigEndian.AppendUint64(nil, math.MaxUint64)
+
+// SealedActKey returns the key that a member's act has in its segment.
+func SealedActKey(number uint64) []byte {
+	return binary.BigEndian.AppendUint64(slices.Clip(sealedActPrefix), number)
+}
+
+// IsSealedAct reports whether a key in a segment is an act's, and not a payment's.
+func IsSealedAct(key []byte) bool { return bytes.HasPrefix(key, sealedActPrefix) }
+
+// HasRoom reports whether a page of acts may have another, given the size of its rows so far.
+func HasRoom(page *call.Acts, size int) bool {
+	return len(page.Acts) < domain.MaxPage && size < actPageBytes
+}
+
+func (s *Shard) listActs(r *call.ListActs) call.Answer {
+	if r.List == call.ByMembers && r.After < s.Catalogue.Sealed.Acts {
+		return &call.InHistory{Acts: s.acts.count[r.List]}
+	}
+	return s.acts.page(r.List, r.After)
+}
+
 func (a *acts) page(list call.ActList, after uint64) *call.Acts {
 	page, size := &call.Acts{Count: a.count[list]}, 0
-	for after < page.Count && len(page.Acts) < domain.MaxPage && size < actPageBytes {
+	for after < page.Count && HasRoom(page, size) {
 		after++
 		var act call.Act
 		if !a.dirty.Get(rows.Acts.Key(uint64(list), after), &act) {
@@ -86,7 +118,7 @@ func (a *acts) page(list call.ActList, after uint64) *call.Acts {
 	return page
 }
 
-// ScanActs visits one list of acts on a disk, in order, and returns how many there should be.
+// ScanActs visits one list of acts on a disk, in order, and returns how many there have ever been.
 func ScanActs(disk rows.Disk, list call.ActList, visit func(call.Act)) (count uint64) {
 	disk.Scan(rows.Acts.Key(uint64(list)), func(key, value []byte) {
 		var act call.Act

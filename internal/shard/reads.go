@@ -54,7 +54,7 @@ func (s *Shard) Read(c call.Call) Result {
 	case *call.GetBudgets:
 		return Result{Answer: &call.Budgets{Overrides: s.Budgets.All()}}
 	case *call.ListActs:
-		return Result{Answer: s.acts.page(r.List, r.After)}
+		return Result{Answer: s.listActs(r)}
 	case *call.LastCut:
 		return Result{Answer: &domain.CutNumber{Number: s.Cut}}
 	case *call.Survey:

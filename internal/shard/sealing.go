@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
@@ -40,6 +41,8 @@ type Segment struct {
 	Postings uint64
 	// None of those is dated before PostedFrom, or after PostedBy.
 	PostedFrom, PostedBy domain.WallTime
+	// It has the members' acts after the last segment's, through this one.
+	Acts uint64
 
 	Begun   domain.WallTime
 	Version version.Number // of its postings' encoding
@@ -54,6 +57,7 @@ func (g *Segment) Fields(c *codec.Coder) {
 	codec.Uint(c, &g.Postings)
 	codec.Int(c, &g.PostedFrom)
 	codec.Int(c, &g.PostedBy)
+	codec.Uint(c, &g.Acts)
 	codec.Int(c, &g.Begun)
 	codec.Uint(c, &g.Version)
 	g.Tally.Fields(c)
@@ -112,9 +116,9 @@ type Catalogue struct {
 // A mark is how things stood at one moment. The floor rises to it one window of lease time later.
 // So no jump of a wall clock, and no time without a leader, can make the floor pass a young id.
 type mark struct {
-	at                 domain.LeaseTime
-	clock              domain.IDTime
-	payments, postings uint64
+	at                       domain.LeaseTime
+	clock                    domain.IDTime
+	payments, postings, acts uint64
 }
 
 func (m *mark) Fields(c *codec.Coder) {
@@ -122,6 +126,7 @@ func (m *mark) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.clock)
 	codec.Uint(c, &m.payments)
 	codec.Uint(c, &m.postings)
+	codec.Uint(c, &m.acts)
 }
 
 var catalogueKey = rows.Globals.Key('t')
@@ -154,20 +159,23 @@ func SegmentOn(disk rows.Disk, number uint64) (g Segment) {
 }
 
 // SegmentRows are the rows of some consecutive segments. Once those are sealed, a disk may have them or not.
-type SegmentRows struct{ Late, Owners, Postings, Settled rows.Range }
+type SegmentRows struct{ Acts, Late, Owners, Postings, Settled rows.Range }
 
 // RowsBetween returns the rows of the segments after one, up to and including another.
 func RowsBetween(after, through Segment) SegmentRows {
 	return SegmentRows{
+		Acts:     rows.Range{From: MemberActKey(after.Acts + 1), To: MemberActKey(through.Acts + 1)},
 		Late:     rows.Range{From: rows.Late.Key(after.Number + 1), To: rows.Late.Key(through.Number + 1)},
-		Owners:   rows.Range{From: ledger.OwnersKey(after.Postings + 1), To: ledger.OwnersKey(through.Postings + 1)},
+		Owners:   rows.Range{From: ledger.SpanKey(after.Postings + 1), To: ledger.SpanKey(through.Postings + 1)},
 		Postings: rows.Range{From: ledger.PageKey(after.Postings + 1), To: ledger.PageKey(through.Postings + 1)},
 		Settled:  rows.Range{From: rows.Settled.Key(uint64(after.Below)), To: rows.Settled.Key(uint64(through.Below))},
 	}
 }
 
 // All lists the ranges.
-func (r SegmentRows) All() []rows.Range { return []rows.Range{r.Late, r.Owners, r.Postings, r.Settled} }
+func (r SegmentRows) All() []rows.Range {
+	return []rows.Range{r.Acts, r.Late, r.Owners, r.Postings, r.Settled}
+}
 
 // Unsealed returns a disk without the sealed rows that it has yet to delete.
 // Replicas that have applied the same entries have exactly the same unsealed rows.
@@ -230,7 +238,7 @@ func (s *Shard) advanceHistory(e *Entry) {
 		k.Floor = max(k.Floor, k.passed.clock)
 	}
 	if !k.FloorWaits && (len(k.marks) == 0 || e.Lease.Sub(k.marks[len(k.marks)-1].at) >= window/marksPerWindow) {
-		k.marks = append(k.marks, mark{e.Lease, k.IDClock, k.started, s.Ledger.Recent().Count})
+		k.marks = append(k.marks, mark{e.Lease, k.IDClock, k.started, s.Ledger.Recent().Count, s.acts.count[call.ByMembers]})
 	}
 	if k.Sealed.Number == k.Begun.Number {
 		s.beginSegmentIfDue(window)
@@ -241,12 +249,12 @@ func (s *Shard) advanceHistory(e *Entry) {
 func (s *Shard) beginSegmentIfDue(window time.Duration) {
 	k := &s.Catalogue
 	postings := s.Ledger.Sealable(min(k.passed.postings, k.Sealed.Postings+maxPostings))
-	size := k.passed.payments - k.begunBy.payments + postings - k.Sealed.Postings
+	size := k.passed.payments - k.begunBy.payments + postings - k.Sealed.Postings + k.passed.acts - k.Sealed.Acts
 	overdue := k.passed.at.Sub(k.begunBy.at)/maxWindowsOpen >= window
 	if size == 0 || size < uint64(s.Limits.SegmentRows) && !overdue {
 		return
 	}
-	k.Begun = Segment{Number: k.Sealed.Number + 1, Below: k.Floor, Postings: postings, Begun: s.Now.Wall, Version: s.Version}
+	k.Begun = Segment{Number: k.Sealed.Number + 1, Below: k.Floor, Postings: postings, Acts: k.passed.acts, Begun: s.Now.Wall, Version: s.Version}
 	k.Begun.PostedFrom, k.Begun.PostedBy = k.UnsealedDates()
 	k.begunBy = k.passed
 	s.Ledger.Seal(postings)

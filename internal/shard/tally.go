@@ -16,7 +16,7 @@ import (
 // Legs and Books are sums of hashes, which wrap around. The hashes are part of the data format.
 // They need not resist an attacker, since the segment's Hash does that.
 type Tally struct {
-	Payments, Committed uint64
+	Payments, Committed, Acts uint64
 	// Earliest is the lowest time among the payments' ids. Add leaves it alone.
 	Earliest domain.IDTime
 	// Legs adds each leg that was committed, and takes away each that was posted.
@@ -31,6 +31,7 @@ type Tally struct {
 func (t *Tally) Fields(c *codec.Coder) {
 	codec.Uint(c, &t.Payments)
 	codec.Uint(c, &t.Committed)
+	codec.Uint(c, &t.Acts)
 	codec.Uint(c, &t.Earliest)
 	codec.Uint(c, &t.Legs)
 	codec.Uint(c, &t.Books)
@@ -40,6 +41,7 @@ func (t *Tally) Fields(c *codec.Coder) {
 func (t *Tally) Add(other Tally) {
 	t.Payments += other.Payments
 	t.Committed += other.Committed
+	t.Acts += other.Acts
 	t.Legs += other.Legs
 	t.Books += other.Books
 }

@@ -7,6 +7,11 @@ import "github.com/tollgate-clearing/tollgate/internal/base/codec"
 type InHistory struct {
 	// Through is the last posting that the answer must take into account.
 	Through uint64
+	// Acts is how many the members' list has, if that is what is read.
+	Acts uint64
 }
 
-func (h *InHistory) Fields(c *codec.Coder) { codec.Uint(c, &h.Through) }
+func (h *InHistory) Fields(c *codec.Coder) {
+	codec.Uint(c, &h.Through)
+	codec.Uint(c, &h.Acts)
+}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -156,7 +157,7 @@ func (s *sealer) postings(view rows.RangeDisk, its shard.SegmentRows) iter.Seq2[
 	}
 }
 
-// payments merges those that settled late with the rest.
+// payments merges those that settled late with the rest. The members' acts follow them.
 func (s *sealer) payments(view rows.RangeDisk, its shard.SegmentRows) iter.Seq2[segment.Payment, error] {
 	return func(yield func(segment.Payment, error) bool) {
 		var late []segment.Payment
@@ -180,6 +181,14 @@ func (s *sealer) payments(view rows.RangeDisk, its shard.SegmentRows) iter.Seq2[
 				return
 			}
 		}
-		yieldLateBefore(nil)
+		if !yieldLateBefore(nil) {
+			return
+		}
+		for key, value := range view.Range(its.Acts) {
+			number := binary.BigEndian.Uint64(key[len(key)-8:])
+			if !yield(segment.Payment{Key: shard.SealedActKey(number), Row: value}, nil) {
+				return
+			}
+		}
 	}
 }

@@ -27,6 +27,10 @@ func Tallied(tally *shard.Tally, postings Postings, payments Payments) (Postings
 	var record commit.Record
 	addPosting := func(p domain.Posting) { tally.AddPosting(&p) }
 	addPayment := func(p segment.Payment) {
+		if shard.IsSealedAct(p.Key) {
+			tally.Acts++
+			return
+		}
 		record = commit.Record{}
 		rows.Decode(p.Key, p.Row, &record)
 		tally.AddPayment(&record)

@@ -26,7 +26,7 @@ func (l *Leader) enqueueFor(member domain.MemberID, a *ask, class call.Class) {
 	if a.call.Class() == call.Control {
 		class = call.Control
 	}
-	if !l.queue.Add(a, admission.Work{Member: member, Class: class, Cost: l.cost(a.call.Request)}, l.Clock.Now()) {
+	if !l.queue.Add(a, admission.Work{Member: member, Class: class, Cost: l.cost(a.call)}, l.Clock.Now()) {
 		l.shed(a)
 	}
 }
@@ -109,17 +109,35 @@ func paymentBytes(t *domain.Terms) int {
 	return bytes * (1 + admission.VotersAtMost(t))
 }
 
-// cost adds what only the shard knows to a request's cost.
-func (l *Leader) cost(request call.Request) int {
-	if l.shard.InHistory(request) {
-		return max(8, admission.Cost(request))
+const (
+	// historyCost is that of a call which a replica must answer from its disk, or from the archive.
+	historyCost = 8
+	// postingsPerCost is how many postings of a feed cost as much as a small payment.
+	postingsPerCost = 8
+	// maxCounted bounds the postings that a leader looks at to see how many a feed will return.
+	maxCounted = 1024
+)
+
+// cost adds what only the shard knows to a call's cost.
+func (l *Leader) cost(c call.Call) int {
+	if l.shard.InHistory(c.Request) {
+		return max(historyCost, admission.Cost(c.Request))
 	}
-	if r, ok := request.(*call.Feed); ok { // however short its page, it may look through many postings of other members
-		count := l.shard.Ledger.Recent().Count
-		return 1 + int(min((count-min(count, r.Cursor))/16, 127))
+	if r, ok := c.Request.(*call.Feed); ok {
+		return l.feedCost(c.Caller.Member(), r)
 	}
-	if r, ok := request.(*call.Pay); ok && crowded(r) {
+	if r, ok := c.Request.(*call.Pay); ok && crowded(r) {
 		return admission.Cost(r) + admission.InvitationsCost(&r.Terms)
 	}
-	return admission.Cost(request)
+	return admission.Cost(c.Request)
+}
+
+// feedCost charges a member that keeps up for the postings that it will get, and any other for a full page.
+func (l *Leader) feedCost(member domain.MemberID, r *call.Feed) int {
+	recent := l.shard.Ledger.Recent()
+	cursor := min(r.Cursor, recent.Count)
+	if cursor+1 < recent.First() || recent.Count-cursor > maxCounted {
+		return historyCost + r.Limit/postingsPerCost
+	}
+	return 1 + min(recent.CountAfter(cursor, member), r.Limit)/postingsPerCost
 }

@@ -138,7 +138,7 @@ func TestFloodsTakeOnlyTheirMembersBudget(t *testing.T) {
 			}
 			r.passInSteps(time.Second)
 			served := flood - r.count(refusedAs(domain.Overloaded))
-			if most := r.Limits.Budget.OtherWork / r.cost(request); served == 0 || served > most || len(r.answers) != int(r.tags) {
+			if most := r.Limits.Budget.OtherWork / r.cost(call.Call{Caller: hostile, Request: request}); served == 0 || served > most || len(r.answers) != int(r.tags) {
 				t.Errorf("%d were served in a second, want 1 to %d; %d of %d were answered", served, most, len(r.answers), r.tags)
 			}
 			later := r.ask(call.Call{Caller: hostile, Request: &call.Feed{Limit: 1}}, time.Second)
@@ -467,15 +467,26 @@ func TestInvitingAMembersTerminalsHoldsUpNoneOfItsCalls(t *testing.T) {
 	}
 }
 
-// A page of one posting may be looked for through all the postings of other members.
-func TestAFeedCostsByHowFarItMayLook(t *testing.T) {
+func TestAFeedCostsByWhatItMayReturn(t *testing.T) {
 	r := newRig()
 	for key := range uint64(2000) {
 		r.ask(shardtest.Transfer(honest, key, 2, 1, 1), time.Second)
 	}
-	r.passInSteps(time.Second)
-	newest := r.shard.Ledger.Recent().Count
-	if far, near := r.cost(&call.Feed{Limit: 1}), r.cost(&call.Feed{Limit: domain.MaxPage, Cursor: newest}); far < 128 || near != 1 {
-		t.Errorf("a short page from the start costs %d, and a long one from the end %d", far, near)
+	r.passInSteps(50 * time.Millisecond)
+	newest, stranger := r.shard.Ledger.Recent().Count, domain.Terminal(99, 1)
+	for what, c := range map[string]struct {
+		caller domain.TerminalID
+		feed   call.Feed
+		cost   int
+	}{
+		"a short page from the start":   {honest, call.Feed{Limit: 1}, 8},
+		"a full page from the start":    {honest, call.Feed{Limit: domain.MaxPage}, 33},
+		"a page from beyond the end":    {honest, call.Feed{Limit: domain.MaxPage, Cursor: 1<<64 - 1}, 1},
+		"80 of its own, near the end":   {honest, call.Feed{Limit: domain.MaxPage, Cursor: newest - 160}, 11},
+		"none of its own, near the end": {stranger, call.Feed{Limit: domain.MaxPage, Cursor: newest - 160}, 1},
+	} {
+		if cost := r.cost(call.Call{Caller: c.caller, Request: &c.feed}); cost != c.cost {
+			t.Errorf("%s costs %d, want %d", what, cost, c.cost)
+		}
 	}
 }

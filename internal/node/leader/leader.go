@@ -301,7 +301,7 @@ func (l *Leader) take(r *round, a *ask, verdict admission.Verdict) {
 }
 
 func (l *Leader) serve(r *round, a *ask) {
-	l.meter.Add(payer(a), admission.WorkServed, l.cost(a.call.Request))
+	l.meter.Add(payer(a), admission.WorkServed, l.cost(a.call))
 	if a.read {
 		r.reads = append(r.reads, a)
 	} else if problem := l.checkRoom(a.call.Request); problem != nil {

@@ -298,3 +298,22 @@ func TestAnEncryptedBackupNeedsItsKey(t *testing.T) {
 		t.Errorf("payments, shards and segments: %s", got)
 	}
 }
+
+func TestChangesOfDelegatesAreSealed(t *testing.T) {
+	const changes = 300
+	s := newAgedScene(t)
+	for n := range domain.Revision(changes) {
+		s.Call(call.Call{Caller: domain.Terminal(1, 1), Request: &call.SetDelegates{OnAccount: call.OnAccount{Account: s.from}, Replaces: n}})
+	}
+	s.age()
+	s.age()
+	c, servers := s.cut()
+	servers[2].Rows.Scan(rows.Acts.Key(uint64(call.ByMembers)), func(key, _ []byte) { t.Fatalf("the act %x is still in the live state", key) })
+	expect(t, c.Audit(t.Context()))
+	expect(t, c.AuditFully(t.Context()))
+
+	disks := s.Rows()
+	edit(disks[0], rows.Acts.Key(uint64(call.ByMembers), 7), func(act *call.Act) { act.Caller++ })
+	c, _ = cuttest.New(disks, 1)
+	expect(t, c.AuditFully(t.Context()), "server 1: segment 1: damaged")
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
+	machine "github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -80,7 +81,14 @@ func Postings(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
 
 // Payments does the same for the segment's payments.
 func Payments(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
-	return write(w, s.AllPayments(), func(p segment.Payment) (payment, error) {
+	payments := func(yield func(segment.Payment, error) bool) {
+		for p, err := range s.AllPayments() {
+			if machine.IsSealedAct(p.Key) || !yield(p, err) {
+				return
+			}
+		}
+	}
+	return write(w, payments, func(p segment.Payment) (payment, error) {
 		var r commit.Record
 		if err := rows.Reader(p.Row).All(&r); err != nil {
 			return payment{}, fmt.Errorf("payment %x: %w", p.Key, err)

@@ -5,6 +5,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	machine "github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // created is what one operator made in one currency.
@@ -15,9 +16,11 @@ type created struct {
 
 // sumActs checks that the record of acts has no gap, and opens the books from it.
 func (s *sums) sumActs(accounts *ledger.Ledger, books []book) {
+	var sealed [2]uint64 // by list
+	rows.Load(s.Disk, rows.Segments, func(g *machine.Segment) { sealed[call.ByMembers] += g.Tally.Acts })
 	for list, whose := range []string{call.ByOperators: "operators'", call.ByMembers: "members'"} {
-		var found uint64
-		count := machine.ScanActs(s.Disk, call.ActList(list), func(act call.Act) {
+		found := sealed[list]
+		count := machine.ScanActs(s.live(), call.ActList(list), func(act call.Act) {
 			found++
 			if request, ok := act.Request.(*call.OpenAccounts); ok {
 				s.openBooks(act, request, accounts, books)

@@ -178,6 +178,9 @@ func (p Part) scanPostings(withSealed bool, visit func(domain.Posting)) {
 func (p Part) scanPayments(withSealed bool, delivered []uint64, visit func(r *commit.Record, awaited []domain.ShardID)) {
 	if withSealed {
 		scanSealed(p, func(r sealedRows) iter.Seq2[segment.Payment, error] { return r.payments }, func(payment segment.Payment) {
+			if shard.IsSealedAct(payment.Key) {
+				return
+			}
 			record := new(commit.Record)
 			rows.Decode(payment.Key, payment.Row, record)
 			visit(record, nil)

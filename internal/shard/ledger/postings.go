@@ -10,8 +10,7 @@ import (
 )
 
 // Postings are stored in pages of consecutive numbers, so writing them only ever appends. Each
-// points to its account's previous one. For each block of pages, one more row says whose each
-// posting is, so that a member's feed need not read the pages of others.
+// points to its account's previous one.
 const (
 	pageSize = 32
 	// BlockSize is how many postings a block has. Segments hold whole blocks.
@@ -23,11 +22,6 @@ type Page []domain.Posting
 
 func (p *Page) Fields(c *codec.Coder) { codec.Slice(c, (*[]domain.Posting)(p)) }
 
-// Owners is the row that says whose each posting of a block is.
-type Owners []domain.MemberID
-
-func (o *Owners) Fields(c *codec.Coder) { codec.Uints(c, (*[]domain.MemberID)(o)) }
-
 type postings struct {
 	dirty  *rows.DirtySet
 	count  uint64
@@ -38,7 +32,7 @@ type postings struct {
 	recent Recent
 	// The counts at the last two checkpoints. The older is certainly readable from the disk.
 	saving, saved uint64
-	owners        Owners // scratch space
+	owners        Owners // of the whole blocks in the last span
 }
 
 // Recent is the newest postings, as of some entry. Any goroutine may read it, since postings are only appended.
@@ -92,6 +86,7 @@ func (p *postings) load(dirty *rows.DirtySet) {
 	for _, posting := range append(newest, p.tail...) {
 		p.recent.append(posting)
 	}
+	p.loadOwners()
 }
 
 func (p *postings) checkpoint(w rows.Writer) {
@@ -116,20 +111,13 @@ func (p *postings) append(posting domain.Posting) (number uint64) {
 		p.tail = p.tail[:0]
 	}
 	if p.count%BlockSize == 0 {
-		p.owners = p.owners[:0]
-		for n := p.count - BlockSize + 1; n <= p.count; n++ {
-			p.owners = append(p.owners, p.recent.At(n).Owner)
-		}
-		p.dirty.Put(OwnersKey(p.count), &p.owners)
+		p.indexBlock()
 	}
 	return p.count
 }
 
 // PageKey returns the key of the Page that has a posting.
 func PageKey(number uint64) []byte { return rows.Postings.Key((number - 1) / pageSize) }
-
-// OwnersKey returns the key of the Owners of the block that has a posting.
-func OwnersKey(number uint64) []byte { return rows.Owners.Key((number - 1) / BlockSize) }
 
 // LastPosting returns the number of an existing account's newest posting, or 0.
 func (l *Ledger) LastPosting(id domain.AccountID) uint64 { return l.find(id).lastPosting }

@@ -1,5 +1,5 @@
 // Package past answers the calls that a shard leaves to history: statements, feeds, and
-// calls about old payments. It reads one applied state and the segments that this names,
+// calls about old payments and acts. It reads one applied state and the segments that this names,
 // and changes nothing. So any replica can do it, on any goroutine, even a deposed or a lagging one.
 package past
 
@@ -21,7 +21,7 @@ var ErrBehind = errors.New("this replica has not come so far yet")
 
 // Segments reads sealed segments. An error means that the answer is not known, and never that there is none.
 type Segments interface {
-	// Payment returns the row of the payment whose id has this key, or nil.
+	// Payment returns the row of the payment whose id has this key, or of the act that has it, or nil.
 	Payment(g *shard.Segment, key []byte) ([]byte, error)
 	Posting(g *shard.Segment, number uint64) (domain.Posting, error)
 	// Postings returns up to limit of those that follow a number and are a member's, or anyone's if that is zero.
@@ -60,6 +60,8 @@ func (r *Reader) Answer(c call.Call, h *call.InHistory) (call.Answer, error) {
 		return r.statement(request, h.Through)
 	case *call.Feed:
 		return r.feed(c.Caller.Member(), request, h.Through)
+	case *call.ListActs:
+		return r.acts(request.After, h.Acts)
 	}
 	id, ok := call.PaymentOf(c.Request)
 	if !ok {
@@ -78,6 +80,40 @@ func (r *Reader) Answer(c call.Call, h *call.InHistory) (call.Answer, error) {
 			"but may have committed before, so settle it with the operator", id).InDoubt(), nil
 	}
 	return answerFrom(absent, c), nil
+}
+
+// acts returns a page of the members' acts, of which there are count.
+func (r *Reader) acts(after, count uint64) (call.Answer, error) {
+	page, size := &call.Acts{Count: count}, 0
+	for number := after + 1; number <= count && shard.HasRoom(page, size); number++ {
+		value, err := r.actRow(number)
+		if err != nil {
+			return nil, err
+		}
+		if value == nil {
+			break
+		}
+		var act call.Act
+		rows.Decode(shard.MemberActKey(number), value, &act)
+		page.Acts = append(page.Acts, act)
+		size += len(value)
+		if r.hurried() {
+			break
+		}
+	}
+	if len(page.Acts) == 0 {
+		return nil, ErrBehind
+	}
+	return page, nil
+}
+
+// actRow returns nil if this replica has yet to save the act.
+func (r *Reader) actRow(number uint64) ([]byte, error) {
+	i := sort.Search(len(r.Sealed), func(i int) bool { return r.Sealed[i].Acts >= number })
+	if i == len(r.Sealed) {
+		return r.Rows.Get(shard.MemberActKey(number)), nil
+	}
+	return r.Segments.Payment(&r.Sealed[i], shard.SealedActKey(number))
 }
 
 func answerFrom(p *commit.Payment, c call.Call) call.Answer {

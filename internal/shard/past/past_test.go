@@ -32,18 +32,16 @@ type longLife struct {
 
 type countingDisk struct {
 	rows.Memory
-	segmentRows *int
+	reads map[rows.Table]int
 }
 
 func (d countingDisk) Get(key []byte) []byte {
-	if rows.Table(key[0]) == rows.Segments {
-		*d.segmentRows++
-	}
+	d.reads[rows.Table(key[0])]++
 	return d.Memory.Get(key)
 }
 
 func newLongLife(t *testing.T) *longLife {
-	l := &longLife{T: t, disk: countingDisk{rows.Memory{}, new(int)}}
+	l := &longLife{T: t, disk: countingDisk{rows.Memory{}, map[rows.Table]int{}}}
 	l.shard = shard.Load(0, domain.NewTopology([]domain.ShardID{0}), l.disk)
 	limits := domain.DefaultLimits().Shard
 	limits.Window, limits.SegmentRows, limits.MaxVoteTimeout = time.Second, 1, time.Hour
@@ -166,8 +164,8 @@ func TestOldPaymentsThatSettleTogetherShareTheirReadsOfTheDisk(t *testing.T) {
 		l.second(propose, capture(id))
 	}
 	l.second(captures...)
-	if *l.disk.segmentRows > 10 {
-		t.Errorf("the catalogue was read %d times", *l.disk.segmentRows)
+	if l.disk.reads[rows.Segments] > 10 {
+		t.Errorf("the catalogue was read %d times", l.disk.reads[rows.Segments])
 	}
 }
 

@@ -12,10 +12,11 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// These bound how far one page of a feed looks for its member's postings.
+// One page of a feed looks through at most maxSegments, and through as many spans as it has room for postings, or minSpans.
+// So its work is bounded by its limit, which is what its leader charges for.
 const (
 	maxSegments = 4
-	maxBlocks   = 256
+	minSpans    = 16
 )
 
 // slowBatch is how many postings are read from a slow segment between two looks at the time.
@@ -67,15 +68,15 @@ func (f *feed) wants(owner domain.MemberID) bool { return f.owner == 0 || f.owne
 // feed reads from the segments, then the rows, and then memory.
 func (r *Reader) feed(owner domain.MemberID, request *call.Feed, through uint64) (call.Answer, error) {
 	f := &feed{Postings: domain.Postings{Shard: r.Shard, Cursor: request.Cursor}, owner: owner, limit: request.Limit}
-	segments, blocks := 0, 0
-	for f.Cursor < through && f.room() > 0 && segments < maxSegments && blocks < maxBlocks {
+	segments, spans := 0, 0
+	for f.Cursor < through && f.room() > 0 && segments < maxSegments && spans < max(minSpans, f.limit) {
 		var err error
 		if f.Cursor < r.catalogue.Sealed.Postings {
 			segments++
 			err = r.feedFromSegment(f)
 		} else {
-			blocks++
-			err = r.feedFromBlock(f, through)
+			spans++
+			err = r.feedFromSpan(f, through)
 		}
 		if err != nil {
 			return nil, err
@@ -109,6 +110,31 @@ func (r *Reader) feedFromSegment(f *feed) error {
 			return nil
 		}
 	}
+}
+
+// feedFromSpan goes on to the end of the cursor's span, by way of only those blocks that may have a posting for it.
+func (r *Reader) feedFromSpan(f *feed, through uint64) error {
+	before := f.Cursor - f.Cursor%ledger.SpanSize
+	blocks := ^uint64(0)
+	if f.owner != 0 && before+ledger.SpanSize < r.Recent.First() {
+		var index ledger.SpanIndex
+		if err := r.row(ledger.SpanKey(before+1), &index); err != nil {
+			return err
+		}
+		blocks = index.BlocksOf(f.owner)
+	}
+	end := min(before+ledger.SpanSize, through)
+	for f.Cursor < end && f.room() > 0 {
+		block := (f.Cursor - before) / ledger.BlockSize
+		if blocks>>block&1 == 0 {
+			f.Cursor = min(before+(block+1)*ledger.BlockSize, end)
+			continue
+		}
+		if err := r.feedFromBlock(f, through); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // feedFromBlock goes on to the end of the cursor's block.

@@ -32,7 +32,7 @@ const (
 	ActDigests     Table = 'h' // which calls of operators are among the acts
 	Inviters       Table = 'i' // for each terminal that has said who may invite it
 	Postings       Table = 'j'
-	Acts           Table = 'k' // what operators did, and changes of delegates, for ever
+	Acts           Table = 'k' // what operators did, for ever, and members' changes of delegates, until they are sealed
 	Outboxes       Table = 'l'
 	Owners         Table = 'm' // whose each posting is
 	Serials        Table = 'n' // for each terminal, the attempts to acquire that come too late

@@ -32,7 +32,7 @@ var ErrDamaged = errors.New("damaged segment")
 // A Posting is the ledger's.
 type Posting = domain.Posting
 
-// A Payment is a settled payment. A segment does not look inside its key or its row.
+// A Payment is a settled payment, or a member's act under a key that no payment has. A segment does not look inside its key or its row.
 type Payment struct {
 	Key []byte // as domain.PaymentID.AppendKey makes it
 	Row []byte
