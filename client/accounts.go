@@ -25,6 +25,12 @@ type Account struct {
 	Held      *big.Int `json:"held"`
 	Incoming  *big.Int `json:"incoming"`
 	Available *big.Int `json:"available"`
+	// A frozen account takes no new debit, and one that is closing no new credit. One that is closed is closing too.
+	Frozen  bool `json:"frozen,omitempty"`
+	Closing bool `json:"closing,omitempty"`
+	Closed  bool `json:"closed,omitempty"`
+	// ControlsVersion counts the times that Frozen, Closing and Floor have been set.
+	ControlsVersion uint32 `json:"controls_version,omitempty"`
 }
 
 // A Posting is one committed leg, or an opening balance. Its shard and number identify it.
@@ -133,6 +139,10 @@ func (c *Client) account(ctx context.Context, request *pb.Request) (Account, err
 		Held:             decimal(a.GetHeld()),
 		Incoming:         decimal(a.GetIncoming()),
 		Available:        decimal(a.GetAvailable()),
+		Frozen:           a.GetFrozen(),
+		Closing:          a.GetClosing(),
+		Closed:           a.GetClosed(),
+		ControlsVersion:  a.GetControlsVersion(),
 	}, nil
 }
 

@@ -62,6 +62,11 @@ const (
 	Expired = Code(pb.Code_CODE_EXPIRED)
 	Lost    = Code(pb.Code_CODE_LOST)
 	IDAhead = Code(pb.Code_CODE_ID_AHEAD)
+
+	AccountFrozen = Code(pb.Code_CODE_ACCOUNT_FROZEN)
+	AccountClosed = Code(pb.Code_CODE_ACCOUNT_CLOSED)
+	Confined      = Code(pb.Code_CODE_CONFINED)
+	Suspended     = Code(pb.Code_CODE_SUSPENDED)
 )
 
 // String returns the code's name, such as "stale_token".

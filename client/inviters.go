@@ -46,7 +46,7 @@ func (c *Client) inviters(ctx context.Context, request *pb.Request) (Inviters, e
 //
 // It also starts again if some shard missed the read. Otherwise: that shard has the same contents at the
 // next version, takes this change for a retry, and goes on to accept an old attempt that read its version.
-func replaceEverywhere(read func() (version uint32, fromAll bool, _ error), change func(replaces uint32) error) error {
+func replaceEverywhere[V any](read func() (version V, fromAll bool, _ error), change func(replaces V) error) error {
 	unknown := false
 	for {
 		version, fromAll, err := read()

@@ -14,6 +14,8 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Versions](versions.md) | One number for rules and formats, named by each entry | Flushing at a stop; logging effects; translating messages |
 | [Late attempts](late-attempts.md) | Versions on settings, and one serial for each terminal | Remembering tickets; attempts that expire |
 | [Long holds, watching and deleting](deleting.md) | A hold that the owner declares; one version for a member's undeclared names; tombstones that end with their leases | Longer leases; a tombstone for each name; subscriptions |
+| [Closing an account](closing-accounts.md) | Asking every shard, on the link that carries its credits | Preparing every credit; forwarding late ones; a list on every shard |
+| [Confining a terminal](confinement.md) | A setting on every shard, and a check of each yes | Limits in certificates, on accounts or at the door |
 | [Leases and payments](leases-and-payments.md) | Credits pass, and debits wait for the next handover | Blocking, refusing or queueing them |
 | [A lock's command](lock-supervisor.md) | A supervisor that adopts orphans and knows the lease's end | Process groups; signal handlers; cgroups |
 | [Rejoining](rejoining.md) | A sync marker in memory, or else ask every other replica | Believing the disk |

@@ -3,7 +3,7 @@
 **Problem.** The common payment debits the coordinator's own account and credits one or two elsewhere. Preparing those credits took two of its four log rounds, and half its link messages,
 to hear an answer that is nearly always yes.
 
-A credit can be refused only if the account does not exist in that currency. Balances are 128-bit, credits ignore leases, accounts are never closed and never change currency. So one yes is true for ever.
+A credit can be refused only if the account does not exist in that currency. Balances are 128-bit, credits ignore leases, and accounts never change currency. So one yes is true until the account [begins to close](closing-accounts.md), which waits for every shard to hear of it.
 The question is how the coordinator comes to know.
 
 | Option | Verdict |

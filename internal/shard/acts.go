@@ -17,7 +17,7 @@ import (
 // actPageBytes ends a page of acts early, since one act can name thousands of accounts.
 const actPageBytes = 64 << 10
 
-// acts is the record of what operators did, and of who changed delegates. It
+// acts is the record of what operators did, and of who changed delegates or confinements. It
 // keeps the calls themselves, so a new kind of call needs no code here.
 //
 // Invariant: a call of those kinds that changes any row is recorded, in the same entry.
@@ -45,8 +45,11 @@ func (a *acts) checkpoint(w rows.Writer) { a.dirty.Write(w, actsKey, a) }
 func (a *acts) next(list call.ActList) uint64 { return a.count[list] + 1 }
 
 func isAct(c call.Call) bool {
-	_, delegates := c.Request.(*call.SetDelegates)
-	return delegates || c.Caller.Operator()
+	switch c.Request.(type) {
+	case *call.SetDelegates, *call.SetConfinement:
+		return true
+	}
+	return c.Caller.Operator()
 }
 
 // record keeps a call that was not refused, unless it is a repeat that changed nothing.

@@ -54,6 +54,9 @@ func (s *Shard) execute(c call.Call) Result {
 	if problem := s.Barred(c); problem != nil && !upgraded {
 		return Result{Answer: problem}
 	}
+	if problem := s.checkConfinement(c); problem != nil {
+		return Result{Answer: problem}
+	}
 	if !isAct(c) {
 		written := s.Leases.Written
 		result := s.carryOut(c)
@@ -83,7 +86,7 @@ func (s *Shard) carryOut(c call.Call) Result {
 	switch r := c.Request.(type) {
 	case *call.Pay:
 		started := s.Coordinator.Started
-		result := payment(s.Coordinator.Propose(r.ID, r.Terms, r.Certain))
+		result := payment(s.Coordinator.Propose(r.ID, r.Terms, s.certain(r)))
 		result.Repeat = result.Payment != nil && s.Coordinator.Started == started
 		return result
 	case *call.Vote:
@@ -114,6 +117,10 @@ func (s *Shard) carryOut(c call.Call) Result {
 
 	case *call.SetDelegates:
 		return answer(s.setDelegates(c.Caller, r))
+	case *call.SetControls:
+		return answer(s.setControls(c.Caller, r))
+	case *call.SetConfinement:
+		return answer(s.setConfinement(c.Caller, r))
 	case *call.SetInviters:
 		return answer(s.setInviters(c.Caller, r))
 	case *call.SetBudget:

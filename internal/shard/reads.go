@@ -51,6 +51,8 @@ func (s *Shard) Read(c call.Call) Result {
 
 	case *call.GetInviters:
 		return Result{Answer: s.Inviters(c.Caller)}
+	case *call.GetConfinement:
+		return Result{Answer: s.confinement(r.Terminal)}
 	case *call.GetBudgets:
 		return Result{Answer: &call.Budgets{Overrides: s.Budgets.All()}}
 	case *call.ListActs:

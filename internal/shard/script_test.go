@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -89,6 +90,8 @@ func (s *story) run() string {
 		for id := range domain.ShardID(s.Topology.Shards()) {
 			s.Call(call.Call{Caller: shardtest.Operator, Request: &call.Revoke{OnShard: call.OnShard{To: id}, Terminal: s.terminal(s.word(0))}})
 		}
+	case "confine": // CALLER TERMINAL [suspended receive-only accounts= limit= replaces= on=SHARD]
+		return s.confine()
 	case "know-accounts": // from now on, leaders know which accounts exist
 		s.KnowsAccounts = true
 	case "stored": // the rows of declarations and values on all disks
@@ -123,6 +126,9 @@ func (s *story) request(caller domain.TerminalID, subject string) call.Request {
 		return &call.GetAccount{OnAccount: account()}
 	case "delegate":
 		return &call.SetDelegates{OnAccount: account(), Delegates: s.members("to"), Replaces: number[domain.Revision](s, "replaces")}
+	case "control":
+		controls := domain.Controls{Frozen: s.line.HasArg("frozen"), Closing: s.line.HasArg("closing"), Floor: number[int64](s, "floor")}
+		return &call.SetControls{OnAccount: account(), Controls: controls, Replaces: number[domain.Revision](s, "replaces")}
 	case "statement":
 		return &call.Statement{OnAccount: account(), Cursor: cursor, Limit: limit}
 	case "feed":
@@ -174,6 +180,25 @@ func (s *story) request(caller domain.TerminalID, subject string) call.Request {
 	}
 	s.line.Fatalf(s.t, "no command is called %q", s.line.Cmd)
 	return nil
+}
+
+// confine shows each different answer that the shards give.
+func (s *story) confine() string {
+	to := domain.Restrictions{Suspended: s.line.HasArg("suspended"), ReceiveOnly: s.line.HasArg("receive-only"), Limit: number[int64](s, "limit")}
+	if to.Limit != 0 {
+		to.Currency = s.currency()
+	}
+	for _, name := range s.values("accounts") {
+		to.Accounts = append(to.Accounts, s.account(name))
+	}
+	var answers []string
+	for id := range domain.ShardID(s.Topology.Shards()) {
+		if !s.line.HasArg("on") || id == shardNamed(s.value("on")) {
+			request := &call.SetConfinement{OnShard: call.OnShard{To: id}, Terminal: s.terminal(s.word(1)), Restrictions: to, Replaces: number[uint64](s, "replaces")}
+			answers = append(answers, s.show(s.Call(call.Call{Caller: s.terminal(s.word(0)), Request: request})))
+		}
+	}
+	return strings.Join(slices.Compact(answers), "\n")
 }
 
 func (s *story) terms() domain.Terms {

@@ -29,7 +29,7 @@ func (s *Shard) setBudget(r *call.SetBudget) *domain.Problem {
 	case present == next:
 		return nil // a retry
 	case present.Version >= next.Version:
-		return s.overtaken("the budget", present.Version)
+		return s.overtaken("the budget", uint64(present.Version))
 	}
 	s.Budgets.Put(next)
 	s.dirty.Put(rows.Budgets.Key(uint64(r.For)), &next)
@@ -54,14 +54,14 @@ func (s *Shard) setInviters(caller domain.TerminalID, r *call.SetInviters) (*dom
 	case present.Version == next.Version && slices.Equal(present.Members, next.Members):
 		return &next, nil // a retry
 	case present.Version >= next.Version:
-		return nil, s.overtaken("your list of inviters", present.Version)
+		return nil, s.overtaken("your list of inviters", uint64(present.Version))
 	}
 	s.inviters[caller] = next
 	s.dirty.Put(rows.Inviters.Key(uint64(caller)), &next)
 	return &next, nil
 }
 
-func (s *Shard) overtaken(setting string, present domain.Revision) *domain.Problem {
+func (s *Shard) overtaken(setting string, present uint64) *domain.Problem {
 	return domain.Refuse(domain.VersionConflict, "%s is at version %d on shard %d: read it again, and name the version that you replace",
-		setting, present, s.Self).At(uint64(present))
+		setting, present, s.Self).At(present)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/quota"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
@@ -83,6 +84,8 @@ type Shard struct {
 
 	// NewlyRevoked lists whom the last entry revoked.
 	NewlyRevoked []domain.TerminalID
+	// NewlyClosing lists the closings, on any shard, that the last entry began or heard of.
+	NewlyClosing []*commit.Closing
 
 	dirty    *rows.DirtySet
 	acts     acts
@@ -91,6 +94,10 @@ type Shard struct {
 	local    []commit.Message                      // to this shard itself
 	results  []Result
 	belows   map[uint64]domain.IDTime // of the sealed segments that lateSegment has looked at
+
+	closings         closings
+	confinedBy       quota.Tally[domain.MemberID]
+	leaderHadApplied uint64 // how many entries, when it made the one that is being applied
 
 	// Scratch space.
 	arrived  []commit.Message
@@ -123,6 +130,8 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 	s.tellCoordinator()
 	s.acts.load(s.dirty)
 	s.loadSettings(disk)
+	s.loadConfinements(disk)
+	s.closings.load(s.dirty, topology.Shards())
 	s.Ledger = ledger.Load(s.dirty)
 	s.Ends = link.Load(s.dirty, topology.Shards())
 	s.Coordinator = commit.LoadCoordinator(&s.Env, s.dirty)
@@ -138,6 +147,7 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 func (s *Shard) Checkpoint(w rows.Writer) {
 	s.dirty.Write(w, shardKey, s)
 	s.dirty.Write(w, catalogueKey, &s.Catalogue)
+	s.dirty.Write(w, closingsKey, &s.closings)
 	s.acts.checkpoint(w)
 	s.Ledger.Checkpoint(w)
 	s.Ends.Checkpoint(w)
@@ -161,8 +171,10 @@ func (s *Shard) Apply(e *Entry) []Result {
 	}
 	s.Version, s.dirty.Version = e.Version, e.Version
 	s.compare(e.Leader)
+	s.leaderHadApplied = e.Leader.Entries
 	s.results = reset(s.results)
 	s.NewlyRevoked = reset(s.NewlyRevoked)
+	s.NewlyClosing = reset(s.NewlyClosing)
 	s.Leases.Moved = reset(s.Leases.Moved)
 	s.Leases.Changed = reset(s.Leases.Changed)
 	s.Coordinator.Proposed = reset(s.Coordinator.Proposed)
@@ -199,6 +211,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 		s.drainLocal()
 	}
 	s.arrived = reset(s.arrived)
+	s.answerClosings()
 	for _, c := range e.Calls {
 		s.results = append(s.results, s.execute(c))
 		s.drainLocal()
@@ -238,6 +251,10 @@ func (s *Shard) deliver(m commit.Message) {
 		s.Coordinator.Prepared(m)
 	case *commit.PrepareRejected:
 		s.Coordinator.PrepareRejected(m)
+	case *commit.Closing:
+		s.noteClosing(m)
+	case *commit.Cleared:
+		s.Ledger.Cleared(m.Account)
 	}
 }
 

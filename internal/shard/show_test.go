@@ -38,7 +38,10 @@ func (s *story) show(answer call.Answer) string {
 	case *domain.Payment:
 		return s.showPayment(*a)
 	case *domain.Account:
-		return fmt.Sprintf("balance=%s", a.Balance) + field("held", a.Held) + field("incoming", a.Incoming) + list("delegates", a.Delegates, text)
+		return fmt.Sprintf("balance=%s", a.Balance) + field("held", a.Held) + field("incoming", a.Incoming) + list("delegates", a.Delegates, text) +
+			field("frozen", a.Frozen) + field("closing", a.Closing && !a.Closed) + field("closed", a.Closed)
+	case *domain.Confinement:
+		return fmt.Sprintf("version=%d", a.Version)
 	case *domain.Postings:
 		var lines string
 		for _, p := range a.Postings {

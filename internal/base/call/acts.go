@@ -14,7 +14,7 @@ type ActList uint8
 // The lists.
 const (
 	ByOperators ActList = iota // every call of an operator's that was carried out
-	ByMembers                  // every change that a member made to its delegates
+	ByMembers                  // every change that a member made to its delegates or confinements
 )
 
 // An Act is a call that a shard carried out and keeps for ever.

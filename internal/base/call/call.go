@@ -41,6 +41,7 @@ var Requests = codec.NewUnion[Request](
 	&GetBudgets{}, &SetBudget{}, &GetInviters{}, &SetInviters{},
 	&Activate{}, &CloseGap{},
 	&Watch{}, &DeletePool{},
+	&SetControls{}, &GetConfinement{}, &SetConfinement{},
 )
 
 // Answers codes any answer.
@@ -49,6 +50,7 @@ var Answers = codec.NewUnion[Answer](
 	&domain.Lease{}, &domain.Released{}, &domain.ResourceState{}, &domain.Value{}, &domain.Survey{}, &domain.Done{},
 	&Acts{}, &domain.CutNumber{}, &Budgets{}, &domain.Inviters{},
 	&InHistory{},
+	&domain.Confinement{},
 )
 
 func (k *Call) Fields(c *codec.Coder) {
@@ -61,6 +63,8 @@ func (k *Call) Fields(c *codec.Coder) {
 func Reads(r Request) bool {
 	switch r := r.(type) {
 	case *Status, *GetAccount, *Statement, *Feed, *Await, *Inspect, *Watch, *Get, *CheckToken, *Survey, *ListActs, *LastCut, *GetBudgets, *GetInviters:
+		return true
+	case *GetConfinement:
 		return true
 	case *OpenAccounts:
 		return r.CheckOnly

@@ -125,6 +125,10 @@ func (a *Account) Fields(c *codec.Coder) {
 	a.Balance.Fields(c)
 	a.Held.Fields(c)
 	a.Incoming.Fields(c)
+	c.Bool(&a.Frozen)
+	c.Bool(&a.Closing)
+	c.Bool(&a.Closed)
+	codec.Uint(c, &a.ControlsVersion)
 }
 
 func (p *Posting) Fields(c *codec.Coder) {
@@ -209,6 +213,7 @@ func (l *ShardLimits) Fields(c *codec.Coder) {
 	codec.Int(c, &l.ClaimsPerTerminal)
 	codec.Int(c, &l.ClaimsPerGateway)
 	codec.Int(c, &l.StoredPerMember)
+	codec.Int(c, &l.Confinements)
 	codec.Int(c, &l.Window)
 	codec.Int(c, &l.SegmentRows)
 }

@@ -67,6 +67,7 @@ type ShardLimits struct {
 	InvitationsPerVoter int `yaml:"invitations_per_voter"`
 	Claims              int `yaml:"claims"` // leases and waiters together
 	WaitersPerResource  int `yaml:"waiters_per_resource"`
+	Confinements        int `yaml:"confinements"` // terminals that have ever been confined
 
 	ClaimsPerTerminal int `yaml:"claims_per_terminal"`
 	ClaimsPerGateway  int `yaml:"claims_per_gateway"`
@@ -97,6 +98,7 @@ func DefaultLimits() Limits {
 			InvitationsPerVoter: 20_000,
 			Claims:              400_000,
 			WaitersPerResource:  40_000,
+			Confinements:        400_000,
 			ClaimsPerTerminal:   64,
 			ClaimsPerGateway:    20_000,
 			StoredPerMember:     100_000,

@@ -45,6 +45,10 @@ const (
 	Lost
 	IDAhead
 	DiskFull
+	AccountFrozen
+	AccountClosed
+	Confined
+	Suspended
 )
 
 var codeNames = [...]string{
@@ -53,6 +57,7 @@ var codeNames = [...]string{
 	"unknown_account", "wrong_currency", "insufficient_funds", "declined", "timed_out", "cancelled",
 	"recalled", "stale_token", "not_holder", "busy", "queue_full", "not_waiting", "version_conflict",
 	"stale_serial", "expired", "lost", "id_ahead", "disk_full",
+	"account_frozen", "account_closed", "confined", "suspended",
 }
 
 func (c Code) String() string { return codeNames[c] }

@@ -77,14 +77,27 @@ type AccountRun struct {
 	Delegates []MemberID
 }
 
-// An Account is one account's settings and money.
+// An Account is one account's settings and money. Its floor is the present one.
 type Account struct {
 	ID AccountID
 	AccountSettings
 	Delegates               []MemberID
 	DelegatesVersion        Revision
 	Balance, Held, Incoming Sum
+	// Closed is for good. An account that is closed is closing too.
+	Frozen, Closing, Closed bool
+	ControlsVersion         Revision
 }
+
+// Controls are what an operator can change about an account.
+type Controls struct {
+	Frozen  bool // it takes no new debit
+	Closing bool // it takes no new credit, and closes once it is empty
+	Floor   int64
+}
+
+// Controls returns the present ones.
+func (a *Account) Controls() Controls { return Controls{a.Frozen, a.Closing, a.Floor} }
 
 // Available returns the balance less what is held.
 func (a *Account) Available() Sum { return a.Balance.Minus(a.Held) }

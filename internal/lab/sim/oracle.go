@@ -27,6 +27,7 @@ type oracle struct {
 	leases   leaseRules
 	late     lateRules
 	history  historyRules
+	controls controlRules
 }
 
 // A truth is one shard's log and state.
@@ -51,6 +52,7 @@ func newOracle(w *world) *oracle {
 	o.payments = newPaymentRules(o)
 	o.leases = newLeaseRules(o)
 	o.late = newLateRules(o)
+	o.controls = newControlRules(o)
 	o.history = newHistoryRules(o)
 	for id := range domain.ShardID(w.shards) {
 		t := &truth{rows: summedRows{Memory: rows.Memory{}}, log: []logged{{term: store.Origin.Term}},
@@ -147,6 +149,7 @@ func (o *oracle) apply(t *truth, data []byte) {
 	o.payments.applied(t, &entry, results)
 	o.leases.applied(t, &entry, results)
 	o.late.applied(t, &entry, results)
+	o.controls.applied(t, &entry, results)
 	o.checkClocks(t, &entry)
 	if err := t.CheckInvariants(); err != nil {
 		o.world.fail("invariants", "shard %d: %v", t.Self, err)

@@ -249,8 +249,8 @@ func (r *paymentRules) posted(posting domain.Posting, account *domain.Account) {
 		r.world.fail("money", "%v was posted to account %d twice", p.id, id)
 	case !slices.ContainsFunc(p.terms.Legs, func(l domain.Leg) bool { return l.Account == id && l.Amount == posting.Amount }):
 		r.world.fail("money", "%+v is none of the legs %v", posting, p.terms.Legs)
-	case balance != posting.Balance || balance.Less(domain.SumOf(account.Floor)):
-		r.world.fail("money", "%+v should leave %v, above a floor of %d", posting, balance, account.Floor)
+	case balance != posting.Balance || balance.Less(domain.SumOf(lowestFloor(account))):
+		r.world.fail("money", "%+v should leave %v, above a floor of %d", posting, balance, lowestFloor(account))
 	}
 	p.posted = append(p.posted, id)
 	r.balances[id] = append(r.balances[id], balance)

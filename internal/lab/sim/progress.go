@@ -73,7 +73,7 @@ func (l *load) finish() {
 	l.awaitQuiet()
 	l.probe("the faults are over")
 	l.awaitQuiet()
-	payments.checkBooks(l.accounts)
+	payments.checkBooks(append(l.oracle.controls.finish(), l.accounts...))
 	l.awaitCollection()
 	unchecked := len(l.servers)
 	for _, s := range l.servers {

@@ -42,6 +42,8 @@ func Cost(request call.Request) int {
 		return 4
 	case *call.Watch, *call.DeletePool:
 		return 8
+	case *call.GetConfinement, *call.SetConfinement:
+		return 4
 	case *call.Inspect:
 		return 32
 	case *call.Statement:

@@ -75,6 +75,8 @@ func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 		l.enqueueWithDeposit(a, call.Other, rowBytes+4*len(r.Delegates))
 	case *call.SetInviters:
 		l.enqueueWithDeposit(a, call.Other, rowBytes+4*len(r.Members))
+	case *call.SetConfinement: // its row, and its act
+		l.enqueueWithDeposit(a, call.Other, 2*(rowBytes+8*len(r.Accounts)))
 	case *call.Upgrade:
 		l.receiveUpgrade(a, r)
 	default:

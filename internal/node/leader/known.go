@@ -1,16 +1,20 @@
 package leader
 
 import (
+	"slices"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
-// A credit can be refused only if its account does not exist in its currency.
-// Accounts are never closed and never change currency, so once the owning shard
-// has said that one exists, that stays true, whoever leads. A credit known to be
-// good is not prepared: it travels with the commit. That saves the common
-// payment two log rounds of four, and half its messages.
+// A credit can be refused only if its account does not exist in its currency, or is closing.
+// Once the owning shard has said that an account takes credits, it goes on taking ours until we
+// have answered its commit.Closing, whoever leads. A credit known to be good is not prepared:
+// it travels with the commit. That saves the common payment two log rounds of four, and half its messages.
+//
+// Invariant (atomicity): no fact here is older than a closing of its account that this shard has applied.
 
 const (
 	// Accounts tend to be opened in runs, so an answer covers the whole block
@@ -28,25 +32,37 @@ type fact struct {
 	block    bool
 }
 
-type knowledge struct{ newer, older map[fact]struct{} }
+// knowledge has, for each block, those of its accounts that are closing or closed, in rising order.
+type knowledge struct{ newer, older map[fact][]domain.AccountID }
 
-func (k *knowledge) learn(f fact) {
+func (k *knowledge) learn(f fact, except []domain.AccountID) {
 	if k.newer == nil || len(k.newer) >= maxKnown/2 {
 		k.older = k.newer
-		k.newer = map[fact]struct{}{}
+		k.newer = map[fact][]domain.AccountID{}
 	}
-	k.newer[f] = struct{}{}
+	k.newer[f] = except
 }
 
-func (k *knowledge) has(f fact) bool {
-	if _, ok := k.newer[f]; ok {
-		return true
+// has reports whether a fact is known, and is true of an account.
+func (k *knowledge) has(f fact, account domain.AccountID) bool {
+	except, ok := k.newer[f]
+	if !ok {
+		except, ok = k.older[f]
+		if ok {
+			k.learn(f, except)
+		}
 	}
-	_, ok := k.older[f]
-	if ok {
-		k.learn(f)
+	_, excepted := slices.BinarySearch(except, account)
+	return ok && !excepted
+}
+
+// forget drops whatever is known of an account that is closing.
+func (l *Leader) forget(m *commit.Closing) {
+	shard := l.shard.Topology.ShardOfAccount(m.Account)
+	for _, f := range []fact{{blockOf(m.Account), shard, m.Currency, true}, {m.Account, shard, m.Currency, false}} {
+		delete(l.known.newer, f)
+		delete(l.known.older, f)
 	}
-	return ok
 }
 
 func blockOf(account domain.AccountID) domain.AccountID { return account - account%blockSize }
@@ -68,7 +84,7 @@ func (l *Leader) markCertain(r *call.Pay) {
 		owner := l.Network.Leader(shard).Server
 		switch {
 		case shard == l.shard.Self || owner == 0 || !l.Network.Alive(owner):
-		case l.known.has(fact{blockOf(leg.Account), shard, leg.Currency, true}), l.known.has(fact{leg.Account, shard, leg.Currency, false}):
+		case l.known.has(fact{blockOf(leg.Account), shard, leg.Currency, true}, leg.Account), l.known.has(fact{leg.Account, shard, leg.Currency, false}, leg.Account):
 			r.Certain |= 1 << i
 		default:
 			l.Tally.Messages++
@@ -77,42 +93,58 @@ func (l *Leader) markCertain(r *call.Pay) {
 	}
 }
 
-// answerLookup needs no proof of leadership, because an account that exists does so for ever.
+// answerLookup needs no proof of leadership: if the answer is out of date, a Closing follows it or has shown that.
 func (l *Leader) answerLookup(from domain.ServerID, m *peer.AccountLookup) {
-	if !l.exists(m.Account, m.Currency) {
+	if l.checkCredit(m.Account, m.Currency) != domain.OK {
 		return
 	}
+	found := &peer.AccountFound{AccountLookup: *m, Block: l.hasBlock(m.Account, m.Currency), Cut: l.shard.Cut, Closings: l.shard.Closings(l.shard.Self)}
+	if found.Block {
+		found.Except = l.known.newer[fact{blockOf(m.Account), l.shard.Self, m.Currency, true}]
+	}
 	l.Tally.Messages++
-	l.Network.Send(from, &peer.AccountFound{AccountLookup: *m, Block: l.hasBlock(m.Account, m.Currency), Cut: l.shard.Cut})
+	l.Network.Send(from, found)
 }
 
-func (l *Leader) exists(account domain.AccountID, currency domain.Currency) bool {
-	return l.shard.Ledger.Check(domain.Leg{Account: account, Amount: 1, Currency: currency}) == domain.OK
+func (l *Leader) checkCredit(account domain.AccountID, currency domain.Currency) domain.Code {
+	return l.shard.Ledger.Check(domain.Leg{Account: account, Amount: 1, Currency: currency})
 }
 
 // hasBlock reports whether all of this shard's accounts in a block exist. It caches a yes: a new leader
 // of another shard sends a lookup for each payment of its backlog, and checking each would take seconds.
 func (l *Leader) hasBlock(around domain.AccountID, currency domain.Currency) bool {
 	block := fact{blockOf(around), l.shard.Self, currency, true}
-	if l.known.has(block) {
+	if l.known.has(block, around) {
 		return true
 	}
+	var closing []domain.AccountID
 	for i := range domain.AccountID(blockSize) {
-		if account := block.first + i; account != 0 && l.shard.Topology.ShardOfAccount(account) == l.shard.Self && !l.exists(account, currency) {
+		account := block.first + i
+		if account == 0 || l.shard.Topology.ShardOfAccount(account) != l.shard.Self {
+			continue
+		}
+		switch l.checkCredit(account, currency) {
+		case domain.OK:
+		case domain.AccountClosed:
+			closing = append(closing, account)
+		default:
 			return false
 		}
 	}
-	l.known.learn(block)
+	l.known.learn(block, closing)
 	return true
 }
 
 func (l *Leader) receiveAccountFound(from domain.ShardID, m *peer.AccountFound) {
+	if m.Closings < l.shard.Closings(from) { // a Closing has overtaken it
+		return
+	}
 	// The account may have been opened after the sender's cut. If a commit that
 	// relied on it came before ours, a backup would owe a credit to no account.
 	l.next.entry.Cut = max(l.next.entry.Cut, m.Cut)
 	if m.Block {
-		l.known.learn(fact{blockOf(m.Account), from, m.Currency, true})
+		l.known.learn(fact{blockOf(m.Account), from, m.Currency, true}, m.Except)
 	} else {
-		l.known.learn(fact{m.Account, from, m.Currency, false})
+		l.known.learn(fact{m.Account, from, m.Currency, false}, nil)
 	}
 }

@@ -346,6 +346,9 @@ func (l *Leader) Applied(results []shard.Result) {
 	for i, a := range r.asks {
 		l.takeResult(a, results[i])
 	}
+	for _, m := range l.shard.NewlyClosing {
+		l.forget(m)
+	}
 	for _, p := range l.shard.Coordinator.Proposed {
 		l.inviteAll(p)
 	}

@@ -132,6 +132,10 @@ type (
 		AccountLookup
 		Block bool   // all the sender's accounts in the same block exist too
 		Cut   uint64 // the sender's latest
+		// Except are those in the block that are closing or closed, in rising order.
+		Except []domain.AccountID
+		// Closings is how many the sender's shard had begun.
+		Closings uint64
 	}
 )
 
@@ -365,6 +369,8 @@ func (m *AccountFound) Fields(c *codec.Coder) {
 	m.AccountLookup.Fields(c)
 	c.Bool(&m.Block)
 	codec.Uint(c, &m.Cut)
+	codec.Uints(c, &m.Except)
+	codec.Uint(c, &m.Closings)
 }
 
 func (m *Watch) Fields(c *codec.Coder) {

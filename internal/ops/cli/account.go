@@ -12,8 +12,10 @@ import (
 )
 
 func accountCommand() *cobra.Command {
-	return family("account", "Open and read accounts",
+	cmd := family("account", "Open, read, freeze and close accounts",
 		openCommand(), showCommand(), delegatesCommand(), statementCommand(), feedCommand())
+	cmd.AddCommand(controlCommands()...)
+	return cmd
 }
 
 func showCommand() *cobra.Command {
@@ -61,11 +63,17 @@ func delegatesCommand() *cobra.Command {
 }
 
 func (r *run) printAccounts(accounts ...client.Account) error {
-	return printRows(r, accounts, "ACCOUNT\tOWNER\tCURRENCY\tBALANCE\tHELD\tAVAILABLE\tINCOMING\tFLOOR\tDELEGATES", func(a client.Account) string {
+	err := printRows(r, accounts, "ACCOUNT\tOWNER\tCURRENCY\tBALANCE\tHELD\tAVAILABLE\tINCOMING\tFLOOR\tDELEGATES", func(a client.Account) string {
 		money := func(number any) string { return amount.Format(number, a.Currency) }
 		return fmt.Sprintf("%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s",
 			a.ID, a.Owner, a.Currency, money(a.Balance), money(a.Held), money(a.Available), money(a.Incoming), money(a.Floor), list(a.Delegates))
 	})
+	for _, a := range accounts {
+		if err == nil && !r.json && (a.Frozen || a.Closing) {
+			err = r.say(nil, "account %d is %s", a.ID, condition(a))
+		}
+	}
+	return err
 }
 
 func statementCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 
 // PaymentCommands returns the commands that make and read payments and accounts.
 func PaymentCommands() []*cobra.Command {
-	return []*cobra.Command{accountCommand(), payCommand(), listenCommand(), voteCommand(), invitersCommand(), cancelCommand(), paymentCommand()}
+	return []*cobra.Command{accountCommand(), payCommand(), listenCommand(), voteCommand(), invitersCommand(), confinementCommand(), cancelCommand(), paymentCommand()}
 }
 
 // LeaseCommands returns the commands that take leases and write under them.
@@ -24,7 +24,7 @@ func LeaseCommands() []*cobra.Command {
 func OperatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		contextCommand(), statusCommand(), topCommand(), slowCommand(), budgetCommand(), consoleCommand(), auditCommand(), backupCommand(), closeGapCommand(), handOverCommand(),
-		drainCommand(), upgradeCommand(), vouchCommand(), actsCommand(), evidenceCommand(), revokeCommand(), endLeaseCommand(),
+		drainCommand(), upgradeCommand(), vouchCommand(), actsCommand(), evidenceCommand(), revokeCommand(), memberCommand(), endLeaseCommand(),
 	}
 }
 

@@ -144,6 +144,17 @@ func reason(p client.Payment) string {
 		return account + " has too little available: fund it, or pay less"
 	case client.NotPermitted:
 		return "the signer may not use " + account + ", or it does not exist: check its number, and name a terminal of its owner or a delegate as signer"
+	case client.AccountFrozen:
+		return account + " is frozen: ask an operator"
+	case client.AccountClosed:
+		return account + " is closing or closed: ask its owner for another"
+	case client.Confined:
+		return "its signer is confined, and may not sign that debit of " + account + ": see `tollgate confinement show`"
+	case client.Suspended:
+		if p.Culprit == (client.Terminal{}) {
+			return "the owner of " + account + " is suspended, or its signer is: ask an operator"
+		}
+		return voter + " or its member is suspended: see `tollgate confinement show`"
 	case client.Declined:
 		return voter + " voted no"
 	case client.TimedOut:

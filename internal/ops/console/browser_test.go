@@ -121,6 +121,14 @@ func TestInABrowser(t *testing.T) {
 	b.click("#found form button")
 	b.do(chromedp.SendKeys("#find input", "1\r"))
 	b.shows("found", `Account 1.*Balance\s+10000\.00 EUR.*Held\s+12\.50 EUR.*Floor\s+0\.00 EUR`)
+	operator, till := dial(identity.Operator(1)), client.Terminal{Member: 1, Number: 7}
+	must(operator.Freeze(ctx, 2))
+	must(operator.Confine(ctx, till, client.Restrictions{Accounts: []uint64{2}, Limit: 500, Currency: "EUR"}))
+	b.click("#found form button")
+	b.do(chromedp.Evaluate(`document.querySelector("#find input").value = ""`, nil), chromedp.SendKeys("#find input", "1.7\r"))
+	b.shows("found", `Terminal 1\.7\s+confined.*Only accounts\s+2.*Limit for each payment\s+5\.00 EUR`)
+	b.click(`#found [data-find="2"]`)
+	b.shows("found", `Account 2\s+frozen`)
 
 	lies := make(chan bool, 1)
 	_, server = serve(&console.Demo{

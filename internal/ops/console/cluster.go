@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -124,7 +125,7 @@ func (s *serverView) refresh(server pb.OperatorClient) {
 	}
 }
 
-// find looks up a payment's id or an account's number.
+// find looks up a payment's id, a terminal or an account's number.
 func (c *cluster) find(ctx context.Context, query string) (map[string]message, error) {
 	ctx, cancel := context.WithTimeout(ctx, findTimeout)
 	defer cancel()
@@ -138,16 +139,28 @@ func (c *cluster) find(ctx context.Context, query string) (map[string]message, e
 		payment, err := server.Status(ctx, &pb.StatusRequest{Id: id.Proto(), Detail: true})
 		return map[string]message{"payment": {payment}}, plainly(err)
 	}
+	confinement := func(of client.Terminal) (*pb.Confinement, error) {
+		return server.GetConfinement(ctx, &pb.GetConfinementRequest{Terminal: of.Proto()})
+	}
+	if terminal, err := client.ParseTerminal(query); err == nil {
+		own, errOwn := confinement(terminal)
+		member, errMember := confinement(client.Terminal{Member: terminal.Member})
+		return map[string]message{"confinement": {own}, "member": {member}}, plainly(cmp.Or(errOwn, errMember))
+	}
 	number, err := strconv.ParseUint(query, 10, 64)
 	if err != nil {
-		return nil, errors.New("give an account's number, or a payment's id as PROPOSER:ANCHOR:TIME:KEY")
+		return nil, errors.New("give an account's number, a terminal such as 12.3, or a payment's id as PROPOSER:ANCHOR:TIME:KEY")
 	}
 	account, err := server.GetAccount(ctx, &pb.GetAccountRequest{Account: number})
 	if err != nil {
 		return nil, plainly(err)
 	}
+	member, err := confinement(client.Terminal{Member: account.Owner})
+	if err != nil {
+		return nil, plainly(err)
+	}
 	statement, err := server.Statement(ctx, &pb.StatementRequest{Account: number, Limit: listLength})
-	return map[string]message{"account": {account}, "statement": {statement}}, plainly(err)
+	return map[string]message{"account": {account}, "statement": {statement}, "member": {member}}, plainly(err)
 }
 
 // plainly keeps the message of a gRPC error, and drops its wrapping.

@@ -50,7 +50,7 @@ type Money struct {
 type Created struct {
 	Accounts uint64   `json:"accounts"`
 	Opening  *big.Int `json:"opening"`
-	// Overdraft is how far below zero the accounts may go. That can be spent too.
+	// Overdraft is how far below zero it let accounts go, by opening them or lowering their floors. That can be spent too.
 	Overdraft *big.Int `json:"overdraft"`
 }
 

@@ -15,6 +15,7 @@ type book struct {
 	currency    domain.Currency
 	act         uint64 // that opened it
 	opening     int64  // by that act, until it is posted
+	floor       int64  // by the last act that set it
 	begun       bool   // whether it has what the postings that are not read made of it
 }
 
@@ -108,5 +109,7 @@ func (s *sums) compare(a *ledger.AccountRow, b book) {
 		s.find("account %d points to posting %d, but its last is %d", a.ID, a.LastPosting, b.lastPosting)
 	case a.Balance.Less(domain.SumOf(a.Floor)):
 		s.find("account %d has a balance of %s, below its floor of %s", a.ID, b.format(a.Balance), b.format(a.Floor))
+	case a.Floor != b.floor:
+		s.find("account %d has a floor of %s, but the acts on record make it %s", a.ID, b.format(a.Floor), b.format(b.floor))
 	}
 }

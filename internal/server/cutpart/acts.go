@@ -22,8 +22,11 @@ func (s *sums) sumActs(accounts *ledger.Ledger, books []book) {
 		found := sealed[list]
 		count := machine.ScanActs(s.live(), call.ActList(list), func(act call.Act) {
 			found++
-			if request, ok := act.Request.(*call.OpenAccounts); ok {
+			switch request := act.Request.(type) {
+			case *call.OpenAccounts:
 				s.openBooks(act, request, accounts, books)
+			case *call.SetControls:
+				s.moveFloor(act, request, accounts, books)
 			}
 		})
 		if found != count {
@@ -48,14 +51,34 @@ func (s *sums) openBooks(act call.Act, request *call.OpenAccounts, accounts *led
 		}
 		books[place].act = act.Number
 		books[place].opening = run.Opening
+		books[place].floor = run.Floor
 
-		m := s.in(run.Currency)
-		if m.created[act.Caller] == nil {
-			m.created[act.Caller] = new(created)
-		}
-		c := m.created[act.Caller]
+		c := s.createdBy(act.Caller, run.Currency)
 		c.accounts++
 		c.opening = c.opening.Plus(domain.SumOf(run.Opening))
 		c.overdraft = c.overdraft.Minus(domain.SumOf(run.Floor))
 	}
+}
+
+// moveFloor charges an operator with whatever it adds to an overdraft, since that can be spent.
+func (s *sums) moveFloor(act call.Act, request *call.SetControls, accounts *ledger.Ledger, books []book) {
+	place := accounts.Place(request.Account)
+	if place < 0 {
+		s.find("act %d set the controls of account %d, which does not exist", act.Number, request.Account)
+		return
+	}
+	b := &books[place]
+	if request.Floor < b.floor {
+		c := s.createdBy(act.Caller, b.currency)
+		c.overdraft = c.overdraft.Plus(domain.SumOf(b.floor)).Minus(domain.SumOf(request.Floor))
+	}
+	b.floor = request.Floor
+}
+
+func (s *sums) createdBy(operator domain.TerminalID, currency domain.Currency) *created {
+	m := s.in(currency)
+	if m.created[operator] == nil {
+		m.created[operator] = new(created)
+	}
+	return m.created[operator]
 }

@@ -287,7 +287,7 @@ func grpcCode(p *domain.Problem) codes.Code {
 		return codes.ResourceExhausted
 	case domain.Malformed, domain.Unbalanced, domain.BadAmount, domain.TooLarge, domain.WrongDigest:
 		return codes.InvalidArgument
-	case domain.NotPermitted:
+	case domain.NotPermitted, domain.Confined, domain.Suspended:
 		return codes.PermissionDenied
 	case domain.Revoked:
 		return codes.Unauthenticated

@@ -105,6 +105,10 @@ func (r *request) send() {
 		go func() { r.answered(r.door.readFeed(r.caller, asked)) }()
 	case *call.GetInviters, *call.SetInviters:
 		go func() { r.answered(r.door.askAboutInviters(r.caller, asked)) }()
+	case *call.GetConfinement:
+		go func() { r.answered(r.door.getConfinement(r.caller, *asked)) }()
+	case *call.SetConfinement:
+		go func() { r.answered(r.door.setConfinement(r.caller, *asked)) }()
 	default:
 		r.door.Backend.Submit(r.caller.makes(r.call), r.done)
 	}

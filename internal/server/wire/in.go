@@ -61,6 +61,12 @@ func BodyOf(r *pb.Request) proto.Message {
 		return b.GetInviters
 	case *pb.Request_SetInviters:
 		return b.SetInviters
+	case *pb.Request_SetControls:
+		return b.SetControls
+	case *pb.Request_GetConfinement:
+		return b.GetConfinement
+	case *pb.Request_SetConfinement:
+		return b.SetConfinement
 	}
 	return nil
 }
@@ -95,11 +101,18 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 		return &call.GetInviters{}, nil
 	case *pb.SetInvitersRequest:
 		return &call.SetInviters{Members: numbers[domain.MemberID](m.Members), Replaces: domain.Revision(m.Replaces)}, nil
+	case *pb.GetConfinementRequest:
+		return &call.GetConfinement{Terminal: TerminalIn(m.Terminal)}, nil
+	case *pb.SetConfinementRequest:
+		return setConfinementIn(m)
 
 	case *pb.GetAccountRequest:
 		return &call.GetAccount{OnAccount: account(m.Account)}, nil
 	case *pb.SetDelegatesRequest:
 		return &call.SetDelegates{OnAccount: account(m.Account), Delegates: numbers[domain.MemberID](m.Delegates), Replaces: domain.Revision(m.Replaces)}, nil
+	case *pb.SetControlsRequest:
+		return &call.SetControls{OnAccount: account(m.Account), Controls: domain.Controls{Frozen: m.Frozen, Closing: m.Closing, Floor: m.Floor},
+			Replaces: domain.Revision(m.Replaces)}, nil
 	case *pb.StatementRequest:
 		return statementIn(m)
 	case *pb.FeedRequest:
@@ -226,6 +239,6 @@ func each[From, To any](from []From, convert func(From) To) []To {
 	return to
 }
 
-func numbers[To, From ~uint16 | ~uint32](from []From) []To {
+func numbers[To, From ~uint16 | ~uint32 | ~uint64](from []From) []To {
 	return each(from, func(n From) To { return To(n) })
 }

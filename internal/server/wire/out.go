@@ -39,6 +39,8 @@ func ResponseOut(tag uint64, answer call.Answer) *pb.Response {
 		out.Body = &pb.Response_Value{Value: m}
 	case *pb.Inviters:
 		out.Body = &pb.Response_Inviters{Inviters: m}
+	case *pb.Confinement:
+		out.Body = &pb.Response_Confinement{Confinement: m}
 	default:
 		panic(fmt.Sprintf("a stream cannot carry a %T", m))
 	}
@@ -60,6 +62,8 @@ func AnswerOut(answer call.Answer) proto.Message {
 		return a.page
 	case *mergedInviters:
 		return &pb.Inviters{Members: numbers[uint32](a.Members), Version: uint32(a.Version), Partial: a.partial}
+	case *mergedConfinement:
+		return confinementOut(a)
 	case *domain.Standing:
 		out := &pb.Standing{Position: a.Position}
 		if a.Lease != nil {
@@ -144,7 +148,7 @@ func accountOut(a *domain.Account) *pb.Account {
 	return &pb.Account{
 		Id: uint64(a.ID), Owner: uint32(a.Owner), Delegates: numbers[uint32](a.Delegates), Currency: a.Currency.String(), Floor: a.Floor,
 		Balance: a.Balance.String(), Held: a.Held.String(), Available: a.Available().String(), Incoming: a.Incoming.String(),
-		DelegatesVersion: uint32(a.DelegatesVersion),
+		DelegatesVersion: uint32(a.DelegatesVersion), Frozen: a.Frozen, Closing: a.Closing, Closed: a.Closed, ControlsVersion: uint32(a.ControlsVersion),
 	}
 }
 

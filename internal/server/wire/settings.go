@@ -29,6 +29,56 @@ func MergeInviters(answers []call.Answer) call.Answer {
 	return merged
 }
 
+type mergedConfinement struct {
+	domain.Confinement
+	partial bool
+	silent  []uint32
+}
+
+// MergeConfinements returns the latest of the shards' copies, or nil if no shard answered.
+func MergeConfinements(answers []call.Answer) call.Answer {
+	var merged *mergedConfinement
+	var silent []uint32
+	for shard, answer := range answers {
+		other, answered := answer.(*domain.Confinement)
+		switch {
+		case !answered:
+			silent = append(silent, uint32(shard))
+		case merged == nil:
+			merged = &mergedConfinement{Confinement: *other}
+		case other.Version > merged.Version:
+			merged = &mergedConfinement{Confinement: *other, partial: true}
+		case other.Version < merged.Version || !other.Equal(&merged.Restrictions):
+			merged.partial = true
+		}
+	}
+	if merged == nil {
+		return nil
+	}
+	merged.silent = silent
+	return merged
+}
+
+func confinementOut(c *mergedConfinement) *pb.Confinement {
+	r := &pb.Restrictions{Suspended: c.Suspended, ReceiveOnly: c.ReceiveOnly, Accounts: numbers[uint64](c.Accounts), Limit: c.Limit}
+	if c.Limit != 0 {
+		r.Currency = c.Currency.String()
+	}
+	return &pb.Confinement{Terminal: TerminalOut(c.Terminal), Restrictions: r, Version: c.Version, Partial: c.partial, SilentShards: c.silent}
+}
+
+func setConfinementIn(in *pb.SetConfinementRequest) (call.Request, *domain.Problem) {
+	r := in.Restrictions
+	set := &call.SetConfinement{Terminal: TerminalIn(in.Terminal), Replaces: in.Replaces, Restrictions: domain.Restrictions{
+		Suspended: r.GetSuspended(), ReceiveOnly: r.GetReceiveOnly(), Accounts: numbers[domain.AccountID](r.GetAccounts()),
+		Limit: r.GetLimit(), Currency: domain.CurrencyOf(r.GetCurrency()),
+	}}
+	if r.GetCurrency() != "" && !set.Currency.Valid() { // or it could pass for none, and lift the confinement
+		return set, domain.Refuse(domain.Malformed, "the limit has no valid currency: use three capital letters")
+	}
+	return set, nil
+}
+
 // MergeBudgets returns the latest override of each scope, among the shards that answered.
 func MergeBudgets(answers []call.Answer, file *domain.Limits) *pb.Budgets {
 	out := new(pb.Budgets)

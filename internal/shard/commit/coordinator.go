@@ -171,7 +171,7 @@ func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms, certain u
 	p.Deadline = c.Now.Wall + domain.WallTime(timeout)
 	c.track(p)
 	c.Proposed = append(c.Proposed, p)
-	c.advance(p)
+	c.agree(p, terms.Proposer)
 	return p, nil
 }
 
@@ -219,7 +219,13 @@ func (c *Coordinator) Weigh(voter domain.TerminalID, id domain.PaymentID, digest
 	if problem := p.CheckVote(voter, digest); problem != nil {
 		return nil, false, problem
 	}
-	return p, same&bit == 0 && (!p.Final() || opposite&bit&^p.sharedSeat() != 0), nil
+	news = same&bit == 0 && (!p.Final() || opposite&bit&^p.sharedSeat() != 0)
+	if news && yes && bit == p.sharedSeat() {
+		if problem := c.checkStandIn(p, voter); problem != nil {
+			return nil, false, problem
+		}
+	}
+	return p, news, nil
 }
 
 // Vote counts a vote. The log puts a liar's yes and no in one order: a no aborts a payment
@@ -244,7 +250,7 @@ func (c *Coordinator) Vote(voter domain.TerminalID, id domain.PaymentID, digest 
 		c.save(p)
 	case yes:
 		c.invited.answered(p, p.parties[bits.TrailingZeros32(bit)])
-		c.advance(p)
+		c.agree(p, voter)
 	default:
 		c.abort(p, domain.Outcome{Reason: domain.Declined, Culprit: voter})
 	}

@@ -44,13 +44,15 @@ type Env struct {
 	IsRevoked func(domain.TerminalID) bool
 	// Accepts reports whether a terminal lets a member invite it.
 	Accepts func(domain.TerminalID, domain.MemberID) bool
+	// Confinements are bounded by Limits.Confinements, shared out by member. Operators may add more.
+	Confinements domain.Confinements
 }
 
 // A Message is one of the pointer types below.
 type Message interface{ codec.Value }
 
 // Messages codes any message.
-var Messages = codec.NewUnion[Message](&Prepare{}, &Decision{}, &Settled{}, &Prepared{}, &PrepareRejected{})
+var Messages = codec.NewUnion[Message](&Prepare{}, &Decision{}, &Settled{}, &Prepared{}, &PrepareRejected{}, &Closing{}, &Cleared{})
 
 // From coordinator to participant.
 type (
@@ -89,6 +91,24 @@ type (
 		Account domain.AccountID
 	}
 )
+
+// Between the shard of an account that is closing, and every other.
+type (
+	// Closing says that the account takes no new credits.
+	Closing struct {
+		Account  domain.AccountID
+		Currency domain.Currency
+	}
+	// Cleared answers it. No later Decision on its link credits the account without a prepare.
+	Cleared struct{ Account domain.AccountID }
+)
+
+func (m *Closing) Fields(c *codec.Coder) {
+	codec.Uint(c, &m.Account)
+	c.Fixed(m.Currency[:])
+}
+
+func (m *Cleared) Fields(c *codec.Coder) { codec.Uint(c, &m.Account) }
 
 func (m *Prepare) Fields(c *codec.Coder) {
 	m.ID.Fields(c)

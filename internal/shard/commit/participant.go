@@ -161,7 +161,11 @@ func (p *part) leg(id domain.AccountID) int {
 }
 
 func (s *Participant) hold(p *part, i int) bool {
-	if code := s.ledger.Prepare(p.Legs[i]); code != domain.OK {
+	code := s.checkSigner(p, p.Legs[i])
+	if code == domain.OK {
+		code = s.ledger.Prepare(p.Legs[i])
+	}
+	if code != domain.OK {
 		s.reject(p.ID, code, p.Legs[i].Account)
 		return false
 	}

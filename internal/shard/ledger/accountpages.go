@@ -30,6 +30,7 @@ type AccountRow struct {
 	DelegatesVersion domain.Revision
 	Balance          domain.Sum
 	LastPosting      uint64
+	Marks            Marks
 }
 
 func (r *AccountRow) Fields(c *codec.Coder) {
@@ -39,6 +40,7 @@ func (r *AccountRow) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.DelegatesVersion)
 	r.Balance.Fields(c)
 	codec.Uint(c, &r.LastPosting)
+	codec.Uint(c, &r.Marks)
 }
 
 type accountPages struct {
@@ -54,7 +56,7 @@ func (s *accountPages) Fields(c *codec.Coder) { codec.Int(c, &s.next) }
 func (l *Ledger) accountPageCount() int { return (l.count + accountsPerPage - 1) / accountsPerPage }
 
 func (l *Ledger) row(a *account) AccountRow {
-	return AccountRow{a.id, a.AccountSettings, l.delegates.members(a.delegates), a.delegatesVersion, a.balance, a.lastPosting}
+	return AccountRow{a.id, a.settings(), l.delegates.members(a.delegates), a.delegatesVersion, a.balance, a.lastPosting, a.marks}
 }
 
 func (l *Ledger) writeAccountPage(number int) {
@@ -77,7 +79,7 @@ func (l *Ledger) noteChanged(place int) {
 	}
 }
 
-// WriteChanged writes the accounts that have been opened or given delegates. It must follow every call that does either.
+// WriteChanged writes the accounts that have been opened, or given delegates or controls. It must follow every call that does so.
 func (l *Ledger) WriteChanged() {
 	for _, number := range l.accountPages.changed {
 		l.writeAccountPage(number)
@@ -121,8 +123,12 @@ func pagesOn(disk rows.Disk) int {
 func (l *Ledger) loadAccounts() {
 	rows.ScanSlices(l.dirty.Disk(), rows.Accounts.Key(), func(_ []byte, page []AccountRow) {
 		for _, row := range page {
-			l.addUnindexed(account{id: row.ID, AccountSettings: row.AccountSettings, balance: row.Balance,
-				lastPosting: row.LastPosting, delegates: l.delegates.retain(row.Delegates), delegatesVersion: row.DelegatesVersion})
+			a := newAccount(row.ID, row.AccountSettings, l.delegates.retain(row.Delegates))
+			a.marks = row.Marks
+			a.balance = row.Balance
+			a.lastPosting = row.LastPosting
+			a.delegatesVersion = row.DelegatesVersion
+			l.addUnindexed(a)
 		}
 	})
 	l.buildIndex()

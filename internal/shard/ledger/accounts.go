@@ -9,7 +9,11 @@ import (
 // An account has no pointers, so the collector never reads the millions of them.
 type account struct {
 	id domain.AccountID
-	domain.AccountSettings
+	// These are the settings, spelt out so that marks takes no room.
+	Owner          domain.MemberID
+	Currency       domain.Currency
+	marks          Marks
+	Floor, Opening int64
 
 	// Invariant: balance - held >= Floor. A debit that was prepared can
 	// therefore always commit.
@@ -21,6 +25,14 @@ type account struct {
 	lastPosting      uint64
 	delegates        setID
 	delegatesVersion domain.Revision
+}
+
+func newAccount(id domain.AccountID, s domain.AccountSettings, delegates setID) account {
+	return account{id: id, Owner: s.Owner, Currency: s.Currency, Floor: s.Floor, Opening: s.Opening, delegates: delegates}
+}
+
+func (a *account) settings() domain.AccountSettings {
+	return domain.AccountSettings{Owner: a.Owner, Currency: a.Currency, Floor: a.Floor, Opening: a.Opening}
 }
 
 const blockSize = 1024

@@ -11,8 +11,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// A Ledger is a shard's accounts and postings. Accounts are never closed and
-// never change currency.
+// A Ledger is a shard's accounts and postings. Accounts are never removed, even
+// when they are closed, and never change currency.
 type Ledger struct {
 	dirty *rows.DirtySet
 	accounts
@@ -28,7 +28,12 @@ func (l *Ledger) Len() int { return l.count }
 // What has happened since makes no difference, so an opening can be repeated however late.
 func (l *Ledger) Conflicts(id domain.AccountID, settings domain.AccountSettings, delegates []domain.MemberID) bool {
 	a := l.find(id)
-	return a != nil && (a.AccountSettings != settings || !sameMembers(l.firstDelegates(a), delegates))
+	if a == nil {
+		return false
+	}
+	first := a.settings()
+	first.Floor = l.controlRow(a).FirstFloor
+	return first != settings || !sameMembers(l.firstDelegates(a), delegates)
 }
 
 func sameMembers(a, b []domain.MemberID) bool {
@@ -58,7 +63,7 @@ func (l *Ledger) Open(id domain.AccountID, settings domain.AccountSettings, dele
 	if l.find(id) != nil {
 		return
 	}
-	place := l.add(account{id: id, AccountSettings: settings, delegates: l.delegates.retain(delegates)})
+	place := l.add(newAccount(id, settings, l.delegates.retain(delegates)))
 	l.noteChanged(place)
 	if settings.Opening != 0 {
 		l.post(l.at(place), domain.Posting{Act: act, Amount: settings.Opening, At: at})
@@ -81,8 +86,10 @@ func (l *Ledger) Account(id domain.AccountID) *domain.Account {
 	if a == nil {
 		return nil
 	}
-	return &domain.Account{ID: id, AccountSettings: a.AccountSettings, Delegates: l.delegates.members(a.delegates),
-		DelegatesVersion: a.delegatesVersion, Balance: a.balance, Held: a.held, Incoming: a.incoming}
+	row := l.controlRow(a)
+	return &domain.Account{ID: id, AccountSettings: a.settings(), Delegates: l.delegates.members(a.delegates),
+		DelegatesVersion: a.delegatesVersion, Balance: a.balance, Held: a.held, Incoming: a.incoming,
+		Frozen: a.marks&frozen != 0, Closing: a.marks&closing != 0, Closed: a.closed(row), ControlsVersion: row.Version}
 }
 
 // SetDelegates replaces an existing account's delegates. Their version rises even if they
@@ -109,6 +116,10 @@ func (l *Ledger) check(a *account, leg domain.Leg) domain.Code {
 		return domain.UnknownAccount
 	case a.Currency != leg.Currency:
 		return domain.WrongCurrency
+	case leg.Debit() && a.marks&frozen != 0:
+		return domain.AccountFrozen
+	case !leg.Debit() && a.marks&closing != 0:
+		return domain.AccountClosed
 	}
 	return domain.OK
 }
@@ -140,10 +151,10 @@ func (l *Ledger) Commit(leg domain.Leg, payment domain.PaymentID, at domain.Wall
 	l.post(a, domain.Posting{Payment: payment, Amount: leg.Amount, At: at})
 }
 
-// Credit commits a credit that was not prepared, because it is known to be good.
+// Credit commits a credit that was not prepared, because it is known to be good. An account that is closing waits for these.
 func (l *Ledger) Credit(leg domain.Leg, payment domain.PaymentID, at domain.WallTime) {
 	a := l.find(leg.Account)
-	if code := l.check(a, leg); code != domain.OK || leg.Debit() {
+	if code := l.check(a, leg); code != domain.OK && code != domain.AccountClosed || leg.Debit() {
 		panic(fmt.Sprintf("ledger: payment %s committed %+v unprepared, and it is %s", payment, leg, code))
 	}
 	l.post(a, domain.Posting{Payment: payment, Amount: leg.Amount, At: at})

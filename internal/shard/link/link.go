@@ -57,7 +57,7 @@ type end struct {
 	// The outgoing messages after trimmed. Adding one never blocks or fails, or
 	// two full shards would wait for each other. The outbox is bounded because
 	// each message belongs to a payment that counts against its coordinator's
-	// limit, and new payments that need a stalled link are refused.
+	// limit or to an operator's closing, and new ones that need a stalled link are refused.
 	// Invariant (atomicity): outbox[i] is message trimmed+i+1, and a number is never given twice.
 	// Invariant (termination): times and versions never fall along it, so the first
 	// message shows whether the link is stalled, and which version it still needs.

@@ -45,6 +45,8 @@ const (
 	StoredFor      Table = 'u' // how many pools and values each member keeps, and the version of its undeclared resources
 	Values         Table = 'v'
 	Archivals      Table = 'w' // where each segment is in the archive
+	Confinements   Table = 'y' // of terminals, and suspensions of members
+	Controls       Table = 'z' // for each account whose controls have been set
 )
 
 // Key returns a key of the table made of numbers, which sort as numbers.

@@ -136,7 +136,7 @@ func (c *Cluster) Call(k call.Call) call.Answer {
 		return problem
 	}
 	id := k.Request.Shard(c.Topology)
-	if pay, ok := k.Request.(*call.Pay); ok && c.KnowsAccounts {
+	if pay, ok := k.Request.(*call.Pay); ok && c.KnowsAccounts && !pay.Terms.VoteLater {
 		for i, leg := range pay.Terms.Legs {
 			if on := c.Topology.ShardOfAccount(leg.Account); on != id && !leg.Debit() && c.Shard(on).Ledger.Check(leg) == domain.OK {
 				pay.Certain |= 1 << i

@@ -457,6 +457,279 @@ func (x *Inviters) GetPartial() bool {
 	return false
 }
 
+type GetConfinementRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With a number of 0, the whole member.
+	Terminal      *Terminal `protobuf:"bytes,1,opt,name=terminal,proto3" json:"terminal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetConfinementRequest) Reset() {
+	*x = GetConfinementRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetConfinementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetConfinementRequest) ProtoMessage() {}
+
+func (x *GetConfinementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetConfinementRequest.ProtoReflect.Descriptor instead.
+func (*GetConfinementRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetConfinementRequest) GetTerminal() *Terminal {
+	if x != nil {
+		return x.Terminal
+	}
+	return nil
+}
+
+type SetConfinementRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Not the caller, which must not be confined itself. With a number of 0 it is
+	// the whole member, which only an operator can suspend.
+	Terminal *Terminal `protobuf:"bytes,1,opt,name=terminal,proto3" json:"terminal,omitempty"`
+	// They replace the present ones. None lifts the confinement.
+	Restrictions *Restrictions `protobuf:"bytes,2,opt,name=restrictions,proto3" json:"restrictions,omitempty"`
+	// The version that GetConfinement gave. A shard that has a later one refuses
+	// the request, so an abandoned attempt can never undo a later one.
+	Replaces      uint64 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetConfinementRequest) Reset() {
+	*x = SetConfinementRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetConfinementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetConfinementRequest) ProtoMessage() {}
+
+func (x *SetConfinementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetConfinementRequest.ProtoReflect.Descriptor instead.
+func (*SetConfinementRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SetConfinementRequest) GetTerminal() *Terminal {
+	if x != nil {
+		return x.Terminal
+	}
+	return nil
+}
+
+func (x *SetConfinementRequest) GetRestrictions() *Restrictions {
+	if x != nil {
+		return x.Restrictions
+	}
+	return nil
+}
+
+func (x *SetConfinementRequest) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+// Restrictions say what a terminal may not do. With any of them, it also cannot
+// change delegates, pools or confinements.
+type Restrictions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It can only read, vote no, cancel and release. If a whole member is
+	// suspended, its accounts take no new debit from a delegate either.
+	Suspended bool `protobuf:"varint,1,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// It signs no debit and leases no account.
+	ReceiveOnly bool `protobuf:"varint,2,opt,name=receive_only,json=receiveOnly,proto3" json:"receive_only,omitempty"`
+	// Up to 16. Unless there are none, it debits and leases only these.
+	Accounts []uint64 `protobuf:"varint,3,rep,packed,name=accounts,proto3" json:"accounts,omitempty"`
+	// Unless zero, the most that all the debits which it signs in one payment may
+	// come to. They must be in this currency.
+	Limit         int64  `protobuf:"zigzag64,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Currency      string `protobuf:"bytes,5,opt,name=currency,proto3" json:"currency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restrictions) Reset() {
+	*x = Restrictions{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restrictions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restrictions) ProtoMessage() {}
+
+func (x *Restrictions) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restrictions.ProtoReflect.Descriptor instead.
+func (*Restrictions) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Restrictions) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+func (x *Restrictions) GetReceiveOnly() bool {
+	if x != nil {
+		return x.ReceiveOnly
+	}
+	return false
+}
+
+func (x *Restrictions) GetAccounts() []uint64 {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *Restrictions) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Restrictions) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+type Confinement struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Terminal     *Terminal              `protobuf:"bytes,1,opt,name=terminal,proto3" json:"terminal,omitempty"`
+	Restrictions *Restrictions          `protobuf:"bytes,2,opt,name=restrictions,proto3" json:"restrictions,omitempty"`
+	// The highest on any shard that answered.
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The last change did not reach every shard. Make it again.
+	Partial bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
+	// The shards that did not answer a read.
+	SilentShards  []uint32 `protobuf:"varint,5,rep,packed,name=silent_shards,json=silentShards,proto3" json:"silent_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confinement) Reset() {
+	*x = Confinement{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confinement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confinement) ProtoMessage() {}
+
+func (x *Confinement) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confinement.ProtoReflect.Descriptor instead.
+func (*Confinement) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Confinement) GetTerminal() *Terminal {
+	if x != nil {
+		return x.Terminal
+	}
+	return nil
+}
+
+func (x *Confinement) GetRestrictions() *Restrictions {
+	if x != nil {
+		return x.Restrictions
+	}
+	return nil
+}
+
+func (x *Confinement) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Confinement) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *Confinement) GetSilentShards() []uint32 {
+	if x != nil {
+		return x.SilentShards
+	}
+	return nil
+}
+
 type GetAccountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -466,7 +739,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +751,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +764,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetAccountRequest) GetAccount() uint64 {
@@ -515,7 +788,7 @@ type SetDelegatesRequest struct {
 
 func (x *SetDelegatesRequest) Reset() {
 	*x = SetDelegatesRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +800,7 @@ func (x *SetDelegatesRequest) String() string {
 func (*SetDelegatesRequest) ProtoMessage() {}
 
 func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +813,7 @@ func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDelegatesRequest.ProtoReflect.Descriptor instead.
 func (*SetDelegatesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetDelegatesRequest) GetAccount() uint64 {
@@ -558,6 +831,87 @@ func (x *SetDelegatesRequest) GetDelegates() []uint32 {
 }
 
 func (x *SetDelegatesRequest) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+// All three controls are replaced, so repeat those that are to stay.
+type SetControlsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// As in Account.
+	Frozen  bool `protobuf:"varint,2,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Closing bool `protobuf:"varint,3,opt,name=closing,proto3" json:"closing,omitempty"`
+	// Zero or less, and no more than is available. It must be zero with closing.
+	Floor int64 `protobuf:"zigzag64,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The controls_version that GetAccount gave. If it has changed since, the
+	// request is refused, so an abandoned attempt can never undo a later one.
+	Replaces      uint32 `protobuf:"varint,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetControlsRequest) Reset() {
+	*x = SetControlsRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetControlsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetControlsRequest) ProtoMessage() {}
+
+func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetControlsRequest.ProtoReflect.Descriptor instead.
+func (*SetControlsRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SetControlsRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *SetControlsRequest) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+func (x *SetControlsRequest) GetClosing() bool {
+	if x != nil {
+		return x.Closing
+	}
+	return false
+}
+
+func (x *SetControlsRequest) GetFloor() int64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *SetControlsRequest) GetReplaces() uint32 {
 	if x != nil {
 		return x.Replaces
 	}
@@ -582,7 +936,7 @@ type StatementRequest struct {
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +948,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +961,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StatementRequest) GetAccount() uint64 {
@@ -659,7 +1013,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +1025,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +1038,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FeedRequest) GetCursor() string {
@@ -720,7 +1074,7 @@ type PostingPage struct {
 
 func (x *PostingPage) Reset() {
 	*x = PostingPage{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +1086,7 @@ func (x *PostingPage) String() string {
 func (*PostingPage) ProtoMessage() {}
 
 func (x *PostingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +1099,7 @@ func (x *PostingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingPage.ProtoReflect.Descriptor instead.
 func (*PostingPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PostingPage) GetPostings() []*Posting {
@@ -790,7 +1144,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +1156,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +1169,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcquireRequest) GetResource() *Resource {
@@ -865,7 +1219,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +1231,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1244,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AwaitRequest) GetResource() *Resource {
@@ -927,7 +1281,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1293,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1306,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Standing) GetLease() *Lease {
@@ -980,7 +1334,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1346,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1359,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RenewRequest) GetResource() *Resource {
@@ -1045,7 +1399,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1411,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1424,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReleaseRequest) GetResource() *Resource {
@@ -1111,7 +1465,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1477,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1490,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Released) GetEnded() bool {
@@ -1155,7 +1509,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1521,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1534,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *InspectRequest) GetResource() *Resource {
@@ -1205,7 +1559,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1571,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1584,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchRequest) GetResource() *Resource {
@@ -1288,7 +1642,7 @@ type ResourceState struct {
 
 func (x *ResourceState) Reset() {
 	*x = ResourceState{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1654,7 @@ func (x *ResourceState) String() string {
 func (*ResourceState) ProtoMessage() {}
 
 func (x *ResourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1667,7 @@ func (x *ResourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceState.ProtoReflect.Descriptor instead.
 func (*ResourceState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ResourceState) GetResource() *Resource {
@@ -1419,7 +1773,7 @@ type DeclarePoolRequest struct {
 
 func (x *DeclarePoolRequest) Reset() {
 	*x = DeclarePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1785,7 @@ func (x *DeclarePoolRequest) String() string {
 func (*DeclarePoolRequest) ProtoMessage() {}
 
 func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1798,7 @@ func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeclarePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeclarePoolRequest) GetResource() *Resource {
@@ -1493,7 +1847,7 @@ type DeletePoolRequest struct {
 
 func (x *DeletePoolRequest) Reset() {
 	*x = DeletePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1859,7 @@ func (x *DeletePoolRequest) String() string {
 func (*DeletePoolRequest) ProtoMessage() {}
 
 func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1872,7 @@ func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeletePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeletePoolRequest) GetResource() *Resource {
@@ -1554,7 +1908,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1920,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1933,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PutRequest) GetResource() *Resource {
@@ -1635,7 +1989,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +2001,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +2014,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetRequest) GetResource() *Resource {
@@ -1693,7 +2047,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +2059,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +2072,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Value) GetVersion() uint64 {
@@ -1761,7 +2115,7 @@ type CheckTokenRequest struct {
 
 func (x *CheckTokenRequest) Reset() {
 	*x = CheckTokenRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +2127,7 @@ func (x *CheckTokenRequest) String() string {
 func (*CheckTokenRequest) ProtoMessage() {}
 
 func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +2140,7 @@ func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTokenRequest.ProtoReflect.Descriptor instead.
 func (*CheckTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CheckTokenRequest) GetResource() *Resource {
@@ -1822,7 +2176,7 @@ type ClientBatch struct {
 
 func (x *ClientBatch) Reset() {
 	*x = ClientBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +2188,7 @@ func (x *ClientBatch) String() string {
 func (*ClientBatch) ProtoMessage() {}
 
 func (x *ClientBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +2201,7 @@ func (x *ClientBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientBatch.ProtoReflect.Descriptor instead.
 func (*ClientBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ClientBatch) GetHello() *Hello {
@@ -1879,7 +2233,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2245,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2258,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Hello) GetListen() bool {
@@ -1948,6 +2302,9 @@ type Request struct {
 	//	*Request_SetInviters
 	//	*Request_Watch
 	//	*Request_DeletePool
+	//	*Request_SetControls
+	//	*Request_GetConfinement
+	//	*Request_SetConfinement
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1955,7 +2312,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2324,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2337,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -2186,6 +2543,33 @@ func (x *Request) GetDeletePool() *DeletePoolRequest {
 	return nil
 }
 
+func (x *Request) GetSetControls() *SetControlsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SetControls); ok {
+			return x.SetControls
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetConfinement() *GetConfinementRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetConfinement); ok {
+			return x.GetConfinement
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSetConfinement() *SetConfinementRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SetConfinement); ok {
+			return x.SetConfinement
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -2274,6 +2658,18 @@ type Request_DeletePool struct {
 	DeletePool *DeletePoolRequest `protobuf:"bytes,41,opt,name=delete_pool,json=deletePool,proto3,oneof"`
 }
 
+type Request_SetControls struct {
+	SetControls *SetControlsRequest `protobuf:"bytes,30,opt,name=set_controls,json=setControls,proto3,oneof"`
+}
+
+type Request_GetConfinement struct {
+	GetConfinement *GetConfinementRequest `protobuf:"bytes,31,opt,name=get_confinement,json=getConfinement,proto3,oneof"`
+}
+
+type Request_SetConfinement struct {
+	SetConfinement *SetConfinementRequest `protobuf:"bytes,32,opt,name=set_confinement,json=setConfinement,proto3,oneof"`
+}
+
 func (*Request_Pay) isRequest_Body() {}
 
 func (*Request_Vote) isRequest_Body() {}
@@ -2316,6 +2712,12 @@ func (*Request_Watch) isRequest_Body() {}
 
 func (*Request_DeletePool) isRequest_Body() {}
 
+func (*Request_SetControls) isRequest_Body() {}
+
+func (*Request_GetConfinement) isRequest_Body() {}
+
+func (*Request_SetConfinement) isRequest_Body() {}
+
 type ServerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the first batch.
@@ -2346,7 +2748,7 @@ type ServerBatch struct {
 
 func (x *ServerBatch) Reset() {
 	*x = ServerBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2760,7 @@ func (x *ServerBatch) String() string {
 func (*ServerBatch) ProtoMessage() {}
 
 func (x *ServerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2773,7 @@ func (x *ServerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerBatch.ProtoReflect.Descriptor instead.
 func (*ServerBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ServerBatch) GetWelcome() *Welcome {
@@ -2448,7 +2850,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2862,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2875,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Welcome) GetYou() *Terminal {
@@ -2526,6 +2928,7 @@ type Response struct {
 	//	*Response_Resource
 	//	*Response_Value
 	//	*Response_Inviters
+	//	*Response_Confinement
 	Body isResponse_Body `protobuf_oneof:"body"`
 	// Set on a pending payment, for a request with wait. A second response with this
 	// tag will bring the outcome, however long that takes, unless the stream ends
@@ -2537,7 +2940,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2952,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2965,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -2669,6 +3072,15 @@ func (x *Response) GetInviters() *Inviters {
 	return nil
 }
 
+func (x *Response) GetConfinement() *Confinement {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Confinement); ok {
+			return x.Confinement
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetMore() bool {
 	if x != nil {
 		return x.More
@@ -2720,6 +3132,10 @@ type Response_Inviters struct {
 	Inviters *Inviters `protobuf:"bytes,11,opt,name=inviters,proto3,oneof"`
 }
 
+type Response_Confinement struct {
+	Confinement *Confinement `protobuf:"bytes,30,opt,name=confinement,proto3,oneof"`
+}
+
 func (*Response_Problem) isResponse_Body() {}
 
 func (*Response_Payment) isResponse_Body() {}
@@ -2740,6 +3156,8 @@ func (*Response_Value) isResponse_Body() {}
 
 func (*Response_Inviters) isResponse_Body() {}
 
+func (*Response_Confinement) isResponse_Body() {}
+
 // An Invitation asks a terminal to vote. Its terms have every default filled in.
 type Invitation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2754,7 +3172,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +3184,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +3197,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Invitation) GetId() *PaymentId {
@@ -2840,13 +3258,37 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\bInviters\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\rR\amembers\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\"-\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"J\n" +
+	"\x15GetConfinementRequest\x121\n" +
+	"\bterminal\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bterminal\"\xa5\x01\n" +
+	"\x15SetConfinementRequest\x121\n" +
+	"\bterminal\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bterminal\x12=\n" +
+	"\frestrictions\x18\x02 \x01(\v2\x19.tollgate.v1.RestrictionsR\frestrictions\x12\x1a\n" +
+	"\breplaces\x18\x03 \x01(\x04R\breplaces\"\x9d\x01\n" +
+	"\fRestrictions\x12\x1c\n" +
+	"\tsuspended\x18\x01 \x01(\bR\tsuspended\x12!\n" +
+	"\freceive_only\x18\x02 \x01(\bR\vreceiveOnly\x12\x1a\n" +
+	"\baccounts\x18\x03 \x03(\x04R\baccounts\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\x12R\x05limit\x12\x1a\n" +
+	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\xd8\x01\n" +
+	"\vConfinement\x121\n" +
+	"\bterminal\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bterminal\x12=\n" +
+	"\frestrictions\x18\x02 \x01(\v2\x19.tollgate.v1.RestrictionsR\frestrictions\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
+	"\apartial\x18\x04 \x01(\bR\apartial\x12#\n" +
+	"\rsilent_shards\x18\x05 \x03(\rR\fsilentShards\"-\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\"i\n" +
 	"\x13SetDelegatesRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1c\n" +
 	"\tdelegates\x18\x02 \x03(\rR\tdelegates\x12\x1a\n" +
-	"\breplaces\x18\x03 \x01(\rR\breplaces\"\x8e\x01\n" +
+	"\breplaces\x18\x03 \x01(\rR\breplaces\"\x92\x01\n" +
+	"\x12SetControlsRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
+	"\x06frozen\x18\x02 \x01(\bR\x06frozen\x12\x18\n" +
+	"\aclosing\x18\x03 \x01(\bR\aclosing\x12\x14\n" +
+	"\x05floor\x18\x04 \x01(\x12R\x05floor\x12\x1a\n" +
+	"\breplaces\x18\x05 \x01(\rR\breplaces\"\x8e\x01\n" +
 	"\x10StatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -2946,7 +3388,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x05Hello\x12\x16\n" +
 	"\x06listen\x18\x01 \x01(\bR\x06listen\x12\x1f\n" +
 	"\vstandby_for\x18\x02 \x01(\rR\n" +
-	"standbyFor\"\xdd\t\n" +
+	"standbyFor\"\xc1\v\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x03pay\x18\x02 \x01(\v2\x17.tollgate.v1.PayRequestH\x00R\x03pay\x12.\n" +
@@ -2973,7 +3415,10 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\fset_inviters\x18\x14 \x01(\v2\x1f.tollgate.v1.SetInvitersRequestH\x00R\vsetInviters\x121\n" +
 	"\x05watch\x18( \x01(\v2\x19.tollgate.v1.WatchRequestH\x00R\x05watch\x12A\n" +
 	"\vdelete_pool\x18) \x01(\v2\x1e.tollgate.v1.DeletePoolRequestH\x00R\n" +
-	"deletePoolB\x06\n" +
+	"deletePool\x12D\n" +
+	"\fset_controls\x18\x1e \x01(\v2\x1f.tollgate.v1.SetControlsRequestH\x00R\vsetControls\x12M\n" +
+	"\x0fget_confinement\x18\x1f \x01(\v2\".tollgate.v1.GetConfinementRequestH\x00R\x0egetConfinement\x12M\n" +
+	"\x0fset_confinement\x18  \x01(\v2\".tollgate.v1.SetConfinementRequestH\x00R\x0esetConfinementB\x06\n" +
 	"\x04body\"\xbe\x02\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
@@ -2989,7 +3434,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x18\n" +
 	"\aleaders\x18\x04 \x03(\rR\aleaders\x12\x1a\n" +
-	"\bstandbys\x18\x05 \x03(\rR\bstandbys\"\xb7\x04\n" +
+	"\bstandbys\x18\x05 \x03(\rR\bstandbys\"\xf5\x04\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\aproblem\x18\x02 \x01(\v2\x14.tollgate.v1.ProblemH\x00R\aproblem\x120\n" +
@@ -3002,7 +3447,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\bresource\x18\t \x01(\v2\x1a.tollgate.v1.ResourceStateH\x00R\bresource\x12*\n" +
 	"\x05value\x18\n" +
 	" \x01(\v2\x12.tollgate.v1.ValueH\x00R\x05value\x123\n" +
-	"\binviters\x18\v \x01(\v2\x15.tollgate.v1.InvitersH\x00R\binviters\x12\x12\n" +
+	"\binviters\x18\v \x01(\v2\x15.tollgate.v1.InvitersH\x00R\binviters\x12<\n" +
+	"\vconfinement\x18\x1e \x01(\v2\x18.tollgate.v1.ConfinementH\x00R\vconfinement\x12\x12\n" +
 	"\x04more\x18\x0f \x01(\bR\x04moreB\x06\n" +
 	"\x04body\"\x99\x01\n" +
 	"\n" +
@@ -3010,7 +3456,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs2\xc0\v\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs2\xa6\r\n" +
 	"\bClearing\x12A\n" +
 	"\aConnect\x12\x18.tollgate.v1.ClientBatch\x1a\x18.tollgate.v1.ServerBatch(\x010\x01\x12:\n" +
 	"\x05NewId\x12\x19.tollgate.v1.NewIdRequest\x1a\x16.tollgate.v1.PaymentId\x124\n" +
@@ -3019,10 +3465,13 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06Cancel\x12\x1a.tollgate.v1.CancelRequest\x1a\x14.tollgate.v1.Payment\x12:\n" +
 	"\x06Status\x12\x1a.tollgate.v1.StatusRequest\x1a\x14.tollgate.v1.Payment\x12E\n" +
 	"\vGetInviters\x12\x1f.tollgate.v1.GetInvitersRequest\x1a\x15.tollgate.v1.Inviters\x12E\n" +
-	"\vSetInviters\x12\x1f.tollgate.v1.SetInvitersRequest\x1a\x15.tollgate.v1.Inviters\x12B\n" +
+	"\vSetInviters\x12\x1f.tollgate.v1.SetInvitersRequest\x1a\x15.tollgate.v1.Inviters\x12N\n" +
+	"\x0eGetConfinement\x12\".tollgate.v1.GetConfinementRequest\x1a\x18.tollgate.v1.Confinement\x12N\n" +
+	"\x0eSetConfinement\x12\".tollgate.v1.SetConfinementRequest\x1a\x18.tollgate.v1.Confinement\x12B\n" +
 	"\n" +
 	"GetAccount\x12\x1e.tollgate.v1.GetAccountRequest\x1a\x14.tollgate.v1.Account\x12F\n" +
 	"\fSetDelegates\x12 .tollgate.v1.SetDelegatesRequest\x1a\x14.tollgate.v1.Account\x12D\n" +
+	"\vSetControls\x12\x1f.tollgate.v1.SetControlsRequest\x1a\x14.tollgate.v1.Account\x12D\n" +
 	"\tStatement\x12\x1d.tollgate.v1.StatementRequest\x1a\x18.tollgate.v1.PostingPage\x12:\n" +
 	"\x04Feed\x12\x18.tollgate.v1.FeedRequest\x1a\x18.tollgate.v1.PostingPage\x12=\n" +
 	"\aAcquire\x12\x1b.tollgate.v1.AcquireRequest\x1a\x15.tollgate.v1.Standing\x129\n" +
@@ -3051,167 +3500,187 @@ func file_tollgate_v1_clearing_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_clearing_proto_rawDescData
 }
 
-var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_tollgate_v1_clearing_proto_goTypes = []any{
-	(*NewIdRequest)(nil),        // 0: tollgate.v1.NewIdRequest
-	(*PayRequest)(nil),          // 1: tollgate.v1.PayRequest
-	(*VoteRequest)(nil),         // 2: tollgate.v1.VoteRequest
-	(*CancelRequest)(nil),       // 3: tollgate.v1.CancelRequest
-	(*StatusRequest)(nil),       // 4: tollgate.v1.StatusRequest
-	(*GetInvitersRequest)(nil),  // 5: tollgate.v1.GetInvitersRequest
-	(*SetInvitersRequest)(nil),  // 6: tollgate.v1.SetInvitersRequest
-	(*Inviters)(nil),            // 7: tollgate.v1.Inviters
-	(*GetAccountRequest)(nil),   // 8: tollgate.v1.GetAccountRequest
-	(*SetDelegatesRequest)(nil), // 9: tollgate.v1.SetDelegatesRequest
-	(*StatementRequest)(nil),    // 10: tollgate.v1.StatementRequest
-	(*FeedRequest)(nil),         // 11: tollgate.v1.FeedRequest
-	(*PostingPage)(nil),         // 12: tollgate.v1.PostingPage
-	(*AcquireRequest)(nil),      // 13: tollgate.v1.AcquireRequest
-	(*AwaitRequest)(nil),        // 14: tollgate.v1.AwaitRequest
-	(*Standing)(nil),            // 15: tollgate.v1.Standing
-	(*RenewRequest)(nil),        // 16: tollgate.v1.RenewRequest
-	(*ReleaseRequest)(nil),      // 17: tollgate.v1.ReleaseRequest
-	(*Released)(nil),            // 18: tollgate.v1.Released
-	(*InspectRequest)(nil),      // 19: tollgate.v1.InspectRequest
-	(*WatchRequest)(nil),        // 20: tollgate.v1.WatchRequest
-	(*ResourceState)(nil),       // 21: tollgate.v1.ResourceState
-	(*DeclarePoolRequest)(nil),  // 22: tollgate.v1.DeclarePoolRequest
-	(*DeletePoolRequest)(nil),   // 23: tollgate.v1.DeletePoolRequest
-	(*PutRequest)(nil),          // 24: tollgate.v1.PutRequest
-	(*GetRequest)(nil),          // 25: tollgate.v1.GetRequest
-	(*Value)(nil),               // 26: tollgate.v1.Value
-	(*CheckTokenRequest)(nil),   // 27: tollgate.v1.CheckTokenRequest
-	(*ClientBatch)(nil),         // 28: tollgate.v1.ClientBatch
-	(*Hello)(nil),               // 29: tollgate.v1.Hello
-	(*Request)(nil),             // 30: tollgate.v1.Request
-	(*ServerBatch)(nil),         // 31: tollgate.v1.ServerBatch
-	(*Welcome)(nil),             // 32: tollgate.v1.Welcome
-	(*Response)(nil),            // 33: tollgate.v1.Response
-	(*Invitation)(nil),          // 34: tollgate.v1.Invitation
-	(*PaymentId)(nil),           // 35: tollgate.v1.PaymentId
-	(*Terms)(nil),               // 36: tollgate.v1.Terms
-	(*Posting)(nil),             // 37: tollgate.v1.Posting
-	(*Resource)(nil),            // 38: tollgate.v1.Resource
-	(*Lease)(nil),               // 39: tollgate.v1.Lease
-	(*Terminal)(nil),            // 40: tollgate.v1.Terminal
-	(*Payment)(nil),             // 41: tollgate.v1.Payment
-	(*Problem)(nil),             // 42: tollgate.v1.Problem
-	(*Account)(nil),             // 43: tollgate.v1.Account
+	(*NewIdRequest)(nil),          // 0: tollgate.v1.NewIdRequest
+	(*PayRequest)(nil),            // 1: tollgate.v1.PayRequest
+	(*VoteRequest)(nil),           // 2: tollgate.v1.VoteRequest
+	(*CancelRequest)(nil),         // 3: tollgate.v1.CancelRequest
+	(*StatusRequest)(nil),         // 4: tollgate.v1.StatusRequest
+	(*GetInvitersRequest)(nil),    // 5: tollgate.v1.GetInvitersRequest
+	(*SetInvitersRequest)(nil),    // 6: tollgate.v1.SetInvitersRequest
+	(*Inviters)(nil),              // 7: tollgate.v1.Inviters
+	(*GetConfinementRequest)(nil), // 8: tollgate.v1.GetConfinementRequest
+	(*SetConfinementRequest)(nil), // 9: tollgate.v1.SetConfinementRequest
+	(*Restrictions)(nil),          // 10: tollgate.v1.Restrictions
+	(*Confinement)(nil),           // 11: tollgate.v1.Confinement
+	(*GetAccountRequest)(nil),     // 12: tollgate.v1.GetAccountRequest
+	(*SetDelegatesRequest)(nil),   // 13: tollgate.v1.SetDelegatesRequest
+	(*SetControlsRequest)(nil),    // 14: tollgate.v1.SetControlsRequest
+	(*StatementRequest)(nil),      // 15: tollgate.v1.StatementRequest
+	(*FeedRequest)(nil),           // 16: tollgate.v1.FeedRequest
+	(*PostingPage)(nil),           // 17: tollgate.v1.PostingPage
+	(*AcquireRequest)(nil),        // 18: tollgate.v1.AcquireRequest
+	(*AwaitRequest)(nil),          // 19: tollgate.v1.AwaitRequest
+	(*Standing)(nil),              // 20: tollgate.v1.Standing
+	(*RenewRequest)(nil),          // 21: tollgate.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 22: tollgate.v1.ReleaseRequest
+	(*Released)(nil),              // 23: tollgate.v1.Released
+	(*InspectRequest)(nil),        // 24: tollgate.v1.InspectRequest
+	(*WatchRequest)(nil),          // 25: tollgate.v1.WatchRequest
+	(*ResourceState)(nil),         // 26: tollgate.v1.ResourceState
+	(*DeclarePoolRequest)(nil),    // 27: tollgate.v1.DeclarePoolRequest
+	(*DeletePoolRequest)(nil),     // 28: tollgate.v1.DeletePoolRequest
+	(*PutRequest)(nil),            // 29: tollgate.v1.PutRequest
+	(*GetRequest)(nil),            // 30: tollgate.v1.GetRequest
+	(*Value)(nil),                 // 31: tollgate.v1.Value
+	(*CheckTokenRequest)(nil),     // 32: tollgate.v1.CheckTokenRequest
+	(*ClientBatch)(nil),           // 33: tollgate.v1.ClientBatch
+	(*Hello)(nil),                 // 34: tollgate.v1.Hello
+	(*Request)(nil),               // 35: tollgate.v1.Request
+	(*ServerBatch)(nil),           // 36: tollgate.v1.ServerBatch
+	(*Welcome)(nil),               // 37: tollgate.v1.Welcome
+	(*Response)(nil),              // 38: tollgate.v1.Response
+	(*Invitation)(nil),            // 39: tollgate.v1.Invitation
+	(*PaymentId)(nil),             // 40: tollgate.v1.PaymentId
+	(*Terms)(nil),                 // 41: tollgate.v1.Terms
+	(*Terminal)(nil),              // 42: tollgate.v1.Terminal
+	(*Posting)(nil),               // 43: tollgate.v1.Posting
+	(*Resource)(nil),              // 44: tollgate.v1.Resource
+	(*Lease)(nil),                 // 45: tollgate.v1.Lease
+	(*Payment)(nil),               // 46: tollgate.v1.Payment
+	(*Problem)(nil),               // 47: tollgate.v1.Problem
+	(*Account)(nil),               // 48: tollgate.v1.Account
 }
 var file_tollgate_v1_clearing_proto_depIdxs = []int32{
-	35, // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
-	36, // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
-	35, // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
-	35, // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
-	35, // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
-	37, // 5: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
-	38, // 6: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
-	38, // 7: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
-	39, // 8: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
-	38, // 9: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
-	38, // 10: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
-	38, // 11: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
-	38, // 12: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
-	38, // 13: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
-	39, // 14: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
-	40, // 15: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
-	38, // 16: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
-	38, // 17: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
-	38, // 18: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
-	38, // 19: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
-	38, // 20: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
-	40, // 21: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
-	29, // 22: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
-	30, // 23: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
-	1,  // 24: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
-	2,  // 25: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
-	3,  // 26: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
-	4,  // 27: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
-	8,  // 28: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
-	9,  // 29: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
-	10, // 30: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
-	11, // 31: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
-	13, // 32: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
-	14, // 33: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
-	16, // 34: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
-	17, // 35: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
-	19, // 36: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
-	22, // 37: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
-	24, // 38: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
-	25, // 39: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
-	27, // 40: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
-	5,  // 41: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
-	6,  // 42: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
-	20, // 43: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
-	23, // 44: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
-	32, // 45: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
-	33, // 46: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
-	34, // 47: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
-	41, // 48: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
-	40, // 49: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
-	42, // 50: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
-	41, // 51: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
-	43, // 52: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
-	12, // 53: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
-	15, // 54: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
-	39, // 55: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
-	18, // 56: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
-	21, // 57: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
-	26, // 58: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
-	7,  // 59: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
-	35, // 60: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
-	36, // 61: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
-	28, // 62: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
-	0,  // 63: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
-	1,  // 64: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
-	2,  // 65: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
-	3,  // 66: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
-	4,  // 67: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
-	5,  // 68: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
-	6,  // 69: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
-	8,  // 70: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
-	9,  // 71: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
-	10, // 72: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
-	11, // 73: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
-	13, // 74: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
-	14, // 75: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
-	16, // 76: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
-	17, // 77: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
-	19, // 78: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
-	20, // 79: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
-	22, // 80: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
-	23, // 81: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
-	24, // 82: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
-	25, // 83: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
-	27, // 84: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
-	31, // 85: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
-	35, // 86: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
-	41, // 87: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
-	41, // 88: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
-	41, // 89: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
-	41, // 90: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
-	7,  // 91: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
-	7,  // 92: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
-	43, // 93: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
-	43, // 94: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
-	12, // 95: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
-	12, // 96: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
-	15, // 97: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
-	15, // 98: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
-	39, // 99: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
-	18, // 100: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
-	21, // 101: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
-	21, // 102: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
-	21, // 103: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
-	21, // 104: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
-	26, // 105: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
-	26, // 106: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
-	39, // 107: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
-	85, // [85:108] is the sub-list for method output_type
-	62, // [62:85] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	40, // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
+	41, // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
+	40, // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
+	40, // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
+	40, // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
+	42, // 5: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	42, // 6: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	10, // 7: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
+	42, // 8: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
+	10, // 9: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
+	43, // 10: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
+	44, // 11: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
+	44, // 12: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
+	45, // 13: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
+	44, // 14: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
+	44, // 15: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
+	44, // 16: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
+	44, // 17: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
+	44, // 18: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
+	45, // 19: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
+	42, // 20: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
+	44, // 21: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
+	44, // 22: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
+	44, // 23: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
+	44, // 24: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
+	44, // 25: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
+	42, // 26: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
+	34, // 27: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
+	35, // 28: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
+	1,  // 29: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
+	2,  // 30: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
+	3,  // 31: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
+	4,  // 32: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
+	12, // 33: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
+	13, // 34: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
+	15, // 35: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
+	16, // 36: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
+	18, // 37: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
+	19, // 38: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
+	21, // 39: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
+	22, // 40: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
+	24, // 41: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
+	27, // 42: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
+	29, // 43: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
+	30, // 44: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
+	32, // 45: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
+	5,  // 46: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
+	6,  // 47: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
+	25, // 48: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
+	28, // 49: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
+	14, // 50: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
+	8,  // 51: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
+	9,  // 52: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
+	37, // 53: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
+	38, // 54: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
+	39, // 55: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
+	46, // 56: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
+	42, // 57: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
+	47, // 58: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
+	46, // 59: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
+	48, // 60: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
+	17, // 61: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
+	20, // 62: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
+	45, // 63: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
+	23, // 64: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
+	26, // 65: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
+	31, // 66: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
+	7,  // 67: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
+	11, // 68: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
+	40, // 69: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
+	41, // 70: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
+	33, // 71: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
+	0,  // 72: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
+	1,  // 73: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
+	2,  // 74: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
+	3,  // 75: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
+	4,  // 76: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
+	5,  // 77: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
+	6,  // 78: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
+	8,  // 79: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
+	9,  // 80: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
+	12, // 81: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
+	13, // 82: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
+	14, // 83: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
+	15, // 84: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
+	16, // 85: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
+	18, // 86: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
+	19, // 87: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
+	21, // 88: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
+	22, // 89: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
+	24, // 90: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
+	25, // 91: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
+	27, // 92: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
+	28, // 93: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
+	29, // 94: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
+	30, // 95: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
+	32, // 96: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
+	36, // 97: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
+	40, // 98: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
+	46, // 99: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
+	46, // 100: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
+	46, // 101: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
+	46, // 102: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
+	7,  // 103: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
+	7,  // 104: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
+	11, // 105: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
+	11, // 106: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
+	48, // 107: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
+	48, // 108: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
+	48, // 109: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
+	17, // 110: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
+	17, // 111: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
+	20, // 112: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
+	20, // 113: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
+	45, // 114: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
+	23, // 115: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
+	26, // 116: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
+	26, // 117: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
+	26, // 118: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
+	26, // 119: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
+	31, // 120: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
+	31, // 121: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
+	45, // 122: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
+	97, // [97:123] is the sub-list for method output_type
+	71, // [71:97] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_clearing_proto_init() }
@@ -3220,9 +3689,9 @@ func file_tollgate_v1_clearing_proto_init() {
 		return
 	}
 	file_tollgate_v1_types_proto_init()
-	file_tollgate_v1_clearing_proto_msgTypes[24].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[25].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[30].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[29].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[30].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[35].OneofWrappers = []any{
 		(*Request_Pay)(nil),
 		(*Request_Vote)(nil),
 		(*Request_Cancel)(nil),
@@ -3244,8 +3713,11 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Request_SetInviters)(nil),
 		(*Request_Watch)(nil),
 		(*Request_DeletePool)(nil),
+		(*Request_SetControls)(nil),
+		(*Request_GetConfinement)(nil),
+		(*Request_SetConfinement)(nil),
 	}
-	file_tollgate_v1_clearing_proto_msgTypes[33].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[38].OneofWrappers = []any{
 		(*Response_Problem)(nil),
 		(*Response_Payment)(nil),
 		(*Response_Account)(nil),
@@ -3256,6 +3728,7 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Response_Resource)(nil),
 		(*Response_Value)(nil),
 		(*Response_Inviters)(nil),
+		(*Response_Confinement)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3263,7 +3736,7 @@ func file_tollgate_v1_clearing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_clearing_proto_rawDesc), len(file_tollgate_v1_clearing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

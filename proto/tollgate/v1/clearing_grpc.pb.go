@@ -19,29 +19,32 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Clearing_Connect_FullMethodName      = "/tollgate.v1.Clearing/Connect"
-	Clearing_NewId_FullMethodName        = "/tollgate.v1.Clearing/NewId"
-	Clearing_Pay_FullMethodName          = "/tollgate.v1.Clearing/Pay"
-	Clearing_Vote_FullMethodName         = "/tollgate.v1.Clearing/Vote"
-	Clearing_Cancel_FullMethodName       = "/tollgate.v1.Clearing/Cancel"
-	Clearing_Status_FullMethodName       = "/tollgate.v1.Clearing/Status"
-	Clearing_GetInviters_FullMethodName  = "/tollgate.v1.Clearing/GetInviters"
-	Clearing_SetInviters_FullMethodName  = "/tollgate.v1.Clearing/SetInviters"
-	Clearing_GetAccount_FullMethodName   = "/tollgate.v1.Clearing/GetAccount"
-	Clearing_SetDelegates_FullMethodName = "/tollgate.v1.Clearing/SetDelegates"
-	Clearing_Statement_FullMethodName    = "/tollgate.v1.Clearing/Statement"
-	Clearing_Feed_FullMethodName         = "/tollgate.v1.Clearing/Feed"
-	Clearing_Acquire_FullMethodName      = "/tollgate.v1.Clearing/Acquire"
-	Clearing_Await_FullMethodName        = "/tollgate.v1.Clearing/Await"
-	Clearing_Renew_FullMethodName        = "/tollgate.v1.Clearing/Renew"
-	Clearing_Release_FullMethodName      = "/tollgate.v1.Clearing/Release"
-	Clearing_Inspect_FullMethodName      = "/tollgate.v1.Clearing/Inspect"
-	Clearing_Watch_FullMethodName        = "/tollgate.v1.Clearing/Watch"
-	Clearing_DeclarePool_FullMethodName  = "/tollgate.v1.Clearing/DeclarePool"
-	Clearing_DeletePool_FullMethodName   = "/tollgate.v1.Clearing/DeletePool"
-	Clearing_Put_FullMethodName          = "/tollgate.v1.Clearing/Put"
-	Clearing_Get_FullMethodName          = "/tollgate.v1.Clearing/Get"
-	Clearing_CheckToken_FullMethodName   = "/tollgate.v1.Clearing/CheckToken"
+	Clearing_Connect_FullMethodName        = "/tollgate.v1.Clearing/Connect"
+	Clearing_NewId_FullMethodName          = "/tollgate.v1.Clearing/NewId"
+	Clearing_Pay_FullMethodName            = "/tollgate.v1.Clearing/Pay"
+	Clearing_Vote_FullMethodName           = "/tollgate.v1.Clearing/Vote"
+	Clearing_Cancel_FullMethodName         = "/tollgate.v1.Clearing/Cancel"
+	Clearing_Status_FullMethodName         = "/tollgate.v1.Clearing/Status"
+	Clearing_GetInviters_FullMethodName    = "/tollgate.v1.Clearing/GetInviters"
+	Clearing_SetInviters_FullMethodName    = "/tollgate.v1.Clearing/SetInviters"
+	Clearing_GetConfinement_FullMethodName = "/tollgate.v1.Clearing/GetConfinement"
+	Clearing_SetConfinement_FullMethodName = "/tollgate.v1.Clearing/SetConfinement"
+	Clearing_GetAccount_FullMethodName     = "/tollgate.v1.Clearing/GetAccount"
+	Clearing_SetDelegates_FullMethodName   = "/tollgate.v1.Clearing/SetDelegates"
+	Clearing_SetControls_FullMethodName    = "/tollgate.v1.Clearing/SetControls"
+	Clearing_Statement_FullMethodName      = "/tollgate.v1.Clearing/Statement"
+	Clearing_Feed_FullMethodName           = "/tollgate.v1.Clearing/Feed"
+	Clearing_Acquire_FullMethodName        = "/tollgate.v1.Clearing/Acquire"
+	Clearing_Await_FullMethodName          = "/tollgate.v1.Clearing/Await"
+	Clearing_Renew_FullMethodName          = "/tollgate.v1.Clearing/Renew"
+	Clearing_Release_FullMethodName        = "/tollgate.v1.Clearing/Release"
+	Clearing_Inspect_FullMethodName        = "/tollgate.v1.Clearing/Inspect"
+	Clearing_Watch_FullMethodName          = "/tollgate.v1.Clearing/Watch"
+	Clearing_DeclarePool_FullMethodName    = "/tollgate.v1.Clearing/DeclarePool"
+	Clearing_DeletePool_FullMethodName     = "/tollgate.v1.Clearing/DeletePool"
+	Clearing_Put_FullMethodName            = "/tollgate.v1.Clearing/Put"
+	Clearing_Get_FullMethodName            = "/tollgate.v1.Clearing/Get"
+	Clearing_CheckToken_FullMethodName     = "/tollgate.v1.Clearing/CheckToken"
 )
 
 // ClearingClient is the client API for Clearing service.
@@ -75,10 +78,16 @@ type ClearingClient interface {
 	// the caller. Every shard keeps a copy, so they need every shard.
 	GetInviters(ctx context.Context, in *GetInvitersRequest, opts ...grpc.CallOption) (*Inviters, error)
 	SetInviters(ctx context.Context, in *SetInvitersRequest, opts ...grpc.CallOption) (*Inviters, error)
+	// GetConfinement and SetConfinement read and replace what a terminal may not
+	// do. They are for its member and operators. Every shard keeps a copy.
+	GetConfinement(ctx context.Context, in *GetConfinementRequest, opts ...grpc.CallOption) (*Confinement, error)
+	SetConfinement(ctx context.Context, in *SetConfinementRequest, opts ...grpc.CallOption) (*Confinement, error)
 	// Reads of an account are for its owner, its delegates and operators.
 	GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error)
 	// SetDelegates is for the account's owner and operators.
 	SetDelegates(ctx context.Context, in *SetDelegatesRequest, opts ...grpc.CallOption) (*Account, error)
+	// SetControls freezes or closes an account, or changes its floor. It is for operators.
+	SetControls(ctx context.Context, in *SetControlsRequest, opts ...grpc.CallOption) (*Account, error)
 	// Statement pages through one account's postings, newest first.
 	Statement(ctx context.Context, in *StatementRequest, opts ...grpc.CallOption) (*PostingPage, error)
 	// Feed pages through the postings of every account that the caller's member
@@ -201,6 +210,26 @@ func (c *clearingClient) SetInviters(ctx context.Context, in *SetInvitersRequest
 	return out, nil
 }
 
+func (c *clearingClient) GetConfinement(ctx context.Context, in *GetConfinementRequest, opts ...grpc.CallOption) (*Confinement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Confinement)
+	err := c.cc.Invoke(ctx, Clearing_GetConfinement_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clearingClient) SetConfinement(ctx context.Context, in *SetConfinementRequest, opts ...grpc.CallOption) (*Confinement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Confinement)
+	err := c.cc.Invoke(ctx, Clearing_SetConfinement_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clearingClient) GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Account)
@@ -215,6 +244,16 @@ func (c *clearingClient) SetDelegates(ctx context.Context, in *SetDelegatesReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Account)
 	err := c.cc.Invoke(ctx, Clearing_SetDelegates_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clearingClient) SetControls(ctx context.Context, in *SetControlsRequest, opts ...grpc.CallOption) (*Account, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Account)
+	err := c.cc.Invoke(ctx, Clearing_SetControls_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -382,10 +421,16 @@ type ClearingServer interface {
 	// the caller. Every shard keeps a copy, so they need every shard.
 	GetInviters(context.Context, *GetInvitersRequest) (*Inviters, error)
 	SetInviters(context.Context, *SetInvitersRequest) (*Inviters, error)
+	// GetConfinement and SetConfinement read and replace what a terminal may not
+	// do. They are for its member and operators. Every shard keeps a copy.
+	GetConfinement(context.Context, *GetConfinementRequest) (*Confinement, error)
+	SetConfinement(context.Context, *SetConfinementRequest) (*Confinement, error)
 	// Reads of an account are for its owner, its delegates and operators.
 	GetAccount(context.Context, *GetAccountRequest) (*Account, error)
 	// SetDelegates is for the account's owner and operators.
 	SetDelegates(context.Context, *SetDelegatesRequest) (*Account, error)
+	// SetControls freezes or closes an account, or changes its floor. It is for operators.
+	SetControls(context.Context, *SetControlsRequest) (*Account, error)
 	// Statement pages through one account's postings, newest first.
 	Statement(context.Context, *StatementRequest) (*PostingPage, error)
 	// Feed pages through the postings of every account that the caller's member
@@ -449,11 +494,20 @@ func (UnimplementedClearingServer) GetInviters(context.Context, *GetInvitersRequ
 func (UnimplementedClearingServer) SetInviters(context.Context, *SetInvitersRequest) (*Inviters, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetInviters not implemented")
 }
+func (UnimplementedClearingServer) GetConfinement(context.Context, *GetConfinementRequest) (*Confinement, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetConfinement not implemented")
+}
+func (UnimplementedClearingServer) SetConfinement(context.Context, *SetConfinementRequest) (*Confinement, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetConfinement not implemented")
+}
 func (UnimplementedClearingServer) GetAccount(context.Context, *GetAccountRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAccount not implemented")
 }
 func (UnimplementedClearingServer) SetDelegates(context.Context, *SetDelegatesRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetDelegates not implemented")
+}
+func (UnimplementedClearingServer) SetControls(context.Context, *SetControlsRequest) (*Account, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetControls not implemented")
 }
 func (UnimplementedClearingServer) Statement(context.Context, *StatementRequest) (*PostingPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method Statement not implemented")
@@ -648,6 +702,42 @@ func _Clearing_SetInviters_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Clearing_GetConfinement_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetConfinementRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).GetConfinement(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_GetConfinement_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).GetConfinement(ctx, req.(*GetConfinementRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Clearing_SetConfinement_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetConfinementRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).SetConfinement(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_SetConfinement_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).SetConfinement(ctx, req.(*SetConfinementRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Clearing_GetAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetAccountRequest)
 	if err := dec(in); err != nil {
@@ -680,6 +770,24 @@ func _Clearing_SetDelegates_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClearingServer).SetDelegates(ctx, req.(*SetDelegatesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Clearing_SetControls_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetControlsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).SetControls(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_SetControls_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).SetControls(ctx, req.(*SetControlsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -954,12 +1062,24 @@ var Clearing_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Clearing_SetInviters_Handler,
 		},
 		{
+			MethodName: "GetConfinement",
+			Handler:    _Clearing_GetConfinement_Handler,
+		},
+		{
+			MethodName: "SetConfinement",
+			Handler:    _Clearing_SetConfinement_Handler,
+		},
+		{
 			MethodName: "GetAccount",
 			Handler:    _Clearing_GetAccount_Handler,
 		},
 		{
 			MethodName: "SetDelegates",
 			Handler:    _Clearing_SetDelegates_Handler,
+		},
+		{
+			MethodName: "SetControls",
+			Handler:    _Clearing_SetControls_Handler,
 		},
 		{
 			MethodName: "Statement",

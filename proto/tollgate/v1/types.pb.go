@@ -168,6 +168,11 @@ const (
 	Code_CODE_EXPIRED  Code = 28 // why a payment aborts: its id was too old before it ever arrived
 	Code_CODE_LOST     Code = 29 // the id is from a time that a restore from a backup has no record of
 	Code_CODE_ID_AHEAD Code = 30 // the id's time has yet to come. As with not_found, that is not final
+	// Controls on accounts, terminals and members. Each is a reason for an abort too.
+	Code_CODE_ACCOUNT_FROZEN Code = 32 // it takes no new debit
+	Code_CODE_ACCOUNT_CLOSED Code = 33 // it is closing or closed, so it takes no new credit
+	Code_CODE_CONFINED       Code = 34 // the terminal's confinement forbids it
+	Code_CODE_SUSPENDED      Code = 35 // the terminal, its member or the account's owner is suspended
 )
 
 // Enum value maps for Code.
@@ -205,6 +210,10 @@ var (
 		28: "CODE_EXPIRED",
 		29: "CODE_LOST",
 		30: "CODE_ID_AHEAD",
+		32: "CODE_ACCOUNT_FROZEN",
+		33: "CODE_ACCOUNT_CLOSED",
+		34: "CODE_CONFINED",
+		35: "CODE_SUSPENDED",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":        0,
@@ -239,6 +248,10 @@ var (
 		"CODE_EXPIRED":            28,
 		"CODE_LOST":               29,
 		"CODE_ID_AHEAD":           30,
+		"CODE_ACCOUNT_FROZEN":     32,
+		"CODE_ACCOUNT_CLOSED":     33,
+		"CODE_CONFINED":           34,
+		"CODE_SUSPENDED":          35,
 	}
 )
 
@@ -918,8 +931,16 @@ type Account struct {
 	Incoming string `protobuf:"bytes,9,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	// Counts the times that the delegates have been set.
 	DelegatesVersion uint32 `protobuf:"varint,10,opt,name=delegates_version,json=delegatesVersion,proto3" json:"delegates_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// It takes no new debit. What is held may still commit, and credits arrive.
+	Frozen bool `protobuf:"varint,11,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// It takes no new credit, and closes once it is empty.
+	Closing bool `protobuf:"varint,12,opt,name=closing,proto3" json:"closing,omitempty"`
+	// It is closing, and has closed for good. It can still be read.
+	Closed bool `protobuf:"varint,13,opt,name=closed,proto3" json:"closed,omitempty"`
+	// Counts the times that frozen, closing and floor have been set.
+	ControlsVersion uint32 `protobuf:"varint,14,opt,name=controls_version,json=controlsVersion,proto3" json:"controls_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -1018,6 +1039,34 @@ func (x *Account) GetIncoming() string {
 func (x *Account) GetDelegatesVersion() uint32 {
 	if x != nil {
 		return x.DelegatesVersion
+	}
+	return 0
+}
+
+func (x *Account) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+func (x *Account) GetClosing() bool {
+	if x != nil {
+		return x.Closing
+	}
+	return false
+}
+
+func (x *Account) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *Account) GetControlsVersion() uint32 {
+	if x != nil {
+		return x.ControlsVersion
 	}
 	return 0
 }
@@ -1359,7 +1408,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\vdeadline_us\x18\x06 \x01(\x03R\n" +
 	"deadlineUs\x12\"\n" +
 	"\rdecided_at_us\x18\a \x01(\x03R\vdecidedAtUs\x12\"\n" +
-	"\rsettled_at_us\x18\b \x01(\x03R\vsettledAtUs\"\x94\x02\n" +
+	"\rsettled_at_us\x18\b \x01(\x03R\vsettledAtUs\"\x89\x03\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12\x1c\n" +
@@ -1371,7 +1420,11 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\tavailable\x18\b \x01(\tR\tavailable\x12\x1a\n" +
 	"\bincoming\x18\t \x01(\tR\bincoming\x12+\n" +
 	"\x11delegates_version\x18\n" +
-	" \x01(\rR\x10delegatesVersion\"\x85\x02\n" +
+	" \x01(\rR\x10delegatesVersion\x12\x16\n" +
+	"\x06frozen\x18\v \x01(\bR\x06frozen\x12\x18\n" +
+	"\aclosing\x18\f \x01(\bR\aclosing\x12\x16\n" +
+	"\x06closed\x18\r \x01(\bR\x06closed\x12)\n" +
+	"\x10controls_version\x18\x0e \x01(\rR\x0fcontrolsVersion\"\x85\x02\n" +
 	"\aPosting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x120\n" +
@@ -1406,7 +1459,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x04Fate\x12\x14\n" +
 	"\x10FATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x01\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x02*\xa8\x05\n" +
+	"\fFATE_UNKNOWN\x10\x02*\x81\x06\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CODE_UNAVAILABLE\x10\x01\x12\x13\n" +
@@ -1441,7 +1494,11 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x11CODE_STALE_SERIAL\x10\x1b\x12\x10\n" +
 	"\fCODE_EXPIRED\x10\x1c\x12\r\n" +
 	"\tCODE_LOST\x10\x1d\x12\x11\n" +
-	"\rCODE_ID_AHEAD\x10\x1eBDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
+	"\rCODE_ID_AHEAD\x10\x1e\x12\x17\n" +
+	"\x13CODE_ACCOUNT_FROZEN\x10 \x12\x17\n" +
+	"\x13CODE_ACCOUNT_CLOSED\x10!\x12\x11\n" +
+	"\rCODE_CONFINED\x10\"\x12\x12\n" +
+	"\x0eCODE_SUSPENDED\x10#BDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
 
 var (
 	file_tollgate_v1_types_proto_rawDescOnce sync.Once

@@ -5,7 +5,7 @@ import { checkConsent, type Consent } from "./consent.js";
 import type { RequestBody } from "./core/call.js";
 import type { Credentials } from "./credentials.js";
 import { TollgateError } from "./errors.js";
-import type { Invitation, Inviters, PostingPage, ResourceState, Value } from "./gen/tollgate/v1/clearing_pb.js";
+import type { Confinement, Invitation, Inviters, PostingPage, ResourceState, Value } from "./gen/tollgate/v1/clearing_pb.js";
 import {
   type Account,
   Code,
@@ -18,6 +18,28 @@ import {
 import { formatId, type ResourceInit, type TermsInit } from "./ids.js";
 import { acquire, type Lease, type LeaseOptions } from "./lease.js";
 import { Session } from "./session.js";
+
+/** What an operator can change about an account. Whatever is left out stays as it is. */
+export interface Controls {
+  /** It takes no new debit. What is held may still commit, and credits arrive. */
+  frozen?: boolean;
+  /** It takes no new credit, and closes for good once it is empty. This makes its floor zero. */
+  closing?: boolean;
+  floor?: bigint;
+}
+
+/** What a terminal may not do. With any of these, it also cannot change delegates, pools or confinements. */
+export interface RestrictionsInit {
+  /** It can only read, vote no, cancel and release. */
+  suspended?: boolean;
+  /** It signs no debit and leases no account. */
+  receiveOnly?: boolean;
+  /** The only accounts that it may debit or lease, up to 16. */
+  accounts?: bigint[];
+  /** The most that all the debits which it signs in one payment may come to. They must be in `currency`. */
+  limit?: bigint;
+  currency?: string;
+}
 
 export interface Config {
   /** Some servers' addresses. The client learns the rest. */
@@ -184,18 +206,43 @@ export class Client {
    * Says which members may invite this terminal, its own among them if it wishes. With none, anyone may. It needs
    * every shard. Once it has succeeded, no attempt of an earlier call can take effect.
    */
-  async setInviters(members: number[], signal?: AbortSignal): Promise<Inviters> {
-    let unknown = false;
+  setInviters(members: number[], signal?: AbortSignal): Promise<Inviters> {
+    return replaceEverywhere(
+      () => this.inviters(signal),
+      ({ version }) => this.call({ case: "setInviters", value: { members, replaces: version } }, signal),
+    );
+  }
+
+  /** Reads what a terminal may not do or, if its number is 0, whether its member is suspended. */
+  confinement(terminal: Pick<Terminal, "member" | "number">, signal?: AbortSignal): Promise<Confinement> {
+    return this.call({ case: "getConfinement", value: { terminal } }, signal);
+  }
+
+  /**
+   * Replaces the restrictions of another terminal of this member. With none, it lifts them. An operator can confine
+   * any terminal, and can suspend a whole member by giving a number of 0. It succeeds once every shard has the change.
+   */
+  confine(terminal: Pick<Terminal, "member" | "number">, restrictions: RestrictionsInit, signal?: AbortSignal): Promise<Confinement> {
+    return replaceEverywhere(
+      () => this.confinement(terminal, signal),
+      ({ version }) => this.call({ case: "setConfinement", value: { terminal, restrictions, replaces: version } }, signal),
+      ({ silentShards }) => silentShards.length === 0,
+    );
+  }
+
+  /** Freezes or closes an account, or changes its floor. It is for operators. */
+  async setControls(account: bigint, change: Controls, signal?: AbortSignal): Promise<Account> {
     for (;;) {
-      let replaces: number | undefined;
+      let present: Account | undefined;
       try {
-        replaces = (await this.inviters(signal)).version;
-        return await this.call<Inviters>({ case: "setInviters", value: { members, replaces } }, signal);
+        present = await this.account(account, signal);
+        const { frozen = present.frozen, closing = present.closing, floor = closing ? 0n : present.floor } = change;
+        const value = { account, frozen, closing, floor, replaces: present.controlsVersion };
+        return await this.call<Account>({ case: "setControls", value }, signal);
       } catch (error) {
         if (!(error instanceof TollgateError)) throw error;
-        unknown ||= replaces !== undefined && error.unknown;
-        // Two callers can each win on some shards, so it starts again even if it has had effect.
-        if (error.code !== Code.VERSION_CONFLICT) throw error.withFate(unknown);
+        if (present === undefined) throw error.withFate(false); // only a read was sent
+        if (error.code !== Code.VERSION_CONFLICT || error.unknown) throw error;
       }
     }
   }
@@ -317,4 +364,25 @@ function dateBound(date?: Date): bigint {
 
 function warn(error: unknown): void {
   process.emitWarning(error instanceof Error ? error : String(error));
+}
+
+/**
+ * Changes a setting that every shard keeps. Two callers can each win on some shards, so after a conflict it starts again
+ * even if it has had effect. It does so too if some shard missed the read, and so may have taken the change for a retry.
+ */
+async function replaceEverywhere<T>(read: () => Promise<T>, change: (present: T) => Promise<T>, fromAll = (_: T) => true): Promise<T> {
+  let unknown = false;
+  for (;;) {
+    let present: T | undefined;
+    try {
+      present = await read();
+      const changed = await change(present);
+      if (fromAll(present)) return changed;
+      unknown = true;
+    } catch (error) {
+      if (!(error instanceof TollgateError)) throw error;
+      unknown ||= present !== undefined && error.unknown;
+      if (error.code !== Code.VERSION_CONFLICT) throw error.withFate(unknown);
+    }
+  }
 }

@@ -1,4 +1,4 @@
-export { Client, type Config, type PoolSettings, type StatementOptions } from "./client.js";
+export { Client, type Config, type Controls, type RestrictionsInit, type PoolSettings, type StatementOptions } from "./client.js";
 export { checkConsent, type Consent } from "./consent.js";
 export { loadCredentials, type Credentials } from "./credentials.js";
 export { TollgateError } from "./errors.js";

@@ -109,6 +109,26 @@ test("a terminal says who may invite it", async (t) => {
   await stranger.cancel(id);
 });
 
+test("a member confines a terminal, and an operator freezes an account", async (t) => {
+  const [office, till] = [await connect(t, "1.1"), await connect(t, "1.2")];
+  const operator = await connect(t, "1.1", { credentials: loadCredentials(join(cluster.dir, "operator")) });
+  const pay = async (amount: bigint) => {
+    const terms = transfer(1n, 2n, amount, "EUR");
+    return (await till.pay(till.newId(terms), terms)).reason;
+  };
+  await office.confine(till.self, { accounts: [1n], limit: 5n, currency: "EUR" });
+  assert.equal((await till.confinement(till.self)).restrictions?.limit, 5n);
+  assert.deepEqual([await pay(5n), await pay(6n)], [Code.UNSPECIFIED, Code.CONFINED]);
+  await assert.rejects(till.confine(till.self, {}), { code: Code.NOT_PERMITTED, unknown: false });
+  await office.confine(till.self, {});
+
+  await operator.setControls(1n, { floor: -10n });
+  const frozen = await operator.setControls(1n, { frozen: true });
+  assert.deepEqual([frozen.frozen, frozen.floor, await pay(6n)], [true, -10n, Code.ACCOUNT_FROZEN]);
+  await operator.setControls(1n, { frozen: false, floor: 0n });
+  assert.equal(await pay(6n), Code.UNSPECIFIED);
+});
+
 test("a payment moves money once, however often it is sent", async (t) => {
   const client = await connect(t, "1.1");
   const before = BigInt((await client.account(1n)).balance);

@@ -5,7 +5,7 @@ import {amount, awaited, clock, html, link, paymentId, paymentLink, pill, quoted
 const facts = pairs => html('dl', {}, pairs.filter(([, value]) => value && value.length !== 0)
   .flatMap(([name, value]) => [html('dt', {}, name), html('dd', {}, value)]));
 
-export const showFound = found => found.payment ? payment(found.payment) : account(found.account, found.statement);
+export const showFound = found => found.payment ? payment(found.payment) : found.confinement ? confinement(found) : account(found);
 
 function payment(p) {
   const {detail} = p, {terms} = detail, state = words(p.state);
@@ -32,12 +32,30 @@ function payment(p) {
   ];
 }
 
-function account(a, statement) {
+function confinement({confinement: c, member}) {
+  const r = c.restrictions;
+  const confined = r.suspended || r.receive_only || r.accounts.length > 0 || Number(r.limit) > 0;
+  return [
+    html('h3', {}, `Terminal ${terminal(c.terminal)} `, confined ? pill('warn', r.suspended ? 'suspended' : 'confined') : pill('good', 'not confined')),
+    facts([
+      ['Member', c.terminal.member + suspension(member)],
+      ['Debits', r.receive_only && 'none: it may only receive'],
+      ['Only accounts', r.accounts.map(id => html('div', {}, link(id)))],
+      ['Limit for each payment', Number(r.limit) > 0 && amount(r.limit, r.currency)],
+      ['Warning', c.partial && 'the last change did not reach every shard'],
+      ['Shards that did not answer', c.silent_shards.join(', ')],
+    ]),
+  ];
+}
+
+const suspension = member => member.restrictions.suspended ? ', suspended' : '';
+
+function account({account: a, statement, member}) {
   const money = digits => amount(digits, a.currency);
   return [
-    html('h3', {}, `Account ${a.id}`),
+    html('h3', {}, `Account ${a.id} `, a.frozen ? pill('bad', 'frozen') : '', a.closing ? pill('warn', a.closed ? 'closed' : 'closing') : ''),
     facts([
-      ['Owner', `member ${a.owner}`],
+      ['Owner', `member ${a.owner}${suspension(member)}`],
       ['Delegates', a.delegates.join(', ')],
       ['Balance', money(a.balance)],
       ['Held', money(a.held)],

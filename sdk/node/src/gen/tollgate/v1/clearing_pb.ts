@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/clearing.proto.
  */
 export const file_tollgate_v1_clearing: GenFile = /*@__PURE__*/
-  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiHgoMTmV3SWRSZXF1ZXN0Eg4KBmFuY2hvchgBIAEoBCJhCgpQYXlSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDAoEd2FpdBgDIAEoCCJcCgtWb3RlUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZkaWdlc3QYAiABKAwSCwoDeWVzGAMgASgIEgwKBHdhaXQYBCABKAgiMwoNQ2FuY2VsUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZCJRCg1TdGF0dXNSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEgwKBHdhaXQYAiABKAgSDgoGZGV0YWlsGAMgASgIIhQKEkdldEludml0ZXJzUmVxdWVzdCI3ChJTZXRJbnZpdGVyc1JlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIQCghyZXBsYWNlcxgCIAEoDSI9CghJbnZpdGVycxIPCgdtZW1iZXJzGAEgAygNEg8KB3ZlcnNpb24YAiABKA0SDwoHcGFydGlhbBgDIAEoCCIkChFHZXRBY2NvdW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEIksKE1NldERlbGVnYXRlc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIRCglkZWxlZ2F0ZXMYAiADKA0SEAoIcmVwbGFjZXMYAyABKA0iZQoQU3RhdGVtZW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg4KBmN1cnNvchgCIAEoCRINCgVsaW1pdBgDIAEoDRIPCgdmcm9tX3VzGAQgASgDEhAKCHVudGlsX3VzGAUgASgDIjoKC0ZlZWRSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRINCgVsaW1pdBgCIAEoDRIMCgR3YWl0GAMgASgIIlMKC1Bvc3RpbmdQYWdlEiYKCHBvc3RpbmdzGAEgAygLMhQudG9sbGdhdGUudjEuUG9zdGluZxIOCgZjdXJzb3IYAiABKAkSDAoEbW9yZRgDIAEoCCKAAQoOQWNxdWlyZVJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIOCgZ0aWNrZXQYAiABKAQSDgoGdHRsX21zGAMgASgNEhUKDXdhaXRfbGltaXRfbXMYBCABKA0SDgoGc2VyaWFsGAUgASgEIlUKDEF3YWl0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIMCgR3YWl0GAMgASgIIj8KCFN0YW5kaW5nEiEKBWxlYXNlGAEgASgLMhIudG9sbGdhdGUudjEuTGVhc2USEAoIcG9zaXRpb24YAiABKA0iVgoMUmVuZXdSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdHRsX21zGAMgASgNImgKDlJlbGVhc2VSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdGlja2V0GAMgASgEEg4KBnNlcmlhbBgEIAEoBCIZCghSZWxlYXNlZBINCgVlbmRlZBgBIAEoCCI5Cg5JbnNwZWN0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlInEKDFdhdGNoUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEhQKDG5ld2VzdF90b2tlbhgCIAEoBBIUCgxob2xkZXJfY291bnQYAyABKA0SDAoEd2FpdBgEIAEoCCK7AgoNUmVzb3VyY2VTdGF0ZRInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXNsb3RzGAIgASgNEhMKC3NoYXJlZF93aXRoGAMgAygNEiMKB2hvbGRlcnMYBCADKAsyEi50b2xsZ2F0ZS52MS5MZWFzZRImCgd3YWl0ZXJzGAUgAygLMhUudG9sbGdhdGUudjEuVGVybWluYWwSFAoMaG9sZGVyX2NvdW50GAYgASgNEhQKDHdhaXRlcl9jb3VudBgHIAEoDRIQCghkcmFpbmluZxgIIAEoDRIWCg5ibG9ja2VkX2RlYml0cxgJIAEoDRIPCgd2ZXJzaW9uGAogASgNEhMKC21heF9ob2xkX21zGAsgASgNEhQKDG5ld2VzdF90b2tlbhgMIAEoBCKIAQoSRGVjbGFyZVBvb2xSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SEAoIcmVwbGFjZXMYBCABKA0SEwoLbWF4X2hvbGRfbXMYBSABKA0iTgoRRGVsZXRlUG9vbFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIQCghyZXBsYWNlcxgCIAEoDSKPAQoKUHV0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEg8KB3ZlcnNpb24YAyABKAQSDAoEZGF0YRgEIAEoDBIRCgRzbG90GAUgASgNSACIAQESDgoGZGVsZXRlGAYgASgIQgcKBV9zbG90IlEKCkdldFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIRCgRzbG90GAIgASgNSACIAQFCBwoFX3Nsb3QiRgoFVmFsdWUSDwoHdmVyc2lvbhgBIAEoBBINCgV0b2tlbhgCIAEoBBIMCgRkYXRhGAMgASgMEg8KB2RlbGV0ZWQYBCABKAgicgoRQ2hlY2tUb2tlblJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIlCgZob2xkZXIYAyABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbCJYCgtDbGllbnRCYXRjaBIhCgVoZWxsbxgBIAEoCzISLnRvbGxnYXRlLnYxLkhlbGxvEiYKCHJlcXVlc3RzGAIgAygLMhQudG9sbGdhdGUudjEuUmVxdWVzdCIsCgVIZWxsbxIOCgZsaXN0ZW4YASABKAgSEwoLc3RhbmRieV9mb3IYAiABKA0imQgKB1JlcXVlc3QSCwoDdGFnGAEgASgEEiYKA3BheRgCIAEoCzIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3RIABIoCgR2b3RlGAMgASgLMhgudG9sbGdhdGUudjEuVm90ZVJlcXVlc3RIABIsCgZjYW5jZWwYBCABKAsyGi50b2xsZ2F0ZS52MS5DYW5jZWxSZXF1ZXN0SAASLAoGc3RhdHVzGAUgASgLMhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdEgAEjUKC2dldF9hY2NvdW50GAYgASgLMh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3RIABI5Cg1zZXRfZGVsZWdhdGVzGAcgASgLMiAudG9sbGdhdGUudjEuU2V0RGVsZWdhdGVzUmVxdWVzdEgAEjIKCXN0YXRlbWVudBgIIAEoCzIdLnRvbGxnYXRlLnYxLlN0YXRlbWVudFJlcXVlc3RIABIoCgRmZWVkGAkgASgLMhgudG9sbGdhdGUudjEuRmVlZFJlcXVlc3RIABIuCgdhY3F1aXJlGAogASgLMhsudG9sbGdhdGUudjEuQWNxdWlyZVJlcXVlc3RIABIqCgVhd2FpdBgLIAEoCzIZLnRvbGxnYXRlLnYxLkF3YWl0UmVxdWVzdEgAEioKBXJlbmV3GAwgASgLMhkudG9sbGdhdGUudjEuUmVuZXdSZXF1ZXN0SAASLgoHcmVsZWFzZRgNIAEoCzIbLnRvbGxnYXRlLnYxLlJlbGVhc2VSZXF1ZXN0SAASLgoHaW5zcGVjdBgOIAEoCzIbLnRvbGxnYXRlLnYxLkluc3BlY3RSZXF1ZXN0SAASNwoMZGVjbGFyZV9wb29sGA8gASgLMh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0SAASJgoDcHV0GBAgASgLMhcudG9sbGdhdGUudjEuUHV0UmVxdWVzdEgAEiYKA2dldBgRIAEoCzIXLnRvbGxnYXRlLnYxLkdldFJlcXVlc3RIABI1CgtjaGVja190b2tlbhgSIAEoCzIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0SAASNwoMZ2V0X2ludml0ZXJzGBMgASgLMh8udG9sbGdhdGUudjEuR2V0SW52aXRlcnNSZXF1ZXN0SAASNwoMc2V0X2ludml0ZXJzGBQgASgLMh8udG9sbGdhdGUudjEuU2V0SW52aXRlcnNSZXF1ZXN0SAASKgoFd2F0Y2gYKCABKAsyGS50b2xsZ2F0ZS52MS5XYXRjaFJlcXVlc3RIABI1CgtkZWxldGVfcG9vbBgpIAEoCzIeLnRvbGxnYXRlLnYxLkRlbGV0ZVBvb2xSZXF1ZXN0SABCBgoEYm9keSL0AQoLU2VydmVyQmF0Y2gSJQoHd2VsY29tZRgBIAEoCzIULnRvbGxnYXRlLnYxLldlbGNvbWUSKAoJcmVzcG9uc2VzGAIgAygLMhUudG9sbGdhdGUudjEuUmVzcG9uc2USLAoLaW52aXRhdGlvbnMYAyADKAsyFy50b2xsZ2F0ZS52MS5JbnZpdGF0aW9uEiYKCG91dGNvbWVzGAQgAygLMhQudG9sbGdhdGUudjEuUGF5bWVudBINCgVsZWF2ZRgFIAEoCBIRCgl0YWtlX292ZXIYBiABKAgSDgoGd2luZG93GAcgASgNEgwKBHRpbWUYCCABKAQicQoHV2VsY29tZRIiCgN5b3UYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIOCgZzZXJ2ZXIYAiABKA0SDwoHc2VydmVycxgDIAMoCRIPCgdsZWFkZXJzGAQgAygNEhAKCHN0YW5kYnlzGAUgAygNItEDCghSZXNwb25zZRILCgN0YWcYASABKAQSJwoHcHJvYmxlbRgCIAEoCzIULnRvbGxnYXRlLnYxLlByb2JsZW1IABInCgdwYXltZW50GAMgASgLMhQudG9sbGdhdGUudjEuUGF5bWVudEgAEicKB2FjY291bnQYBCABKAsyFC50b2xsZ2F0ZS52MS5BY2NvdW50SAASLAoIcG9zdGluZ3MYBSABKAsyGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZUgAEikKCHN0YW5kaW5nGAYgASgLMhUudG9sbGdhdGUudjEuU3RhbmRpbmdIABIjCgVsZWFzZRgHIAEoCzISLnRvbGxnYXRlLnYxLkxlYXNlSAASKQoIcmVsZWFzZWQYCCABKAsyFS50b2xsZ2F0ZS52MS5SZWxlYXNlZEgAEi4KCHJlc291cmNlGAkgASgLMhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZUgAEiMKBXZhbHVlGAogASgLMhIudG9sbGdhdGUudjEuVmFsdWVIABIpCghpbnZpdGVycxgLIAEoCzIVLnRvbGxnYXRlLnYxLkludml0ZXJzSAASDAoEbW9yZRgPIAEoCEIGCgRib2R5InkKCkludml0YXRpb24SIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSIQoFdGVybXMYAiABKAsyEi50b2xsZ2F0ZS52MS5UZXJtcxIOCgZkaWdlc3QYAyABKAwSFAoMcmVtYWluaW5nX21zGAQgASgNMsALCghDbGVhcmluZxJBCgdDb25uZWN0EhgudG9sbGdhdGUudjEuQ2xpZW50QmF0Y2gaGC50b2xsZ2F0ZS52MS5TZXJ2ZXJCYXRjaCgBMAESOgoFTmV3SWQSGS50b2xsZ2F0ZS52MS5OZXdJZFJlcXVlc3QaFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSNAoDUGF5EhcudG9sbGdhdGUudjEuUGF5UmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSNgoEVm90ZRIYLnRvbGxnYXRlLnYxLlZvdGVSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBI6CgZDYW5jZWwSGi50b2xsZ2F0ZS52MS5DYW5jZWxSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBI6CgZTdGF0dXMSGi50b2xsZ2F0ZS52MS5TdGF0dXNSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBJFCgtHZXRJbnZpdGVycxIfLnRvbGxnYXRlLnYxLkdldEludml0ZXJzUmVxdWVzdBoVLnRvbGxnYXRlLnYxLkludml0ZXJzEkUKC1NldEludml0ZXJzEh8udG9sbGdhdGUudjEuU2V0SW52aXRlcnNSZXF1ZXN0GhUudG9sbGdhdGUudjEuSW52aXRlcnMSQgoKR2V0QWNjb3VudBIeLnRvbGxnYXRlLnYxLkdldEFjY291bnRSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJGCgxTZXREZWxlZ2F0ZXMSIC50b2xsZ2F0ZS52MS5TZXREZWxlZ2F0ZXNSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJECglTdGF0ZW1lbnQSHS50b2xsZ2F0ZS52MS5TdGF0ZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2USOgoERmVlZBIYLnRvbGxnYXRlLnYxLkZlZWRSZXF1ZXN0GhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2USPQoHQWNxdWlyZRIbLnRvbGxnYXRlLnYxLkFjcXVpcmVSZXF1ZXN0GhUudG9sbGdhdGUudjEuU3RhbmRpbmcSOQoFQXdhaXQSGS50b2xsZ2F0ZS52MS5Bd2FpdFJlcXVlc3QaFS50b2xsZ2F0ZS52MS5TdGFuZGluZxI2CgVSZW5ldxIZLnRvbGxnYXRlLnYxLlJlbmV3UmVxdWVzdBoSLnRvbGxnYXRlLnYxLkxlYXNlEj0KB1JlbGVhc2USGy50b2xsZ2F0ZS52MS5SZWxlYXNlUmVxdWVzdBoVLnRvbGxnYXRlLnYxLlJlbGVhc2VkEkIKB0luc3BlY3QSGy50b2xsZ2F0ZS52MS5JbnNwZWN0UmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSPgoFV2F0Y2gSGS50b2xsZ2F0ZS52MS5XYXRjaFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEkoKC0RlY2xhcmVQb29sEh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRJICgpEZWxldGVQb29sEh4udG9sbGdhdGUudjEuRGVsZXRlUG9vbFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEjIKA1B1dBIXLnRvbGxnYXRlLnYxLlB1dFJlcXVlc3QaEi50b2xsZ2F0ZS52MS5WYWx1ZRIyCgNHZXQSFy50b2xsZ2F0ZS52MS5HZXRSZXF1ZXN0GhIudG9sbGdhdGUudjEuVmFsdWUSQAoKQ2hlY2tUb2tlbhIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0GhIudG9sbGdhdGUudjEuTGVhc2VCRFpCZ2l0aHViLmNvbS90b2xsZ2F0ZS1jbGVhcmluZy90b2xsZ2F0ZS9wcm90by90b2xsZ2F0ZS92MTt0b2xsZ2F0ZXYxYgZwcm90bzM", [file_tollgate_v1_types]);
+  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiHgoMTmV3SWRSZXF1ZXN0Eg4KBmFuY2hvchgBIAEoBCJhCgpQYXlSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDAoEd2FpdBgDIAEoCCJcCgtWb3RlUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZkaWdlc3QYAiABKAwSCwoDeWVzGAMgASgIEgwKBHdhaXQYBCABKAgiMwoNQ2FuY2VsUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZCJRCg1TdGF0dXNSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEgwKBHdhaXQYAiABKAgSDgoGZGV0YWlsGAMgASgIIhQKEkdldEludml0ZXJzUmVxdWVzdCI3ChJTZXRJbnZpdGVyc1JlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIQCghyZXBsYWNlcxgCIAEoDSI9CghJbnZpdGVycxIPCgdtZW1iZXJzGAEgAygNEg8KB3ZlcnNpb24YAiABKA0SDwoHcGFydGlhbBgDIAEoCCJAChVHZXRDb25maW5lbWVudFJlcXVlc3QSJwoIdGVybWluYWwYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbCKDAQoVU2V0Q29uZmluZW1lbnRSZXF1ZXN0EicKCHRlcm1pbmFsGAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwSLwoMcmVzdHJpY3Rpb25zGAIgASgLMhkudG9sbGdhdGUudjEuUmVzdHJpY3Rpb25zEhAKCHJlcGxhY2VzGAMgASgEImoKDFJlc3RyaWN0aW9ucxIRCglzdXNwZW5kZWQYASABKAgSFAoMcmVjZWl2ZV9vbmx5GAIgASgIEhAKCGFjY291bnRzGAMgAygEEg0KBWxpbWl0GAQgASgSEhAKCGN1cnJlbmN5GAUgASgJIqABCgtDb25maW5lbWVudBInCgh0ZXJtaW5hbBgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEi8KDHJlc3RyaWN0aW9ucxgCIAEoCzIZLnRvbGxnYXRlLnYxLlJlc3RyaWN0aW9ucxIPCgd2ZXJzaW9uGAMgASgEEg8KB3BhcnRpYWwYBCABKAgSFQoNc2lsZW50X3NoYXJkcxgFIAMoDSIkChFHZXRBY2NvdW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEIksKE1NldERlbGVnYXRlc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIRCglkZWxlZ2F0ZXMYAiADKA0SEAoIcmVwbGFjZXMYAyABKA0iZwoSU2V0Q29udHJvbHNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSDgoGZnJvemVuGAIgASgIEg8KB2Nsb3NpbmcYAyABKAgSDQoFZmxvb3IYBCABKBISEAoIcmVwbGFjZXMYBSABKA0iZQoQU3RhdGVtZW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg4KBmN1cnNvchgCIAEoCRINCgVsaW1pdBgDIAEoDRIPCgdmcm9tX3VzGAQgASgDEhAKCHVudGlsX3VzGAUgASgDIjoKC0ZlZWRSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRINCgVsaW1pdBgCIAEoDRIMCgR3YWl0GAMgASgIIlMKC1Bvc3RpbmdQYWdlEiYKCHBvc3RpbmdzGAEgAygLMhQudG9sbGdhdGUudjEuUG9zdGluZxIOCgZjdXJzb3IYAiABKAkSDAoEbW9yZRgDIAEoCCKAAQoOQWNxdWlyZVJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIOCgZ0aWNrZXQYAiABKAQSDgoGdHRsX21zGAMgASgNEhUKDXdhaXRfbGltaXRfbXMYBCABKA0SDgoGc2VyaWFsGAUgASgEIlUKDEF3YWl0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIMCgR3YWl0GAMgASgIIj8KCFN0YW5kaW5nEiEKBWxlYXNlGAEgASgLMhIudG9sbGdhdGUudjEuTGVhc2USEAoIcG9zaXRpb24YAiABKA0iVgoMUmVuZXdSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdHRsX21zGAMgASgNImgKDlJlbGVhc2VSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdGlja2V0GAMgASgEEg4KBnNlcmlhbBgEIAEoBCIZCghSZWxlYXNlZBINCgVlbmRlZBgBIAEoCCI5Cg5JbnNwZWN0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlInEKDFdhdGNoUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEhQKDG5ld2VzdF90b2tlbhgCIAEoBBIUCgxob2xkZXJfY291bnQYAyABKA0SDAoEd2FpdBgEIAEoCCK7AgoNUmVzb3VyY2VTdGF0ZRInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXNsb3RzGAIgASgNEhMKC3NoYXJlZF93aXRoGAMgAygNEiMKB2hvbGRlcnMYBCADKAsyEi50b2xsZ2F0ZS52MS5MZWFzZRImCgd3YWl0ZXJzGAUgAygLMhUudG9sbGdhdGUudjEuVGVybWluYWwSFAoMaG9sZGVyX2NvdW50GAYgASgNEhQKDHdhaXRlcl9jb3VudBgHIAEoDRIQCghkcmFpbmluZxgIIAEoDRIWCg5ibG9ja2VkX2RlYml0cxgJIAEoDRIPCgd2ZXJzaW9uGAogASgNEhMKC21heF9ob2xkX21zGAsgASgNEhQKDG5ld2VzdF90b2tlbhgMIAEoBCKIAQoSRGVjbGFyZVBvb2xSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SEAoIcmVwbGFjZXMYBCABKA0SEwoLbWF4X2hvbGRfbXMYBSABKA0iTgoRRGVsZXRlUG9vbFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIQCghyZXBsYWNlcxgCIAEoDSKPAQoKUHV0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEg8KB3ZlcnNpb24YAyABKAQSDAoEZGF0YRgEIAEoDBIRCgRzbG90GAUgASgNSACIAQESDgoGZGVsZXRlGAYgASgIQgcKBV9zbG90IlEKCkdldFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIRCgRzbG90GAIgASgNSACIAQFCBwoFX3Nsb3QiRgoFVmFsdWUSDwoHdmVyc2lvbhgBIAEoBBINCgV0b2tlbhgCIAEoBBIMCgRkYXRhGAMgASgMEg8KB2RlbGV0ZWQYBCABKAgicgoRQ2hlY2tUb2tlblJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIlCgZob2xkZXIYAyABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbCJYCgtDbGllbnRCYXRjaBIhCgVoZWxsbxgBIAEoCzISLnRvbGxnYXRlLnYxLkhlbGxvEiYKCHJlcXVlc3RzGAIgAygLMhQudG9sbGdhdGUudjEuUmVxdWVzdCIsCgVIZWxsbxIOCgZsaXN0ZW4YASABKAgSEwoLc3RhbmRieV9mb3IYAiABKA0i0AkKB1JlcXVlc3QSCwoDdGFnGAEgASgEEiYKA3BheRgCIAEoCzIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3RIABIoCgR2b3RlGAMgASgLMhgudG9sbGdhdGUudjEuVm90ZVJlcXVlc3RIABIsCgZjYW5jZWwYBCABKAsyGi50b2xsZ2F0ZS52MS5DYW5jZWxSZXF1ZXN0SAASLAoGc3RhdHVzGAUgASgLMhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdEgAEjUKC2dldF9hY2NvdW50GAYgASgLMh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3RIABI5Cg1zZXRfZGVsZWdhdGVzGAcgASgLMiAudG9sbGdhdGUudjEuU2V0RGVsZWdhdGVzUmVxdWVzdEgAEjIKCXN0YXRlbWVudBgIIAEoCzIdLnRvbGxnYXRlLnYxLlN0YXRlbWVudFJlcXVlc3RIABIoCgRmZWVkGAkgASgLMhgudG9sbGdhdGUudjEuRmVlZFJlcXVlc3RIABIuCgdhY3F1aXJlGAogASgLMhsudG9sbGdhdGUudjEuQWNxdWlyZVJlcXVlc3RIABIqCgVhd2FpdBgLIAEoCzIZLnRvbGxnYXRlLnYxLkF3YWl0UmVxdWVzdEgAEioKBXJlbmV3GAwgASgLMhkudG9sbGdhdGUudjEuUmVuZXdSZXF1ZXN0SAASLgoHcmVsZWFzZRgNIAEoCzIbLnRvbGxnYXRlLnYxLlJlbGVhc2VSZXF1ZXN0SAASLgoHaW5zcGVjdBgOIAEoCzIbLnRvbGxnYXRlLnYxLkluc3BlY3RSZXF1ZXN0SAASNwoMZGVjbGFyZV9wb29sGA8gASgLMh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0SAASJgoDcHV0GBAgASgLMhcudG9sbGdhdGUudjEuUHV0UmVxdWVzdEgAEiYKA2dldBgRIAEoCzIXLnRvbGxnYXRlLnYxLkdldFJlcXVlc3RIABI1CgtjaGVja190b2tlbhgSIAEoCzIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0SAASNwoMZ2V0X2ludml0ZXJzGBMgASgLMh8udG9sbGdhdGUudjEuR2V0SW52aXRlcnNSZXF1ZXN0SAASNwoMc2V0X2ludml0ZXJzGBQgASgLMh8udG9sbGdhdGUudjEuU2V0SW52aXRlcnNSZXF1ZXN0SAASKgoFd2F0Y2gYKCABKAsyGS50b2xsZ2F0ZS52MS5XYXRjaFJlcXVlc3RIABI1CgtkZWxldGVfcG9vbBgpIAEoCzIeLnRvbGxnYXRlLnYxLkRlbGV0ZVBvb2xSZXF1ZXN0SAASNwoMc2V0X2NvbnRyb2xzGB4gASgLMh8udG9sbGdhdGUudjEuU2V0Q29udHJvbHNSZXF1ZXN0SAASPQoPZ2V0X2NvbmZpbmVtZW50GB8gASgLMiIudG9sbGdhdGUudjEuR2V0Q29uZmluZW1lbnRSZXF1ZXN0SAASPQoPc2V0X2NvbmZpbmVtZW50GCAgASgLMiIudG9sbGdhdGUudjEuU2V0Q29uZmluZW1lbnRSZXF1ZXN0SABCBgoEYm9keSL0AQoLU2VydmVyQmF0Y2gSJQoHd2VsY29tZRgBIAEoCzIULnRvbGxnYXRlLnYxLldlbGNvbWUSKAoJcmVzcG9uc2VzGAIgAygLMhUudG9sbGdhdGUudjEuUmVzcG9uc2USLAoLaW52aXRhdGlvbnMYAyADKAsyFy50b2xsZ2F0ZS52MS5JbnZpdGF0aW9uEiYKCG91dGNvbWVzGAQgAygLMhQudG9sbGdhdGUudjEuUGF5bWVudBINCgVsZWF2ZRgFIAEoCBIRCgl0YWtlX292ZXIYBiABKAgSDgoGd2luZG93GAcgASgNEgwKBHRpbWUYCCABKAQicQoHV2VsY29tZRIiCgN5b3UYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIOCgZzZXJ2ZXIYAiABKA0SDwoHc2VydmVycxgDIAMoCRIPCgdsZWFkZXJzGAQgAygNEhAKCHN0YW5kYnlzGAUgAygNIoIECghSZXNwb25zZRILCgN0YWcYASABKAQSJwoHcHJvYmxlbRgCIAEoCzIULnRvbGxnYXRlLnYxLlByb2JsZW1IABInCgdwYXltZW50GAMgASgLMhQudG9sbGdhdGUudjEuUGF5bWVudEgAEicKB2FjY291bnQYBCABKAsyFC50b2xsZ2F0ZS52MS5BY2NvdW50SAASLAoIcG9zdGluZ3MYBSABKAsyGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZUgAEikKCHN0YW5kaW5nGAYgASgLMhUudG9sbGdhdGUudjEuU3RhbmRpbmdIABIjCgVsZWFzZRgHIAEoCzISLnRvbGxnYXRlLnYxLkxlYXNlSAASKQoIcmVsZWFzZWQYCCABKAsyFS50b2xsZ2F0ZS52MS5SZWxlYXNlZEgAEi4KCHJlc291cmNlGAkgASgLMhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZUgAEiMKBXZhbHVlGAogASgLMhIudG9sbGdhdGUudjEuVmFsdWVIABIpCghpbnZpdGVycxgLIAEoCzIVLnRvbGxnYXRlLnYxLkludml0ZXJzSAASLwoLY29uZmluZW1lbnQYHiABKAsyGC50b2xsZ2F0ZS52MS5Db25maW5lbWVudEgAEgwKBG1vcmUYDyABKAhCBgoEYm9keSJ5CgpJbnZpdGF0aW9uEiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDgoGZGlnZXN0GAMgASgMEhQKDHJlbWFpbmluZ19tcxgEIAEoDTKmDQoIQ2xlYXJpbmcSQQoHQ29ubmVjdBIYLnRvbGxnYXRlLnYxLkNsaWVudEJhdGNoGhgudG9sbGdhdGUudjEuU2VydmVyQmF0Y2goATABEjoKBU5ld0lkEhkudG9sbGdhdGUudjEuTmV3SWRSZXF1ZXN0GhYudG9sbGdhdGUudjEuUGF5bWVudElkEjQKA1BheRIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjYKBFZvdGUSGC50b2xsZ2F0ZS52MS5Wb3RlUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGQ2FuY2VsEhoudG9sbGdhdGUudjEuQ2FuY2VsUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGU3RhdHVzEhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSRQoLR2V0SW52aXRlcnMSHy50b2xsZ2F0ZS52MS5HZXRJbnZpdGVyc1JlcXVlc3QaFS50b2xsZ2F0ZS52MS5JbnZpdGVycxJFCgtTZXRJbnZpdGVycxIfLnRvbGxnYXRlLnYxLlNldEludml0ZXJzUmVxdWVzdBoVLnRvbGxnYXRlLnYxLkludml0ZXJzEk4KDkdldENvbmZpbmVtZW50EiIudG9sbGdhdGUudjEuR2V0Q29uZmluZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuQ29uZmluZW1lbnQSTgoOU2V0Q29uZmluZW1lbnQSIi50b2xsZ2F0ZS52MS5TZXRDb25maW5lbWVudFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Db25maW5lbWVudBJCCgpHZXRBY2NvdW50Eh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkYKDFNldERlbGVnYXRlcxIgLnRvbGxnYXRlLnYxLlNldERlbGVnYXRlc1JlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkQKC1NldENvbnRyb2xzEh8udG9sbGdhdGUudjEuU2V0Q29udHJvbHNSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJECglTdGF0ZW1lbnQSHS50b2xsZ2F0ZS52MS5TdGF0ZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2USOgoERmVlZBIYLnRvbGxnYXRlLnYxLkZlZWRSZXF1ZXN0GhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2USPQoHQWNxdWlyZRIbLnRvbGxnYXRlLnYxLkFjcXVpcmVSZXF1ZXN0GhUudG9sbGdhdGUudjEuU3RhbmRpbmcSOQoFQXdhaXQSGS50b2xsZ2F0ZS52MS5Bd2FpdFJlcXVlc3QaFS50b2xsZ2F0ZS52MS5TdGFuZGluZxI2CgVSZW5ldxIZLnRvbGxnYXRlLnYxLlJlbmV3UmVxdWVzdBoSLnRvbGxnYXRlLnYxLkxlYXNlEj0KB1JlbGVhc2USGy50b2xsZ2F0ZS52MS5SZWxlYXNlUmVxdWVzdBoVLnRvbGxnYXRlLnYxLlJlbGVhc2VkEkIKB0luc3BlY3QSGy50b2xsZ2F0ZS52MS5JbnNwZWN0UmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSPgoFV2F0Y2gSGS50b2xsZ2F0ZS52MS5XYXRjaFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEkoKC0RlY2xhcmVQb29sEh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRJICgpEZWxldGVQb29sEh4udG9sbGdhdGUudjEuRGVsZXRlUG9vbFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEjIKA1B1dBIXLnRvbGxnYXRlLnYxLlB1dFJlcXVlc3QaEi50b2xsZ2F0ZS52MS5WYWx1ZRIyCgNHZXQSFy50b2xsZ2F0ZS52MS5HZXRSZXF1ZXN0GhIudG9sbGdhdGUudjEuVmFsdWUSQAoKQ2hlY2tUb2tlbhIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0GhIudG9sbGdhdGUudjEuTGVhc2VCRFpCZ2l0aHViLmNvbS90b2xsZ2F0ZS1jbGVhcmluZy90b2xsZ2F0ZS9wcm90by90b2xsZ2F0ZS92MTt0b2xsZ2F0ZXYxYgZwcm90bzM", [file_tollgate_v1_types]);
 
 /**
  * @generated from message tollgate.v1.NewIdRequest
@@ -218,6 +218,153 @@ export const InvitersSchema: GenMessage<Inviters> = /*@__PURE__*/
   messageDesc(file_tollgate_v1_clearing, 7);
 
 /**
+ * @generated from message tollgate.v1.GetConfinementRequest
+ */
+export type GetConfinementRequest = Message<"tollgate.v1.GetConfinementRequest"> & {
+  /**
+   * With a number of 0, the whole member.
+   *
+   * @generated from field: tollgate.v1.Terminal terminal = 1;
+   */
+  terminal?: Terminal | undefined;
+};
+
+/**
+ * Describes the message tollgate.v1.GetConfinementRequest.
+ * Use `create(GetConfinementRequestSchema)` to create a new message.
+ */
+export const GetConfinementRequestSchema: GenMessage<GetConfinementRequest> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 8);
+
+/**
+ * @generated from message tollgate.v1.SetConfinementRequest
+ */
+export type SetConfinementRequest = Message<"tollgate.v1.SetConfinementRequest"> & {
+  /**
+   * Not the caller, which must not be confined itself. With a number of 0 it is
+   * the whole member, which only an operator can suspend.
+   *
+   * @generated from field: tollgate.v1.Terminal terminal = 1;
+   */
+  terminal?: Terminal | undefined;
+
+  /**
+   * They replace the present ones. None lifts the confinement.
+   *
+   * @generated from field: tollgate.v1.Restrictions restrictions = 2;
+   */
+  restrictions?: Restrictions | undefined;
+
+  /**
+   * The version that GetConfinement gave. A shard that has a later one refuses
+   * the request, so an abandoned attempt can never undo a later one.
+   *
+   * @generated from field: uint64 replaces = 3;
+   */
+  replaces: bigint;
+};
+
+/**
+ * Describes the message tollgate.v1.SetConfinementRequest.
+ * Use `create(SetConfinementRequestSchema)` to create a new message.
+ */
+export const SetConfinementRequestSchema: GenMessage<SetConfinementRequest> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 9);
+
+/**
+ * Restrictions say what a terminal may not do. With any of them, it also cannot
+ * change delegates, pools or confinements.
+ *
+ * @generated from message tollgate.v1.Restrictions
+ */
+export type Restrictions = Message<"tollgate.v1.Restrictions"> & {
+  /**
+   * It can only read, vote no, cancel and release. If a whole member is
+   * suspended, its accounts take no new debit from a delegate either.
+   *
+   * @generated from field: bool suspended = 1;
+   */
+  suspended: boolean;
+
+  /**
+   * It signs no debit and leases no account.
+   *
+   * @generated from field: bool receive_only = 2;
+   */
+  receiveOnly: boolean;
+
+  /**
+   * Up to 16. Unless there are none, it debits and leases only these.
+   *
+   * @generated from field: repeated uint64 accounts = 3;
+   */
+  accounts: bigint[];
+
+  /**
+   * Unless zero, the most that all the debits which it signs in one payment may
+   * come to. They must be in this currency.
+   *
+   * @generated from field: sint64 limit = 4;
+   */
+  limit: bigint;
+
+  /**
+   * @generated from field: string currency = 5;
+   */
+  currency: string;
+};
+
+/**
+ * Describes the message tollgate.v1.Restrictions.
+ * Use `create(RestrictionsSchema)` to create a new message.
+ */
+export const RestrictionsSchema: GenMessage<Restrictions> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 10);
+
+/**
+ * @generated from message tollgate.v1.Confinement
+ */
+export type Confinement = Message<"tollgate.v1.Confinement"> & {
+  /**
+   * @generated from field: tollgate.v1.Terminal terminal = 1;
+   */
+  terminal?: Terminal | undefined;
+
+  /**
+   * @generated from field: tollgate.v1.Restrictions restrictions = 2;
+   */
+  restrictions?: Restrictions | undefined;
+
+  /**
+   * The highest on any shard that answered.
+   *
+   * @generated from field: uint64 version = 3;
+   */
+  version: bigint;
+
+  /**
+   * The last change did not reach every shard. Make it again.
+   *
+   * @generated from field: bool partial = 4;
+   */
+  partial: boolean;
+
+  /**
+   * The shards that did not answer a read.
+   *
+   * @generated from field: repeated uint32 silent_shards = 5;
+   */
+  silentShards: number[];
+};
+
+/**
+ * Describes the message tollgate.v1.Confinement.
+ * Use `create(ConfinementSchema)` to create a new message.
+ */
+export const ConfinementSchema: GenMessage<Confinement> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 11);
+
+/**
  * @generated from message tollgate.v1.GetAccountRequest
  */
 export type GetAccountRequest = Message<"tollgate.v1.GetAccountRequest"> & {
@@ -232,7 +379,7 @@ export type GetAccountRequest = Message<"tollgate.v1.GetAccountRequest"> & {
  * Use `create(GetAccountRequestSchema)` to create a new message.
  */
 export const GetAccountRequestSchema: GenMessage<GetAccountRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 8);
+  messageDesc(file_tollgate_v1_clearing, 12);
 
 /**
  * @generated from message tollgate.v1.SetDelegatesRequest
@@ -264,7 +411,53 @@ export type SetDelegatesRequest = Message<"tollgate.v1.SetDelegatesRequest"> & {
  * Use `create(SetDelegatesRequestSchema)` to create a new message.
  */
 export const SetDelegatesRequestSchema: GenMessage<SetDelegatesRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 9);
+  messageDesc(file_tollgate_v1_clearing, 13);
+
+/**
+ * All three controls are replaced, so repeat those that are to stay.
+ *
+ * @generated from message tollgate.v1.SetControlsRequest
+ */
+export type SetControlsRequest = Message<"tollgate.v1.SetControlsRequest"> & {
+  /**
+   * @generated from field: uint64 account = 1;
+   */
+  account: bigint;
+
+  /**
+   * As in Account.
+   *
+   * @generated from field: bool frozen = 2;
+   */
+  frozen: boolean;
+
+  /**
+   * @generated from field: bool closing = 3;
+   */
+  closing: boolean;
+
+  /**
+   * Zero or less, and no more than is available. It must be zero with closing.
+   *
+   * @generated from field: sint64 floor = 4;
+   */
+  floor: bigint;
+
+  /**
+   * The controls_version that GetAccount gave. If it has changed since, the
+   * request is refused, so an abandoned attempt can never undo a later one.
+   *
+   * @generated from field: uint32 replaces = 5;
+   */
+  replaces: number;
+};
+
+/**
+ * Describes the message tollgate.v1.SetControlsRequest.
+ * Use `create(SetControlsRequestSchema)` to create a new message.
+ */
+export const SetControlsRequestSchema: GenMessage<SetControlsRequest> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 14);
 
 /**
  * @generated from message tollgate.v1.StatementRequest
@@ -309,7 +502,7 @@ export type StatementRequest = Message<"tollgate.v1.StatementRequest"> & {
  * Use `create(StatementRequestSchema)` to create a new message.
  */
 export const StatementRequestSchema: GenMessage<StatementRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 10);
+  messageDesc(file_tollgate_v1_clearing, 15);
 
 /**
  * @generated from message tollgate.v1.FeedRequest
@@ -341,7 +534,7 @@ export type FeedRequest = Message<"tollgate.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 11);
+  messageDesc(file_tollgate_v1_clearing, 16);
 
 /**
  * @generated from message tollgate.v1.PostingPage
@@ -370,7 +563,7 @@ export type PostingPage = Message<"tollgate.v1.PostingPage"> & {
  * Use `create(PostingPageSchema)` to create a new message.
  */
 export const PostingPageSchema: GenMessage<PostingPage> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 12);
+  messageDesc(file_tollgate_v1_clearing, 17);
 
 /**
  * @generated from message tollgate.v1.AcquireRequest
@@ -419,7 +612,7 @@ export type AcquireRequest = Message<"tollgate.v1.AcquireRequest"> & {
  * Use `create(AcquireRequestSchema)` to create a new message.
  */
 export const AcquireRequestSchema: GenMessage<AcquireRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 13);
+  messageDesc(file_tollgate_v1_clearing, 18);
 
 /**
  * @generated from message tollgate.v1.AwaitRequest
@@ -448,7 +641,7 @@ export type AwaitRequest = Message<"tollgate.v1.AwaitRequest"> & {
  * Use `create(AwaitRequestSchema)` to create a new message.
  */
 export const AwaitRequestSchema: GenMessage<AwaitRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 14);
+  messageDesc(file_tollgate_v1_clearing, 19);
 
 /**
  * A Standing says that a ticket holds a lease, or is durably in the queue.
@@ -476,7 +669,7 @@ export type Standing = Message<"tollgate.v1.Standing"> & {
  * Use `create(StandingSchema)` to create a new message.
  */
 export const StandingSchema: GenMessage<Standing> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 15);
+  messageDesc(file_tollgate_v1_clearing, 20);
 
 /**
  * @generated from message tollgate.v1.RenewRequest
@@ -503,7 +696,7 @@ export type RenewRequest = Message<"tollgate.v1.RenewRequest"> & {
  * Use `create(RenewRequestSchema)` to create a new message.
  */
 export const RenewRequestSchema: GenMessage<RenewRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 16);
+  messageDesc(file_tollgate_v1_clearing, 21);
 
 /**
  * Set token, or ticket. A ticket cancels a wait, and releases its lease if the
@@ -541,7 +734,7 @@ export type ReleaseRequest = Message<"tollgate.v1.ReleaseRequest"> & {
  * Use `create(ReleaseRequestSchema)` to create a new message.
  */
 export const ReleaseRequestSchema: GenMessage<ReleaseRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 17);
+  messageDesc(file_tollgate_v1_clearing, 22);
 
 /**
  * @generated from message tollgate.v1.Released
@@ -560,7 +753,7 @@ export type Released = Message<"tollgate.v1.Released"> & {
  * Use `create(ReleasedSchema)` to create a new message.
  */
 export const ReleasedSchema: GenMessage<Released> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 18);
+  messageDesc(file_tollgate_v1_clearing, 23);
 
 /**
  * @generated from message tollgate.v1.InspectRequest
@@ -577,7 +770,7 @@ export type InspectRequest = Message<"tollgate.v1.InspectRequest"> & {
  * Use `create(InspectRequestSchema)` to create a new message.
  */
 export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 19);
+  messageDesc(file_tollgate_v1_clearing, 24);
 
 /**
  * @generated from message tollgate.v1.WatchRequest
@@ -614,7 +807,7 @@ export type WatchRequest = Message<"tollgate.v1.WatchRequest"> & {
  * Use `create(WatchRequestSchema)` to create a new message.
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 20);
+  messageDesc(file_tollgate_v1_clearing, 25);
 
 /**
  * @generated from message tollgate.v1.ResourceState
@@ -699,7 +892,7 @@ export type ResourceState = Message<"tollgate.v1.ResourceState"> & {
  * Use `create(ResourceStateSchema)` to create a new message.
  */
 export const ResourceStateSchema: GenMessage<ResourceState> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 21);
+  messageDesc(file_tollgate_v1_clearing, 26);
 
 /**
  * @generated from message tollgate.v1.DeclarePoolRequest
@@ -746,7 +939,7 @@ export type DeclarePoolRequest = Message<"tollgate.v1.DeclarePoolRequest"> & {
  * Use `create(DeclarePoolRequestSchema)` to create a new message.
  */
 export const DeclarePoolRequestSchema: GenMessage<DeclarePoolRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 22);
+  messageDesc(file_tollgate_v1_clearing, 27);
 
 /**
  * @generated from message tollgate.v1.DeletePoolRequest
@@ -770,7 +963,7 @@ export type DeletePoolRequest = Message<"tollgate.v1.DeletePoolRequest"> & {
  * Use `create(DeletePoolRequestSchema)` to create a new message.
  */
 export const DeletePoolRequestSchema: GenMessage<DeletePoolRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 23);
+  messageDesc(file_tollgate_v1_clearing, 28);
 
 /**
  * @generated from message tollgate.v1.PutRequest
@@ -821,7 +1014,7 @@ export type PutRequest = Message<"tollgate.v1.PutRequest"> & {
  * Use `create(PutRequestSchema)` to create a new message.
  */
 export const PutRequestSchema: GenMessage<PutRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 24);
+  messageDesc(file_tollgate_v1_clearing, 29);
 
 /**
  * @generated from message tollgate.v1.GetRequest
@@ -845,7 +1038,7 @@ export type GetRequest = Message<"tollgate.v1.GetRequest"> & {
  * Use `create(GetRequestSchema)` to create a new message.
  */
 export const GetRequestSchema: GenMessage<GetRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 25);
+  messageDesc(file_tollgate_v1_clearing, 30);
 
 /**
  * @generated from message tollgate.v1.Value
@@ -884,7 +1077,7 @@ export type Value = Message<"tollgate.v1.Value"> & {
  * Use `create(ValueSchema)` to create a new message.
  */
 export const ValueSchema: GenMessage<Value> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 26);
+  messageDesc(file_tollgate_v1_clearing, 31);
 
 /**
  * @generated from message tollgate.v1.CheckTokenRequest
@@ -913,7 +1106,7 @@ export type CheckTokenRequest = Message<"tollgate.v1.CheckTokenRequest"> & {
  * Use `create(CheckTokenRequestSchema)` to create a new message.
  */
 export const CheckTokenRequestSchema: GenMessage<CheckTokenRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 27);
+  messageDesc(file_tollgate_v1_clearing, 32);
 
 /**
  * The first batch on a stream carries hello. A batch holds at most 1,024
@@ -938,7 +1131,7 @@ export type ClientBatch = Message<"tollgate.v1.ClientBatch"> & {
  * Use `create(ClientBatchSchema)` to create a new message.
  */
 export const ClientBatchSchema: GenMessage<ClientBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 28);
+  messageDesc(file_tollgate_v1_clearing, 33);
 
 /**
  * @generated from message tollgate.v1.Hello
@@ -967,7 +1160,7 @@ export type Hello = Message<"tollgate.v1.Hello"> & {
  * Use `create(HelloSchema)` to create a new message.
  */
 export const HelloSchema: GenMessage<Hello> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 29);
+  messageDesc(file_tollgate_v1_clearing, 34);
 
 /**
  * @generated from message tollgate.v1.Request
@@ -1109,6 +1302,24 @@ export type Request = Message<"tollgate.v1.Request"> & {
      */
     value: DeletePoolRequest;
     case: "deletePool";
+  } | {
+    /**
+     * @generated from field: tollgate.v1.SetControlsRequest set_controls = 30;
+     */
+    value: SetControlsRequest;
+    case: "setControls";
+  } | {
+    /**
+     * @generated from field: tollgate.v1.GetConfinementRequest get_confinement = 31;
+     */
+    value: GetConfinementRequest;
+    case: "getConfinement";
+  } | {
+    /**
+     * @generated from field: tollgate.v1.SetConfinementRequest set_confinement = 32;
+     */
+    value: SetConfinementRequest;
+    case: "setConfinement";
   } | { case: undefined; value?: undefined };
 };
 
@@ -1117,7 +1328,7 @@ export type Request = Message<"tollgate.v1.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 30);
+  messageDesc(file_tollgate_v1_clearing, 35);
 
 /**
  * @generated from message tollgate.v1.ServerBatch
@@ -1190,7 +1401,7 @@ export type ServerBatch = Message<"tollgate.v1.ServerBatch"> & {
  * Use `create(ServerBatchSchema)` to create a new message.
  */
 export const ServerBatchSchema: GenMessage<ServerBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 31);
+  messageDesc(file_tollgate_v1_clearing, 36);
 
 /**
  * @generated from message tollgate.v1.Welcome
@@ -1235,7 +1446,7 @@ export type Welcome = Message<"tollgate.v1.Welcome"> & {
  * Use `create(WelcomeSchema)` to create a new message.
  */
 export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 32);
+  messageDesc(file_tollgate_v1_clearing, 37);
 
 /**
  * @generated from message tollgate.v1.Response
@@ -1309,6 +1520,12 @@ export type Response = Message<"tollgate.v1.Response"> & {
      */
     value: Inviters;
     case: "inviters";
+  } | {
+    /**
+     * @generated from field: tollgate.v1.Confinement confinement = 30;
+     */
+    value: Confinement;
+    case: "confinement";
   } | { case: undefined; value?: undefined };
 
   /**
@@ -1326,7 +1543,7 @@ export type Response = Message<"tollgate.v1.Response"> & {
  * Use `create(ResponseSchema)` to create a new message.
  */
 export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 33);
+  messageDesc(file_tollgate_v1_clearing, 38);
 
 /**
  * An Invitation asks a terminal to vote. Its terms have every default filled in.
@@ -1362,7 +1579,7 @@ export type Invitation = Message<"tollgate.v1.Invitation"> & {
  * Use `create(InvitationSchema)` to create a new message.
  */
 export const InvitationSchema: GenMessage<Invitation> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 34);
+  messageDesc(file_tollgate_v1_clearing, 39);
 
 /**
  * Clearing is what terminals call. Any server takes any request; the caller is
@@ -1459,6 +1676,25 @@ export const Clearing: GenService<{
     output: typeof InvitersSchema;
   },
   /**
+   * GetConfinement and SetConfinement read and replace what a terminal may not
+   * do. They are for its member and operators. Every shard keeps a copy.
+   *
+   * @generated from rpc tollgate.v1.Clearing.GetConfinement
+   */
+  getConfinement: {
+    methodKind: "unary";
+    input: typeof GetConfinementRequestSchema;
+    output: typeof ConfinementSchema;
+  },
+  /**
+   * @generated from rpc tollgate.v1.Clearing.SetConfinement
+   */
+  setConfinement: {
+    methodKind: "unary";
+    input: typeof SetConfinementRequestSchema;
+    output: typeof ConfinementSchema;
+  },
+  /**
    * Reads of an account are for its owner, its delegates and operators.
    *
    * @generated from rpc tollgate.v1.Clearing.GetAccount
@@ -1476,6 +1712,16 @@ export const Clearing: GenService<{
   setDelegates: {
     methodKind: "unary";
     input: typeof SetDelegatesRequestSchema;
+    output: typeof AccountSchema;
+  },
+  /**
+   * SetControls freezes or closes an account, or changes its floor. It is for operators.
+   *
+   * @generated from rpc tollgate.v1.Clearing.SetControls
+   */
+  setControls: {
+    methodKind: "unary";
+    input: typeof SetControlsRequestSchema;
     output: typeof AccountSchema;
   },
   /**

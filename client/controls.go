@@ -1,0 +1,117 @@
+package client
+
+import (
+	"context"
+
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// Freeze makes an account take no new debit. What is held already may still commit, and credits arrive.
+// It is for operators, as are Unfreeze, SetFloor, CloseAccount and Reopen. Once one has succeeded, no attempt of an earlier one can take effect.
+func (c *Client) Freeze(ctx context.Context, account uint64) (Account, error) {
+	return c.changeControls(ctx, account, func(r *pb.SetControlsRequest) { r.Frozen = true })
+}
+
+// Unfreeze undoes Freeze.
+func (c *Client) Unfreeze(ctx context.Context, account uint64) (Account, error) {
+	return c.changeControls(ctx, account, func(r *pb.SetControlsRequest) { r.Frozen = false })
+}
+
+// SetFloor changes the least that may be available in an account. A floor above what is available now is refused with InsufficientFunds.
+func (c *Client) SetFloor(ctx context.Context, account uint64, floor int64) (Account, error) {
+	return c.changeControls(ctx, account, func(r *pb.SetControlsRequest) { r.Floor = floor })
+}
+
+// CloseAccount makes an account take no new credit, and makes its floor zero. Credits that are on their way still arrive.
+// It is Closing until its members have paid all of its money out, and then Closed for good.
+// An overdrawn account is refused with InsufficientFunds.
+func (c *Client) CloseAccount(ctx context.Context, account uint64) (Account, error) {
+	return c.changeControls(ctx, account, func(r *pb.SetControlsRequest) {
+		r.Closing = true
+		r.Floor = 0
+	})
+}
+
+// Reopen undoes CloseAccount, unless the account has closed. Its floor stays at zero.
+func (c *Client) Reopen(ctx context.Context, account uint64) (Account, error) {
+	return c.changeControls(ctx, account, func(r *pb.SetControlsRequest) { r.Closing = false })
+}
+
+func (c *Client) changeControls(ctx context.Context, account uint64, change func(*pb.SetControlsRequest)) (Account, error) {
+	read := func() (Account, error) { return c.Account(ctx, account) }
+	return replace(read, func(present Account) (Account, error) {
+		r := &pb.SetControlsRequest{Account: account, Frozen: present.Frozen, Closing: present.Closing, Floor: present.Floor, Replaces: present.ControlsVersion}
+		change(r)
+		return c.account(ctx, &pb.Request{Body: &pb.Request_SetControls{SetControls: r}})
+	})
+}
+
+// Restrictions say what a terminal may not do. With any of them, it also cannot change delegates, pools or confinements.
+type Restrictions struct {
+	// Suspended leaves it only reading, voting no, cancelling and releasing.
+	Suspended bool `json:"suspended,omitempty"`
+	// ReceiveOnly lets it sign no debit and lease no account.
+	ReceiveOnly bool `json:"receive_only,omitempty"`
+	// Accounts, unless there are none, are the only ones that it may debit or lease. There may be 16.
+	Accounts []uint64 `json:"accounts,omitempty"`
+	// Limit, unless it is zero, is the most that all the debits which it signs in one payment may come to. They must be in Currency.
+	Limit    int64  `json:"limit,omitempty"`
+	Currency string `json:"currency,omitempty"`
+}
+
+// A Confinement is the restrictions of one terminal, or the suspension of a member.
+type Confinement struct {
+	Restrictions
+	Version uint64 `json:"version"`
+	// Partial means that the last change did not reach every shard. Make it again.
+	Partial bool `json:"partial,omitempty"`
+	// SilentShards did not answer, and may have something else.
+	SilentShards []uint32 `json:"silent_shards,omitempty"`
+}
+
+// Confinement reads what a terminal may not do or, if its Number is 0, whether its member is suspended.
+// It is for that member and operators.
+func (c *Client) Confinement(ctx context.Context, terminal Terminal) (Confinement, error) {
+	return c.confinement(ctx, &pb.Request{Body: &pb.Request_GetConfinement{GetConfinement: &pb.GetConfinementRequest{Terminal: terminal.Proto()}}})
+}
+
+// Confine replaces a terminal's restrictions. With none, it lifts them. It is for operators, and the other terminals of
+// the same member that are not confined. A payment that oversteps them aborts, but a yes that was given before stands.
+//
+// It succeeds once every shard has the change, and then no attempt of an earlier call can take effect.
+// While a shard is down, the change takes effect on the others, and the outcome is unknown.
+func (c *Client) Confine(ctx context.Context, terminal Terminal, to Restrictions) (set Confinement, _ error) {
+	restrictions := &pb.Restrictions{Suspended: to.Suspended, ReceiveOnly: to.ReceiveOnly, Accounts: to.Accounts, Limit: to.Limit, Currency: to.Currency}
+	err := replaceEverywhere(func() (uint64, bool, error) {
+		present, err := c.Confinement(ctx, terminal)
+		return present.Version, len(present.SilentShards) == 0, err
+	}, func(replaces uint64) (err error) {
+		set, err = c.confinement(ctx, &pb.Request{Body: &pb.Request_SetConfinement{
+			SetConfinement: &pb.SetConfinementRequest{Terminal: terminal.Proto(), Restrictions: restrictions, Replaces: replaces}}})
+		return err
+	})
+	return set, err
+}
+
+// Suspend stops all of a member's terminals from agreeing to payments, leasing and changing settings, and its accounts from
+// taking new debits. They still take credits. It is for operators, and reaches the shards as Confine does.
+func (c *Client) Suspend(ctx context.Context, member uint32) error {
+	_, err := c.Confine(ctx, Terminal{Member: member}, Restrictions{Suspended: true})
+	return err
+}
+
+// Resume undoes Suspend. Each terminal keeps its own restrictions.
+func (c *Client) Resume(ctx context.Context, member uint32) error {
+	_, err := c.Confine(ctx, Terminal{Member: member}, Restrictions{})
+	return err
+}
+
+func (c *Client) confinement(ctx context.Context, request *pb.Request) (Confinement, error) {
+	response, err := c.Do(ctx, request)
+	m := response.GetConfinement()
+	r := m.GetRestrictions()
+	return Confinement{
+		Restrictions: Restrictions{Suspended: r.GetSuspended(), ReceiveOnly: r.GetReceiveOnly(), Accounts: r.GetAccounts(), Limit: r.GetLimit(), Currency: r.GetCurrency()},
+		Version:      m.GetVersion(), Partial: m.GetPartial(), SilentShards: m.GetSilentShards(),
+	}, err
+}

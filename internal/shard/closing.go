@@ -1,0 +1,118 @@
+package shard
+
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// Other shards credit an account without a prepare, once their leaders know that it takes credits, and
+// such a credit cannot be refused. So an account is closed in steps:
+//
+//  1. Its shard stops preparing credits to it, and sends Closing to every other shard.
+//  2. Each of those aborts its undecided payments that count on the account, stops counting on it, and answers Cleared.
+//  3. Links keep their order. So when the last Cleared has come, so has every credit that was committed unprepared.
+//
+// The account is closed when it is empty too. No shard keeps a list of other shards' closed accounts.
+
+// closings is what a shard needs to tell fresh knowledge of accounts from stale.
+type closings struct {
+	// counts has, by shard, how many closings it has begun, as far as this shard has heard.
+	counts []uint64
+	// lastHeardIn is the number of the last entry that brought a Closing.
+	// Invariant (atomicity): no credit is taken as certain on the word of a leader that had not applied that entry.
+	lastHeardIn uint64
+}
+
+var closingsKey = rows.Globals.Key('z')
+
+func (k *closings) Fields(c *codec.Coder) {
+	codec.Uints(c, &k.counts)
+	codec.Uint(c, &k.lastHeardIn)
+}
+
+func (k *closings) load(dirty *rows.DirtySet, shards int) {
+	k.counts = make([]uint64, shards)
+	dirty.Get(closingsKey, k)
+}
+
+// Closings returns how many closings a shard has begun, as far as this one has heard.
+func (s *Shard) Closings(of domain.ShardID) uint64 { return s.closings.counts[of] }
+
+func (s *Shard) setControls(caller domain.TerminalID, r *call.SetControls) (*domain.Account, *domain.Problem) {
+	if problem := s.mayRead(caller, r.Account); problem != nil {
+		return nil, problem
+	}
+	old := s.Ledger.Account(r.Account)
+	switch {
+	case old.ControlsVersion == r.Replaces+1 && old.Controls() == r.Controls:
+		return old, nil // a retry
+	case old.ControlsVersion != r.Replaces:
+		return nil, domain.Refuse(domain.VersionConflict, "account %d's controls are at version %d, not %d: read the account, and name the version that you replace",
+			r.Account, old.ControlsVersion, r.Replaces).At(uint64(old.ControlsVersion))
+	case old.Closed && old.Controls() == r.Controls:
+		return old, nil
+	case old.Closed:
+		return nil, domain.Refuse(domain.AccountClosed, "account %d is closed for good: open one with another number", r.Account)
+	case old.Available().Less(domain.SumOf(r.Floor)):
+		return nil, domain.Refuse(domain.InsufficientFunds, "account %d has %s available, which is below a floor of %d: freeze it until it has been paid back",
+			r.Account, old.Available(), r.Floor)
+	}
+	await := 0
+	if r.Closing && !old.Closing {
+		if problem := s.beginClosing(&commit.Closing{Account: r.Account, Currency: old.Currency}); problem != nil {
+			return nil, problem
+		}
+		await = s.Topology.Shards() - 1
+	}
+	s.Ledger.SetControls(r.Account, r.Controls, await)
+	return s.Ledger.Account(r.Account), nil
+}
+
+// beginClosing refuses while a link is stalled, as new payments do, so that the outboxes stay bounded.
+func (s *Shard) beginClosing(m *commit.Closing) *domain.Problem {
+	for other := range domain.ShardID(s.Topology.Shards()) {
+		if out := s.Links.Stalled(other); out > 0 {
+			return domain.Refuse(domain.Unavailable, "shard %d is not answering, and a closing needs every shard: ask again", other).After(domain.OutageRetry(out))
+		}
+	}
+	for other := range domain.ShardID(s.Topology.Shards()) {
+		if other != s.Self {
+			s.Links.Send(other, m)
+		}
+	}
+	s.noteClosing(m)
+	return nil
+}
+
+func (s *Shard) noteClosing(m *commit.Closing) {
+	s.closings.counts[s.Topology.ShardOfAccount(m.Account)]++
+	s.NewlyClosing = append(s.NewlyClosing, m)
+}
+
+// answerClosings follows an entry's messages. It answers all of their closings together, since it looks at every open payment.
+func (s *Shard) answerClosings() {
+	if len(s.NewlyClosing) == 0 {
+		return
+	}
+	s.closings.lastHeardIn = s.Progress.Entries + 1
+	accounts := map[domain.AccountID]bool{}
+	for _, m := range s.NewlyClosing {
+		accounts[m.Account] = true
+	}
+	s.Coordinator.AbortCertain(accounts)
+	s.drainLocal()
+	for _, m := range s.NewlyClosing {
+		s.Links.Send(s.Topology.ShardOfAccount(m.Account), &commit.Cleared{Account: m.Account})
+	}
+}
+
+// certain returns the credits of a proposal that need no prepare.
+func (s *Shard) certain(r *call.Pay) uint16 {
+	if s.leaderHadApplied < s.closings.lastHeardIn {
+		return 0
+	}
+	return r.Certain
+}

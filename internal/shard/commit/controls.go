@@ -1,0 +1,65 @@
+package commit
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// agree goes on from a terminal's proposal or yes. Both come through here, so a confined terminal
+// can sign as a voter only what it could propose. Only the coordinator sees all the legs, to add them up.
+//
+// A yes that was given before the confinement stands: that terminal could as well have paid outright.
+func (c *Coordinator) agree(p *Payment, terminal domain.TerminalID) {
+	if code, account := c.Confinements.CheckYes(terminal, terminal, p.Terms.Legs); code != domain.OK {
+		c.abort(p, domain.Outcome{Reason: code, Culprit: terminal, Account: account})
+		return
+	}
+	c.advance(p)
+}
+
+// checkStandIn refuses a yes that is given for the proposer, if the voter could not have signed the proposer's debits itself.
+// The payment does not abort, since another of the member's terminals may yet say yes, or this one once it is free to.
+func (c *Coordinator) checkStandIn(p *Payment, voter domain.TerminalID) *domain.Problem {
+	if code, _ := c.Confinements.CheckYes(voter, p.Terms.Proposer, p.Terms.Legs); code != domain.OK {
+		return domain.Refuse(code, "%s is %s, and may not say yes to payment %s: see tollgate confinement show", voter, code, p.ID)
+	}
+	return nil
+}
+
+// checkSigner says whether a debit may be held, as far as confinements go. It looks at the signer again,
+// since the coordinator, which the proposer chose, may have missed a change.
+func (s *Participant) checkSigner(p *part, leg domain.Leg) domain.Code {
+	if len(s.Confinements) == 0 || !leg.Debit() {
+		return domain.OK
+	}
+	code, _ := s.Confinements.CheckYes(leg.Signer, leg.Signer, p.Legs)
+	// A suspended member's money stays put, whichever delegate signs. Only a delegate may learn that.
+	if code == domain.OK && s.ledger.Permits(leg.Account, leg.Signer.Member()) && s.Confinements.Suspended(domain.Terminal(s.ledger.Owner(leg.Account), 0)) {
+		return domain.Suspended
+	}
+	return code
+}
+
+// AbortCertain aborts the undecided payments that would credit any of some closing accounts without a prepare.
+func (c *Coordinator) AbortCertain(closing map[domain.AccountID]bool) {
+	countsOn := func(p *Payment) domain.AccountID {
+		for i, leg := range p.Terms.Legs {
+			if p.certain.has(i) && closing[leg.Account] {
+				return leg.Account
+			}
+		}
+		return 0
+	}
+	var found []*Payment
+	for p := range c.open.all() {
+		if p.certain != 0 && !p.Final() && countsOn(p) != 0 {
+			found = append(found, p)
+		}
+	}
+	slices.SortFunc(found, func(a, b *Payment) int { return cmp.Compare(a.Arrival, b.Arrival) })
+	for _, p := range found {
+		c.abort(p, domain.Outcome{Reason: domain.AccountClosed, Account: countsOn(p)})
+	}
+}

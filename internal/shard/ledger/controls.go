@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// Controls act when a leg is prepared, and at no other time. What is prepared already can
+// always be finished, so an authorisation outlasts a freeze, and its credit lands in an account that is closing.
+
+// Marks are what an account has of its controls in memory. They fit in a byte that would be padding.
+type Marks uint8
+
+const (
+	controlled Marks = 1 << iota // it has a ControlRow
+	frozen
+	closing
+)
+
+// A ControlRow is written when an account's controls are first set, so most accounts have none.
+type ControlRow struct {
+	Version    domain.Revision
+	FirstFloor int64 // that the account was opened with
+	// Awaited counts the other shards that have yet to say that they send the account no more credits unprepared.
+	Awaited uint32
+}
+
+func (r *ControlRow) Fields(c *codec.Coder) {
+	codec.Uint(c, &r.Version)
+	codec.Int(c, &r.FirstFloor)
+	codec.Uint(c, &r.Awaited)
+}
+
+func (l *Ledger) controlRow(a *account) ControlRow {
+	if a.marks&controlled == 0 {
+		return ControlRow{FirstFloor: a.Floor}
+	}
+	var row ControlRow
+	l.dirty.Get(rows.Controls.Key(uint64(a.id)), &row)
+	return row
+}
+
+// closed is worked out and not stored, so the payment that empties an account has nothing to do.
+//
+// Invariant (atomicity): once true, it stays true. No credit is prepared, none can come unprepared,
+// and a debit would go below the floor of zero.
+func (a *account) closed(row ControlRow) bool {
+	var zero domain.Sum
+	return a.marks&closing != 0 && row.Awaited == 0 && a.balance == zero && a.held == zero && a.incoming == zero
+}
+
+// SetControls replaces the controls of an existing account, whose available amount must not be below the new floor.
+// It adds to the number of Cleared calls that must come before the account can be closed.
+func (l *Ledger) SetControls(id domain.AccountID, controls domain.Controls, await int) {
+	a := l.find(id)
+	row := l.controlRow(a)
+	row.Version++
+	row.Awaited += uint32(await)
+	l.dirty.Put(rows.Controls.Key(uint64(id)), &row)
+	a.Floor = controls.Floor
+	a.marks = controlled
+	if controls.Frozen {
+		a.marks |= frozen
+	}
+	if controls.Closing {
+		a.marks |= closing
+	}
+	l.noteChanged(l.placeOf(id))
+}
+
+// Cleared notes that another shard has answered a closing. The account may have been opened again meanwhile.
+func (l *Ledger) Cleared(id domain.AccountID) {
+	row := l.controlRow(l.find(id))
+	row.Awaited--
+	l.dirty.Put(rows.Controls.Key(uint64(id)), &row)
+}
+
+// Owner returns an existing account's.
+func (l *Ledger) Owner(id domain.AccountID) domain.MemberID { return l.find(id).Owner }
