@@ -52,6 +52,34 @@ func ExampleClient_Pay() {
 	}
 }
 
+// Each candidate runs this. The leader stays for as long as it lives, and the others wait in line.
+func ExampleClient_SetMaxHold() {
+	scheduler := client.Resource{Name: "scheduler"}
+	if _, err := c.SetMaxHold(ctx, scheduler, client.Forever); err != nil {
+		log.Fatal(err)
+	}
+	for ctx.Err() == nil {
+		lease, err := c.Acquire(ctx, scheduler, client.LeaseOptions{})
+		if errors.Is(err, client.NotWaiting) {
+			continue
+		}
+		if err != nil {
+			log.Fatal(err)
+		}
+		log.Println("leading, with token", lease.Token) // pass it with every write
+		<-lease.Context().Done()
+	}
+}
+
+func ExampleClient_Watch() {
+	for state, err := range c.Watch(ctx, client.Resource{Name: "scheduler"}) {
+		if err != nil {
+			log.Fatal(err)
+		}
+		log.Println("led by", state.Holders)
+	}
+}
+
 func ExampleClient_Acquire() {
 	lease, err := c.Acquire(ctx, client.Resource{Account: 7}, client.LeaseOptions{})
 	if err != nil {

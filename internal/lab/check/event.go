@@ -152,6 +152,7 @@ func resourceOf(e *event) (resourceID, bool) {
 	r := e.Request
 	resource := cmp.Or(r.GetAcquire().GetResource(), r.GetAwait().GetResource(), r.GetRenew().GetResource(),
 		r.GetRelease().GetResource(), r.GetInspect().GetResource(), r.GetDeclarePool().GetResource(),
+		r.GetDeletePool().GetResource(), r.GetWatch().GetResource(),
 		r.GetPut().GetResource(), r.GetGet().GetResource(), r.GetCheckToken().GetResource(), e.Forced.GetResource())
 	return newResourceID(resource, e.Terminal), resource != nil
 }

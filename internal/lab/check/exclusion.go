@@ -91,7 +91,7 @@ func (r *resource) mostSlots(from, to instant) uint32 {
 	slots := uint32(1)
 	for _, d := range r.declarations {
 		if d.Start <= to && d.doneBy() >= replacedAt {
-			slots = max(slots, d.Request.GetDeclarePool().Slots)
+			slots = max(slots, d.Request.GetDeclarePool().GetSlots())
 		}
 	}
 	return slots

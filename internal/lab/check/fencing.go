@@ -18,6 +18,9 @@ type use struct {
 func (w *worker) checkFencing(r *resource, puts []*put) {
 	for _, p := range puts {
 		w.checkWrite(r, use{p.writer, p.token, min(p.from, p.by), p.by}, "Put", p.first)
+		if l := r.byToken[p.token]; l != nil && p.by != never && p.cell != ownCell && p.cell != cell(l.slot) {
+			w.report.breach(Fenced, r.id, []*event{l.grant, p.first}, "the holder of slot %d wrote the value of slot %d", l.slot, p.cell)
+		}
 	}
 	for _, write := range r.writes {
 		if write.unfenced {

@@ -145,7 +145,7 @@ func (r *resource) surelyPermits(known *setup, e *event) bool {
 	}
 	shared := false
 	for _, d := range r.declarations {
-		if d.Start <= e.End && !slices.Contains(d.Request.GetDeclarePool().SharedWith, member) {
+		if d.Start <= e.End && !slices.Contains(d.Request.GetDeclarePool().GetSharedWith(), member) {
 			return false
 		}
 		shared = shared || d.succeeded() && d.End < e.Start

@@ -17,7 +17,7 @@ type resource struct {
 	byTerminal   map[terminal][]*ticket
 	byToken      map[uint64]*lease
 	leases       []*lease // in order of token
-	declarations []*event // that may have had effect
+	declarations []*event // and deletions, that may have had effect
 	longestTTL   time.Duration
 	// Releases that may have ended a lease of the caller's whose ticket is not known.
 	blindReleases map[terminal][]*event
@@ -68,7 +68,7 @@ func (w *worker) checkResource(r *resource) {
 	w.checkExclusion(r)
 	puts := gatherPuts(r)
 	w.checkFencing(r, puts)
-	w.checkValue(r, puts)
+	w.checkValues(r, puts)
 	w.checkFairness(r)
 }
 
@@ -79,7 +79,7 @@ func (r *resource) findTickets() {
 		acquire := e.Request.GetAcquire()
 		await := e.Request.GetAwait()
 		release := e.Request.GetRelease()
-		if e.Request.GetDeclarePool() != nil && !e.refused() {
+		if (e.Request.GetDeclarePool() != nil || e.Request.GetDeletePool() != nil) && !e.refused() {
 			r.declarations = append(r.declarations, e)
 		}
 		r.forced = r.forced || e.Forced != nil

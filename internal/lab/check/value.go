@@ -3,16 +3,31 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
 )
 
-// A value is one version of a resource's value.
+// A cell is the number of the slot that a value belongs to, or ownCell for the resource's.
+type cell int64
+
+const ownCell cell = -1
+
+func cellOf(slot *uint32) cell {
+	if slot == nil {
+		return ownCell
+	}
+	return cell(*slot)
+}
+
+// A value is one version of what is in a cell.
 type value struct {
+	cell           cell
 	version, token uint64
 	data           string
+	deleted        bool
 }
 
 // A put is all of one terminal's attempts to write one value. Together they
@@ -37,7 +52,7 @@ func gatherPuts(r *resource) (puts []*put) {
 		if request == nil {
 			continue
 		}
-		k := key{value{request.Version, request.Token, string(request.Data)}, e.Terminal}
+		k := key{value{cellOf(request.Slot), request.Version, request.Token, string(request.Data), request.Delete}, e.Terminal}
 		p := known[k]
 		if p == nil {
 			p = &put{value: k.value, writer: k.writer, first: e, from: e.Start, by: never}
@@ -63,8 +78,11 @@ func gatherPuts(r *resource) (puts []*put) {
 }
 
 func valueRead(e *event) (value, bool) {
-	v := e.Response.GetValue()
-	return value{v.GetVersion(), v.GetToken(), string(v.GetData())}, v != nil && e.Request.GetGet() != nil
+	get, v := e.Request.GetGet(), e.Response.GetValue()
+	if get == nil || v == nil {
+		return value{}, false
+	}
+	return value{cellOf(get.Slot), v.Version, v.Token, string(v.Data), v.Deleted}, true
 }
 
 // An access is a read or a write of the value, as Porcupine is given it.
@@ -95,19 +113,33 @@ const (
 	searchLimit      = 20 * time.Second
 )
 
-// checkValue checks that Put and Get are linearizable.
-func (w *worker) checkValue(r *resource, puts []*put) {
-	var reads []*access
+// checkValues checks each cell apart from the others.
+func (w *worker) checkValues(r *resource, all []*put) {
+	puts, reads, used := map[cell][]*put{}, map[cell][]*access{}, map[cell]bool{}
+	for _, p := range all {
+		puts[p.cell] = append(puts[p.cell], p)
+		used[p.cell] = true
+	}
 	for _, e := range r.events {
 		if v, ok := valueRead(e); ok {
-			reads = append(reads, &access{value: v, from: e.Start, by: e.End, shown: e})
+			reads[v.cell] = append(reads[v.cell], &access{value: v, from: e.Start, by: e.End, shown: e})
+			used[v.cell] = true
 		}
 	}
-	if len(reads) == 0 && len(puts) == 0 {
-		return
+	deletions := poolDeletions(r)
+	for _, c := range slices.Sorted(maps.Keys(used)) {
+		if len(deletions) > 0 || slices.ContainsFunc(puts[c], func(p *put) bool { return p.deleted && p.possible }) {
+			w.checkDeletedValue(r, puts[c], reads[c], deletions)
+		} else {
+			w.checkValue(r, c, puts[c], reads[c])
+		}
 	}
+}
+
+// checkValue checks that the Puts and Gets of a value that was never deleted are linearizable.
+func (w *worker) checkValue(r *resource, c cell, puts []*put, reads []*access) {
 	slices.SortStableFunc(reads, func(a, b *access) int { return cmp.Compare(a.version, b.version) })
-	writes, flaw, shown := chainOfWrites(r, puts, reads)
+	writes, flaw, shown := chainOfWrites(r, c, puts, reads)
 	if flaw != "" {
 		w.report.breach(Linearizable, r.id, shown, "%s", flaw)
 		return
@@ -148,7 +180,7 @@ func (w *worker) checkValue(r *resource, puts []*put) {
 // chainOfWrites returns the one write of each version from 0 to the highest
 // that was seen. Versions leave no doubt as to which Puts of unknown fate took
 // effect, which spares Porcupine from trying both ways for each.
-func chainOfWrites(r *resource, puts []*put, reads []*access) (chain []*access, flaw string, shown []*event) {
+func chainOfWrites(r *resource, c cell, puts []*put, reads []*access) (chain []*access, flaw string, shown []*event) {
 	var highest uint64
 	rivals, seenBy := map[uint64][]*put{}, map[uint64]instant{}
 	see := func(version uint64, by instant) {
@@ -169,7 +201,7 @@ func chainOfWrites(r *resource, puts []*put, reads []*access) (chain []*access, 
 		read[a.value] = true
 	}
 
-	chain = []*access{{write: true}}
+	chain = []*access{{value: value{cell: c}, write: true}}
 	for version := uint64(1); version <= highest; version++ {
 		candidates := slices.DeleteFunc(slices.Clone(rivals[version]), func(p *put) bool { return p.by == never && !read[p.value] })
 		if i := slices.IndexFunc(candidates, func(p *put) bool { return p.value != candidates[0].value }); i >= 0 {

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -9,11 +10,13 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // pools keeps three times as many workers of two members busy as a pool has
 // slots, through an election and two changes of size. Then a process that holds
 // every slot is killed, and the living must get every one of them at once.
+// Meanwhile another pool on its shard is made, used and deleted, again and again.
 func pools(r *run) {
 	r.startForLeases(nil)
 	const partner, ttl = lessor + 1, 3 * time.Second
@@ -40,6 +43,11 @@ func pools(r *run) {
 			}
 		}
 	})
+	passed := r.spawn(func() {
+		for passing := r.beside(pool); !stop.Load(); {
+			r.usePassingPool(gateways[:2], passing)
+		}
+	})
 	for _, upset := range []func(){func() { r.killLeader(r.shardOf(pool)) }, func() { resize(k / 2) }, func() { resize(k) }} {
 		r.sleep(length)
 		upset()
@@ -47,6 +55,7 @@ func pools(r *run) {
 	r.sleep(length)
 	stop.Store(true)
 	stopped()
+	passed()
 
 	process := r.startScripted()
 	r.each(k, k, func(int) { r.take(process.As(identity.Gateway(domain.Terminal(partner, 3))), pool, 2*ttl) })
@@ -67,6 +76,43 @@ func pools(r *run) {
 	r.figure("fifo_inversions", float64(report.FIFOInversions))
 	r.figure("starved_waiters", float64(report.StarvedWaiters))
 	r.figure("value_operations", float64(report.ValueOperations))
+}
+
+// beside returns another name of a pool's owner that is on the same shard.
+func (r *run) beside(pool client.Resource) client.Resource {
+	other := pool
+	for i := 0; other == pool || r.shardOf(other) != r.shardOf(pool); i++ {
+		other.Name = fmt.Sprint("passing-", i)
+	}
+	return other
+}
+
+// usePassingPool declares a pool, has each worker write and delete its values, and deletes it.
+// An election may get any of the calls refused. The checker judges the answers.
+func (r *run) usePassingPool(workers []*client.Client, pool client.Resource) {
+	const ttl = time.Second
+	owner := workers[0]
+	_, _ = owner.DeclarePool(r.ctx, pool, uint32(len(workers)))
+	r.each(len(workers), len(workers), func(i int) {
+		c, lease := workers[i], r.take(workers[i], pool, ttl)
+		r.do(c, &pb.Request{Body: &pb.Request_Watch{Watch: &pb.WatchRequest{Resource: pool.Proto()}}})
+		for range 4 {
+			get := getRequest(pool)
+			if rand.N(2) == 0 {
+				get.GetGet().Slot = &lease.Slot
+			}
+			request := putRequest(pool, lease.Token, r.do(c, get).GetValue().GetVersion()+1)
+			put := request.GetPut()
+			put.Slot = get.GetGet().Slot
+			if rand.N(3) == 0 {
+				put.Data = nil
+				put.Delete = true
+			}
+			_, _ = c.Do(r.ctx, request)
+		}
+		r.do(c, releaseRequest(pool, lease.Token))
+	})
+	_ = owner.DeletePool(r.ctx, pool)
 }
 
 // holdAll asks for k leases that renew themselves, and returns how many

@@ -42,7 +42,7 @@ func (w *world) deliverHeld(after time.Duration) {
 	w.runFor(answerWithin)
 }
 
-// changeSettings has an owner change an account's delegates and a pool's sharing, one call after
+// changeSettings has an owner change an account's delegates and a pool's sharing, or delete the pool, one call after
 // another, as a client does. Each change names a higher member, so that their order can be checked.
 func (l *load) changeSettings() {
 	account, pool := call.OnAccount{Account: l.account(0, accountsPerShard)}, on(domain.Resource{Owner: l.prober.id.Member(), Name: "changing"})
@@ -58,10 +58,27 @@ func (l *load) changeSettings() {
 		case *domain.Account:
 			l.prober.insist(&call.SetDelegates{OnAccount: account, Delegates: members, Replaces: present.DelegatesVersion}, 3, next)
 		case *domain.ResourceState:
+			if l.chance(0.4) {
+				l.deleteChanging(&call.DeletePool{OnResource: pool, Replaces: present.Version}, members[0], next)
+				return
+			}
 			l.prober.insist(&call.DeclarePool{OnResource: pool, Slots: 1, SharedWith: members, Replaces: present.Version}, 3, next)
 		default:
 			next(answer)
 		}
+	})
+}
+
+// deleteChanging takes the place of a change that would have named a member.
+func (l *load) deleteChanging(request *call.DeletePool, place domain.MemberID, next func(call.Answer)) {
+	rules := &l.oracle.late
+	rules.deletion = place
+	l.prober.insist(request, 3, func(answer call.Answer) {
+		if _, done := answer.(*domain.ResourceState); done {
+			rules.sharer = max(rules.sharer, place)
+			l.counts["pools deleted"]++
+		}
+		next(answer)
 	})
 }
 
@@ -71,6 +88,8 @@ type lateRules struct {
 	account          domain.AccountID
 	pool             domain.Resource
 	delegate, sharer domain.MemberID // the last that each was seen to have
+	shared           bool            // the pool was declared when last seen
+	deletion         domain.MemberID // the place of the last deletion that was sent
 
 	// Each acquisition's latest attempt that has had effect: while it lasts, and once it is over.
 	live, over map[lease.Key]domain.Serial
@@ -85,7 +104,12 @@ func (r *lateRules) applied(t *truth, entry *shard.Entry, results []shard.Result
 		r.checkOrder(&r.delegate, account.Delegates)
 	}
 	if r.pool.Name != "" && r.ofResource(r.pool) == t {
-		r.checkOrder(&r.sharer, t.Leases.Inspect(r.pool).SharedWith)
+		members := t.Leases.Inspect(r.pool).SharedWith
+		if r.shared && len(members) == 0 && r.deletion < r.sharer {
+			r.world.fail("late calls", "a deletion has undone the later change that named member %d", r.sharer)
+		}
+		r.shared = len(members) > 0
+		r.checkOrder(&r.sharer, members)
 	}
 	for i, c := range entry.Calls {
 		if _, refused := results[i].Answer.(*domain.Problem); !refused {

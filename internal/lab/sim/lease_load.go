@@ -55,10 +55,60 @@ func (l *load) write(t *terminal, fence domain.Fence) {
 		l.pay(t, &fence)
 		return
 	}
-	l.ask(t, &call.Get{OnResource: on(fence.Resource)}, func(answer call.Answer) {
+	cell := l.anyCell()
+	l.ask(t, &call.Get{OnResource: on(fence.Resource), Cell: cell}, func(answer call.Answer) {
 		if old, ok := answer.(*domain.Value); ok {
 			value := domain.Value{Version: old.Version + 1, Token: fence.Token, Data: []byte{byte(l.number())}}
-			l.ask(t, &call.Put{OnResource: on(fence.Resource), Value: value}, ignore)
+			if l.chance(0.4) {
+				value.Data = nil
+				value.Deleted = true
+			}
+			l.ask(t, &call.Put{OnResource: on(fence.Resource), Cell: cell, Value: value}, ignore)
+		}
+	})
+}
+
+// anyCell returns a resource's own cell or a slot's, which may be another holder's.
+func (l *load) anyCell() domain.Cell { return pick(l.world, 0, 0, domain.CellOf(0), domain.CellOf(1)) }
+
+// manage has the owner of the names give a resource another maximum hold, or delete the passing pool or make it again.
+func (l *load) manage(owner *terminal) {
+	passing := l.resources[3]
+	declare := &call.DeclarePool{OnResource: on(pick(l.world, passing, pick(l.world, l.resources...))), Slots: 1,
+		MaxHold: pick(l.world, 0, 100*time.Millisecond, 2*maxLease, domain.NoMaxHold)}
+	if declare.Resource.Account != 0 {
+		owner = l.operator
+	}
+	l.ask(owner, &call.Inspect{OnResource: declare.OnResource}, func(answer call.Answer) {
+		present, ok := answer.(*domain.ResourceState)
+		if !ok {
+			return
+		}
+		declare.Replaces = present.Version
+		declare.Slots = present.Slots
+		declare.SharedWith = present.SharedWith
+		if declare.Resource == passing && l.chance(0.5) {
+			l.ask(owner, &call.DeletePool{OnResource: on(passing), Replaces: present.Version}, ignore)
+			return
+		}
+		if declare.Resource == passing {
+			declare.Slots = 2
+			declare.SharedWith = []domain.MemberID{2, 3, 4}
+		}
+		l.ask(owner, declare, ignore)
+	})
+}
+
+// watch follows a resource's holders, as a client does.
+func (l *load) watch(t *terminal, seen *call.Watch) {
+	if l.stopped {
+		return
+	}
+	t.send(pick(l.world, l.servers...), seen, func(answer call.Answer) {
+		if s, ok := answer.(*domain.ResourceState); ok {
+			l.watch(t, &call.Watch{OnResource: seen.OnResource, NewestToken: s.NewestToken, HolderCount: s.HolderCount, Wait: true})
+		} else {
+			l.soon(300*time.Millisecond, func() { l.watch(t, seen) })
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,9 +23,10 @@ type resource struct {
 	grants    map[domain.Token]*grant
 	current   []*grant
 	newest    domain.Token
-	queue     []waiter // in the order of the log
-	version   uint64
-	available domain.Sum // if it is an account
+	queue     []waiter              // in the order of the log
+	cells     [3]cell               // its own, and those of two slots
+	settings  *domain.ResourceState // as of the last entry
+	available domain.Sum            // if it is an account
 }
 
 type waiter struct {
@@ -35,13 +37,13 @@ type waiter struct {
 // A grant is the life of one token.
 type grant struct {
 	domain.Lease
-	expiry    domain.LeaseTime
-	ended     bool
-	endedAt   time.Duration // in true time
-	trustedTo time.Duration // by its holder, in true time
-	givenUp   bool          // by its holder, or by an operator
-	fenced    bool          // a payment has been sent with it
-	succeeded bool          // its slot has been granted again
+	since, expiry domain.LeaseTime
+	ended         bool
+	endedAt       time.Duration // in true time
+	trustedTo     time.Duration // by its holder, in true time
+	givenUp       bool          // by its holder, or by an operator
+	fenced        bool          // a payment has been sent with it
+	succeeded     bool          // its slot has been granted again
 }
 
 func newLeaseRules(o *oracle) leaseRules {
@@ -57,6 +59,7 @@ func (r *leaseRules) resource(name domain.Resource) *resource {
 }
 
 func (r *leaseRules) sent(a *attempt) (judge func(call.Answer)) {
+	var held []*grant // when a watcher asked
 	switch request := a.Request.(type) {
 	case *call.Pay:
 		for _, f := range request.Terms.Fences {
@@ -65,12 +68,9 @@ func (r *leaseRules) sent(a *attempt) (judge func(call.Answer)) {
 			}
 		}
 	case *call.Get:
-		oldest := r.resource(request.Resource).version
-		return func(answer call.Answer) {
-			if v, ok := answer.(*domain.Value); ok && v.Version < oldest {
-				r.world.fail("fresh reads", "%v was read at version %d after version %d was written", request.Resource, v.Version, oldest)
-			}
-		}
+		return r.judgeRead(request)
+	case *call.Watch:
+		held = r.resource(request.Resource).current
 	}
 	return func(answer call.Answer) {
 		switch told := answer.(type) {
@@ -81,6 +81,11 @@ func (r *leaseRules) sent(a *attempt) (judge func(call.Answer)) {
 		case *domain.ResourceState:
 			for _, l := range told.Holders {
 				r.promised(a, &l)
+			}
+			for _, g := range held {
+				if !g.ended && !slices.ContainsFunc(told.Holders, func(l domain.Lease) bool { return l.Token == g.Token }) {
+					r.world.fail("fresh reads", "a watcher was told %+v, while token %d was held throughout", *told, g.Token)
+				}
 			}
 		}
 	}
@@ -140,8 +145,11 @@ func (r *leaseRules) applied(t *truth, entry *shard.Entry, results []shard.Resul
 	for _, res := range r.all {
 		if r.ofResource(res.name) == t {
 			state := t.Leases.Inspect(res.name)
+			r.checkMaxHold(t, res, state, entry, results)
 			r.checkQueue(t, res, state)
 			r.checkHolders(t, res, state)
+			r.checkValues(t, res, state)
+			res.settings = state
 		}
 	}
 }
@@ -170,13 +178,39 @@ func (r *leaseRules) accepted(c call.Call, answer call.Answer, now domain.LeaseT
 	case *call.Renew:
 		r.checkToken(c.Caller, request.Resource, request.Token, now)
 	case *call.Put:
-		res := r.resource(request.Resource)
-		r.checkToken(c.Caller, res.name, request.Token, now)
-		if request.Version != res.version && request.Version != res.version+1 {
-			r.world.fail("exclusion", "version %d of %v was written over version %d", request.Version, res.name, res.version)
+		r.checkToken(c.Caller, request.Resource, request.Token, now)
+		r.written(request)
+	case *call.DeletePool:
+		r.deleted(r.resource(request.Resource))
+	}
+}
+
+// checkMaxHold checks the renewals of a lock for which somebody waited throughout an entry that left its settings alone.
+func (r *leaseRules) checkMaxHold(t *truth, res *resource, state *domain.ResourceState, entry *shard.Entry, results []shard.Result) {
+	before := res.settings
+	joins := func(c call.Call) bool {
+		acquire, ok := c.Request.(*call.Acquire)
+		return ok && acquire.Resource == res.name
+	}
+	if before == nil || before.Version != state.Version || state.Slots != 1 || len(before.Waiters) == 0 ||
+		!slices.Equal(before.Waiters, state.Waiters) || slices.ContainsFunc(entry.Calls, joins) {
+		return
+	}
+	for i, c := range entry.Calls {
+		renew, ok := c.Request.(*call.Renew)
+		renewed, accepted := results[i].Answer.(*domain.Lease)
+		if !ok || !accepted || renew.Resource != res.name || res.grants[renew.Token] == nil {
+			continue
 		}
-		res.version = request.Version
-		r.world.counts["puts"]++
+		g, want := res.grants[renew.Token], t.Now.Lease.Add(min(renew.TTL, t.Limits.MaxLease))
+		if state.MaxHold != domain.NoMaxHold {
+			want = min(want, g.since.Add(cmp.Or(state.MaxHold, t.Limits.MaxHold)))
+		}
+		g.expiry = max(g.expiry, want)
+		if got := t.Now.Lease.Add(renewed.ValidFor); got != g.expiry {
+			r.world.fail("maximum hold", "token %d on %v, which has a hold of %v, was renewed until %d and not %d", g.Token, res.name, state.MaxHold, got, g.expiry)
+		}
+		r.world.counts["renewals while others wait"]++
 	}
 }
 
@@ -215,6 +249,7 @@ func (r *leaseRules) checkHolders(t *truth, res *resource, state *domain.Resourc
 		g := res.grants[l.Token]
 		if g == nil {
 			g = r.granted(res, l)
+			g.since = t.Now.Lease
 		}
 		if g.ended || l.Slot >= state.Slots || slices.ContainsFunc(res.current, func(o *grant) bool { return o.Slot == l.Slot }) {
 			r.world.fail("exclusion", "%+v has come back, or has no slot of its own: %+v", l, state)

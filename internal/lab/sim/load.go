@@ -61,7 +61,7 @@ func newLoad(w *world) *load {
 	for shard := range domain.ShardID(w.shards) {
 		l.arrange(&call.OpenAccounts{OnShard: call.OnShard{To: shard}, Runs: runs})
 	}
-	l.resources = []domain.Resource{{Account: l.accounts[0]}, {Owner: 1, Name: "lock"}, {Owner: 1, Name: "pool"}}
+	l.resources = []domain.Resource{{Account: l.accounts[0]}, {Owner: 1, Name: "lock"}, {Owner: 1, Name: "pool"}, {Owner: 1, Name: "passing"}}
 	l.arrange(&call.DeclarePool{OnResource: on(l.resources[1]), Slots: 1, SharedWith: everyone})
 	l.arrange(&call.DeclarePool{OnResource: on(l.resources[2]), Slots: 2, SharedWith: everyone})
 	return l
@@ -106,6 +106,8 @@ func (l *load) start(gap time.Duration) {
 	l.repeat(pick(l.world, 60*time.Millisecond, 300*time.Millisecond), func() { l.acquire(l.anyone()) })
 	l.repeat(gap, l.lie)
 	l.repeat(time.Second, l.operate)
+	l.repeat(300*time.Millisecond, func() { l.manage(l.payers[0]) })
+	l.watch(l.anyone(), &call.Watch{OnResource: on(pick(l.world, l.resources...))})
 	l.changeSettings()
 	if l.seals() {
 		l.repeat(gap, l.readHistory)
@@ -239,7 +241,7 @@ func (l *load) read(t *terminal) {
 	var request call.Request
 	switch known, resource := l.oracle.payments.all, on(pick(l.world, l.resources...)); l.rand.IntN(6) {
 	case 0:
-		request = &call.Get{OnResource: resource}
+		request = &call.Get{OnResource: resource, Cell: l.anyCell()}
 	case 1:
 		request = &call.Inspect{OnResource: resource}
 	case 2, 3:

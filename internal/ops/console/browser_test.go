@@ -94,6 +94,7 @@ func TestInABrowser(t *testing.T) {
 	id := alice.NewID(terms)
 	must(alice.Propose(ctx, id, terms))
 	alice.Propose(ctx, id, client.Transfer(1, 2, 1, "EUR")) // the same id with other terms
+	must(alice.SetMaxHold(ctx, client.Resource{Name: markup}, client.Forever))
 	must(alice.Acquire(ctx, client.Resource{Name: markup}, client.LeaseOptions{}))
 	go bob.Acquire(ctx, client.Resource{Name: markup}, client.LeaseOptions{})
 	go func() {
@@ -110,7 +111,7 @@ func TestInABrowser(t *testing.T) {
 	b.shows("health", "2 of 2 shards serving · 6 of 6 servers up")
 	b.shows("figures", `Committed\s+[1-9].*Median wait\s+\d`)
 	b.shows("shards", `^(?!.*Kill).*Shard 1.*leader`)
-	b.shows("locks", `1/<b>bold</b>\s+1\.1\s+1\.2`)
+	b.shows("locks", `1/<b>bold</b>\s+1\.1\s+1\.2\s+1\s+none`)
 	b.shows("evidence", `1\.1\s+0\s+1`)
 	b.shows("slow", `Voters took\s+1\.2:3:\S+\s+[\d.]+ m?s\s+\w+ [\d.]+ m?s.*server \d`)
 	b.shows("members", `Invitations\s+1\s+[1-9]`)
