@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/tollgate-clearing/tollgate/internal/clientcore"
 )
 
 // ServerName is the name in every server's certificate, whatever its address.
@@ -40,6 +42,6 @@ func keepTicket(settings *tls.Config) *tls.Config {
 		return settings
 	}
 	keeping := settings.Clone()
-	keeping.ClientSessionCache = tls.NewLRUClientSessionCache(1) // all servers have one name
+	keeping.ClientSessionCache = new(clientcore.Ticket)
 	return keeping
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -64,14 +65,27 @@ func TestOneTicketOpensEveryDoorAfterABlackoutButNotToTheRevoked(t *testing.T) {
 	resumeEverywhere(client.Revoked)
 }
 
-func TestAClientKeepsATicketByItself(t *testing.T) {
+func TestAClientKeepsItsTicketThroughABrokenHandshake(t *testing.T) {
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
-	localtest.Dial(t, c, "1.1", client.Config{Listen: true})
+	var breaking atomic.Bool
+	broken := make(chan struct{})
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil && breaking.Load() {
+			breaking.Store(false)
+			conn.Close()
+			close(broken)
+		}
+		return conn, err
+	}
+	localtest.Dial(t, c, "1.1", client.Config{Listen: true, Dial: dial})
 	localtest.Eventually(t, func(context.Context) error {
 		_, err := os.Stat(filepath.Join(c.Bundle(1), "data", "ticket-keys"))
 		return err
 	})
+	breaking.Store(true)
 	check(t, c.Restart(1))
+	<-broken
 	localtest.Eventually(t, func(ctx context.Context) error {
 		if c.States(ctx, 1)[0].GetMetrics()["handshakes_resumed_total"] == 0 {
 			return errors.New("the listener has not resumed")

@@ -49,7 +49,7 @@ type Config struct {
 type Line struct {
 	config Config
 	onWake func() // l.wake, made once
-	ticket tls.ClientSessionCache
+	ticket clientcore.Ticket
 
 	mu   sync.Mutex // guards its sessions and calls too
 	core *clientcore.Client
@@ -71,7 +71,7 @@ type call struct {
 
 // New returns a line that connects when it is first used.
 func New(config Config) *Line {
-	l := &Line{config: config, ticket: tls.NewLRUClientSessionCache(1)}
+	l := &Line{config: config}
 	l.onWake = l.wake
 	listens := config.Invited != nil
 	l.core = clientcore.New(clientcore.Config{

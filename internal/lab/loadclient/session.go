@@ -66,7 +66,7 @@ func (s *session) connect(ctx context.Context, limit time.Duration) {
 // greet also returns the server's first batch.
 func (s *session) greet(ctx context.Context) (stream, []byte, error) {
 	config := &s.line.config
-	stream, err := dialStream(ctx, s.state.Address, config, s.line.ticket)
+	stream, err := dialStream(ctx, s.state.Address, config, &s.line.ticket)
 	if err != nil {
 		return nil, nil, err
 	}
