@@ -78,6 +78,7 @@ func Run(ctx context.Context, o Options) error {
 }
 
 func run(ctx context.Context, b *bundle, disk store.Options) error {
+	b.Log.Info("starting")
 	useHugePages()
 	syncMarker, err := openSyncMarker(b.SyncMarker, b.keeper.Cluster(), b.self.ID)
 	if err != nil {

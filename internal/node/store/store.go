@@ -164,6 +164,7 @@ func (s *Store) open(load func(*Store)) (err error) {
 	if term, err := s.Log.Term(applied.Index); err != nil || term != applied.Term {
 		s.Log.Reset(applied) // it stopped just after installing a snapshot
 	}
+	s.Options.Log.Info("read the log; loading the rows", "entries_to_apply", s.Log.End().Index-applied.Index)
 	load(s)
 	return nil
 }
