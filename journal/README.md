@@ -47,7 +47,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [The terminals' transport](terminal-transport.md) | Plain frames beside gRPC | gRPC alone |
 | [Protobuf by hand](protobuf.md) | Hand-written code for the common messages | vtprotobuf, which took twice as long |
 | [The servers' transport](peer-transport.md) | Plain frames | gRPC, at twice the processor time |
-| [Handshakes](handshakes.md) | X25519 or P-256, without session tickets | A post-quantum key exchange |
+| [Handshakes](handshakes.md) | X25519 or P-256, and session tickets whose keys the servers make and share | A post-quantum key exchange; ticket keys derived from a lasting secret |
 | [Strangers](strangers.md) | One way in for all three ports; checking only the first certificate | Only limiting the bytes; closing stallers at once |
 | [Handoffs](handoffs.md) | Releases skip the batch interval while a queue moves | |
 | [Full entries](full-entries.md) | A full entry skips the batch interval | A cap of 51,200 calls a second |
@@ -70,6 +70,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Standby connections](standby.md) | An idle second connection, whose server says when to move | Keepalives; pings; listening twice |
 | [A voter that has moved](returning-sites.md) | Inviting it at every door that reports it | Only the newest door |
 | [An idle client that no standby can warn](idle-clients.md) | Keepalives 10 s apart, and probes at random times | Keepalives 30 s apart; a new standby at once |
+| [Going home](going-home.md) | A client returns to its first server after a fault | Doors that send their surplus away; a new random server |
 | [Everyone reconnects at once](reconnecting.md) | Clients that expect a queue, and doors that finish their handshakes | A fix at one end only |
 | [A shard that is down](outages.md) | Retry hints that grow; clients that stay with their server | Holding back as for overload |
 | [The Go client's errors](client-errors.md) | An abort is a result | An abort is an error |

@@ -2,29 +2,42 @@
 
 ## The problem
 
-Each of 250,000 terminals holds a connection, and they may [all reconnect at once](reconnecting.md). So the processor time of a TLS handshake matters. Yet curl, Node and browsers must still be able to connect.
+Each of 250,000 terminals holds a connection, and they may [all reconnect at once](reconnecting.md). In a profile of that, handshakes took half of the servers' time. Yet curl, Node and browsers must still be able to connect.
 
 ## The options
 
-`go test ./internal/server/identity -bench . -cpu 1` ran once on a shared 32-core Xeon. Each time is that of both ends together, with P-256 certificates.
+`go test ./internal/server/identity -bench Handshake -cpu 1` times each end, with P-256 certificates. These are the means of two runs on a shared 32-core Xeon.
 
-| Key exchange | One handshake |
+| Key exchange | Full: door; caller | Resumed: door; caller |
+|---|---|---|
+| P-256 | 328; 334 µs | 114; 123 µs |
+| X25519 | 343; 351 µs | 124; 132 µs |
+| X25519 with ML-KEM, which is Go's default | 411; 477 µs | 202; 270 µs |
+
+A resumed handshake still exchanges keys, but signs and verifies nothing. A ticket is of use after a blackout only if its key survives a restart and every server has it.
+But whoever has that key can forge a ticket, and so pose as any terminal at a door. Doors face the world, while a stolen server's key is of use only at the peer ports, which do not.
+
+| Where ticket keys come from | Why not |
 |---|---|
-| P-256 | 659 µs |
-| X25519 | 676 µs |
-| X25519 with ML-KEM, which is Go's default | 859 µs |
+| Each server keeps its own. | A terminal has just lost that server, and takes the first other that answers. |
+| A secret in every bundle, from which each day's key is derived | It looks like rotation, but one stolen bundle gives every key for ever. |
+| The authority puts a chain of keys in each bundle, which ends with its certificate. | A stolen bundle would still open the doors for up to a year. |
+| A shard's log | Keys would be in every backup, and unknown until the log is applied. |
+| **Servers make random keys, and swap them over the peer port.** | Chosen. |
 
 ## The choice
 
-- **The key exchange is X25519 or P-256.** The post-quantum hybrid costs 27% more, and about 1 KB each way. The price of leaving it out is that recorded traffic is not safe from a future
+- **Every server has a list of up to 16 keys.** It adds one when the newest is a day old, and drops those that are a week old. At each start, and about every ten minutes, it swaps lists with every other server.
+  Lists are merged, so nobody leads and nothing must be agreed. A missing key costs only a full handshake.
+- **The list is on disk, encrypted under the server's own key.** So neither a bundle nor a data folder is enough for a thief. `no_tickets` ends the use of all keys at once.
+- **A ticket holds the terminal's certificate,** so expiry and revocation are checked as before. Operators get none.
+- **Each standby is replaced every two to four days.** Go issues tickets only in a handshake, so a terminal that had been connected for a week would otherwise have none. One without a standby still may not.
+- **The key exchange is X25519 or P-256,** which differ by under a tenth. The price of leaving out the post-quantum hybrid is that recorded traffic is not safe from a future
   quantum computer. It takes one line in `identity/tls.go` to put it back.
-- **Keys are ECDSA P-256.** Browsers do not accept Ed25519 certificates, so those were not measured.
-- **The authority signs certificates directly,** so each end verifies two signatures and no intermediate certificate.
-- **There are no session tickets.** Every handshake would pay to issue one, and a ticket is good only at the running server that issued it, which is the one that a reconnecting terminal has just lost.
-  A key shared by all servers would mend that, and was not tried. In a profile of a mass reconnection, handshakes took half of the servers' time, and a ticket would have saved half of that.
-
-Issuing a key and a certificate takes 148 µs, so 250,000 simulated terminals cost 37 seconds of one core.
+- **Keys are ECDSA P-256,** since browsers do not accept Ed25519. The authority signs certificates directly, so there is no intermediate one to verify.
 
 ## What we got wrong
 
-We expected P-256 to beat X25519 clearly, since Go has assembly for it. On a quieter machine, in four runs each, P-256 took 518 to 564 µs and X25519 took 508 to 513. So clients prefer neither.
+- We first left tickets out, guessing that they would save half of a handshake. They save nearly two thirds.
+- With Go's own cache, only 12,580 of 15,700 clients resumed after a blackout. Go drops a ticket whenever a handshake fails, and in a rush many do. Our clients now keep it.
+- We expected P-256 to beat X25519 clearly, since Go has assembly for it.

@@ -55,4 +55,4 @@ and since `e518b03` it has no goroutine and so no stack. The table is from befor
 ## What we got wrong
 
 The first version survived the partition and [failed when the site came back](returning-sites.md). We also relied on standbys too much, and forgot [the times when a terminal has none that works](idle-clients.md).
-Terminals still do not move back to a site that has recovered.
+Terminals did not move back to a site that had recovered, until they were made to [go home](going-home.md).

@@ -35,6 +35,8 @@ The door's rules were the only ones that had been tested, so they became the pac
 so a stampede of terminals cannot keep a server out.
 
 A full port closes stallers at a fixed rate, and newcomers wait behind them in the kernel's backlog. That is why silence at the door still slows new connections.
+A TLS client speaks first, so the door waits only a quarter as long for a first message. Under 5,000 silent connections, a newcomer that tries again 100 ms after each success then
+connected 10 to 12 times in 8 s, where it had 5, and the three servers' CPU rose from 10 s to between 12 and 14. An eighth gave 22 connections, for 29 s. An attacker who sends a whole first message still gets the whole second.
 Closing the oldest staller at once would empty the backlog faster. It was not tried, because [evicting slow callers](reconnecting.md)
 once kept terminals from coming back after an outage. It would also let an attacker set the rate of accepting, which costs about 50 µs a connection outside the turns.
 
