@@ -41,5 +41,6 @@ LOCK
 label.json
 log
 state
+ticket-keys
 `)
 }
