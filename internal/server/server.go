@@ -78,7 +78,7 @@ func Run(ctx context.Context, o Options) error {
 }
 
 func run(ctx context.Context, b *bundle, disk store.Options) error {
-	b.Log.Info("starting")
+	began := time.Now()
 	useHugePages()
 	syncMarker, err := openSyncMarker(b.SyncMarker, b.keeper.Cluster(), b.self.ID)
 	if err != nil {
@@ -109,7 +109,7 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 	go s.watchHost(running)
 	go s.watchDisk(running)
 	go s.shareTickets(running)
-	s.Log.Info("serving", "release", s.Release.Name, "door", s.self.Door, "data", s.Data)
+	s.Log.Info("serving", "release", s.Release.Name, "door", s.self.Door, "data", s.Data, "took", time.Since(began).Round(time.Millisecond))
 
 	select {
 	case err := <-stopped:
