@@ -46,6 +46,9 @@ type Posting struct {
 	Posted  time.Time `json:"posted"`
 	// Act is, for an opening balance, the number on its shard of the operator's act that opened the account.
 	Act uint64 `json:"act,omitempty"`
+	// These are from the payment's terms.
+	Reference string    `json:"reference,omitempty"`
+	Refunds   PaymentID `json:"refunds,omitzero"`
 }
 
 // A Page is part of a statement or of the feed.
@@ -60,6 +63,26 @@ type Page struct {
 // Account reads an account.
 func (c *Client) Account(ctx context.Context, account uint64) (Account, error) {
 	return c.account(ctx, &pb.Request{Body: &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: account}}})
+}
+
+// Accounts yields those that a member owns or is a delegate of, in no useful order. Zero means the caller's
+// member or, for an operator, every account. If a page cannot be read, it yields an error last.
+func (c *Client) Accounts(ctx context.Context, member uint32) iter.Seq2[Account, error] {
+	return func(yield func(Account, error) bool) {
+		for page := (&pb.AccountPage{More: true}); page.More; {
+			response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListAccounts{ListAccounts: &pb.ListAccountsRequest{Member: member, Cursor: page.Cursor}}})
+			if err != nil {
+				yield(Account{}, err)
+				return
+			}
+			page = response.GetAccounts()
+			for _, a := range page.Accounts {
+				if !yield(accountFrom(a), nil) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // SetDelegates replaces the members that may use an account besides its owner.
@@ -86,6 +109,31 @@ func (c *Client) Statement(ctx context.Context, account uint64, cursor string, l
 func (c *Client) StatementBetween(ctx context.Context, account uint64, from, until time.Time, cursor string, limit uint32) (Page, error) {
 	return c.page(ctx, &pb.Request{Body: &pb.Request_Statement{
 		Statement: &pb.StatementRequest{Account: account, Cursor: cursor, Limit: limit, FromUs: dateBound(from), UntilUs: dateBound(until)}}})
+}
+
+// Find yields an account's postings that have a reference, newest first, and an error last if a page cannot be read.
+// The cluster looks through the statement between the two times, which are as for StatementBetween. So give them if the account is busy.
+func (c *Client) Find(ctx context.Context, account uint64, reference string, from, until time.Time) iter.Seq2[Posting, error] {
+	return func(yield func(Posting, error) bool) {
+		if reference == "" {
+			yield(Posting{}, refusal(Malformed, "the reference is empty: give the one to look for"))
+			return
+		}
+		for page := (Page{More: true}); page.More; {
+			var err error
+			page, err = c.page(ctx, &pb.Request{Body: &pb.Request_Statement{Statement: &pb.StatementRequest{
+				Account: account, Reference: reference, Cursor: page.Cursor, FromUs: dateBound(from), UntilUs: dateBound(until)}}})
+			if err != nil {
+				yield(Posting{}, err)
+				return
+			}
+			for _, p := range page.Postings {
+				if !yield(p, nil) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // dateBound keeps a time from before 1970 from being taken for none.
@@ -127,7 +175,10 @@ func (c *Client) account(ctx context.Context, request *pb.Request) (Account, err
 	if err != nil {
 		return Account{}, err
 	}
-	a := response.GetAccount()
+	return accountFrom(response.GetAccount()), nil
+}
+
+func accountFrom(a *pb.Account) Account {
 	return Account{
 		ID:               a.GetId(),
 		Owner:            a.GetOwner(),
@@ -143,7 +194,7 @@ func (c *Client) account(ctx context.Context, request *pb.Request) (Account, err
 		Closing:          a.GetClosing(),
 		Closed:           a.GetClosed(),
 		ControlsVersion:  a.GetControlsVersion(),
-	}, nil
+	}
 }
 
 func (c *Client) page(ctx context.Context, request *pb.Request) (Page, error) {
@@ -154,15 +205,17 @@ func (c *Client) page(ctx context.Context, request *pb.Request) (Page, error) {
 
 func postingFrom(p *pb.Posting) Posting {
 	return Posting{
-		Shard:    p.Shard,
-		Number:   p.Number,
-		Payment:  idFrom(p.Payment),
-		Account:  p.Account,
-		Amount:   p.Amount,
-		Currency: p.Currency,
-		Balance:  decimal(p.Balance),
-		Posted:   timeFrom(p.PostedAtUs),
-		Act:      p.Act,
+		Shard:     p.Shard,
+		Number:    p.Number,
+		Payment:   idFrom(p.Payment),
+		Account:   p.Account,
+		Amount:    p.Amount,
+		Currency:  p.Currency,
+		Balance:   decimal(p.Balance),
+		Posted:    timeFrom(p.PostedAtUs),
+		Act:       p.Act,
+		Reference: p.Reference,
+		Refunds:   idFrom(p.Refunds),
 	}
 }
 

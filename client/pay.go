@@ -100,7 +100,8 @@ func (c *Client) Cancel(ctx context.Context, id PaymentID) (Payment, error) {
 }
 
 // Status returns a payment's state now. NotFound is not final: a proposal may
-// still be on its way. It is also the answer to a member that is no party.
+// still be on its way. It is also the answer to a member that is no party, unless
+// the payment has committed, and the member may read one of its accounts.
 func (c *Client) Status(ctx context.Context, id PaymentID) (Payment, error) {
 	return c.payment(ctx, statusRequest(&pb.StatusRequest{Id: id.Proto()}))
 }

@@ -15,6 +15,10 @@ type Terms struct {
 	// VoteTimeout is how long voters have. The default is 10 s. One over the cluster's cap is refused as TooLarge.
 	VoteTimeout time.Duration `json:"vote_timeout_ns,omitzero"`
 	Memo        string        `json:"memo,omitempty"`
+	// Reference is up to 64 bytes of printable text, such as an order's number. Every posting carries it. It prevents no duplicate.
+	Reference string `json:"reference,omitempty"`
+	// Refunds names the payment that this one gives back, in whole or in part. Every posting carries it. The cluster does not check it.
+	Refunds PaymentID `json:"refunds,omitzero"`
 	// VoteLater holds back the proposer's own yes: see Propose.
 	VoteLater bool `json:"vote_later,omitzero"`
 	// Proposer is the terminal whose proposal came first. The cluster fills it in, and ignores it in a proposal.

@@ -29,6 +29,10 @@ func (r Resource) Proto() *pb.Resource {
 
 // Proto returns the terms as a message.
 func (t Terms) Proto() *pb.Terms {
+	var refunds *pb.PaymentId
+	if t.Refunds != (PaymentID{}) {
+		refunds = t.Refunds.Proto()
+	}
 	return &pb.Terms{
 		Legs: each(t.Legs, func(l Leg) *pb.Leg {
 			return &pb.Leg{Account: l.Account, Amount: l.Amount, Currency: l.Currency, Signer: l.Signer.Proto()}
@@ -40,6 +44,8 @@ func (t Terms) Proto() *pb.Terms {
 		VoteTimeoutMs: millis(t.VoteTimeout),
 		Memo:          t.Memo,
 		VoteLater:     t.VoteLater,
+		Reference:     t.Reference,
+		Refunds:       refunds,
 	}
 }
 
@@ -67,6 +73,8 @@ func termsFrom(t *pb.Terms) Terms {
 		VoteTimeout: time.Duration(t.GetVoteTimeoutMs()) * time.Millisecond,
 		Memo:        t.GetMemo(),
 		VoteLater:   t.GetVoteLater(),
+		Reference:   t.GetReference(),
+		Refunds:     idFrom(t.GetRefunds()),
 		Proposer:    terminalFrom(t.GetProposer()),
 	}
 }

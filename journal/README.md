@@ -75,6 +75,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [A shard that is down](outages.md) | Retry hints that grow; clients that stay with their server | Holding back as for overload |
 | [The Go client's errors](client-errors.md) | An abort is a result | An abort is an error |
 | [Ids of members](ids-of-members.md) | The terminal in an id is a label, and the terms name the proposer | Rewriting the id; acting in another terminal's name |
+| [What a payee can learn](reconciliation.md) | The door asks who owns a payment's accounts; references on postings | Owners in the payment's record; an index of references |
 | [Following a feed](following.md) | Followers wait at the door, which asks whose postings are new | Pushing postings; holding calls at a replica |
 
 **Evidence and tools**

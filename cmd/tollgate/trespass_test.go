@@ -38,6 +38,7 @@ var trespasses = map[string]client.Code{
 	`vote {THEIRS}`:                                          client.NotFound,
 	`cancel {THEIRS}`:                                        client.NotPermitted,
 	`status {THEIRS detail: true}`:                           client.NotFound,
+	`list_accounts {member: 7}`:                              client.NotPermitted,
 	`get_account {account: 1}`:                               client.NotPermitted,
 	`set_delegates {account: 1 delegates: 1}`:                client.NotPermitted,
 	`statement {account: 1}`:                                 client.NotPermitted,
@@ -49,10 +50,10 @@ var trespasses = map[string]client.Code{
 	`release {LOCK token: 1}`:                                0, // there is nothing of its own to end
 	`put {LOCK token: 1 version: 1 data: "mine"}`:            client.StaleToken,
 	`put {resource {name: "x"} token: 1 version: 1}`:         client.StaleToken,
-	`get {LOCK}`:                  client.NotPermitted,
-	`inspect {LOCK}`:              client.NotPermitted,
-	`check_token {LOCK token: 1}`: client.NotPermitted,
-	`declare_pool {LOCK slots: 2 shared_with: 1}`: client.NotPermitted,
+	`get {LOCK}`:                                             client.NotPermitted,
+	`inspect {LOCK}`:                                         client.NotPermitted,
+	`check_token {LOCK token: 1}`:                            client.NotPermitted,
+	`declare_pool {LOCK slots: 2 shared_with: 1}`:            client.NotPermitted,
 }
 
 func TestAGatewayCanNeitherActForAnotherMemberNorReadIt(t *testing.T) {

@@ -16,9 +16,11 @@ func (s *Shard) Read(c call.Call) Result {
 	}
 	switch r := c.Request.(type) {
 	case *call.Status:
-		return payment(s.Coordinator.FindFor(c.Caller, r.ID))
+		return payment(s.Coordinator.Status(c.Caller, r.ID, r.Via))
 	case *call.GetAccount:
 		return answer(s.Ledger.Account(r.Account), s.mayRead(c.Caller, r.Account))
+	case *call.ListAccounts:
+		return Result{Answer: s.listAccounts(r)}
 	case *call.Statement:
 		if problem := s.mayRead(c.Caller, r.Account); problem != nil {
 			return Result{Answer: problem}
@@ -68,6 +70,15 @@ func (s *Shard) Read(c call.Call) Result {
 		return Result{Answer: survey}
 	}
 	panic(fmt.Sprintf("shard: a %T is not a read", c.Request))
+}
+
+// listAccounts reads one page. After this shard's last account, the list goes on with the next shard's.
+func (s *Shard) listAccounts(r *call.ListAccounts) *domain.Accounts {
+	accounts, passed := s.Ledger.List(r.Member, r.After)
+	if passed < s.Ledger.Len() {
+		return &domain.Accounts{Accounts: accounts, More: true, Shard: s.Self, After: uint64(passed)}
+	}
+	return &domain.Accounts{Accounts: accounts, More: int(s.Self)+1 < s.Topology.Shards(), Shard: s.Self + 1}
 }
 
 // mayRead refuses a caller that may not read an account. Only an operator is told that one does not exist.

@@ -1,6 +1,8 @@
 package call
 
 import (
+	"cmp"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
@@ -36,6 +38,15 @@ type (
 		// It has the postings that are dated from From, and before Until. Zero leaves that end open.
 		// With either, a page may end during a search, so Cursor may be the number of any account's posting.
 		From, Until domain.WallTime
+		// Reference, unless it is empty, leaves out the postings that have another. They still count towards Limit.
+		Reference string
+	}
+	// ListAccounts is answered with *domain.Accounts from one shard, in the order in which they were opened.
+	ListAccounts struct {
+		OnShard
+		After uint64 // so many of the shard's accounts
+		// Member owns them or is a delegate. An operator may name any, or none for all accounts.
+		Member domain.MemberID
 	}
 	// Feed is answered with *domain.Postings from one shard, oldest first.
 	Feed struct {
@@ -54,7 +65,12 @@ func (r *SetDelegates) Check(caller domain.TerminalID) *domain.Problem {
 
 func (r *Statement) Check(caller domain.TerminalID) *domain.Problem {
 	r.Limit = pageLimit(r.Limit)
-	return r.OnAccount.Check(caller)
+	return cmp.Or(r.OnAccount.Check(caller), domain.CheckReference(r.Reference))
+}
+
+func (r *ListAccounts) Check(caller domain.TerminalID) *domain.Problem {
+	r.Member = cmp.Or(r.Member, caller.Member())
+	return refuseIf(r.Member != caller.Member() && !caller.Operator(), domain.NotPermitted, "only operators list another member's accounts: leave the member out")
 }
 
 func (r *Feed) Check(domain.TerminalID) *domain.Problem {
@@ -83,6 +99,13 @@ func (r *Statement) Fields(c *codec.Coder) {
 	codec.Int(c, &r.Limit)
 	codec.Int(c, &r.From)
 	codec.Int(c, &r.Until)
+	c.String(&r.Reference)
+}
+
+func (r *ListAccounts) Fields(c *codec.Coder) {
+	codec.Uint(c, &r.To)
+	codec.Uint(c, &r.After)
+	codec.Uint(c, &r.Member)
 }
 
 func (r *Feed) Fields(c *codec.Coder) {

@@ -42,6 +42,7 @@ var Requests = codec.NewUnion[Request](
 	&Activate{}, &CloseGap{},
 	&Watch{}, &DeletePool{},
 	&SetControls{}, &GetConfinement{}, &SetConfinement{},
+	&ListAccounts{},
 )
 
 // Answers codes any answer.
@@ -51,6 +52,7 @@ var Answers = codec.NewUnion[Answer](
 	&Acts{}, &domain.CutNumber{}, &Budgets{}, &domain.Inviters{},
 	&InHistory{},
 	&domain.Confinement{},
+	&domain.Accounts{},
 )
 
 func (k *Call) Fields(c *codec.Coder) {
@@ -62,7 +64,7 @@ func (k *Call) Fields(c *codec.Coder) {
 // Reads reports whether a request changes nothing, and so need not be logged.
 func Reads(r Request) bool {
 	switch r := r.(type) {
-	case *Status, *GetAccount, *Statement, *Feed, *Await, *Inspect, *Watch, *Get, *CheckToken, *Survey, *ListActs, *LastCut, *GetBudgets, *GetInviters:
+	case *Status, *GetAccount, *ListAccounts, *Statement, *Feed, *Await, *Inspect, *Watch, *Get, *CheckToken, *Survey, *ListActs, *LastCut, *GetBudgets, *GetInviters:
 		return true
 	case *GetConfinement:
 		return true

@@ -30,6 +30,8 @@ type (
 	Status struct {
 		ID           domain.PaymentID
 		Wait, Detail bool
+		// Via is an account that the caller may read, or zero. Only the door sets it, once it has asked the account's shard.
+		Via domain.AccountID
 	}
 )
 
@@ -88,6 +90,7 @@ func (r *Status) Fields(c *codec.Coder) {
 	r.ID.Fields(c)
 	c.Bool(&r.Wait)
 	c.Bool(&r.Detail)
+	codec.Uint(c, &r.Via)
 }
 
 // Waits reports whether a request asks to be held for a payment's outcome.

@@ -57,6 +57,7 @@ func (t *Terms) Fields(c *codec.Coder) {
 	codec.Slice(c, &t.Voters)
 	codec.Int(c, &t.VoteTimeout)
 	c.String(&t.Memo)
+	t.Remittance.Fields(c)
 	c.Bool(&t.VoteLater)
 }
 
@@ -137,6 +138,7 @@ func (p *Posting) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.Act)
 	if p.Act == 0 {
 		p.Payment.Fields(c)
+		p.Remittance.Fields(c)
 	}
 	codec.Uint(c, &p.Account)
 	codec.Uint(c, &p.Owner)
@@ -152,6 +154,13 @@ func (p *Postings) Fields(c *codec.Coder) {
 	codec.Slice(c, &p.Postings)
 	codec.Uint(c, &p.Cursor)
 	c.Bool(&p.More)
+}
+
+func (a *Accounts) Fields(c *codec.Coder) {
+	codec.Slice(c, &a.Accounts)
+	c.Bool(&a.More)
+	codec.Uint(c, &a.Shard)
+	codec.Uint(c, &a.After)
 }
 
 func (l *Lease) Fields(c *codec.Coder) {

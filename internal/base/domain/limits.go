@@ -11,6 +11,7 @@ const (
 	MaxVoters     = 8 // besides signers and holders
 	MaxFences     = 4
 	MaxMemo       = 140
+	MaxReference  = 64
 	MaxName       = 128
 	MaxValue      = 4096
 	MaxDelegates  = 16

@@ -73,6 +73,9 @@ type Problem struct {
 	FromShard bool
 	// Current is the present version, or the highest serial that is refused.
 	Current uint64
+	// Unless is set on a NotFound for a payment that has committed. It lists the payment's accounts, since whoever
+	// may read one of them may read the payment, and only their own shards can say. No caller is ever given it.
+	Unless []AccountID
 }
 
 // OutageRetry is how long new work should stay away from a shard that has been out for a time.
@@ -110,6 +113,7 @@ func (p *Problem) Fields(c *codec.Coder) {
 	c.String(&p.Message)
 	codec.Int(c, &p.RetryAfter)
 	codec.Uint(c, &p.Current)
+	codec.Uints(c, &p.Unless)
 }
 
 // NotYourAccount is the answer to a member that may not use an account, whether or not it exists.

@@ -19,6 +19,7 @@ type Terms struct {
 	Voters      []TerminalID // besides signers and holders
 	VoteTimeout time.Duration
 	Memo        string
+	Remittance  Remittance
 	VoteLater   bool // proposing is not the proposer's yes
 }
 
@@ -113,6 +114,9 @@ func (t *Terms) Check(proposer TerminalID) *Problem {
 	t.Proposer = proposer
 	if t.VoteTimeout <= 0 {
 		t.VoteTimeout = DefaultVoteTimeout
+	}
+	if p := t.Remittance.check(); p != nil {
+		return p
 	}
 	if p := t.checkLegs(proposer); p != nil {
 		return p

@@ -104,16 +104,17 @@ func (a *Account) Available() Sum { return a.Balance.Minus(a.Held) }
 
 // A Posting is one committed leg, or an opening balance.
 type Posting struct {
-	Number   uint64    // on its shard, from 1
-	Previous uint64    // the number of the account's posting before this one, or 0
-	Payment  PaymentID // zero for an opening balance
-	Act      uint64    // for an opening balance, the number of the operator's act; otherwise 0
-	Account  AccountID
-	Owner    MemberID // the account's
-	Amount   int64
-	Currency Currency
-	Balance  Sum
-	At       WallTime
+	Number     uint64     // on its shard, from 1
+	Previous   uint64     // the number of the account's posting before this one, or 0
+	Payment    PaymentID  // zero for an opening balance
+	Remittance Remittance // the payment's
+	Act        uint64     // for an opening balance, the number of the operator's act; otherwise 0
+	Account    AccountID
+	Owner      MemberID // the account's
+	Amount     int64
+	Currency   Currency
+	Balance    Sum
+	At         WallTime
 	// SetBack is how far At is before the latest date of the shard's earlier postings. It is zero unless a clock was set back.
 	SetBack time.Duration
 }
@@ -124,6 +125,15 @@ type Postings struct {
 	Postings []Posting
 	Cursor   uint64 // for the next request
 	More     bool
+}
+
+// Accounts are a page of a list.
+type Accounts struct {
+	Accounts []Account
+	// If there is More, the next page begins at this shard, after so many of its accounts.
+	More  bool
+	Shard ShardID
+	After uint64
 }
 
 // A Lease is the right to one slot of a resource.

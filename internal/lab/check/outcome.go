@@ -127,11 +127,19 @@ func (w *worker) checkParties(p *payment) {
 		if e.Invitation != nil {
 			may = slices.Contains(p.terms(e.Invitation.Terms).voters(), e.Terminal)
 		}
-		if !may {
+		if !may && !w.onItsStatement(p, e) {
 			w.paymentBreach(OnlyTheParties, p, "%v is no party, and was told of it", e.Terminal)
 			return
 		}
 	}
+}
+
+// onItsStatement reports whether an event is a read of a committed payment, by a member that may read one of its accounts.
+func (w *worker) onItsStatement(p *payment, e *event) bool {
+	if e.Request.GetStatus() == nil || e.told().GetState() != pb.State_STATE_COMMITTED {
+		return false
+	}
+	return slices.ContainsFunc(p.logged().GetLegs(), func(l *pb.Leg) bool { return !w.setup.stranger(e.Terminal.Member(), l.Account) })
 }
 
 func (w *worker) checkDecided(p *payment) {

@@ -52,6 +52,10 @@ func TestAtomicity(t *testing.T) {
 			s.begin(either(s, &pb.Terminal{Member: alice.Member, Number: alice.Number + 1}, bob), s.vote(true, ""))
 			s.do(alice, s.status(), committed)
 		}},
+		{"a member that was not paid reads the payment", OnlyTheParties, func(s *story) {
+			s.do(alice, s.pay(transfer(1, 2, 10)), committed)
+			s.do(either(s, bob, carol), s.status(), committed)
+		}},
 		{"other terms are told committed", OneTerms, func(s *story) {
 			s.do(alice, s.pay(transfer(1, 2, 10)), committed)
 			s.do(alice, s.pay(transfer(1, 2, 20)), either(s, refusal(pb.Code_CODE_ID_REUSED), committed))

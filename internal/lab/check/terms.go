@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -43,6 +45,7 @@ func (t terms) standsIn(vote *event) bool {
 func (t terms) same(u terms) bool {
 	sameRole := func(a, b terminal) bool { return a == b || a == t.proposer && b == u.proposer }
 	return t.Terms == u.Terms || t.GetMemo() == u.GetMemo() && t.GetVoteLater() == u.GetVoteLater() &&
+		t.GetReference() == u.GetReference() && proto.Equal(t.GetRefunds(), u.GetRefunds()) &&
 		slices.EqualFunc(t.GetLegs(), u.GetLegs(), func(a, b *pb.Leg) bool {
 			return a.Account == b.Account && a.Amount == b.Amount && a.Currency == b.Currency && sameRole(t.signer(a), u.signer(b))
 		}) &&

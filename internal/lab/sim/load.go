@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -186,6 +187,9 @@ func (l *load) pay(t *terminal, fence *domain.Fence) {
 	}
 	if l.chance(0.1) {
 		terms.Memo = commit.TrialMemo
+	}
+	if l.chance(0.2) {
+		terms.Remittance = domain.Purpose{Reference: fmt.Sprint("order ", l.numbers)}.Remittance()
 	}
 	if l.chance(0.2) {
 		pay.ID.Anchor = pick(l.world, accounts...)

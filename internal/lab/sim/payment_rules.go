@@ -245,6 +245,8 @@ func (r *paymentRules) posted(posting domain.Posting, account *domain.Account) {
 	switch {
 	case p.outcome.State != domain.Committed:
 		r.world.fail("atomicity", "account %d has a posting of %v, whose outcome is %+v", id, p.id, p.outcome)
+	case posting.Payment != p.id || posting.Remittance != p.terms.Remittance:
+		r.world.fail("history", "%+v should have the id %v, and say %+v", posting, p.id, p.terms.Remittance.Purpose())
 	case slices.Contains(p.posted, id):
 		r.world.fail("money", "%v was posted to account %d twice", p.id, id)
 	case !slices.ContainsFunc(p.terms.Legs, func(l domain.Leg) bool { return l.Account == id && l.Amount == posting.Amount }):

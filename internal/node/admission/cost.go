@@ -46,6 +46,8 @@ func Cost(request call.Request) int {
 		return 4
 	case *call.Inspect:
 		return 32
+	case *call.ListAccounts:
+		return 128
 	case *call.Statement:
 		return 1 + r.Limit/2
 	}

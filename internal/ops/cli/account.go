@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"iter"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,7 +16,7 @@ import (
 
 func accountCommand() *cobra.Command {
 	cmd := family("account", "Open, read, freeze and close accounts",
-		openCommand(), showCommand(), delegatesCommand(), statementCommand(), feedCommand())
+		openCommand(), showCommand(), listCommand(), delegatesCommand(), statementCommand(), feedCommand())
 	cmd.AddCommand(controlCommands()...)
 	return cmd
 }
@@ -36,6 +39,35 @@ func showCommand() *cobra.Command {
 		}
 		return r.printAccounts(accounts...)
 	})
+}
+
+func listCommand() *cobra.Command {
+	var member uint32
+	cmd := connected(&cobra.Command{
+		Use: "list", Short: "List the accounts that a member owns or is a delegate of",
+		Example: `  tollgate account list --as 2.1
+  tollgate account list --member 2`,
+		Args: cobra.NoArgs,
+	}, func(r *run) error {
+		accounts, err := collect(r.Accounts(r.ctx, member))
+		if err != nil {
+			return err
+		}
+		slices.SortFunc(accounts, func(a, b client.Account) int { return cmp.Compare(a.ID, b.ID) })
+		return r.printAccounts(accounts...)
+	})
+	cmd.Flags().Uint32Var(&member, "member", 0, "for an operator, the `member` (default: every account)")
+	return cmd
+}
+
+func collect[T any](items iter.Seq2[T, error]) (all []T, _ error) {
+	for item, err := range items {
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, item)
+	}
+	return all, nil
 }
 
 func delegatesCommand() *cobra.Command {
@@ -78,8 +110,9 @@ func (r *run) printAccounts(accounts ...client.Account) error {
 
 func statementCommand() *cobra.Command {
 	var (
-		cursor, fromText, untilText string
-		limit                       uint32
+		cursor string
+		dates  dateFlags
+		limit  uint32
 	)
 	cmd := connected(&cobra.Command{
 		Use: "statement ACCOUNT", Short: "Show an account's postings, newest first",
@@ -91,13 +124,13 @@ func statementCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		dates, err := parseAll([]string{fromText, untilText}, parseDate)
+		from, until, err := dates.parse()
 		if err != nil {
 			return err
 		}
 		page := client.Page{Cursor: cursor, More: true}
 		for err == nil && page.More && len(page.Postings) == 0 {
-			page, err = r.StatementBetween(r.ctx, number, dates[0], dates[1], page.Cursor, limit)
+			page, err = r.StatementBetween(r.ctx, number, from, until, page.Cursor, limit)
 		}
 		if err != nil {
 			return err
@@ -112,9 +145,22 @@ func statementCommand() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&cursor, "cursor", "", "where the last page ended")
 	cmd.Flags().Uint32Var(&limit, "limit", 20, "postings on the page, at most 200")
-	cmd.Flags().StringVar(&fromText, "from", "", "the start of a range: a day in UTC, or a time such as 2027-01-31T09:00:00+01:00")
-	cmd.Flags().StringVar(&untilText, "until", "", "the end of the range, which is not part of it")
+	dates.addFlags(cmd)
 	return cmd
+}
+
+// dateFlags are a range of dates.
+type dateFlags struct{ from, until string }
+
+func (d *dateFlags) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&d.from, "from", "", "the start of a range: a day in UTC, or a time such as 2027-01-31T09:00:00+01:00")
+	cmd.Flags().StringVar(&d.until, "until", "", "the end of the range, which is not part of it")
+}
+
+func (d *dateFlags) parse() (from, until time.Time, err error) {
+	from, badFrom := parseDate(d.from)
+	until, badUntil := parseDate(d.until)
+	return from, until, cmp.Or(badFrom, badUntil)
 }
 
 // parseDate returns the zero time for an empty text.
@@ -193,6 +239,12 @@ func (r *run) printPage(page client.Page) error {
 			cause := p.Payment.String()
 			if p.Act != 0 {
 				cause = "opening balance"
+			}
+			if p.Reference != "" {
+				cause += fmt.Sprintf(" %q", p.Reference)
+			}
+			if p.Refunds != (client.PaymentID{}) {
+				cause += " refunds " + p.Refunds.String()
 			}
 			fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n",
 				timestamp(p.Posted), p.Account, amount.Change(p.Amount, p.Currency), amount.Format(p.Balance, p.Currency), cause)

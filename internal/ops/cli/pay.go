@@ -19,6 +19,7 @@ type termFlags struct {
 	from, to             uint64
 	amount               string
 	currency, signer     string
+	refunds              string
 	legs, voters, fences []string
 }
 
@@ -80,6 +81,8 @@ with "tollgate payment new-id", and store all of it.`,
 	f.StringSliceVar(&t.voters, "voter", nil, "a further `terminal` that must vote yes")
 	f.StringArrayVar(&t.fences, "fence", nil, "a `lease` that the payment depends on: RESOURCE=TOKEN")
 	f.StringVar(&t.terms.Memo, "memo", "", "up to 140 bytes")
+	f.StringVar(&t.terms.Reference, "reference", "", "up to 64 bytes that every posting carries, such as an order's number")
+	f.StringVar(&t.refunds, "refunds", "", "the `id` of the payment that this one gives back")
 	f.DurationVar(&t.terms.VoteTimeout, "vote-timeout", 0, "how long voters have (default 10s)")
 	f.BoolVar(&t.terms.VoteLater, "vote-later", false, "hold back the caller's own yes; implies --no-wait")
 	f.StringVar(&id, "id", "", "the payment's whole id, for a retry (see: tollgate payment new-id)")
@@ -128,6 +131,12 @@ func (t *termFlags) parse() (terms client.Terms, err error) {
 			if err != nil {
 				return terms, err
 			}
+		}
+	}
+	if t.refunds != "" {
+		terms.Refunds, err = client.ParsePaymentID(t.refunds)
+		if err != nil {
+			return terms, fmt.Errorf("--refunds: %w", err)
 		}
 	}
 	terms.Voters, err = parseAll(t.voters, client.ParseTerminal)

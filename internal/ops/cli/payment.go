@@ -15,7 +15,7 @@ import (
 )
 
 func paymentCommand() *cobra.Command {
-	return family("payment", "Look payments up", paymentStatusCommand(), whyCommand(), pendingCommand(), newIDCommand())
+	return family("payment", "Look payments up", paymentStatusCommand(), whyCommand(), findCommand(), pendingCommand(), newIDCommand())
 }
 
 func paymentStatusCommand() *cobra.Command {
@@ -68,6 +68,57 @@ func whyCommand() *cobra.Command {
 			writeProgress(w, p)
 		})
 	})
+}
+
+func findCommand() *cobra.Command {
+	var (
+		accounts []string
+		dates    dateFlags
+	)
+	cmd := connected(&cobra.Command{
+		Use:   "find REFERENCE",
+		Short: "Find the postings of the committed payments that have a reference",
+		Long: `Find the postings of the committed payments that have a reference. This looks through the
+statements of all your member's accounts, so name the account and the dates if there are many.
+The exit code is 1 if there are none.`,
+		Example: `  tollgate payment find order-1042
+  tollgate payment find order-1042 --account 8 --from 2027-01-01`,
+		Args: cobra.ExactArgs(1),
+	}, func(r *run) error {
+		numbers, err := parseAll(accounts, parseAccount)
+		if err != nil {
+			return err
+		}
+		from, until, err := dates.parse()
+		if err != nil {
+			return err
+		}
+		if len(numbers) == 0 {
+			all, err := collect(r.Accounts(r.ctx, 0))
+			if err != nil {
+				return err
+			}
+			for _, a := range all {
+				numbers = append(numbers, a.ID)
+			}
+		}
+		var page client.Page
+		for _, number := range numbers {
+			found, err := collect(r.Find(r.ctx, number, r.args[0], from, until))
+			if err != nil {
+				return err
+			}
+			page.Postings = append(page.Postings, found...)
+		}
+		if len(page.Postings) == 0 {
+			return &client.Error{Code: client.NotFound, Message: fmt.Sprintf("no posting has the reference %q: a payment has none until it commits", r.args[0])}
+		}
+		slices.SortStableFunc(page.Postings, func(a, b client.Posting) int { return b.Posted.Compare(a.Posted) })
+		return r.printPage(page)
+	})
+	cmd.Flags().StringSliceVar(&accounts, "account", nil, "an `account` to look in")
+	dates.addFlags(cmd)
+	return cmd
 }
 
 func pendingCommand() *cobra.Command {
@@ -196,6 +247,12 @@ func writeTerms(w io.Writer, t client.Terms) {
 	}
 	for _, f := range t.Fences {
 		fmt.Fprintf(w, "  fence\t%q, token %d, holder %s\n", f.Resource, f.Token, f.Holder)
+	}
+	if t.Reference != "" {
+		fmt.Fprintf(w, "  reference\t%q\n", t.Reference)
+	}
+	if t.Refunds != (client.PaymentID{}) {
+		fmt.Fprintf(w, "  refunds\t%s\n", t.Refunds)
 	}
 	if t.Memo != "" {
 		fmt.Fprintf(w, "  memo\t%q\n", t.Memo) // quoted, because a stranger wrote it

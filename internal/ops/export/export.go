@@ -31,6 +31,9 @@ type posting struct {
 	Amount   int64  `parquet:"amount"`
 	Currency string `parquet:"currency,dict"`
 
+	Reference string `parquet:"reference,optional"`
+	Refunds   string `parquet:"refunds,optional"`
+
 	Balance  [16]byte `parquet:"balance,decimal(0:38)"` // after this posting
 	PostedAt int64    `parquet:"posted_at,timestamp(nanosecond)"`
 }
@@ -47,6 +50,10 @@ type payment struct {
 	Fences []fence  `parquet:"fences,list"`
 	Voters []string `parquet:"voters,list"`
 	Memo   string   `parquet:"memo,optional"`
+
+	Proposer  string `parquet:"proposer"`
+	Reference string `parquet:"reference,optional"`
+	Refunds   string `parquet:"refunds,optional"`
 
 	ProposedAt int64 `parquet:"proposed_at,optional,timestamp(nanosecond)"`
 	Deadline   int64 `parquet:"deadline,optional,timestamp(nanosecond)"`
@@ -72,6 +79,7 @@ func Postings(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
 	return write(w, s.PostingsAfter(0), func(p segment.Posting) (posting, error) {
 		row := posting{Shard: uint32(shard), Number: p.Number, Previous: p.Previous, Payment: unlessZero(p.Payment), Act: p.Act,
 			Account: uint64(p.Account), Owner: uint32(p.Owner), Amount: p.Amount, Currency: p.Currency.String(), PostedAt: int64(p.At)}
+		row.Reference, row.Refunds = purpose(p.Remittance)
 		high, low := p.Balance.Halves()
 		binary.BigEndian.PutUint64(row.Balance[:], uint64(high))
 		binary.BigEndian.PutUint64(row.Balance[8:], low)
@@ -96,6 +104,8 @@ func Payments(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
 		row := payment{Shard: uint32(shard), ID: r.ID.String(), State: r.State.String(), Reason: unlessZero(r.Reason),
 			Culprit: unlessZero(r.Culprit), CulpritAccount: uint64(r.Account), Memo: r.Terms.Memo,
 			ProposedAt: int64(r.Proposed), Deadline: int64(r.Deadline), DecidedAt: int64(r.Decided), SettledAt: int64(r.Settled)}
+		row.Proposer = r.Terms.Proposer.String()
+		row.Reference, row.Refunds = purpose(r.Terms.Remittance)
 		for _, l := range r.Terms.Legs {
 			row.Legs = append(row.Legs, leg{uint64(l.Account), l.Amount, l.Currency.String(), unlessZero(l.Signer)})
 		}
@@ -107,6 +117,14 @@ func Payments(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
 		}
 		return row, nil
 	})
+}
+
+func purpose(r domain.Remittance) (reference, refunds string) {
+	p := r.Purpose()
+	if p.Refunds != nil {
+		refunds = p.Refunds.String()
+	}
+	return p.Reference, refunds
 }
 
 func unlessZero[T interface {

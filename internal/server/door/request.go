@@ -122,8 +122,12 @@ func (r *request) refuse(code domain.Code, message string) {
 // answered runs on the backend's goroutine, so it only takes short locks.
 func (r *request) answered(answer call.Answer, marked bool) {
 	d, c, now := r.door, r.caller, r.door.now()
-	r.measure(answer, now)
 	problem, refused := answer.(*domain.Problem)
+	if refused && len(problem.Unless) > 0 {
+		go r.readViaAccount(problem, marked)
+		return
+	}
+	r.measure(answer, now)
 	delay := marked && refused && passing(problem)
 	if marked {
 		c.member.pressure.Marked(now)
@@ -170,7 +174,7 @@ func (r *request) finish(answer call.Answer) {
 // weightOf says roughly how large a request's answer may be.
 func weightOf(r call.Request) int {
 	switch r.(type) {
-	case *call.Statement, *call.Inspect, *wire.Feed:
+	case *call.Statement, *call.ListAccounts, *call.Inspect, *wire.Feed:
 		return 32
 	}
 	return 1

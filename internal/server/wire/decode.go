@@ -173,7 +173,7 @@ func (r *reader) id(field byte, caller domain.TerminalID) domain.PaymentID {
 	return id
 }
 
-// terms leaves fences to the generated code.
+// terms leaves fences and refunds to the generated code.
 func (r *reader) terms(field byte) (t domain.Terms) {
 	m := r.enter(field)
 	var space [domain.MaxLegs]domain.Leg
@@ -194,7 +194,9 @@ func (r *reader) terms(field byte) (t domain.Terms) {
 	t.VoteTimeout = millisIn(uint32(m.uint(4)))
 	t.Memo = string(m.bytes(5))
 	t.VoteLater = m.uint(6) != 0
-	m.unusual = m.unusual || !utf8.ValidString(t.Memo)
+	reference := m.bytes(8)
+	t.Remittance = domain.Purpose{Reference: string(reference)}.Remittance()
+	m.unusual = m.unusual || !utf8.ValidString(t.Memo) || !utf8.Valid(reference)
 	r.leave(&m)
 	return t
 }

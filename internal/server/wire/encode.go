@@ -116,6 +116,11 @@ func (e *Encoder) terms(field byte, t *domain.Terms) {
 	appendBytes(e, 5, t.Memo)
 	e.flag(6, t.VoteLater)
 	e.terminal(7, t.Proposer)
+	purpose := t.Remittance.Purpose()
+	appendBytes(e, 8, purpose.Reference)
+	if purpose.Refunds != nil {
+		e.id(9, purpose.Refunds)
+	}
 }
 
 func (e *Encoder) id(field byte, id *domain.PaymentID) {

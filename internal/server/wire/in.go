@@ -31,6 +31,8 @@ func BodyOf(r *pb.Request) proto.Message {
 		return b.GetAccount
 	case *pb.Request_SetDelegates:
 		return b.SetDelegates
+	case *pb.Request_ListAccounts:
+		return b.ListAccounts
 	case *pb.Request_Statement:
 		return b.Statement
 	case *pb.Request_Feed:
@@ -113,6 +115,8 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 	case *pb.SetControlsRequest:
 		return &call.SetControls{OnAccount: account(m.Account), Controls: domain.Controls{Frozen: m.Frozen, Closing: m.Closing, Floor: m.Floor},
 			Replaces: domain.Revision(m.Replaces)}, nil
+	case *pb.ListAccountsRequest:
+		return listAccountsIn(t, m)
 	case *pb.StatementRequest:
 		return statementIn(m)
 	case *pb.FeedRequest:
@@ -188,8 +192,18 @@ func TermsIn(caller domain.TerminalID, in *pb.Terms) domain.Terms {
 		Voters:      each(in.GetVoters(), TerminalIn),
 		VoteTimeout: millisIn(in.GetVoteTimeoutMs()),
 		Memo:        in.GetMemo(),
+		Remittance:  purposeIn(in).Remittance(),
 		VoteLater:   in.GetVoteLater(),
 	}
+}
+
+func purposeIn(in *pb.Terms) domain.Purpose {
+	purpose := domain.Purpose{Reference: in.GetReference()}
+	if in.GetRefunds() != nil {
+		id, _ := idIn(0, in.Refunds) // if it is not whole, Check refuses the terms
+		purpose.Refunds = &id
+	}
+	return purpose
 }
 
 // ResourceIn fills in a name's owner, which the door needs to find its shard.

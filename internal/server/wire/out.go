@@ -25,6 +25,8 @@ func ResponseOut(tag uint64, answer call.Answer) *pb.Response {
 		out.Body = &pb.Response_Problem{Problem: m}
 	case *pb.Account:
 		out.Body = &pb.Response_Account{Account: m}
+	case *pb.AccountPage:
+		out.Body = &pb.Response_Accounts{Accounts: m}
 	case *pb.PostingPage:
 		out.Body = &pb.Response_Postings{Postings: m}
 	case *pb.Standing:
@@ -56,6 +58,8 @@ func AnswerOut(answer call.Answer) proto.Message {
 		return ProblemOut(a)
 	case *domain.Account:
 		return accountOut(a)
+	case *domain.Accounts:
+		return accountsOut(a)
 	case *domain.Postings:
 		return &pb.PostingPage{Postings: postingsOut(a), Cursor: statementCursor(a), More: a.More}
 	case *feedPage:
@@ -132,6 +136,7 @@ func IDOut(id *domain.PaymentID) *pb.PaymentId {
 }
 
 func termsOut(t *domain.Terms) *pb.Terms {
+	reference, refunds := purposeOut(t.Remittance)
 	return &pb.Terms{
 		Legs: each(t.Legs, func(l domain.Leg) *pb.Leg {
 			return &pb.Leg{Account: uint64(l.Account), Amount: l.Amount, Currency: l.Currency.String(), Signer: TerminalOut(l.Signer)}
@@ -140,8 +145,16 @@ func termsOut(t *domain.Terms) *pb.Terms {
 			return &pb.Fence{Resource: resourceOut(f.Resource), Token: uint64(f.Token), Holder: TerminalOut(f.Holder)}
 		}),
 		Voters: each(t.Voters, TerminalOut), VoteTimeoutMs: millisOut(t.VoteTimeout), Memo: t.Memo, VoteLater: t.VoteLater,
-		Proposer: TerminalOut(t.Proposer),
+		Proposer: TerminalOut(t.Proposer), Reference: reference, Refunds: refunds,
 	}
+}
+
+func purposeOut(r domain.Remittance) (reference string, refunds *pb.PaymentId) {
+	purpose := r.Purpose()
+	if purpose.Refunds != nil {
+		refunds = IDOut(purpose.Refunds)
+	}
+	return purpose.Reference, refunds
 }
 
 func accountOut(a *domain.Account) *pb.Account {
@@ -160,6 +173,7 @@ func postingsOut(page *domain.Postings) []*pb.Posting {
 		}
 		if p.Act == 0 {
 			out.Payment = IDOut(&p.Payment)
+			out.Reference, out.Refunds = purposeOut(p.Remittance)
 		}
 		return out
 	})

@@ -20,7 +20,7 @@ func statementIn(in *pb.StatementRequest) (call.Request, *domain.Problem) {
 		return nil, domain.Refuse(domain.Malformed, "the range of dates ends before it begins, or has a negative time")
 	}
 	account := call.OnAccount{Account: domain.AccountID(in.Account)}
-	return &call.Statement{OnAccount: account, Cursor: cursor, Limit: int(in.Limit), From: dateIn(in.FromUs), Until: dateIn(in.UntilUs)}, nil
+	return &call.Statement{OnAccount: account, Cursor: cursor, Limit: int(in.Limit), From: dateIn(in.FromUs), Until: dateIn(in.UntilUs), Reference: in.Reference}, nil
 }
 
 func dateIn(micros int64) domain.WallTime {

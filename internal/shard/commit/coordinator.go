@@ -121,6 +121,15 @@ func (c *Coordinator) FindFor(caller domain.TerminalID, id domain.PaymentID) (*P
 	return p, nil
 }
 
+// Status is FindFor for a caller that may be no party, and yet have the payment on a statement.
+func (c *Coordinator) Status(caller domain.TerminalID, id domain.PaymentID, via domain.AccountID) (*Payment, *domain.Problem) {
+	p := c.Find(id)
+	if p == nil {
+		return nil, notFound(id)
+	}
+	return p, p.CheckStatus(caller, id, via)
+}
+
 func notFound(id domain.PaymentID) *domain.Problem {
 	return domain.Refuse(domain.NotFound, "payment %s has not arrived, or you are no party to it: ask its proposer, who can cancel it to be sure", id)
 }

@@ -31,12 +31,14 @@ func (c *Coordinator) decide(p *Payment, outcome domain.Outcome) {
 	c.Decided = append(c.Decided, p)
 
 	commit := p.State == domain.Committed
-	concerned := p.asked
+	concerned, remittance := p.asked, domain.Remittance("")
 	if commit {
 		concerned = p.allItems()
+		remittance = p.Terms.Remittance
 	}
 	for shard, part := range p.byShard(concerned) {
-		number := c.Links.Send(shard, &Decision{ID: p.ID, Commit: commit, KeepPins: c.keepsPins(p, shard, part), Credits: p.legs(part & p.certain)})
+		number := c.Links.Send(shard, &Decision{ID: p.ID, Commit: commit, KeepPins: c.keepsPins(p, shard, part),
+			Credits: p.legs(part & p.certain), Remittance: remittance})
 		if shard != c.Self {
 			p.owed = append(p.owed, decisionSent{shard, number})
 		}

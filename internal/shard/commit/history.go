@@ -14,12 +14,28 @@ func Expired(id domain.PaymentID) *Record {
 	return &Record{ID: id, Terms: domain.Terms{Proposer: id.Maker}, Outcome: domain.Outcome{State: domain.Aborted, Reason: domain.Expired}}
 }
 
-// CheckReader refuses a stranger, in the same words whether or not there was ever a payment.
-func (p *Payment) CheckReader(caller domain.TerminalID) *domain.Problem {
+// CheckReader refuses a stranger that asked for an id, in the same words whether or not there was ever a payment.
+func (p *Payment) CheckReader(caller domain.TerminalID, asked domain.PaymentID) *domain.Problem {
 	if !p.readable(caller) {
-		return notFound(p.ID)
+		return notFound(asked)
 	}
 	return nil
+}
+
+// CheckStatus is CheckReader, but shows a committed payment to whoever may read one of its accounts.
+// Via is an account that the caller may read, or zero.
+func (p *Payment) CheckStatus(caller domain.TerminalID, asked domain.PaymentID, via domain.AccountID) *domain.Problem {
+	problem := p.CheckReader(caller, asked)
+	if problem == nil || p.State != domain.Committed {
+		return problem
+	}
+	for _, leg := range p.Terms.Legs {
+		if leg.Account == via {
+			return nil
+		}
+		problem.Unless = append(problem.Unless, leg.Account)
+	}
+	return problem
 }
 
 // CheckRepeat refuses a proposal whose terms are not the payment's.

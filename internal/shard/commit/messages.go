@@ -70,7 +70,8 @@ type (
 		// KeepPins is set when a third shard has yet to apply the commit. Settled follows.
 		KeepPins bool
 		// Credits are those of a commit that needed no prepare.
-		Credits []domain.Leg
+		Credits    []domain.Leg
+		Remittance domain.Remittance // for the postings of a commit
 	}
 	// Settled says that every involved shard has applied the commit.
 	Settled struct{ ID domain.PaymentID }
@@ -122,6 +123,7 @@ func (m *Decision) Fields(c *codec.Coder) {
 	c.Bool(&m.Commit)
 	c.Bool(&m.KeepPins)
 	codec.Slice(c, &m.Credits)
+	m.Remittance.Fields(c)
 }
 
 func (m *Settled) Fields(c *codec.Coder) { m.ID.Fields(c) }

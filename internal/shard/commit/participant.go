@@ -185,8 +185,9 @@ func (s *Participant) reject(id domain.PaymentID, reason domain.Code, account do
 
 // Decision applies a coordinator's decision: it posts what this shard prepared for the payment, or frees it.
 func (s *Participant) Decision(m *Decision) {
+	cause := ledger.Cause{Payment: m.ID, Remittance: m.Remittance, At: s.Now.Wall}
 	for _, credit := range m.Credits {
-		s.ledger.Credit(credit, m.ID, s.Now.Wall)
+		s.ledger.Credit(credit, &cause)
 	}
 	first := s.parts.get(m.ID)
 	if m.Commit && first == nil && len(m.Credits) == 0 {
@@ -196,7 +197,7 @@ func (s *Participant) Decision(m *Decision) {
 		for i, leg := range p.Legs {
 			switch {
 			case p.held.has(i) && m.Commit:
-				s.ledger.Commit(leg, p.ID, s.Now.Wall)
+				s.ledger.Commit(leg, &cause)
 			case m.Commit:
 				panic(fmt.Sprintf("commit: payment %s committed though %+v was not prepared", m.ID, leg))
 			case p.held.has(i):

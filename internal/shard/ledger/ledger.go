@@ -92,6 +92,21 @@ func (l *Ledger) Account(id domain.AccountID) *domain.Account {
 		Frozen: a.marks&frozen != 0, Closing: a.marks&closing != 0, Closed: a.closed(row), ControlsVersion: row.Version}
 }
 
+// maxListed bounds the accounts that one page of a list looks through, since no payment is applied meanwhile.
+const maxListed = 16_384
+
+// List returns a page of the accounts that a member may use, or of all if it is zero. It begins after so many of the
+// ledger's accounts, and says how many it has passed. Accounts keep their places, so pages miss none and repeat none.
+func (l *Ledger) List(member domain.MemberID, after uint64) (accounts []domain.Account, passed int) {
+	passed = int(min(after, uint64(l.count)))
+	for end := min(passed+maxListed, l.count); passed < end && len(accounts) < domain.MaxPage; passed++ {
+		if a := l.at(passed); member == 0 || l.permits(a, member) {
+			accounts = append(accounts, *l.Account(a.id))
+		}
+	}
+	return accounts, passed
+}
+
 // SetDelegates replaces an existing account's delegates. Their version rises even if they
 // are the same, since the caller may mean to shut out an attempt that it has abandoned.
 func (l *Ledger) SetDelegates(id domain.AccountID, delegates []domain.MemberID) {
@@ -144,20 +159,31 @@ func (l *Ledger) Restore(leg domain.Leg) { l.find(leg.Account).reserve(leg, +1) 
 // Abort undoes a prepared leg.
 func (l *Ledger) Abort(leg domain.Leg) { l.find(leg.Account).reserve(leg, -1) }
 
+// A Cause is what a payment's postings say of it.
+type Cause struct {
+	Payment    domain.PaymentID
+	Remittance domain.Remittance
+	At         domain.WallTime
+}
+
+func (c *Cause) posting(amount int64) domain.Posting {
+	return domain.Posting{Payment: c.Payment, Remittance: c.Remittance, Amount: amount, At: c.At}
+}
+
 // Commit moves a prepared leg's money and appends its posting.
-func (l *Ledger) Commit(leg domain.Leg, payment domain.PaymentID, at domain.WallTime) {
+func (l *Ledger) Commit(leg domain.Leg, cause *Cause) {
 	a := l.find(leg.Account)
 	a.reserve(leg, -1)
-	l.post(a, domain.Posting{Payment: payment, Amount: leg.Amount, At: at})
+	l.post(a, cause.posting(leg.Amount))
 }
 
 // Credit commits a credit that was not prepared, because it is known to be good. An account that is closing waits for these.
-func (l *Ledger) Credit(leg domain.Leg, payment domain.PaymentID, at domain.WallTime) {
+func (l *Ledger) Credit(leg domain.Leg, cause *Cause) {
 	a := l.find(leg.Account)
 	if code := l.check(a, leg); code != domain.OK && code != domain.AccountClosed || leg.Debit() {
-		panic(fmt.Sprintf("ledger: payment %s committed %+v unprepared, and it is %s", payment, leg, code))
+		panic(fmt.Sprintf("ledger: payment %s committed %+v unprepared, and it is %s", cause.Payment, leg, code))
 	}
-	l.post(a, domain.Posting{Payment: payment, Amount: leg.Amount, At: at})
+	l.post(a, cause.posting(leg.Amount))
 }
 
 // post is the only way in which a balance changes. It fills in what the posting says of the account.

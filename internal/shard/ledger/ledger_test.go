@@ -21,7 +21,7 @@ func TestALoadedLedgerHasEveryPosting(t *testing.T) {
 			l.Open(ids[len(ids)-1], domain.AccountSettings{Owner: 1, Currency: euro, Opening: random.Int64N(3)}, nil, 1, 0)
 		}
 		for range random.IntN(200) {
-			l.Credit(domain.Leg{Account: ids[random.IntN(len(ids))], Amount: 1 + random.Int64N(99), Currency: euro}, domain.PaymentID{}, 0)
+			l.Credit(domain.Leg{Account: ids[random.IntN(len(ids))], Amount: 1 + random.Int64N(99), Currency: euro}, &Cause{})
 		}
 		l.SetDelegates(ids[random.IntN(len(ids))/8], []domain.MemberID{domain.MemberID(2 + entry%3)})
 		l.WriteChanged()

@@ -72,14 +72,14 @@ func (r *Reader) Answer(c call.Call, h *call.InHistory) (call.Answer, error) {
 		return nil, err
 	}
 	if record != nil {
-		return answerFrom(record.Payment(r.Topology), c), nil
+		return answerFrom(record.Payment(r.Topology), c, id), nil
 	}
 	absent := commit.Expired(id).Payment(r.Topology)
-	if r.catalogue.Gaps.Has(id.Time) && absent.CheckReader(c.Caller) == nil {
+	if r.catalogue.Gaps.Has(id.Time) && absent.CheckReader(c.Caller, id) == nil {
 		return domain.Refuse(domain.Lost, "payment %s is from a time that a restore lost: it is not in today's balances, "+
 			"but may have committed before, so settle it with the operator", id).InDoubt(), nil
 	}
-	return answerFrom(absent, c), nil
+	return answerFrom(absent, c, id), nil
 }
 
 // acts returns a page of the members' acts, of which there are count.
@@ -116,8 +116,8 @@ func (r *Reader) actRow(number uint64) ([]byte, error) {
 	return r.Segments.Payment(&r.Sealed[i], shard.SealedActKey(number))
 }
 
-func answerFrom(p *commit.Payment, c call.Call) call.Answer {
-	problem := p.CheckReader(c.Caller)
+func answerFrom(p *commit.Payment, c call.Call, asked domain.PaymentID) call.Answer {
+	problem := p.CheckReader(c.Caller, asked)
 	answer := &domain.Payment{ID: p.ID, Outcome: p.Outcome}
 	switch request := c.Request.(type) {
 	case *call.Pay:
@@ -127,6 +127,7 @@ func answerFrom(p *commit.Payment, c call.Call) call.Answer {
 			problem = p.CheckVote(c.Caller, request.Digest)
 		}
 	case *call.Status:
+		problem = p.CheckStatus(c.Caller, asked, request.Via)
 		if request.Detail {
 			answer.Detail = p.Detail(nil) // it awaits no shard
 		}

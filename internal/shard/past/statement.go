@@ -66,6 +66,11 @@ func (r *Reader) statement(request *call.Statement, last uint64) (call.Answer, e
 		s.pass(posting)
 	}
 	s.More = s.Cursor != 0
+	if request.Reference != "" {
+		s.Postings.Postings = slices.DeleteFunc(s.Postings.Postings, func(p domain.Posting) bool {
+			return p.Remittance.Purpose().Reference != request.Reference
+		})
+	}
 	return &s.Postings, nil
 }
 

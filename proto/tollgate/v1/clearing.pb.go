@@ -774,6 +774,123 @@ func (x *GetAccountRequest) GetAccount() uint64 {
 	return 0
 }
 
+type ListAccountsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the last page; empty for the first.
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The caller's if left out. An operator may name any member, or none for all accounts.
+	Member        uint32 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAccountsRequest) Reset() {
+	*x = ListAccountsRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAccountsRequest) ProtoMessage() {}
+
+func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
+func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListAccountsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListAccountsRequest) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+// The accounts come shard by shard, in the order in which they were opened.
+type AccountPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 200.
+	Accounts []*Account `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Cursor   string     `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// A page may be empty and still have more.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountPage) Reset() {
+	*x = AccountPage{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountPage) ProtoMessage() {}
+
+func (x *AccountPage) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountPage.ProtoReflect.Descriptor instead.
+func (*AccountPage) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AccountPage) GetAccounts() []*Account {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *AccountPage) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *AccountPage) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 type SetDelegatesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -788,7 +905,7 @@ type SetDelegatesRequest struct {
 
 func (x *SetDelegatesRequest) Reset() {
 	*x = SetDelegatesRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +917,7 @@ func (x *SetDelegatesRequest) String() string {
 func (*SetDelegatesRequest) ProtoMessage() {}
 
 func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +930,7 @@ func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDelegatesRequest.ProtoReflect.Descriptor instead.
 func (*SetDelegatesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetDelegatesRequest) GetAccount() uint64 {
@@ -855,7 +972,7 @@ type SetControlsRequest struct {
 
 func (x *SetControlsRequest) Reset() {
 	*x = SetControlsRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +984,7 @@ func (x *SetControlsRequest) String() string {
 func (*SetControlsRequest) ProtoMessage() {}
 
 func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +997,7 @@ func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetControlsRequest.ProtoReflect.Descriptor instead.
 func (*SetControlsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetControlsRequest) GetAccount() uint64 {
@@ -928,15 +1045,18 @@ type StatementRequest struct {
 	// A range of dates, in microseconds since 1970. Zero leaves that end open. Send the same with every page.
 	// The statement has the postings that are dated at or after from_us, and before until_us.
 	// A page may be short or empty, and still say that there is more.
-	FromUs        int64 `protobuf:"varint,4,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`
-	UntilUs       int64 `protobuf:"varint,5,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	FromUs  int64 `protobuf:"varint,4,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`
+	UntilUs int64 `protobuf:"varint,5,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	// Unless empty, only the postings with exactly this reference are given. The limit still
+	// counts every posting that is looked at, so many pages may be empty. A range of dates makes them fewer.
+	Reference     string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1068,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1081,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatementRequest) GetAccount() uint64 {
@@ -999,6 +1119,13 @@ func (x *StatementRequest) GetUntilUs() int64 {
 	return 0
 }
 
+func (x *StatementRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
 type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From the last page; empty for the beginning of time. Good for ever.
@@ -1013,7 +1140,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1152,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1165,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FeedRequest) GetCursor() string {
@@ -1074,7 +1201,7 @@ type PostingPage struct {
 
 func (x *PostingPage) Reset() {
 	*x = PostingPage{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1213,7 @@ func (x *PostingPage) String() string {
 func (*PostingPage) ProtoMessage() {}
 
 func (x *PostingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1226,7 @@ func (x *PostingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingPage.ProtoReflect.Descriptor instead.
 func (*PostingPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PostingPage) GetPostings() []*Posting {
@@ -1144,7 +1271,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1283,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1296,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AcquireRequest) GetResource() *Resource {
@@ -1219,7 +1346,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1358,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1371,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AwaitRequest) GetResource() *Resource {
@@ -1281,7 +1408,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1420,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1433,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Standing) GetLease() *Lease {
@@ -1334,7 +1461,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1473,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1486,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RenewRequest) GetResource() *Resource {
@@ -1399,7 +1526,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1538,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1551,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReleaseRequest) GetResource() *Resource {
@@ -1465,7 +1592,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1604,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1617,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Released) GetEnded() bool {
@@ -1509,7 +1636,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1648,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1661,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *InspectRequest) GetResource() *Resource {
@@ -1559,7 +1686,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1698,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1711,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchRequest) GetResource() *Resource {
@@ -1642,7 +1769,7 @@ type ResourceState struct {
 
 func (x *ResourceState) Reset() {
 	*x = ResourceState{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1781,7 @@ func (x *ResourceState) String() string {
 func (*ResourceState) ProtoMessage() {}
 
 func (x *ResourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1794,7 @@ func (x *ResourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceState.ProtoReflect.Descriptor instead.
 func (*ResourceState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ResourceState) GetResource() *Resource {
@@ -1773,7 +1900,7 @@ type DeclarePoolRequest struct {
 
 func (x *DeclarePoolRequest) Reset() {
 	*x = DeclarePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1912,7 @@ func (x *DeclarePoolRequest) String() string {
 func (*DeclarePoolRequest) ProtoMessage() {}
 
 func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1925,7 @@ func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeclarePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeclarePoolRequest) GetResource() *Resource {
@@ -1847,7 +1974,7 @@ type DeletePoolRequest struct {
 
 func (x *DeletePoolRequest) Reset() {
 	*x = DeletePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1986,7 @@ func (x *DeletePoolRequest) String() string {
 func (*DeletePoolRequest) ProtoMessage() {}
 
 func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1999,7 @@ func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeletePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeletePoolRequest) GetResource() *Resource {
@@ -1908,7 +2035,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2047,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2060,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PutRequest) GetResource() *Resource {
@@ -1989,7 +2116,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2128,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2141,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetRequest) GetResource() *Resource {
@@ -2047,7 +2174,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2186,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2199,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Value) GetVersion() uint64 {
@@ -2115,7 +2242,7 @@ type CheckTokenRequest struct {
 
 func (x *CheckTokenRequest) Reset() {
 	*x = CheckTokenRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2254,7 @@ func (x *CheckTokenRequest) String() string {
 func (*CheckTokenRequest) ProtoMessage() {}
 
 func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2267,7 @@ func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTokenRequest.ProtoReflect.Descriptor instead.
 func (*CheckTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CheckTokenRequest) GetResource() *Resource {
@@ -2176,7 +2303,7 @@ type ClientBatch struct {
 
 func (x *ClientBatch) Reset() {
 	*x = ClientBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2315,7 @@ func (x *ClientBatch) String() string {
 func (*ClientBatch) ProtoMessage() {}
 
 func (x *ClientBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2328,7 @@ func (x *ClientBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientBatch.ProtoReflect.Descriptor instead.
 func (*ClientBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ClientBatch) GetHello() *Hello {
@@ -2233,7 +2360,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2372,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2385,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Hello) GetListen() bool {
@@ -2300,6 +2427,7 @@ type Request struct {
 	//	*Request_CheckToken
 	//	*Request_GetInviters
 	//	*Request_SetInviters
+	//	*Request_ListAccounts
 	//	*Request_Watch
 	//	*Request_DeletePool
 	//	*Request_SetControls
@@ -2312,7 +2440,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2452,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2465,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -2525,6 +2653,15 @@ func (x *Request) GetSetInviters() *SetInvitersRequest {
 	return nil
 }
 
+func (x *Request) GetListAccounts() *ListAccountsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ListAccounts); ok {
+			return x.ListAccounts
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetWatch() *WatchRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Watch); ok {
@@ -2650,6 +2787,10 @@ type Request_SetInviters struct {
 	SetInviters *SetInvitersRequest `protobuf:"bytes,20,opt,name=set_inviters,json=setInviters,proto3,oneof"`
 }
 
+type Request_ListAccounts struct {
+	ListAccounts *ListAccountsRequest `protobuf:"bytes,21,opt,name=list_accounts,json=listAccounts,proto3,oneof"`
+}
+
 type Request_Watch struct {
 	Watch *WatchRequest `protobuf:"bytes,40,opt,name=watch,proto3,oneof"`
 }
@@ -2708,6 +2849,8 @@ func (*Request_GetInviters) isRequest_Body() {}
 
 func (*Request_SetInviters) isRequest_Body() {}
 
+func (*Request_ListAccounts) isRequest_Body() {}
+
 func (*Request_Watch) isRequest_Body() {}
 
 func (*Request_DeletePool) isRequest_Body() {}
@@ -2748,7 +2891,7 @@ type ServerBatch struct {
 
 func (x *ServerBatch) Reset() {
 	*x = ServerBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2903,7 @@ func (x *ServerBatch) String() string {
 func (*ServerBatch) ProtoMessage() {}
 
 func (x *ServerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2916,7 @@ func (x *ServerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerBatch.ProtoReflect.Descriptor instead.
 func (*ServerBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ServerBatch) GetWelcome() *Welcome {
@@ -2850,7 +2993,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +3005,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +3018,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Welcome) GetYou() *Terminal {
@@ -2929,6 +3072,7 @@ type Response struct {
 	//	*Response_Value
 	//	*Response_Inviters
 	//	*Response_Confinement
+	//	*Response_Accounts
 	Body isResponse_Body `protobuf_oneof:"body"`
 	// Set on a pending payment, for a request with wait. A second response with this
 	// tag will bring the outcome, however long that takes, unless the stream ends
@@ -2940,7 +3084,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3096,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3109,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -3081,6 +3225,15 @@ func (x *Response) GetConfinement() *Confinement {
 	return nil
 }
 
+func (x *Response) GetAccounts() *AccountPage {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Accounts); ok {
+			return x.Accounts
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetMore() bool {
 	if x != nil {
 		return x.More
@@ -3136,6 +3289,10 @@ type Response_Confinement struct {
 	Confinement *Confinement `protobuf:"bytes,30,opt,name=confinement,proto3,oneof"`
 }
 
+type Response_Accounts struct {
+	Accounts *AccountPage `protobuf:"bytes,12,opt,name=accounts,proto3,oneof"`
+}
+
 func (*Response_Problem) isResponse_Body() {}
 
 func (*Response_Payment) isResponse_Body() {}
@@ -3158,6 +3315,8 @@ func (*Response_Inviters) isResponse_Body() {}
 
 func (*Response_Confinement) isResponse_Body() {}
 
+func (*Response_Accounts) isResponse_Body() {}
+
 // An Invitation asks a terminal to vote. Its terms have every default filled in.
 type Invitation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3172,7 +3331,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3343,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3356,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Invitation) GetId() *PaymentId {
@@ -3278,7 +3437,14 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\apartial\x18\x04 \x01(\bR\apartial\x12#\n" +
 	"\rsilent_shards\x18\x05 \x03(\rR\fsilentShards\"-\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\x04R\aaccount\"i\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\"E\n" +
+	"\x13ListAccountsRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\rR\x06member\"k\n" +
+	"\vAccountPage\x120\n" +
+	"\baccounts\x18\x01 \x03(\v2\x14.tollgate.v1.AccountR\baccounts\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"i\n" +
 	"\x13SetDelegatesRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1c\n" +
 	"\tdelegates\x18\x02 \x03(\rR\tdelegates\x12\x1a\n" +
@@ -3288,13 +3454,14 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06frozen\x18\x02 \x01(\bR\x06frozen\x12\x18\n" +
 	"\aclosing\x18\x03 \x01(\bR\aclosing\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x12R\x05floor\x12\x1a\n" +
-	"\breplaces\x18\x05 \x01(\rR\breplaces\"\x8e\x01\n" +
+	"\breplaces\x18\x05 \x01(\rR\breplaces\"\xac\x01\n" +
 	"\x10StatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x17\n" +
 	"\afrom_us\x18\x04 \x01(\x03R\x06fromUs\x12\x19\n" +
-	"\buntil_us\x18\x05 \x01(\x03R\auntilUs\"O\n" +
+	"\buntil_us\x18\x05 \x01(\x03R\auntilUs\x12\x1c\n" +
+	"\treference\x18\x06 \x01(\tR\treference\"O\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
@@ -3388,7 +3555,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x05Hello\x12\x16\n" +
 	"\x06listen\x18\x01 \x01(\bR\x06listen\x12\x1f\n" +
 	"\vstandby_for\x18\x02 \x01(\rR\n" +
-	"standbyFor\"\xc1\v\n" +
+	"standbyFor\"\x8a\f\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x03pay\x18\x02 \x01(\v2\x17.tollgate.v1.PayRequestH\x00R\x03pay\x12.\n" +
@@ -3412,7 +3579,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\vcheck_token\x18\x12 \x01(\v2\x1e.tollgate.v1.CheckTokenRequestH\x00R\n" +
 	"checkToken\x12D\n" +
 	"\fget_inviters\x18\x13 \x01(\v2\x1f.tollgate.v1.GetInvitersRequestH\x00R\vgetInviters\x12D\n" +
-	"\fset_inviters\x18\x14 \x01(\v2\x1f.tollgate.v1.SetInvitersRequestH\x00R\vsetInviters\x121\n" +
+	"\fset_inviters\x18\x14 \x01(\v2\x1f.tollgate.v1.SetInvitersRequestH\x00R\vsetInviters\x12G\n" +
+	"\rlist_accounts\x18\x15 \x01(\v2 .tollgate.v1.ListAccountsRequestH\x00R\flistAccounts\x121\n" +
 	"\x05watch\x18( \x01(\v2\x19.tollgate.v1.WatchRequestH\x00R\x05watch\x12A\n" +
 	"\vdelete_pool\x18) \x01(\v2\x1e.tollgate.v1.DeletePoolRequestH\x00R\n" +
 	"deletePool\x12D\n" +
@@ -3434,7 +3602,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x18\n" +
 	"\aleaders\x18\x04 \x03(\rR\aleaders\x12\x1a\n" +
-	"\bstandbys\x18\x05 \x03(\rR\bstandbys\"\xf5\x04\n" +
+	"\bstandbys\x18\x05 \x03(\rR\bstandbys\"\xad\x05\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\aproblem\x18\x02 \x01(\v2\x14.tollgate.v1.ProblemH\x00R\aproblem\x120\n" +
@@ -3448,7 +3616,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x05value\x18\n" +
 	" \x01(\v2\x12.tollgate.v1.ValueH\x00R\x05value\x123\n" +
 	"\binviters\x18\v \x01(\v2\x15.tollgate.v1.InvitersH\x00R\binviters\x12<\n" +
-	"\vconfinement\x18\x1e \x01(\v2\x18.tollgate.v1.ConfinementH\x00R\vconfinement\x12\x12\n" +
+	"\vconfinement\x18\x1e \x01(\v2\x18.tollgate.v1.ConfinementH\x00R\vconfinement\x126\n" +
+	"\baccounts\x18\f \x01(\v2\x18.tollgate.v1.AccountPageH\x00R\baccounts\x12\x12\n" +
 	"\x04more\x18\x0f \x01(\bR\x04moreB\x06\n" +
 	"\x04body\"\x99\x01\n" +
 	"\n" +
@@ -3456,7 +3625,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs2\xa6\r\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs2\xf2\r\n" +
 	"\bClearing\x12A\n" +
 	"\aConnect\x12\x18.tollgate.v1.ClientBatch\x1a\x18.tollgate.v1.ServerBatch(\x010\x01\x12:\n" +
 	"\x05NewId\x12\x19.tollgate.v1.NewIdRequest\x1a\x16.tollgate.v1.PaymentId\x124\n" +
@@ -3469,7 +3638,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x0eGetConfinement\x12\".tollgate.v1.GetConfinementRequest\x1a\x18.tollgate.v1.Confinement\x12N\n" +
 	"\x0eSetConfinement\x12\".tollgate.v1.SetConfinementRequest\x1a\x18.tollgate.v1.Confinement\x12B\n" +
 	"\n" +
-	"GetAccount\x12\x1e.tollgate.v1.GetAccountRequest\x1a\x14.tollgate.v1.Account\x12F\n" +
+	"GetAccount\x12\x1e.tollgate.v1.GetAccountRequest\x1a\x14.tollgate.v1.Account\x12J\n" +
+	"\fListAccounts\x12 .tollgate.v1.ListAccountsRequest\x1a\x18.tollgate.v1.AccountPage\x12F\n" +
 	"\fSetDelegates\x12 .tollgate.v1.SetDelegatesRequest\x1a\x14.tollgate.v1.Account\x12D\n" +
 	"\vSetControls\x12\x1f.tollgate.v1.SetControlsRequest\x1a\x14.tollgate.v1.Account\x12D\n" +
 	"\tStatement\x12\x1d.tollgate.v1.StatementRequest\x1a\x18.tollgate.v1.PostingPage\x12:\n" +
@@ -3500,7 +3670,7 @@ func file_tollgate_v1_clearing_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_clearing_proto_rawDescData
 }
 
-var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*NewIdRequest)(nil),          // 0: tollgate.v1.NewIdRequest
 	(*PayRequest)(nil),            // 1: tollgate.v1.PayRequest
@@ -3515,172 +3685,179 @@ var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*Restrictions)(nil),          // 10: tollgate.v1.Restrictions
 	(*Confinement)(nil),           // 11: tollgate.v1.Confinement
 	(*GetAccountRequest)(nil),     // 12: tollgate.v1.GetAccountRequest
-	(*SetDelegatesRequest)(nil),   // 13: tollgate.v1.SetDelegatesRequest
-	(*SetControlsRequest)(nil),    // 14: tollgate.v1.SetControlsRequest
-	(*StatementRequest)(nil),      // 15: tollgate.v1.StatementRequest
-	(*FeedRequest)(nil),           // 16: tollgate.v1.FeedRequest
-	(*PostingPage)(nil),           // 17: tollgate.v1.PostingPage
-	(*AcquireRequest)(nil),        // 18: tollgate.v1.AcquireRequest
-	(*AwaitRequest)(nil),          // 19: tollgate.v1.AwaitRequest
-	(*Standing)(nil),              // 20: tollgate.v1.Standing
-	(*RenewRequest)(nil),          // 21: tollgate.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 22: tollgate.v1.ReleaseRequest
-	(*Released)(nil),              // 23: tollgate.v1.Released
-	(*InspectRequest)(nil),        // 24: tollgate.v1.InspectRequest
-	(*WatchRequest)(nil),          // 25: tollgate.v1.WatchRequest
-	(*ResourceState)(nil),         // 26: tollgate.v1.ResourceState
-	(*DeclarePoolRequest)(nil),    // 27: tollgate.v1.DeclarePoolRequest
-	(*DeletePoolRequest)(nil),     // 28: tollgate.v1.DeletePoolRequest
-	(*PutRequest)(nil),            // 29: tollgate.v1.PutRequest
-	(*GetRequest)(nil),            // 30: tollgate.v1.GetRequest
-	(*Value)(nil),                 // 31: tollgate.v1.Value
-	(*CheckTokenRequest)(nil),     // 32: tollgate.v1.CheckTokenRequest
-	(*ClientBatch)(nil),           // 33: tollgate.v1.ClientBatch
-	(*Hello)(nil),                 // 34: tollgate.v1.Hello
-	(*Request)(nil),               // 35: tollgate.v1.Request
-	(*ServerBatch)(nil),           // 36: tollgate.v1.ServerBatch
-	(*Welcome)(nil),               // 37: tollgate.v1.Welcome
-	(*Response)(nil),              // 38: tollgate.v1.Response
-	(*Invitation)(nil),            // 39: tollgate.v1.Invitation
-	(*PaymentId)(nil),             // 40: tollgate.v1.PaymentId
-	(*Terms)(nil),                 // 41: tollgate.v1.Terms
-	(*Terminal)(nil),              // 42: tollgate.v1.Terminal
-	(*Posting)(nil),               // 43: tollgate.v1.Posting
-	(*Resource)(nil),              // 44: tollgate.v1.Resource
-	(*Lease)(nil),                 // 45: tollgate.v1.Lease
-	(*Payment)(nil),               // 46: tollgate.v1.Payment
-	(*Problem)(nil),               // 47: tollgate.v1.Problem
-	(*Account)(nil),               // 48: tollgate.v1.Account
+	(*ListAccountsRequest)(nil),   // 13: tollgate.v1.ListAccountsRequest
+	(*AccountPage)(nil),           // 14: tollgate.v1.AccountPage
+	(*SetDelegatesRequest)(nil),   // 15: tollgate.v1.SetDelegatesRequest
+	(*SetControlsRequest)(nil),    // 16: tollgate.v1.SetControlsRequest
+	(*StatementRequest)(nil),      // 17: tollgate.v1.StatementRequest
+	(*FeedRequest)(nil),           // 18: tollgate.v1.FeedRequest
+	(*PostingPage)(nil),           // 19: tollgate.v1.PostingPage
+	(*AcquireRequest)(nil),        // 20: tollgate.v1.AcquireRequest
+	(*AwaitRequest)(nil),          // 21: tollgate.v1.AwaitRequest
+	(*Standing)(nil),              // 22: tollgate.v1.Standing
+	(*RenewRequest)(nil),          // 23: tollgate.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 24: tollgate.v1.ReleaseRequest
+	(*Released)(nil),              // 25: tollgate.v1.Released
+	(*InspectRequest)(nil),        // 26: tollgate.v1.InspectRequest
+	(*WatchRequest)(nil),          // 27: tollgate.v1.WatchRequest
+	(*ResourceState)(nil),         // 28: tollgate.v1.ResourceState
+	(*DeclarePoolRequest)(nil),    // 29: tollgate.v1.DeclarePoolRequest
+	(*DeletePoolRequest)(nil),     // 30: tollgate.v1.DeletePoolRequest
+	(*PutRequest)(nil),            // 31: tollgate.v1.PutRequest
+	(*GetRequest)(nil),            // 32: tollgate.v1.GetRequest
+	(*Value)(nil),                 // 33: tollgate.v1.Value
+	(*CheckTokenRequest)(nil),     // 34: tollgate.v1.CheckTokenRequest
+	(*ClientBatch)(nil),           // 35: tollgate.v1.ClientBatch
+	(*Hello)(nil),                 // 36: tollgate.v1.Hello
+	(*Request)(nil),               // 37: tollgate.v1.Request
+	(*ServerBatch)(nil),           // 38: tollgate.v1.ServerBatch
+	(*Welcome)(nil),               // 39: tollgate.v1.Welcome
+	(*Response)(nil),              // 40: tollgate.v1.Response
+	(*Invitation)(nil),            // 41: tollgate.v1.Invitation
+	(*PaymentId)(nil),             // 42: tollgate.v1.PaymentId
+	(*Terms)(nil),                 // 43: tollgate.v1.Terms
+	(*Terminal)(nil),              // 44: tollgate.v1.Terminal
+	(*Account)(nil),               // 45: tollgate.v1.Account
+	(*Posting)(nil),               // 46: tollgate.v1.Posting
+	(*Resource)(nil),              // 47: tollgate.v1.Resource
+	(*Lease)(nil),                 // 48: tollgate.v1.Lease
+	(*Payment)(nil),               // 49: tollgate.v1.Payment
+	(*Problem)(nil),               // 50: tollgate.v1.Problem
 }
 var file_tollgate_v1_clearing_proto_depIdxs = []int32{
-	40, // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
-	41, // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
-	40, // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
-	40, // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
-	40, // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
-	42, // 5: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
-	42, // 6: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
-	10, // 7: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
-	42, // 8: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
-	10, // 9: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
-	43, // 10: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
-	44, // 11: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
-	44, // 12: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
-	45, // 13: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
-	44, // 14: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
-	44, // 15: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
-	44, // 16: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
-	44, // 17: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
-	44, // 18: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
-	45, // 19: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
-	42, // 20: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
-	44, // 21: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
-	44, // 22: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
-	44, // 23: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
-	44, // 24: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
-	44, // 25: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
-	42, // 26: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
-	34, // 27: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
-	35, // 28: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
-	1,  // 29: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
-	2,  // 30: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
-	3,  // 31: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
-	4,  // 32: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
-	12, // 33: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
-	13, // 34: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
-	15, // 35: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
-	16, // 36: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
-	18, // 37: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
-	19, // 38: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
-	21, // 39: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
-	22, // 40: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
-	24, // 41: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
-	27, // 42: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
-	29, // 43: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
-	30, // 44: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
-	32, // 45: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
-	5,  // 46: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
-	6,  // 47: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
-	25, // 48: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
-	28, // 49: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
-	14, // 50: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
-	8,  // 51: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
-	9,  // 52: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
-	37, // 53: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
-	38, // 54: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
-	39, // 55: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
-	46, // 56: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
-	42, // 57: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
-	47, // 58: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
-	46, // 59: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
-	48, // 60: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
-	17, // 61: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
-	20, // 62: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
-	45, // 63: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
-	23, // 64: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
-	26, // 65: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
-	31, // 66: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
-	7,  // 67: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
-	11, // 68: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
-	40, // 69: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
-	41, // 70: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
-	33, // 71: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
-	0,  // 72: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
-	1,  // 73: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
-	2,  // 74: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
-	3,  // 75: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
-	4,  // 76: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
-	5,  // 77: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
-	6,  // 78: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
-	8,  // 79: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
-	9,  // 80: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
-	12, // 81: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
-	13, // 82: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
-	14, // 83: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
-	15, // 84: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
-	16, // 85: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
-	18, // 86: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
-	19, // 87: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
-	21, // 88: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
-	22, // 89: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
-	24, // 90: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
-	25, // 91: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
-	27, // 92: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
-	28, // 93: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
-	29, // 94: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
-	30, // 95: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
-	32, // 96: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
-	36, // 97: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
-	40, // 98: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
-	46, // 99: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
-	46, // 100: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
-	46, // 101: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
-	46, // 102: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
-	7,  // 103: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
-	7,  // 104: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
-	11, // 105: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
-	11, // 106: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
-	48, // 107: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
-	48, // 108: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
-	48, // 109: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
-	17, // 110: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
-	17, // 111: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
-	20, // 112: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
-	20, // 113: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
-	45, // 114: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
-	23, // 115: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
-	26, // 116: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
-	26, // 117: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
-	26, // 118: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
-	26, // 119: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
-	31, // 120: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
-	31, // 121: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
-	45, // 122: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
-	97, // [97:123] is the sub-list for method output_type
-	71, // [71:97] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	42,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
+	43,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
+	42,  // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
+	42,  // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
+	42,  // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
+	44,  // 5: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	44,  // 6: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	10,  // 7: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
+	44,  // 8: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
+	10,  // 9: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
+	45,  // 10: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
+	46,  // 11: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
+	47,  // 12: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
+	47,  // 13: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
+	48,  // 14: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
+	47,  // 15: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
+	47,  // 16: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
+	47,  // 17: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
+	47,  // 18: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
+	47,  // 19: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
+	48,  // 20: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
+	44,  // 21: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
+	47,  // 22: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
+	47,  // 23: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
+	47,  // 24: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
+	47,  // 25: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
+	47,  // 26: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
+	44,  // 27: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
+	36,  // 28: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
+	37,  // 29: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
+	1,   // 30: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
+	2,   // 31: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
+	3,   // 32: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
+	4,   // 33: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
+	12,  // 34: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
+	15,  // 35: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
+	17,  // 36: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
+	18,  // 37: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
+	20,  // 38: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
+	21,  // 39: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
+	23,  // 40: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
+	24,  // 41: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
+	26,  // 42: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
+	29,  // 43: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
+	31,  // 44: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
+	32,  // 45: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
+	34,  // 46: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
+	5,   // 47: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
+	6,   // 48: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
+	13,  // 49: tollgate.v1.Request.list_accounts:type_name -> tollgate.v1.ListAccountsRequest
+	27,  // 50: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
+	30,  // 51: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
+	16,  // 52: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
+	8,   // 53: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
+	9,   // 54: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
+	39,  // 55: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
+	40,  // 56: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
+	41,  // 57: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
+	49,  // 58: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
+	44,  // 59: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
+	50,  // 60: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
+	49,  // 61: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
+	45,  // 62: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
+	19,  // 63: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
+	22,  // 64: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
+	48,  // 65: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
+	25,  // 66: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
+	28,  // 67: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
+	33,  // 68: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
+	7,   // 69: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
+	11,  // 70: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
+	14,  // 71: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
+	42,  // 72: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
+	43,  // 73: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
+	35,  // 74: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
+	0,   // 75: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
+	1,   // 76: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
+	2,   // 77: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
+	3,   // 78: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
+	4,   // 79: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
+	5,   // 80: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
+	6,   // 81: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
+	8,   // 82: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
+	9,   // 83: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
+	12,  // 84: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
+	13,  // 85: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
+	15,  // 86: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
+	16,  // 87: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
+	17,  // 88: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
+	18,  // 89: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
+	20,  // 90: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
+	21,  // 91: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
+	23,  // 92: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
+	24,  // 93: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
+	26,  // 94: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
+	27,  // 95: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
+	29,  // 96: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
+	30,  // 97: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
+	31,  // 98: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
+	32,  // 99: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
+	34,  // 100: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
+	38,  // 101: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
+	42,  // 102: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
+	49,  // 103: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
+	49,  // 104: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
+	49,  // 105: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
+	49,  // 106: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
+	7,   // 107: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
+	7,   // 108: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
+	11,  // 109: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
+	11,  // 110: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
+	45,  // 111: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
+	14,  // 112: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
+	45,  // 113: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
+	45,  // 114: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
+	19,  // 115: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
+	19,  // 116: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
+	22,  // 117: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
+	22,  // 118: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
+	48,  // 119: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
+	25,  // 120: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
+	28,  // 121: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
+	28,  // 122: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
+	28,  // 123: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
+	28,  // 124: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
+	33,  // 125: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
+	33,  // 126: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
+	48,  // 127: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
+	101, // [101:128] is the sub-list for method output_type
+	74,  // [74:101] is the sub-list for method input_type
+	74,  // [74:74] is the sub-list for extension type_name
+	74,  // [74:74] is the sub-list for extension extendee
+	0,   // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_clearing_proto_init() }
@@ -3689,9 +3866,9 @@ func file_tollgate_v1_clearing_proto_init() {
 		return
 	}
 	file_tollgate_v1_types_proto_init()
-	file_tollgate_v1_clearing_proto_msgTypes[29].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[30].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[35].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[31].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[32].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[37].OneofWrappers = []any{
 		(*Request_Pay)(nil),
 		(*Request_Vote)(nil),
 		(*Request_Cancel)(nil),
@@ -3711,13 +3888,14 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Request_CheckToken)(nil),
 		(*Request_GetInviters)(nil),
 		(*Request_SetInviters)(nil),
+		(*Request_ListAccounts)(nil),
 		(*Request_Watch)(nil),
 		(*Request_DeletePool)(nil),
 		(*Request_SetControls)(nil),
 		(*Request_GetConfinement)(nil),
 		(*Request_SetConfinement)(nil),
 	}
-	file_tollgate_v1_clearing_proto_msgTypes[38].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[40].OneofWrappers = []any{
 		(*Response_Problem)(nil),
 		(*Response_Payment)(nil),
 		(*Response_Account)(nil),
@@ -3729,6 +3907,7 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Response_Value)(nil),
 		(*Response_Inviters)(nil),
 		(*Response_Confinement)(nil),
+		(*Response_Accounts)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3736,7 +3915,7 @@ func file_tollgate_v1_clearing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_clearing_proto_rawDesc), len(file_tollgate_v1_clearing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

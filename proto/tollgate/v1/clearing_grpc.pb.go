@@ -30,6 +30,7 @@ const (
 	Clearing_GetConfinement_FullMethodName = "/tollgate.v1.Clearing/GetConfinement"
 	Clearing_SetConfinement_FullMethodName = "/tollgate.v1.Clearing/SetConfinement"
 	Clearing_GetAccount_FullMethodName     = "/tollgate.v1.Clearing/GetAccount"
+	Clearing_ListAccounts_FullMethodName   = "/tollgate.v1.Clearing/ListAccounts"
 	Clearing_SetDelegates_FullMethodName   = "/tollgate.v1.Clearing/SetDelegates"
 	Clearing_SetControls_FullMethodName    = "/tollgate.v1.Clearing/SetControls"
 	Clearing_Statement_FullMethodName      = "/tollgate.v1.Clearing/Statement"
@@ -73,6 +74,7 @@ type ClearingClient interface {
 	// was never proposed is recorded as aborted, so that it never can be.
 	Cancel(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*Payment, error)
 	// Status is for operators, and terminals of the proposer's or a voter's member.
+	// Once a payment has committed, it is also for whoever may read one of its accounts.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*Payment, error)
 	// GetInviters and SetInviters read and replace the members that may invite
 	// the caller. Every shard keeps a copy, so they need every shard.
@@ -84,6 +86,8 @@ type ClearingClient interface {
 	SetConfinement(ctx context.Context, in *SetConfinementRequest, opts ...grpc.CallOption) (*Confinement, error)
 	// Reads of an account are for its owner, its delegates and operators.
 	GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error)
+	// ListAccounts pages through those that the caller's member owns, or is a delegate of.
+	ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*AccountPage, error)
 	// SetDelegates is for the account's owner and operators.
 	SetDelegates(ctx context.Context, in *SetDelegatesRequest, opts ...grpc.CallOption) (*Account, error)
 	// SetControls freezes or closes an account, or changes its floor. It is for operators.
@@ -234,6 +238,16 @@ func (c *clearingClient) GetAccount(ctx context.Context, in *GetAccountRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Account)
 	err := c.cc.Invoke(ctx, Clearing_GetAccount_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clearingClient) ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*AccountPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AccountPage)
+	err := c.cc.Invoke(ctx, Clearing_ListAccounts_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -416,6 +430,7 @@ type ClearingServer interface {
 	// was never proposed is recorded as aborted, so that it never can be.
 	Cancel(context.Context, *CancelRequest) (*Payment, error)
 	// Status is for operators, and terminals of the proposer's or a voter's member.
+	// Once a payment has committed, it is also for whoever may read one of its accounts.
 	Status(context.Context, *StatusRequest) (*Payment, error)
 	// GetInviters and SetInviters read and replace the members that may invite
 	// the caller. Every shard keeps a copy, so they need every shard.
@@ -427,6 +442,8 @@ type ClearingServer interface {
 	SetConfinement(context.Context, *SetConfinementRequest) (*Confinement, error)
 	// Reads of an account are for its owner, its delegates and operators.
 	GetAccount(context.Context, *GetAccountRequest) (*Account, error)
+	// ListAccounts pages through those that the caller's member owns, or is a delegate of.
+	ListAccounts(context.Context, *ListAccountsRequest) (*AccountPage, error)
 	// SetDelegates is for the account's owner and operators.
 	SetDelegates(context.Context, *SetDelegatesRequest) (*Account, error)
 	// SetControls freezes or closes an account, or changes its floor. It is for operators.
@@ -502,6 +519,9 @@ func (UnimplementedClearingServer) SetConfinement(context.Context, *SetConfineme
 }
 func (UnimplementedClearingServer) GetAccount(context.Context, *GetAccountRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAccount not implemented")
+}
+func (UnimplementedClearingServer) ListAccounts(context.Context, *ListAccountsRequest) (*AccountPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListAccounts not implemented")
 }
 func (UnimplementedClearingServer) SetDelegates(context.Context, *SetDelegatesRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetDelegates not implemented")
@@ -752,6 +772,24 @@ func _Clearing_GetAccount_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClearingServer).GetAccount(ctx, req.(*GetAccountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Clearing_ListAccounts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListAccountsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).ListAccounts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_ListAccounts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).ListAccounts(ctx, req.(*ListAccountsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1072,6 +1110,10 @@ var Clearing_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetAccount",
 			Handler:    _Clearing_GetAccount_Handler,
+		},
+		{
+			MethodName: "ListAccounts",
+			Handler:    _Clearing_ListAccounts_Handler,
 		},
 		{
 			MethodName: "SetDelegates",

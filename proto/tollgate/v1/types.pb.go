@@ -633,7 +633,13 @@ type Terms struct {
 	// now, then capture with a yes or void with Cancel. The proposer is not invited.
 	VoteLater bool `protobuf:"varint,6,opt,name=vote_later,json=voteLater,proto3" json:"vote_later,omitempty"`
 	// The terminal whose proposal came first. The cluster fills it in, and ignores it in a request.
-	Proposer      *Terminal `protobuf:"bytes,7,opt,name=proposer,proto3" json:"proposer,omitempty"`
+	Proposer *Terminal `protobuf:"bytes,7,opt,name=proposer,proto3" json:"proposer,omitempty"`
+	// Up to 64 bytes of printable text, such as an order's number. Every posting of
+	// the payment carries it. It need not be unique, and prevents no duplicate.
+	Reference string `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The whole id of the payment that this one gives back, in whole or in part. Every
+	// posting carries it. Like the reference, it is the proposer's word: no shard checks it.
+	Refunds       *PaymentId `protobuf:"bytes,9,opt,name=refunds,proto3" json:"refunds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +719,20 @@ func (x *Terms) GetVoteLater() bool {
 func (x *Terms) GetProposer() *Terminal {
 	if x != nil {
 		return x.Proposer
+	}
+	return nil
+}
+
+func (x *Terms) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Terms) GetRefunds() *PaymentId {
+	if x != nil {
+		return x.Refunds
 	}
 	return nil
 }
@@ -1087,7 +1107,10 @@ type Posting struct {
 	PostedAtUs int64  `protobuf:"varint,8,opt,name=posted_at_us,json=postedAtUs,proto3" json:"posted_at_us,omitempty"`
 	// For an opening balance, the number on this shard of the operator's act that
 	// opened the account. Otherwise 0.
-	Act           uint64 `protobuf:"varint,9,opt,name=act,proto3" json:"act,omitempty"`
+	Act uint64 `protobuf:"varint,9,opt,name=act,proto3" json:"act,omitempty"`
+	// From the payment's terms.
+	Reference     string     `protobuf:"bytes,10,opt,name=reference,proto3" json:"reference,omitempty"`
+	Refunds       *PaymentId `protobuf:"bytes,11,opt,name=refunds,proto3" json:"refunds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1183,6 +1206,20 @@ func (x *Posting) GetAct() uint64 {
 		return x.Act
 	}
 	return 0
+}
+
+func (x *Posting) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Posting) GetRefunds() *PaymentId {
+	if x != nil {
+		return x.Refunds
+	}
+	return nil
 }
 
 // A Lease is the right to a resource, or to one slot of a pool, for a time.
@@ -1382,7 +1419,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x05Fence\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12-\n" +
-	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"\x96\x02\n" +
+	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"\xe6\x02\n" +
 	"\x05Terms\x12$\n" +
 	"\x04legs\x18\x01 \x03(\v2\x10.tollgate.v1.LegR\x04legs\x12-\n" +
 	"\x06voters\x18\x02 \x03(\v2\x15.tollgate.v1.TerminalR\x06voters\x12*\n" +
@@ -1391,7 +1428,9 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x04memo\x18\x05 \x01(\tR\x04memo\x12\x1d\n" +
 	"\n" +
 	"vote_later\x18\x06 \x01(\bR\tvoteLater\x121\n" +
-	"\bproposer\x18\a \x01(\v2\x15.tollgate.v1.TerminalR\bproposer\"\x94\x02\n" +
+	"\bproposer\x18\a \x01(\v2\x15.tollgate.v1.TerminalR\bproposer\x12\x1c\n" +
+	"\treference\x18\b \x01(\tR\treference\x120\n" +
+	"\arefunds\x18\t \x01(\v2\x16.tollgate.v1.PaymentIdR\arefunds\"\x94\x02\n" +
 	"\aPayment\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.tollgate.v1.StateR\x05state\x12)\n" +
@@ -1424,7 +1463,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x06frozen\x18\v \x01(\bR\x06frozen\x12\x18\n" +
 	"\aclosing\x18\f \x01(\bR\aclosing\x12\x16\n" +
 	"\x06closed\x18\r \x01(\bR\x06closed\x12)\n" +
-	"\x10controls_version\x18\x0e \x01(\rR\x0fcontrolsVersion\"\x85\x02\n" +
+	"\x10controls_version\x18\x0e \x01(\rR\x0fcontrolsVersion\"\xd5\x02\n" +
 	"\aPosting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x120\n" +
@@ -1435,7 +1474,10 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\abalance\x18\a \x01(\tR\abalance\x12 \n" +
 	"\fposted_at_us\x18\b \x01(\x03R\n" +
 	"postedAtUs\x12\x10\n" +
-	"\x03act\x18\t \x01(\x04R\x03act\"\xb5\x01\n" +
+	"\x03act\x18\t \x01(\x04R\x03act\x12\x1c\n" +
+	"\treference\x18\n" +
+	" \x01(\tR\treference\x120\n" +
+	"\arefunds\x18\v \x01(\v2\x16.tollgate.v1.PaymentIdR\arefunds\"\xb5\x01\n" +
 	"\x05Lease\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12-\n" +
 	"\x06holder\x18\x02 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\x12\x14\n" +
@@ -1540,23 +1582,25 @@ var file_tollgate_v1_types_proto_depIdxs = []int32{
 	3,  // 5: tollgate.v1.Terms.voters:type_name -> tollgate.v1.Terminal
 	7,  // 6: tollgate.v1.Terms.fences:type_name -> tollgate.v1.Fence
 	3,  // 7: tollgate.v1.Terms.proposer:type_name -> tollgate.v1.Terminal
-	4,  // 8: tollgate.v1.Payment.id:type_name -> tollgate.v1.PaymentId
-	0,  // 9: tollgate.v1.Payment.state:type_name -> tollgate.v1.State
-	2,  // 10: tollgate.v1.Payment.reason:type_name -> tollgate.v1.Code
-	3,  // 11: tollgate.v1.Payment.culprit:type_name -> tollgate.v1.Terminal
-	10, // 12: tollgate.v1.Payment.detail:type_name -> tollgate.v1.PaymentDetail
-	8,  // 13: tollgate.v1.PaymentDetail.terms:type_name -> tollgate.v1.Terms
-	3,  // 14: tollgate.v1.PaymentDetail.awaited_voters:type_name -> tollgate.v1.Terminal
-	4,  // 15: tollgate.v1.Posting.payment:type_name -> tollgate.v1.PaymentId
-	6,  // 16: tollgate.v1.Lease.resource:type_name -> tollgate.v1.Resource
-	3,  // 17: tollgate.v1.Lease.holder:type_name -> tollgate.v1.Terminal
-	1,  // 18: tollgate.v1.Problem.fate:type_name -> tollgate.v1.Fate
-	2,  // 19: tollgate.v1.Problem.code:type_name -> tollgate.v1.Code
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	4,  // 8: tollgate.v1.Terms.refunds:type_name -> tollgate.v1.PaymentId
+	4,  // 9: tollgate.v1.Payment.id:type_name -> tollgate.v1.PaymentId
+	0,  // 10: tollgate.v1.Payment.state:type_name -> tollgate.v1.State
+	2,  // 11: tollgate.v1.Payment.reason:type_name -> tollgate.v1.Code
+	3,  // 12: tollgate.v1.Payment.culprit:type_name -> tollgate.v1.Terminal
+	10, // 13: tollgate.v1.Payment.detail:type_name -> tollgate.v1.PaymentDetail
+	8,  // 14: tollgate.v1.PaymentDetail.terms:type_name -> tollgate.v1.Terms
+	3,  // 15: tollgate.v1.PaymentDetail.awaited_voters:type_name -> tollgate.v1.Terminal
+	4,  // 16: tollgate.v1.Posting.payment:type_name -> tollgate.v1.PaymentId
+	4,  // 17: tollgate.v1.Posting.refunds:type_name -> tollgate.v1.PaymentId
+	6,  // 18: tollgate.v1.Lease.resource:type_name -> tollgate.v1.Resource
+	3,  // 19: tollgate.v1.Lease.holder:type_name -> tollgate.v1.Terminal
+	1,  // 20: tollgate.v1.Problem.fate:type_name -> tollgate.v1.Fate
+	2,  // 21: tollgate.v1.Problem.code:type_name -> tollgate.v1.Code
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_types_proto_init() }

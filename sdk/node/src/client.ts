@@ -5,13 +5,14 @@ import { checkConsent, type Consent } from "./consent.js";
 import type { RequestBody } from "./core/call.js";
 import type { Credentials } from "./credentials.js";
 import { TollgateError } from "./errors.js";
-import type { Confinement, Invitation, Inviters, PostingPage, ResourceState, Value } from "./gen/tollgate/v1/clearing_pb.js";
+import type { AccountPage, Confinement, Invitation, Inviters, PostingPage, ResourceState, Value } from "./gen/tollgate/v1/clearing_pb.js";
 import {
   type Account,
   Code,
   type Payment,
   type PaymentId,
   PaymentIdSchema,
+  type Posting,
   type Terminal,
   TermsSchema,
 } from "./gen/tollgate/v1/types_pb.js";
@@ -178,6 +179,26 @@ export class Client {
 
   account(account: bigint, signal?: AbortSignal): Promise<Account> {
     return this.call({ case: "getAccount", value: { account } }, signal);
+  }
+
+  /** Yields the accounts that a member owns or is a delegate of. Zero means the caller's member or, for an operator, every account. */
+  async *accounts(member = 0, signal?: AbortSignal): AsyncGenerator<Account> {
+    for (let cursor = "", more = true; more; ) {
+      const page = await this.call<AccountPage>({ case: "listAccounts", value: { member, cursor } }, signal);
+      ({ cursor, more } = page);
+      yield* page.accounts;
+    }
+  }
+
+  /** Yields an account's postings that have a reference, newest first. The cluster looks through the statement, so give dates if the account is busy. */
+  async *find(account: bigint, reference: string, { from, until, signal }: Omit<StatementOptions, "cursor" | "limit"> = {}): AsyncGenerator<Posting> {
+    if (reference === "") throw new TollgateError(Code.MALFORMED, false, "the reference is empty: give the one to look for");
+    for (let cursor = "", more = true; more; ) {
+      const value = { account, reference, cursor, fromUs: dateBound(from), untilUs: dateBound(until) };
+      const page = await this.call<PostingPage>({ case: "statement", value }, signal);
+      ({ cursor, more } = page);
+      yield* page.postings;
+    }
   }
 
   /** Reads a page of an account's postings, newest first. A page may be empty and still say `more`. */

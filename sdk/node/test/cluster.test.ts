@@ -8,7 +8,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fromBinary } from "@bufbuild/protobuf";
 import { Connection } from "../src/connection.js";
-import { Client, Code, type Config, type Consent, formatId, loadCredentials, parseId, type Payment, RequestSchema, State, type TermsInit, transfer } from "../src/index.js";
+import { Client, Code, type Config, type Consent, formatId, loadCredentials, parseId, type Payment, RequestSchema, sameId, State, type TermsInit, transfer } from "../src/index.js";
 
 const cluster: { dir: string; foreign: string; servers: string[]; pids: number[] } = JSON.parse(process.env.TEST_CLUSTER!);
 
@@ -29,6 +29,12 @@ async function connect(t: TestContext, terminal: string, config: Partial<Config>
   const client = await Client.connect({ servers: cluster.servers, credentials, ...config });
   t.after(() => client.close());
   return client;
+}
+
+async function all<T>(items: AsyncIterable<T>): Promise<T[]> {
+  const found = [];
+  for await (const item of items) found.push(item);
+  return found;
 }
 
 function deferred<T>() {
@@ -202,6 +208,31 @@ test("authorise, then capture", async (t) => {
   const id = client.newId(ownPayment);
   assert.equal((await client.propose(id, { ...ownPayment, voteLater: true })).state, State.PENDING);
   assert.equal((await client.capture(id)).state, State.COMMITTED);
+});
+
+test("two terminals of a member send one id, and it is one payment", async (t) => {
+  const [first, second] = [await connect(t, "1.1"), await connect(t, "1.2")];
+  const terms = { ...ownPayment, reference: "sent twice" };
+  const id = first.newId(terms);
+  const relabelled = { ...id, proposer: second.self };
+  const [one, other] = await Promise.all([first.pay(id, terms), second.pay(relabelled, terms)]);
+  assert.deepEqual(one, other);
+  assert.ok(sameId(one.id!, id) && sameId(one.id!, relabelled) && !sameId(id, first.newId(terms)));
+  assert.equal((await all(first.find(1n, "sent twice"))).length, 1);
+});
+
+test("a payee finds a payment by its reference, reads it and refunds it", async (t) => {
+  const [payer, shop] = [await connect(t, "1.1"), await connect(t, "2.1")];
+  const terms = { ...ownPayment, reference: "order 7" };
+  const paid = await payer.pay(payer.newId(terms), terms);
+  const [account, ...others] = await all(shop.accounts());
+  assert.deepEqual([account.id, others], [2n, []]);
+  const [received] = await all(shop.find(account.id, "order 7"));
+  assert.deepEqual((await shop.status(received.payment!)).detail!.terms!.proposer, payer.self);
+
+  const refund = { ...transfer(2n, 1n, 1n, "EUR"), reference: "order 7", refunds: received.payment };
+  await shop.pay(shop.newId(refund), refund);
+  assert.deepEqual((await all(payer.find(1n, "order 7"))).map((p) => p.refunds), [paid.id, undefined]);
 });
 
 test("a lease renews itself, excludes, hands over and fences", async (t) => {

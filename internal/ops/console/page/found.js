@@ -18,6 +18,8 @@ function payment(p) {
       ['Proposer', terms?.proposer && terminal(terms.proposer)],
       ['Reason', state === 'aborted' && words(p.reason) + about],
       ['Waits for', state === 'pending' && awaited(detail)],
+      ['Reference', terms?.reference && quoted(terms.reference)],
+      ['Refunds', terms?.refunds && paymentLink(terms.refunds)],
       ['Memo', terms?.memo && quoted(terms.memo)],
       ['Further voters', terms?.voters.map(terminal).join(', ')],
       ['Fences', terms?.fences.map(f => html('div', {}, quoted(resource(f.resource)), ` with token ${f.token}`))],
@@ -63,8 +65,9 @@ function account({account: a, statement, member}) {
       ['Incoming', money(a.incoming)],
       ['Floor', money(a.floor)],
     ]),
-    table(['Posted', 'Payment', 'Amount', 'Balance'],
-      statement.postings.map(p => [clock(p.posted_at_us), p.payment ? paymentLink(p.payment) : 'opening balance', money(p.amount), money(p.balance)]),
+    table(['Posted', 'Payment', 'Reference', 'Amount', 'Balance'],
+      statement.postings.map(p => [clock(p.posted_at_us), p.payment ? paymentLink(p.payment) : 'opening balance',
+        p.reference ? quoted(p.reference) : '', money(p.amount), money(p.balance)]),
       'No postings yet.'),
   ];
 }

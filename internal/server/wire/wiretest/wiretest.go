@@ -22,8 +22,9 @@ func Parse[M proto.Message](m M, text string) M {
 const (
 	GoodID        = `id {anchor: 1 time: 1 key: "0123456789abcdef"}`
 	UnfencedTerms = `legs {account: 1 amount: -5 currency: "EUR" signer {member: 2 number: 1}} legs {account: 2 amount: 5 currency: "EUR"}
-		voters {member: 3 number: 4} vote_timeout_ms: 70 memo: "m" vote_later: true`
-	FullTerms = UnfencedTerms + ` fences {resource {owner: 1 name: "a"} token: 9 holder {member: 1 number: 1}}`
+		voters {member: 3 number: 4} vote_timeout_ms: 70 memo: "m" vote_later: true reference: "r"`
+	FullTerms = UnfencedTerms + ` fences {resource {owner: 1 name: "a"} token: 9 holder {member: 1 number: 1}}
+		refunds {proposer {member: 5 number: 6} anchor: 2 time: 3 key: "fedcba9876543210"}`
 )
 
 // BadRequests are refused with Code, and a message that contains Says.
@@ -43,6 +44,14 @@ var BadRequests = []struct {
 	{`status {id {anchor: 1 key: "0123456789abcdef"}}`, pb.Code_CODE_MALFORMED, "no time"},
 	{`status {id {key: "0123456789abcdef"}}`, pb.Code_CODE_MALFORMED, "no anchor"},
 	{`statement {account: 1 cursor: "-1"}`, pb.Code_CODE_MALFORMED, "cursor"},
+	{`pay {` + GoodID + ` terms {legs {} legs {} reference: "` + strings.Repeat("r", 65) + `"}}`, pb.Code_CODE_TOO_LARGE, "a reference of 65 bytes"},
+	{`pay {` + GoodID + ` terms {legs {} legs {} reference: "a\tb"}}`, pb.Code_CODE_MALFORMED, "cannot be printed"},
+	{`pay {` + GoodID + ` terms {legs {} legs {} refunds {key: "short"}}}`, pb.Code_CODE_MALFORMED, "refunded payment's id"},
+	{`pay {` + GoodID + ` terms {legs {} legs {} refunds {anchor: 1 time: 1 key: "0123456789abcdef"}}}`, pb.Code_CODE_MALFORMED, "refunded payment's id"},
+	{`cancel {id {proposer {member: 1} anchor: 1 time: 1 key: "0123456789abcdef"}}`, pb.Code_CODE_MALFORMED, "number 0"},
+	{`statement {account: 1 reference: "a\tb"}`, pb.Code_CODE_MALFORMED, "cannot be printed"},
+	{`list_accounts {cursor: "4.0"}`, pb.Code_CODE_MALFORMED, "cursor"},
+	{`list_accounts {member: 77}`, pb.Code_CODE_NOT_PERMITTED, "another member's"},
 	{`feed {cursor: "AQQAAAAA"}`, pb.Code_CODE_MALFORMED, "cursor"}, // it begins at shard 4
 	{`feed {cursor: "AQAAAA"}`, pb.Code_CODE_MALFORMED, "cursor"},   // of a cluster of two shards
 	{`acquire {ticket: 1}`, pb.Code_CODE_MALFORMED, "a resource is"},

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/clearing.proto.
  */
 export const file_tollgate_v1_clearing: GenFile = /*@__PURE__*/
-  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiHgoMTmV3SWRSZXF1ZXN0Eg4KBmFuY2hvchgBIAEoBCJhCgpQYXlSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDAoEd2FpdBgDIAEoCCJcCgtWb3RlUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZkaWdlc3QYAiABKAwSCwoDeWVzGAMgASgIEgwKBHdhaXQYBCABKAgiMwoNQ2FuY2VsUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZCJRCg1TdGF0dXNSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEgwKBHdhaXQYAiABKAgSDgoGZGV0YWlsGAMgASgIIhQKEkdldEludml0ZXJzUmVxdWVzdCI3ChJTZXRJbnZpdGVyc1JlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIQCghyZXBsYWNlcxgCIAEoDSI9CghJbnZpdGVycxIPCgdtZW1iZXJzGAEgAygNEg8KB3ZlcnNpb24YAiABKA0SDwoHcGFydGlhbBgDIAEoCCJAChVHZXRDb25maW5lbWVudFJlcXVlc3QSJwoIdGVybWluYWwYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbCKDAQoVU2V0Q29uZmluZW1lbnRSZXF1ZXN0EicKCHRlcm1pbmFsGAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwSLwoMcmVzdHJpY3Rpb25zGAIgASgLMhkudG9sbGdhdGUudjEuUmVzdHJpY3Rpb25zEhAKCHJlcGxhY2VzGAMgASgEImoKDFJlc3RyaWN0aW9ucxIRCglzdXNwZW5kZWQYASABKAgSFAoMcmVjZWl2ZV9vbmx5GAIgASgIEhAKCGFjY291bnRzGAMgAygEEg0KBWxpbWl0GAQgASgSEhAKCGN1cnJlbmN5GAUgASgJIqABCgtDb25maW5lbWVudBInCgh0ZXJtaW5hbBgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEi8KDHJlc3RyaWN0aW9ucxgCIAEoCzIZLnRvbGxnYXRlLnYxLlJlc3RyaWN0aW9ucxIPCgd2ZXJzaW9uGAMgASgEEg8KB3BhcnRpYWwYBCABKAgSFQoNc2lsZW50X3NoYXJkcxgFIAMoDSIkChFHZXRBY2NvdW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEIksKE1NldERlbGVnYXRlc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIRCglkZWxlZ2F0ZXMYAiADKA0SEAoIcmVwbGFjZXMYAyABKA0iZwoSU2V0Q29udHJvbHNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSDgoGZnJvemVuGAIgASgIEg8KB2Nsb3NpbmcYAyABKAgSDQoFZmxvb3IYBCABKBISEAoIcmVwbGFjZXMYBSABKA0iZQoQU3RhdGVtZW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg4KBmN1cnNvchgCIAEoCRINCgVsaW1pdBgDIAEoDRIPCgdmcm9tX3VzGAQgASgDEhAKCHVudGlsX3VzGAUgASgDIjoKC0ZlZWRSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRINCgVsaW1pdBgCIAEoDRIMCgR3YWl0GAMgASgIIlMKC1Bvc3RpbmdQYWdlEiYKCHBvc3RpbmdzGAEgAygLMhQudG9sbGdhdGUudjEuUG9zdGluZxIOCgZjdXJzb3IYAiABKAkSDAoEbW9yZRgDIAEoCCKAAQoOQWNxdWlyZVJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIOCgZ0aWNrZXQYAiABKAQSDgoGdHRsX21zGAMgASgNEhUKDXdhaXRfbGltaXRfbXMYBCABKA0SDgoGc2VyaWFsGAUgASgEIlUKDEF3YWl0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIMCgR3YWl0GAMgASgIIj8KCFN0YW5kaW5nEiEKBWxlYXNlGAEgASgLMhIudG9sbGdhdGUudjEuTGVhc2USEAoIcG9zaXRpb24YAiABKA0iVgoMUmVuZXdSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdHRsX21zGAMgASgNImgKDlJlbGVhc2VSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdGlja2V0GAMgASgEEg4KBnNlcmlhbBgEIAEoBCIZCghSZWxlYXNlZBINCgVlbmRlZBgBIAEoCCI5Cg5JbnNwZWN0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlInEKDFdhdGNoUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEhQKDG5ld2VzdF90b2tlbhgCIAEoBBIUCgxob2xkZXJfY291bnQYAyABKA0SDAoEd2FpdBgEIAEoCCK7AgoNUmVzb3VyY2VTdGF0ZRInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXNsb3RzGAIgASgNEhMKC3NoYXJlZF93aXRoGAMgAygNEiMKB2hvbGRlcnMYBCADKAsyEi50b2xsZ2F0ZS52MS5MZWFzZRImCgd3YWl0ZXJzGAUgAygLMhUudG9sbGdhdGUudjEuVGVybWluYWwSFAoMaG9sZGVyX2NvdW50GAYgASgNEhQKDHdhaXRlcl9jb3VudBgHIAEoDRIQCghkcmFpbmluZxgIIAEoDRIWCg5ibG9ja2VkX2RlYml0cxgJIAEoDRIPCgd2ZXJzaW9uGAogASgNEhMKC21heF9ob2xkX21zGAsgASgNEhQKDG5ld2VzdF90b2tlbhgMIAEoBCKIAQoSRGVjbGFyZVBvb2xSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SEAoIcmVwbGFjZXMYBCABKA0SEwoLbWF4X2hvbGRfbXMYBSABKA0iTgoRRGVsZXRlUG9vbFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIQCghyZXBsYWNlcxgCIAEoDSKPAQoKUHV0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEg8KB3ZlcnNpb24YAyABKAQSDAoEZGF0YRgEIAEoDBIRCgRzbG90GAUgASgNSACIAQESDgoGZGVsZXRlGAYgASgIQgcKBV9zbG90IlEKCkdldFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIRCgRzbG90GAIgASgNSACIAQFCBwoFX3Nsb3QiRgoFVmFsdWUSDwoHdmVyc2lvbhgBIAEoBBINCgV0b2tlbhgCIAEoBBIMCgRkYXRhGAMgASgMEg8KB2RlbGV0ZWQYBCABKAgicgoRQ2hlY2tUb2tlblJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIlCgZob2xkZXIYAyABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbCJYCgtDbGllbnRCYXRjaBIhCgVoZWxsbxgBIAEoCzISLnRvbGxnYXRlLnYxLkhlbGxvEiYKCHJlcXVlc3RzGAIgAygLMhQudG9sbGdhdGUudjEuUmVxdWVzdCIsCgVIZWxsbxIOCgZsaXN0ZW4YASABKAgSEwoLc3RhbmRieV9mb3IYAiABKA0i0AkKB1JlcXVlc3QSCwoDdGFnGAEgASgEEiYKA3BheRgCIAEoCzIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3RIABIoCgR2b3RlGAMgASgLMhgudG9sbGdhdGUudjEuVm90ZVJlcXVlc3RIABIsCgZjYW5jZWwYBCABKAsyGi50b2xsZ2F0ZS52MS5DYW5jZWxSZXF1ZXN0SAASLAoGc3RhdHVzGAUgASgLMhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdEgAEjUKC2dldF9hY2NvdW50GAYgASgLMh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3RIABI5Cg1zZXRfZGVsZWdhdGVzGAcgASgLMiAudG9sbGdhdGUudjEuU2V0RGVsZWdhdGVzUmVxdWVzdEgAEjIKCXN0YXRlbWVudBgIIAEoCzIdLnRvbGxnYXRlLnYxLlN0YXRlbWVudFJlcXVlc3RIABIoCgRmZWVkGAkgASgLMhgudG9sbGdhdGUudjEuRmVlZFJlcXVlc3RIABIuCgdhY3F1aXJlGAogASgLMhsudG9sbGdhdGUudjEuQWNxdWlyZVJlcXVlc3RIABIqCgVhd2FpdBgLIAEoCzIZLnRvbGxnYXRlLnYxLkF3YWl0UmVxdWVzdEgAEioKBXJlbmV3GAwgASgLMhkudG9sbGdhdGUudjEuUmVuZXdSZXF1ZXN0SAASLgoHcmVsZWFzZRgNIAEoCzIbLnRvbGxnYXRlLnYxLlJlbGVhc2VSZXF1ZXN0SAASLgoHaW5zcGVjdBgOIAEoCzIbLnRvbGxnYXRlLnYxLkluc3BlY3RSZXF1ZXN0SAASNwoMZGVjbGFyZV9wb29sGA8gASgLMh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0SAASJgoDcHV0GBAgASgLMhcudG9sbGdhdGUudjEuUHV0UmVxdWVzdEgAEiYKA2dldBgRIAEoCzIXLnRvbGxnYXRlLnYxLkdldFJlcXVlc3RIABI1CgtjaGVja190b2tlbhgSIAEoCzIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0SAASNwoMZ2V0X2ludml0ZXJzGBMgASgLMh8udG9sbGdhdGUudjEuR2V0SW52aXRlcnNSZXF1ZXN0SAASNwoMc2V0X2ludml0ZXJzGBQgASgLMh8udG9sbGdhdGUudjEuU2V0SW52aXRlcnNSZXF1ZXN0SAASKgoFd2F0Y2gYKCABKAsyGS50b2xsZ2F0ZS52MS5XYXRjaFJlcXVlc3RIABI1CgtkZWxldGVfcG9vbBgpIAEoCzIeLnRvbGxnYXRlLnYxLkRlbGV0ZVBvb2xSZXF1ZXN0SAASNwoMc2V0X2NvbnRyb2xzGB4gASgLMh8udG9sbGdhdGUudjEuU2V0Q29udHJvbHNSZXF1ZXN0SAASPQoPZ2V0X2NvbmZpbmVtZW50GB8gASgLMiIudG9sbGdhdGUudjEuR2V0Q29uZmluZW1lbnRSZXF1ZXN0SAASPQoPc2V0X2NvbmZpbmVtZW50GCAgASgLMiIudG9sbGdhdGUudjEuU2V0Q29uZmluZW1lbnRSZXF1ZXN0SABCBgoEYm9keSL0AQoLU2VydmVyQmF0Y2gSJQoHd2VsY29tZRgBIAEoCzIULnRvbGxnYXRlLnYxLldlbGNvbWUSKAoJcmVzcG9uc2VzGAIgAygLMhUudG9sbGdhdGUudjEuUmVzcG9uc2USLAoLaW52aXRhdGlvbnMYAyADKAsyFy50b2xsZ2F0ZS52MS5JbnZpdGF0aW9uEiYKCG91dGNvbWVzGAQgAygLMhQudG9sbGdhdGUudjEuUGF5bWVudBINCgVsZWF2ZRgFIAEoCBIRCgl0YWtlX292ZXIYBiABKAgSDgoGd2luZG93GAcgASgNEgwKBHRpbWUYCCABKAQicQoHV2VsY29tZRIiCgN5b3UYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIOCgZzZXJ2ZXIYAiABKA0SDwoHc2VydmVycxgDIAMoCRIPCgdsZWFkZXJzGAQgAygNEhAKCHN0YW5kYnlzGAUgAygNIoIECghSZXNwb25zZRILCgN0YWcYASABKAQSJwoHcHJvYmxlbRgCIAEoCzIULnRvbGxnYXRlLnYxLlByb2JsZW1IABInCgdwYXltZW50GAMgASgLMhQudG9sbGdhdGUudjEuUGF5bWVudEgAEicKB2FjY291bnQYBCABKAsyFC50b2xsZ2F0ZS52MS5BY2NvdW50SAASLAoIcG9zdGluZ3MYBSABKAsyGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZUgAEikKCHN0YW5kaW5nGAYgASgLMhUudG9sbGdhdGUudjEuU3RhbmRpbmdIABIjCgVsZWFzZRgHIAEoCzISLnRvbGxnYXRlLnYxLkxlYXNlSAASKQoIcmVsZWFzZWQYCCABKAsyFS50b2xsZ2F0ZS52MS5SZWxlYXNlZEgAEi4KCHJlc291cmNlGAkgASgLMhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZUgAEiMKBXZhbHVlGAogASgLMhIudG9sbGdhdGUudjEuVmFsdWVIABIpCghpbnZpdGVycxgLIAEoCzIVLnRvbGxnYXRlLnYxLkludml0ZXJzSAASLwoLY29uZmluZW1lbnQYHiABKAsyGC50b2xsZ2F0ZS52MS5Db25maW5lbWVudEgAEgwKBG1vcmUYDyABKAhCBgoEYm9keSJ5CgpJbnZpdGF0aW9uEiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDgoGZGlnZXN0GAMgASgMEhQKDHJlbWFpbmluZ19tcxgEIAEoDTKmDQoIQ2xlYXJpbmcSQQoHQ29ubmVjdBIYLnRvbGxnYXRlLnYxLkNsaWVudEJhdGNoGhgudG9sbGdhdGUudjEuU2VydmVyQmF0Y2goATABEjoKBU5ld0lkEhkudG9sbGdhdGUudjEuTmV3SWRSZXF1ZXN0GhYudG9sbGdhdGUudjEuUGF5bWVudElkEjQKA1BheRIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjYKBFZvdGUSGC50b2xsZ2F0ZS52MS5Wb3RlUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGQ2FuY2VsEhoudG9sbGdhdGUudjEuQ2FuY2VsUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGU3RhdHVzEhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSRQoLR2V0SW52aXRlcnMSHy50b2xsZ2F0ZS52MS5HZXRJbnZpdGVyc1JlcXVlc3QaFS50b2xsZ2F0ZS52MS5JbnZpdGVycxJFCgtTZXRJbnZpdGVycxIfLnRvbGxnYXRlLnYxLlNldEludml0ZXJzUmVxdWVzdBoVLnRvbGxnYXRlLnYxLkludml0ZXJzEk4KDkdldENvbmZpbmVtZW50EiIudG9sbGdhdGUudjEuR2V0Q29uZmluZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuQ29uZmluZW1lbnQSTgoOU2V0Q29uZmluZW1lbnQSIi50b2xsZ2F0ZS52MS5TZXRDb25maW5lbWVudFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Db25maW5lbWVudBJCCgpHZXRBY2NvdW50Eh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkYKDFNldERlbGVnYXRlcxIgLnRvbGxnYXRlLnYxLlNldERlbGVnYXRlc1JlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkQKC1NldENvbnRyb2xzEh8udG9sbGdhdGUudjEuU2V0Q29udHJvbHNSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJECglTdGF0ZW1lbnQSHS50b2xsZ2F0ZS52MS5TdGF0ZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2USOgoERmVlZBIYLnRvbGxnYXRlLnYxLkZlZWRSZXF1ZXN0GhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2USPQoHQWNxdWlyZRIbLnRvbGxnYXRlLnYxLkFjcXVpcmVSZXF1ZXN0GhUudG9sbGdhdGUudjEuU3RhbmRpbmcSOQoFQXdhaXQSGS50b2xsZ2F0ZS52MS5Bd2FpdFJlcXVlc3QaFS50b2xsZ2F0ZS52MS5TdGFuZGluZxI2CgVSZW5ldxIZLnRvbGxnYXRlLnYxLlJlbmV3UmVxdWVzdBoSLnRvbGxnYXRlLnYxLkxlYXNlEj0KB1JlbGVhc2USGy50b2xsZ2F0ZS52MS5SZWxlYXNlUmVxdWVzdBoVLnRvbGxnYXRlLnYxLlJlbGVhc2VkEkIKB0luc3BlY3QSGy50b2xsZ2F0ZS52MS5JbnNwZWN0UmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSPgoFV2F0Y2gSGS50b2xsZ2F0ZS52MS5XYXRjaFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEkoKC0RlY2xhcmVQb29sEh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRJICgpEZWxldGVQb29sEh4udG9sbGdhdGUudjEuRGVsZXRlUG9vbFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEjIKA1B1dBIXLnRvbGxnYXRlLnYxLlB1dFJlcXVlc3QaEi50b2xsZ2F0ZS52MS5WYWx1ZRIyCgNHZXQSFy50b2xsZ2F0ZS52MS5HZXRSZXF1ZXN0GhIudG9sbGdhdGUudjEuVmFsdWUSQAoKQ2hlY2tUb2tlbhIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0GhIudG9sbGdhdGUudjEuTGVhc2VCRFpCZ2l0aHViLmNvbS90b2xsZ2F0ZS1jbGVhcmluZy90b2xsZ2F0ZS9wcm90by90b2xsZ2F0ZS92MTt0b2xsZ2F0ZXYxYgZwcm90bzM", [file_tollgate_v1_types]);
+  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiHgoMTmV3SWRSZXF1ZXN0Eg4KBmFuY2hvchgBIAEoBCJhCgpQYXlSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDAoEd2FpdBgDIAEoCCJcCgtWb3RlUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZkaWdlc3QYAiABKAwSCwoDeWVzGAMgASgIEgwKBHdhaXQYBCABKAgiMwoNQ2FuY2VsUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZCJRCg1TdGF0dXNSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEgwKBHdhaXQYAiABKAgSDgoGZGV0YWlsGAMgASgIIhQKEkdldEludml0ZXJzUmVxdWVzdCI3ChJTZXRJbnZpdGVyc1JlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIQCghyZXBsYWNlcxgCIAEoDSI9CghJbnZpdGVycxIPCgdtZW1iZXJzGAEgAygNEg8KB3ZlcnNpb24YAiABKA0SDwoHcGFydGlhbBgDIAEoCCJAChVHZXRDb25maW5lbWVudFJlcXVlc3QSJwoIdGVybWluYWwYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbCKDAQoVU2V0Q29uZmluZW1lbnRSZXF1ZXN0EicKCHRlcm1pbmFsGAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwSLwoMcmVzdHJpY3Rpb25zGAIgASgLMhkudG9sbGdhdGUudjEuUmVzdHJpY3Rpb25zEhAKCHJlcGxhY2VzGAMgASgEImoKDFJlc3RyaWN0aW9ucxIRCglzdXNwZW5kZWQYASABKAgSFAoMcmVjZWl2ZV9vbmx5GAIgASgIEhAKCGFjY291bnRzGAMgAygEEg0KBWxpbWl0GAQgASgSEhAKCGN1cnJlbmN5GAUgASgJIqABCgtDb25maW5lbWVudBInCgh0ZXJtaW5hbBgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEi8KDHJlc3RyaWN0aW9ucxgCIAEoCzIZLnRvbGxnYXRlLnYxLlJlc3RyaWN0aW9ucxIPCgd2ZXJzaW9uGAMgASgEEg8KB3BhcnRpYWwYBCABKAgSFQoNc2lsZW50X3NoYXJkcxgFIAMoDSIkChFHZXRBY2NvdW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEIjUKE0xpc3RBY2NvdW50c1JlcXVlc3QSDgoGY3Vyc29yGAEgASgJEg4KBm1lbWJlchgCIAEoDSJTCgtBY2NvdW50UGFnZRImCghhY2NvdW50cxgBIAMoCzIULnRvbGxnYXRlLnYxLkFjY291bnQSDgoGY3Vyc29yGAIgASgJEgwKBG1vcmUYAyABKAgiSwoTU2V0RGVsZWdhdGVzUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEhEKCWRlbGVnYXRlcxgCIAMoDRIQCghyZXBsYWNlcxgDIAEoDSJnChJTZXRDb250cm9sc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIOCgZmcm96ZW4YAiABKAgSDwoHY2xvc2luZxgDIAEoCBINCgVmbG9vchgEIAEoEhIQCghyZXBsYWNlcxgFIAEoDSJ4ChBTdGF0ZW1lbnRSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSDgoGY3Vyc29yGAIgASgJEg0KBWxpbWl0GAMgASgNEg8KB2Zyb21fdXMYBCABKAMSEAoIdW50aWxfdXMYBSABKAMSEQoJcmVmZXJlbmNlGAYgASgJIjoKC0ZlZWRSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRINCgVsaW1pdBgCIAEoDRIMCgR3YWl0GAMgASgIIlMKC1Bvc3RpbmdQYWdlEiYKCHBvc3RpbmdzGAEgAygLMhQudG9sbGdhdGUudjEuUG9zdGluZxIOCgZjdXJzb3IYAiABKAkSDAoEbW9yZRgDIAEoCCKAAQoOQWNxdWlyZVJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIOCgZ0aWNrZXQYAiABKAQSDgoGdHRsX21zGAMgASgNEhUKDXdhaXRfbGltaXRfbXMYBCABKA0SDgoGc2VyaWFsGAUgASgEIlUKDEF3YWl0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIMCgR3YWl0GAMgASgIIj8KCFN0YW5kaW5nEiEKBWxlYXNlGAEgASgLMhIudG9sbGdhdGUudjEuTGVhc2USEAoIcG9zaXRpb24YAiABKA0iVgoMUmVuZXdSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdHRsX21zGAMgASgNImgKDlJlbGVhc2VSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdGlja2V0GAMgASgEEg4KBnNlcmlhbBgEIAEoBCIZCghSZWxlYXNlZBINCgVlbmRlZBgBIAEoCCI5Cg5JbnNwZWN0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlInEKDFdhdGNoUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEhQKDG5ld2VzdF90b2tlbhgCIAEoBBIUCgxob2xkZXJfY291bnQYAyABKA0SDAoEd2FpdBgEIAEoCCK7AgoNUmVzb3VyY2VTdGF0ZRInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXNsb3RzGAIgASgNEhMKC3NoYXJlZF93aXRoGAMgAygNEiMKB2hvbGRlcnMYBCADKAsyEi50b2xsZ2F0ZS52MS5MZWFzZRImCgd3YWl0ZXJzGAUgAygLMhUudG9sbGdhdGUudjEuVGVybWluYWwSFAoMaG9sZGVyX2NvdW50GAYgASgNEhQKDHdhaXRlcl9jb3VudBgHIAEoDRIQCghkcmFpbmluZxgIIAEoDRIWCg5ibG9ja2VkX2RlYml0cxgJIAEoDRIPCgd2ZXJzaW9uGAogASgNEhMKC21heF9ob2xkX21zGAsgASgNEhQKDG5ld2VzdF90b2tlbhgMIAEoBCKIAQoSRGVjbGFyZVBvb2xSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SEAoIcmVwbGFjZXMYBCABKA0SEwoLbWF4X2hvbGRfbXMYBSABKA0iTgoRRGVsZXRlUG9vbFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIQCghyZXBsYWNlcxgCIAEoDSKPAQoKUHV0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEg8KB3ZlcnNpb24YAyABKAQSDAoEZGF0YRgEIAEoDBIRCgRzbG90GAUgASgNSACIAQESDgoGZGVsZXRlGAYgASgIQgcKBV9zbG90IlEKCkdldFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIRCgRzbG90GAIgASgNSACIAQFCBwoFX3Nsb3QiRgoFVmFsdWUSDwoHdmVyc2lvbhgBIAEoBBINCgV0b2tlbhgCIAEoBBIMCgRkYXRhGAMgASgMEg8KB2RlbGV0ZWQYBCABKAgicgoRQ2hlY2tUb2tlblJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIlCgZob2xkZXIYAyABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbCJYCgtDbGllbnRCYXRjaBIhCgVoZWxsbxgBIAEoCzISLnRvbGxnYXRlLnYxLkhlbGxvEiYKCHJlcXVlc3RzGAIgAygLMhQudG9sbGdhdGUudjEuUmVxdWVzdCIsCgVIZWxsbxIOCgZsaXN0ZW4YASABKAgSEwoLc3RhbmRieV9mb3IYAiABKA0iiwoKB1JlcXVlc3QSCwoDdGFnGAEgASgEEiYKA3BheRgCIAEoCzIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3RIABIoCgR2b3RlGAMgASgLMhgudG9sbGdhdGUudjEuVm90ZVJlcXVlc3RIABIsCgZjYW5jZWwYBCABKAsyGi50b2xsZ2F0ZS52MS5DYW5jZWxSZXF1ZXN0SAASLAoGc3RhdHVzGAUgASgLMhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdEgAEjUKC2dldF9hY2NvdW50GAYgASgLMh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3RIABI5Cg1zZXRfZGVsZWdhdGVzGAcgASgLMiAudG9sbGdhdGUudjEuU2V0RGVsZWdhdGVzUmVxdWVzdEgAEjIKCXN0YXRlbWVudBgIIAEoCzIdLnRvbGxnYXRlLnYxLlN0YXRlbWVudFJlcXVlc3RIABIoCgRmZWVkGAkgASgLMhgudG9sbGdhdGUudjEuRmVlZFJlcXVlc3RIABIuCgdhY3F1aXJlGAogASgLMhsudG9sbGdhdGUudjEuQWNxdWlyZVJlcXVlc3RIABIqCgVhd2FpdBgLIAEoCzIZLnRvbGxnYXRlLnYxLkF3YWl0UmVxdWVzdEgAEioKBXJlbmV3GAwgASgLMhkudG9sbGdhdGUudjEuUmVuZXdSZXF1ZXN0SAASLgoHcmVsZWFzZRgNIAEoCzIbLnRvbGxnYXRlLnYxLlJlbGVhc2VSZXF1ZXN0SAASLgoHaW5zcGVjdBgOIAEoCzIbLnRvbGxnYXRlLnYxLkluc3BlY3RSZXF1ZXN0SAASNwoMZGVjbGFyZV9wb29sGA8gASgLMh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0SAASJgoDcHV0GBAgASgLMhcudG9sbGdhdGUudjEuUHV0UmVxdWVzdEgAEiYKA2dldBgRIAEoCzIXLnRvbGxnYXRlLnYxLkdldFJlcXVlc3RIABI1CgtjaGVja190b2tlbhgSIAEoCzIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0SAASNwoMZ2V0X2ludml0ZXJzGBMgASgLMh8udG9sbGdhdGUudjEuR2V0SW52aXRlcnNSZXF1ZXN0SAASNwoMc2V0X2ludml0ZXJzGBQgASgLMh8udG9sbGdhdGUudjEuU2V0SW52aXRlcnNSZXF1ZXN0SAASOQoNbGlzdF9hY2NvdW50cxgVIAEoCzIgLnRvbGxnYXRlLnYxLkxpc3RBY2NvdW50c1JlcXVlc3RIABIqCgV3YXRjaBgoIAEoCzIZLnRvbGxnYXRlLnYxLldhdGNoUmVxdWVzdEgAEjUKC2RlbGV0ZV9wb29sGCkgASgLMh4udG9sbGdhdGUudjEuRGVsZXRlUG9vbFJlcXVlc3RIABI3CgxzZXRfY29udHJvbHMYHiABKAsyHy50b2xsZ2F0ZS52MS5TZXRDb250cm9sc1JlcXVlc3RIABI9Cg9nZXRfY29uZmluZW1lbnQYHyABKAsyIi50b2xsZ2F0ZS52MS5HZXRDb25maW5lbWVudFJlcXVlc3RIABI9Cg9zZXRfY29uZmluZW1lbnQYICABKAsyIi50b2xsZ2F0ZS52MS5TZXRDb25maW5lbWVudFJlcXVlc3RIAEIGCgRib2R5IvQBCgtTZXJ2ZXJCYXRjaBIlCgd3ZWxjb21lGAEgASgLMhQudG9sbGdhdGUudjEuV2VsY29tZRIoCglyZXNwb25zZXMYAiADKAsyFS50b2xsZ2F0ZS52MS5SZXNwb25zZRIsCgtpbnZpdGF0aW9ucxgDIAMoCzIXLnRvbGxnYXRlLnYxLkludml0YXRpb24SJgoIb3V0Y29tZXMYBCADKAsyFC50b2xsZ2F0ZS52MS5QYXltZW50Eg0KBWxlYXZlGAUgASgIEhEKCXRha2Vfb3ZlchgGIAEoCBIOCgZ3aW5kb3cYByABKA0SDAoEdGltZRgIIAEoBCJxCgdXZWxjb21lEiIKA3lvdRgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEg4KBnNlcnZlchgCIAEoDRIPCgdzZXJ2ZXJzGAMgAygJEg8KB2xlYWRlcnMYBCADKA0SEAoIc3RhbmRieXMYBSADKA0isAQKCFJlc3BvbnNlEgsKA3RhZxgBIAEoBBInCgdwcm9ibGVtGAIgASgLMhQudG9sbGdhdGUudjEuUHJvYmxlbUgAEicKB3BheW1lbnQYAyABKAsyFC50b2xsZ2F0ZS52MS5QYXltZW50SAASJwoHYWNjb3VudBgEIAEoCzIULnRvbGxnYXRlLnYxLkFjY291bnRIABIsCghwb3N0aW5ncxgFIAEoCzIYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlSAASKQoIc3RhbmRpbmcYBiABKAsyFS50b2xsZ2F0ZS52MS5TdGFuZGluZ0gAEiMKBWxlYXNlGAcgASgLMhIudG9sbGdhdGUudjEuTGVhc2VIABIpCghyZWxlYXNlZBgIIAEoCzIVLnRvbGxnYXRlLnYxLlJlbGVhc2VkSAASLgoIcmVzb3VyY2UYCSABKAsyGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlSAASIwoFdmFsdWUYCiABKAsyEi50b2xsZ2F0ZS52MS5WYWx1ZUgAEikKCGludml0ZXJzGAsgASgLMhUudG9sbGdhdGUudjEuSW52aXRlcnNIABIvCgtjb25maW5lbWVudBgeIAEoCzIYLnRvbGxnYXRlLnYxLkNvbmZpbmVtZW50SAASLAoIYWNjb3VudHMYDCABKAsyGC50b2xsZ2F0ZS52MS5BY2NvdW50UGFnZUgAEgwKBG1vcmUYDyABKAhCBgoEYm9keSJ5CgpJbnZpdGF0aW9uEiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDgoGZGlnZXN0GAMgASgMEhQKDHJlbWFpbmluZ19tcxgEIAEoDTLyDQoIQ2xlYXJpbmcSQQoHQ29ubmVjdBIYLnRvbGxnYXRlLnYxLkNsaWVudEJhdGNoGhgudG9sbGdhdGUudjEuU2VydmVyQmF0Y2goATABEjoKBU5ld0lkEhkudG9sbGdhdGUudjEuTmV3SWRSZXF1ZXN0GhYudG9sbGdhdGUudjEuUGF5bWVudElkEjQKA1BheRIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjYKBFZvdGUSGC50b2xsZ2F0ZS52MS5Wb3RlUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGQ2FuY2VsEhoudG9sbGdhdGUudjEuQ2FuY2VsUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGU3RhdHVzEhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSRQoLR2V0SW52aXRlcnMSHy50b2xsZ2F0ZS52MS5HZXRJbnZpdGVyc1JlcXVlc3QaFS50b2xsZ2F0ZS52MS5JbnZpdGVycxJFCgtTZXRJbnZpdGVycxIfLnRvbGxnYXRlLnYxLlNldEludml0ZXJzUmVxdWVzdBoVLnRvbGxnYXRlLnYxLkludml0ZXJzEk4KDkdldENvbmZpbmVtZW50EiIudG9sbGdhdGUudjEuR2V0Q29uZmluZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuQ29uZmluZW1lbnQSTgoOU2V0Q29uZmluZW1lbnQSIi50b2xsZ2F0ZS52MS5TZXRDb25maW5lbWVudFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Db25maW5lbWVudBJCCgpHZXRBY2NvdW50Eh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkoKDExpc3RBY2NvdW50cxIgLnRvbGxnYXRlLnYxLkxpc3RBY2NvdW50c1JlcXVlc3QaGC50b2xsZ2F0ZS52MS5BY2NvdW50UGFnZRJGCgxTZXREZWxlZ2F0ZXMSIC50b2xsZ2F0ZS52MS5TZXREZWxlZ2F0ZXNSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJECgtTZXRDb250cm9scxIfLnRvbGxnYXRlLnYxLlNldENvbnRyb2xzUmVxdWVzdBoULnRvbGxnYXRlLnYxLkFjY291bnQSRAoJU3RhdGVtZW50Eh0udG9sbGdhdGUudjEuU3RhdGVtZW50UmVxdWVzdBoYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlEjoKBEZlZWQSGC50b2xsZ2F0ZS52MS5GZWVkUmVxdWVzdBoYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlEj0KB0FjcXVpcmUSGy50b2xsZ2F0ZS52MS5BY3F1aXJlUmVxdWVzdBoVLnRvbGxnYXRlLnYxLlN0YW5kaW5nEjkKBUF3YWl0EhkudG9sbGdhdGUudjEuQXdhaXRSZXF1ZXN0GhUudG9sbGdhdGUudjEuU3RhbmRpbmcSNgoFUmVuZXcSGS50b2xsZ2F0ZS52MS5SZW5ld1JlcXVlc3QaEi50b2xsZ2F0ZS52MS5MZWFzZRI9CgdSZWxlYXNlEhsudG9sbGdhdGUudjEuUmVsZWFzZVJlcXVlc3QaFS50b2xsZ2F0ZS52MS5SZWxlYXNlZBJCCgdJbnNwZWN0EhsudG9sbGdhdGUudjEuSW5zcGVjdFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEj4KBVdhdGNoEhkudG9sbGdhdGUudjEuV2F0Y2hSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRJKCgtEZWNsYXJlUG9vbBIfLnRvbGxnYXRlLnYxLkRlY2xhcmVQb29sUmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSSAoKRGVsZXRlUG9vbBIeLnRvbGxnYXRlLnYxLkRlbGV0ZVBvb2xSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRIyCgNQdXQSFy50b2xsZ2F0ZS52MS5QdXRSZXF1ZXN0GhIudG9sbGdhdGUudjEuVmFsdWUSMgoDR2V0EhcudG9sbGdhdGUudjEuR2V0UmVxdWVzdBoSLnRvbGxnYXRlLnYxLlZhbHVlEkAKCkNoZWNrVG9rZW4SHi50b2xsZ2F0ZS52MS5DaGVja1Rva2VuUmVxdWVzdBoSLnRvbGxnYXRlLnYxLkxlYXNlQkRaQmdpdGh1Yi5jb20vdG9sbGdhdGUtY2xlYXJpbmcvdG9sbGdhdGUvcHJvdG8vdG9sbGdhdGUvdjE7dG9sbGdhdGV2MWIGcHJvdG8z", [file_tollgate_v1_types]);
 
 /**
  * @generated from message tollgate.v1.NewIdRequest
@@ -382,6 +382,65 @@ export const GetAccountRequestSchema: GenMessage<GetAccountRequest> = /*@__PURE_
   messageDesc(file_tollgate_v1_clearing, 12);
 
 /**
+ * @generated from message tollgate.v1.ListAccountsRequest
+ */
+export type ListAccountsRequest = Message<"tollgate.v1.ListAccountsRequest"> & {
+  /**
+   * From the last page; empty for the first.
+   *
+   * @generated from field: string cursor = 1;
+   */
+  cursor: string;
+
+  /**
+   * The caller's if left out. An operator may name any member, or none for all accounts.
+   *
+   * @generated from field: uint32 member = 2;
+   */
+  member: number;
+};
+
+/**
+ * Describes the message tollgate.v1.ListAccountsRequest.
+ * Use `create(ListAccountsRequestSchema)` to create a new message.
+ */
+export const ListAccountsRequestSchema: GenMessage<ListAccountsRequest> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 13);
+
+/**
+ * The accounts come shard by shard, in the order in which they were opened.
+ *
+ * @generated from message tollgate.v1.AccountPage
+ */
+export type AccountPage = Message<"tollgate.v1.AccountPage"> & {
+  /**
+   * Up to 200.
+   *
+   * @generated from field: repeated tollgate.v1.Account accounts = 1;
+   */
+  accounts: Account[];
+
+  /**
+   * @generated from field: string cursor = 2;
+   */
+  cursor: string;
+
+  /**
+   * A page may be empty and still have more.
+   *
+   * @generated from field: bool more = 3;
+   */
+  more: boolean;
+};
+
+/**
+ * Describes the message tollgate.v1.AccountPage.
+ * Use `create(AccountPageSchema)` to create a new message.
+ */
+export const AccountPageSchema: GenMessage<AccountPage> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 14);
+
+/**
  * @generated from message tollgate.v1.SetDelegatesRequest
  */
 export type SetDelegatesRequest = Message<"tollgate.v1.SetDelegatesRequest"> & {
@@ -411,7 +470,7 @@ export type SetDelegatesRequest = Message<"tollgate.v1.SetDelegatesRequest"> & {
  * Use `create(SetDelegatesRequestSchema)` to create a new message.
  */
 export const SetDelegatesRequestSchema: GenMessage<SetDelegatesRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 13);
+  messageDesc(file_tollgate_v1_clearing, 15);
 
 /**
  * All three controls are replaced, so repeat those that are to stay.
@@ -457,7 +516,7 @@ export type SetControlsRequest = Message<"tollgate.v1.SetControlsRequest"> & {
  * Use `create(SetControlsRequestSchema)` to create a new message.
  */
 export const SetControlsRequestSchema: GenMessage<SetControlsRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 14);
+  messageDesc(file_tollgate_v1_clearing, 16);
 
 /**
  * @generated from message tollgate.v1.StatementRequest
@@ -495,6 +554,14 @@ export type StatementRequest = Message<"tollgate.v1.StatementRequest"> & {
    * @generated from field: int64 until_us = 5;
    */
   untilUs: bigint;
+
+  /**
+   * Unless empty, only the postings with exactly this reference are given. The limit still
+   * counts every posting that is looked at, so many pages may be empty. A range of dates makes them fewer.
+   *
+   * @generated from field: string reference = 6;
+   */
+  reference: string;
 };
 
 /**
@@ -502,7 +569,7 @@ export type StatementRequest = Message<"tollgate.v1.StatementRequest"> & {
  * Use `create(StatementRequestSchema)` to create a new message.
  */
 export const StatementRequestSchema: GenMessage<StatementRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 15);
+  messageDesc(file_tollgate_v1_clearing, 17);
 
 /**
  * @generated from message tollgate.v1.FeedRequest
@@ -534,7 +601,7 @@ export type FeedRequest = Message<"tollgate.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 16);
+  messageDesc(file_tollgate_v1_clearing, 18);
 
 /**
  * @generated from message tollgate.v1.PostingPage
@@ -563,7 +630,7 @@ export type PostingPage = Message<"tollgate.v1.PostingPage"> & {
  * Use `create(PostingPageSchema)` to create a new message.
  */
 export const PostingPageSchema: GenMessage<PostingPage> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 17);
+  messageDesc(file_tollgate_v1_clearing, 19);
 
 /**
  * @generated from message tollgate.v1.AcquireRequest
@@ -612,7 +679,7 @@ export type AcquireRequest = Message<"tollgate.v1.AcquireRequest"> & {
  * Use `create(AcquireRequestSchema)` to create a new message.
  */
 export const AcquireRequestSchema: GenMessage<AcquireRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 18);
+  messageDesc(file_tollgate_v1_clearing, 20);
 
 /**
  * @generated from message tollgate.v1.AwaitRequest
@@ -641,7 +708,7 @@ export type AwaitRequest = Message<"tollgate.v1.AwaitRequest"> & {
  * Use `create(AwaitRequestSchema)` to create a new message.
  */
 export const AwaitRequestSchema: GenMessage<AwaitRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 19);
+  messageDesc(file_tollgate_v1_clearing, 21);
 
 /**
  * A Standing says that a ticket holds a lease, or is durably in the queue.
@@ -669,7 +736,7 @@ export type Standing = Message<"tollgate.v1.Standing"> & {
  * Use `create(StandingSchema)` to create a new message.
  */
 export const StandingSchema: GenMessage<Standing> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 20);
+  messageDesc(file_tollgate_v1_clearing, 22);
 
 /**
  * @generated from message tollgate.v1.RenewRequest
@@ -696,7 +763,7 @@ export type RenewRequest = Message<"tollgate.v1.RenewRequest"> & {
  * Use `create(RenewRequestSchema)` to create a new message.
  */
 export const RenewRequestSchema: GenMessage<RenewRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 21);
+  messageDesc(file_tollgate_v1_clearing, 23);
 
 /**
  * Set token, or ticket. A ticket cancels a wait, and releases its lease if the
@@ -734,7 +801,7 @@ export type ReleaseRequest = Message<"tollgate.v1.ReleaseRequest"> & {
  * Use `create(ReleaseRequestSchema)` to create a new message.
  */
 export const ReleaseRequestSchema: GenMessage<ReleaseRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 22);
+  messageDesc(file_tollgate_v1_clearing, 24);
 
 /**
  * @generated from message tollgate.v1.Released
@@ -753,7 +820,7 @@ export type Released = Message<"tollgate.v1.Released"> & {
  * Use `create(ReleasedSchema)` to create a new message.
  */
 export const ReleasedSchema: GenMessage<Released> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 23);
+  messageDesc(file_tollgate_v1_clearing, 25);
 
 /**
  * @generated from message tollgate.v1.InspectRequest
@@ -770,7 +837,7 @@ export type InspectRequest = Message<"tollgate.v1.InspectRequest"> & {
  * Use `create(InspectRequestSchema)` to create a new message.
  */
 export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 24);
+  messageDesc(file_tollgate_v1_clearing, 26);
 
 /**
  * @generated from message tollgate.v1.WatchRequest
@@ -807,7 +874,7 @@ export type WatchRequest = Message<"tollgate.v1.WatchRequest"> & {
  * Use `create(WatchRequestSchema)` to create a new message.
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 25);
+  messageDesc(file_tollgate_v1_clearing, 27);
 
 /**
  * @generated from message tollgate.v1.ResourceState
@@ -892,7 +959,7 @@ export type ResourceState = Message<"tollgate.v1.ResourceState"> & {
  * Use `create(ResourceStateSchema)` to create a new message.
  */
 export const ResourceStateSchema: GenMessage<ResourceState> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 26);
+  messageDesc(file_tollgate_v1_clearing, 28);
 
 /**
  * @generated from message tollgate.v1.DeclarePoolRequest
@@ -939,7 +1006,7 @@ export type DeclarePoolRequest = Message<"tollgate.v1.DeclarePoolRequest"> & {
  * Use `create(DeclarePoolRequestSchema)` to create a new message.
  */
 export const DeclarePoolRequestSchema: GenMessage<DeclarePoolRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 27);
+  messageDesc(file_tollgate_v1_clearing, 29);
 
 /**
  * @generated from message tollgate.v1.DeletePoolRequest
@@ -963,7 +1030,7 @@ export type DeletePoolRequest = Message<"tollgate.v1.DeletePoolRequest"> & {
  * Use `create(DeletePoolRequestSchema)` to create a new message.
  */
 export const DeletePoolRequestSchema: GenMessage<DeletePoolRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 28);
+  messageDesc(file_tollgate_v1_clearing, 30);
 
 /**
  * @generated from message tollgate.v1.PutRequest
@@ -1014,7 +1081,7 @@ export type PutRequest = Message<"tollgate.v1.PutRequest"> & {
  * Use `create(PutRequestSchema)` to create a new message.
  */
 export const PutRequestSchema: GenMessage<PutRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 29);
+  messageDesc(file_tollgate_v1_clearing, 31);
 
 /**
  * @generated from message tollgate.v1.GetRequest
@@ -1038,7 +1105,7 @@ export type GetRequest = Message<"tollgate.v1.GetRequest"> & {
  * Use `create(GetRequestSchema)` to create a new message.
  */
 export const GetRequestSchema: GenMessage<GetRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 30);
+  messageDesc(file_tollgate_v1_clearing, 32);
 
 /**
  * @generated from message tollgate.v1.Value
@@ -1077,7 +1144,7 @@ export type Value = Message<"tollgate.v1.Value"> & {
  * Use `create(ValueSchema)` to create a new message.
  */
 export const ValueSchema: GenMessage<Value> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 31);
+  messageDesc(file_tollgate_v1_clearing, 33);
 
 /**
  * @generated from message tollgate.v1.CheckTokenRequest
@@ -1106,7 +1173,7 @@ export type CheckTokenRequest = Message<"tollgate.v1.CheckTokenRequest"> & {
  * Use `create(CheckTokenRequestSchema)` to create a new message.
  */
 export const CheckTokenRequestSchema: GenMessage<CheckTokenRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 32);
+  messageDesc(file_tollgate_v1_clearing, 34);
 
 /**
  * The first batch on a stream carries hello. A batch holds at most 1,024
@@ -1131,7 +1198,7 @@ export type ClientBatch = Message<"tollgate.v1.ClientBatch"> & {
  * Use `create(ClientBatchSchema)` to create a new message.
  */
 export const ClientBatchSchema: GenMessage<ClientBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 33);
+  messageDesc(file_tollgate_v1_clearing, 35);
 
 /**
  * @generated from message tollgate.v1.Hello
@@ -1160,7 +1227,7 @@ export type Hello = Message<"tollgate.v1.Hello"> & {
  * Use `create(HelloSchema)` to create a new message.
  */
 export const HelloSchema: GenMessage<Hello> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 34);
+  messageDesc(file_tollgate_v1_clearing, 36);
 
 /**
  * @generated from message tollgate.v1.Request
@@ -1292,6 +1359,12 @@ export type Request = Message<"tollgate.v1.Request"> & {
     case: "setInviters";
   } | {
     /**
+     * @generated from field: tollgate.v1.ListAccountsRequest list_accounts = 21;
+     */
+    value: ListAccountsRequest;
+    case: "listAccounts";
+  } | {
+    /**
      * @generated from field: tollgate.v1.WatchRequest watch = 40;
      */
     value: WatchRequest;
@@ -1328,7 +1401,7 @@ export type Request = Message<"tollgate.v1.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 35);
+  messageDesc(file_tollgate_v1_clearing, 37);
 
 /**
  * @generated from message tollgate.v1.ServerBatch
@@ -1401,7 +1474,7 @@ export type ServerBatch = Message<"tollgate.v1.ServerBatch"> & {
  * Use `create(ServerBatchSchema)` to create a new message.
  */
 export const ServerBatchSchema: GenMessage<ServerBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 36);
+  messageDesc(file_tollgate_v1_clearing, 38);
 
 /**
  * @generated from message tollgate.v1.Welcome
@@ -1446,7 +1519,7 @@ export type Welcome = Message<"tollgate.v1.Welcome"> & {
  * Use `create(WelcomeSchema)` to create a new message.
  */
 export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 37);
+  messageDesc(file_tollgate_v1_clearing, 39);
 
 /**
  * @generated from message tollgate.v1.Response
@@ -1526,6 +1599,12 @@ export type Response = Message<"tollgate.v1.Response"> & {
      */
     value: Confinement;
     case: "confinement";
+  } | {
+    /**
+     * @generated from field: tollgate.v1.AccountPage accounts = 12;
+     */
+    value: AccountPage;
+    case: "accounts";
   } | { case: undefined; value?: undefined };
 
   /**
@@ -1543,7 +1622,7 @@ export type Response = Message<"tollgate.v1.Response"> & {
  * Use `create(ResponseSchema)` to create a new message.
  */
 export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 38);
+  messageDesc(file_tollgate_v1_clearing, 40);
 
 /**
  * An Invitation asks a terminal to vote. Its terms have every default filled in.
@@ -1579,7 +1658,7 @@ export type Invitation = Message<"tollgate.v1.Invitation"> & {
  * Use `create(InvitationSchema)` to create a new message.
  */
 export const InvitationSchema: GenMessage<Invitation> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 39);
+  messageDesc(file_tollgate_v1_clearing, 41);
 
 /**
  * Clearing is what terminals call. Any server takes any request; the caller is
@@ -1648,6 +1727,7 @@ export const Clearing: GenService<{
   },
   /**
    * Status is for operators, and terminals of the proposer's or a voter's member.
+   * Once a payment has committed, it is also for whoever may read one of its accounts.
    *
    * @generated from rpc tollgate.v1.Clearing.Status
    */
@@ -1703,6 +1783,16 @@ export const Clearing: GenService<{
     methodKind: "unary";
     input: typeof GetAccountRequestSchema;
     output: typeof AccountSchema;
+  },
+  /**
+   * ListAccounts pages through those that the caller's member owns, or is a delegate of.
+   *
+   * @generated from rpc tollgate.v1.Clearing.ListAccounts
+   */
+  listAccounts: {
+    methodKind: "unary";
+    input: typeof ListAccountsRequestSchema;
+    output: typeof AccountPageSchema;
   },
   /**
    * SetDelegates is for the account's owner and operators.
