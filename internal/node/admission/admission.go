@@ -5,7 +5,8 @@
 // that sends too much delays mostly itself. The Queue marks the calls that were delayed.
 //
 // A door has a Window for each caller, which shrinks when that caller's calls are marked. So
-// the excess waits at the client, where it costs the servers nothing.
+// the excess waits at the client, where it costs the servers nothing. A caller that ignores
+// its window soon uses up its member's Credit at that door, and is then left unread.
 package admission
 
 import "time"

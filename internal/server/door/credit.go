@@ -22,7 +22,11 @@ func (d *Door) chargeCredit(c *caller, cost int, now time.Duration) {
 	}
 	d.credit.mu.Lock()
 	defer d.credit.mu.Unlock()
-	c.inDebt.Store(d.credit.Charge(&c.debtor, cost, now))
+	waits := d.credit.Charge(&c.debtor, cost, now)
+	waited := c.inDebt.Swap(waits)
+	if waits && !waited {
+		d.counts.outOfCredit.Add(1)
+	}
 }
 
 // refundCredit gives back a request's cost, unless it was refused for want of room or budget.

@@ -35,6 +35,9 @@ func TestAMemberThatIsOutOfCreditHasOnlyItsQuietCallersRead(t *testing.T) {
 
 				s.send(payRequest(2)) // a read that had begun may still take this
 				r.eventually("its connection rests", func() bool { return sleepers() > 0 })
+				if r.metric("out_of_credit_total") == 0 {
+					t.Error("no metric shows it")
+				}
 				quiet := r.connect(alice, false)
 				for n := range 100 {
 					if got := quiet.do(payRequest(n)); got.GetPayment() == nil {

@@ -13,6 +13,7 @@ type counts struct {
 	requests, parked, shed, overQuota, unavailable atomic.Int64
 	invitations, dropped, connectionsDropped       atomic.Int64
 	standbys, takeOvers, resumed                   atomic.Int64
+	outOfCredit                                    atomic.Int64
 	waits                                          prometheus.Observer
 }
 
@@ -36,6 +37,7 @@ func (d *Door) declareMetrics(r *metrics.Registry) {
 	r.Func("handshakes_failed_total", "Connections to this door that were refused before they were admitted as a terminal's or an operator's.", d.port.Refused)
 	r.Func("handshakes_resumed_total", "Connections to this door that came with a good session ticket, and so were spared most of a handshake.", c.resumed.Load)
 	r.Func("parked_total", "Requests that had to wait at this door, because their terminal sent more than its window.", c.parked.Load)
+	r.Func("out_of_credit_total", "Times that this door stopped reading a caller, because too many of its member's requests were unanswered or refused.", c.outOfCredit.Load)
 	r.Func("draining", "1 if this door is asking terminals to leave, because it was drained or is stopping.", func() int64 {
 		if d.Leaving() {
 			return 1
