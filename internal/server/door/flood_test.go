@@ -47,3 +47,26 @@ func TestOnlyAwaitsMayAllComeAtOnce(t *testing.T) {
 		r.backend.release(&domain.Released{})
 	}
 }
+
+func TestMembersThatInviteOneAfterAnotherLeaveRoomForTheNext(t *testing.T) {
+	c := &caller{limits: domain.DefaultLimits().Terminal}
+	passed := func(by domain.MemberID, invitations int) (n int) {
+		for range invitations {
+			if c.mayInvite(by, 0) {
+				n++
+			}
+		}
+		return n
+	}
+	total := 0
+	for member := range domain.MemberID(100) {
+		n := passed(member+1, 5000)
+		total += n
+		if member == 10 && n < 40 {
+			t.Errorf("after ten members' floods, the next got %d invitations through", n)
+		}
+	}
+	if total > c.limits.RequestsPerSecond {
+		t.Errorf("in one second the terminal got %d invitations, more than it may answer", total)
+	}
+}

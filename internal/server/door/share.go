@@ -11,7 +11,9 @@ import (
 // short lists need no counting.
 const unshared = 64
 
-// shares deals out the room in a list that strangers can fill, by quota.Admits.
+// shares deals out the room in a list that strangers can fill, by quota.Admits. That alone leaves a thousandth
+// of it after ten members that come one after another. So each may always have an equal part of a quarter
+// of the bound. It would take hundreds of members to make the list twice as long that way.
 type shares map[domain.MemberID]int
 
 // admit reports whether a member may add to a list of the given length.
@@ -20,7 +22,8 @@ func (s *shares) admit(member domain.MemberID, length, bound int) bool {
 		*s = nil
 		return true
 	}
-	if !quota.Admits((*s)[member], length, bound) {
+	held := (*s)[member]
+	if !quota.Admits(held, length, bound) && held*len(*s) >= bound/4 {
 		return false
 	}
 	if *s == nil {
