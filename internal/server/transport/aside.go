@@ -27,6 +27,6 @@ func (t *Transport) CallAside(ctx context.Context, id domain.ServerID) {
 
 func (t *Transport) serveAside(conn *tls.Conn) {
 	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(deadAfter))
+	_ = conn.SetDeadline(time.Now().Add(deadAfter)) // if it fails, so does the first read
 	t.Aside(conn)
 }
