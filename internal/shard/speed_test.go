@@ -16,7 +16,12 @@ import (
 
 // BenchmarkPayment is what a follower of each shard does, between its log and its
 // disk, for a payment with one voter, a merchant and a fee among 5 million accounts.
-func BenchmarkPayment(b *testing.B) {
+func BenchmarkPayment(b *testing.B) { benchmarkPayment(b, 0) }
+
+// BenchmarkConfinedPayment is the same, when each of the 100,000 proposers has a limit.
+func BenchmarkConfinedPayment(b *testing.B) { benchmarkPayment(b, 1e5) }
+
+func benchmarkPayment(b *testing.B, confined uint32) {
 	const accounts, merchants, batch = 5_000_000, 200_000, 128
 	topology, euro := domain.NewTopology([]domain.ShardID{0, 1, 2, 3}), domain.CurrencyOf("EUR")
 	shards, entries := make([]*shard.Shard, 4), make([]shard.Entry, 4)
@@ -24,6 +29,11 @@ func BenchmarkPayment(b *testing.B) {
 		shards[i] = shard.Load(domain.ShardID(i), topology, rows.Memory{})
 		run := domain.AccountRun{First: 1, Count: accounts, AccountSettings: domain.AccountSettings{Owner: 1, Currency: euro, Opening: 1e12}}
 		shards[i].Apply(&shard.Entry{Limits: new(domain.DefaultLimits().Shard), Calls: []call.Call{{Request: &call.OpenAccounts{Runs: []domain.AccountRun{run}}}}})
+		for n := range confined {
+			shards[i].Apply(&shard.Entry{Calls: []call.Call{{Caller: domain.Terminal(0, 1),
+				Request: &call.SetConfinement{Terminal: domain.Terminal(1, n+1), Restrictions: domain.Restrictions{Limit: 100, Currency: euro}}}}})
+		}
+		shards[i].Checkpoint(nowhere{})
 	}
 	var votes []call.Call
 	add := func(c call.Call) { e := &entries[c.Request.Shard(topology)]; e.Calls = append(e.Calls, c) }

@@ -31,6 +31,7 @@ func (w *worker) checkAccounts(part int) {
 		a.reads = w.readAll(own)
 
 		w.checkReads(&a)
+		w.checkClosed(&a)
 		if a.opening != nil {
 			w.checkBalances(&a)
 			w.checkOverdraft(&a)
@@ -133,7 +134,7 @@ func totalsBefore(times []instant, legs []leg, timeOf func(leg) instant) []total
 // checkOverdraft finds a balance that was below its floor while nobody looked,
 // even with every credit as early and every debit as late as can be.
 func (w *worker) checkOverdraft(a *account) {
-	balance, floor := sumOf(a.opening.OpeningBalance), sumOf(a.opening.Floor)
+	balance, floor := sumOf(a.opening.OpeningBalance), sumOf(w.setup.lowestFloor(a.id.account, a.opening.Floor))
 	worst := balance
 	for _, l := range a.legs {
 		worst = worst.plus(sumOf(min(l.amount, 0)))

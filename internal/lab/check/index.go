@@ -112,6 +112,7 @@ func (w *worker) file(ref recording.Ref) {
 		return
 	}
 	w.setup.note(&e)
+	w.setup.noteControls(&e)
 	if e.Kind == recording.KindAttempt {
 		w.timeAnswer(&e)
 	}
@@ -122,7 +123,7 @@ func (w *worker) file(ref recording.Ref) {
 		key := hash(id)
 		w.resources.put(w, key, entry{key, ref})
 	} else if e.Response.GetAccount() != nil {
-		key := cmp.Or(e.Request.GetGetAccount().GetAccount(), e.Request.GetSetDelegates().GetAccount())
+		key := cmp.Or(e.Request.GetGetAccount().GetAccount(), e.Request.GetSetDelegates().GetAccount(), e.Request.GetSetControls().GetAccount())
 		w.accountReads.put(w, key, entry{key, ref})
 	}
 }

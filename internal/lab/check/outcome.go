@@ -21,6 +21,7 @@ func (w *worker) checkPayment(p *payment) {
 		w.report.Committed++
 		w.checkVotes(p, q)
 		w.checkTerms(p, q)
+		w.checkControls(p, q)
 		w.post(p, q, p.committedBy)
 	case p.committedBy != never:
 		w.report.Committed++

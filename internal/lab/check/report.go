@@ -33,6 +33,9 @@ const (
 	FirstCome      Rule = "fairness/first-come"
 	Served         Rule = "fairness/served"
 	OnlyTheParties Rule = "trust/only-the-parties"
+	Frozen         Rule = "trust/frozen"
+	Closed         Rule = "trust/closed"
+	Confined       Rule = "trust/confined"
 )
 
 // examplesPerRule bounds the breaches that are described. All are counted.

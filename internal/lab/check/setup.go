@@ -16,10 +16,14 @@ type setup struct {
 	runs      []*pb.AccountRun
 	delegates map[uint64][]uint32 // every member that may have been made one
 	leased    map[uint64]bool     // every account that may have been leased
+
+	controls     map[uint64][]change[*pb.SetControlsRequest]
+	confinements map[terminal][]change[*pb.Restrictions]
 }
 
 func newSetup() setup {
-	return setup{delegates: map[uint64][]uint32{}, leased: map[uint64]bool{}}
+	return setup{delegates: map[uint64][]uint32{}, leased: map[uint64]bool{},
+		controls: map[uint64][]change[*pb.SetControlsRequest]{}, confinements: map[terminal][]change[*pb.Restrictions]{}}
 }
 
 func (s *setup) note(e *event) {

@@ -122,6 +122,25 @@ Money is`) {
 	}
 }
 
+func TestAuditSaysWhoLoweredAFloor(t *testing.T) {
+	s := newScene(t)
+	for i, floor := range []int64{-500, -100, -300} {
+		s.Call(call.Call{Caller: domain.Terminal(0, uint32(i+2)), Request: &call.SetControls{
+			OnAccount: call.OnAccount{Account: s.from}, Controls: domain.Controls{Floor: floor}, Replaces: domain.Revision(i)}})
+	}
+	r := cuttest.Audit(s.Rows())
+	expect(t, r)
+	if !strings.Contains(r.String(), `  operator 0.2 created 0.00 in 0 accounts, and allowed overdrafts of 5.00.
+  operator 0.4 created 0.00 in 0 accounts, and allowed overdrafts of 2.00.
+`) {
+		t.Error(r)
+	}
+
+	disks := s.Rows()
+	edit(disks[0], rows.Accounts.Key(0), func(page *ledger.AccountPage) { (*page)[0].Floor = -900 })
+	expect(t, cuttest.Audit(disks), "has a floor of -9.00, but the acts on record make it -3.00")
+}
+
 func TestPlantedDifferences(t *testing.T) {
 	s := newScene(t)
 	settled := s.id(123).AppendKey(rows.Settled.Key())
