@@ -34,7 +34,7 @@ func blackout(r *run) {
 	report := r.finish().Report
 	r.atMost("failed", float64(r.load.clean.failed()), 0)
 	r.atMost("late_answers", float64(report.LateAnswers), 0)
-	r.atMost("recovery_s", r.load.clean.recovery(after, 100*time.Millisecond).Seconds(), 10)
+	r.atMost("recovery_s", r.load.clean.recovery(after, 100*time.Millisecond).Seconds(), sized(r, 10.0, 5))
 }
 
 // stampede opens so many handshakes at once, the moment that each door listens. The
