@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -23,9 +24,11 @@ func (s *State) Reclaimable() uint64 {
 }
 
 // Reclaim gives back the space of deleted rows. Pebble would leave it until other writes called for a
-// compaction there, and history, which only appends, makes few that do.
+// compaction there, and history, which only appends, makes few that do. It also gives back that of the accounts'
+// old versions, which otherwise come to several times the accounts themselves.
 func (v *View) Reclaim(ranges []rows.Range) {
-	for _, r := range ranges {
+	accounts := rows.Range{From: rows.Accounts.Key(), To: prefixEnd(rows.Accounts.Key())}
+	for _, r := range append(slices.Clip(ranges), accounts) {
 		if bytes.Compare(r.From, r.To) < 0 {
 			v.reading(func(s *Store) {
 				s.check("compact deleted rows", v.state.db.Compact(context.Background(), r.From, r.To, false))

@@ -2,10 +2,12 @@ package store_test
 
 import (
 	"crypto/rand"
+	"runtime"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -39,6 +41,34 @@ func TestDeletedRowsGiveBackTheirSpaceOnceNoViewShowsThem(t *testing.T) {
 	check(t, s.Close()) // which waits for Pebble to remove its old files
 	if left := bytesIn(t, fs, "/data/state"); left > count*size/10 {
 		t.Errorf("%d bytes are left of %d that were deleted", left, count*size)
+	}
+}
+
+// Payments rewrite every page of accounts in turn, and Pebble would keep a dozen versions of each.
+func TestReclaimingLeavesOneVersionOfEachAccount(t *testing.T) {
+	const versions, count, size = 8, 1000, 1000
+	fs := formatted(t, rows.Memory{})
+	o := on(fs)
+	o.Simulated = false
+	s, err := store.Open(o, func(*store.Store) {})
+	check(t, err)
+	for index := range uint64(versions) {
+		s.State.Save(domain.Position{Term: 1, Index: 1 + index}, func(w rows.Writer) {
+			for n := range uint64(count) {
+				value := make([]byte, size)
+				rand.Read(value)
+				w.Set(rows.Accounts.Key(n), value)
+			}
+		})
+		for s.State.Durable() <= index {
+			s.State.Flush()
+			runtime.Gosched()
+		}
+	}
+	s.State.Current().Reclaim(nil)
+	check(t, s.Close())
+	if left := bytesIn(t, fs, "/data/state"); left > 2*count*size {
+		t.Errorf("%d bytes of accounts take %d", count*size, left)
 	}
 }
 

@@ -73,6 +73,9 @@ func (s *settled) get(id domain.PaymentID, now domain.IDTime) *Record {
 	key, n := s.keyOf(id), rangeOf(id)
 	r := &s.recent[n%ranges]
 	if newest := uint64(now)>>8 + ahead; r.number != n && newest-n < ranges {
+		if 2*cap(r.records) > 3*len(r.records) { // a burst has passed
+			r.records = nil
+		}
 		*r = keyRange{n, map[uint64]int32{}, r.records[:0]}
 		// A liar may have filled this range in advance, so the scan must be able to stop.
 		s.dirty.Keys(key[:1+rangeBytes], func(key []byte) bool {

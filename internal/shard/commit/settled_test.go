@@ -62,3 +62,18 @@ func TestTheCacheChangesNoAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRecordsOfABurstAreLetGo(t *testing.T) {
+	const lap = ranges * 256 * time.Millisecond
+	s, now := settled{dirty: rows.NewDirtySet(rows.Memory{}), seed: maphash.MakeSeed()}, time.Hour
+	for _, count := range []uint64{10_000, 10, 10} {
+		now += lap
+		s.get(idAt(now, 0), domain.IDTime(0).Add(now))
+		for n := range count {
+			s.put(&Record{ID: idAt(now, n)})
+		}
+	}
+	if r := s.recent[rangeOf(idAt(now, 0))%ranges]; cap(r.records) > 4*len(r.records) {
+		t.Errorf("%d bytes are kept for records of %d", cap(r.records), len(r.records))
+	}
+}

@@ -65,7 +65,7 @@ func (h *history) all() iter.Seq2[[]byte, []byte] {
 
 // reset keeps the memory, unless a burst has left far more than was needed this time.
 func (h *history) reset() {
-	if cap(h.bytes) > 1<<20+8*len(h.bytes) {
+	if cap(h.bytes) > 1<<20+4*len(h.bytes) {
 		*h = history{}
 	}
 	clear(h.newest)
