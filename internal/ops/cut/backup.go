@@ -1,9 +1,11 @@
 package cut
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -22,6 +24,9 @@ const (
 	segmentRounds = 10
 	betweenRounds = time.Second
 )
+
+// maxCopies bounds the segments of one shard that are being copied, each of which is in memory.
+const maxCopies = 4
 
 // BackUp copies the cut into a folder: the live state, and the segments that it names. The folder
 // may hold an earlier backup of the cluster, whose segments are then kept and not copied again.
@@ -49,18 +54,27 @@ func (c *Cut) save(ctx context.Context, w *backup.Writer, shard domain.ShardID) 
 	if err != nil {
 		return err
 	}
+	// Verifying is most of a segment's cost, so several are copied at once, as far as the processors go round.
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(max(runtime.GOMAXPROCS(0)/c.Topology.Shards(), 1), maxCopies))
 	for _, g := range sealed {
+		if ctx.Err() != nil {
+			return cmp.Or(group.Wait(), ctx.Err())
+		}
 		if w.Keep(shard, &g) {
 			continue
 		}
+		group.Go(func() error {
+			content, err := c.fetchSegment(ctx, shard, &g)
+			if err != nil {
+				return err
+			}
+			return w.WriteSegment(shard, &g, content)
+		})
 		c.progress(shard, "copying segment %d of %d", g.Number, len(sealed))
-		content, err := c.fetchSegment(ctx, shard, &g)
-		if err != nil {
-			return err
-		}
-		if err := w.WriteSegment(shard, &g, content); err != nil {
-			return err
-		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
 	}
 	c.progress(shard, "done")
 	return nil

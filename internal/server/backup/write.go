@@ -27,7 +27,7 @@ import (
 // lockFile keeps two backups from writing to a folder at once.
 const lockFile = "LOCK"
 
-// A Writer adds a backup to a folder. Each shard may be written by a goroutine of its own.
+// A Writer adds a backup to a folder. Each shard may be written by a goroutine of its own, and then each of its segments.
 //
 // Invariant (durability): no file that the folder's manifest names is changed or removed before
 // another manifest has taken its place. So a backup that fails leaves the earlier one whole.
@@ -123,10 +123,15 @@ func (w *Writer) WriteRows(id domain.ShardID, next func() (chunk []byte, last bo
 	})
 	file.Rows = count
 	w.manifest.Shards[id] = file
-	return contents.segments(), err
+	sealed = contents.segments()
+	if len(sealed) > 0 && sealed[len(sealed)-1].Number != uint64(len(sealed)) {
+		return nil, fmt.Errorf("shard %d lists only %d of its %d segments: run tollgate audit", id, len(sealed), sealed[len(sealed)-1].Number)
+	}
+	w.manifest.History[id] = make([]Segment, len(sealed))
+	return sealed, err
 }
 
-// Keep takes a shard's next segment from the earlier backup, and reports whether that has it.
+// Keep takes one of those segments from the earlier backup, and reports whether that has it.
 func (w *Writer) Keep(id domain.ShardID, g *shard.Segment) bool {
 	if w.earlier == nil || uint64(len(w.earlier.History[id])) < g.Number {
 		return false
@@ -136,18 +141,18 @@ func (w *Writer) Keep(id domain.ShardID, g *shard.Segment) bool {
 	if err != nil || info.Size() != kept.Bytes || kept.Name != history.Name(g.Number, g.Hash) {
 		return false
 	}
-	w.manifest.History[id] = append(w.manifest.History[id], kept)
+	w.manifest.History[id][g.Number-1] = kept
 	return true
 }
 
-// WriteSegment takes the file of a shard's next segment, which CheckSegment has passed.
+// WriteSegment takes the file of one of those segments, which CheckSegment has passed.
 func (w *Writer) WriteSegment(id domain.ShardID, g *shard.Segment, content []byte) error {
 	name := history.Name(g.Number, g.Hash)
 	file, err := w.create(w.manifest.segmentPath(w.dir, id, name), func(to io.Writer) error {
 		_, err := to.Write(content)
 		return err
 	})
-	w.manifest.History[id] = append(w.manifest.History[id], Segment{name, file})
+	w.manifest.History[id][g.Number-1] = Segment{name, file}
 	return err
 }
 
