@@ -195,24 +195,19 @@ func (f Lender) Posting(g *shard.Segment, number uint64) (posting domain.Posting
 	return posting, err
 }
 
-func (f Lender) Postings(g *shard.Segment, owner domain.MemberID, after uint64, limit int) (found []domain.Posting, err error) {
-	err = f.Read(g, func(s *segment.Segment) error {
+func (f Lender) Postings(g *shard.Segment, owner domain.MemberID, after uint64, visit func(domain.Posting) bool) error {
+	return f.Read(g, func(s *segment.Segment) error {
 		postings := s.PostingsAfter(after)
 		if owner != 0 {
 			postings = s.MemberPostingsAfter(owner, after)
 		}
 		for posting, err := range postings {
-			if err != nil {
+			if err != nil || !visit(posting) {
 				return err
-			}
-			found = append(found, posting)
-			if len(found) == limit {
-				break
 			}
 		}
 		return nil
 	})
-	return found, err
 }
 
 func (f Lender) LastBefore(g *shard.Segment, account domain.AccountID, t domain.WallTime) (number uint64, err error) {

@@ -24,8 +24,8 @@ type Segments interface {
 	// Payment returns the row of the payment whose id has this key, or of the act that has it, or nil.
 	Payment(g *shard.Segment, key []byte) ([]byte, error)
 	Posting(g *shard.Segment, number uint64) (domain.Posting, error)
-	// Postings returns up to limit of those that follow a number and are a member's, or anyone's if that is zero.
-	Postings(g *shard.Segment, owner domain.MemberID, after uint64, limit int) ([]domain.Posting, error)
+	// Postings visits those that follow a number and are a member's, or anyone's if that is zero, until visit returns false.
+	Postings(g *shard.Segment, owner domain.MemberID, after uint64, visit func(domain.Posting) bool) error
 	// LastBefore returns the number of an account's last posting that is dated before a time, or zero.
 	LastBefore(g *shard.Segment, account domain.AccountID, t domain.WallTime) (uint64, error)
 }

@@ -19,9 +19,6 @@ const (
 	minSpans    = 16
 )
 
-// slowBatch is how many postings are read from a slow segment between two looks at the time.
-const slowBatch = 8
-
 func (r *Reader) hurried() bool { return r.Hurried != nil && r.Hurried() }
 
 // posting returns one that exists.
@@ -91,25 +88,17 @@ func (r *Reader) feed(owner domain.MemberID, request *call.Feed, through uint64)
 
 func (r *Reader) feedFromSegment(f *feed) error {
 	g := r.segmentOf(f.Cursor + 1)
-	for {
-		batch := f.room()
-		if r.Hurried != nil {
-			batch = min(batch, slowBatch)
-		}
-		found, err := r.Segments.Postings(g, f.owner, f.Cursor, batch)
-		if err != nil {
-			return err
-		}
-		f.Postings.Postings = append(f.Postings.Postings, found...)
-		if len(found) < batch {
-			f.Cursor = g.Postings
-			return nil
-		}
-		f.Cursor = found[len(found)-1].Number
-		if f.room() == 0 || r.hurried() {
-			return nil
-		}
+	more := true
+	err := r.Segments.Postings(g, f.owner, f.Cursor, func(posting domain.Posting) bool {
+		f.Postings.Postings = append(f.Postings.Postings, posting)
+		f.Cursor = posting.Number
+		more = f.room() > 0 && !r.hurried()
+		return more
+	})
+	if more {
+		f.Cursor = g.Postings
 	}
+	return err
 }
 
 // feedFromSpan goes on to the end of the cursor's span, by way of only those blocks that may have a posting for it.

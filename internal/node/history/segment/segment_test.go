@@ -309,7 +309,7 @@ func TestReadsCostWhatTheyReturn(t *testing.T) {
 	costs("a payment from another time", 0, 0, func() error { _, _, err := s.Payment([]byte{255}); return err })
 	costs("a posting", 3, 16, func() error { _, err := s.Posting(s.FirstPosting + 777); return err })
 	costs("an account's newest", 6, 32, func() error { _, _, err := s.NewestAtOrBefore(rows.Postings[777].Account, s.Latest); return err })
-	costs("five postings that are far apart", 16, 64, feed(rare, 5))
+	costs("five postings that are far apart", 12, 64, feed(rare, 5))
 	costs("a page of a common member's feed", 20, 2048, feed(20, 200))
 	costs("every posting", 20, len(store.file)>>10, func() error { _, err := postings(s.PostingsAfter(0)); return err })
 }

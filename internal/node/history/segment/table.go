@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 )
@@ -202,23 +203,37 @@ type record struct{ key, value []byte }
 type cursor struct {
 	reader *sstable.Reader
 	iter   sstable.Iterator // nil until it first moves
+	// blocks saves allocating memory for each block that is read.
+	blocks block.BufferPool
 }
 
 func (t *table) cursor() *cursor { return &cursor{reader: t.reader} }
 
-// seek moves to the first key at or after the given one.
+// seek moves to the first key at or after the given one, which must not be before where the cursor is.
 func (c *cursor) seek(key []byte) (record, error) {
-	if c.iter == nil {
-		iter, err := c.reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	onward := c.iter != nil
+	if !onward {
+		env := sstable.ReadEnv{Block: block.ReadEnv{BufferPool: &c.blocks}}
+		iter, err := c.reader.NewPointIter(context.Background(), sstable.IterOptions{Env: env, BlobContext: sstable.AssertNoBlobHandles})
 		if err != nil {
 			return record{}, blame(err)
 		}
 		c.iter = iter
 	}
-	if kv := c.iter.SeekGE(key, 0); kv != nil {
+	if kv := seekWith(c.iter.SeekGE, key, onward); kv != nil {
 		return record{kv.K.UserKey, kv.InPlaceValue()}, nil
 	}
 	return record{}, blame(c.iter.Error())
+}
+
+// seekWith tells Pebble if a seek goes on from the last, or it would read a block of its index again.
+// It is generic only because Pebble does not export these types.
+func seekWith[Flags interface{ EnableTrySeekUsingNext() Flags }, Row any](seek func([]byte, Flags) Row, key []byte, onward bool) Row {
+	var flags Flags
+	if onward {
+		flags = flags.EnableTrySeekUsingNext()
+	}
+	return seek(key, flags)
 }
 
 // next moves to the next key, or at first to the first.
@@ -244,6 +259,7 @@ func (c *cursor) close() {
 	if c.iter != nil {
 		_ = c.iter.Close() // it repeats the error that a move has returned
 	}
+	c.blocks.Release()
 }
 
 // scan yields the records from one key up to, but not including, another.
