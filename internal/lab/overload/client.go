@@ -67,7 +67,7 @@ func (c *client) arrive() {
 	c.at(c.now+time.Duration(c.random.ExpFloat64()*mean), c.arrive)
 }
 
-// newPayment names a voter in one of four.
+// newPayment names a voter in one of four, or in each if voters think.
 func (c *client) newPayment() *call.Pay {
 	c.keys++
 	pay := &call.Pay{ID: domain.PaymentID{Time: idTime(c.now), Maker: c.id, Anchor: c.account()}, Wait: true}
@@ -82,10 +82,20 @@ func (c *client) newPayment() *call.Pay {
 		{Account: c.account(), Amount: -amount, Currency: euro, Signer: c.id},
 		{Account: c.account() + 1, Amount: amount, Currency: euro},
 	}
-	if c.keys%4 == 0 && c.voter != c.id {
+	if (c.keys%4 == 0 || c.crowd.Think > 0) && c.voter != c.id {
 		pay.Terms.Voters = []domain.TerminalID{c.voter}
 	}
 	return pay
+}
+
+// consider votes, after as long as its crowd thinks.
+func (c *client) consider(invitation *domain.Invitation) {
+	if c.crowd.Think == 0 {
+		c.vote(invitation)
+		return
+	}
+	thought := time.Duration(c.random.ExpFloat64() * float64(c.crowd.Think))
+	c.at(c.now+thought, func() { c.vote(invitation) })
 }
 
 func (c *client) vote(invitation *domain.Invitation) {
@@ -114,7 +124,7 @@ func (c *client) receive(conn *connection, b batch) {
 	}
 	c.core.Heard(c.now, conn.stream, clientcore.Batch{Window: c.heed(b.window)})
 	for _, invitation := range b.invitations {
-		c.vote(invitation)
+		c.consider(invitation)
 	}
 	for _, r := range b.answered {
 		pending, _ := conn.stream.Call(r.tag)

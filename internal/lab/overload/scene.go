@@ -36,6 +36,8 @@ type Crowd struct {
 	During    Span
 	// Aborts is the share of its payments that lack the funds.
 	Aborts float64
+	// Think, if set, gives every payment a voter, which takes so long on average.
+	Think time.Duration
 }
 
 // Seen is what a crowd saw.

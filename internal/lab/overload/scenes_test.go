@@ -190,3 +190,17 @@ func TestOnlyATerminalThatCommitsLittleIsHeldToItsDeposits(t *testing.T) {
 		t.Errorf("one that commits nothing left %.0f payments a second, on a budget for %.0f", aborts, allowed)
 	}
 }
+
+// Slow voters keep thousands of calls under way, and so a window that shrinks too far takes seconds to open again.
+func TestGatewaysWithSlowVotersKeepTheLeaderBusy(t *testing.T) {
+	t.Parallel()
+	const votedCapacity = 13_500 // when every payment has a vote to log
+	busy, settled := Span{0, 4 * second}, Span{second, 4 * second}
+	_, crowds := play(Scene{Length: busy.To, Crowds: []Crowd{
+		{Member: 1, Clients: 3, Gateways: true, PerSecond: 1.5 * votedCapacity, During: busy, Think: 100 * ms}}})
+	goodput := crowds[0].Rate(domain.Committed, settled) / votedCapacity
+	t.Logf("goodput %.2f", goodput)
+	if goodput < 0.9 || goodput > 1.05 {
+		t.Error("it should be from 0.9 to 1")
+	}
+}

@@ -167,3 +167,16 @@ func TestACallThatWasParkedTooLongIsNeverSentAndIsRefusedLate(t *testing.T) {
 		t.Errorf("at %v it got step %d", at, step)
 	}
 }
+
+func TestMarksThatComeTogetherTakeOnlyHalfACallEach(t *testing.T) {
+	w := NewWindow[int](1000, 1000)
+	for range 1000 {
+		w.Offer(0, 0)
+	}
+	for range 600 { // the caller has had no time to send more
+		w.Answered(true)
+	}
+	if w.Size() != 700 {
+		t.Errorf("600 marks left %d of a window of 1000", w.Size())
+	}
+}

@@ -95,8 +95,11 @@ func (w *Window[T]) Offer(item T, now time.Duration) Step {
 
 // Answered says that a call that was sent has its answer.
 func (w *Window[T]) Answered(marked bool) {
-	if marked && !w.Roomy { // room that is not in use would have to go before anything changed
-		w.size = min(w.size, float64(w.underWay+1))
+	// Room that is not in use would have to go before anything changed. But a window that is half in use keeps its room.
+	// Otherwise: answers come an entry at a time; each leaves room that the caller has had no time to fill; the next
+	// mark takes that too; the window shuts in one round trip, and the leader idles while it opens again.
+	if marked && !w.Roomy && w.Size() > 2*w.underWay {
+		w.size = float64(w.underWay + 1)
 	}
 	w.resize(marked)
 	w.underWay--
