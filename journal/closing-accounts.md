@@ -19,7 +19,7 @@ The account's shard stops preparing credits and sends `Closing` down each link. 
 A link keeps its order, so every credit that it had committed arrives before that answer. Closed then means: closing, every answer in, and balance, held and incoming all zero.
 That is worked out when the account is read, so the payment that empties it has nothing extra to do.
 
-**Stale knowledge** can come back in three ways, and each needed its own rule. The simulator has a planted bug for each of the first two.
+**Stale knowledge** can come back in three ways, and each needed its own rule. The simulator catches a planted bug in each of the first two, and the third has a test.
 
 - The leader's cache. It forgets the account, and its block, when the `Closing` is applied.
 - An entry that the leader made before that, and that is applied after it. Every entry already said how many entries its leader had applied, for checking replicas against each other.

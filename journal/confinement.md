@@ -29,7 +29,9 @@ A yes that was given before the confinement stands. Checking again at the commit
   Versions have 64 bits, and may not run far ahead of the id clock, which no call can move.
 
 **What it costs.** A confinement is kept in memory on every shard, even when lifted, because its version must go on refusing late calls. Members share 400,000, and operators can add more.
-A cluster that has none pays for a few look-ups in an empty map.
+A cluster that has none pays for a few look-ups in an empty map. On a busy machine, five runs each in turn of `BenchmarkPayment` gave a replica's work for a payment as
+11.5 µs before (median; 11.3 to 16.8) and 11.4 µs after (10.0 to 12.0). With a limit on each of 100,000 proposers, `BenchmarkConfinedPayment` gave 13.7 µs (13.1 to 15.1).
+I guessed that the number of look-ups was the cause, but cutting them to three gained nothing that I could measure.
 
 **Left out.** The limit is for each payment. A budget for each day would need one shard to see all of a terminal's payments; give the terminal its own account with little in it instead.
 Reads are not confined, nor are a member's named locks.
