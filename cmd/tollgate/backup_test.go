@@ -23,6 +23,7 @@ $ tollgate account open 8 --owner 2 --currency EUR
 account 8 is open
 $ tollgate pay --as 1.1 --from 7 --to 8 --amount 250 --currency EUR &>/dev/null
 $ tollgate budget set 7 --payments 100 >/dev/null; tollgate inviters set 2 --as 1.1 >/dev/null
+$ { tollgate account freeze 8; tollgate account close 8; tollgate member suspend 2; tollgate confinement set 1.2 --receive-only --as 1.1; } >/dev/null
 $ tollgate audit
 Cut 1: 2 shards, 6 replicas, 2 accounts, 1 payments (1 committed), 3 postings.
 EUR: opened with 10.00; 10.00 in accounts and 0.00 on its way.
@@ -83,6 +84,10 @@ $ tollgate backup "$BACKUP-2" --json | grep -o '"generation":[0-9]*'
 $ tollgate budget | tail -n 1; tollgate inviters --as 1.1
 7 100* ...
 only these members may invite 1.1: 2
+$ tollgate account show 8 | tail -n 1; tollgate member show 2; tollgate confinement show 1.2
+account 8 is frozen and closing
+member 2 is suspended
+1.2 may only receive
 $ tollgate acts | grep -o '0.1 .*opening=1000'
 0.1 open_accounts runs=[{first=7 count=1 owner=1 currency=EUR opening=1000
 $ tollgate audit
