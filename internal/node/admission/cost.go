@@ -44,7 +44,7 @@ func Cost(request call.Request) int {
 		return 8
 	case *call.GetConfinement, *call.SetConfinement:
 		return 4
-	case *call.Inspect:
+	case *call.Inspect, *call.SetDelegates: // which writes a whole page of accounts
 		return 32
 	case *call.ListAccounts:
 		return 128

@@ -37,3 +37,16 @@ func TestOnlyPaymentsWithManyLargeInvitationsAreHeldToTheRateOfOtherWork(t *test
 		}
 	}
 }
+
+// Each change writes a page of accounts, which is kept in memory until the next checkpoint.
+func TestAMemberChangesDelegatesOnlyHundredsOfTimesASecond(t *testing.T) {
+	r := newRig()
+	for n := range domain.Revision(5000) {
+		change := &call.SetDelegates{OnAccount: call.OnAccount{Account: 1}, Delegates: []domain.MemberID{2}, Replaces: n}
+		r.ask(call.Call{Caller: hostile, Request: change}, time.Second)
+	}
+	r.passInSteps(time.Second)
+	if r.logged == 0 || r.logged > 1000 {
+		t.Errorf("%d changes were logged in a second", r.logged)
+	}
+}
