@@ -248,3 +248,14 @@ func TestAnImpoliteCallerIsRefusedSlowly(t *testing.T) {
 		t.Error("a call beyond the limit was kept")
 	}
 }
+
+func TestAStallBesideAFloodMarksOnlyTheFlood(t *testing.T) {
+	r := newRig()
+	r.add(10_000, Work{Member: 1, Class: call.Proposal, Cost: 1})
+	r.add(400, Work{Member: 2, Class: call.Proposal, Cost: 1})
+	r.now += 2 * markAfter
+	r.run(100*time.Millisecond, 50, func() {})
+	if flood, light := r.verdicts[1], r.verdicts[2]; flood[Served] > 0 || light[Served] != 400 {
+		t.Errorf("served, marked and dropped: %d of the flood's calls, and %d of the light member's", flood, light)
+	}
+}

@@ -190,7 +190,7 @@ func (q *Queue[T]) takeTurn(m *lanes[T], now time.Duration, do func(T, Verdict))
 		if class != call.Finishing {
 			m.spent[class].Charge(now, ratelimit.Cost(next.cost, q.rate(m.id, class)))
 		}
-		if now-next.arrived > markAfter {
+		if now-next.arrived > markAfter && !q.light(m) {
 			do(next.item, Marked)
 		} else {
 			do(next.item, Served)
@@ -198,6 +198,10 @@ func (q *Queue[T]) takeTurn(m *lanes[T], now time.Duration, do func(T, Verdict))
 	}
 	return cost
 }
+
+// light reports whether the member whose turn it is has under half the average number of calls queued. Its wait is
+// then others' doing. Otherwise: a flood begins; everyone waits once; a gateway's window shuts, and takes seconds to open.
+func (q *Queue[T]) light(m *lanes[T]) bool { return 2*m.length*(q.turns.len()+1) < q.length }
 
 // next returns the class that the member is to be served from: finishing work, or
 // else whichever of the others is within its budget and has waited longer.
