@@ -34,7 +34,7 @@ type Config struct {
 	Consent func(context.Context, Invitation) (Consent, error)
 	// Overruled is told why a yes from Vote has become a no. By default that goes to slog.
 	Overruled func(Invitation, error)
-	// Outcome, if set, is told how each payment that Vote answered has ended.
+	// Outcome, if set, is told how each payment that Vote answered has ended, or that it is Authorised.
 	Outcome func(Invitation, Payment)
 	// Listen has invitations and outcomes pushed here even though Vote is not set.
 	// Of a terminal's streams that listen, the newest at each server gets them.

@@ -1,6 +1,9 @@
 package client
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // A Consent names what a yes may give away. The zero Consent gives nothing.
 //
@@ -11,6 +14,8 @@ type Consent struct {
 	Debits []Debit
 	// Fences are the leases that the payment may rely on, as [Lease.Fence] gives them.
 	Fences []Fence
+	// CaptureWithin is the longest for which an authorisation may hold one of the debits. A yes to one cannot be taken back.
+	CaptureWithin time.Duration
 }
 
 // A Debit lets one payment take money out of one account.
@@ -29,9 +34,15 @@ type Debit struct {
 func (c Consent) Check(self Terminal, terms Terms) error {
 	own := func(t Terminal) bool { return t == self || t == Terminal{} }
 	for _, leg := range terms.Legs {
-		if leg.Amount < 0 && own(leg.Signer) && !c.coversDebit(leg) {
+		if leg.Amount >= 0 || !own(leg.Signer) {
+			continue
+		}
+		if !c.coversDebit(leg) {
 			return refusal(NotPermitted, "a yes would sign a debit of account %d (%d of %s's smallest unit), and no consent names that",
 				leg.Account, uint64(-leg.Amount), leg.Currency)
+		}
+		if terms.CaptureWithin > c.CaptureWithin {
+			return refusal(NotPermitted, "a yes would let account %d's money be held for %v, and no consent allows so long", leg.Account, terms.CaptureWithin)
 		}
 	}
 	for _, fence := range terms.Fences {

@@ -24,7 +24,8 @@ func (c *Client) NewID(terms Terms) PaymentID {
 }
 
 // Pay proposes a payment and waits for its outcome. An abort is an outcome and
-// not an error, so check [Payment.Committed].
+// not an error, so check [Payment.Committed]. For an authorisation it waits only
+// until the state is Authorised.
 //
 // Proposing signs each debit in the terms that has no other signer. If someone
 // else supplied an account or a signer, see [Consent.Check].
@@ -36,15 +37,29 @@ func (c *Client) Pay(ctx context.Context, id PaymentID, terms Terms) (Payment, e
 }
 
 // Propose is Pay without the wait: it returns once the payment is logged. With
-// [Terms.VoteLater] it starts an authorisation, which Capture or Cancel ends. A
+// [Terms.VoteLater] it stays open until Capture or Cancel ends it. A
 // debit is held once its signer has said yes, and the proposer's own at once.
 func (c *Client) Propose(ctx context.Context, id PaymentID, terms Terms) (Payment, error) {
 	return c.payment(ctx, payRequest(id, terms, false))
 }
 
 // Capture casts the proposer's yes, from any terminal of its member, and waits for the outcome.
+//
+// For an authorisation, it takes all that is held, and Cancel voids it instead. That is refused as Busy
+// until the payment is Authorised, and as IDReused if it has been captured for another amount.
 func (c *Client) Capture(ctx context.Context, id PaymentID) (Payment, error) {
 	return c.decide(ctx, id, voteRequest(id, nil, true, true))
+}
+
+// CapturePart is Capture for an authorisation whose payer is to be charged only so much. The rest is released.
+// The difference comes out of the payee's credit, which must keep at least one unit. Other credits are paid in full.
+func (c *Client) CapturePart(ctx context.Context, id PaymentID, amount int64) (Payment, error) {
+	if amount <= 0 {
+		return Payment{ID: id}, refusal(BadAmount, "an amount of %d cannot be captured: give a positive one, or cancel the authorisation", amount)
+	}
+	request := voteRequest(id, nil, true, true)
+	request.GetVote().Amount = amount
+	return c.decide(ctx, id, request)
 }
 
 // Vote answers an invitation by hand, and waits for the outcome. The digest is

@@ -21,6 +21,10 @@ type Terms struct {
 	Refunds PaymentID `json:"refunds,omitzero"`
 	// VoteLater holds back the proposer's own yes: see Propose.
 	VoteLater bool `json:"vote_later,omitzero"`
+	// CaptureWithin, unless it is zero, makes the payment an authorisation: see [Client.Capture]. It is how long the
+	// payee has, once the payment is Authorised, and is at most 30 days. An authorisation has one debit and no fences.
+	// Its first credit is the payee's, to an account that the proposer's member owns or is a delegate of.
+	CaptureWithin time.Duration `json:"capture_within_ns,omitzero"`
 	// Proposer is the terminal whose proposal came first. The cluster fills it in, and ignores it in a proposal.
 	Proposer Terminal `json:"proposer,omitzero"`
 }
@@ -58,9 +62,12 @@ const (
 	Pending State = iota + 1
 	Committed
 	Aborted
+	// Authorised is only for an authorisation, and is not final. The money is held, and nobody but the payee
+	// can end that before the deadline. Calls that wait for an outcome return with this too.
+	Authorised
 )
 
-var stateNames = map[State]string{Pending: "pending", Committed: "committed", Aborted: "aborted"}
+var stateNames = map[State]string{Pending: "pending", Committed: "committed", Aborted: "aborted", Authorised: "authorised"}
 
 func (s State) String() string { return stateNames[s] }
 
@@ -84,6 +91,9 @@ type Payment struct {
 	Reason         Code     `json:"reason,omitzero"`
 	Culprit        Terminal `json:"culprit,omitzero"`
 	CulpritAccount uint64   `json:"culprit_account,omitzero"`
+	// Captured is what the payer of a committed authorisation was charged. If that is less
+	// than the debit in the terms, the first credit was posted with as much less.
+	Captured int64 `json:"captured,omitzero"`
 	// Detail is set by Explain and Survey.
 	Detail *Detail `json:"detail,omitempty"`
 }

@@ -33,6 +33,10 @@ func (t Terms) Proto() *pb.Terms {
 	if t.Refunds != (PaymentID{}) {
 		refunds = t.Refunds.Proto()
 	}
+	captureWithin := millis(t.CaptureWithin)
+	if t.CaptureWithin < 0 { // to be refused, since zero would pay at once
+		captureWithin = math.MaxUint32
+	}
 	return &pb.Terms{
 		Legs: each(t.Legs, func(l Leg) *pb.Leg {
 			return &pb.Leg{Account: l.Account, Amount: l.Amount, Currency: l.Currency, Signer: l.Signer.Proto()}
@@ -41,11 +45,12 @@ func (t Terms) Proto() *pb.Terms {
 		Fences: each(t.Fences, func(f Fence) *pb.Fence {
 			return &pb.Fence{Resource: f.Resource.Proto(), Token: f.Token, Holder: f.Holder.Proto()}
 		}),
-		VoteTimeoutMs: millis(t.VoteTimeout),
-		Memo:          t.Memo,
-		VoteLater:     t.VoteLater,
-		Reference:     t.Reference,
-		Refunds:       refunds,
+		VoteTimeoutMs:   millis(t.VoteTimeout),
+		Memo:            t.Memo,
+		VoteLater:       t.VoteLater,
+		CaptureWithinMs: captureWithin,
+		Reference:       t.Reference,
+		Refunds:         refunds,
 	}
 }
 
@@ -70,12 +75,13 @@ func termsFrom(t *pb.Terms) Terms {
 		Fences: each(t.GetFences(), func(f *pb.Fence) Fence {
 			return Fence{Resource: resourceFrom(f.Resource), Token: f.Token, Holder: terminalFrom(f.Holder)}
 		}),
-		VoteTimeout: time.Duration(t.GetVoteTimeoutMs()) * time.Millisecond,
-		Memo:        t.GetMemo(),
-		VoteLater:   t.GetVoteLater(),
-		Reference:   t.GetReference(),
-		Refunds:     idFrom(t.GetRefunds()),
-		Proposer:    terminalFrom(t.GetProposer()),
+		VoteTimeout:   time.Duration(t.GetVoteTimeoutMs()) * time.Millisecond,
+		Memo:          t.GetMemo(),
+		VoteLater:     t.GetVoteLater(),
+		CaptureWithin: time.Duration(t.GetCaptureWithinMs()) * time.Millisecond,
+		Reference:     t.GetReference(),
+		Refunds:       idFrom(t.GetRefunds()),
+		Proposer:      terminalFrom(t.GetProposer()),
 	}
 }
 
@@ -86,6 +92,7 @@ func paymentFrom(m *pb.Payment) Payment {
 		Reason:         Code(m.GetReason()),
 		Culprit:        terminalFrom(m.GetCulprit()),
 		CulpritAccount: m.GetCulpritAccount(),
+		Captured:       m.GetCaptured(),
 	}
 	if d := m.GetDetail(); d != nil {
 		p.Detail = &Detail{

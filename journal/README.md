@@ -76,6 +76,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [The Go client's errors](client-errors.md) | An abort is a result | An abort is an error |
 | [Ids of members](ids-of-members.md) | The terminal in an id is a label, and the terms name the proposer | Rewriting the id; acting in another terminal's name |
 | [What a payee can learn](reconciliation.md) | The door asks who owns a payment's accounts; references on postings | Owners in the payment's record; an index of references |
+| [Authorisations](authorisations.md) | A pause before a payment's last vote; only the payee's credit shrinks | Escrow accounts; holds as objects of their own |
 | [Following a feed](following.md) | Followers wait at the door, which asks whose postings are new | Pushing postings; holding calls at a replica |
 
 **Evidence and tools**

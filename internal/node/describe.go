@@ -34,8 +34,10 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 	return status, append(n.History.Describe(n.Shard), []metric.Reading{
 		{Name: "accounts", Value: int64(n.Shard.Ledger.Len()),
 			Help: "Accounts on this shard."},
-		{Name: "open_payments", Value: int64(n.Shard.Coordinator.Open()),
-			Help: "Payments that this shard coordinates, and whose outcome some shard has yet to apply."},
+		{Name: "open_payments", Value: int64(n.Shard.Coordinator.Open() - n.Shard.Coordinator.Authorisations()),
+			Help: "Payments that this shard coordinates, and whose outcome some shard has yet to apply, apart from authorisations."},
+		{Name: "open_authorisations", Value: int64(n.Shard.Coordinator.Authorisations()),
+			Help: "Authorisations that this shard coordinates, and that have yet to be captured, voided or timed out."},
 		{Name: "open_parts", Value: int64(n.Shard.Participant.Open()),
 			Help: "Payments that have legs or fences on this shard, and whose outcome it has yet to apply."},
 		{Name: "leases", Value: int64(leases),

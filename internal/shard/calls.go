@@ -90,7 +90,7 @@ func (s *Shard) carryOut(c call.Call) Result {
 		result.Repeat = result.Payment != nil && s.Coordinator.Started == started
 		return result
 	case *call.Vote:
-		return payment(s.Coordinator.Vote(c.Caller, r.ID, r.Digest, r.Yes))
+		return payment(s.Coordinator.Vote(c.Caller, r))
 	case *call.Cancel:
 		return payment(s.Coordinator.Cancel(c.Caller, r.ID))
 

@@ -51,6 +51,8 @@ func FuzzApply(f *testing.F) {
 		c.Flow()
 		c.Advance(time.Hour)
 		c.Flow()
+		c.Advance(time.Hour) // for any that was authorised meanwhile
+		c.Flow()
 		for id := range domain.ShardID(2) {
 			if open := c.Shard(id).Coordinator.Open(); open != 0 {
 				t.Errorf("shard %d still has %d open payments", id, open)
@@ -114,6 +116,7 @@ func (g *generator) step(c *shardtest.Cluster) {
 	case *call.Vote:
 		if !g.rarely() {
 			r.Digest = g.digests[r.ID]
+			r.Amount = int64(max(g.below(8)-5, 0))
 		}
 	}
 	if int(request.Shard(c.Topology)) >= c.Topology.Shards() {
@@ -135,6 +138,8 @@ func (g *generator) makeLikely(r *call.Pay, caller domain.TerminalID) {
 	if g.rarely() {
 		return
 	}
+	r.Terms.Remittance = ""
+	r.Terms.CaptureWithin = pick(g, 0, 0, 0, time.Second, time.Minute)
 	first := g.below(fuzzedAccounts)
 	r.Terms.Legs = make([]domain.Leg, 2+g.below(2))
 	var sum int64

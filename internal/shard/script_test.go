@@ -117,6 +117,8 @@ func (s *story) request(caller domain.TerminalID, subject string) call.Request {
 		return &call.Pay{ID: s.payment(caller, subject, terms.Legs[0].Account), Terms: terms}
 	case "vote":
 		return s.vote(s.payment(caller, subject, 0))
+	case "capture":
+		return &call.Vote{ID: s.payment(caller, subject, 0), Yes: true, Amount: number[int64](s, "amount")}
 	case "cancel":
 		return &call.Cancel{ID: s.payment(caller, subject, 0)}
 	case "status":
@@ -202,7 +204,7 @@ func (s *story) confine() string {
 }
 
 func (s *story) terms() domain.Terms {
-	terms := domain.Terms{VoteTimeout: s.duration(s.value("timeout")), VoteLater: s.line.HasArg("later")}
+	terms := domain.Terms{VoteTimeout: s.duration(s.value("timeout")), VoteLater: s.line.HasArg("later"), CaptureWithin: s.duration(s.value("within"))}
 	for _, leg := range s.values("legs") {
 		f := strings.Split(leg+":", ":")
 		terms.Legs = append(terms.Legs, domain.Leg{Account: s.account(f[0]), Amount: s.integer(f[1]), Signer: s.terminal(f[2]), Currency: s.currency()})

@@ -178,6 +178,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	s.Leases.Moved = reset(s.Leases.Moved)
 	s.Leases.Changed = reset(s.Leases.Changed)
 	s.Coordinator.Proposed = reset(s.Coordinator.Proposed)
+	s.Coordinator.Authorised = reset(s.Coordinator.Authorised)
 	s.Coordinator.Decided = reset(s.Coordinator.Decided)
 
 	s.Coordinator.Advance(e.Stamp, e.NewLeader)

@@ -17,6 +17,9 @@ import (
 
 // observe notes the decisions that an entry made, and the waiters that it moved.
 func (s *story) observe(after *shard.Shard) {
+	for _, p := range after.Coordinator.Authorised {
+		s.events = append(s.events, fmt.Sprintf("%s authorises %s", shardName(after.Self), paymentName(p.ID)))
+	}
 	for _, p := range after.Coordinator.Decided {
 		s.events = append(s.events, fmt.Sprintf("%s decides: %s", shardName(after.Self), s.showOutcome(p.ID, p.Outcome)))
 	}
@@ -112,6 +115,9 @@ func (s *story) showStored() string {
 
 func (s *story) showPayment(p domain.Payment) string {
 	shown := s.showOutcome(p.ID, p.Outcome)
+	if p.Detail == nil { // it is from history
+		return shown
+	}
 	if p.State == domain.Pending {
 		shown += list("awaits-voters", p.Detail.AwaitedVoters, text)
 	}
@@ -119,7 +125,8 @@ func (s *story) showPayment(p domain.Payment) string {
 }
 
 func (s *story) showOutcome(id domain.PaymentID, o domain.Outcome) string {
-	return paymentName(id) + " " + o.State.String() + field("reason", o.Reason) + field("culprit", o.Culprit) + field("account", s.accountName(o.Account))
+	return paymentName(id) + " " + o.State.String() + field("reason", o.Reason) + field("culprit", o.Culprit) + field("account", s.accountName(o.Account)) +
+		field("captured", o.Captured)
 }
 
 // showMemory sums what all the shards keep of open work.

@@ -56,7 +56,7 @@ func (t *Tally) AddPayment(r *commit.Record) {
 		return
 	}
 	t.Committed++
-	for _, leg := range r.Terms.Legs {
+	for _, leg := range r.Posted() {
 		t.Legs += Movement{r.ID, leg.Account, leg.Amount, leg.Currency}.Hash()
 	}
 }

@@ -23,6 +23,8 @@ type (
 		ID        domain.PaymentID
 		Digest    domain.Digest
 		Yes, Wait bool
+		// Amount is what the yes that captures an authorisation charges its payer. Zero means all that is held.
+		Amount int64
 	}
 	// Cancel aborts a payment unless it is decided.
 	Cancel struct{ ID domain.PaymentID }
@@ -43,7 +45,9 @@ func (r *Pay) Check(caller domain.TerminalID) *domain.Problem {
 }
 
 func (r *Vote) Check(caller domain.TerminalID) *domain.Problem {
-	return cmp.Or(terminalsOnly(caller), checkID(&r.ID, caller))
+	return cmp.Or(terminalsOnly(caller), checkID(&r.ID, caller),
+		refuseIf(r.Amount < 0, domain.BadAmount, "the amount to capture is negative: give what the payer is to be charged"),
+		refuseIf(r.Amount > 0 && !r.Yes, domain.Malformed, "a no has an amount: say yes to capture that, or leave it out"))
 }
 
 func (r *Cancel) Check(caller domain.TerminalID) *domain.Problem { return checkOwnID(&r.ID, caller) }
@@ -81,6 +85,7 @@ func (r *Vote) Fields(c *codec.Coder) {
 	r.ID.Fields(c)
 	c.Fixed(r.Digest[:])
 	c.Bool(&r.Yes)
+	codec.Int(c, &r.Amount)
 	c.Bool(&r.Wait)
 }
 

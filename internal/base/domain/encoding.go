@@ -59,6 +59,7 @@ func (t *Terms) Fields(c *codec.Coder) {
 	c.String(&t.Memo)
 	t.Remittance.Fields(c)
 	c.Bool(&t.VoteLater)
+	codec.Int(c, &t.CaptureWithin)
 }
 
 func (o *Outcome) Fields(c *codec.Coder) {
@@ -66,6 +67,7 @@ func (o *Outcome) Fields(c *codec.Coder) {
 	codec.Uint(c, &o.Reason)
 	o.Culprit.Fields(c)
 	codec.Uint(c, &o.Account)
+	codec.Int(c, &o.Captured)
 }
 
 func (p *Payment) Fields(c *codec.Coder) {
@@ -216,6 +218,7 @@ func (l *ShardLimits) Fields(c *codec.Coder) {
 	codec.Int(c, &l.MaxLease)
 	codec.Int(c, &l.MaxHold)
 	codec.Int(c, &l.OpenPayments)
+	codec.Int(c, &l.Authorisations)
 	codec.Int(c, &l.InvitationsPerVoter)
 	codec.Int(c, &l.Claims)
 	codec.Int(c, &l.WaitersPerResource)

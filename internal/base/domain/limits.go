@@ -20,6 +20,8 @@ const (
 	MaxSlots      = 10_000
 	MaxPage       = 200
 
+	MaxCaptureWithin = 30 * 24 * time.Hour
+
 	DefaultVoteTimeout = 10 * time.Second
 	DefaultLease       = 10 * time.Second
 	// NoMaxHold is the maximum hold that stands for no limit. It is the longest that the API can express.
@@ -65,6 +67,7 @@ type ShardLimits struct {
 
 	// These are shared out between members: each may hold as many as remain free.
 	OpenPayments        int `yaml:"open_payments"`
+	Authorisations      int `yaml:"authorisations"` // which are not among the open payments
 	InvitationsPerVoter int `yaml:"invitations_per_voter"`
 	Claims              int `yaml:"claims"` // leases and waiters together
 	WaitersPerResource  int `yaml:"waiters_per_resource"`
@@ -96,6 +99,7 @@ func DefaultLimits() Limits {
 			MaxLease:            time.Minute,
 			MaxHold:             time.Minute,
 			OpenPayments:        700_000,
+			Authorisations:      500_000,
 			InvitationsPerVoter: 20_000,
 			Claims:              400_000,
 			WaitersPerResource:  40_000,

@@ -21,6 +21,8 @@ type Terms struct {
 	Memo        string
 	Remittance  Remittance
 	VoteLater   bool // proposing is not the proposer's yes
+	// CaptureWithin, unless it is zero, makes the payment an authorisation. It counts from when that is authorised.
+	CaptureWithin time.Duration
 }
 
 // A Leg credits an account or, if its amount is negative, debits it.
@@ -119,6 +121,9 @@ func (t *Terms) Check(proposer TerminalID) *Problem {
 		return p
 	}
 	if p := t.checkLegs(proposer); p != nil {
+		return p
+	}
+	if p := t.checkAuthorisation(); p != nil {
 		return p
 	}
 	if p := t.checkFences(proposer); p != nil {

@@ -12,9 +12,16 @@ const (
 	Pending State = iota + 1
 	Committed
 	Aborted
+	// Authorised comes between pending and the outcome, and only for an authorisation.
+	Authorised
 )
 
-func (s State) String() string { return [...]string{"", "pending", "committed", "aborted"}[s] }
+func (s State) String() string {
+	return [...]string{"", "pending", "committed", "aborted", "authorised"}[s]
+}
+
+// Final reports whether the state is an outcome.
+func (s State) Final() bool { return s == Committed || s == Aborted }
 
 // An Outcome is a payment's state and, if it aborted, why.
 type Outcome struct {
@@ -22,6 +29,8 @@ type Outcome struct {
 	Reason  Code
 	Culprit TerminalID
 	Account AccountID
+	// Captured is what the payer of a committed authorisation was charged. For any other payment it is zero.
+	Captured int64
 }
 
 // A Payment is what a coordinator knows of one.

@@ -50,7 +50,7 @@ func (f *fencedPayment) landedBy(t instant) {
 func (w *worker) post(p *payment, q *proposal, by instant) {
 	from := min(max(p.commitFrom(q), p.pendingAt), by)
 	if by == never {
-		w.postLegs(q.GetLegs(), from, never)
+		w.postLegs(p.posted(q), from, never)
 		return
 	}
 	for _, l := range q.GetLegs() {
@@ -62,7 +62,7 @@ func (w *worker) post(p *payment, q *proposal, by instant) {
 		}
 	}
 	if len(q.GetFences()) == 0 {
-		w.postLegs(q.GetLegs(), from, by)
+		w.postLegs(p.posted(q), from, by)
 		return
 	}
 	committed := &fencedPayment{legs: q.Legs, from: from, by: by}

@@ -15,12 +15,16 @@ func (w *worker) checkPayment(p *payment) {
 	w.checkRemembered(p)
 	w.checkParties(p)
 	w.checkDecided(p)
+	if q := p.logged(); q != nil {
+		w.checkBinding(p, q)
+	}
 
 	switch q := p.logged(); {
 	case p.committedBy != never && q != nil:
 		w.report.Committed++
 		w.checkVotes(p, q)
 		w.checkTerms(p, q)
+		w.checkCapture(p, q)
 		w.checkControls(p, q)
 		w.post(p, q, p.committedBy)
 	case p.committedBy != never:
@@ -143,9 +147,13 @@ func (w *worker) onItsStatement(p *payment, e *event) bool {
 	return slices.ContainsFunc(p.logged().GetLegs(), func(l *pb.Leg) bool { return !w.setup.stranger(e.Terminal.Member(), l.Account) })
 }
 
+func undecided(told *pb.Payment) bool {
+	return told.GetState() == pb.State_STATE_PENDING || told.GetState() == pb.State_STATE_AUTHORISED
+}
+
 func (w *worker) checkDecided(p *payment) {
-	if p.final != nil && p.final.told().GetState() == pb.State_STATE_PENDING {
-		w.paymentBreach(Decided, p, "still pending in the final state")
+	if p.final != nil && undecided(p.final.told()) {
+		w.paymentBreach(Decided, p, "still undecided in the final state")
 	}
 	for _, e := range p.events {
 		if d := e.told().GetDetail(); d.GetDeadlineUs() != 0 {

@@ -16,12 +16,14 @@ type payment struct {
 
 	// When anyone was first told that it exists, committed, or aborted. An id that has expired is aborted, and never existed.
 	loggedBy, committedBy, abortedBy instant
-	// The Start of the last attempt that was told pending.
+	authorisedBy                     instant
+	captured                         int64 // as somebody was told
+	// The Start of the last attempt that was told pending or authorised.
 	pendingAt instant
 	// The last read of the final state that got a definite answer.
 	final *event
 
-	// The longest vote timeout that was sent, or zero if no Pay was.
+	// The longest vote timeout that was sent, with any time to capture, or zero if no Pay was.
 	timeout time.Duration
 
 	proposals []proposal
@@ -39,7 +41,7 @@ type proposal struct {
 
 // votes reports whether a voter says yes by voting, and not by proposing.
 func (q *proposal) votes(voter terminal) bool {
-	return !slices.Contains(q.senders, voter) || q.GetVoteLater()
+	return !slices.Contains(q.senders, voter) || q.votesLater()
 }
 
 // castFor reports whether a vote may be that of a voter: its own, or one without a digest
@@ -49,11 +51,11 @@ func (q *proposal) castFor(voter terminal, vote *event) bool {
 }
 
 func newPayment(id paymentID, events []*event) *payment {
-	p := &payment{id: id, events: events, loggedBy: never, committedBy: never, abortedBy: never}
+	p := &payment{id: id, events: events, loggedBy: never, committedBy: never, abortedBy: never, authorisedBy: never}
 	for _, e := range events {
 		pay, told := e.Request.GetPay(), e.told()
 		if pay != nil {
-			p.timeout = max(p.timeout, orDefault(pay.GetTerms().GetVoteTimeoutMs()))
+			p.timeout = max(p.timeout, orDefault(pay.GetTerms().GetVoteTimeoutMs())+terms{Terms: pay.Terms}.captureWithin())
 		}
 		if pay != nil && e.Terminal.Member() == id.member && !e.refused() {
 			t := terms{pay.Terms, e.Terminal}
@@ -78,8 +80,12 @@ func newPayment(id paymentID, events []*event) *payment {
 		if !expired(told) {
 			p.loggedBy = min(p.loggedBy, e.End)
 		}
+		if told.State == pb.State_STATE_AUTHORISED {
+			p.authorisedBy = min(p.authorisedBy, e.End)
+		}
 		switch {
 		case told.State == pb.State_STATE_COMMITTED:
+			p.captured = told.Captured
 			p.committedBy = min(p.committedBy, e.End)
 		case told.State == pb.State_STATE_ABORTED:
 			p.abortedBy = min(p.abortedBy, e.End)

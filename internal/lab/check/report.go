@@ -17,6 +17,8 @@ const (
 	OneTerms       Rule = "atomicity/one-terms"
 	EveryYes       Rule = "atomicity/every-yes"
 	NoMeansNo      Rule = "atomicity/no-means-no"
+	Binding        Rule = "atomicity/binding"
+	Captured       Rule = "atomicity/captured"
 	NoCause        Rule = "atomicity/effect-without-cause"
 	SoundTerms     Rule = "atomicity/sound-terms"
 	Floor          Rule = "atomicity/floor"

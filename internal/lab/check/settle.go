@@ -125,7 +125,7 @@ func readStatuses(ctx context.Context, r *reader, payments []statusQuestion) (mi
 			missing = append(missing, statusQuestion{id: id, detail: true})
 		}
 		payment := response.GetPayment()
-		return payment.GetState() != pb.State_STATE_PENDING && len(payment.GetDetail().GetAwaitedShards()) == 0
+		return !undecided(payment) && len(payment.GetDetail().GetAwaitedShards()) == 0
 	})
 	return missing, err
 }

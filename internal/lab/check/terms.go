@@ -36,15 +36,17 @@ func (t terms) voters() []terminal {
 	return slices.Compact(voters)
 }
 
+func (t terms) votesLater() bool { return t.GetVoteLater() || t.captureWithin() != 0 }
+
 // standsIn reports whether a vote is cast for a proposer that votes later.
 func (t terms) standsIn(vote *event) bool {
-	return t.GetVoteLater() && vote.Terminal.Member() == t.proposer.Member() && len(vote.Request.GetVote().GetDigest()) == 0
+	return t.votesLater() && vote.Terminal.Member() == t.proposer.Member() && len(vote.Request.GetVote().GetDigest()) == 0
 }
 
 // same reports whether two sets of terms mean the same. It ignores the timeout, and which terminal of a member sent them.
 func (t terms) same(u terms) bool {
 	sameRole := func(a, b terminal) bool { return a == b || a == t.proposer && b == u.proposer }
-	return t.Terms == u.Terms || t.GetMemo() == u.GetMemo() && t.GetVoteLater() == u.GetVoteLater() &&
+	return t.Terms == u.Terms || t.GetMemo() == u.GetMemo() && t.votesLater() == u.votesLater() && t.captureWithin() == u.captureWithin() &&
 		t.GetReference() == u.GetReference() && proto.Equal(t.GetRefunds(), u.GetRefunds()) &&
 		slices.EqualFunc(t.GetLegs(), u.GetLegs(), func(a, b *pb.Leg) bool {
 			return a.Account == b.Account && a.Amount == b.Amount && a.Currency == b.Currency && sameRole(t.signer(a), u.signer(b))

@@ -153,10 +153,13 @@ func (f *fighter) pay(fences ...client.Fence) {
 
 	request := payRequest(id, terms)
 	outcome := f.send(request).GetPayment()
-	for tries := 1; outcome.GetState() < pb.State_STATE_COMMITTED; tries++ {
+	for tries := 1; outcome.GetState() != pb.State_STATE_COMMITTED && outcome.GetState() != pb.State_STATE_ABORTED; tries++ {
 		f.sleep(20 * time.Millisecond)
 		if tries > 10 {
 			outcome = f.do(f, cancel).GetPayment()
+		} else if outcome.GetState() == pb.State_STATE_AUTHORISED { // another till races it, for another amount
+			f.loose.Go(func() { pick(f.fighters).capture(id, terms) })
+			outcome = f.capture(id, terms)
 		} else {
 			outcome = f.send(pick([]*pb.Request{request, statusRequest(id)})).GetPayment()
 		}
@@ -167,6 +170,12 @@ func (f *fighter) pay(fences ...client.Fence) {
 	}
 	f.read(accounts...)
 	f.send(statusRequest(id))
+}
+
+// capture asks for any part of an authorisation, even one that would not cover its other credits.
+func (f *fighter) capture(id client.PaymentID, terms client.Terms) *pb.Payment {
+	vote := &pb.VoteRequest{Id: id.Proto(), Yes: true, Amount: rand.N(-terms.Legs[0].Amount)}
+	return f.send(&pb.Request{Body: &pb.Request_Vote{Vote: vote}}).GetPayment()
 }
 
 // terms are now and then large enough to meet the payer's floor.
@@ -182,6 +191,9 @@ func (f *fighter) terms(fences []client.Fence) client.Terms {
 	terms.Legs = []client.Leg{{Account: f.accounts[order[0]], Amount: -amount * int64(len(payees)), Currency: workload.Currency}}
 	for _, i := range payees {
 		terms.Legs = append(terms.Legs, client.Leg{Account: f.accounts[i], Amount: amount, Currency: workload.Currency})
+	}
+	if len(fences) == 0 && oneIn(6) {
+		terms.CaptureWithin = 10*time.Millisecond + rand.N(300*time.Millisecond)
 	}
 	for _, i := range rand.Perm(len(f.fighters))[:rand.N(3)] {
 		if f.fighters[i] != f {

@@ -7,7 +7,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
-// checkClocks checks that no single wall clock moves a stamp ahead, or cuts a vote's time short.
+// checkClocks checks that no single wall clock moves a stamp ahead, or cuts short the time for a vote or a capture.
 func (o *oracle) checkClocks(t *truth, entry *shard.Entry) {
 	w := o.world
 	wrong := 0
@@ -24,7 +24,7 @@ func (o *oracle) checkClocks(t *truth, entry *shard.Entry) {
 	}
 	for _, logged := range t.Coordinator.Decided {
 		p := o.payments.payment(logged.ID)
-		oneLeader := p.deadline.Add(-p.terms.VoteTimeout) > t.ledSince
+		oneLeader := p.timedFrom > t.ledSince
 		if logged.Reason == domain.TimedOut && oneLeader && entry.Lease < p.deadline {
 			w.fail("clocks", "%v timed out %v early", p.id, p.deadline.Sub(entry.Lease))
 		}

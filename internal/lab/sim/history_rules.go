@@ -294,7 +294,7 @@ func (r *historyRules) readThrough(n *node.Node) {
 			continue
 		}
 		answer := ask(&call.Status{ID: p.id})
-		if said, ok := answer.(*domain.Payment); ok && said.State != domain.Pending {
+		if said, ok := answer.(*domain.Payment); ok && said.State.Final() {
 			r.world.counts["old outcomes read back"]++
 			r.payments.told(said)
 		} else if answer != nil {

@@ -103,6 +103,7 @@ func (l *load) start(gap time.Duration) {
 		})
 	}
 	l.repeat(gap, func() { l.pay(l.anyone(), nil) })
+	l.repeat(4*gap, l.authorise)
 	l.repeat(gap, func() { l.read(l.anyone()) })
 	l.repeat(pick(l.world, 60*time.Millisecond, 300*time.Millisecond), func() { l.acquire(l.anyone()) })
 	l.repeat(gap, l.lie)

@@ -25,14 +25,18 @@ type payment struct {
 	firstSentAt time.Duration
 	unrefused   map[domain.Digest]int // attempts to propose these terms that may have had effect
 	yes         map[yes]bool
-	bareYes     bool // a terminal of its member has sent a yes without a digest
+	bareYes     bool           // a terminal of its member has sent a yes without a digest
+	captures    map[int64]bool // the amounts in its member's yeses
 
-	proposed bool
-	terms    domain.Terms
-	digest   domain.Digest
-	deadline domain.LeaseTime
-	outcome  domain.Outcome // zero until it is decided
-	posted   []domain.AccountID
+	proposed   bool
+	authorised bool
+	terms      domain.Terms
+	digest     domain.Digest
+	timedFrom  domain.LeaseTime // when its deadline was set
+	deadline   domain.LeaseTime
+	outcome    domain.Outcome // zero until it is decided
+	legs       []domain.Leg   // to be posted, once it is decided
+	posted     []domain.AccountID
 }
 
 // stranger reports whether the caller has no right to know of the payment.
@@ -54,7 +58,7 @@ func newPaymentRules(o *oracle) paymentRules {
 func (r *paymentRules) payment(id domain.PaymentID) *payment {
 	key := id.Unlabelled()
 	if r.byID[key] == nil {
-		r.byID[key] = &payment{id: id, firstSentAt: r.world.now, unrefused: map[domain.Digest]int{}, yes: map[yes]bool{}}
+		r.byID[key] = &payment{id: id, firstSentAt: r.world.now, unrefused: map[domain.Digest]int{}, yes: map[yes]bool{}, captures: map[int64]bool{}}
 		r.all = append(r.all, r.byID[key])
 	}
 	return r.byID[key]
@@ -69,6 +73,7 @@ func (r *paymentRules) sent(a *attempt) (judge func(call.Answer)) {
 			p := r.payment(request.ID)
 			p.yes[yes{a.Caller, request.Digest}] = true
 			p.bareYes = p.bareYes || request.Digest == domain.Digest{} && a.Caller.Member() == p.id.Member()
+			return r.capturing(a.Caller, request)
 		}
 		return r.asking(a.Caller, request.ID)
 	case *call.Cancel:
@@ -115,7 +120,7 @@ func (r *paymentRules) checkRefusals(p *payment) {
 // or show a stranger that the payment exists.
 func (r *paymentRules) asking(caller domain.TerminalID, id domain.PaymentID) func(call.Answer) {
 	p := r.payment(id)
-	wasKnown, wasDecided := p.proposed, p.outcome.State != 0
+	wasKnown, wasAuthorised, wasDecided := p.proposed, p.authorised, p.outcome.State != 0
 	return func(answer call.Answer) {
 		switch a := answer.(type) {
 		case *domain.Problem:
@@ -129,8 +134,8 @@ func (r *paymentRules) asking(caller domain.TerminalID, id domain.PaymentID) fun
 			if p.stranger(caller) {
 				r.world.fail("privacy", "%v is no party to %v, and was told of it", caller, id)
 			}
-			if a.State == domain.Pending && wasDecided {
-				r.world.fail("fresh reads", "%v was said to be pending after it had been decided", id)
+			if !a.State.Final() && wasDecided || a.State == domain.Pending && wasAuthorised {
+				r.world.fail("fresh reads", "%v was said to be %v after it had gone further", id, a.State)
 			}
 			r.told(a)
 		}
@@ -146,10 +151,13 @@ func (r *paymentRules) invited(i *domain.Invitation) {
 
 // told judges an outcome that a terminal is given.
 func (r *paymentRules) told(said *domain.Payment) {
-	if said.State == domain.Pending {
+	p := r.payment(said.ID)
+	if said.State == domain.Authorised && !p.authorised {
+		r.world.fail("authorisations", "%v was told as authorised, and is not", p.id)
+	}
+	if !said.State.Final() {
 		return
 	}
-	p := r.payment(said.ID)
 	if !p.proposed && p.outcome.State == 0 && p.id.Time < r.ofAccount(p.id.Anchor).Floor {
 		r.world.counts["ids told as expired"]++
 		p.outcome = commit.Expired(p.id).Outcome
@@ -182,8 +190,12 @@ func (r *paymentRules) applied(t *truth, entry *shard.Entry, results []shard.Res
 		p.id = logged.ID
 		p.terms = logged.Terms
 		p.digest = logged.Terms.Digest(p.id)
+		p.timedFrom = t.Now.Lease
 		p.deadline = t.Now.Lease.Add(p.terms.VoteTimeout)
 		r.checkRefusals(p)
+	}
+	for _, logged := range t.Coordinator.Authorised {
+		r.authorised(r.payment(logged.ID), t.Now.Lease)
 	}
 	for _, logged := range t.Coordinator.Decided {
 		r.decided(r.payment(logged.ID), logged.Outcome, t.Now.Lease)
@@ -214,6 +226,7 @@ func (r *paymentRules) decided(p *payment, outcome domain.Outcome, now domain.Le
 		r.world.fail("atomicity", "%v was %+v and has become %+v", p.id, p.outcome, outcome)
 	}
 	p.outcome = outcome
+	r.checkEnding(p)
 	if outcome.State == domain.Aborted {
 		r.world.counts["aborted: "+outcome.Reason.String()]++
 		return
@@ -249,8 +262,8 @@ func (r *paymentRules) posted(posting domain.Posting, account *domain.Account) {
 		r.world.fail("history", "%+v should have the id %v, and say %+v", posting, p.id, p.terms.Remittance.Purpose())
 	case slices.Contains(p.posted, id):
 		r.world.fail("money", "%v was posted to account %d twice", p.id, id)
-	case !slices.ContainsFunc(p.terms.Legs, func(l domain.Leg) bool { return l.Account == id && l.Amount == posting.Amount }):
-		r.world.fail("money", "%+v is none of the legs %v", posting, p.terms.Legs)
+	case !slices.ContainsFunc(p.legs, func(l domain.Leg) bool { return l.Account == id && l.Amount == posting.Amount }):
+		r.world.fail("money", "%+v is none of the legs %v", posting, p.legs)
 	case balance != posting.Balance || balance.Less(domain.SumOf(lowestFloor(account))):
 		r.world.fail("money", "%+v should leave %v, above a floor of %d", posting, balance, lowestFloor(account))
 	}

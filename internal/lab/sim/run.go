@@ -76,6 +76,7 @@ func randomShape(rng *rand.Rand) shape {
 	s.limits.MaxHold = maxLease
 	if choose(0, 0, 0, 1) == 1 {
 		s.limits.OpenPayments = 16
+		s.limits.Authorisations = 8
 		s.limits.InvitationsPerVoter = 4
 		s.limits.WaitersPerResource = 4
 	}

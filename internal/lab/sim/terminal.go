@@ -172,7 +172,7 @@ func describe(v any) string {
 	case *domain.Problem:
 		return fmt.Sprintf("%v (unknown: %v)", v, v.Unknown)
 	case *call.Vote:
-		return fmt.Sprintf("Vote %v yes:%v digest:%x", v.ID, v.Yes, v.Digest[:2])
+		return fmt.Sprintf("Vote %v yes:%v amount:%d digest:%x", v.ID, v.Yes, v.Amount, v.Digest[:2])
 	}
 	_, name, _ := strings.Cut(fmt.Sprintf("%T", v), ".")
 	return name + " " + strings.TrimPrefix(fmt.Sprintf("%+v", v), "&")

@@ -352,6 +352,11 @@ func (l *Leader) Applied(results []shard.Result) {
 	for _, p := range l.shard.Coordinator.Proposed {
 		l.inviteAll(p)
 	}
+	for _, p := range l.shard.Coordinator.Authorised {
+		if !p.Final() {
+			l.announce(p)
+		}
+	}
 	for _, p := range l.shard.Coordinator.Decided {
 		l.decided(p)
 	}

@@ -46,7 +46,7 @@ func (l *Leader) receiveCancel(a *ask, r *call.Cancel) {
 // member that invited it. Any other vote is answered as a read, and the disk is not looked at until its turn.
 func (l *Leader) receiveVote(a *ask, r *call.Vote) {
 	if p := l.shard.Coordinator.FindOpen(r.ID); p != nil {
-		_, news, _ := l.shard.Coordinator.Weigh(a.call.Caller, r.ID, r.Digest, r.Yes)
+		_, news, _ := l.shard.Coordinator.Weigh(a.call.Caller, r)
 		if l.claim(a, news) == call.Finishing {
 			a.inviter = p.Terms.Proposer
 			l.enqueueFor(r.ID.Member(), a, call.Finishing)
@@ -59,7 +59,7 @@ func (l *Leader) receiveVote(a *ask, r *call.Vote) {
 
 // rereadVote logs a vote that overtook its payment, or that contradicts one on a settled payment.
 func (l *Leader) rereadVote(a *ask, r *call.Vote) {
-	switch p, news, problem := l.shard.Coordinator.Weigh(a.call.Caller, r.ID, r.Digest, r.Yes); {
+	switch p, news, problem := l.shard.Coordinator.Weigh(a.call.Caller, r); {
 	case problem != nil:
 		l.reply(a, problem)
 	case !news:
@@ -76,10 +76,11 @@ func (l *Leader) rereadVote(a *ask, r *call.Vote) {
 }
 
 // tellable is the rule for when an outcome may be told, by reply, notice or
-// status read. An abort may be at once. A commit may be only when every involved
+// status read. An abort may be at once, and so may "authorised", since each shard logged its hold before it
+// answered. A commit may be only when every involved
 // shard has applied it, which their acknowledgements prove without being logged.
 func (l *Leader) tellable(p *commit.Payment) bool {
-	return p.State == domain.Aborted || p.Delivered(l.acknowledged)
+	return p.State == domain.Aborted || p.State == domain.Authorised || p.Delivered(l.acknowledged)
 }
 
 // view returns a payment as terminals are shown it. Every outcome that is told comes through here.
@@ -185,7 +186,7 @@ func (l *Leader) receiveWatch(door domain.ServerID, m *peer.Watch) {
 	}
 }
 
-// announce tells an outcome to whoever waits for it, and sends a notice to the
+// announce tells an outcome, or that a payment is authorised, to whoever waits for it, and sends a notice to the
 // parties that do not.
 func (l *Leader) announce(p *commit.Payment) {
 	outcome, parties := l.view(p, false), p.Parties()

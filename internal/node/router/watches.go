@@ -156,7 +156,7 @@ func (r *Router) outcome(p *domain.Payment) {
 	r.mu.Lock()
 	ended := r.shards[r.topology.ShardOfAccount(p.ID.Anchor)].watches.remove(p.ID)
 	r.mu.Unlock()
-	if p.State != domain.Committed && p.State != domain.Aborted {
+	if !p.State.Final() && p.State != domain.Authorised {
 		p = nil
 	}
 	for _, w := range ended {

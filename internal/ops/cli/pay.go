@@ -35,8 +35,8 @@ func payCommand() *cobra.Command {
 		Long: `Propose a payment and wait for its outcome.
 ` + amountHelp + `
 
-The exit code is 0 if the payment committed (or, with --no-wait, is pending), 3 if
-it aborted, 1 if it was refused, and 4 if its outcome is unknown. After 4, repeat
+The exit code is 0 if the payment committed or is authorised (or, with --no-wait, is
+pending), 3 if it aborted, 1 if it was refused, and 4 if its outcome is unknown. After 4, repeat
 the command with --id; without it, the command makes a second payment. A new id is
 printed on standard error before anything is sent. A script should make one first,
 with "tollgate payment new-id", and store all of it.`,
@@ -45,13 +45,16 @@ with "tollgate payment new-id", and store all of it.`,
   # The merchant asks, the customer's terminal 1.1 must agree, and a fee is taken.
   tollgate pay --currency EUR --leg 7:-2.50,signer=1.1 --leg 8:2.45 --leg 9:0.05
 
-  # Have the customer authorise it now, and capture it later with "tollgate vote ID yes".
-  tollgate pay --from 7 --signer 1.1 --to 8 --amount 2.50 --currency EUR --vote-later --vote-timeout 2m`,
+  # Have the customer authorise it now, and capture it later with "tollgate capture ID".
+  tollgate pay --from 7 --signer 1.1 --to 8 --amount 2.50 --currency EUR --capture-within 168h`,
 		Args: cobra.NoArgs,
 	}, func(r *run) error {
 		terms, err := t.parse()
 		if err != nil {
 			return err
+		}
+		if r.cmd.Flags().Changed("capture-within") && terms.CaptureWithin <= 0 {
+			return errors.New("--capture-within must be positive: leave it out to pay at once")
 		}
 		paymentID, err := r.paymentID(id, terms)
 		if err != nil {
@@ -84,6 +87,7 @@ with "tollgate payment new-id", and store all of it.`,
 	f.StringVar(&t.terms.Reference, "reference", "", "up to 64 bytes that every posting carries, such as an order's number")
 	f.StringVar(&t.refunds, "refunds", "", "the `id` of the payment that this one gives back")
 	f.DurationVar(&t.terms.VoteTimeout, "vote-timeout", 0, "how long voters have (default 10s)")
+	f.DurationVar(&t.terms.CaptureWithin, "capture-within", 0, "make it an authorisation, which the caller's member has so long to capture; at most 720h")
 	f.BoolVar(&t.terms.VoteLater, "vote-later", false, "hold back the caller's own yes; implies --no-wait")
 	f.StringVar(&id, "id", "", "the payment's whole id, for a retry (see: tollgate payment new-id)")
 	f.BoolVar(&noWait, "no-wait", false, "return once the payment is logged")

@@ -22,7 +22,7 @@ func paymentStatusCommand() *cobra.Command {
 	var wait bool
 	cmd := connected(&cobra.Command{
 		Use:     "status ID",
-		Short:   "Say whether a payment is pending, committed or aborted",
+		Short:   "Say whether a payment is pending, authorised, committed or aborted",
 		Example: "  tollgate payment status 2.1:7:1799150400000:019b8a2f6c1e7d34a1c05e9f3b7d2468 --wait",
 		Args:    cobra.ExactArgs(1),
 	}, func(r *run) error {
@@ -194,7 +194,8 @@ func reason(p client.Payment) string {
 	case client.InsufficientFunds:
 		return account + " has too little available: fund it, or pay less"
 	case client.NotPermitted:
-		return "the signer may not use " + account + ", or it does not exist: check its number, and name a terminal of its owner or a delegate as signer"
+		return "the signer may not use " + account + ", or it does not exist: check its number, and name a terminal of its owner or a delegate as signer. " +
+			"An authorisation's first credit must be to an account of its proposer's"
 	case client.AccountFrozen:
 		return account + " is frozen: ask an operator"
 	case client.AccountClosed:
@@ -212,7 +213,7 @@ func reason(p client.Payment) string {
 		if p.Culprit == (client.Terminal{}) {
 			return "a shard had not prepared by the deadline: see whether a payer is leased, with `tollgate holders`"
 		}
-		return voter + " did not vote in time: see that it is connected, or allow longer"
+		return voter + " did not vote or capture in time: see that it is connected, or allow longer"
 	case client.Cancelled:
 		return "its proposer cancelled it"
 	case client.Expired:
@@ -227,6 +228,9 @@ func summary(t client.Terms) string {
 	var parts []string
 	for _, leg := range t.Legs {
 		parts = append(parts, fmt.Sprintf("account %d %s", leg.Account, amount.Change(leg.Amount, leg.Currency)))
+	}
+	if t.CaptureWithin != 0 {
+		parts = append(parts, fmt.Sprintf("to be captured within %v", t.CaptureWithin))
 	}
 	if t.Memo != "" {
 		parts = append(parts, fmt.Sprintf("%q", t.Memo))
@@ -248,6 +252,9 @@ func writeTerms(w io.Writer, t client.Terms) {
 	for _, f := range t.Fences {
 		fmt.Fprintf(w, "  fence\t%q, token %d, holder %s\n", f.Resource, f.Token, f.Holder)
 	}
+	if t.CaptureWithin != 0 {
+		fmt.Fprintf(w, "  capture within\t%v\n", t.CaptureWithin)
+	}
 	if t.Reference != "" {
 		fmt.Fprintf(w, "  reference\t%q\n", t.Reference)
 	}
@@ -265,6 +272,10 @@ func writeProgress(w io.Writer, p client.Payment) {
 			fmt.Fprintf(w, "  %s\t%s\n", event, timestamp(t))
 		}
 	}
+	if p.Captured != 0 {
+		currency := p.Detail.Terms.Legs[0].Currency
+		fmt.Fprintf(w, "  captured\t%s %s\n", amount.Format(p.Captured, currency), currency)
+	}
 	when("proposed", p.Detail.Proposed)
 	when("decided", p.Detail.Decided)
 	when("settled", p.Detail.Settled)
@@ -277,6 +288,9 @@ func writeProgress(w io.Writer, p client.Payment) {
 }
 
 func awaited(p client.Payment) string {
+	if p.State == client.Authorised {
+		return fmt.Sprintf("member %d to capture or void it", p.ID.Proposer.Member)
+	}
 	var parts []string
 	task := "to apply the outcome"
 	if !p.Decided() {

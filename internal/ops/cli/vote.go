@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +28,8 @@ The exit code is 3 if the payment aborts in spite of a yes.
 A yes to another's payment signs only the debits that --debit names, and lends only the leases
 that --fence names. If the terms ask for more, no vote is cast.
 
-A yes to an authorisation does not wait: the payment is pending until its proposer captures it.`,
+A yes to an authorisation also needs --capture-within. Once the payment is authorised, that yes
+cannot be taken back. If the proposer merely votes later, a yes does not wait for it.`,
 		Example: `  tollgate vote 2.1:7:1799150400000:019b8a2f6c1e7d34a1c05e9f3b7d2468 yes --debit 7:2.50:EUR
   tollgate vote 2.1:7:1799150400000:019b8a2f6c1e7d34a1c05e9f3b7d2468 no`,
 		Args: cobra.ExactArgs(2),
@@ -77,11 +79,11 @@ func (r *run) voteYes(id client.PaymentID, detail *client.Detail, consent client
 	if err != nil {
 		return err
 	}
-	awaitsCapture := proposer != r.Self() && slices.Contains(detail.AwaitedVoters, proposer)
+	awaitsProposer := detail.Terms.CaptureWithin == 0 && proposer != r.Self() && slices.Contains(detail.AwaitedVoters, proposer)
 	switch {
 	case p.Decided() || !wait:
-	case awaitsCapture:
-		r.note("The yes is logged. This is an authorisation: it is pending until %s captures or cancels it.", proposer)
+	case awaitsProposer:
+		r.note("The yes is logged. The payment is pending until %s votes or cancels it.", proposer)
 	default:
 		p, err = r.Wait(r.ctx, id)
 		if err != nil {
@@ -92,19 +94,23 @@ func (r *run) voteYes(id client.PaymentID, detail *client.Detail, consent client
 }
 
 // consentFlags name what a yes may give away.
-type consentFlags struct{ debits, fences []string }
+type consentFlags struct {
+	debits, fences []string
+	captureWithin  time.Duration
+}
 
-const consentRemedy = "If you agree to that, name it with --debit ACCOUNT:AMOUNT:CURRENCY or --fence RESOURCE=TOKEN"
+const consentRemedy = "If you agree to that, name it with --debit ACCOUNT:AMOUNT:CURRENCY or --fence RESOURCE=TOKEN, and an authorisation's time with --capture-within"
 
 func (c *consentFlags) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&c.debits, "debit", nil, "a `debit` that a yes may sign, up to its amount: ACCOUNT:AMOUNT:CURRENCY")
 	cmd.Flags().StringArrayVar(&c.fences, "fence", nil, "a `lease` that a yes may lend: RESOURCE=TOKEN")
+	cmd.Flags().DurationVar(&c.captureWithin, "capture-within", 0, "the longest for which an authorisation may hold one of the debits")
 }
 
 func (c *consentFlags) parse() (client.Consent, error) {
 	debits, badDebit := parseAll(c.debits, parseDebit)
 	fences, badFence := parseAll(c.fences, parseFence)
-	return client.Consent{Debits: debits, Fences: fences}, errors.Join(badDebit, badFence)
+	return client.Consent{Debits: debits, Fences: fences, CaptureWithin: c.captureWithin}, errors.Join(badDebit, badFence)
 }
 
 func parseDebit(s string) (client.Debit, error) {
@@ -177,10 +183,54 @@ do not name. Those limits are for each payment, and anyone may send any number o
 	return cmd
 }
 
+func captureCommand() *cobra.Command {
+	var part string
+	cmd := connected(&cobra.Command{
+		Use:   "capture ID",
+		Short: "Take all or part of what an authorisation holds",
+		Long: `Take all or part of what an authorisation holds, from any terminal of the payee's member. That can be
+done once, and releases the rest. What is left comes out of the payee's own credit, and fees are paid
+in full. "tollgate void ID" takes nothing. The exit code is 3 if it has timed out or been voided.`,
+		Example: "  tollgate capture 2.1:7:1799150400000:019b8a2f6c1e7d34a1c05e9f3b7d2468 --amount 42.50",
+		Args:    cobra.ExactArgs(1),
+	}, func(r *run) error {
+		id, err := client.ParsePaymentID(r.args[0])
+		if err != nil {
+			return err
+		}
+		var p client.Payment
+		if r.cmd.Flags().Changed("amount") {
+			p, err = r.capturePart(id, part)
+		} else {
+			p, err = r.Capture(r.ctx, id)
+		}
+		if err != nil {
+			return err
+		}
+		return r.printWanting(p, client.Committed)
+	})
+	cmd.Flags().StringVar(&part, "amount", "", "what the payer is charged: 2.50, or 250 of the smallest unit (default: all)")
+	return cmd
+}
+
+// capturePart reads the terms first, since an amount's decimals depend on its currency.
+func (r *run) capturePart(id client.PaymentID, text string) (client.Payment, error) {
+	p, err := r.Explain(r.ctx, id)
+	if err != nil || p.State == client.Aborted {
+		return p, err
+	}
+	number, err := amount.Parse(text, p.Detail.Terms.Legs[0].Currency)
+	if err != nil {
+		return p, fmt.Errorf("--amount: %w", err)
+	}
+	return r.CapturePart(r.ctx, id, number)
+}
+
 func cancelCommand() *cobra.Command {
 	return connected(&cobra.Command{
-		Use:   "cancel ID",
-		Short: "Abort a payment of one's own member, unless it is decided",
+		Use:     "cancel ID",
+		Aliases: []string{"void"},
+		Short:   "Abort a payment of one's own member, unless it is decided",
 		Long: `Abort a payment of one's own member, unless it is decided. An id that was never proposed
 can then never be. The exit code is 1 if the payment had committed.`,
 		Example: "  tollgate cancel 2.1:7:1799150400000:019b8a2f6c1e7d34a1c05e9f3b7d2468",

@@ -46,7 +46,7 @@ type payment struct {
 	Culprit        string `parquet:"culprit,optional"`
 	CulpritAccount uint64 `parquet:"culprit_account,optional"`
 
-	Legs   []leg    `parquet:"legs,list"` // none if the id was cancelled before it was proposed
+	Legs   []leg    `parquet:"legs,list"` // as captured, and none if the id was cancelled before it was proposed
 	Fences []fence  `parquet:"fences,list"`
 	Voters []string `parquet:"voters,list"`
 	Memo   string   `parquet:"memo,optional"`
@@ -106,7 +106,7 @@ func Payments(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
 			ProposedAt: int64(r.Proposed), Deadline: int64(r.Deadline), DecidedAt: int64(r.Decided), SettledAt: int64(r.Settled)}
 		row.Proposer = r.Terms.Proposer.String()
 		row.Reference, row.Refunds = purpose(r.Terms.Remittance)
-		for _, l := range r.Terms.Legs {
+		for _, l := range r.Posted() {
 			row.Legs = append(row.Legs, leg{uint64(l.Account), l.Amount, l.Currency.String(), unlessZero(l.Signer)})
 		}
 		for _, f := range r.Terms.Fences {

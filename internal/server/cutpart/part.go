@@ -152,7 +152,7 @@ func (p Part) scanLegs(withSealed bool, delivered []uint64, visit func(l leg, on
 			return
 		}
 		committed++
-		for _, l := range r.Terms.Legs {
+		for _, l := range r.Posted() {
 			on := p.Topology.ShardOfAccount(l.Account)
 			visit(leg{Payment: r.ID, Account: l.Account, Amount: l.Amount, Currency: l.Currency}, on, slices.Contains(awaited, on))
 		}

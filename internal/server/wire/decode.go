@@ -173,7 +173,7 @@ func (r *reader) id(field byte, caller domain.TerminalID) domain.PaymentID {
 	return id
 }
 
-// terms leaves fences and refunds to the generated code.
+// terms leaves fences, refunds and authorisations to the generated code.
 func (r *reader) terms(field byte) (t domain.Terms) {
 	m := r.enter(field)
 	var space [domain.MaxLegs]domain.Leg

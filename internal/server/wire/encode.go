@@ -85,6 +85,7 @@ func (e *Encoder) payment(field byte, p *domain.Payment) {
 	e.uint(3, uint64(p.Reason))
 	e.terminal(4, p.Culprit)
 	e.uint(5, uint64(p.Account))
+	e.uint(7, uint64(p.Captured))
 }
 
 func (e *Encoder) invitation(field byte, i *domain.Invitation) {
@@ -121,6 +122,7 @@ func (e *Encoder) terms(field byte, t *domain.Terms) {
 	if purpose.Refunds != nil {
 		e.id(9, purpose.Refunds)
 	}
+	e.uint(10, uint64(millisOut(t.CaptureWithin)))
 }
 
 func (e *Encoder) id(field byte, id *domain.PaymentID) {

@@ -84,7 +84,7 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 		return &call.Pay{ID: id, Terms: TermsIn(caller, m.Terms), Wait: m.Wait}, p
 	case *pb.VoteRequest:
 		id, p := idIn(caller, m.Id)
-		vote := &call.Vote{ID: id, Yes: m.Yes, Wait: m.Wait}
+		vote := &call.Vote{ID: id, Yes: m.Yes, Wait: m.Wait, Amount: m.Amount}
 		if n := len(m.Digest); p == nil && n != 0 && n != len(vote.Digest) {
 			p = domain.Refuse(domain.Malformed, "a digest of %d bytes: send the invitation's %d unchanged", n, len(vote.Digest))
 		}
@@ -189,11 +189,12 @@ func TermsIn(caller domain.TerminalID, in *pb.Terms) domain.Terms {
 		Fences: each(in.GetFences(), func(f *pb.Fence) domain.Fence {
 			return domain.Fence{Resource: ResourceIn(caller, f.Resource), Token: domain.Token(f.Token), Holder: TerminalIn(f.Holder)}
 		}),
-		Voters:      each(in.GetVoters(), TerminalIn),
-		VoteTimeout: millisIn(in.GetVoteTimeoutMs()),
-		Memo:        in.GetMemo(),
-		Remittance:  purposeIn(in).Remittance(),
-		VoteLater:   in.GetVoteLater(),
+		Voters:        each(in.GetVoters(), TerminalIn),
+		VoteTimeout:   millisIn(in.GetVoteTimeoutMs()),
+		Memo:          in.GetMemo(),
+		Remittance:    purposeIn(in).Remittance(),
+		CaptureWithin: millisIn(in.GetCaptureWithinMs()),
+		VoteLater:     in.GetVoteLater(),
 	}
 }
 

@@ -111,7 +111,7 @@ func fateOut(p *domain.Problem) pb.Fate {
 
 func paymentOut(p *domain.Payment) *pb.Payment {
 	out := &pb.Payment{Id: IDOut(&p.ID), State: pb.State(p.State), Reason: pb.Code(p.Reason),
-		Culprit: TerminalOut(p.Culprit), CulpritAccount: uint64(p.Account)}
+		Culprit: TerminalOut(p.Culprit), CulpritAccount: uint64(p.Account), Captured: p.Captured}
 	if d := p.Detail; d != nil {
 		out.Detail = &pb.PaymentDetail{
 			AwaitedVoters: each(d.AwaitedVoters, TerminalOut), AwaitedShards: numbers[uint32](d.AwaitedShards),
@@ -145,7 +145,7 @@ func termsOut(t *domain.Terms) *pb.Terms {
 			return &pb.Fence{Resource: resourceOut(f.Resource), Token: uint64(f.Token), Holder: TerminalOut(f.Holder)}
 		}),
 		Voters: each(t.Voters, TerminalOut), VoteTimeoutMs: millisOut(t.VoteTimeout), Memo: t.Memo, VoteLater: t.VoteLater,
-		Proposer: TerminalOut(t.Proposer), Reference: reference, Refunds: refunds,
+		Proposer: TerminalOut(t.Proposer), Reference: reference, Refunds: refunds, CaptureWithinMs: millisOut(t.CaptureWithin),
 	}
 }
 

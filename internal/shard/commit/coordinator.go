@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/quota"
 	"github.com/tollgate-clearing/tollgate/internal/base/timers"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
@@ -33,10 +33,10 @@ type Coordinator struct {
 	clock    domain.LeaseTime
 	arrivals uint64
 
-	// Bounded by Limits.OpenPayments, shared out by proposing member. When a
+	// Bounded by Limits.OpenPayments and Limits.Authorisations, shared out by proposing member. When a
 	// member has its share, its proposals are refused.
-	open     index[*Payment]
-	byMember quota.Tally[domain.MemberID]
+	open  index[*Payment]
+	rooms rooms
 
 	// Invariant (termination): an open payment either is undecided and in deadlines,
 	// or is decided and in owed for each shard that has not acknowledged that.
@@ -51,7 +51,7 @@ type Coordinator struct {
 	warmed uint64
 
 	// What the last entry did, for the leader. The shard empties them.
-	Proposed, Decided []*Payment
+	Proposed, Authorised, Decided []*Payment
 	// Started counts the ids that it saw for the first time.
 	Started uint64
 }
@@ -79,7 +79,7 @@ func (c *Coordinator) Checkpoint(w rows.Writer) { c.dirty.Write(w, coordinatorKe
 
 func (c *Coordinator) track(p *Payment) {
 	c.open.add(p)
-	c.byMember.Add(p.ID.Member(), 1)
+	c.rooms.of(p.Terms.Authorisation()).Add(p.ID.Member(), 1)
 	if p.Final() {
 		c.noteOwed(p)
 	} else {
@@ -195,8 +195,8 @@ func (c *Coordinator) admit(p *Payment) *domain.Problem {
 			return domain.Refuse(domain.NotPermitted, "%s takes no invitations from member %d: leave it out of the payment, or ask it to add you to its inviters", voter, member)
 		}
 	}
-	if !c.byMember.Admits(member, c.Limits.OpenPayments) {
-		return domain.Refuse(domain.Quota, "member %d has its share of shard %d's open payments: finish or cancel some", member, c.Self).After(retryAfter)
+	if !c.rooms.admit(member, p.Terms.Authorisation(), &c.Limits) {
+		return domain.Refuse(domain.Quota, "member %d has its share of shard %d's room for such payments: finish or cancel some", member, c.Self).After(retryAfter)
 	}
 	for _, voter := range p.parties[1:] {
 		if !c.invited.admits(voter, member, c.Limits.InvitationsPerVoter) {
@@ -215,21 +215,21 @@ func (c *Coordinator) admit(p *Payment) *domain.Problem {
 // authenticated sender, this id and this digest. It is news, and worth logging,
 // only if it is the voter's first yes or first no and either comes in time or
 // contradicts the other.
-func (c *Coordinator) Weigh(voter domain.TerminalID, id domain.PaymentID, digest domain.Digest, yes bool) (p *Payment, news bool, _ *domain.Problem) {
-	p, problem := c.FindFor(voter, id)
+func (c *Coordinator) Weigh(voter domain.TerminalID, v *call.Vote) (p *Payment, news bool, _ *domain.Problem) {
+	p, problem := c.FindFor(voter, v.ID)
 	if problem != nil {
 		return nil, false, problem
 	}
-	bit := p.seat(voter, digest)
+	bit := p.seat(voter, v.Digest)
 	same, opposite := p.Yes, p.No
-	if !yes {
+	if !v.Yes {
 		same, opposite = opposite, same
 	}
-	if problem := p.CheckVote(voter, digest); problem != nil {
+	if problem := p.CheckVote(voter, v); problem != nil {
 		return nil, false, problem
 	}
 	news = same&bit == 0 && (!p.Final() || opposite&bit&^p.sharedSeat() != 0)
-	if news && yes && bit == p.sharedSeat() {
+	if news && v.Yes && bit == p.sharedSeat() {
 		if problem := c.checkStandIn(p, voter); problem != nil {
 			return nil, false, problem
 		}
@@ -239,14 +239,14 @@ func (c *Coordinator) Weigh(voter domain.TerminalID, id domain.PaymentID, digest
 
 // Vote counts a vote. The log puts a liar's yes and no in one order: a no aborts a payment
 // that is still undecided, and any vote after the decision can only become evidence.
-func (c *Coordinator) Vote(voter domain.TerminalID, id domain.PaymentID, digest domain.Digest, yes bool) (*Payment, *domain.Problem) {
-	p, news, problem := c.Weigh(voter, id, digest, yes)
+func (c *Coordinator) Vote(voter domain.TerminalID, v *call.Vote) (*Payment, *domain.Problem) {
+	p, news, problem := c.Weigh(voter, v)
 	if !news {
 		return p, problem
 	}
 	c.expireIfDue(p) // Expire takes only so many at a time, and may not have reached it
-	bit := p.seat(voter, digest)
-	if yes {
+	bit := p.seat(voter, v.Digest)
+	if v.Yes {
 		p.Yes |= bit
 	} else {
 		p.No |= bit
@@ -257,7 +257,9 @@ func (c *Coordinator) Vote(voter domain.TerminalID, id domain.PaymentID, digest 
 	switch {
 	case p.Final():
 		c.save(p)
-	case yes:
+	case v.Yes && p.State == domain.Authorised:
+		c.capture(p, v.Amount)
+	case v.Yes:
 		c.invited.answered(p, p.parties[bits.TrailingZeros32(bit)])
 		c.agree(p, voter)
 	default:
@@ -323,14 +325,14 @@ func (c *Coordinator) undecided(id domain.PaymentID) *Payment {
 	return p
 }
 
-// advance asks for whatever can now be prepared, or commits.
+// advance asks for whatever can now be prepared, or else commits or authorises.
 func (c *Coordinator) advance(p *Payment) {
 	c.dirty.Touch(p)
 	for shard, part := range p.byShard(p.signed() &^ p.asked &^ p.certain) {
 		p.asked |= part
 		c.Links.Send(shard, p.prepare(part))
 	}
-	if !p.mayCommit() {
+	if !p.agreed() {
 		return
 	}
 	// Otherwise a thief could leave payments open, for an accomplice to finish after the revocation.
@@ -338,6 +340,8 @@ func (c *Coordinator) advance(p *Payment) {
 		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.parties[i]})
 	} else if c.Version == version.Trial && p.Terms.Memo == TrialMemo {
 		c.abort(p, domain.Outcome{Reason: domain.NotPermitted})
+	} else if p.Terms.Authorisation() {
+		c.authorise(p)
 	} else {
 		c.decide(p, domain.Outcome{State: domain.Committed})
 	}

@@ -16,7 +16,7 @@ import (
 func (c *Coordinator) Advance(to domain.Stamp, newLeader bool) {
 	passed := to.Lease.Sub(c.Now.Lease)
 	if newLeader {
-		passed = max(passed, min(time.Duration(to.Wall-c.Now.Wall), c.Limits.MaxVoteTimeout+24*time.Hour))
+		passed = max(passed, min(time.Duration(to.Wall-c.Now.Wall), max(c.Limits.MaxVoteTimeout, domain.MaxCaptureWithin)+24*time.Hour))
 	}
 	c.clock = c.clock.Add(passed)
 }
@@ -46,8 +46,12 @@ func (c *Coordinator) expireIfDue(p *Payment) {
 		return
 	}
 	why := domain.Outcome{Reason: domain.TimedOut}
-	if !p.allSaidYes() {
-		why.Culprit = p.parties[bits.TrailingZeros32(^p.Yes)]
+	excused := p.Yes
+	if p.Terms.Authorisation() && p.State == domain.Pending { // its payee could not yet have captured it
+		excused |= proposerBit
+	}
+	if silent := bits.TrailingZeros32(^excused); silent < len(p.parties) {
+		why.Culprit = p.parties[silent]
 	}
 	c.abort(p, why)
 }

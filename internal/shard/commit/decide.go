@@ -38,7 +38,7 @@ func (c *Coordinator) decide(p *Payment, outcome domain.Outcome) {
 	}
 	for shard, part := range p.byShard(concerned) {
 		number := c.Links.Send(shard, &Decision{ID: p.ID, Commit: commit, KeepPins: c.keepsPins(p, shard, part),
-			Credits: p.legs(part & p.certain), Remittance: remittance})
+			Credits: p.legs(part & p.certain), Remittance: remittance, Left: p.left()})
 		if shard != c.Self {
 			p.owed = append(p.owed, decisionSent{shard, number})
 		}
@@ -109,7 +109,7 @@ func (c *Coordinator) settle(p *Payment) {
 	}
 	p.Settled = c.Now.Wall
 	c.open.remove(p.ID)
-	c.byMember.Add(p.ID.Member(), -1)
+	c.rooms.of(p.Terms.Authorisation()).Add(p.ID.Member(), -1)
 	c.dirty.Drop(p)
 	c.save(p)
 }

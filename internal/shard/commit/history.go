@@ -1,6 +1,9 @@
 package commit
 
-import "github.com/tollgate-clearing/tollgate/internal/base/domain"
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
 
 // An id in history gets the answers that it always would have had, from its record.
 
@@ -46,13 +49,19 @@ func (p *Payment) CheckRepeat(terms *domain.Terms) *domain.Problem {
 	return nil
 }
 
-// CheckVote refuses a vote that is not a party's, or not for these terms.
-func (p *Payment) CheckVote(voter domain.TerminalID, digest domain.Digest) *domain.Problem {
-	switch seat := p.seat(voter, digest); {
+// CheckVote refuses a vote that is not a party's, or not for these terms, or that an authorisation does not allow.
+func (p *Payment) CheckVote(voter domain.TerminalID, v *call.Vote) *domain.Problem {
+	switch seat := p.seat(voter, v.Digest); {
 	case seat == 0:
 		return domain.Refuse(domain.NotPermitted, "%s is not a voter on payment %s: vote only when invited", voter, p.ID)
-	case digest != p.digest && (seat != proposerBit || digest != domain.Digest{}):
+	case v.Digest != p.digest && (seat != proposerBit || v.Digest != domain.Digest{}):
 		return domain.Refuse(domain.WrongDigest, "the vote is for other terms than payment %s has: use the digest in the invitation", p.ID)
+	case p.Terms.Authorisation() && seat == proposerBit && v.Yes:
+		return p.checkCapture(v.Amount)
+	case v.Amount != 0:
+		return domain.Refuse(domain.Malformed, "this vote on payment %s is not a payee's capture of an authorisation: leave the amount out", p.ID)
+	case p.State == domain.Authorised && seat != proposerBit && !v.Yes:
+		return domain.Refuse(domain.NotPermitted, "payment %s is authorised, so your yes is binding: ask member %d to void it", p.ID, p.ID.Member())
 	}
 	return nil
 }

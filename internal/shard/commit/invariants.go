@@ -30,7 +30,7 @@ func (c *Coordinator) CheckInvariants(inOutbox func(to domain.ShardID, number ui
 		}
 	}
 
-	var byMember quota.Tally[domain.MemberID]
+	var counted rooms
 	var invited quota.Tally[pair]
 	for p := range c.open.all() {
 		if err := p.checkProgress(); err != nil {
@@ -44,7 +44,7 @@ func (c *Coordinator) CheckInvariants(inOutbox func(to domain.ShardID, number ui
 				return fmt.Errorf("payment %s will not hear when shard %d acknowledges message %d", p.ID, sent.to, sent.number)
 			}
 		}
-		byMember.Add(p.ID.Member(), 1)
+		counted.of(p.Terms.Authorisation()).Add(p.ID.Member(), 1)
 		for _, voter := range p.parties[1:] {
 			if !p.Final() && p.Yes&p.bit(voter) == 0 {
 				invited.Add(pair{voter, p.ID.Member()}, 1)
@@ -52,8 +52,8 @@ func (c *Coordinator) CheckInvariants(inOutbox func(to domain.ShardID, number ui
 		}
 	}
 	switch {
-	case !byMember.Equal(&c.byMember):
-		return fmt.Errorf("the open payments are %v by member, and the quota counts %v", byMember, c.byMember)
+	case !counted.equal(&c.rooms):
+		return fmt.Errorf("the open payments are %v by member, and the quota counts %v", counted, c.rooms)
 	case !invited.Equal(&c.invited.byPair):
 		return fmt.Errorf("the awaited votes are %v, and the invitations %v", invited, c.invited.byPair)
 	}
@@ -71,6 +71,8 @@ func (p *Payment) checkProgress() error {
 		wrong = "committed too early"
 	case !p.Final() && (p.No != 0 || p.mayCommit()):
 		wrong = "not been decided when it could be"
+	case !p.Final() && p.agreed() != (p.State == domain.Authorised):
+		wrong = "been authorised too early, or not when it could be"
 	case !p.Final() && p.signed()&^p.certain != p.asked:
 		wrong = "not asked for all that is signed"
 	default:
@@ -81,14 +83,15 @@ func (p *Payment) checkProgress() error {
 
 // CheckInvariants reports an invariant of the participant that does not hold.
 func (s *Participant) CheckInvariants() error {
-	var byMember, ties quota.Tally[domain.MemberID]
+	var counted rooms
+	var ties quota.Tally[domain.MemberID]
 	pins := map[domain.Token][]*part{}
 	blocked := map[domain.AccountID][]*part{}
 	for _, p := range s.partsInOrder() {
 		if p.held&p.waiting != 0 {
 			return fmt.Errorf("payment %s has legs %b both held and blocked", p.ID, p.held&p.waiting)
 		}
-		byMember.Add(p.ID.Member(), 1)
+		counted.of(p.Payee != 0).Add(p.ID.Member(), 1)
 		ties.Add(p.ID.Member(), int32(bits.OnesCount32(uint32(p.pinned))+bits.OnesCount32(uint32(p.waiting))))
 		for i, fence := range p.Fences {
 			if p.pinned.has(i) {
@@ -111,8 +114,8 @@ func (s *Participant) CheckInvariants() error {
 	case !maps.EqualFunc(blocked, s.blocked, slices.Equal):
 		return fmt.Errorf("the parts are blocked on accounts %v, and the lists for %v say otherwise",
 			slices.Sorted(maps.Keys(blocked)), slices.Sorted(maps.Keys(s.blocked)))
-	case !byMember.Equal(&s.byMember) || !ties.Equal(&s.ties):
-		return fmt.Errorf("the parts and ties are %v and %v by member, and the quotas count %v and %v", byMember, ties, s.byMember, s.ties)
+	case !counted.equal(&s.rooms) || !ties.Equal(&s.ties):
+		return fmt.Errorf("the parts and ties are %v and %v by member, and the quotas count %v and %v", counted, ties, s.rooms, s.ties)
 	}
 	return nil
 }

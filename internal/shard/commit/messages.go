@@ -62,6 +62,8 @@ type (
 		Items  items // which of the payment's legs and fences these are
 		Legs   []domain.Leg
 		Fences []domain.Fence
+		// Payee is an authorisation's, on whichever shard that is. For any other payment it is zero.
+		Payee domain.AccountID
 	}
 	// Decision ends every part of a payment.
 	Decision struct {
@@ -72,6 +74,8 @@ type (
 		// Credits are those of a commit that needed no prepare.
 		Credits    []domain.Leg
 		Remittance domain.Remittance // for the postings of a commit
+		// Left is how much of the held amount the capture of an authorisation did not take.
+		Left int64
 	}
 	// Settled says that every involved shard has applied the commit.
 	Settled struct{ ID domain.PaymentID }
@@ -116,6 +120,7 @@ func (m *Prepare) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Items)
 	codec.Slice(c, &m.Legs)
 	codec.Slice(c, &m.Fences)
+	codec.Uint(c, &m.Payee)
 }
 
 func (m *Decision) Fields(c *codec.Coder) {
@@ -124,6 +129,7 @@ func (m *Decision) Fields(c *codec.Coder) {
 	c.Bool(&m.KeepPins)
 	codec.Slice(c, &m.Credits)
 	m.Remittance.Fields(c)
+	codec.Int(c, &m.Left)
 }
 
 func (m *Settled) Fields(c *codec.Coder) { m.ID.Fields(c) }

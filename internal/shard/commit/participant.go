@@ -28,10 +28,10 @@ type Participant struct {
 
 	arrivals uint64
 	warmed   uint64
-	// Bounded by Limits.OpenPayments, shared out by proposing member. When a
+	// Bounded by Limits.OpenPayments and Limits.Authorisations, shared out by proposing member. When a
 	// member has its share, the answer is no.
-	parts    index[*part] // the first of each payment's
-	byMember quota.Tally[domain.MemberID]
+	parts index[*part] // the first of each payment's
+	rooms rooms
 
 	// Both are in order of arrival, and list exactly the parts' pinned fences and waiting legs.
 	// Invariant (termination): a debit is blocked only while its account is leased, so a hand-over will free it.
@@ -92,7 +92,7 @@ func LoadParticipant(env *Env, dirty *rows.DirtySet, accounts *ledger.Ledger) *P
 func (s *Participant) Checkpoint(w rows.Writer) { s.dirty.Write(w, participantKey, s) }
 
 func (s *Participant) track(p *part) {
-	s.byMember.Add(p.ID.Member(), 1)
+	s.rooms.of(p.Payee != 0).Add(p.ID.Member(), 1)
 	last := s.parts.get(p.ID)
 	if last == nil {
 		s.parts.add(p)
@@ -107,13 +107,18 @@ func (s *Participant) track(p *part) {
 // Prepare takes on a part. If it rejects the part halfway, what it has taken stays until
 // the abort arrives, which a rejection always brings.
 func (s *Participant) Prepare(m *Prepare) {
-	if !s.byMember.Admits(m.ID.Member(), s.Limits.OpenPayments) {
+	if !s.rooms.admit(m.ID.Member(), m.Payee != 0, &s.Limits) {
 		s.reject(m.ID, domain.Overloaded, 0)
 		return
 	}
 	// The coordinator, which the proposer chose, may have missed a revocation.
 	if i := slices.IndexFunc(m.Legs, func(l domain.Leg) bool { return s.IsRevoked(l.Signer) }); i >= 0 {
 		s.reject(m.ID, domain.Revoked, m.Legs[i].Account)
+		return
+	}
+	// A partial capture comes out of the payee's credit, so the proposer must not be able to name the fee's as that.
+	if slices.ContainsFunc(m.Legs, func(l domain.Leg) bool { return l.Account == m.Payee }) && !s.ledger.Permits(m.Payee, m.ID.Member()) {
+		s.reject(m.ID, domain.NotPermitted, m.Payee)
 		return
 	}
 	s.arrivals++
@@ -197,7 +202,7 @@ func (s *Participant) Decision(m *Decision) {
 		for i, leg := range p.Legs {
 			switch {
 			case p.held.has(i) && m.Commit:
-				s.ledger.Commit(leg, &cause)
+				s.ledger.Commit(leg, leg.Less(m.Left, p.Payee).Amount, &cause)
 			case m.Commit:
 				panic(fmt.Sprintf("commit: payment %s committed though %+v was not prepared", m.ID, leg))
 			case p.held.has(i):
@@ -226,11 +231,11 @@ func (s *Participant) Settled(id domain.PaymentID) {
 				s.Leases.Unpinned(fence.Token)
 			}
 		}
-		s.byMember.Add(id.Member(), -1)
+		s.rooms.of(p.Payee != 0).Add(id.Member(), -1)
 		s.dirty.Drop(p)
 	}
 	s.parts.remove(id)
 }
 
 // Open returns the number of parts.
-func (s *Participant) Open() int { return s.byMember.Total() }
+func (s *Participant) Open() int { return s.rooms.payments.Total() + s.rooms.authorisations.Total() }

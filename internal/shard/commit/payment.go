@@ -16,7 +16,7 @@ import (
 type Record struct {
 	ID    domain.PaymentID
 	Terms domain.Terms // without legs if the id was cancelled before it was proposed
-	// Invariant (atomicity): once not pending, the outcome never changes.
+	// Invariant (atomicity): once final, the outcome never changes.
 	domain.Outcome
 	// Who has said yes and who no: a bit for each of the terms' parties.
 	Yes, No uint32
@@ -89,12 +89,21 @@ func (p *Payment) derive(topology *domain.Topology) *Payment {
 }
 
 // Final reports whether the outcome is fixed.
-func (p *Payment) Final() bool { return p.State != domain.Pending }
+func (p *Payment) Final() bool { return p.State.Final() }
 
 func (p *Payment) allItems() items  { return 1<<len(p.shards) - 1 }
 func (p *Payment) allSaidYes() bool { return p.Yes == 1<<len(p.parties)-1 }
 
 func (p *Payment) mayCommit() bool { return p.allSaidYes() && p.prepared|p.certain == p.allItems() }
+
+// agreed reports whether every item is ready, and every yes is in but that of an authorisation's payee.
+func (p *Payment) agreed() bool {
+	yes := p.Yes
+	if p.Terms.Authorisation() {
+		yes |= proposerBit
+	}
+	return yes == 1<<len(p.parties)-1 && p.prepared|p.certain == p.allItems()
+}
 
 func (p *Payment) progress() string {
 	return fmt.Sprintf("yes %b and no %b of %d parties; asked %b, prepared %b and certain %b of %d items",
@@ -132,7 +141,7 @@ func (p *Payment) seat(voter domain.TerminalID, digest domain.Digest) uint32 {
 
 // signed returns the items that may be prepared: credits, and whatever its
 // signer has said yes to or proposed. So nobody can tie up another's money or
-// lease, and a proposer that votes later still holds its own: that is an authorisation.
+// lease, and a proposer that votes later still holds its own.
 func (p *Payment) signed() (s items) {
 	willing := p.Yes | proposerBit
 	for i, leg := range p.Terms.Legs {
@@ -186,7 +195,7 @@ func (p *Payment) legs(set items) (legs []domain.Leg) {
 }
 
 func (p *Payment) prepare(part items) *Prepare {
-	m := &Prepare{ID: p.ID, Items: part, Legs: p.legs(part)}
+	m := &Prepare{ID: p.ID, Items: part, Legs: p.legs(part), Payee: p.Terms.Payee()}
 	for i, fence := range p.Terms.Fences {
 		if part.has(len(p.Terms.Legs) + i) {
 			m.Fences = append(m.Fences, fence)

@@ -170,11 +170,11 @@ func (c *Cause) posting(amount int64) domain.Posting {
 	return domain.Posting{Payment: c.Payment, Remittance: c.Remittance, Amount: amount, At: c.At}
 }
 
-// Commit moves a prepared leg's money and appends its posting.
-func (l *Ledger) Commit(leg domain.Leg, cause *Cause) {
+// Commit finishes a prepared leg: it moves an amount, which is all of the leg's or part of it, and appends the posting.
+func (l *Ledger) Commit(leg domain.Leg, amount int64, cause *Cause) {
 	a := l.find(leg.Account)
 	a.reserve(leg, -1)
-	l.post(a, cause.posting(leg.Amount))
+	l.post(a, cause.posting(amount))
 }
 
 // Credit commits a credit that was not prepared, because it is known to be good. An account that is closing waits for these.

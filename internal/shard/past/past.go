@@ -124,7 +124,7 @@ func answerFrom(p *commit.Payment, c call.Call, asked domain.PaymentID) call.Ans
 		problem = p.CheckRepeat(&request.Terms)
 	case *call.Vote:
 		if problem == nil {
-			problem = p.CheckVote(c.Caller, request.Digest)
+			problem = p.CheckVote(c.Caller, request)
 		}
 	case *call.Status:
 		problem = p.CheckStatus(c.Caller, asked, request.Via)

@@ -132,9 +132,12 @@ type VoteRequest struct {
 	Id    *PaymentId             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// From the invitation. To cast the vote of a proposer that votes later, from
 	// any terminal of its member, leave it out.
-	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Yes           bool   `protobuf:"varint,3,opt,name=yes,proto3" json:"yes,omitempty"`
-	Wait          bool   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Yes    bool   `protobuf:"varint,3,opt,name=yes,proto3" json:"yes,omitempty"`
+	Wait   bool   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	// The payee's yes captures an authorisation, and this is what the payer is then
+	// charged. Zero means all that is held. The rest is released.
+	Amount        int64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +198,13 @@ func (x *VoteRequest) GetWait() bool {
 		return x.Wait
 	}
 	return false
+}
+
+func (x *VoteRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
 }
 
 type CancelRequest struct {
@@ -3398,12 +3408,13 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"PayRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04wait\"s\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\"\x8b\x01\n" +
 	"\vVoteRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x10\n" +
 	"\x03yes\x18\x03 \x01(\bR\x03yes\x12\x12\n" +
-	"\x04wait\x18\x04 \x01(\bR\x04wait\"7\n" +
+	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x16\n" +
+	"\x06amount\x18\x05 \x01(\x03R\x06amount\"7\n" +
 	"\rCancelRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\"c\n" +
 	"\rStatusRequest\x12&\n" +

@@ -68,7 +68,7 @@ type ClearingClient interface {
 	// Pay proposes a payment. The same id and terms get the same outcome for ever.
 	Pay(ctx context.Context, in *PayRequest, opts ...grpc.CallOption) (*Payment, error)
 	// Vote answers an invitation. Once a Payment is returned, the vote is logged
-	// or no longer matters.
+	// or no longer matters. It also captures an authorisation, and Cancel voids one.
 	Vote(ctx context.Context, in *VoteRequest, opts ...grpc.CallOption) (*Payment, error)
 	// Cancel aborts a payment of the caller's member unless it is decided. An id that
 	// was never proposed is recorded as aborted, so that it never can be.
@@ -424,7 +424,7 @@ type ClearingServer interface {
 	// Pay proposes a payment. The same id and terms get the same outcome for ever.
 	Pay(context.Context, *PayRequest) (*Payment, error)
 	// Vote answers an invitation. Once a Payment is returned, the vote is logged
-	// or no longer matters.
+	// or no longer matters. It also captures an authorisation, and Cancel voids one.
 	Vote(context.Context, *VoteRequest) (*Payment, error)
 	// Cancel aborts a payment of the caller's member unless it is decided. An id that
 	// was never proposed is recorded as aborted, so that it never can be.

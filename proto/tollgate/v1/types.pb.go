@@ -31,6 +31,9 @@ const (
 	State_STATE_COMMITTED State = 2
 	// Final. No money moved, and every hold has been or will be returned.
 	State_STATE_ABORTED State = 3
+	// Only for an authorisation, and not final. The money is held, and nobody but the
+	// payee can end that before the deadline. A request with wait is answered at once.
+	State_STATE_AUTHORISED State = 4
 )
 
 // Enum value maps for State.
@@ -40,12 +43,14 @@ var (
 		1: "STATE_PENDING",
 		2: "STATE_COMMITTED",
 		3: "STATE_ABORTED",
+		4: "STATE_AUTHORISED",
 	}
 	State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
 		"STATE_PENDING":     1,
 		"STATE_COMMITTED":   2,
 		"STATE_ABORTED":     3,
+		"STATE_AUTHORISED":  4,
 	}
 )
 
@@ -144,7 +149,7 @@ const (
 	Code_CODE_TOO_LARGE      Code = 7
 	Code_CODE_NOT_PERMITTED  Code = 8
 	Code_CODE_REVOKED        Code = 9
-	Code_CODE_ID_REUSED      Code = 10 // the id belongs to a payment with other terms
+	Code_CODE_ID_REUSED      Code = 10 // the id belongs to a payment with other terms, or that was captured for another amount
 	Code_CODE_NOT_FOUND      Code = 11 // a payment has not arrived (Cancel makes that final), or the caller is no party to it
 	Code_CODE_WRONG_DIGEST   Code = 12
 	Code_CODE_ACCOUNT_EXISTS Code = 13 // with other settings
@@ -159,7 +164,7 @@ const (
 	// Leases.
 	Code_CODE_STALE_TOKEN      Code = 21 // not the token of a current lease: expired, released or invented
 	Code_CODE_NOT_HOLDER       Code = 22 // the token is current, but another terminal's
-	Code_CODE_BUSY             Code = 23 // a try found the resource taken
+	Code_CODE_BUSY             Code = 23 // a try found the resource taken, or a capture came before the payment was authorised
 	Code_CODE_QUEUE_FULL       Code = 24
 	Code_CODE_NOT_WAITING      Code = 25 // the ticket is neither queued nor holding
 	Code_CODE_VERSION_CONFLICT Code = 26 // somebody has changed it since the version that was named
@@ -629,8 +634,8 @@ type Terms struct {
 	VoteTimeoutMs uint32 `protobuf:"varint,4,opt,name=vote_timeout_ms,json=voteTimeoutMs,proto3" json:"vote_timeout_ms,omitempty"`
 	// Up to 140 bytes.
 	Memo string `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"`
-	// Proposing is the proposer's yes, unless it asks to vote later: authorise
-	// now, then capture with a yes or void with Cancel. The proposer is not invited.
+	// Proposing is the proposer's yes, unless it asks to vote later. It is not
+	// invited. This binds nobody: for an authorisation, set capture_within_ms.
 	VoteLater bool `protobuf:"varint,6,opt,name=vote_later,json=voteLater,proto3" json:"vote_later,omitempty"`
 	// The terminal whose proposal came first. The cluster fills it in, and ignores it in a request.
 	Proposer *Terminal `protobuf:"bytes,7,opt,name=proposer,proto3" json:"proposer,omitempty"`
@@ -639,9 +644,14 @@ type Terms struct {
 	Reference string `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
 	// The whole id of the payment that this one gives back, in whole or in part. Every
 	// posting carries it. Like the reference, it is the proposer's word: no shard checks it.
-	Refunds       *PaymentId `protobuf:"bytes,9,opt,name=refunds,proto3" json:"refunds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refunds *PaymentId `protobuf:"bytes,9,opt,name=refunds,proto3" json:"refunds,omitempty"`
+	// Unless zero, the payment is an authorisation, and this is how long its payee has
+	// to capture it once it is authorised: at most 30 days. It implies vote_later.
+	// It has one debit and no fences. Its first credit is the payee's: the proposer's
+	// member must own that account or be a delegate.
+	CaptureWithinMs uint32 `protobuf:"varint,10,opt,name=capture_within_ms,json=captureWithinMs,proto3" json:"capture_within_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Terms) Reset() {
@@ -737,6 +747,13 @@ func (x *Terms) GetRefunds() *PaymentId {
 	return nil
 }
 
+func (x *Terms) GetCaptureWithinMs() uint32 {
+	if x != nil {
+		return x.CaptureWithinMs
+	}
+	return 0
+}
+
 // A Payment is what the coordinator knows of one.
 type Payment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -748,7 +765,10 @@ type Payment struct {
 	Culprit        *Terminal `protobuf:"bytes,4,opt,name=culprit,proto3" json:"culprit,omitempty"`
 	CulpritAccount uint64    `protobuf:"varint,5,opt,name=culprit_account,json=culpritAccount,proto3" json:"culprit_account,omitempty"`
 	// Only when asked for.
-	Detail        *PaymentDetail `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail *PaymentDetail `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
+	// What the payer of a committed authorisation was charged. If that is less than
+	// the debit in the terms, the first credit was posted with as much less.
+	Captured      int64 `protobuf:"varint,7,opt,name=captured,proto3" json:"captured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +843,13 @@ func (x *Payment) GetDetail() *PaymentDetail {
 		return x.Detail
 	}
 	return nil
+}
+
+func (x *Payment) GetCaptured() int64 {
+	if x != nil {
+		return x.Captured
+	}
+	return 0
 }
 
 // Times are the coordinator's wall clock, in microseconds since 1970.
@@ -946,8 +973,8 @@ type Account struct {
 	Held string `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
 	// Balance less held.
 	Available string `protobuf:"bytes,8,opt,name=available,proto3" json:"available,omitempty"`
-	// Credits that are prepared and not yet decided. Those of an authorisation
-	// (vote_later) always are. Others may not be, and then simply arrive.
+	// Credits that are prepared and not yet decided. With
+	// vote_later they always are. Others may not be, and then simply arrive.
 	Incoming string `protobuf:"bytes,9,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	// Counts the times that the delegates have been set.
 	DelegatesVersion uint32 `protobuf:"varint,10,opt,name=delegates_version,json=delegatesVersion,proto3" json:"delegates_version,omitempty"`
@@ -1419,7 +1446,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x05Fence\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12-\n" +
-	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"\xe6\x02\n" +
+	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"\x92\x03\n" +
 	"\x05Terms\x12$\n" +
 	"\x04legs\x18\x01 \x03(\v2\x10.tollgate.v1.LegR\x04legs\x12-\n" +
 	"\x06voters\x18\x02 \x03(\v2\x15.tollgate.v1.TerminalR\x06voters\x12*\n" +
@@ -1430,14 +1457,17 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"vote_later\x18\x06 \x01(\bR\tvoteLater\x121\n" +
 	"\bproposer\x18\a \x01(\v2\x15.tollgate.v1.TerminalR\bproposer\x12\x1c\n" +
 	"\treference\x18\b \x01(\tR\treference\x120\n" +
-	"\arefunds\x18\t \x01(\v2\x16.tollgate.v1.PaymentIdR\arefunds\"\x94\x02\n" +
+	"\arefunds\x18\t \x01(\v2\x16.tollgate.v1.PaymentIdR\arefunds\x12*\n" +
+	"\x11capture_within_ms\x18\n" +
+	" \x01(\rR\x0fcaptureWithinMs\"\xb0\x02\n" +
 	"\aPayment\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.tollgate.v1.StateR\x05state\x12)\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x11.tollgate.v1.CodeR\x06reason\x12/\n" +
 	"\aculprit\x18\x04 \x01(\v2\x15.tollgate.v1.TerminalR\aculprit\x12'\n" +
 	"\x0fculprit_account\x18\x05 \x01(\x04R\x0eculpritAccount\x122\n" +
-	"\x06detail\x18\x06 \x01(\v2\x1a.tollgate.v1.PaymentDetailR\x06detail\"\xc5\x02\n" +
+	"\x06detail\x18\x06 \x01(\v2\x1a.tollgate.v1.PaymentDetailR\x06detail\x12\x1a\n" +
+	"\bcaptured\x18\a \x01(\x03R\bcaptured\"\xc5\x02\n" +
 	"\rPaymentDetail\x12(\n" +
 	"\x05terms\x18\x01 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12<\n" +
@@ -1492,12 +1522,13 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1d\n" +
 	"\n" +
 	"from_shard\x18\x06 \x01(\bR\tfromShard\x12\x18\n" +
-	"\acurrent\x18\a \x01(\x04R\acurrent*Y\n" +
+	"\acurrent\x18\a \x01(\x04R\acurrent*o\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x13\n" +
 	"\x0fSTATE_COMMITTED\x10\x02\x12\x11\n" +
-	"\rSTATE_ABORTED\x10\x03*@\n" +
+	"\rSTATE_ABORTED\x10\x03\x12\x14\n" +
+	"\x10STATE_AUTHORISED\x10\x04*@\n" +
 	"\x04Fate\x12\x14\n" +
 	"\x10FATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x01\x12\x10\n" +

@@ -59,7 +59,7 @@ export interface Config {
    * from your own records, and never from the invitation: anyone may invite you, as often as they like.
    */
   consent?(invitation: Invitation, signal: AbortSignal): Consent | Promise<Consent>;
-  /** Told how each payment that `vote` answered has ended. */
+  /** Told how each payment that `vote` answered has ended, or that it is AUTHORISED. */
   outcome?(invitation: Invitation, payment: Payment): void | Promise<void>;
   /** Told what the handlers throw, and why a yes has become a no. By default that becomes a process warning. */
   error?(error: unknown): void;
@@ -157,14 +157,25 @@ export class Client {
     return this.#session.decide({ case: "pay", value: { id, terms, wait: true } }, signal);
   }
 
-  /** Pays without the wait. With `voteLater` it starts an authorisation, which capture or cancel ends. */
+  /** Pays without the wait. With `voteLater` it stays open until capture or cancel ends it. */
   propose(id: PaymentId, terms: TermsInit, signal?: AbortSignal): Promise<Payment> {
     return this.call({ case: "pay", value: { id, terms } }, signal);
   }
 
-  /** Casts the proposer's yes, from any terminal of its member, and waits for the outcome. */
+  /**
+   * Casts the proposer's yes, from any terminal of its member, and waits for the outcome.
+   *
+   * Terms with `captureWithinMs` make an authorisation, and pay returns once that is AUTHORISED. This then
+   * takes all that is held, and cancel voids it instead. If it was captured for another amount, the code is ID_REUSED.
+   */
   capture(id: PaymentId, signal?: AbortSignal): Promise<Payment> {
     return this.#session.decide({ case: "vote", value: { id, yes: true, wait: true } }, signal);
+  }
+
+  /** Captures an authorisation, but charges its payer only so much. The difference comes out of the payee's credit, and is released. */
+  async capturePart(id: PaymentId, amount: bigint, signal?: AbortSignal): Promise<Payment> {
+    if (!(amount > 0n)) throw new TollgateError(Code.BAD_AMOUNT, false, `an amount of ${amount} cannot be captured: give a positive one, or cancel the authorisation`);
+    return this.#session.decide({ case: "vote", value: { id, yes: true, wait: true, amount } }, signal);
   }
 
   /** Aborts a payment of the caller's member unless it is decided. The outcome may be committed. */

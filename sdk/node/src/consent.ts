@@ -11,6 +11,8 @@ export interface Consent {
   debits?: { account: bigint; currency: string; atMost: bigint }[];
   /** The leases that the payment may rely on, as `lease.fence` gives them. */
   fences?: { resource: ResourceInit; token: bigint }[];
+  /** The longest for which an authorisation may hold one of the debits. A yes to one cannot be taken back. */
+  captureWithinMs?: number;
 }
 
 interface Party {
@@ -25,7 +27,7 @@ interface Party {
  * caller wrote the terms. If part of them came from someone else, such as a customer's account and
  * terminal, call this first. A debit with no signer counts as `self`'s.
  */
-export function checkConsent({ debits = [], fences = [] }: Consent, self: Party, terms: TermsInit): TollgateError | undefined {
+export function checkConsent({ debits = [], fences = [], captureWithinMs = 0 }: Consent, self: Party, terms: TermsInit): TollgateError | undefined {
   const own = (party?: Party) => !party?.member || (party.member === self.member && party.number === self.number);
   const nameOf = ({ account, owner, name }: ResourceInit = {}) => (account ? `account:${account}` : `${owner || self.member}/${name}`);
   const refusal = (what: string) => new TollgateError(Code.NOT_PERMITTED, false, `a yes would ${what}, and no consent names that`);
@@ -33,6 +35,8 @@ export function checkConsent({ debits = [], fences = [] }: Consent, self: Party,
   for (const { account, amount = 0n, currency, signer } of terms.legs ?? []) {
     const covered = debits.some((debit) => debit.account === account && debit.currency === currency && -amount <= debit.atMost);
     if (amount < 0n && own(signer) && !covered) return refusal(`sign a debit of account ${account} (${-amount} of ${currency}'s smallest unit)`);
+    const heldMs = terms.captureWithinMs ?? 0;
+    if (amount < 0n && own(signer) && heldMs > captureWithinMs) return refusal(`let account ${account}'s money be held for ${heldMs} ms`);
   }
   for (const { resource, token, holder } of terms.fences ?? []) {
     const covered = fences.some((fence) => fence.token === token && nameOf(fence.resource) === nameOf(resource));

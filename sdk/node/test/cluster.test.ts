@@ -203,7 +203,21 @@ test("giving up on a pending payment is unknown, and cancel settles it", async (
   assert.equal((await shop.cancel(id)).reason, Code.CANCELLED);
 });
 
-test("authorise, then capture", async (t) => {
+test("an authorisation needs consent to its time, and any till captures part of it, once", async (t) => {
+  const weekMs = 7 * 24 * 3600_000;
+  await connect(t, "1.1", { vote: () => true, consent: () => ({ ...upTo(50n), captureWithinMs: weekMs }), error() {} });
+  const [desk, till] = [await connect(t, "2.1"), await connect(t, "2.2")];
+  const authorise = (captureWithinMs: number) => desk.pay(desk.newId(charge(50n)), { ...charge(50n), captureWithinMs });
+  assert.equal((await authorise(weekMs + 1)).reason, Code.DECLINED);
+
+  const { id, state } = await authorise(weekMs);
+  assert.equal(state, State.AUTHORISED);
+  await assert.rejects(till.capturePart(id!, 0n), { code: Code.BAD_AMOUNT });
+  assert.equal((await till.capturePart(id!, 30n)).captured, 30n);
+  await assert.rejects(desk.capture(id!), { code: Code.ID_REUSED });
+});
+
+test("vote later, then say yes", async (t) => {
   const client = await connect(t, "1.1");
   const id = client.newId(ownPayment);
   assert.equal((await client.propose(id, { ...ownPayment, voteLater: true })).state, State.PENDING);

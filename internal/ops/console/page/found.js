@@ -12,12 +12,13 @@ function payment(p) {
   const time = us => Number(us) > 0 && clock(us);
   const about = p.culprit ? `, terminal ${terminal(p.culprit)}` : Number(p.culprit_account) ? `, account ${p.culprit_account}` : '';
   return [
-    html('h3', {}, 'Payment ', pill({pending: 'warn', committed: 'good', aborted: 'bad'}[state], state)),
+    html('h3', {}, 'Payment ', pill({pending: 'warn', authorised: 'warn', committed: 'good', aborted: 'bad'}[state], state)),
     facts([
       ['Id', paymentId(p.id)],
       ['Proposer', terms?.proposer && terminal(terms.proposer)],
       ['Reason', state === 'aborted' && words(p.reason) + about],
-      ['Waits for', state === 'pending' && awaited(detail)],
+      ['Waits for', state === 'pending' ? awaited(detail) : state === 'authorised' && `member ${p.id.proposer.member} to capture or void it`],
+      ['Captured', Number(p.captured) > 0 && amount(p.captured, terms.legs[0].currency)],
       ['Reference', terms?.reference && quoted(terms.reference)],
       ['Refunds', terms?.refunds && paymentLink(terms.refunds)],
       ['Memo', terms?.memo && quoted(terms.memo)],

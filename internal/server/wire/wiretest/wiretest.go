@@ -18,11 +18,12 @@ func Parse[M proto.Message](m M, text string) M {
 	return m
 }
 
-// Parts of requests. The terms set every field.
+// Parts of requests. The full terms set every field but the one that makes an authorisation.
 const (
 	GoodID        = `id {anchor: 1 time: 1 key: "0123456789abcdef"}`
 	UnfencedTerms = `legs {account: 1 amount: -5 currency: "EUR" signer {member: 2 number: 1}} legs {account: 2 amount: 5 currency: "EUR"}
 		voters {member: 3 number: 4} vote_timeout_ms: 70 memo: "m" vote_later: true reference: "r"`
+	Transfer  = `legs {account: 1 amount: -2 currency: "EUR"} legs {account: 2 amount: 2 currency: "EUR"}`
 	FullTerms = UnfencedTerms + ` fences {resource {owner: 1 name: "a"} token: 9 holder {member: 1 number: 1}}
 		refunds {proposer {member: 5 number: 6} anchor: 2 time: 3 key: "fedcba9876543210"}`
 )
@@ -49,6 +50,10 @@ var BadRequests = []struct {
 	{`pay {` + GoodID + ` terms {legs {} legs {} refunds {key: "short"}}}`, pb.Code_CODE_MALFORMED, "refunded payment's id"},
 	{`pay {` + GoodID + ` terms {legs {} legs {} refunds {anchor: 1 time: 1 key: "0123456789abcdef"}}}`, pb.Code_CODE_MALFORMED, "refunded payment's id"},
 	{`cancel {id {proposer {member: 1} anchor: 1 time: 1 key: "0123456789abcdef"}}`, pb.Code_CODE_MALFORMED, "number 0"},
+	{`pay {` + GoodID + ` terms {` + Transfer + ` capture_within_ms: 2592000001}}`, pb.Code_CODE_TOO_LARGE, "at most 720h"},
+	{`pay {` + GoodID + ` terms {` + FullTerms + ` capture_within_ms: 1}}`, pb.Code_CODE_MALFORMED, "cannot have fences"},
+	{`vote {` + GoodID + ` yes: true amount: -1}`, pb.Code_CODE_BAD_AMOUNT, "negative"},
+	{`vote {` + GoodID + ` amount: 1}`, pb.Code_CODE_MALFORMED, "a no has an amount"},
 	{`statement {account: 1 reference: "a\tb"}`, pb.Code_CODE_MALFORMED, "cannot be printed"},
 	{`list_accounts {cursor: "4.0"}`, pb.Code_CODE_MALFORMED, "cursor"},
 	{`list_accounts {member: 77}`, pb.Code_CODE_NOT_PERMITTED, "another member's"},

@@ -1,0 +1,46 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+)
+
+func TestAnAuthorisationIsCapturedLongAfterItsTimeIsSealed(t *testing.T) {
+	const month = 30 * 24 * time.Hour
+	ctx, f := t.Context(), startForgetful(t)
+	payee, till := f.voter, localtest.Dial(t, f.cluster, "2.2", client.Config{})
+	terms := client.Terms{CaptureWithin: month, VoteTimeout: 5 * time.Minute, Legs: []client.Leg{
+		{Account: 1, Amount: -50, Currency: "EUR", Signer: f.payer.Self()}, {Account: 2, Amount: 48, Currency: "EUR"}, {Account: 4, Amount: 2, Currency: "EUR"},
+	}}
+	id := f.propose(payee, terms)
+	digest := must(f.payer.Explain(ctx, id)).Detail.Digest
+	consent := client.Consent{Debits: []client.Debit{{Account: 1, Currency: "EUR", AtMost: 50}}}
+	f.answers("a yes that knows nothing of the month", "refused not_permitted")(f.payer.Sign(ctx, id, digest, consent))
+	f.answers("an early capture", "refused busy")(till.Capture(ctx, id))
+	consent.CaptureWithin = month
+	f.answers("a yes", "authorised")(f.payer.Sign(ctx, id, digest, consent))
+
+	f.awaitDeletion()
+	f.answers("a repeat", "authorised")(till.Pay(ctx, id, terms))
+	f.answers("a no", "refused not_permitted")(f.payer.Vote(ctx, id, digest, false))
+	f.answers("a capture", "committed")(till.CapturePart(ctx, id, 30))
+	// It has settled below the floor, so history answers these.
+	if p := must(payee.CapturePart(ctx, id, 30)); !p.Committed() || p.Captured != 30 {
+		t.Errorf("the same capture again got %+v", p)
+	}
+	f.answers("a capture of all", "refused id_reused")(payee.Capture(ctx, id))
+	f.answers("a capture of too much", "refused bad_amount")(payee.CapturePart(ctx, id, 51))
+	f.answers("a void", "committed")(payee.Cancel(ctx, id))
+	f.payeeHas(28)
+}
+
+func TestANegativeTimeToCaptureDoesNotPayAtOnce(t *testing.T) {
+	terms := client.Transfer(1, 2, 10, "EUR")
+	terms.CaptureWithin = -time.Hour
+	if terms.Proto().CaptureWithinMs == 0 {
+		t.Error("the terms are those of an ordinary payment")
+	}
+}
