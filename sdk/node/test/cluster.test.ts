@@ -362,9 +362,12 @@ test("an error shows the server's hint", async (t) => {
   const client = await connect(t, "2.2");
   const terms = transfer(2n, 1n, 2n ** 50n, "EUR");
   // Each aborts, and so uses up some of the terminal's budget for what is kept.
-  const calls = Array.from({ length: 1000 }, () => client.pay(client.newId(terms), terms, AbortSignal.timeout(2000)));
-  const errors = (await Promise.allSettled(calls)).flatMap((call) => (call.status === "rejected" ? [call.reason] : []));
-  const hinted = errors.find((error) => error.code === Code.QUOTA);
+  let hinted;
+  for (let round = 0; !hinted && round < 20; round++) { // a busy machine may not use it all up in one
+    const calls = Array.from({ length: 1000 }, () => client.pay(client.newId(terms), terms, AbortSignal.timeout(2000)));
+    const errors = (await Promise.allSettled(calls)).flatMap((call) => (call.status === "rejected" ? [call.reason] : []));
+    hinted = errors.find((error) => error.code === Code.QUOTA);
+  }
   assert.match(hinted.message, new RegExp(`retry after ${hinted.retryAfterMs} ms`));
 });
 
