@@ -213,7 +213,10 @@ func reason(p client.Payment) string {
 		if p.Culprit == (client.Terminal{}) {
 			return "a shard had not prepared by the deadline: see whether a payer is leased, with `tollgate holders`"
 		}
-		return voter + " did not vote or capture in time: see that it is connected, or allow longer"
+		if p.Culprit.Member == p.ID.Proposer.Member {
+			return voter + " did not vote, or capture it, in time: allow longer"
+		}
+		return voter + " did not vote in time: see that it is connected, or allow longer"
 	case client.Cancelled:
 		return "its proposer cancelled it"
 	case client.Expired:
