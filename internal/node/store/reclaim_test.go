@@ -13,6 +13,12 @@ import (
 )
 
 func TestDeletedRowsGiveBackTheirSpaceOnceNoViewShowsThem(t *testing.T) {
+	t.Run("at once", func(t *testing.T) { testReclaiming(t, false) })
+	// That leaves the rows and their deletion together at the last level, where Compact does not look.
+	t.Run("after a compaction while a view showed them", func(t *testing.T) { testReclaiming(t, true) })
+}
+
+func testReclaiming(t *testing.T, compactEarly bool) {
 	const count, size = 1000, 1000
 	sealed := rows.Memory{}
 	for n := range uint64(count) {
@@ -32,6 +38,9 @@ func TestDeletedRowsGiveBackTheirSpaceOnceNoViewShowsThem(t *testing.T) {
 	after := s.State.Current()
 	if through := s.State.Reclaimable(); through != 0 {
 		t.Errorf("segment %d is called reclaimable while a view shows it", through)
+	}
+	if compactEarly {
+		after.Reclaim(ranges)
 	}
 	before.Close()
 	if through := s.State.Reclaimable(); through != 1 {
