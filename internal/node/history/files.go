@@ -102,10 +102,19 @@ func (f *Files) Read(g *shard.Segment, read func(*segment.Segment) error) error 
 		f.Misread(shard.Seal{Number: g.Number, Hash: g.Hash})
 	}
 	if err != nil {
-		return fmt.Errorf("segment %d: %w", g.Number, err)
+		return readError{g.Number, err}
 	}
 	return nil
 }
+
+// A readError is put into words only if they are wanted. Every read of a dropped segment makes two, and Pebble's errors are slow to print.
+type readError struct {
+	segment uint64
+	cause   error
+}
+
+func (e readError) Error() string { return fmt.Sprintf("segment %d: %v", e.segment, e.cause) }
+func (e readError) Unwrap() error { return e.cause }
 
 func (f *Files) borrow(g *shard.Segment) (*openFile, error) {
 	f.mu.Lock()

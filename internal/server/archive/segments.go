@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -58,7 +59,7 @@ func (s *Segments) Places() []string { return slices.Sorted(maps.Keys(s.ByName))
 func (s *Segments) Readers() int {
 	for _, p := range s.ByName {
 		if _, isFolder := p.store.(folder); isFolder {
-			return 2
+			return min(max(runtime.GOMAXPROCS(0)/4, 2), 4)
 		}
 	}
 	return 32
