@@ -36,7 +36,7 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	if state.DidResume {
 		d.counts.resumed.Add(1)
 	}
-	c := &conn{Conn: secure, under: s, expires: state.PeerCertificates[0].NotAfter.Sub(d.started)}
+	c := &conn{Conn: secure, under: s, role: who.Role, expires: state.PeerCertificates[0].NotAfter.Sub(d.started)}
 	forgetCertificates(state)
 	d.connect(who, c)
 	// Asked after the connection is filed, so that a revocation is either seen here or evicts it.
@@ -120,7 +120,9 @@ func (s *metered) Write(b []byte) (int, error) {
 // A conn is an authenticated connection.
 type conn struct {
 	net.Conn
-	under   *metered
+	under *metered
+	// role is not kept with the caller, since two certificates may give one number different roles.
+	role    identity.Role
 	expires time.Duration // with its certificate, or sooner if that is revoked; guarded by the caller's lock
 }
 

@@ -172,7 +172,7 @@ func (d *Door) servePlain(m method) grpc.StreamHandler {
 		if err := request.receive(stream); err != nil {
 			return asStatus(err)
 		}
-		out, p := d.plain(stream.Context(), c, m, in)
+		out, p := d.plain(stream.Context(), connOf(stream.Context()), m, in)
 		if p != nil {
 			return statusOf(p)
 		}

@@ -83,7 +83,7 @@ func (d *Door) serveJSON(m method, w http.ResponseWriter, r *http.Request) (prot
 		return nil, domain.Refuse(domain.Malformed, "the body is not a %s (%.200v): write it as protobuf's JSON", m.Input().Name(), err)
 	}
 	control.SetReadDeadline(time.Time{})
-	return d.plain(r.Context(), c, m, in)
+	return d.plain(r.Context(), r.Context().Value(connKey{}).(*conn), m, in)
 }
 
 func readJSON(body []byte, in proto.Message) (err error) {

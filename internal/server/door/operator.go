@@ -16,6 +16,11 @@ func (d *Door) operate(ctx context.Context, c *caller, in proto.Message) (proto.
 	return service.Serve(ctx, operatorCaller{d, c}, in)
 }
 
+// permit refuses a call that is outside the role in a connection's certificate.
+func (d *Door) permit(from *conn, method string, request proto.Message) *domain.Problem {
+	return operator.Permit(from.role, method, request)
+}
+
 // An operatorCaller is an operator.Caller whose calls go through the door.
 type operatorCaller struct {
 	door   *Door

@@ -52,7 +52,11 @@ func methodsOf(service protoreflect.ServiceDescriptor) iter.Seq[method] {
 }
 
 // plain serves any call but Connect.
-func (d *Door) plain(ctx context.Context, c *caller, m method, in proto.Message) (proto.Message, *domain.Problem) {
+func (d *Door) plain(ctx context.Context, from *conn, m method, in proto.Message) (proto.Message, *domain.Problem) {
+	if p := d.permit(from, string(m.Name()), in); p != nil {
+		return nil, p
+	}
+	c := from.caller()
 	if request, ok := in.(*pb.NewIdRequest); ok {
 		return d.newID(c, domain.AccountID(request.Anchor))
 	}

@@ -139,6 +139,9 @@ func (s *session) take() (pause time.Duration) {
 	s.out.expect(len(s.batch.Asks))
 	d.Hold()
 	for _, a := range s.batch.Asks {
+		if p := d.permit(s.conn, a.Method, nil); p != nil {
+			a.Problem = p
+		}
 		if a.Problem == nil {
 			s.newRequest(a).submit(now)
 		} else {

@@ -18,13 +18,23 @@ import (
 // A Role says what a certificate's holder may do.
 type Role string
 
-// A gateway is a terminal with higher limits.
+// A gateway is a terminal with higher limits. RoleOperator has every power that an operator can have.
 const (
 	RoleServer   Role = "server"
 	RoleOperator Role = "operator"
 	RoleGateway  Role = "gateway"
 	RoleTerminal Role = "terminal"
 )
+
+// These operators have only some powers, which operator.Roles lists.
+const (
+	RoleReader   Role = "operator-read"
+	RoleServers  Role = "operator-servers"
+	RoleAccounts Role = "operator-accounts"
+)
+
+// Limited reports whether the role is that of an operator with only some powers.
+func (r Role) Limited() bool { return r == RoleReader || r == RoleServers || r == RoleAccounts }
 
 // An Identity is what a certificate names, in its one URI:
 //
@@ -72,7 +82,7 @@ func (id Identity) check() error {
 		if id.Server == 0 || id.Terminal != 0 {
 			return errors.New("servers are numbered from 1")
 		}
-	case RoleOperator:
+	case RoleOperator, RoleReader, RoleServers, RoleAccounts:
 		if !id.Terminal.Operator() || id.Server != 0 {
 			return errors.New("operators belong to member 0 and are numbered from 1")
 		}

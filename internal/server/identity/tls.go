@@ -35,14 +35,16 @@ func (c *Credentials) ClientTLS() *tls.Config {
 
 // DoorTLS returns the settings of the door, which admits everyone but servers.
 func (k *Keeper) DoorTLS() *tls.Config {
-	return k.listenTLS("the door", RoleTerminal, RoleGateway, RoleOperator)
+	return k.listenTLS("the door", RoleTerminal, RoleGateway, RoleOperator, RoleReader, RoleServers, RoleAccounts)
 }
 
 // PeerTLS returns the settings of the peer port, which admits only servers.
 func (k *Keeper) PeerTLS() *tls.Config { return k.listenTLS("the peer port", RoleServer) }
 
-// MonitorTLS returns the settings of a port that admits only operators.
-func (k *Keeper) MonitorTLS() *tls.Config { return k.listenTLS("the monitor port", RoleOperator) }
+// MonitorTLS returns the settings of a port that admits only operators who run servers.
+func (k *Keeper) MonitorTLS() *tls.Config {
+	return k.listenTLS("the monitor port", RoleOperator, RoleServers)
+}
 
 // DialTLS returns the settings for calling one server's peer port. The
 // handshake fails if another server answers at its address.

@@ -119,7 +119,7 @@ func whyNotReady(s *pb.ServerState) string {
 func (m *monitor) operatorsOnly(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		who := requestOf(r).operator
-		known := who.Role == identity.RoleOperator
+		known := who.Terminal.Operator()
 		if known && m.subject.Revoked(who.Terminal) || !known && !m.loopback {
 			http.Error(w, "profiles are for operators: use https with an operator's certificate", http.StatusForbidden)
 			return

@@ -70,7 +70,7 @@ func sampleBatch(size int) (requests []byte, r reply) {
 func asksOf(in *pb.ClientBatch) []Ask {
 	return each(in.Requests, func(r *pb.Request) Ask {
 		k, p := RequestIn(topology, alice, BodyOf(r))
-		return Ask{r.Tag, k, p}
+		return Ask{r.Tag, MethodOf(BodyOf(r)), k, p}
 	})
 }
 

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"strings"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -28,6 +29,7 @@ type Batch struct {
 // An Ask is a call, or the reason why a request makes none.
 type Ask struct {
 	Tag     uint64
+	Method  string // the name of the plain call that does the same
 	Call    call.Request
 	Problem *domain.Problem
 }
@@ -58,6 +60,7 @@ func BatchIn(t *domain.Topology, caller domain.TerminalID, data []byte) (b Batch
 				return b, Undecodable("Request")
 			}
 			a.Tag = in.Tag
+			a.Method = MethodOf(BodyOf(in))
 			a.Call, a.Problem = RequestIn(t, caller, BodyOf(in))
 		}
 		if b.Asks == nil { // a guess, that the rest are like the first
@@ -75,6 +78,11 @@ func BatchIn(t *domain.Topology, caller domain.TerminalID, data []byte) (b Batch
 	return b, nil
 }
 
+// MethodOf returns the name of the call that takes a request's body, or nothing if there is no body.
+func MethodOf(body proto.Message) string {
+	return strings.TrimSuffix(string(proto.MessageName(body).Name()), "Request")
+}
+
 // Undecodable refuses bytes that are not the named message.
 func Undecodable(message string) *domain.Problem {
 	return domain.Refuse(domain.Malformed, "these bytes are not a %s: encode it as the proto files say", message)
@@ -86,10 +94,12 @@ func usualAsk(caller domain.TerminalID, data []byte) (a Ask, usual bool) {
 	switch {
 	case r.has(2):
 		m := r.enter(2)
+		a.Method = "Pay"
 		a.Call = &call.Pay{ID: m.id(1, caller), Terms: m.terms(2), Wait: m.uint(3) != 0}
 		r.leave(&m)
 	case r.has(3):
 		m := r.enter(3)
+		a.Method = "Vote"
 		vote := &call.Vote{ID: m.id(1, caller)}
 		m.exactly(2, vote.Digest[:])
 		m.unusual = m.unusual || vote.Digest == domain.Digest{}
@@ -99,6 +109,7 @@ func usualAsk(caller domain.TerminalID, data []byte) (a Ask, usual bool) {
 		r.leave(&m)
 	case r.has(5):
 		m := r.enter(5)
+		a.Method = "Status"
 		a.Call = &call.Status{ID: m.id(1, caller), Wait: m.uint(2) != 0, Detail: m.uint(3) != 0}
 		r.leave(&m)
 	}

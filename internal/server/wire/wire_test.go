@@ -82,7 +82,7 @@ func FuzzBatch(f *testing.F) {
 		}
 		want := each(in.Requests, func(r *pb.Request) Ask {
 			k, p := RequestIn(topology, alice, BodyOf(r))
-			return Ask{r.Tag, k, p}
+			return Ask{r.Tag, MethodOf(BodyOf(r)), k, p}
 		})
 		if !proto.Equal(got.Hello, in.Hello) || !reflect.DeepEqual(got.Asks, want) {
 			t.Errorf("the two ways differ on {%v}", in)
