@@ -106,7 +106,6 @@ func Open(cfg Config) (*Node, error) {
 	n.Mesh = peer.NewMesh(n.Self, n.Rand.Uint32(), n.Topology, n.Clock, n.Wire)
 	n.Mesh.Release = n.Release
 	n.Mesh.Shared = n.SharePackets
-	n.Mesh.Gap = n.Pace / 2
 	if n.SharePackets {
 		n.Mesh.Gap = n.Pace * 5 / 4 // long enough for calls to leave with Raft's acknowledgements
 	}

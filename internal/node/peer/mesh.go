@@ -90,7 +90,7 @@ type Mesh struct {
 	// Shared makes followers reach other shards through their leader, in the
 	// packets that Raft and the links send anyway.
 	Shared bool
-	// Gap is how often FlushPaced lets a busy path send.
+	// Gap is how often FlushPaced lets a busy path send. If it is zero, nothing is held back.
 	Gap time.Duration
 	// Release is this server's.
 	Release version.Release
