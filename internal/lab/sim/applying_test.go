@@ -48,3 +48,42 @@ func TestAReplicaWithMuchToApplySaysSo(t *testing.T) {
 		t.Errorf("it says that it is a follower with %d entries yet to apply", end-applied)
 	}
 }
+
+// changes has alice pay every 2 ms for a second, and counts how often a figure changes meanwhile.
+func (s *story) changes(door *server, figure func() uint64) (count int) {
+	s.repeat(2*time.Millisecond, func() { s.alice.send(door, s.transfer(s.alice, s.account(0, 0), s.account(0, 1)), ignore) })
+	last := figure()
+	s.runUntil(time.Second, func() bool {
+		if figure() != last {
+			last = figure()
+			count++
+		}
+		return false
+	})
+	return count
+}
+
+func TestAFollowerAppliesATicksEntriesTogether(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	leader, followers := s.cast(0)
+	applied := func() uint64 { return followers[0].status().AppliedIndex }
+	before := applied()
+	batches := s.changes(leader, applied)
+	if entries := int(applied() - before); batches == 0 || entries < 5*batches {
+		t.Errorf("it applied %d entries in %d batches", entries, batches)
+	}
+}
+
+// Otherwise, in an overload, each would write all the open work, and the next would delete it.
+func TestEarlyCheckpointsAreManyEntriesApart(t *testing.T) {
+	shape := calm(1, 3)
+	shape.enoughPending = 64
+	s := newStory(t, shape)
+	leader, _ := s.cast(0)
+	saved := func() uint64 { return leader.process.node.Replica.Store.State.Applied().Index }
+	before := saved()
+	checkpoints := s.changes(leader, saved)
+	if entries := int(saved() - before); checkpoints < 2 || entries < 40*checkpoints {
+		t.Errorf("there were %d checkpoints in %d entries", checkpoints, entries)
+	}
+}

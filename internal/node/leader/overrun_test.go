@@ -70,3 +70,16 @@ func TestOnlyFullEntriesOfCallsSkipThePace(t *testing.T) {
 		t.Errorf("with the clock stopped there were %d entries and %d calls left, want %d and 1", r.Tally.Entries, r.queue.Len(), full)
 	}
 }
+
+func TestALargerServerMakesLargerEntries(t *testing.T) {
+	for threads, want := range map[int]int{1: 256, 2: 512, 64: 1024} {
+		r := newRig()
+		r.Threads = threads
+		for key := range uint64(2000) {
+			r.ask(shardtest.Transfer(domain.Terminal(1, 1), key, 1, 2, 1), time.Second)
+		}
+		if got := len(r.Propose().Calls); got != want {
+			t.Errorf("with %d threads an entry had %d calls, want %d", threads, got, want)
+		}
+	}
+}

@@ -201,3 +201,23 @@ func TestABadPacketIsAnError(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyPathGathersForAGap(t *testing.T) {
+	n := newNetwork(t)
+	m := n.meshes[1]
+	m.Gap = time.Millisecond
+	left := false
+	for number := range uint64(burst + 2) {
+		m.Send(4, &LinkQuery{Nonce: number})
+		left = m.FlushPaced()
+	}
+	n.arrive(n.take()...)
+	n.expect("0 1 2 3")
+	n.now += m.Gap
+	stillLeft := m.FlushPaced()
+	if !left || stillLeft || len(n.inFlight) != 1 {
+		t.Errorf("something was left: %v, and after a gap: %v, when %d packets went", left, stillLeft, len(n.inFlight))
+	}
+	n.arrive(n.take()...)
+	n.expect("4 5")
+}

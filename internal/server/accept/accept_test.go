@@ -136,3 +136,23 @@ func TestRefusalsDoNotFillTheLog(t *testing.T) {
 		t.Errorf("%d refusals made %d lines", p.Refused(), lines)
 	}
 }
+
+func TestACallerThatLeftWhileItWaitedForItsTurnCostsNoHandshake(t *testing.T) {
+	p := newPort(Door, ampleFiles)
+	p.turns = netpoll.NewTurns(1)
+	other := netpoll.Turn{Of: p.turns}
+	other.Take()
+	s, caller := connect(t, p)
+	caller.Write([]byte{0})
+	caller.Close()
+	go func() {
+		for !p.turns.Busy() || !s.HungUp() {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(longTurn + time.Millisecond)
+		other.Give()
+	}()
+	if n, err := s.Read(make([]byte, 1)); err != io.EOF {
+		t.Errorf("TLS was given %d bytes to work on, and the error %v", n, err)
+	}
+}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -129,6 +130,22 @@ func TestALongBatchHoldsUpNobody(t *testing.T) {
 		t.Fatal("another terminal waited for it")
 	}
 	close(decoding)
+}
+
+func TestALongBatchWaitsForItsMembersTurn(t *testing.T) {
+	r := newRig(t)
+	r.frames = true
+	turns := netpoll.NewTurns(1)
+	r.door.entrances.Store(alice.Terminal.Member(), turns)
+	other := netpoll.Turn{Of: turns}
+	other.Take()
+	s, batch := r.connect(alice, false), new(pb.ClientBatch)
+	batch.ProtoReflect().SetUnknown(legs())
+	s.Send(batch)
+	r.eventually("it waits", turns.Busy)
+	r.wantServed(bob)
+	other.Give()
+	s.responses(1)
 }
 
 func TestBytesThatAreDearToDecodeAreCharged(t *testing.T) {
