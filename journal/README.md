@@ -70,6 +70,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Standby connections](standby.md) | An idle second connection, whose server says when to move | Keepalives; pings; listening twice |
 | [A voter that has moved](returning-sites.md) | Inviting it at every door that reports it | Only the newest door |
 | [An idle client that no standby can warn](idle-clients.md) | Keepalives 10 s apart, and probes at random times | Keepalives 30 s apart; a new standby at once |
+| [After a blackout](blackout.md) | Cheaper handshakes, a faster start, and short attempts to connect | Shorter pauses; opening the door before the shard is loaded |
 | [Going home](going-home.md) | A client returns to its first server after a fault | Doors that send their surplus away; a new random server |
 | [Everyone reconnects at once](reconnecting.md) | Clients that expect a queue, and doors that finish their handshakes | A fix at one end only |
 | [A shard that is down](outages.md) | Retry hints that grow; clients that stay with their server | Holding back as for overload |

@@ -1,0 +1,37 @@
+# Coming back from a blackout
+
+## The problem
+
+On 48 machines with 250,000 terminals and 60 million accounts, every server lost power. Doors opened 5 to 8 s after it came back, waits were normal only after 27 s, and about 11,500 clean payments failed.
+
+We rebuilt two shards of that size on one machine, and killed them. Reading the log took 0.1 s, loading the accounts 2.4 s, and the election 0.7 s. The payments that had fallen due meanwhile then took 2.3 s more.
+So each second before the first commit is paid for again in backlog, and [reconnecting terminals](reconnecting.md) compete with that backlog for the processors.
+
+## The options
+
+| Option | Result |
+|---|---|
+| **[Session tickets](handshakes.md) that every door honours** | A handshake takes 124 µs at a door, where it took 343. |
+| **Load accounts without garbage, and read postings by scans** | With 3.75 million accounts, the median of five starts fell from 2.1 s to 1.5, and the peak of memory from 910 MB to 750. |
+| **Give up a TCP connect after 3 s** | A machine without power refuses nothing, so a client's time limit grew to 16 s, and the kernel's pauses within it to 8. This is reasoned, since one machine always refuses at once. |
+| Halve an idle client's longest pause, to 1 s | Recovery took 3.25, 3.25 and 3 s, against 3, 3.5 and 3 s. Dropped. |
+| Let in first the voters that have open invitations | A door cannot know who is calling until it has done most of the handshake, and only leaders know who is invited. Not built. |
+| Open the door before the shard is loaded | Terminals would reconnect during the load. But the door would know neither who is revoked nor the time for ids, and clients would leave it for saying only "unavailable". Not built. |
+
+The runs with the shorter pause were of a quarter of `drill blackout --full`, which is one shard, on 8 cores. In all six, every terminal resumed its session within about 4 s, no payment failed and no answer was late.
+
+## The choice
+
+The first three are kept. Two older rules already give some order to the rush: a client with a call to make pauses for at most 0.5 s where an idle one pauses for 2, and standbys come 10 to 60 s after main streams.
+Terminals [spread out again](going-home.md) about two minutes later.
+
+## What it leaves
+
+- None of this has been run on separate machines. A server now logs when it has read its log, and how long its start took, so that a slow one can be explained.
+- A payment that was open when the power went still times out if its voter is not back by its deadline. Termination demands that.
+- An idle voter learns of a short blackout only from [its keepalives](idle-clients.md), up to 13 s after it began.
+
+## What we got wrong
+
+- We suspected the log, which a start reads whole and partly applies again. It was the smallest part.
+- We took loading for pure computation. On a virtual machine, up to half of its processor time was the kernel's, probably in mapping fresh memory.
