@@ -89,6 +89,10 @@ func (c *Coder) Fail() {
 }
 
 func (c *Coder) readUint() uint64 {
+	if b := c.buf; len(b) > 0 && b[0] < 0x80 { // most numbers take one byte
+		c.buf = b[1:]
+		return uint64(b[0])
+	}
 	v, n := binary.Uvarint(c.buf)
 	if n <= 0 {
 		c.Fail()
@@ -116,19 +120,25 @@ type unsigned interface {
 
 // Uint codes an unsigned integer in as few bytes as it needs.
 func Uint[T unsigned](c *Coder, v *T) {
-	if c.reading {
+	switch {
+	case c.reading:
 		*v = T(c.readUint())
-	} else {
+	case uint64(*v) < 0x80:
+		c.buf = append(c.buf, byte(*v))
+	default:
 		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
 	}
 }
 
 // Int codes a signed integer in as few bytes as it needs.
 func Int[T ~int | ~int64](c *Coder, v *T) {
-	if c.reading {
+	switch {
+	case c.reading:
 		u := c.readUint()
 		*v = T(int64(u>>1) ^ -int64(u&1))
-	} else {
+	case *v == 0:
+		c.buf = append(c.buf, 0)
+	default:
 		c.buf = binary.AppendVarint(c.buf, int64(*v))
 	}
 }
@@ -170,6 +180,10 @@ func (c *Coder) Bytes(v *[]byte) {
 
 // String codes a string.
 func (c *Coder) String(v *string) {
+	if !c.reading && *v == "" { // as most are
+		c.buf = append(c.buf, 0)
+		return
+	}
 	n := c.length(len(*v))
 	if c.reading {
 		*v = string(c.buf[:n])

@@ -92,7 +92,9 @@ func (id PaymentID) Unlabelled() PaymentID {
 }
 
 // Same reports whether two ids name one payment.
-func (id PaymentID) Same(other PaymentID) bool { return id.Unlabelled() == other.Unlabelled() }
+func (id PaymentID) Same(other PaymentID) bool {
+	return id.Key == other.Key && id.Time == other.Time && id.Anchor == other.Anchor && id.Member() == other.Member()
+}
 
 // AppendKey appends bytes that only ids of the same payment have, and that sort by time.
 func (id PaymentID) AppendKey(b []byte) []byte {

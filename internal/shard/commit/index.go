@@ -30,7 +30,8 @@ type indexSlot[T any] struct {
 var indexSeed = maphash.MakeSeed()
 
 func hashOf(id domain.PaymentID) uint32 {
-	return uint32(maphash.Comparable(indexSeed, id.Unlabelled())) | 1<<31
+	id.Maker = domain.Terminal(id.Member(), 0) // as Unlabelled does, without copying the id twice
+	return uint32(maphash.Comparable(indexSeed, id)) | 1<<31
 }
 
 func (x *index[T]) wrap(i int) int { return i & (len(x.slots) - 1) }
