@@ -51,8 +51,6 @@ func FuzzApply(f *testing.F) {
 		c.Flow()
 		c.Advance(time.Hour)
 		c.Flow()
-		c.Advance(time.Hour) // for any that was authorised meanwhile
-		c.Flow()
 		for id := range domain.ShardID(2) {
 			if open := c.Shard(id).Coordinator.Open(); open != 0 {
 				t.Errorf("shard %d still has %d open payments", id, open)

@@ -132,6 +132,22 @@ func TestInABrowser(t *testing.T) {
 	b.click(`#found [data-find="2"]`)
 	b.shows("found", `Account 2\s+frozen`)
 
+	held := client.Transfer(1, 4, 900, "EUR")
+	held.CaptureWithin = time.Hour
+	held.Reference = markup
+	held.Refunds = id
+	heldID := must(alice.Pay(ctx, alice.NewID(held), held)).ID
+	lookUp := func() {
+		b.click("#found form button")
+		must(chromedp.Run(b.tab, chromedp.Evaluate[string](`document.querySelector("#find input").value = ""`)))
+		b.do(chromedp.SendKeys("#find input", heldID.String()+"\r"))
+	}
+	lookUp()
+	b.shows("found", `authorised.*member 1 to capture or void it.*Reference\s+"<b>bold</b>".*Refunds\s+1\.1:1:`)
+	must(bob.CapturePart(ctx, heldID, 400))
+	lookUp()
+	b.shows("found", `committed.*Captured\s+4\.00 EUR`)
+
 	lies := make(chan bool, 1)
 	_, server = serve(&console.Demo{
 		Kill:    func(id uint32) error { cluster.Kill(domain.ServerID(id)); return nil },
