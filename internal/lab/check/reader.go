@@ -17,10 +17,6 @@ const (
 	readsPerBatch = 500
 	readStreams   = 24
 	rereadAfter   = 100 * time.Millisecond
-	// A stream halves its batches while they take longer than this. Replicas pass on a read of old
-	// history that has waited 400 ms, so longer queues would have them spend their time on failures.
-	slowBatch     = 250 * time.Millisecond
-	smallestBatch = 20
 )
 
 // A reader asks many questions on streams, and records them as the final state.
@@ -44,10 +40,10 @@ func (r *reader) readAll(ctx context.Context, batches iter.Seq[[]*pb.Request], s
 	var reading sync.WaitGroup
 	for i := range readStreams {
 		reading.Go(func() {
-			s := stream{reader: r, door: i, size: readsPerBatch, hangUp: func() {}}
+			s := stream{reader: r, door: i, hangUp: func() {}}
 			defer func() { s.hangUp() }()
 			for batch := range queue {
-				if err := s.readInParts(ctx, batch, settled); err != nil {
+				if err := s.read(ctx, batch, settled); err != nil {
 					cancel(err)
 				}
 			}
@@ -68,25 +64,8 @@ func (r *reader) readAll(ctx context.Context, batches iter.Seq[[]*pb.Request], s
 type stream struct {
 	*reader
 	door   int
-	size   int // of its next batch
 	conn   pb.Clearing_ConnectClient
 	hangUp context.CancelFunc
-}
-
-func (s *stream) readInParts(ctx context.Context, requests []*pb.Request, settled verdict) error {
-	for len(requests) > 0 {
-		batch, began := requests[:min(s.size, len(requests))], time.Now()
-		if err := s.read(ctx, batch, settled); err != nil {
-			return err
-		}
-		requests = requests[len(batch):]
-		if time.Since(began) > slowBatch {
-			s.size = max(s.size/2, smallestBatch)
-		} else {
-			s.size = min(s.size+smallestBatch, readsPerBatch)
-		}
-	}
-	return nil
 }
 
 // read asks until every request of a batch is settled.
