@@ -37,6 +37,9 @@ If the log deleted rows, a replica whose file was not yet written would have to 
 sealed, and each replica deletes when its own file is safe. The price is that disks differ, and whatever compares them must hide sealed rows (`shard.Unsealed`). The sealer reads only what is
 on the disk and keeps nothing over a restart, so it has no recovery code.
 
+**A wrong guess.** After 105 million payments the live bytes had grown by a third, and we suspected the catalogue. It was stale pages of accounts, sealed rows that a backup's cut had carried to Pebble's last level,
+and malloc's arenas, which held over 300 MB for a cache of 96. Each sealing now compacts the first two away, and there is one arena.
+
 The hash is of rows and not of a file's bytes, so that a release may compress differently.
 
 ## Payments that stay open
@@ -45,14 +48,3 @@ Holding a segment back until its last authorisation ends would let one terminal 
 
 **A wrong guess.** At first that was simply the next one. But where authorisations last for weeks, every segment has an old one, and a look-up must try them all: 100 in a test with as many
 authorisations, where an archive has time for a few. Now only the segments 1, 4, 16 and so on later may have it, and that test reads at most 6. The outcome waits in the live state for its segment.
-
-## Who reads
-
-Reading at any replica without the leader would need a ReadIndex round, and a second place for permissions and budgets. We kept the leader's check,
-which is a look-up in memory, and moved the rest. It costs a second round trip on each read of history.
-
-An index row for each posting would make live feeds exact, and double the rows that a payment writes. One row of owners for each 256 postings adds only a member's number to each.
-That alone made a quiet member read every such row: 640 for 8 postings, in a test. So one more row for each 64 of them says which each member is in.
-
-**Dates.** A statement first ended at the first posting that was too old, and so left postings out after a clock was set back. Dates that never fall would be a year wrong for a year after
-one bad jump. So each posting says how far it is behind the latest date so far, which is usually one byte, and a statement ends when even that date is too old.
