@@ -9,6 +9,10 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 )
 
+// A call that is unavailable after timedOut is not refunded. Otherwise: a flood fills
+// the way to a leader; its calls run out of time there; each pays for the next.
+const timedOut = time.Second
+
 // credit is what members may waste at this door. It guards their accounts and their callers' debts.
 type credit struct {
 	mu sync.Mutex // nothing is taken under it
@@ -39,7 +43,7 @@ func (d *Door) refundCredit(c *caller, cost int, answer call.Answer) {
 	d.credit.Refund(&c.debtor, cost)
 }
 
-// wasted reports whether a refusal was one that no leader's budget has paid for. An outage is not the caller's doing.
+// wasted reports whether a refusal was one that no leader's budget has paid for. An outage that is reported at once is not the caller's doing.
 func wasted(p *domain.Problem) bool {
 	switch p.Reason {
 	case domain.Overloaded, domain.Quota, domain.Malformed, domain.Unbalanced, domain.BadAmount, domain.TooLarge, domain.NotPermitted, domain.Revoked:

@@ -51,3 +51,24 @@ func TestAMemberThatIsOutOfCreditHasOnlyItsQuietCallersRead(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOutageCostsNoCreditButRunningOutOfTimeDoes(t *testing.T) {
+	for took, charged := range map[time.Duration]bool{-time.Hour: false, 2 * timedOut: true} {
+		r := newRig(t)
+		r.backend.answerWith(func(call.Call) call.Answer { return domain.Refuse(domain.Unavailable, "ask again") })
+		spender := identity.Terminal(domain.Terminal(1, 2))
+		r.connect(spender, false)
+		r.connect(alice, false)
+		r.door.chargeCredit(r.door.caller(spender.Terminal), 1<<31-1, r.door.now())
+		c := r.door.caller(alice.Terminal)
+		for n := range 100 {
+			reply := make(chan call.Answer, 1)
+			asked := &request{door: r.door, caller: c, call: &call.Cancel{ID: paymentID(alice, n)}, reply: reply}
+			asked.submit(r.door.now() - took)
+			<-reply
+		}
+		if waits := r.door.creditWait(c) > 0; waits != charged {
+			t.Errorf("after calls that were unavailable after %v, whether the caller waits is %v", took, waits)
+		}
+	}
+}

@@ -20,7 +20,7 @@ type request struct {
 	caller  *caller
 	call    call.Request
 	arrived time.Duration
-	cost    int // to its member's credit
+	cost    int // that its member's credit may get back
 
 	// The answer goes to session under tag, or else to reply.
 	session *session
@@ -128,6 +128,9 @@ func (r *request) answered(answer call.Answer, marked bool) {
 		return
 	}
 	r.measure(answer, now)
+	if refused && problem.Reason == domain.Unavailable && now-r.arrived > timedOut {
+		r.cost = 0
+	}
 	delay := marked && refused && passing(problem)
 	if marked {
 		c.member.pressure.Marked(now)
