@@ -127,7 +127,9 @@ func (l *Leader) cost(c call.Call) int {
 		return l.feedCost(c.Caller.Member(), r)
 	}
 	if r, ok := c.Request.(*call.Pay); ok && crowded(r) {
-		return admission.Cost(r) + admission.InvitationsCost(&r.Terms)
+		return (admission.Cost(r) + admission.InvitationsCost(&r.Terms)) * l.linkPrice(&r.Terms)
+	} else if ok {
+		return admission.Cost(r) * l.linkPrice(&r.Terms)
 	}
 	return admission.Cost(c.Request)
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
 
@@ -48,5 +50,35 @@ func TestAMemberChangesDelegatesOnlyHundredsOfTimesASecond(t *testing.T) {
 	r.passInSteps(time.Second)
 	if r.logged == 0 || r.logged > 1000 {
 		t.Errorf("%d changes were logged in a second", r.logged)
+	}
+}
+
+func TestPaymentsEnterTheLogMoreSlowlyWhileTheirLinkIsFull(t *testing.T) {
+	topology := domain.NewTopology([]domain.ShardID{0, 1})
+	accountOn := func(shard domain.ShardID, after domain.AccountID) domain.AccountID {
+		id := after + 1
+		for topology.ShardOfAccount(id) != shard {
+			id++
+		}
+		return id
+	}
+	payer := accountOn(0, 0)
+	inFirstEntry := func(unacknowledged int, payee domain.ShardID) int {
+		r, s := newRig(), shard.Load(0, topology, rows.Memory{})
+		for range unacknowledged {
+			s.Ends.Send(1, []byte{0}, 0)
+		}
+		r.Leader = New(r.Config, s, 1)
+		for n := range uint64(1000) {
+			r.ask(shardtest.Transfer(hostile, n, payer, accountOn(payee, payer), 1), time.Second)
+		}
+		return len(r.Propose().Calls)
+	}
+	free := inFirstEntry(0, 1)
+	if full, local := inFirstEntry(window, 1), inFirstEntry(2*window, 0); full != free || local != free {
+		t.Errorf("an entry holds %d payments, but %d if their link's window is just full, and %d if they need no link", free, full, local)
+	}
+	if behind := inFirstEntry(2*window, 1); behind > free/4 {
+		t.Errorf("an entry holds %d payments, and still %d while a window's worth waits for their link", free, behind)
 	}
 }

@@ -213,3 +213,17 @@ func (l *Leader) HealthProblems() (problems []string) {
 	}
 	return problems
 }
+
+// linkPrice multiplies the cost of a payment that needs a link whose window is full. A link is first come, first
+// served. So payments must wait for it in the queue, where members take turns, and not in its outbox.
+func (l *Leader) linkPrice(t *domain.Terms) int {
+	const unsentPerStep, highest = window / 8, 16
+	price := uint64(1)
+	for _, leg := range t.Legs {
+		if to := l.shard.Topology.ShardOfAccount(leg.Account); to != l.shard.Self {
+			unacknowledged := l.shard.Ends.Last(to) - l.links[to].acked
+			price = max(price, 1+(max(unacknowledged, window)-window)/unsentPerStep)
+		}
+	}
+	return int(min(price, highest))
+}
