@@ -25,8 +25,18 @@ The runs with the shorter pause were of a quarter of `drill blackout --full`, wh
 The first three are kept. Two older rules already give some order to the rush: a client with a call to make pauses for at most 0.5 s where an idle one pauses for 2, and standbys come 10 to 60 s after main streams.
 Terminals [spread out again](going-home.md) about two minutes later.
 
+The whole drill needs 32 cores, and was run only on 16 of a busy machine, where it misses before and after. Each row is one run.
+
+| `drill blackout --full` | Recovery | Failed | Answers over 2 s | The load's own lag, p99 |
+|---|---|---|---|---|
+| Before | 10.25 s | 35 | 7 | 149 ms |
+| Before | 11 s | 123 | 53 | 169 ms |
+| With tickets, in Go's own cache | 8.75 s | 27 | 1,083 | 338 ms |
+| With all three | 7.25 s | 23 | 7,587 | 892 ms |
+
 ## What it leaves
 
+- **More answers were late in those runs.** Terminals are back sooner, so the backlog probably comes in one lump, and a load that lags by 0.9 s reads its answers late. That was not traced.
 - None of this has been run on separate machines. A server now logs when it has read its log, and how long its start took, so that a slow one can be explained.
 - A payment that was open when the power went still times out if its voter is not back by its deadline. Termination demands that.
 - An idle voter learns of a short blackout only from [its keepalives](idle-clients.md), up to 13 s after it began.
