@@ -46,11 +46,14 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		c.Close()
 		return nil, err
 	}
+	if c.cfg.keyring.folder != nil {
+		go c.followRenewals()
+	}
 	return c, nil
 }
 
 func newClient(cfg Config, staysConnected bool) *Client {
-	cfg.TLS = keepTicket(shunReplaced(cfg.TLS))
+	cfg.keyring = newKeyring(cfg.TLS)
 	c := &Client{cfg: cfg, started: time.Now()}
 	c.ctx, c.close = context.WithCancelCause(context.Background())
 	c.core = clientcore.New(clientcore.Config{

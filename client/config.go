@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/tollgate-clearing/tollgate/internal/clientcore"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -67,6 +66,8 @@ type Config struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 
 	Observer Observer
+
+	keyring *keyring // made from TLS, by whatever is given the Config
 }
 
 // An Observer sees what crosses the wire. Its functions are optional. They are
@@ -109,7 +110,7 @@ func (cfg *Config) channel(address string) (*grpc.ClientConn, error) {
 	// A window of fixed size needs no pings to estimate it, and takes no memory until used.
 	const window = 4 << 20
 	channel, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(credentials.NewTLS(cfg.TLS)),
+		grpc.WithTransportCredentials(cfg.keyring.forGRPC()),
 		grpc.WithAuthority(cmp.Or(cfg.TLS.ServerName, ServerName)),
 		grpc.WithContextDialer(cfg.dial),
 		grpc.WithReadBufferSize(0), // TLS has a buffer of its own

@@ -28,6 +28,7 @@ type Conn struct {
 	// These are set once, when it opens.
 	stream  stream
 	welcome *pb.Welcome
+	edition *edition // of the credentials, from no later than its handshake
 
 	// The client's lock guards the rest.
 	cancel  context.CancelFunc // ends the attempt to open it
@@ -64,6 +65,7 @@ func (c *Conn) greet(ctx context.Context) (stream, *pb.ServerBatch, *Error) {
 	if cfg.Dial == nil {
 		cfg.Dial = c.dial
 	}
+	c.edition = cfg.keyring.current()
 	hello := &pb.Hello{Listen: cfg.listens() && c.state.StandbyFor == 0, StandbyFor: c.state.StandbyFor}
 	var first *pb.ServerBatch
 	stream, err := cfg.openStream(ctx, address)

@@ -10,9 +10,6 @@ import (
 // shunReplaced returns settings that refuse a cluster's servers, once they have met one of a cluster that
 // replaced it. A restore keeps the authority, so only the generation in their certificates tells them apart.
 func shunReplaced(settings *tls.Config) *tls.Config {
-	if settings == nil {
-		return nil
-	}
 	var mu sync.Mutex
 	var newest uint64
 	shunning := settings.Clone()

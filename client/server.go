@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -32,6 +33,7 @@ type ServerState struct {
 	HealthProblems []string         `json:"health_problems,omitempty"`
 	Metrics        map[string]int64 `json:"metrics,omitempty"`
 	Versions       Versions         `json:"versions"`
+	Keys           Keys             `json:"keys"`
 
 	// Deprecated: use HealthProblems.
 	Troubles []string `json:"-"`
@@ -50,8 +52,28 @@ type Versions struct {
 	OldestNeeded uint32 `json:"oldest_needed"`
 }
 
+// Keys say where a server stands in a rotation of the authority. Authorities are numbered from 1.
+type Keys struct {
+	// TrustVersion is that of its ca.pem. It rises with every rotation, retirement and revocation of a server.
+	TrustVersion uint32 `json:"trust_version"`
+	// Trusted are the authorities that it trusts, oldest first.
+	Trusted []uint32 `json:"trusted"`
+	// Issuer issued its own certificate, which lasts until Expires.
+	Issuer  uint32    `json:"issuer"`
+	Expires time.Time `json:"expires"`
+	// BehindCount is how many terminals and operators are connected to it with a
+	// certificate from an earlier authority than the newest. Behind has the first 20.
+	BehindCount uint32     `json:"behind_count"`
+	Behind      []Terminal `json:"behind,omitempty"`
+}
+
+func keysFrom(k *pb.Keys) Keys {
+	return Keys{k.GetTrustVersion(), k.GetTrusted(), k.GetIssuer(), timeFrom(k.GetExpiresUs()), k.GetBehindCount(), each(k.GetBehind(), terminalFrom)}
+}
+
 // OpenServer returns a line to the server at address. It connects when first used.
 func OpenServer(address string, cfg Config) (*Server, error) {
+	cfg.keyring = newKeyring(cfg.TLS)
 	channel, err := cfg.channel(address)
 	if err != nil {
 		return nil, err
@@ -71,7 +93,7 @@ func (s *Server) Describe(ctx context.Context) (ServerState, error) {
 	versions := Versions{m.Versions.GetRelease(), m.Versions.GetNewest(), m.Versions.GetCurrent(), m.Versions.GetOldestNeeded()}
 	return ServerState{
 		Server: m.Server, Shard: m.Shard, Role: m.Role, Term: m.Term, Leader: m.Leader,
-		LastIndex: m.LastIndex, AppliedIndex: m.AppliedIndex, Versions: versions,
+		LastIndex: m.LastIndex, AppliedIndex: m.AppliedIndex, Versions: versions, Keys: keysFrom(m.Keys),
 		HealthProblems: m.HealthProblems, Metrics: m.Metrics,
 		Troubles: m.HealthProblems, Figures: m.Metrics,
 	}, nil

@@ -68,7 +68,7 @@ func (cfg *Config) openFrames(ctx context.Context, address string) (stream, erro
 	if err != nil {
 		return nil, err
 	}
-	settings := cfg.TLS.Clone()
+	settings := cfg.keyring.settings()
 	settings.ServerName = cmp.Or(settings.ServerName, ServerName)
 	settings.NextProtos = []string{frame.Protocol, "h2"} // with h2, a server that lacks frames still completes the handshake
 	settings.DynamicRecordSizingDisabled = true          // one record, and so one write, for a batch

@@ -161,3 +161,19 @@ groups:
         annotations:
           summary: "Server {{ $labels.server }}'s certificate expires in {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#certificateexpiring
+
+      # A scan of the ports causes the other reasons.
+      - alert: AuthenticationFailing
+        expr: sum by (reason) (increase(tollgate_authentication_failures_total{reason=~"expired|retired|revoked|forged_ticket|outside_role"}[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Callers are being refused as {{ $labels.reason }}."
+          runbook: docs/runbook.md#authenticationfailing
+
+      - alert: TrustDiffers
+        expr: max(tollgate_trust_version) > min(tollgate_trust_version)
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some servers have an older ca.pem than others."
+          runbook: docs/runbook.md#trustdiffers

@@ -203,3 +203,20 @@ tests:
       - expr: count(ALERTS{alertname="UpgradeUnfinished", alertstate="firing"})
         eval_time: 171h
         exp_samples: []
+
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_authentication_failures_total{server="1",shard="0",port="door",reason="foreign"}', values: 0+9x20}
+      - {series: 'tollgate_authentication_failures_total{server="1",shard="0",port="peer",reason="revoked"}', values: 0x9 1x10}
+      - {series: 'tollgate_trust_version{server="1",shard="0"}', values: 1x20}
+      - {series: 'tollgate_trust_version{server="2",shard="0"}', values: 2x20}
+    promql_expr_test:
+      - expr: count by (reason) (ALERTS{alertname="AuthenticationFailing", alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{reason="revoked"}', value: 1}]
+      - expr: count(ALERTS{alertname="TrustDiffers", alertstate="firing"})
+        eval_time: 12m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="TrustDiffers", alertstate="firing"})
+        eval_time: 18m
+        exp_samples: [{labels: '{}', value: 1}]

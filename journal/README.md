@@ -48,6 +48,8 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Protobuf by hand](protobuf.md) | Hand-written code for the common messages | vtprotobuf, which took twice as long |
 | [The servers' transport](peer-transport.md) | Plain frames | gRPC, at twice the processor time |
 | [Handshakes](handshakes.md) | X25519 or P-256, and session tickets whose keys the servers make and share | A post-quantum key exchange; ticket keys derived from a lasting secret |
+| [Authorities](authorities.md) | One public file says whom to trust; a company signs an authority that is ours alone | Trust in the replicated log; trusting the company's root |
+| [Operators' roles](roles.md) | The role is in the certificate, and one table at the door lists every call | Roles in the replicated state; a check in each handler |
 | [Strangers](strangers.md) | One way in for all three ports; checking only the first certificate | Only limiting the bytes; closing stallers at once |
 | [Handoffs](handoffs.md) | Releases skip the batch interval while a queue moves | |
 | [Full entries](full-entries.md) | A full entry skips the batch interval | A cap of 51,200 calls a second |

@@ -29,7 +29,7 @@ But whoever has that key can forge a ticket, and so pose as any terminal at a do
 
 - **Every server has a list of up to 16 keys.** It adds one when the newest is a day old, and drops those that are a week old. At each start, and about every ten minutes, it swaps lists with every other server.
   Lists are merged, so nobody leads and nothing must be agreed. A missing key costs only a full handshake.
-- **The list is on disk, encrypted under the server's own key.** So neither a bundle nor a data folder is enough for a thief. `no_tickets` ends the use of all keys at once.
+- **The list is on disk, encrypted under the server's own key.** So neither a bundle nor a data folder is enough for a thief. `no_tickets` ends the use of all keys at once, and [revoking a server](authorities.md#session-tickets) replaces them.
 - **A ticket holds the terminal's certificate,** so expiry and revocation are checked as before. Operators get none.
 - **Each standby is replaced every two to four days.** Go issues tickets only in a handshake, so a terminal that had been connected for a week would otherwise have none. One without a standby still may not.
 - **The key exchange is X25519 or P-256,** which differ by under a tenth. The price of leaving out the post-quantum hybrid is that recorded traffic is not safe from a future

@@ -19,7 +19,12 @@ func TestRecipes(t *testing.T) {
 	sections := strings.Split(read(t, "../../docs/recipes.md"), "\n## ")
 	for _, recipe := range sections[1:] {
 		title, _, _ := strings.Cut(recipe, "\n")
-		t.Run(title, func(t *testing.T) { playSteps(t, append(stepsIn(t, sections[0]), stepsIn(t, recipe)...)) })
+		t.Run(title, func(t *testing.T) {
+			if _, err := exec.LookPath("openssl"); err != nil && strings.Contains(recipe, "$ openssl") && os.Getenv("CI") == "" {
+				t.Skip("openssl is not installed")
+			}
+			playSteps(t, append(stepsIn(t, sections[0]), stepsIn(t, recipe)...))
+		})
 	}
 }
 

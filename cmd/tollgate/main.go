@@ -53,7 +53,7 @@ func rootCommand() *cobra.Command {
 	group("Start here", append(demoCommands(), upCommand(), cli.VersionCommand())...)
 	group("Payments", cli.PaymentCommands()...)
 	group("Leases", cli.LeaseCommands()...)
-	group("Deploying", initCommand(), formatCommand(), serverCommand(), enrolCommand(), renewCommand(), moveCommand(), restoreCommand(), activateCommand())
+	group("Deploying", initCommand(), formatCommand(), serverCommand(), requestCommand(), enrolCommand(), renewCommand(), authorityCommand(), moveCommand(), restoreCommand(), activateCommand())
 	group("Operating", append(cli.OperatorCommands(), exportCommand())...)
 	group("Testing", testingCommands()...)
 	return root

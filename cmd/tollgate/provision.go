@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -114,20 +116,30 @@ func enrolCommand() *cobra.Command {
 		Short: "Issue credentials to terminals, gateways or operators",
 		Long: `Issue a credentials folder to each terminal named. Either part of a name may be a range.
 
+With --request the terminal has made its own key, with "tollgate request" or any tool that makes a
+P-256 signing request. Only the key is taken from it. Send back cert.pem and ca.pem, which are no secret.
+
 Member 0 is the network's operators. Enrolling a terminal again renews it: the old certificate
 stays good until it expires. Servers need not be told.`,
-		Example: `  tollgate enrol 12.1
+		Example: `  tollgate enrol 12.1 --request till.csr
   tollgate enrol 12.100 --gateway
-  tollgate enrol 1-50.1-200    10,000 terminals
-  tollgate enrol 0.2           a second operator`,
+  tollgate enrol 1-50.1-200         10,000 terminals
+  tollgate enrol 0.2                a second operator, with every power
+  tollgate enrol 0.3 --role read    one who only reads`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	open := authorityFlags(cmd)
 	gateway := cmd.Flags().Bool("gateway", false, "give them a gateway's higher limits")
+	role := cmd.Flags().String("role", "all", "what operators may do: read, servers, accounts or all")
+	request := cmd.Flags().String("request", "", "a `file` with the terminal's signing request")
+	cmd.MarkFlagsMutuallyExclusive("gateway", "role")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		terminals, err := provision.ParseTerminals(args)
 		if err != nil {
 			return err
+		}
+		if operatorRoles[*role] == "" {
+			return fmt.Errorf("--role takes read, servers, accounts or all, and not %q", *role)
 		}
 		ids := make([]identity.Identity, len(terminals))
 		for i, terminal := range terminals {
@@ -135,7 +147,9 @@ stays good until it expires. Servers need not be told.`,
 			case *gateway:
 				ids[i] = identity.Gateway(terminal)
 			case terminal.Operator():
-				ids[i] = identity.Operator(terminal.Number())
+				ids[i] = identity.Identity{Role: operatorRoles[*role], Terminal: terminal}
+			case cmd.Flags().Changed("role"):
+				return fmt.Errorf("--role is for operators, who are member 0, and not for %s: to limit a terminal, see tollgate confinement", terminal)
 			default:
 				ids[i] = identity.Terminal(terminal)
 			}
@@ -144,7 +158,12 @@ stays good until it expires. Servers need not be told.`,
 		if err != nil {
 			return err
 		}
-		if err := folder.Enrol(ids...); err != nil {
+		if cmd.Flags().Changed("request") {
+			err = enrolRequest(folder, ids, *request)
+		} else {
+			err = folder.Enrol(ids...)
+		}
+		if err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Enrolled %s in %s", ids[0], folder.TerminalDir(terminals[0]))
@@ -157,18 +176,40 @@ stays good until it expires. Servers need not be told.`,
 	return cmd
 }
 
+var operatorRoles = map[string]identity.Role{
+	"all": identity.RoleOperator, "read": identity.RoleReader, "servers": identity.RoleServers, "accounts": identity.RoleAccounts,
+}
+
+func enrolRequest(folder *provision.Folder, ids []identity.Identity, path string) error {
+	if len(ids) != 1 {
+		return errors.New("a request is for one key: name one terminal")
+	}
+	request, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return folder.EnrolRequest(ids[0], request)
+}
+
 func renewCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "renew [SERVER...]",
-		Short: "Renew servers' certificates, without downtime",
+		Short: "Renew servers' or terminals' certificates, without downtime",
 		Long: `Put a new key and certificate in the named servers' bundles, or in all.
 
 Copy key.pem and cert.pem over those on each host. A running server uses them from its next
-handshake, and keeps its connections. To renew a terminal or an operator, enrol it again.`,
-		Example: "  tollgate renew\n  tollgate renew 4 5 --days 90",
+handshake, and keeps its connections.
+
+With --terminals, give every terminal and operator in the folder a new certificate instead, for the
+same key and role. To renew only one, or to give it a new key, enrol it again.`,
+		Example: "  tollgate renew\n  tollgate renew 4 5 --days 90\n  tollgate renew --terminals",
 	}
 	open := authorityFlags(cmd)
+	terminals := cmd.Flags().Bool("terminals", false, "renew everyone who is enrolled, and no server")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if *terminals && len(args) > 0 {
+			return errors.New("--terminals renews them all: name none, or enrol one again")
+		}
 		ids := make([]domain.ServerID, len(args))
 		for i, arg := range args {
 			ids[i], err = parseServerID(arg)
@@ -178,6 +219,13 @@ handshake, and keeps its connections. To renew a terminal or an operator, enrol 
 		}
 		folder, err := open()
 		if err != nil {
+			return err
+		}
+		if *terminals {
+			count, err := folder.RenewTerminals()
+			if err == nil {
+				fmt.Fprintf(cmd.OutOrStdout(), "Renewed %d. Send each its ca.pem and cert.pem; running clients take them up.\n", count)
+			}
 			return err
 		}
 		if err := folder.Renew(ids...); err != nil {

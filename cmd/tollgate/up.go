@@ -48,6 +48,7 @@ or --generation too, the restored cluster is activated.`,
 		if err != nil {
 			return err
 		}
+		c.HangUp()
 		out := cmd.OutOrStdout()
 		fmt.Fprintf(out, "%d shards on %d servers are up, with their data and logs in %s.\n", c.Topology.Shards(), c.Topology.Servers(), c.Dir)
 		sayGeneration(out, c.Config)

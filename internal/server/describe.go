@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -19,6 +20,7 @@ func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
 		return nil, err
 	}
 	state.SlowPayments = s.slowPayments()
+	state.Keys = s.describeKeys()
 	return state, view.Fill(state)
 }
 
@@ -33,7 +35,7 @@ func (s *server) Measure(ctx context.Context) (*pb.ServerState, metrics.View, er
 		status, readings := s.node.Describe()
 		state := &pb.ServerState{Server: uint32(s.self.ID), Shard: uint32(s.self.Shard), Role: status.Role, Term: status.Term,
 			Leader: uint32(status.Leader), LastIndex: status.LastIndex, AppliedIndex: status.AppliedIndex,
-			HealthProblems: append(status.HealthProblems, s.disk.healthProblems()...), StateVersion: s.stateVersion(status),
+			HealthProblems: slices.Concat(status.HealthProblems, s.disk.healthProblems(), s.keyProblems()), StateVersion: s.stateVersion(status),
 			Versions: &pb.Versions{Release: s.Release.Name, Newest: uint32(s.Release.Newest),
 				Current: uint32(s.node.Shard.Version), OldestNeeded: uint32(s.node.OldestVersion())}}
 		return description{state, readings, s.node.Rates()}
@@ -47,6 +49,8 @@ func (s *server) Measure(ctx context.Context) (*pb.ServerState, metrics.View, er
 
 func (s *server) declareMetrics(r *metrics.Registry) {
 	s.disk.declareMetrics(r)
+	r.Func("trust_version", "The version of the ca.pem that this server uses. It rises with every rotation, retirement and revocation of a server.",
+		func() int64 { return int64(s.keeper.Trust().Version()) })
 	r.Func("peer_bytes_sent_total", "Bytes that this server has sent to other servers, before encryption.", s.transport.BytesSent.Load)
 	r.Func("peer_packets_sent_total", "Packets that this server has sent to other servers. Each is a batch of messages.", s.transport.PacketsSent.Load)
 	r.Func("cpu_steal_percent", "The share of the processor time that this virtual machine lately wanted which its host gave to others.", s.cpuSteal.Load)

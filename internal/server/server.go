@@ -133,6 +133,7 @@ func explainStop(err error) error {
 func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 	files := netpoll.MaxFiles()
 	s.gate = accept.NewGate(func() int { return files - s.door.Connections() }, s.Log)
+	s.gate.DeclareMetrics(s.registry)
 	s.tickets = s.keeper.OpenTickets(filepath.Join(s.Data, ticketsFile), func() bool { return s.current().NoTickets })
 	s.transport = transport.New(transport.Config{
 		Self: s.self.ID, Servers: s.topology.Servers(), Log: s.Log, Poller: s.poller, Mates: s.topology.Replicas(s.self.Shard),
@@ -140,11 +141,14 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS, Gate: s.gate, Aside: s.swapTickets,
 		Identify: func(state tls.ConnectionState) (domain.ServerID, error) {
 			who, err := identity.Of(state)
-			return who.Server, err
+			if err != nil {
+				return 0, err
+			}
+			return who.Server, s.keeper.Trust().CheckStanding(state.PeerCertificates[0])
 		},
 	})
 	limits := s.current().Limits
-	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, TLS: s.tickets.DoorTLS(),
+	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, Keys: s.tickets,
 		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders,
 		Standbys: s.current().Standbys(s.self.ID), Files: files, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log, Registry: s.registry})
 	s.declareMetrics(s.registry)

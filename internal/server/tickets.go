@@ -2,12 +2,13 @@ package server
 
 import (
 	"context"
-	"io"
+	"crypto/tls"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 // Nothing is tried again before its time: a server that is down now calls the others when it starts.
 func (s *server) shareTickets(ctx context.Context) {
 	for ctx.Err() == nil {
+		trust := s.keeper.Trust()
 		if err := s.tickets.Rotate(); err != nil {
 			s.Log.Warn("cannot save the keys of session tickets", "error", err)
 		}
@@ -31,15 +33,23 @@ func (s *server) shareTickets(ctx context.Context) {
 			}
 		}
 		calls.Wait()
+		s.awaitNextSwap(ctx, trust)
+	}
+}
+
+// awaitNextSwap returns early if the server's trust changes, since that may have withdrawn every key.
+func (s *server) awaitNextSwap(ctx context.Context, shared *identity.Trust) {
+	due := time.Now().Add(swapEvery/2 + rand.N(swapEvery))
+	for time.Now().Before(due) && ctx.Err() == nil && s.keeper.Trust() == shared {
 		select {
-		case <-time.After(swapEvery/2 + rand.N(swapEvery)):
+		case <-time.After(time.Second):
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (s *server) swapTickets(server io.ReadWriter) {
-	if err := s.tickets.Swap(server); err != nil {
+func (s *server) swapTickets(server *tls.Conn) {
+	if err := s.tickets.Swap(server, server.ConnectionState().PeerCertificates[0]); err != nil {
 		s.Log.Info("could not swap the keys of session tickets", "error", err)
 	}
 }

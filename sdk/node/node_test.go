@@ -43,12 +43,14 @@ func TestTypeScriptClient(t *testing.T) {
 		client.AccountRun{First: 2, Count: 1, Owner: 2, Currency: "EUR"})
 	localtest.Revoke(t, c, "9.9")
 
+	c.HangUp()
+
 	var pids []int
 	for _, id := range c.Servers() {
 		pids = append(pids, c.Pid(id))
 	}
 	described, _ := json.Marshal(map[string]any{
-		"dir": c.Dir, "servers": c.Config.Doors(), "pids": pids, "foreign": localtest.Foreign(t)})
+		"id": c.Config.ID, "binary": c.Binary, "dir": c.Dir, "servers": c.Config.Doors(), "pids": pids, "foreign": localtest.Foreign(t)})
 	t.Setenv("TEST_CLUSTER", string(described))
 	run("node", "--test-reporter=spec", "dist/test/cluster.test.js")
 }

@@ -36,6 +36,7 @@ func OpenTarget(dir string) (t *Target, err error) {
 	if err != nil {
 		return nil, err
 	}
+	t.Authority = t.Authority.Following(filepath.Join(dir, "authority"))
 	t.Operator, err = t.Authority.Issue(identity.Operator(1))
 	if err != nil {
 		return nil, err

@@ -65,6 +65,7 @@ type Cluster struct {
 	crashes     sync.Map                      // by id, the last crash of each server that has been ended or restarted since
 	proxies     map[[2]domain.ServerID]*proxy // by lower and higher id
 	held        []io.Closer                   // ports, proxies and connections
+	rotating    sync.Mutex
 	close       func() error
 }
 
@@ -95,6 +96,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	c.Topology = c.Config.Topology()
+	c.Authority = c.Authority.Following(c.AuthorityDir())
 	c.Operator, err = c.Authority.Issue(identity.Operator(1))
 	if err != nil {
 		return err

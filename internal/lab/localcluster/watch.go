@@ -35,6 +35,13 @@ func (c *Cluster) dial(address string) (*grpc.ClientConn, error) {
 // server's restarts, and the cluster closes it.
 func (c *Cluster) Conn(id domain.ServerID) *grpc.ClientConn { return c.servers[id-1].conn }
 
+// HangUp closes the connections of Conn for good, so that they are not counted as behind in a rotation that someone else makes.
+func (c *Cluster) HangUp() {
+	for _, s := range c.servers {
+		s.conn.Close()
+	}
+}
+
 // Operate returns the operator's calls on a server.
 func (c *Cluster) Operate(id domain.ServerID) pb.OperatorClient {
 	return pb.NewOperatorClient(c.Conn(id))

@@ -143,7 +143,7 @@ func (h *host) Do(order Order, reply *Reply) error {
 }
 
 func (h *host) dial(who identity.Identity) (*client.Client, error) {
-	credentials, err := h.folder.Authority.Issue(who)
+	credentials, err := h.folder.Authority.Following(h.folder.AuthorityDir()).Issue(who)
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ func LeaseCommands() []*cobra.Command {
 // OperatorCommands returns the commands that watch and mend a running cluster.
 func OperatorCommands() []*cobra.Command {
 	return []*cobra.Command{
-		contextCommand(), statusCommand(), topCommand(), slowCommand(), budgetCommand(), consoleCommand(), auditCommand(), backupCommand(), closeGapCommand(), handOverCommand(),
+		contextCommand(), statusCommand(), keysCommand(), topCommand(), slowCommand(), budgetCommand(), consoleCommand(), auditCommand(), backupCommand(), closeGapCommand(), handOverCommand(),
 		drainCommand(), upgradeCommand(), vouchCommand(), actsCommand(), evidenceCommand(), revokeCommand(), memberCommand(), endLeaseCommand(),
 	}
 }

@@ -5,7 +5,7 @@
 //	authority/       the authority, with its secret key
 //	operator/        the first operator's credentials
 //	servers/N/       server N's bundle: the cluster file and its credentials
-//	terminals/M.N/   the credentials of whoever was enrolled
+//	terminals/M.N/   the credentials of whoever was enrolled, without the key if that was by a signing request
 //	generations/N    present once generation N has been taken, to activate the cluster
 //	REPLACED         present once a restored cluster has taken this one's place
 //
@@ -13,6 +13,7 @@
 package provision
 
 import (
+	"crypto/ecdsa"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -127,14 +128,64 @@ func (f *Folder) Bundle(id domain.ServerID) string {
 	return filepath.Join(f.Dir, "servers", strconv.Itoa(int(id)))
 }
 
-// Enrol writes a credentials folder for each identity. Enrolling one again renews it.
+// Enrol writes a credentials folder for each identity, with a new key. Enrolling one again renews it.
 func (f *Folder) Enrol(ids ...identity.Identity) error {
-	return each(ids, func(id identity.Identity) error {
-		if id.Role == identity.RoleServer {
-			return errors.New("servers are not enrolled: `tollgate renew` issues their certificates")
+	for _, id := range ids {
+		if err := f.checkEnrolment(id); err != nil {
+			return err
 		}
-		return f.issue(id, f.TerminalDir(id.Terminal))
+	}
+	return each(ids, func(id identity.Identity) error { return f.issue(id, f.TerminalDir(id.Terminal)) })
+}
+
+// EnrolRequest is Enrol for the key in a signing request. The folder that it writes has no secret.
+func (f *Folder) EnrolRequest(id identity.Identity, request []byte) error {
+	if err := f.checkEnrolment(id); err != nil {
+		return err
+	}
+	key, err := identity.RequestedKey(request)
+	if err != nil {
+		return fmt.Errorf("the request is refused: %w", err)
+	}
+	return f.certify(id, key, f.TerminalDir(id.Terminal))
+}
+
+// checkEnrolment keeps an operator to one role. A forgotten flag would otherwise raise it, and lowering it would withdraw nothing.
+func (f *Folder) checkEnrolment(id identity.Identity) error {
+	if id.Role == identity.RoleServer {
+		return errors.New("servers are not enrolled: `tollgate renew` issues their certificates")
+	}
+	if !id.Terminal.Operator() {
+		return nil
+	}
+	if old, err := f.Authority.HolderOf(f.TerminalDir(id.Terminal)); err == nil && old.Role != id.Role {
+		return fmt.Errorf("%s is enrolled as %s, and that certificate would stay good: give the same --role, or revoke it and enrol a new number", id.Terminal, old.Role)
+	}
+	return nil
+}
+
+// RenewTerminals gives everyone who is enrolled in the folder a new certificate, for the same
+// key and role. So it needs no new signing requests. It returns how many there are.
+func (f *Folder) RenewTerminals() (int, error) {
+	dirs, err := f.enrolled()
+	if err != nil {
+		return 0, err
+	}
+	return len(dirs), each(dirs, func(dir string) error {
+		holder, err := f.Authority.HolderOf(dir)
+		if err != nil {
+			return err
+		}
+		return f.certify(holder.Identity, holder.Key, dir)
 	})
+}
+
+func (f *Folder) certify(id identity.Identity, key *ecdsa.PublicKey, dir string) error {
+	credentials, err := f.Authority.Certify(id, key)
+	if err != nil {
+		return err
+	}
+	return credentials.Save(dir)
 }
 
 // Renew puts a new key and certificate in the given servers' bundles, or in all.

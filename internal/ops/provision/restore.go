@@ -84,6 +84,8 @@ func (r Restore) authority(old *Folder, cluster string) (*identity.Authority, er
 		return identity.LoadAuthority(r.Authority)
 	case old != nil && !r.NewAuthority:
 		return old.Authority, nil
+	case old != nil:
+		return old.Authority.Replacement(cluster)
 	}
 	return identity.NewAuthority(cluster)
 }

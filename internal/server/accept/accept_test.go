@@ -10,6 +10,10 @@ import (
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
@@ -130,7 +134,7 @@ func TestRefusalsDoNotFillTheLog(t *testing.T) {
 	var log bytes.Buffer
 	p := NewGate(netpoll.MaxFiles, slog.New(slog.NewTextHandler(&log, nil))).Port(Peer)
 	for range 100 {
-		p.noteRefusal(&net.TCPAddr{}, io.EOF)
+		p.refuse(&net.TCPAddr{}, io.EOF)
 	}
 	if lines := strings.Count(log.String(), "\n"); lines != 1 || p.Refused() != 100 {
 		t.Errorf("%d refusals made %d lines", p.Refused(), lines)
@@ -154,5 +158,24 @@ func TestACallerThatLeftWhileItWaitedForItsTurnCostsNoHandshake(t *testing.T) {
 	}()
 	if n, err := s.Read(make([]byte, 1)); err != io.EOF {
 		t.Errorf("TLS was given %d bytes to work on, and the error %v", n, err)
+	}
+}
+
+func TestAFloodOfOneFailureHidesNoOther(t *testing.T) {
+	var log bytes.Buffer
+	gate := NewGate(netpoll.MaxFiles, slog.New(slog.NewTextHandler(&log, nil)))
+	gate.DeclareMetrics(metrics.NewRegistry())
+	p := gate.Port(Door)
+	for range 100 {
+		p.refuse(&net.TCPAddr{}, io.EOF)
+		p.refuse(&net.TCPAddr{}, &identity.Refusal{Reason: identity.Foreign, Err: errors.New(strings.Repeat("x\n", 4000))})
+	}
+	p.Note(&net.TCPAddr{}, &identity.Refusal{Reason: identity.Revoked, Err: io.EOF})
+	if text := log.String(); strings.Count(text, "\n") != 3 || len(text) > 1500 || !strings.Contains(text, "reason=revoked") {
+		t.Errorf("the log has:\n%s", text)
+	}
+	var foreign dto.Metric
+	if err := gate.failures.WithLabelValues("door", "foreign").Write(&foreign); err != nil || foreign.Counter.GetValue() != 100 {
+		t.Errorf("%v were counted, with error %v", foreign.Counter.GetValue(), err)
 	}
 }

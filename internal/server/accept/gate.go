@@ -18,6 +18,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
@@ -47,8 +50,6 @@ const (
 	// With fewer than ampleFiles to spare, Places and Patience shrink in proportion, down to scarceFiles.
 	ampleFiles  = 8192
 	scarceFiles = 128
-	// reportEvery keeps strangers from filling the log.
-	reportEvery = time.Minute
 )
 
 // A Gate is what one process's ports share.
@@ -57,6 +58,7 @@ type Gate struct {
 	turns      *netpoll.Turns
 	log        *slog.Logger
 	started    time.Time
+	failures   *prometheus.CounterVec // nil until DeclareMetrics
 }
 
 // NewGate returns a gate. spareFiles says how many of the process's files are not taken by admitted callers.
@@ -79,13 +81,13 @@ type Port struct {
 	mu sync.Mutex
 	// Invariant: every accepted connection is here until it is admitted or closed,
 	// except for the one that is waiting for a place.
-	strangers  list.List // of *Stranger, oldest first
-	nextReport time.Duration
+	strangers list.List // of *Stranger, oldest first
+	tallies   map[identity.Reason]tally
 }
 
 // Port returns a port with places of its own, so that a flood at another cannot take them.
 func (g *Gate) Port(limits Limits) *Port {
-	return &Port{gate: g, limits: limits, turns: g.turns.NewEntrance()}
+	return &Port{gate: g, limits: limits, turns: g.turns.NewEntrance(), tallies: map[identity.Reason]tally{}}
 }
 
 // Refused returns how many strangers have been refused.
@@ -159,21 +161,4 @@ func (p *Port) closeAll() {
 	for e := p.strangers.Front(); e != nil; e = e.Next() {
 		e.Value.(*Stranger).Conn.Close()
 	}
-}
-
-func (p *Port) noteRefusal(from net.Addr, why error) {
-	total := p.refused.Add(1)
-	now := p.gate.now()
-	p.mu.Lock()
-	due := now >= p.nextReport
-	if due {
-		p.nextReport = now + reportEvery
-	}
-	p.mu.Unlock()
-
-	level := slog.LevelDebug
-	if due {
-		level = slog.LevelInfo
-	}
-	p.gate.log.Log(context.Background(), level, "refused a connection", "port", p.limits.Name, "from", from, "error", why, "total", total)
 }

@@ -62,7 +62,7 @@ func (s *Stranger) Handshake(config *tls.Config, then net.Conn) (*tls.Conn, erro
 // Refuse counts the stranger as refused, and closes it.
 func (s *Stranger) Refuse(why error) {
 	s.Rest()
-	s.port.noteRefusal(s.RemoteAddr(), why)
+	s.port.refuse(s.RemoteAddr(), why)
 	_ = s.Close() // only a socket
 }
 

@@ -2,6 +2,7 @@ package door
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,8 @@ const (
 func (d *Door) greet(stranger *accept.Stranger) {
 	noticeDeath(stranger.Conn.Conn.(*net.TCPConn))
 	s := &metered{Conn: stranger.Conn, door: d}
-	secure, err := stranger.Handshake(d.TLS, s)
+	trust := d.Keys.Trust()
+	secure, err := stranger.Handshake(d.settings(), s)
 	if err != nil {
 		return
 	}
@@ -36,11 +38,12 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	if state.DidResume {
 		d.counts.resumed.Add(1)
 	}
-	c := &conn{Conn: secure, under: s, role: who.Role, expires: state.PeerCertificates[0].NotAfter.Sub(d.started)}
+	c := &conn{Conn: secure, under: s, role: who.Role, pass: trust.PassOf(state), expires: state.PeerCertificates[0].NotAfter.Sub(d.started)}
 	forgetCertificates(state)
 	d.connect(who, c)
 	// Asked after the connection is filed, so that a revocation is either seen here or evicts it.
 	if d.Backend.Revoked(who.Terminal) {
+		d.port.Note(c.RemoteAddr(), &identity.Refusal{Reason: identity.Revoked, Err: fmt.Errorf("%s has been revoked", who)})
 		c.caller().restrict(c, d.now()+revokedFor)
 	}
 	d.makeRoom()
@@ -123,6 +126,7 @@ type conn struct {
 	under *metered
 	// role is not kept with the caller, since two certificates may give one number different roles.
 	role    identity.Role
+	pass    identity.Pass
 	expires time.Duration // with its certificate, or sooner if that is revoked; guarded by the caller's lock
 }
 

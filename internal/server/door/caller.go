@@ -247,7 +247,7 @@ func (c *caller) allSessions() []*session {
 }
 
 // sweep returns the connections that must be cut.
-func (c *caller) sweep(now time.Duration) (doomed []*conn) {
+func (c *caller) sweep(now time.Duration, trust *identity.Trust) (doomed []*conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, s := range c.sessions {
@@ -256,7 +256,7 @@ func (c *caller) sweep(now time.Duration) (doomed []*conn) {
 		}
 	}
 	for _, conn := range c.conns {
-		if now > conn.expires {
+		if now > conn.expires || !trust.Honours(conn.pass) {
 			doomed = append(doomed, conn)
 		}
 	}

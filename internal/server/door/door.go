@@ -3,7 +3,6 @@ package door
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
@@ -20,7 +19,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
-	"github.com/tollgate-clearing/tollgate/proto/frame"
 )
 
 const (
@@ -42,7 +40,7 @@ type Config struct {
 	Files  int
 	Limits domain.Limits
 	Pace   time.Duration // between two batches to a busy session
-	TLS    *tls.Config
+	Keys   Keys
 	Gate   *accept.Gate
 	// Poller reads the connections that carry frames. It must run until Stop has returned.
 	Poller  *netpoll.Poller
@@ -91,12 +89,6 @@ type Door struct {
 // New returns a door that is ready to Serve.
 func New(config Config) *Door {
 	config.Log = cmp.Or(config.Log, slog.Default())
-	config.TLS = config.TLS.Clone()
-	// The server's order decides. gRPC clients offer only h2, and curl offers
-	// both, so the handshake alone tells gRPC from JSON.
-	config.TLS.NextProtos = []string{frame.Protocol, "http/1.1", "h2"}
-	config.TLS.DynamicRecordSizingDisabled = true // one record, and so one write, for a batch
-
 	d := &Door{
 		Config:    config,
 		started:   time.Now(),
@@ -245,10 +237,10 @@ func (d *Door) Evict(id domain.TerminalID) {
 // sweep does, for all callers at once, what would otherwise take a timer each.
 func (d *Door) sweep() {
 	for sleep(d.stopping, sweepEvery) {
-		now := d.now()
+		now, trust := d.now(), d.Keys.Trust()
 		for _, c := range d.allCallers() {
-			for _, conn := range c.sweep(now) {
-				d.Log.Info("closing a connection that does not read, or whose certificate has expired or is revoked", "terminal", c.id)
+			for _, conn := range c.sweep(now, trust) {
+				d.Log.Info("closing a connection that does not read, or whose credentials no longer hold", "terminal", c.id)
 				d.counts.connectionsDropped.Add(1)
 				conn.drop()
 			}

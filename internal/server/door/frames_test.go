@@ -70,7 +70,9 @@ func TestPushingToATerminalThatNeverReadsDoesNotBlock(t *testing.T) {
 	queue, invitation := c.allSessions()[0].conn.under.queue, invitation(paymentID(bob, 1))
 	var full encoder
 	full.batch(&mail{invitations: slices.Repeat([]*domain.Invitation{invitation}, maxSent)})
-	stuck := func() bool { return queue.Backlog() > 0 && len(c.sweep(r.door.now()+2*stuckAfter)) == 1 }
+	stuck := func() bool {
+		return queue.Backlog() > 0 && len(c.sweep(r.door.now()+2*stuckAfter, r.door.Keys.Trust())) == 1
+	}
 	for r.metric("notices_dropped_total") < 10_000 || !stuck() {
 		r.door.Hold()
 		for range 100 {

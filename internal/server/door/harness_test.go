@@ -162,7 +162,7 @@ func newRig(t testing.TB, change ...func(*Config)) *rig {
 	r := &rig{TB: t, backend: &fakeBackend{answer: commitAll}, authority: must(identity.NewAuthority("test")), address: l.Addr().String()}
 	config := Config{Registry: metrics.NewRegistry(),
 		Server: 1, Topology: topology, Addresses: func() []string { return []string{r.address} }, Limits: domain.DefaultLimits(), Pace: 2 * time.Millisecond,
-		TLS: must(r.authority.Issue(identity.Server(1))).Keeper().DoorTLS(), Backend: r.backend, Log: slog.New(slog.DiscardHandler),
+		Keys: must(r.authority.Issue(identity.Server(1))).Keeper(), Backend: r.backend, Log: slog.New(slog.DiscardHandler),
 	}
 	for _, f := range change {
 		f(&config)

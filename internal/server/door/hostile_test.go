@@ -197,7 +197,7 @@ func TestTerminalThatNeverReadsIsBoundedAndDropped(t *testing.T) {
 		if n := unsent(); n > maxUnsent+100 {
 			t.Errorf("%d responses are kept for it", n)
 		}
-		doomed := c.sweep(r.door.now() + 2*stuckAfter)
+		doomed := c.sweep(r.door.now()+2*stuckAfter, r.door.Keys.Trust())
 		if len(doomed) != 1 {
 			t.Fatalf("%d connections are to be dropped", len(doomed))
 		}
@@ -292,7 +292,7 @@ func TestExpiredCertificateLosesItsConnection(t *testing.T) {
 	r := newRig(t)
 	r.connect(alice, false)
 	c := r.door.caller(alice.Terminal)
-	if early, late := c.sweep(identity.DefaultValidity-time.Hour), c.sweep(identity.DefaultValidity+time.Hour); len(early) != 0 || len(late) != 1 {
+	if early, late := c.sweep(identity.DefaultValidity-time.Hour, r.door.Keys.Trust()), c.sweep(identity.DefaultValidity+time.Hour, r.door.Keys.Trust()); len(early) != 0 || len(late) != 1 {
 		t.Errorf("%d connections are dropped before the expiry, and %d after", len(early), len(late))
 	}
 }

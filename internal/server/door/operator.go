@@ -2,11 +2,13 @@ package door
 
 import (
 	"context"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/operator"
 )
 
@@ -18,7 +20,11 @@ func (d *Door) operate(ctx context.Context, c *caller, in proto.Message) (proto.
 
 // permit refuses a call that is outside the role in a connection's certificate.
 func (d *Door) permit(from *conn, method string, request proto.Message) *domain.Problem {
-	return operator.Permit(from.role, method, request)
+	p := operator.Permit(from.role, method, request)
+	if p != nil {
+		d.port.Note(from.RemoteAddr(), &identity.Refusal{Reason: identity.OutsideRole, Err: fmt.Errorf("%s: %w", from.caller().id, p)})
+	}
+	return p
 }
 
 // An operatorCaller is an operator.Caller whose calls go through the door.

@@ -49,7 +49,7 @@ func TestARevokedCallerKeepsNeitherAConnectionNorItsRate(t *testing.T) {
 	r.backend.with(func() { r.backend.revoked = gateway.Terminal })
 	r.clearing(gateway).Pay(t.Context(), pay(1))
 	c, now := r.door.caller(gateway.Terminal), r.door.now()
-	if doomed := c.sweep(now + time.Minute); len(doomed) != 1 {
+	if doomed := c.sweep(now+time.Minute, r.door.Keys.Trust()); len(doomed) != 1 {
 		t.Errorf("%d connections are to be dropped", len(doomed))
 	}
 	if debt := c.chargeBytes(maxMessage, now); debt < time.Second {

@@ -1,8 +1,8 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -10,8 +10,6 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -20,8 +18,7 @@ import (
 
 const (
 	// DefaultValidity is how long a certificate lasts unless the issuer says otherwise.
-	DefaultValidity   = 365 * 24 * time.Hour
-	authorityValidity = 20 * DefaultValidity
+	DefaultValidity = 365 * 24 * time.Hour
 
 	// Certificates start in the past, for holders whose clocks run behind.
 	backdating = 24 * time.Hour
@@ -31,64 +28,29 @@ const (
 //
 // Every key is ECDSA P-256, because browsers do not accept Ed25519.
 type Authority struct {
-	// Validity is how long the certificates that it issues last.
+	// Validity is how long the certificates that it issues last, unless its own ends sooner.
 	Validity time.Duration
 
-	trust     *trust
+	trust     *Trust
 	issuedFor lineage
-	key       *ecdsa.PrivateKey
+	key       *ecdsa.PrivateKey // of trust.Newest
+	follower  *follower         // nil but after Following
 }
 
 // NewAuthority makes the authority of a new cluster.
 func NewAuthority(cluster string) (*Authority, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, fmt.Errorf("make the authority's key: %w", err)
-	}
-	template := newTemplate("Tollgate authority "+cluster, &url.URL{Scheme: scheme, Host: cluster}, authorityValidity)
-	template.IsCA, template.MaxPathLenZero = true, true
-	template.KeyUsage = x509.KeyUsageCertSign
-	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return nil, fmt.Errorf("make the authority's certificate: %w", err)
-	}
-	trust, err := newTrust(der)
+	key, cert, err := selfSigned(cluster, 1)
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{Validity: DefaultValidity, trust: trust, issuedFor: lineage{cluster: trust.cluster}, key: key}, nil
-}
-
-// LoadAuthority reads the folder that Save wrote.
-func LoadAuthority(dir string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, AuthorityFile), filepath.Join(dir, AuthorityKeyFile))
-	if err != nil {
-		return nil, fmt.Errorf("read the authority that `tollgate init` made: %w", err)
-	}
-	key, ok := pair.PrivateKey.(*ecdsa.PrivateKey)
-	if !ok {
-		return nil, fmt.Errorf("%s: the authority's key is not ECDSA", dir)
-	}
-	trust, err := newTrust(pair.Certificate[0])
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", dir, err)
-	}
-	return &Authority{Validity: DefaultValidity, trust: trust, issuedFor: lineage{cluster: trust.cluster}, key: key}, nil
-}
-
-// Save writes the authority's certificate and its secret key.
-func (a *Authority) Save(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	if err := writeKey(filepath.Join(dir, AuthorityKeyFile), a.key); err != nil {
-		return err
-	}
-	return writeCertificate(filepath.Join(dir, AuthorityFile), a.trust.root.Raw)
+	return Authority{Validity: DefaultValidity, issuedFor: lineage{cluster: cluster}, key: key}.with([]*x509.Certificate{cert}, nil, nil)
 }
 
 // Cluster returns the id of the cluster for which the authority was made.
 func (a *Authority) Cluster() string { return a.trust.cluster }
+
+// Trust returns what the holders of its certificates should trust.
+func (a *Authority) Trust() *Trust { return a.current().trust }
 
 // For returns the same authority, issuing for a cluster whose first generation is given.
 func (a Authority) For(cluster string, first domain.Generation) *Authority {
@@ -99,10 +61,26 @@ func (a Authority) For(cluster string, first domain.Generation) *Authority {
 // Issue makes a key and a certificate, in memory. A server's is also good for
 // the given hosts and for localhost, so that curl and browsers accept it.
 func (a *Authority) Issue(id Identity, hosts ...string) (*Credentials, error) {
+	key, err := newKey()
+	if err != nil {
+		return nil, err
+	}
+	c, err := a.Certify(id, &key.PublicKey, hosts...)
+	if err == nil {
+		c.pair.PrivateKey = key
+	}
+	return c, err
+}
+
+// Certify is Issue for a key whose secret half is elsewhere. What it returns is good only for Save.
+func (a *Authority) Certify(id Identity, key *ecdsa.PublicKey, hosts ...string) (*Credentials, error) {
 	if err := id.check(); err != nil {
 		return nil, err
 	}
-	template := newTemplate(id.String(), id.uri(a.issuedFor.cluster), a.Validity)
+	a = a.current()
+	own := a.trust.Newest()
+	template := newTemplate(pkix.Name{CommonName: id.String()}, min(a.Validity, time.Until(own.NotAfter)))
+	template.URIs = []*url.URL{a.uriOf(id)}
 	if a.issuedFor.generation > 0 {
 		template.Subject.SerialNumber = fmt.Sprint(a.issuedFor.generation)
 	}
@@ -113,28 +91,44 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Credentials, error) {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		addHosts(template, append([]string{ServerName, "localhost", "127.0.0.1", "::1"}, hosts...))
 	}
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, fmt.Errorf("make a key for %s: %w", id, err)
-	}
-	der, err := x509.CreateCertificate(rand.Reader, template, a.trust.root, key.Public(), a.key)
+	der, err := x509.CreateCertificate(rand.Reader, template, own, key, a.key)
 	if err != nil {
 		return nil, fmt.Errorf("issue a certificate for %s: %w", id, err)
 	}
-	return &Credentials{
-		Identity:  id,
-		Expires:   template.NotAfter,
-		trust:     a.trust,
-		issuedFor: a.issuedFor,
-		pair:      tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key},
-	}, nil
+	leaf, err := x509.ParseCertificate(der)
+	if err != nil {
+		return nil, err
+	}
+	c := &Credentials{Identity: id, Expires: leaf.NotAfter, trust: a.trust, issuedFor: a.issuedFor, pair: tls.Certificate{Certificate: [][]byte{der}, Leaf: leaf}}
+	if a.follower != nil {
+		c.issuer = a
+	}
+	if bytes.Equal(own.RawIssuer, own.RawSubject) {
+		return c, nil
+	}
+	// A company has signed the authority. Its tools need the link between the two, and it may have set limits.
+	c.pair.Certificate = append(c.pair.Certificate, own.Raw)
+	for _, usage := range template.ExtKeyUsage {
+		if _, err := a.trust.verify(leaf, usage); err != nil {
+			return nil, fmt.Errorf("the authority's own certificate does not allow %w", err)
+		}
+	}
+	return c, nil
 }
 
-func newTemplate(name string, uri *url.URL, validity time.Duration) *x509.Certificate {
+// uriOf returns the first URI for an identity that has not been revoked.
+func (a *Authority) uriOf(id Identity) *url.URL {
+	uri := id.uri(a.issuedFor.cluster)
+	for edition := 2; slices.Contains(a.trust.Revoked, uri.String()); edition++ {
+		uri.RawQuery = fmt.Sprint("edition=", edition)
+	}
+	return uri
+}
+
+func newTemplate(subject pkix.Name, validity time.Duration) *x509.Certificate {
 	now := time.Now().Truncate(time.Second)
 	return &x509.Certificate{
-		Subject:               pkix.Name{CommonName: name},
-		URIs:                  []*url.URL{uri},
+		Subject:               subject,
 		NotBefore:             now.Add(-backdating),
 		NotAfter:              now.Add(validity),
 		BasicConstraintsValid: true,

@@ -5,7 +5,6 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
-	"net/url"
 	"testing"
 	"time"
 )
@@ -14,15 +13,15 @@ import (
 // Unlike a real one it may have further authorities below it.
 func below(parent *Authority, name string) *Authority {
 	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	template := newTemplate(name, &url.URL{Scheme: scheme, Host: "c1"}, time.Hour)
+	template := newTemplate(authoritySubject(name, 1), 2*time.Hour)
 	template.IsCA = true
 	template.KeyUsage = x509.KeyUsageCertSign
 	signer, signerKey := template, key
 	if parent != nil {
-		signer, signerKey = parent.trust.root, parent.key
+		signer, signerKey = parent.trust.Newest(), parent.key
 	}
 	der := must(x509.CreateCertificate(rand.Reader, template, signer, key.Public(), signerKey))
-	return &Authority{Validity: time.Hour, trust: must(newTrust(der)), key: key}
+	return &Authority{Validity: time.Hour, trust: must(ParseTrust(EncodeCertificates(der))), key: key}
 }
 
 // If even a good chain is not followed, then nothing is computed with the keys of a bad one.
@@ -31,12 +30,12 @@ func TestOnlyTheFirstCertificateIsLookedAt(t *testing.T) {
 	honest := must(root.Issue(Server(1))).Keeper()
 	for issuer, admitted := range map[*Authority]bool{root: true, below(root, "middle"): false} {
 		other := must(issuer.Issue(Server(2)))
-		other.pair.Certificate = append(other.pair.Certificate, issuer.trust.root.Raw)
+		other.pair.Certificate = append(other.pair.Certificate, issuer.trust.Newest().Raw)
 		other.trust = root.trust
 		_, calling := handshake(honest.PeerTLS(), other.ClientTLS())
 		_, answering := handshake(other.Keeper().PeerTLS(), honest.DialTLS(2))
 		if (calling == nil) != admitted || (answering == nil) != admitted {
-			t.Errorf("issued by %s: calling got %v, and answering %v", issuer.trust.root.Subject, calling, answering)
+			t.Errorf("issued by %s: calling got %v, and answering %v", issuer.trust.Newest().Subject, calling, answering)
 		}
 	}
 }

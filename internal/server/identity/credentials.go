@@ -1,24 +1,28 @@
 package identity
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 )
 
-// A credentials folder holds the first three files. An authority's folder holds
-// the first and the last.
+// A credentials folder holds these files. An authority's folder holds the first, and a key.
 const (
-	AuthorityFile    = "ca.pem"
-	CertificateFile  = "cert.pem"
-	KeyFile          = "key.pem"
-	AuthorityKeyFile = "ca-key.pem"
+	AuthorityFile   = "ca.pem"
+	CertificateFile = "cert.pem"
+	KeyFile         = "key.pem"
 )
 
 // Credentials prove an identity, and recognise the cluster's servers.
@@ -26,30 +30,10 @@ type Credentials struct {
 	Identity
 	Expires time.Time
 
-	trust     *trust
+	trust     *Trust
 	issuedFor lineage
 	pair      tls.Certificate
-}
-
-// trust is an authority's public half. All that it issues share one.
-type trust struct {
-	cluster string
-	root    *x509.Certificate
-	pool    *x509.CertPool
-}
-
-func newTrust(der []byte) (*trust, error) {
-	root, err := x509.ParseCertificate(der)
-	if err != nil {
-		return nil, err
-	}
-	cluster, err := clusterOf(root)
-	if err != nil {
-		return nil, err
-	}
-	pool := x509.NewCertPool()
-	pool.AddCert(root)
-	return &trust{cluster: cluster, root: root, pool: pool}, nil
+	issuer    *Authority // nil unless that follows its folder
 }
 
 // Load reads a credentials folder, and checks that its files belong together
@@ -63,29 +47,17 @@ func Load(dir string) (*Credentials, error) {
 }
 
 func load(dir string) (*Credentials, error) {
-	text, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
+	trust, err := LoadTrust(dir)
 	if err != nil {
-		return nil, fmt.Errorf("%w: name a folder that `tollgate init` or `tollgate enrol` made", err)
-	}
-	block, _ := pem.Decode(text)
-	if block == nil {
-		return nil, fmt.Errorf("%s holds no certificate: copy it again", AuthorityFile)
-	}
-	trust, err := newTrust(block.Bytes)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", AuthorityFile, err)
+		return nil, err
 	}
 	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, CertificateFile), filepath.Join(dir, KeyFile))
 	if err != nil {
 		return nil, err
 	}
-	options := x509.VerifyOptions{Roots: trust.pool, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	if _, err := pair.Leaf.Verify(options); err != nil {
-		return nil, fmt.Errorf("%s: %w: have this cluster's authority issue a new one", CertificateFile, err)
-	}
-	id, err := named(pair.Leaf)
+	id, err := trust.verify(pair.Leaf, x509.ExtKeyUsageClientAuth)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%s: %w: have this cluster's authority issue a new one", CertificateFile, err)
 	}
 	return &Credentials{Identity: id, Expires: pair.Leaf.NotAfter, trust: trust, issuedFor: lineageOf(pair.Leaf), pair: pair}, nil
 }
@@ -93,22 +65,103 @@ func load(dir string) (*Credentials, error) {
 // Cluster returns the id of the cluster for which the credentials were issued.
 func (c *Credentials) Cluster() string { return c.issuedFor.cluster }
 
-// Save writes a credentials folder, replacing what it held.
+// Issuer returns the number of the authority that issued them.
+func (c *Credentials) Issuer() int { return issuerOf(c.pair.Leaf) }
+
+// Save writes a credentials folder, replacing what it held. If the credentials
+// have no secret key, a key that is there stays only if it is theirs.
 func (c *Credentials) Save(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if err := writeCertificate(filepath.Join(dir, AuthorityFile), c.trust.root.Raw); err != nil {
+	if err := c.trust.Save(dir); err != nil {
 		return err
 	}
-	if err := writeKey(filepath.Join(dir, KeyFile), c.pair.PrivateKey); err != nil {
+	if err := c.saveKey(filepath.Join(dir, KeyFile)); err != nil {
 		return err
 	}
-	return writeCertificate(filepath.Join(dir, CertificateFile), c.pair.Certificate[0])
+	return atomicfile.Write(filepath.Join(dir, CertificateFile), EncodeCertificates(c.pair.Certificate...), 0o644)
 }
 
-func writeCertificate(path string, der []byte) error {
-	return atomicfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o644)
+func (c *Credentials) saveKey(path string) error {
+	if c.pair.PrivateKey != nil {
+		return writeKey(path, c.pair.PrivateKey)
+	}
+	if old, err := readKey(path); err == nil && !old.PublicKey.Equal(c.pair.Leaf.PublicKey) {
+		return os.Remove(path)
+	}
+	return nil
+}
+
+// A Holder is who a credentials folder's certificate was issued to.
+type Holder struct {
+	Identity
+	Key    *ecdsa.PublicKey
+	Issuer int // the authority's number
+}
+
+// HolderOf reads a folder's certificate, which may have expired, but which a trusted authority must have signed.
+// Otherwise whoever could put a file there would have it renewed.
+func (a *Authority) HolderOf(dir string) (Holder, error) {
+	path := filepath.Join(dir, CertificateFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Holder{}, err
+	}
+	chain, err := parseCertificates(text)
+	if err != nil || len(chain) == 0 {
+		return Holder{}, fmt.Errorf("%s holds no certificate: remove it, and issue it again", path)
+	}
+	id, err := named(chain[0])
+	key, ok := chain[0].PublicKey.(*ecdsa.PublicKey)
+	trust := a.Trust()
+	signed := func(authority *x509.Certificate) bool { return chain[0].CheckSignatureFrom(authority) == nil }
+	if err != nil || !ok || !slices.ContainsFunc(trust.Authorities, signed) {
+		return Holder{}, fmt.Errorf("%s is not from an authority that the cluster trusts: remove it, and issue it again", path)
+	}
+	return Holder{id, key, issuerOf(chain[0])}, nil
+}
+
+// EncodeCertificates returns certificates in PEM.
+func EncodeCertificates(ders ...[]byte) (text []byte) {
+	for _, der := range ders {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
+	}
+	return text
+}
+
+func newKey() (*ecdsa.PrivateKey, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, fmt.Errorf("make a key: %w", err)
+	}
+	return key, nil
+}
+
+func readKey(path string) (*ecdsa.PrivateKey, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if block, _ := pem.Decode(text); block != nil {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes) // if it fails, the next check does
+		if key, ok := parsed.(*ecdsa.PrivateKey); ok {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("%s holds no ECDSA key in PKCS #8", path)
+}
+
+func readOrMakeKey(path string) (*ecdsa.PrivateKey, error) {
+	key, err := readKey(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return key, err
+	}
+	key, err = newKey()
+	if err != nil {
+		return nil, err
+	}
+	return key, writeKey(path, key)
 }
 
 func writeKey(path string, key any) error {

@@ -39,6 +39,8 @@ func (r Role) Limited() bool { return r == RoleReader || r == RoleServers || r =
 // An Identity is what a certificate names, in its one URI:
 //
 //	tollgate://CLUSTER/ROLE/MEMBER/NUMBER
+//
+// That of a server which has been revoked and issued anew ends in ?edition=N.
 type Identity struct {
 	Role     Role
 	Terminal domain.TerminalID // zero for a server
@@ -106,14 +108,6 @@ func (id Identity) uri(cluster string) *url.URL {
 	return &url.URL{Scheme: scheme, Host: cluster, Path: fmt.Sprintf("/%s/%d/%d", id.Role, id.Terminal.Member(), number)}
 }
 
-// clusterOf returns the cluster that a certificate, or an authority's, belongs to.
-func clusterOf(cert *x509.Certificate) (string, error) {
-	if len(cert.URIs) != 1 || cert.URIs[0].Scheme != scheme {
-		return "", fmt.Errorf("certificate %q is not Tollgate's: get one from `tollgate enrol`", cert.Subject.CommonName)
-	}
-	return cert.URIs[0].Host, nil
-}
-
 // A lineage tells apart the clusters that share an authority, because one replaced another. A certificate
 // has the first generation of the cluster that it was issued for as its subject's serial number, unless that is 0.
 type lineage struct {
@@ -128,8 +122,8 @@ func lineageOf(cert *x509.Certificate) lineage {
 }
 
 func named(cert *x509.Certificate) (Identity, error) {
-	if _, err := clusterOf(cert); err != nil {
-		return Identity{}, err
+	if len(cert.URIs) != 1 || cert.URIs[0].Scheme != scheme {
+		return Identity{}, fmt.Errorf("certificate %q is not Tollgate's: get one from `tollgate enrol`", cert.Subject.CommonName)
 	}
 	id, err := parsePath(cert.URIs[0].Path)
 	if err != nil {

@@ -14,20 +14,21 @@ import (
 // recheck is how often, at most, a keeper looks at its files.
 const recheck = time.Second
 
-// A Keeper holds a server's credentials. It takes up renewed ones when their
-// files change, so that renewal needs no restart.
+// A Keeper holds a server's credentials. It takes up new ones when their
+// files change, so that no renewal, rotation or revocation needs a restart.
 type Keeper struct {
 	dir string // empty if the credentials exist only in memory
 
 	mu      sync.Mutex
 	current *Credentials
 	checked time.Time
-	files   [2]time.Time // when the certificate and the key last changed
+	files   [3]string // as they were last read
+	refused error     // why those were not taken up, if they were not
 }
 
 // Keep reads a server's credentials from its bundle.
 func Keep(dir string) (*Keeper, error) {
-	files := changeTimes(dir)
+	files := readFiles(dir)
 	c, err := Load(dir)
 	if err != nil {
 		return nil, err
@@ -58,31 +59,48 @@ func (k *Keeper) Current() *Credentials {
 	return k.current
 }
 
+// Trust returns whom the server trusts now.
+func (k *Keeper) Trust() *Trust { return k.Current().trust }
+
+// Refused says why the files in the bundle are not in use, or is nil.
+func (k *Keeper) Refused() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.refused
+}
+
 // reload keeps the old credentials if the new ones are bad. A renewal that has
 // replaced only one file so far looks bad, and is taken up when the other changes.
 func (k *Keeper) reload() {
-	files := changeTimes(k.dir)
-	if files == k.files {
+	files := readFiles(k.dir)
+	changed := files != k.files
+	if !changed && k.refused == nil { // otherwise they may have come into date
 		return
 	}
 	k.files = files
 	c, err := Load(k.dir)
-	if err == nil && (c.Identity != k.current.Identity || c.issuedFor != k.current.issuedFor || !c.trust.root.Equal(k.current.trust.root)) {
+	switch {
+	case err != nil:
+	case c.Identity != k.current.Identity || c.issuedFor != k.current.issuedFor:
 		err = fmt.Errorf("%s now holds the credentials of %s of cluster %s", k.dir, c.Identity, c.Cluster())
+	case !c.trust.follows(k.current.trust):
+		err = fmt.Errorf("%s in %s is older than version %d, which is in use, or is another cluster's", AuthorityFile, k.dir, k.current.trust.Version())
+	}
+	k.refused = err
+	if err != nil && changed {
+		slog.Warn("keeping the old credentials", "error", err)
 	}
 	if err != nil {
-		slog.Warn("keeping the old certificate", "error", err)
 		return
 	}
 	k.current = c
-	slog.Info("certificate renewed", "expires", c.Expires)
+	slog.Info("took up new credentials", "expires", c.Expires, "authority", c.Issuer(), "trust_version", c.trust.Version())
 }
 
-func changeTimes(dir string) (times [2]time.Time) {
-	for i, name := range []string{CertificateFile, KeyFile} {
-		if info, err := os.Stat(filepath.Join(dir, name)); err == nil {
-			times[i] = info.ModTime()
-		}
+func readFiles(dir string) (files [3]string) {
+	for i, name := range []string{AuthorityFile, CertificateFile, KeyFile} {
+		text, _ := os.ReadFile(filepath.Join(dir, name)) // if it fails, so does Load
+		files[i] = string(text)
 	}
-	return times
+	return files
 }

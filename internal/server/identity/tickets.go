@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -42,6 +43,9 @@ var noTicket = []byte{0}
 //
 // Whoever has a key can pose as any terminal at a door. So keys are random, are derived from
 // nothing that lasts, expire, and never speak for an operator. journal/handshakes.md has the design.
+//
+// Invariant: a key is used, kept and passed on only under the Trust.withdrawals that it was made under.
+// Otherwise: A revokes a server and makes a key, B has not heard yet and takes it, and the thief gets it from B.
 type Tickets struct {
 	keeper *Keeper
 	path   string
@@ -53,13 +57,15 @@ type Tickets struct {
 
 // A ring does not change.
 type ring struct {
-	keys  []ticketKey // newest first; there is at least one
-	crypt tls.Config  // has their secrets
+	withdrawals int64
+	keys        []ticketKey // newest first; there is at least one
+	crypt       tls.Config  // has their secrets
 }
 
 type ticketKey struct {
-	Made   int64 // in Unix seconds
-	Secret [32]byte
+	Made        int64 // in Unix seconds
+	Withdrawals int64
+	Secret      [32]byte
 }
 
 func (k ticketKey) age() time.Duration { return time.Since(time.Unix(k.Made, 0)) }
@@ -70,15 +76,16 @@ func (k ticketKey) useless() bool      { return k.age() >= keyLife || k.age() < 
 func (k *Keeper) OpenTickets(path string, off func() bool) *Tickets {
 	t := &Tickets{keeper: k, path: path, off: off}
 	keys, _ := t.read()
-	t.ring.Store(newRing(keys))
+	t.ring.Store(newRing(keys, k.Trust()))
 	return t
 }
 
 // newRing keeps the keys that are of use, and adds one if none is fit for new tickets.
-func newRing(keys []ticketKey) *ring {
-	keys = slices.DeleteFunc(slices.Clone(keys), ticketKey.useless)
+func newRing(keys []ticketKey, trust *Trust) *ring {
+	withdrawals := int64(trust.withdrawals())
+	keys = slices.DeleteFunc(slices.Clone(keys), func(k ticketKey) bool { return k.useless() || k.Withdrawals != withdrawals })
 	if !slices.ContainsFunc(keys, func(k ticketKey) bool { return k.age() < newKeyAfter }) {
-		key := ticketKey{Made: time.Now().Unix()}
+		key := ticketKey{Made: time.Now().Unix(), Withdrawals: withdrawals}
 		rand.Read(key.Secret[:])
 		keys = append(keys, key)
 	}
@@ -86,7 +93,7 @@ func newRing(keys []ticketKey) *ring {
 		return cmp.Or(cmp.Compare(b.Made, a.Made), bytes.Compare(a.Secret[:], b.Secret[:]))
 	})
 	keys = slices.Compact(keys)
-	r := &ring{keys: keys[:min(len(keys), maxKeys)]}
+	r := &ring{withdrawals: withdrawals, keys: keys[:min(len(keys), maxKeys)]}
 	var secrets [][32]byte
 	for _, key := range r.keys {
 		secrets = append(secrets, key.Secret)
@@ -95,19 +102,27 @@ func newRing(keys []ticketKey) *ring {
 	return r
 }
 
+// Trust returns whom the server trusts now.
+func (t *Tickets) Trust() *Trust { return t.keeper.Trust() }
+
 // Rotate drops the keys that have expired, makes one if that is due, and writes the file.
 // Call it many times a day, and then Swap with every other server.
 func (t *Tickets) Rotate() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.ring.Store(newRing(t.ring.Load().keys))
+	t.ring.Store(newRing(t.ring.Load().keys, t.Trust()))
 	return t.write()
 }
 
 // Swap gives all the keys to another server of the cluster, which is calling Swap too, and takes all of its.
-func (t *Tickets) Swap(server io.ReadWriter) error {
+// Its certificate is checked again at each step, since it may have been withdrawn after the handshake.
+func (t *Tickets) Swap(server io.ReadWriter, its *x509.Certificate) error {
+	ours := t.ring.Load()
+	if err := t.Trust().CheckStanding(its); err != nil {
+		return err
+	}
 	var theirs [maxKeys]ticketKey
-	if _, err := server.Write(t.ring.Load().encode()); err != nil {
+	if _, err := server.Write(ours.encode()); err != nil {
 		return err
 	}
 	if err := binary.Read(server, binary.BigEndian, &theirs); err != nil {
@@ -115,8 +130,11 @@ func (t *Tickets) Swap(server io.ReadWriter) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	before := t.ring.Load()
-	after := newRing(slices.Concat(before.keys, theirs[:]))
+	before, trust := t.ring.Load(), t.Trust()
+	if err := trust.CheckStanding(its); err != nil {
+		return err
+	}
+	after := newRing(slices.Concat(before.keys, theirs[:]), trust)
 	if slices.Equal(before.keys, after.keys) {
 		return nil
 	}
@@ -176,24 +194,27 @@ func (t *Tickets) fileCipher() (cipher.AEAD, error) {
 	return cipher.NewGCMWithRandomNonce(block)
 }
 
-// DoorTLS is Keeper.DoorTLS with tickets for terminals and gateways.
+// DoorTLS is Keeper.DoorTLS with tickets for terminals and gateways. The settings are for one handshake,
+// and keep to one ring, so that a ticket under a withdrawn key cannot earn one under a new key.
 //
 // A ticket holds the certificate that was verified when the first ticket was earned. So crypto/tls
 // still refuses one that has expired, and the door still learns whom to look up among the revoked.
 func (t *Tickets) DoorTLS() *tls.Config {
 	config := t.keeper.DoorTLS()
 	config.SessionTicketsDisabled = false
+	ring := t.ring.Load()
+	off := t.off() || ring.withdrawals != int64(t.Trust().withdrawals()) // until Rotate
 	config.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
-		if t.off() || checkResumer(state) != nil {
+		if off || checkResumer(state) != nil {
 			return noTicket, nil
 		}
-		return t.ring.Load().crypt.EncryptTicket(state, session)
+		return ring.crypt.EncryptTicket(state, session)
 	}
 	config.UnwrapSession = func(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
-		if t.off() {
+		if off {
 			return nil, nil
 		}
-		return t.ring.Load().crypt.DecryptTicket(ticket, state)
+		return ring.crypt.DecryptTicket(ticket, state)
 	}
 	verify := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -208,7 +229,7 @@ func (t *Tickets) DoorTLS() *tls.Config {
 func checkResumer(state tls.ConnectionState) error {
 	id, err := named(state.PeerCertificates[0])
 	if err == nil && id.Role != RoleTerminal && id.Role != RoleGateway {
-		return fmt.Errorf("a ticket names %s, who is never given one: a ticket key has been stolen", id)
+		return &Refusal{ForgedTicket, fmt.Errorf("a ticket names %s, who is never given one: a ticket key has been stolen", id)}
 	}
 	return err
 }

@@ -30,6 +30,10 @@ func (c *Credentials) ClientTLS() *tls.Config {
 	config.ServerName = ServerName
 	config.RootCAs = c.trust.pool
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.pair, nil }
+	config.VerifyConnection = func(state tls.ConnectionState) error { return c.trust.CheckStanding(state.PeerCertificates[0]) }
+	if c.issuer != nil {
+		c.follow(config)
+	}
 	return config
 }
 
@@ -53,10 +57,9 @@ func (k *Keeper) DialTLS(peer domain.ServerID) *tls.Config {
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return &k.Current().pair, nil
 	}
-	config.InsecureSkipVerify = true // in favour of trust.verify
-	own := k.Current()
+	config.InsecureSkipVerify = true // in favour of Trust.verify
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		id, err := own.verify(state, x509.ExtKeyUsageServerAuth)
+		id, err := k.Current().verify(state, x509.ExtKeyUsageServerAuth)
 		if err == nil && id != Server(peer) {
 			return fmt.Errorf("%s answered in place of server %d: check the addresses in the cluster file", id, peer)
 		}
@@ -65,48 +68,34 @@ func (k *Keeper) DialTLS(peer domain.ServerID) *tls.Config {
 	return config
 }
 
+// listenTLS names the authorities that are trusted now. So a port whose callers heed that needs new settings for each connection.
 func (k *Keeper) listenTLS(port string, admitted ...Role) *tls.Config {
 	config := baseTLS()
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &k.Current().pair, nil }
-	config.ClientAuth = tls.RequireAnyClientCert // which trust.verify checks
-	own := k.Current()
-	config.ClientCAs = own.trust.pool // tells a browser which certificate to offer
+	config.ClientAuth = tls.RequireAnyClientCert // which Trust.verify checks
+	config.ClientCAs = k.Trust().pool            // tells a caller which certificate to offer
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		id, err := own.verify(state, x509.ExtKeyUsageClientAuth)
+		id, err := k.Current().verify(state, x509.ExtKeyUsageClientAuth)
 		if err == nil && !slices.Contains(admitted, id.Role) {
-			return fmt.Errorf("%s does not admit %s", port, id)
+			return &Refusal{WrongPort, fmt.Errorf("%s does not admit %s", port, id)}
 		}
 		return err
 	}
 	return config
 }
 
-// verify is trust.verify for a server, which must also tell its cluster from others with the same authority.
+// verify is Trust.verify for a server, which must also tell its cluster from others with the same authority.
 // It takes terminals that were enrolled in the clusters before its own, and nobody of those after.
 func (c *Credentials) verify(state tls.ConnectionState, usage x509.ExtKeyUsage) (Identity, error) {
-	id, err := c.trust.verify(state, usage)
+	id, err := c.trust.verify(state.PeerCertificates[0], usage) // TLS has refused a handshake without one
 	if err != nil {
 		return Identity{}, err
 	}
 	switch theirs := lineageOf(state.PeerCertificates[0]); {
 	case theirs.generation > c.issuedFor.generation:
-		return Identity{}, fmt.Errorf("%s is of cluster %s, which has replaced this one: stop this server for good", id, theirs.cluster)
+		return Identity{}, &Refusal{Foreign, fmt.Errorf("%s is of cluster %s, which has replaced this one: stop this server for good", id, theirs.cluster)}
 	case id.Role == RoleServer && theirs != c.issuedFor:
-		return Identity{}, fmt.Errorf("%s is of cluster %s, which this one has replaced: stop it for good", id, theirs.cluster)
+		return Identity{}, &Refusal{Foreign, fmt.Errorf("%s is of cluster %s, which this one has replaced: stop it for good", id, theirs.cluster)}
 	}
 	return id, nil
-}
-
-// verify returns whom the other end's certificate names, if the authority itself signed it.
-//
-// It takes the place of the check in crypto/tls, which looks for a path through whatever
-// further certificates were sent, and computes with up to 100 keys of the sender's choice.
-// Here an outsider costs at most one signature check, with the authority's key. Further certificates
-// are ignored and not refused, because curl and Node send the authority's along.
-func (t *trust) verify(state tls.ConnectionState, usage x509.ExtKeyUsage) (Identity, error) {
-	leaf := state.PeerCertificates[0] // TLS has refused a handshake without one
-	if _, err := leaf.Verify(x509.VerifyOptions{Roots: t.pool, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
-		return Identity{}, err
-	}
-	return named(leaf)
 }

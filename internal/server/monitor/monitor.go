@@ -62,11 +62,11 @@ func Serve(ctx context.Context, l net.Listener, gate *accept.Gate, subject Subje
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, requestKey{}, c) },
 	}
 	server.SetKeepAlivesEnabled(false)
-	requests, config := accept.NewHandover(), keeper.MonitorTLS()
+	requests := accept.NewHandover()
 	go func() { _ = server.Serve(requests) }() // returns only when we close its listener
 	defer requests.Close()
 	return gate.Port(accept.Monitor).Serve(ctx, l, func(s *accept.Stranger) {
-		r, err := readRequest(s, config)
+		r, err := readRequest(s, keeper.MonitorTLS())
 		if err != nil {
 			s.Refuse(err)
 			return

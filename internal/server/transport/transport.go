@@ -44,6 +44,7 @@ type Config struct {
 	Address func(domain.ServerID) string
 	Gate    *accept.Gate
 	// AcceptTLS and DialTLS must admit only this cluster's servers, and Identify says which one it is.
+	// It is asked again every second, and a connection is closed once it fails.
 	AcceptTLS *tls.Config
 	DialTLS   func(domain.ServerID) *tls.Config
 	Identify  func(tls.ConnectionState) (domain.ServerID, error)
@@ -52,7 +53,7 @@ type Config struct {
 	Mates  []domain.ServerID
 	Log    *slog.Logger
 	// Aside is run at both ends of each CallAside.
-	Aside func(io.ReadWriter)
+	Aside func(*tls.Conn)
 }
 
 // A Transport is a peer.Wire of framed TLS connections. Two servers share one
@@ -204,6 +205,7 @@ func (t *Transport) greet(secure *tls.Conn) (domain.ServerID, error) {
 // keepReading has the poller read a connection, and returns when that fails or falls silent.
 func (t *Transport) keepReading(from domain.ServerID, c *conn) error {
 	var heard atomic.Bool
+	handshake := c.secure.ConnectionState()
 	in := packets{from: c.secure}
 	failed := make(chan error, 1)
 	rank := netpoll.Trusted
@@ -229,6 +231,7 @@ func (t *Transport) keepReading(from domain.ServerID, c *conn) error {
 		select {
 		case err = <-failed:
 		case <-ticks:
+			_, err = t.Identify(handshake)
 			quiet++
 			wasHeard := heard.Swap(false)
 			if wasHeard {

@@ -1461,6 +1461,7 @@ type ServerState struct {
 	// The slowest that it has seen in the last 30 to 60 s, and those with the
 	// slowest voters, in no order.
 	SlowPayments  []*SlowPayment `protobuf:"bytes,13,rep,name=slow_payments,json=slowPayments,proto3" json:"slow_payments,omitempty"`
+	Keys          *Keys          `protobuf:"bytes,14,opt,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1586,6 +1587,103 @@ func (x *ServerState) GetSlowPayments() []*SlowPayment {
 	return nil
 }
 
+func (x *ServerState) GetKeys() *Keys {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// Keys say where a server stands in a rotation of the authority. Authorities are numbered from 1.
+type Keys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of its ca.pem. It rises with every rotation, retirement and revocation of a server.
+	TrustVersion uint32 `protobuf:"varint,1,opt,name=trust_version,json=trustVersion,proto3" json:"trust_version,omitempty"`
+	// The authorities that it trusts, oldest first.
+	Trusted []uint32 `protobuf:"varint,2,rep,packed,name=trusted,proto3" json:"trusted,omitempty"`
+	// The authority that issued its own certificate, and when that expires.
+	Issuer    uint32 `protobuf:"varint,3,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	ExpiresUs int64  `protobuf:"varint,4,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	// How many terminals and operators are connected here with a certificate from
+	// an earlier authority than the newest, and the first 20 of them.
+	BehindCount   uint32      `protobuf:"varint,5,opt,name=behind_count,json=behindCount,proto3" json:"behind_count,omitempty"`
+	Behind        []*Terminal `protobuf:"bytes,6,rep,name=behind,proto3" json:"behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keys) Reset() {
+	*x = Keys{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keys) ProtoMessage() {}
+
+func (x *Keys) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keys.ProtoReflect.Descriptor instead.
+func (*Keys) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Keys) GetTrustVersion() uint32 {
+	if x != nil {
+		return x.TrustVersion
+	}
+	return 0
+}
+
+func (x *Keys) GetTrusted() []uint32 {
+	if x != nil {
+		return x.Trusted
+	}
+	return nil
+}
+
+func (x *Keys) GetIssuer() uint32 {
+	if x != nil {
+		return x.Issuer
+	}
+	return 0
+}
+
+func (x *Keys) GetExpiresUs() int64 {
+	if x != nil {
+		return x.ExpiresUs
+	}
+	return 0
+}
+
+func (x *Keys) GetBehindCount() uint32 {
+	if x != nil {
+		return x.BehindCount
+	}
+	return 0
+}
+
+func (x *Keys) GetBehind() []*Terminal {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
+}
+
 // A SlowPayment is what one server saw of a payment, as its door or as its leader.
 type SlowPayment struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1604,7 +1702,7 @@ type SlowPayment struct {
 
 func (x *SlowPayment) Reset() {
 	*x = SlowPayment{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1714,7 @@ func (x *SlowPayment) String() string {
 func (*SlowPayment) ProtoMessage() {}
 
 func (x *SlowPayment) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1727,7 @@ func (x *SlowPayment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowPayment.ProtoReflect.Descriptor instead.
 func (*SlowPayment) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SlowPayment) GetId() *PaymentId {
@@ -1686,7 +1784,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1796,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1809,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Histogram) GetBuckets() []*Bucket {
@@ -1746,7 +1844,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1856,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1869,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Bucket) GetUpperBound() float64 {
@@ -1797,7 +1895,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1907,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1920,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VouchRequest) GetStateVersion() uint64 {
@@ -1843,7 +1941,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1953,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1966,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HandOverRequest) GetTo() uint32 {
@@ -1895,7 +1993,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2005,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2018,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DrainRequest) GetUndo() bool {
@@ -2040,7 +2138,7 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\rR\x06newest\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\rR\acurrent\x12#\n" +
-	"\roldest_needed\x18\x04 \x01(\rR\foldestNeeded\"\x9d\x05\n" +
+	"\roldest_needed\x18\x04 \x01(\rR\foldestNeeded\"\xc4\x05\n" +
 	"\vServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
@@ -2058,13 +2156,22 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"histograms\x18\f \x03(\v2(.tollgate.v1.ServerState.HistogramsEntryR\n" +
 	"histograms\x12=\n" +
-	"\rslow_payments\x18\r \x03(\v2\x18.tollgate.v1.SlowPaymentR\fslowPayments\x1a:\n" +
+	"\rslow_payments\x18\r \x03(\v2\x18.tollgate.v1.SlowPaymentR\fslowPayments\x12%\n" +
+	"\x04keys\x18\x0e \x01(\v2\x11.tollgate.v1.KeysR\x04keys\x1a:\n" +
 	"\fMetricsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aU\n" +
 	"\x0fHistogramsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.tollgate.v1.HistogramR\x05value:\x028\x01\"\xcd\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.tollgate.v1.HistogramR\x05value:\x028\x01\"\xce\x01\n" +
+	"\x04Keys\x12#\n" +
+	"\rtrust_version\x18\x01 \x01(\rR\ftrustVersion\x12\x18\n" +
+	"\atrusted\x18\x02 \x03(\rR\atrusted\x12\x16\n" +
+	"\x06issuer\x18\x03 \x01(\rR\x06issuer\x12\x1d\n" +
+	"\n" +
+	"expires_us\x18\x04 \x01(\x03R\texpiresUs\x12!\n" +
+	"\fbehind_count\x18\x05 \x01(\rR\vbehindCount\x12-\n" +
+	"\x06behind\x18\x06 \x03(\v2\x15.tollgate.v1.TerminalR\x06behind\"\xcd\x02\n" +
 	"\vSlowPayment\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12\x1e\n" +
 	"\vended_at_us\x18\x02 \x01(\x03R\tendedAtUs\x12\x17\n" +
@@ -2131,7 +2238,7 @@ func file_tollgate_v1_operator_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_operator_proto_rawDescData
 }
 
-var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*Done)(nil),                // 0: tollgate.v1.Done
 	(*AccountRun)(nil),          // 1: tollgate.v1.AccountRun
@@ -2158,116 +2265,119 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*DescribeRequest)(nil),     // 22: tollgate.v1.DescribeRequest
 	(*Versions)(nil),            // 23: tollgate.v1.Versions
 	(*ServerState)(nil),         // 24: tollgate.v1.ServerState
-	(*SlowPayment)(nil),         // 25: tollgate.v1.SlowPayment
-	(*Histogram)(nil),           // 26: tollgate.v1.Histogram
-	(*Bucket)(nil),              // 27: tollgate.v1.Bucket
-	(*VouchRequest)(nil),        // 28: tollgate.v1.VouchRequest
-	(*HandOverRequest)(nil),     // 29: tollgate.v1.HandOverRequest
-	(*DrainRequest)(nil),        // 30: tollgate.v1.DrainRequest
-	nil,                         // 31: tollgate.v1.Act.DetailsEntry
-	nil,                         // 32: tollgate.v1.ServerState.MetricsEntry
-	nil,                         // 33: tollgate.v1.ServerState.HistogramsEntry
-	nil,                         // 34: tollgate.v1.SlowPayment.StagesUsEntry
-	(*Terminal)(nil),            // 35: tollgate.v1.Terminal
-	(*Resource)(nil),            // 36: tollgate.v1.Resource
-	(*Payment)(nil),             // 37: tollgate.v1.Payment
-	(*ResourceState)(nil),       // 38: tollgate.v1.ResourceState
-	(*PaymentId)(nil),           // 39: tollgate.v1.PaymentId
-	(*TakeCutRequest)(nil),      // 40: tollgate.v1.TakeCutRequest
-	(*ReadCutRequest)(nil),      // 41: tollgate.v1.ReadCutRequest
-	(*SummariseCutRequest)(nil), // 42: tollgate.v1.SummariseCutRequest
-	(*SumCutRequest)(nil),       // 43: tollgate.v1.SumCutRequest
-	(*ChecksumCutRequest)(nil),  // 44: tollgate.v1.ChecksumCutRequest
-	(*CheckSegmentRequest)(nil), // 45: tollgate.v1.CheckSegmentRequest
-	(*ReadSegmentRequest)(nil),  // 46: tollgate.v1.ReadSegmentRequest
-	(*ReleaseCutRequest)(nil),   // 47: tollgate.v1.ReleaseCutRequest
-	(*Released)(nil),            // 48: tollgate.v1.Released
-	(*Cut)(nil),                 // 49: tollgate.v1.Cut
-	(*CutChunk)(nil),            // 50: tollgate.v1.CutChunk
-	(*CutSummary)(nil),          // 51: tollgate.v1.CutSummary
-	(*CutSums)(nil),             // 52: tollgate.v1.CutSums
-	(*CutChecksums)(nil),        // 53: tollgate.v1.CutChecksums
-	(*SegmentCheck)(nil),        // 54: tollgate.v1.SegmentCheck
-	(*SegmentPiece)(nil),        // 55: tollgate.v1.SegmentPiece
+	(*Keys)(nil),                // 25: tollgate.v1.Keys
+	(*SlowPayment)(nil),         // 26: tollgate.v1.SlowPayment
+	(*Histogram)(nil),           // 27: tollgate.v1.Histogram
+	(*Bucket)(nil),              // 28: tollgate.v1.Bucket
+	(*VouchRequest)(nil),        // 29: tollgate.v1.VouchRequest
+	(*HandOverRequest)(nil),     // 30: tollgate.v1.HandOverRequest
+	(*DrainRequest)(nil),        // 31: tollgate.v1.DrainRequest
+	nil,                         // 32: tollgate.v1.Act.DetailsEntry
+	nil,                         // 33: tollgate.v1.ServerState.MetricsEntry
+	nil,                         // 34: tollgate.v1.ServerState.HistogramsEntry
+	nil,                         // 35: tollgate.v1.SlowPayment.StagesUsEntry
+	(*Terminal)(nil),            // 36: tollgate.v1.Terminal
+	(*Resource)(nil),            // 37: tollgate.v1.Resource
+	(*Payment)(nil),             // 38: tollgate.v1.Payment
+	(*ResourceState)(nil),       // 39: tollgate.v1.ResourceState
+	(*PaymentId)(nil),           // 40: tollgate.v1.PaymentId
+	(*TakeCutRequest)(nil),      // 41: tollgate.v1.TakeCutRequest
+	(*ReadCutRequest)(nil),      // 42: tollgate.v1.ReadCutRequest
+	(*SummariseCutRequest)(nil), // 43: tollgate.v1.SummariseCutRequest
+	(*SumCutRequest)(nil),       // 44: tollgate.v1.SumCutRequest
+	(*ChecksumCutRequest)(nil),  // 45: tollgate.v1.ChecksumCutRequest
+	(*CheckSegmentRequest)(nil), // 46: tollgate.v1.CheckSegmentRequest
+	(*ReadSegmentRequest)(nil),  // 47: tollgate.v1.ReadSegmentRequest
+	(*ReleaseCutRequest)(nil),   // 48: tollgate.v1.ReleaseCutRequest
+	(*Released)(nil),            // 49: tollgate.v1.Released
+	(*Cut)(nil),                 // 50: tollgate.v1.Cut
+	(*CutChunk)(nil),            // 51: tollgate.v1.CutChunk
+	(*CutSummary)(nil),          // 52: tollgate.v1.CutSummary
+	(*CutSums)(nil),             // 53: tollgate.v1.CutSums
+	(*CutChecksums)(nil),        // 54: tollgate.v1.CutChecksums
+	(*SegmentCheck)(nil),        // 55: tollgate.v1.SegmentCheck
+	(*SegmentPiece)(nil),        // 56: tollgate.v1.SegmentPiece
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
-	35, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
-	36, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
-	37, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
-	38, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
+	36, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
+	37, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
+	38, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
+	39, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
 	8,  // 5: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
-	35, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
-	39, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
+	36, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
+	40, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
 	11, // 8: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
-	35, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
-	31, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
+	36, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
+	32, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
 	16, // 11: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
 	13, // 12: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
 	13, // 13: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
 	13, // 14: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
 	20, // 15: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
 	20, // 16: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
-	32, // 17: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
+	33, // 17: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
 	23, // 18: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
-	33, // 19: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
-	25, // 20: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
-	39, // 21: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
-	34, // 22: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
-	35, // 23: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
-	27, // 24: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
-	26, // 25: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
-	2,  // 26: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
-	4,  // 27: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
-	5,  // 28: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
-	6,  // 29: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
-	9,  // 30: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
-	40, // 31: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
-	12, // 32: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
-	21, // 33: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
-	3,  // 34: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
-	14, // 35: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
-	17, // 36: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
-	22, // 37: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	18, // 38: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
-	28, // 39: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	29, // 40: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	30, // 41: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	41, // 42: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	42, // 43: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
-	43, // 44: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	44, // 45: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
-	45, // 46: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
-	46, // 47: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
-	47, // 48: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
-	0,  // 49: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
-	0,  // 50: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	48, // 51: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	7,  // 52: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	10, // 53: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	49, // 54: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	0,  // 55: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
-	0,  // 56: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
-	0,  // 57: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
-	15, // 58: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
-	0,  // 59: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
-	24, // 60: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	19, // 61: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
-	0,  // 62: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 63: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 64: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	50, // 65: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	51, // 66: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
-	52, // 67: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	53, // 68: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
-	54, // 69: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
-	55, // 70: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
-	0,  // 71: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
-	49, // [49:72] is the sub-list for method output_type
-	26, // [26:49] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	34, // 19: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
+	26, // 20: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
+	25, // 21: tollgate.v1.ServerState.keys:type_name -> tollgate.v1.Keys
+	36, // 22: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
+	40, // 23: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
+	35, // 24: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
+	36, // 25: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
+	28, // 26: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
+	27, // 27: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
+	2,  // 28: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
+	4,  // 29: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
+	5,  // 30: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
+	6,  // 31: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
+	9,  // 32: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
+	41, // 33: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	12, // 34: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
+	21, // 35: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
+	3,  // 36: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
+	14, // 37: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
+	17, // 38: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
+	22, // 39: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	18, // 40: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
+	29, // 41: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	30, // 42: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	31, // 43: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	42, // 44: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	43, // 45: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
+	44, // 46: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	45, // 47: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
+	46, // 48: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
+	47, // 49: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
+	48, // 50: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
+	0,  // 51: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
+	0,  // 52: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	49, // 53: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	7,  // 54: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	10, // 55: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	50, // 56: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	0,  // 57: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
+	0,  // 58: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
+	0,  // 59: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
+	15, // 60: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
+	0,  // 61: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
+	24, // 62: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	19, // 63: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
+	0,  // 64: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 65: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 66: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	51, // 67: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	52, // 68: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
+	53, // 69: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	54, // 70: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
+	55, // 71: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
+	56, // 72: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
+	0,  // 73: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
+	51, // [51:74] is the sub-list for method output_type
+	28, // [28:51] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_operator_proto_init() }
@@ -2284,7 +2394,7 @@ func file_tollgate_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_operator_proto_rawDesc), len(file_tollgate_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

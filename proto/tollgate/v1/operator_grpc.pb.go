@@ -49,6 +49,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Operator is served beside Clearing, to operators' certificates only.
+// An operator whose role is limited may make only some of the calls: docs/security.md lists them.
 // Failures carry a Problem, and every call may safely be repeated.
 type OperatorClient interface {
 	// OpenAccounts opens up to 65,536 accounts in up to 4,096 runs. An account
@@ -351,6 +352,7 @@ func (c *operatorClient) ReleaseCut(ctx context.Context, in *ReleaseCutRequest, 
 // for forward compatibility.
 //
 // Operator is served beside Clearing, to operators' certificates only.
+// An operator whose role is limited may make only some of the calls: docs/security.md lists them.
 // Failures carry a Problem, and every call may safely be repeated.
 type OperatorServer interface {
 	// OpenAccounts opens up to 65,536 accounts in up to 4,096 runs. An account

@@ -2,7 +2,7 @@ import { checkServerIdentity, connect, type TLSSocket } from "node:tls";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import type { RequestBody } from "./core/call.js";
-import type { Credentials } from "./credentials.js";
+import { type Credentials, revokedAmong } from "./credentials.js";
 import { TollgateError } from "./errors.js";
 import { ClientBatchSchema, RequestSchema, type ServerBatch, ServerBatchSchema } from "./gen/tollgate/v1/clearing_pb.js";
 import { Code, type Problem, ProblemSchema } from "./gen/tollgate/v1/types_pb.js";
@@ -35,13 +35,17 @@ export interface Met {
   generation: number;
   /** The newest TLS session of a server of that generation. Every server resumes it, which spares both ends most of a handshake. */
   session?: Buffer;
+  /** The newest credentials. The session stands for these. */
+  credentials: Credentials;
 }
 
-/** A restore keeps the authority, so only the generation in a server's certificate tells its cluster from the one that replaced it. */
-function shunReplaced(met: Met, found: (generation: number) => void): typeof checkServerIdentity {
+/** Refuses a server that has been revoked or replaced. A restore keeps the authority, so only the generation in a server's certificate tells its cluster from the one that replaced it. */
+function checkServer(met: Met, credentials: Credentials, found: (generation: number) => void): typeof checkServerIdentity {
   return (name, certificate) => {
     const wrongName = checkServerIdentity(name, certificate);
     if (wrongName) return wrongName;
+    const revoked = revokedAmong(certificate.subjectaltname ?? "", credentials);
+    if (revoked) return new Error(`the key of ${revoked} has been revoked`);
     const generation = Number((certificate.subject as { serialNumber?: string }).serialNumber ?? 0);
     found(generation);
     if (generation > met.generation) met.session = undefined; // this check is not made of a server that resumes
@@ -62,17 +66,19 @@ export class Connection {
   /** Neither callback is called before the constructor returns, or after close. */
   constructor(
     private readonly address: string,
-    credentials: Credentials,
+    public credentials: Credentials,
     met: Met,
     private readonly received: (batch: ServerBatch) => void,
     private readonly ended: (why: Problem) => void,
   ) {
     const { host, port } = splitAddress(address);
     let { generation } = met; // the server's, if it resumes
-    const checkServerIdentity = shunReplaced(met, (found) => (generation = found));
-    this.#socket = connect({ host, port, ...credentials, servername: "tollgate", minVersion: "TLSv1.3", ALPNProtocols: ["tollgate/1"], checkServerIdentity, session: met.session });
+    const checkServerIdentity = checkServer(met, credentials, (found) => (generation = found));
+    // Without allowPartialTrustChain, Node would refuse an authority that a company has signed, unless it trusted all that the company signs.
+    const trust = { ca: credentials.ca, cert: credentials.cert, key: credentials.key, allowPartialTrustChain: true };
+    this.#socket = connect({ host, port, ...trust, servername: "tollgate", minVersion: "TLSv1.3", ALPNProtocols: ["tollgate/1"], checkServerIdentity, session: met.session });
     this.#socket.on("session", (session) => {
-      if (generation === met.generation) met.session = session;
+      if (generation === met.generation && credentials === met.credentials) met.session = session;
     });
     this.#socket.setNoDelay();
     const dialLimit = setTimeout(() => this.#end(this.#explain("no answer")), dialLimitMs).unref();

@@ -1,6 +1,6 @@
 import { setMaxListeners } from "node:events";
 import { create } from "@bufbuild/protobuf";
-import { Connection, encodeRequest } from "./connection.js";
+import { Connection, encodeRequest, type Met } from "./connection.js";
 import { Call, noServer, type RequestBody, unanswered } from "./core/call.js";
 import { Core, type Effects } from "./core/core.js";
 import type { Stream } from "./core/stream.js";
@@ -8,6 +8,8 @@ import type { Credentials } from "./credentials.js";
 import { TollgateError } from "./errors.js";
 import type { Invitation, Response, ServerBatch, Welcome } from "./gen/tollgate/v1/clearing_pb.js";
 import { Code, type Payment, type Problem, ProblemSchema, State } from "./gen/tollgate/v1/types_pb.js";
+
+const renewalCheckMs = 2000;
 
 /** A result, with the serial of its attempt and the time by performance.now() at which that was sent. */
 export interface Answer {
@@ -42,7 +44,8 @@ export class Session {
   readonly closed = this.#closing.signal;
 
   readonly #core: Core;
-  readonly #met = { generation: 0 };
+  readonly #met: Met;
+  readonly #renewals?: NodeJS.Timeout;
   readonly #connections = new Map<Stream, Connection>();
   readonly #openingLimits = new Map<Stream, NodeJS.Timeout>();
   #timer?: NodeJS.Timeout;
@@ -54,6 +57,8 @@ export class Session {
     private readonly invited?: (invitation: Invitation) => void,
   ) {
     setMaxListeners(0, this.closed);
+    this.#met = { generation: 0, credentials };
+    if (credentials.renewed) this.#renewals = setInterval(() => this.#followRenewal(), renewalCheckMs).unref();
     const epoch = BigInt(Math.round(Date.now() - performance.now())) * 1000n;
     const effects: Effects = {
       connect: (s, limit) => this.#connect(s, limit),
@@ -81,6 +86,7 @@ export class Session {
     this.#closing.abort(new Error("the client is closed"));
     this.#core.close(performance.now());
     clearTimeout(this.#timer);
+    clearInterval(this.#renewals);
   }
 
   /** Waits for a server. */
@@ -121,10 +127,30 @@ export class Session {
     return new TollgateError(problem.code, job.unknown, detail, problem.retryAfterMs, problem.fromShard, problem.current);
   }
 
+  #currentCredentials(): Credentials {
+    const renewed = this.credentials.renewed?.();
+    if (renewed && renewed !== this.#met.credentials) {
+      this.#met.credentials = renewed;
+      this.#met.session = undefined;
+    }
+    return this.#met.credentials;
+  }
+
+  /** Leaves each stream that has earlier credentials, as if its server had asked that: it answers what it has taken. */
+  #followRenewal(): void {
+    const current = this.#currentCredentials();
+    // The newest goes first, so that a standby has gone before the main stream would move to it.
+    for (const [s, connection] of [...this.#connections].reverse()) {
+      if (!s.welcome || connection.credentials === current || !this.#connections.has(s)) continue;
+      connection.credentials = current; // so that it is left only once
+      this.#core.heard(performance.now(), s, { leave: true });
+    }
+  }
+
   #connect(s: Stream, limit: number): void {
     const received = (batch: ServerBatch) => this.#receive(s, batch);
     const ended = (why: Problem) => (s.welcome ? this.#core.broken(performance.now(), s) : this.#failed(s, why));
-    const connection = new Connection(s.address, this.credentials, this.#met, received, ended);
+    const connection = new Connection(s.address, this.#currentCredentials(), this.#met, received, ended);
     connection.hello({ listen: !!this.invited && !s.standbyFor, standbyFor: s.standbyFor });
     this.#connections.set(s, connection);
     this.#openingLimits.set(s, setTimeout(() => this.#failed(s, unavailable(`${s.address} did not answer in time`), true), limit));

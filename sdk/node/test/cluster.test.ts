@@ -1,16 +1,20 @@
 // These tests need a cluster. node_test.go starts one, and says where it is.
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { once } from "node:events";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { request } from "node:https";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 import { fromBinary } from "@bufbuild/protobuf";
 import { Connection } from "../src/connection.js";
 import { Client, Code, type Config, type Consent, formatId, loadCredentials, parseId, type Payment, RequestSchema, sameId, State, type TermsInit, transfer } from "../src/index.js";
 
-const cluster: { dir: string; foreign: string; servers: string[]; pids: number[] } = JSON.parse(process.env.TEST_CLUSTER!);
+const cluster: { id: string; binary: string; dir: string; foreign: string; servers: string[]; pids: number[] } = JSON.parse(process.env.TEST_CLUSTER!);
 
 // Member 1 owns account 1, which opens with 1,000,000. Member 2 owns account 2.
 const customer = { member: 1, number: 1 };
@@ -429,4 +433,49 @@ test("an idle voter whose server is frozen is invited at its standby, and gets a
 
   thaw();
   assert.notEqual(await awaitStandby(t), standby);
+});
+
+test("a server that ca.pem lists as revoked is not used", async (t) => {
+  const { ca, cert, key } = loadCredentials(join(cluster.dir, "terminals", "1.2"));
+  const lines = [1, 2, 3, 4, 5].map((server) => `# revoked server: tollgate://${cluster.id}/server/0/${server}\n`);
+  const credentials = { ca: Buffer.from(lines.join("") + ca), cert, key };
+  for (let i = 0; i < 4; i++) assert.equal((await connect(t, "1.2", { credentials })).server, 6);
+});
+
+// This comes last, since it changes every certificate.
+test("no call is lost while a server is revoked and a company's authority takes over", async (t) => {
+  const scratch = mkdtempSync(join(tmpdir(), "tollgate-"));
+  t.after(() => rmSync(scratch, { recursive: true }));
+  const run = async (program: string, args: string) => (await promisify(execFile)(program, args.split(" "), { cwd: scratch })).stdout;
+  const change = (args: string) => run(cluster.binary, `${args} --dir ${cluster.dir}`);
+  const until = (step: string) => run(cluster.binary, `keys --until ${step} --timeout 2m --cluster ${cluster.dir}`);
+
+  const client = await connect(t, "1.1");
+  let stop = false;
+  const paying = (async () => {
+    for (let last = false; !last; ) {
+      last = stop;
+      assert.equal((await client.pay(client.newId(ownPayment), ownPayment)).state, State.COMMITTED);
+    }
+  })();
+  t.after(() => void (stop = true));
+
+  await change("authority revoke-server 1");
+  await until("copied");
+
+  writeFileSync(join(scratch, "csr"), await change("authority request"));
+  writeFileSync(join(scratch, "ext"), "basicConstraints=critical,CA:TRUE\nkeyUsage=keyCertSign\n");
+  await run("openssl", "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=Acme -keyout acme.key -out acme.pem");
+  await run("openssl", "x509 -req -in csr -CA acme.pem -CAkey acme.key -set_serial 1 -extfile ext -out ours.pem");
+  await change("authority rotate --certificate ours.pem");
+  await until("copied");
+  await change("renew --terminals");
+  await until("terminals"); // so the client has moved by itself
+  await change("renew");
+  await until("servers");
+  await change("authority retire");
+  await until("copied");
+  stop = true;
+  await paying;
+  await connect(t, "1.2");
 });

@@ -39,8 +39,22 @@ function drawHealth(shards) {
   else setHealth(up < view.servers.length ? 'warn' : 'good', `${known.length} of ${known.length} shards serving · ${servers}`);
 
   const problems = view.servers.flatMap(s => s.state?.health_problems.map(text => html('li', {}, `Server ${s.id}: ${text}`)) ?? []);
+  problems.push(...keyNotes().map(text => html('li', {}, text)));
   $('problems').hidden = !problems.length;
   show('problems', problems);
+}
+
+// keyNotes say what is left of a rotation or a revocation, and who has been refused for their credentials.
+function keyNotes() {
+  const up = view.servers.filter(s => s.state), ids = test => up.filter(s => test(s.state.keys)).map(s => s.id).join(', ');
+  const version = Math.max(...up.map(s => s.state.keys.trust_version)), newest = Math.max(...up.flatMap(s => s.state.keys.trusted));
+  const stale = ids(keys => keys.trust_version < version), old = ids(keys => keys.issuer < newest);
+  const failures = sum(up, s => sum(Object.keys(s.state.metrics).filter(name => name.startsWith('authentication_failures_total')), name => metric(s, name)));
+  return [
+    stale && `Server ${stale} lacks version ${version} of ca.pem: copy it there.`,
+    ids(keys => keys.trusted.length > 1) && `The authority is being rotated to number ${newest}. Terminals behind: ${count(sum(up, s => s.state.keys.behind_count))}. Servers behind: ${old || 'none'}.`,
+    failures && `Failed authentications since the servers started: ${count(failures)}. Their logs say whose.`,
+  ].filter(Boolean);
 }
 
 function drawFigures(leaders, last) {

@@ -1,0 +1,135 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+)
+
+func failures(port string, reason identity.Reason) string {
+	return fmt.Sprintf("authentication_failures_total{port=%q,reason=%q}", port, reason)
+}
+
+func awaitThat(t *testing.T, what string, holds func(context.Context) bool) {
+	t.Helper()
+	localtest.Eventually(t, func(ctx context.Context) error {
+		if !holds(ctx) {
+			return errors.New("it has not happened that " + what)
+		}
+		return nil
+	})
+}
+
+func TestARotationLosesNoCallAndShutsOutTheOldCertificates(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 1e9})
+	inMemory, err := c.Authority.Issue(identity.Terminal(domain.Terminal(1, 3)))
+	check(t, err)
+	lab, err := client.Dial(t.Context(), client.Config{Servers: c.Config.Doors(), TLS: inMemory.ClientTLS()})
+	check(t, err)
+	defer lab.Close()
+	payers := []*client.Client{localtest.Dial(t, c, "1.1", client.Config{Listen: true}), localtest.Dial(t, c, "1.2", client.Config{GRPC: true}), lab}
+
+	left := t.TempDir() // which nobody renews
+	check(t, os.CopyFS(left, os.DirFS(localtest.Enrol(t, c, "1.4"))))
+	old, err := client.LoadCredentials(left)
+	check(t, err)
+	lingering, err := client.Connect(t.Context(), c.Config.Doors()[0], client.Config{TLS: old})
+	check(t, err)
+
+	terms := client.Transfer(1, 2, 1, "EUR")
+	var paying sync.WaitGroup
+	var stop atomic.Bool
+	var paid atomic.Int64
+	defer paying.Wait()
+	defer stop.Store(true)
+	for _, payer := range payers {
+		paying.Go(func() {
+			var slowest time.Duration
+			defer func() { t.Logf("%s waited at most %v", payer.Self(), slowest.Round(time.Millisecond)) }()
+			for last := false; !last; paid.Add(1) {
+				last = stop.Load()
+				began := time.Now()
+				if p, err := payer.Pay(t.Context(), payer.NewID(terms), terms); err != nil || p.State != client.Committed {
+					t.Errorf("%s got %v and %v", payer.Self(), p, err)
+					return
+				}
+				slowest = max(slowest, time.Since(began))
+			}
+		})
+	}
+	check(t, c.RotateAuthority(t.Context()))
+	awaitThat(t, "an old certificate's connection is closed", func(context.Context) bool { return lingering.Err() != nil })
+	stop.Store(true)
+	paying.Wait()
+	t.Logf("%d payments were made", paid.Load())
+	account, err := localtest.Operator(t, c).Account(t.Context(), 2)
+	check(t, err)
+	if account.Balance.Int64() != 1e9+paid.Load() {
+		t.Errorf("%d payments left a balance of %d", paid.Load(), account.Balance)
+	}
+
+	check(t, c.Authority.Trust().Save(left))
+	if _, err := client.Connect(t.Context(), c.Config.Doors()[0], client.Config{TLS: old}); err == nil {
+		t.Error("an old certificate was admitted")
+	}
+}
+
+func TestARevokedServerIsCutOffAndComesBackWithItsNewKey(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	terminal := localtest.Enrol(t, c, "1.1")
+	settings, err := client.LoadCredentials(terminal)
+	check(t, err)
+	folder, err := provision.Open(c.Dir)
+	check(t, err)
+	revoked, err := folder.Authority.Revoke(1)
+	check(t, err)
+	for _, dir := range []string{c.Bundle(2), c.Bundle(3), terminal} { // and not the thief's
+		check(t, revoked.Trust().Save(dir))
+	}
+	// It dials again only if its connections were closed.
+	awaitThat(t, "both servers refuse the thief", func(ctx context.Context) bool {
+		states := c.States(ctx, 2, 3)
+		return states[0].GetMetrics()[failures("peer", identity.Revoked)] > 0 && states[1].GetMetrics()[failures("peer", identity.Revoked)] > 0
+	})
+	user, err := client.Dial(t.Context(), client.Config{Servers: c.Config.Doors(), First: c.Config.Doors()[0], TLS: settings})
+	check(t, err)
+	defer user.Close()
+	if user.Server() == 1 {
+		t.Error("a terminal uses the revoked server")
+	}
+	operator, err := client.LoadCredentials(c.OperatorDir())
+	check(t, err)
+	admin, err := client.Dial(t.Context(), client.Config{Servers: c.Config.Doors()[1:], OnlyThese: true, TLS: operator})
+	check(t, err)
+	defer admin.Close()
+	check(t, admin.OpenAccounts(t.Context(), client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR"}))
+	var written uint64
+	awaitThat(t, "an honest server answers", func(ctx context.Context) bool {
+		written = c.States(ctx, 2)[0].GetAppliedIndex()
+		return written > 0
+	})
+
+	check(t, folder.RevokeServer(1))
+	awaitThat(t, "it has caught up", func(ctx context.Context) bool {
+		state := c.States(ctx, 1)[0]
+		return state.GetKeys().GetTrustVersion() == 2 && state.Leader != 0 && state.AppliedIndex >= written
+	})
+	conn, err := client.Connect(t.Context(), c.Config.Doors()[0], client.Config{TLS: settings})
+	check(t, err)
+	conn.Close()
+}
