@@ -117,3 +117,16 @@ func BenchmarkExpiry(b *testing.B) {
 		}
 	}
 }
+
+// Many accounts share a row. If they counted as one, a million could be opened between two checkpoints, and be in memory three times over.
+func TestEachOpenedAccountCountsTowardsACheckpoint(t *testing.T) {
+	const accounts = 10_000
+	s := shard.Load(0, domain.NewTopology([]domain.ShardID{0}), rows.Memory{})
+	run := domain.AccountRun{First: 1, Count: accounts, AccountSettings: domain.AccountSettings{Owner: 1, Currency: domain.CurrencyOf("EUR"), Opening: 1}}
+	s.Apply(&shard.Entry{Limits: new(domain.DefaultLimits().Shard), Calls: []call.Call{{Request: &call.OpenAccounts{Runs: []domain.AccountRun{run}}}}})
+	before := s.Pending()
+	s.Checkpoint(nowhere{})
+	if before < accounts || s.Pending() != 0 {
+		t.Errorf("%d changes were pending, and %d after a checkpoint", before, s.Pending())
+	}
+}

@@ -188,6 +188,7 @@ func (l *Ledger) catchUp(changes []change) {
 func (l *Ledger) Checkpoint(w rows.Writer) {
 	l.dirty.Write(w, accountPagesKey, &l.accountPages)
 	l.postings.checkpoint(w)
+	l.opened = 0
 }
 
 // Rows visits every account, in the order in which they were opened.

@@ -19,7 +19,11 @@ type Ledger struct {
 	delegates    memberSets
 	accountPages accountPages
 	postings     postings
+	opened       int // since the last checkpoint
 }
+
+// Opened returns how many accounts have been opened since the last checkpoint.
+func (l *Ledger) Opened() int { return l.opened }
 
 // Len returns the number of accounts.
 func (l *Ledger) Len() int { return l.count }
@@ -64,6 +68,7 @@ func (l *Ledger) Open(id domain.AccountID, settings domain.AccountSettings, dele
 		return
 	}
 	place := l.add(newAccount(id, settings, l.delegates.retain(delegates)))
+	l.opened++
 	l.noteChanged(place)
 	if settings.Opening != 0 {
 		l.post(l.at(place), domain.Posting{Act: act, Amount: settings.Opening, At: at})
