@@ -32,21 +32,22 @@ The leader knows how long each call has waited, and who sent it, so it decides. 
 
 | | Before | After |
 |---|---|---|
-| Rules about overload, in servers and clients | 25 | 18 |
-| All rules of overload, pacing and liveness | 68 | 61 |
-| Named constants in the files that hold the first row | 58 | 31 |
-| Lines in those files | 2,111 | 2,099 |
+| Rules about overload, in servers and clients | 25 | 20 |
+| All rules of overload, pacing and liveness | 68 | 63 |
+| Named constants in the files that hold the first row | 58 | 41 |
+| Lines in those files | 2,111 | 2,344 |
 
-The design began with twelve. Drills added six: turns on the way to the leader, turns at the door's sockets and long batches, a window for awaits, narrow new streams,
-a narrower window near the door's budget, and watches that are retold in slices. The other 43 are about connections, batching and elections.
+The design began with twelve. Drills added eight: turns on the way to the leader, turns at the door's sockets and long batches, a window for awaits, narrow new streams,
+a narrower window near the door's budget, watches that are retold in slices, credit at the door, and a rate for large invitations. The other 43 are about connections, batching and elections, and have not been counted again.
+So the rules are fewer, but not far fewer, and the lines are more. [Taking them out one at a time](overload-rules.md) found little to delete.
 
 ## What we got wrong
 
 - **Windows started fully open.** The first storm collapsed to 0.01, with elections: a gateway let its whole limit in before one mark came back. The old design had learned this too. They now start at 1,024.
-- **Entries a quarter as large** helped one-core servers, and took a larger shard from about 60,000 commits a second to 32,000 to 46,000. Their size now follows the threads, which gave 42,000 to 67,000.
-  Marking after 300 ms gave 67,000 and 71,000, but fails the simulation's test of equal shares.
+- **Entries a quarter as large** helped one-core servers, and took a larger shard from about 60,000 commits a second to 32,000 to 46,000. Their size now follows the threads.
+- **A mark took away all unused room.** Answers come an entry at a time, so [a busy window shut in one round trip](overload-rules.md#a-window-that-shut).
 - **We made the leader's queue fair, and not the way to it.** Ten members' windows together put seconds of work ahead of everyone's: 4,108 honest payments failed, with five elections. Turns on that way, and at decoding, made that 149 and none.
 - **A repeated proposal lost its deposit,** so a terminal that retried through an outage was refused for 17 s. `drill impatient` found it.
-- **We expected slow refusals to make impolite clients harmless.** The full storm, run once, kept 0.85 of its sustained rate with polite clients and 0.50 with impolite ones. A door shares its
+- **We expected slow refusals to make impolite clients harmless.** Two full storms kept 0.85 and 0.80 of the sustained rate with polite clients, and 0.50 and 0.57 with impolite ones. A door shares its
   processor with a leader, and reading a request costs nearly the same whatever the answer. Refusing after 1.7 s instead of 0.3 took a short impolite storm from 13,571 commits a second to 15,537.
 - In the old design, we believed a gain that was noise, because the runs had not alternated. And we reasoned that a narrower window refuses the heaviest member first, and did not test it.
