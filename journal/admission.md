@@ -47,6 +47,7 @@ So the rules are fewer, but not far fewer, and the lines are more. [Taking them 
 - **Entries a quarter as large** helped one-core servers, and took a larger shard from about 60,000 commits a second to 32,000 to 46,000. Their size now follows the threads.
 - **A mark took away all unused room.** Answers come an entry at a time, so [a busy window shut in one round trip](overload-rules.md#a-window-that-shut).
 - **We made the leader's queue fair, and not the way to it.** Ten members' windows together put seconds of work ahead of everyone's: 4,108 honest payments failed, with five elections. Turns on that way, and at decoding, made that 149 and none.
+  Nor did we bound what a door reads from a member with many callers. [That took a credit for each member](floods.md).
 - **A repeated proposal lost its deposit,** so a terminal that retried through an outage was refused for 17 s. `drill impatient` found it.
 - **We expected slow refusals to make impolite clients harmless.** Two full storms kept 0.85 and 0.80 of the sustained rate with polite clients, and 0.50 and 0.57 with impolite ones. A door shares its
   processor with a leader, and reading a request costs nearly the same whatever the answer. Refusing after 1.7 s instead of 0.3 took a short impolite storm from 13,571 commits a second to 15,537.
