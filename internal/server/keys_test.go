@@ -133,3 +133,23 @@ func TestARevokedServerIsCutOffAndComesBackWithItsNewKey(t *testing.T) {
 	check(t, err)
 	conn.Close()
 }
+
+func TestAnIdleClientTakesUpRenewedFilesAndIsNoLongerBehind(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	localtest.Dial(t, c, "1.1", client.Config{Listen: true})
+	folder, err := provision.Open(c.Dir)
+	check(t, err)
+	check(t, folder.Rotate(nil))
+	// The cluster's own connection, as an operator, stays behind.
+	awaitBehind := func(want uint32) {
+		awaitThat(t, fmt.Sprint(want, " are behind"), func(ctx context.Context) bool {
+			state := c.States(ctx, 1)[0]
+			return state.GetKeys().GetBehindCount() == want && state.Metrics["sessions"] == 1
+		})
+	}
+	awaitBehind(2)
+	_, err = folder.RenewTerminals()
+	check(t, err)
+	awaitBehind(1)
+}

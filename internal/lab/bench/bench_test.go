@@ -1,6 +1,8 @@
 package bench_test
 
 import (
+	"context"
+	"errors"
 	"net"
 	"os"
 	"os/exec"
@@ -113,4 +115,39 @@ func TestACollectorMergesPartsFromElsewhere(t *testing.T) {
 	o.Workload.Size.FirstAccount = 1_000_000
 	r, err = bench.Run(t.Context(), o)
 	requireSound(t, r, err)
+}
+
+func TestTheLoadFollowsARotationOfTheAuthority(t *testing.T) {
+	w, err := workload.Parse([]byte(mixed))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Duration = time.Hour
+	cluster := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 1})
+	load, err := bench.Start(t.Context(), bench.Options{Workload: w, Cluster: cluster.Dir, Binary: cluster.Binary})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer load.Close()
+	if err := errors.Join(cluster.RotateAuthority(t.Context()), load.Reconnect()); err != nil {
+		t.Fatal(err)
+	}
+	requests := cluster.Sum(t.Context(), "requests_total")
+	localtest.Eventually(t, func(ctx context.Context) error {
+		if cluster.Sum(ctx, "sessions") < 44 || cluster.Sum(ctx, "requests_total") < requests+500 {
+			return errors.New("the terminals have not all come back and carried on")
+		}
+		return nil
+	})
+	if err := load.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	r, err := load.Finish(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%d of %d clean payments failed", r.CleanFailed, r.Clean)
+	if r.Violations > 0 || r.Committed == 0 {
+		t.Fatalf("want payments committed and checked:\n%s%s", &r.Figures, r.Report)
+	}
 }

@@ -166,3 +166,22 @@ func TestInABrowser(t *testing.T) {
 		t.Error("terminals were told to stop lying")
 	}
 }
+
+func TestARotationAndFailedAuthenticationsAreShown(t *testing.T) {
+	cluster := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	page := must(console.New(console.Config{Servers: cluster.Config.Doors(), TLS: must(client.LoadCredentials(cluster.OperatorDir()))}))
+	server := httptest.NewServer(page)
+	t.Cleanup(func() { server.Close(); page.Close() })
+	b := newBrowser(t)
+	b.do(chromedp.Navigate(page.URL(server.Listener.Addr())))
+	b.shows("health", "1 of 1 shards serving")
+
+	reader := must(cluster.Authority.Issue(identity.Identity{Role: identity.RoleReader, Terminal: domain.Terminal(0, 2)}))
+	line := must(client.OpenServer(cluster.Config.Doors()[0], client.Config{TLS: reader.ClientTLS()}))
+	defer line.Close()
+	line.Drain(t.Context(), true)
+	if err := cluster.Rotate(nil); err != nil {
+		t.Fatal(err)
+	}
+	b.shows("problems", `rotated to number 2\. Terminals behind: 2\. Servers behind: 1\..*Failed authentications.*: 1\.`)
+}
