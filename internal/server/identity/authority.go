@@ -66,10 +66,12 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Credentials, error) {
 		return nil, err
 	}
 	c, err := a.Certify(id, &key.PublicKey, hosts...)
-	if err == nil {
-		c.pair.PrivateKey = key
+	if err != nil {
+		return nil, err
 	}
-	return c, err
+	// It keeps no parsed certificate, since one process of the lab holds many thousands.
+	c.pair = tls.Certificate{Certificate: c.pair.Certificate, PrivateKey: key}
+	return c, nil
 }
 
 // Certify is Issue for a key whose secret half is elsewhere. What it returns is good only for Save.
@@ -99,9 +101,10 @@ func (a *Authority) Certify(id Identity, key *ecdsa.PublicKey, hosts ...string) 
 	if err != nil {
 		return nil, err
 	}
-	c := &Credentials{Identity: id, Expires: leaf.NotAfter, trust: a.trust, issuedFor: a.issuedFor, pair: tls.Certificate{Certificate: [][]byte{der}, Leaf: leaf}}
+	c := &Credentials{Identity: id, Expires: leaf.NotAfter, trust: a.trust, issuedFor: a.issuedFor, issuer: NumberOf(own),
+		pair: tls.Certificate{Certificate: [][]byte{der}, Leaf: leaf}}
 	if a.follower != nil {
-		c.issuer = a
+		c.follows = a
 	}
 	if bytes.Equal(own.RawIssuer, own.RawSubject) {
 		return c, nil

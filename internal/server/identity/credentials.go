@@ -33,7 +33,8 @@ type Credentials struct {
 	trust     *Trust
 	issuedFor lineage
 	pair      tls.Certificate
-	issuer    *Authority // nil unless that follows its folder
+	issuer    int        // the authority's number
+	follows   *Authority // nil unless it follows its folder
 }
 
 // Load reads a credentials folder, and checks that its files belong together
@@ -59,14 +60,14 @@ func load(dir string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w: have this cluster's authority issue a new one", CertificateFile, err)
 	}
-	return &Credentials{Identity: id, Expires: pair.Leaf.NotAfter, trust: trust, issuedFor: lineageOf(pair.Leaf), pair: pair}, nil
+	return &Credentials{Identity: id, Expires: pair.Leaf.NotAfter, trust: trust, issuedFor: lineageOf(pair.Leaf), pair: pair, issuer: issuerOf(pair.Leaf)}, nil
 }
 
 // Cluster returns the id of the cluster for which the credentials were issued.
 func (c *Credentials) Cluster() string { return c.issuedFor.cluster }
 
 // Issuer returns the number of the authority that issued them.
-func (c *Credentials) Issuer() int { return issuerOf(c.pair.Leaf) }
+func (c *Credentials) Issuer() int { return c.issuer }
 
 // Save writes a credentials folder, replacing what it held. If the credentials
 // have no secret key, a key that is there stays only if it is theirs.

@@ -53,7 +53,7 @@ func (c *Credentials) follow(config *tls.Config) {
 	var held atomic.Pointer[Credentials]
 	held.Store(c)
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		if now := c.issuer.current(); issuerOf(held.Load().pair.Leaf) != NumberOf(now.trust.Newest()) {
+		if now := c.follows.current(); held.Load().issuer != NumberOf(now.trust.Newest()) {
 			renewed, err := now.Issue(c.Identity)
 			if err != nil {
 				return nil, err
@@ -67,7 +67,7 @@ func (c *Credentials) follow(config *tls.Config) {
 		if state.DidResume {
 			return nil
 		}
-		_, err := c.issuer.current().trust.verify(state.PeerCertificates[0], x509.ExtKeyUsageServerAuth)
+		_, err := c.follows.current().trust.verify(state.PeerCertificates[0], x509.ExtKeyUsageServerAuth)
 		return err
 	}
 }

@@ -156,7 +156,7 @@ func TestNoTicketOutlivesAWithdrawal(t *testing.T) {
 			io.Reader
 			io.Writer
 		}{strings.NewReader(""), &told}
-		if err := door.Swap(silent, thief.keeper.Current().pair.Leaf); err == nil || told.Len() > 0 {
+		if err := door.Swap(silent, leafOf(thief.keeper.Current())); err == nil || told.Len() > 0 {
 			t.Errorf("%s: a thief who connected in time was told the keys", name)
 		}
 	}
@@ -212,7 +212,7 @@ func TestNothingElseThatACompanySignsPasses(t *testing.T) {
 	namesake.cert = acme.sign(authorityTemplate(ca.Trust().Newest().Subject), namesake.key.Public())
 	for name, signer := range map[string]company{"the company": acme, "another authority of the company's, with our name": namesake} {
 		forged := *operator
-		template := *operator.pair.Leaf
+		template := *leafOf(operator)
 		forged.pair.Certificate = [][]byte{signer.sign(&template, template.PublicKey).Raw, signer.cert.Raw, acme.cert.Raw}
 		refusedAs(t, "a certificate from "+name, server.DoorTLS(), forged.ClientTLS(), Foreign)
 	}
@@ -253,7 +253,7 @@ func TestARequestChoosesOnlyItsKey(t *testing.T) {
 	}
 	ca, key := must(NewAuthority("c1")), must(newKey())
 	der := must(x509.CreateCertificateRequest(rand.Reader, greedy, key))
-	got, want := must(ca.Certify(till, must(RequestedKey(encode(der))))).pair.Leaf, must(ca.Issue(till)).pair.Leaf
+	got, want := must(ca.Certify(till, must(RequestedKey(encode(der))))).pair.Leaf, leafOf(must(ca.Issue(till)))
 	sameExtension := func(a, b pkix.Extension) bool { return a.Id.Equal(b.Id) && slices.Equal(a.Value, b.Value) }
 	if !key.PublicKey.Equal(got.PublicKey) || !slices.Equal(got.RawSubject, want.RawSubject) || !slices.EqualFunc(got.Extensions, want.Extensions, sameExtension) {
 		t.Errorf("the certificate is for %s %v", got.Subject, got.URIs)
@@ -292,4 +292,8 @@ func TestEachFailureHasItsReason(t *testing.T) {
 	refusedAs(t, "a copied certificate", server.DoorTLS(), terminal.ClientTLS(), WrongKey)
 	ca.Validity = -time.Hour
 	refusedAs(t, "an expired certificate", server.DoorTLS(), must(ca.Issue(till)).ClientTLS(), Expired)
+}
+
+func leafOf(c *Credentials) *x509.Certificate {
+	return must(x509.ParseCertificate(c.pair.Certificate[0]))
 }

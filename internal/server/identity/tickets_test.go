@@ -30,8 +30,8 @@ func ticketKeeper(ca *Authority, id Identity) *tls.Config {
 
 func swap(t *testing.T, a, b *Tickets) {
 	listener, done := bufconn.Listen(1<<14), make(chan error)
-	go func() { done <- a.Swap(must(listener.Dial()), b.keeper.Current().pair.Leaf) }()
-	if err := errors.Join(b.Swap(must(listener.Accept()), a.keeper.Current().pair.Leaf), <-done); err != nil {
+	go func() { done <- a.Swap(must(listener.Dial()), leafOf(b.keeper.Current())) }()
+	if err := errors.Join(b.Swap(must(listener.Accept()), leafOf(a.keeper.Current())), <-done); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -31,7 +31,7 @@ func (c *Credentials) ClientTLS() *tls.Config {
 	config.RootCAs = c.trust.pool
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.pair, nil }
 	config.VerifyConnection = func(state tls.ConnectionState) error { return c.trust.CheckStanding(state.PeerCertificates[0]) }
-	if c.issuer != nil {
+	if c.follows != nil {
 		c.follow(config)
 	}
 	return config
