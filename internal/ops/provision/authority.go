@@ -21,7 +21,7 @@ func (f *Folder) Rotate(certificate []byte) (err error) {
 	next := f.Authority
 	switch rotating := f.Authority.Rotating(); {
 	case rotating && certificate != nil:
-		return errors.New("a rotation is under way: finish it with `tollgate authority retire` first")
+		return errors.New("a rotation is under way: leave out --certificate to write ca.pem again, or finish it with `tollgate authority retire`")
 	case rotating:
 	case certificate != nil:
 		next, err = f.Authority.SignedSuccessor(f.AuthorityDir(), certificate)
