@@ -173,6 +173,9 @@ func (n *Node) deliver(d peer.Delivery) {
 func (n *Node) TickDoor() {
 	n.Router.Tick()
 	n.Mesh.Tick()
+	if slices.ContainsFunc(n.Topology.Replicas(n.Topology.ShardOfServer(n.Self)), func(id domain.ServerID) bool { return n.Mesh.Lateness(id) >= peer.Dark }) {
+		n.Wake() // it may be the leader
+	}
 }
 
 // IDTime returns the time for a door to hand out. A server that has heard of none can only guess, and a wrong guess costs an id.
@@ -275,6 +278,8 @@ func (n *Node) receive(from domain.ServerID, message peer.Message) {
 type network struct{ *Node }
 
 func (n network) Send(to domain.ServerID, m peer.Message) { n.Mesh.Send(to, m) }
+func (n network) Lateness(id domain.ServerID) int         { return n.Mesh.Lateness(id) }
+func (n network) Delay() time.Duration                    { return n.Mesh.Delay() }
 func (n network) Hurry(to domain.ServerID)                { n.Mesh.Hurry(to) }
 
 func (n network) Flush() {

@@ -53,7 +53,7 @@ func (s *server) declareMetrics(r *metrics.Registry) {
 		func() int64 { return int64(s.keeper.Trust().Version()) })
 	r.Func("peer_bytes_sent_total", "Bytes that this server has sent to other servers, before encryption.", s.transport.BytesSent.Load)
 	r.Func("peer_packets_sent_total", "Packets that this server has sent to other servers. Each is a batch of messages.", s.transport.PacketsSent.Load)
-	r.Func("cpu_steal_percent", "The share of the processor time that this virtual machine lately wanted which its host gave to others.", s.cpuSteal.Load)
+	r.Func("peer_copies_total", "Packets that this server has also sent through a relay, because their path was late.", func() int64 { return s.node.Mesh.Copies.Load() })
 	r.Func("cpu_us_total", "Processor time that this process has used, in user and system mode.", func() int64 { return processorTime().Microseconds() })
 	r.Func("rss_bytes", "This process's resident memory, or 0 where the system does not report it.", residentBytes)
 }

@@ -63,7 +63,6 @@ type server struct {
 	unrecorded atomic.Int64 // of those
 
 	readingCut sync.Mutex
-	cpuSteal   atomic.Int64 // percent
 	disk       diskGauge
 }
 
@@ -106,7 +105,6 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 	stopped := make(chan error, 1)
 	go func() { stopped <- s.runReplica(running) }()
 	go s.tickDoor(running)
-	go s.watchHost(running)
 	go s.watchDisk(running)
 	go s.shareTickets(running)
 	s.Log.Info("serving", "release", s.Release.Name, "door", s.self.Door, "data", s.Data, "took", time.Since(began).Round(time.Millisecond))

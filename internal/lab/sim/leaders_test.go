@@ -4,8 +4,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/tollgate-clearing/tollgate/internal/node"
 )
 
 func TestADegradedLeaderHandsOver(t *testing.T) {
@@ -33,30 +31,90 @@ func TestADegradedLeaderHandsOver(t *testing.T) {
 	}
 }
 
-func TestALeaderWithCPUStealHandsOverOnlyToOneWithLess(t *testing.T) {
+// keepBusy sends a shard a payment every 3 ms, through a door.
+func (s *story) keepBusy(door *server) {
+	s.repeat(3*time.Millisecond, func() { s.alice.send(door, s.transfer(s.alice, s.account(0, 0), s.account(0, 1)), ignore) })
+	s.runFor(time.Second)
+}
+
+func TestABusyShardReplacesADarkLeaderAsSoonAsItsNetworkAllows(t *testing.T) {
+	for oneWay, within := range map[time.Duration]time.Duration{0: 200 * time.Millisecond, 20 * time.Millisecond: 500 * time.Millisecond} {
+		s := newStory(t, calm(1, 3))
+		first, followers := s.cast(0)
+		s.keepBusy(followers[0])
+		for _, to := range s.servers {
+			s.delayPathsTo(to, oneWay)
+		}
+		s.throughout(5*time.Second, "the first leads", func() bool { return s.leaderOf(0) == first })
+		s.network.isolate(first)
+		s.awaitSuccessor(within, first)
+	}
+}
+
+func (s *story) delayPathsTo(to *server, delay time.Duration) {
+	for _, from := range s.servers {
+		s.network.path(from, to).delay = delay
+	}
+}
+
+func TestADarkPathOrFollowerDeposesNobody(t *testing.T) {
 	s := newStory(t, calm(1, 3))
 	first, followers := s.cast(0)
-	steal := func(who *server, percent uint8) { who.post(func(n *node.Node) { n.Replica.NoteCPUSteal(percent) }) }
-	leads := func(who *server) func() bool { return func() bool { return s.leaderOf(0) == who } }
-
-	steal(first, 50)
-	steal(followers[0], 30)
-	followers[1].post(func(n *node.Node) { n.Replica.SetDraining(true) })
-	s.throughout(20*time.Second, "with no better transferee, the first leads", leads(first))
-
-	followers[0].slowness = 100 * time.Millisecond
-	s.expect("committed", s.clear(first))
-	s.throughout(time.Second, "the first leads", leads(first))
-	steal(followers[0], 10)
-	s.throughout(2*time.Second, "the only transferee's disk is slow, so the first leads", leads(first))
-
-	followers[0].slowness = 0
-	s.expect("committed", s.clear(first))
-	if transferee := s.awaitSuccessor(time.Second, first); transferee != followers[0] {
-		t.Fatalf("%v took over", transferee)
+	s.keepBusy(followers[0])
+	leads := func() bool { return s.leaderOf(0) == first }
+	for _, others := range [][]*server{only(first), s.servers} {
+		heal := s.network.partition(only(followers[1]), except(others, followers[1]))
+		s.throughout(1500*time.Millisecond, "the first leads", leads)
+		heal()
+		s.throughout(time.Second, "the first leads", leads)
 	}
-	steal(followers[0], 90)
-	steal(first, 0)
-	s.throughout(10*time.Second, "a new leader stays a while", leads(followers[0]))
-	s.expect("committed", s.clear(s.awaitSuccessor(6*time.Second, followers[0])))
+}
+
+func TestAPaymentGoesRoundAPathThatHasJustGoneDark(t *testing.T) {
+	s := newStory(t, calm(2, 3))
+	s.expect("committed", s.clear(s.leaderOf(0)))
+	s.network.partition(only(s.leaderOf(0)), only(s.leaderOf(1)))
+	began := s.now
+	s.expect("committed", s.clear(s.leaderOf(0)))
+	if took := s.now - began; took > 150*time.Millisecond {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestALateLeaderHandsOverButNotToOneThatWasLatelyDark(t *testing.T) {
+	for lately := range 2 {
+		s := newStory(t, calm(2, 3))
+		first, followers := s.cast(0)
+		s.keepBusy(s.leaderOf(1))
+		s.darken(followers[lately], 1500*time.Millisecond)
+		s.runFor(2 * time.Second)
+
+		s.delayPathsTo(first, 30*time.Millisecond)
+		successor := s.awaitSuccessor(10*time.Second, first)
+		if successor == followers[lately] {
+			t.Fatalf("%v took over, though it was dark just before", successor)
+		}
+		s.delayPathsTo(first, 0)
+		s.throughout(10*time.Second, "the successor leads", func() bool { return s.leaderOf(0) == successor })
+	}
+}
+
+func TestAnElectionPassesOverOneThatWasLatelyDark(t *testing.T) {
+	for lately := range 2 {
+		s := newStory(t, calm(2, 3))
+		first, followers := s.cast(0)
+		s.keepBusy(followers[lately])
+		s.darken(followers[lately], 1500*time.Millisecond)
+		s.runFor(2 * time.Second)
+		s.network.isolate(first)
+		if successor := s.awaitSuccessor(time.Second, first); successor == followers[lately] {
+			t.Fatalf("%v took over, though it was dark just before", successor)
+		}
+	}
+}
+
+func (s *story) darken(who *server, d time.Duration) {
+	heal := s.network.isolate(who)
+	s.runFor(d)
+	heal()
 }

@@ -25,15 +25,17 @@ func NewFailureDetector(m *Mesh) *FailureDetector {
 	return &FailureDetector{mesh: m, looked: now, inTouch: now}
 }
 
-// Silent returns the servers that have said nothing for a time throughout which
-// a majority was heard. So a server that is cut off, was frozen or has just
-// started blames nobody. Call it many times a second.
+// Silent returns the servers that their leaders find dark. A shard may have no leader, so it also returns those that have
+// said nothing for much longer. A majority must have been heard meanwhile, so a server that is cut off, was frozen
+// or has just started blames nobody. Call it many times a second.
 func (d *FailureDetector) Silent() (silent []domain.ServerID) {
 	m := d.mesh
 	now, heard := m.clock.Now(), 0
 	for i := range m.paths {
 		p, id := &m.paths[i], domain.ServerID(i+1)
 		switch quiet := now + silence - time.Duration(max(p.alive.Load(), p.heard.Load())); {
+		case id != m.self && m.saidToBeDark(id):
+			silent = append(silent, id)
 		case id == m.self || quiet < lately:
 			heard++
 		case quiet >= silence:

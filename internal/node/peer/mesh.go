@@ -1,5 +1,5 @@
 // Package peer is how servers talk to each other. The Mesh packs messages into
-// packets, finds a way round a broken path and learns who leads; it has no
+// packets, sends those that are late a second way, and learns who leads; it has no
 // socket or goroutine, so the simulator runs it too. Package transport carries the
 // packets over TLS.
 package peer
@@ -41,13 +41,17 @@ type Header struct {
 	Newest   version.Number // that the sender's release has
 	From, To domain.ServerID
 	// Packets from one boot of a server to another server are numbered from 1.
-	// A probe of a broken path has number 0 and no messages.
-	Boot        uint32
-	Number      uint64
-	Leads       uint64        // the term in which the sender serves as leader, or 0
-	Hears       bool          // packets from To have lately reached From directly
-	Time        domain.IDTime // the sender's id clock, or 0
-	ShortOfRoom bool          // the sender's disk is nearly full
+	Boot   uint32
+	Number uint64
+	// Got is the number of the last packet that From has taken from To. The first
+	// that it had not acknowledged came HeldMicros ago.
+	Got          uint64
+	HeldMicros   uint32
+	Leads        uint64        // the term in which the sender serves as leader, or 0
+	DarkReplicas uint32        // a bit for each replica of its shard that a leader finds dark
+	Hears        bool          // packets from To have lately reached From directly
+	Time         domain.IDTime // the sender's id clock, or 0
+	ShortOfRoom  bool          // the sender's disk is nearly full
 }
 
 func (h *Header) Fields(c *codec.Coder) {
@@ -57,7 +61,10 @@ func (h *Header) Fields(c *codec.Coder) {
 	codec.Uint(c, &h.To)
 	codec.Uint(c, &h.Boot)
 	codec.Uint(c, &h.Number)
+	codec.Uint(c, &h.Got)
+	codec.Uint(c, &h.HeldMicros)
 	codec.Uint(c, &h.Leads)
+	codec.Uint(c, &h.DarkReplicas)
 	c.Bool(&h.Hears)
 	codec.Uint(c, &h.Time)
 	c.Bool(&h.ShortOfRoom)
@@ -95,18 +102,28 @@ type Mesh struct {
 	// Release is this server's.
 	Release version.Release
 
+	// Copies counts the packets that were sent a second way.
+	Copies atomic.Int64
+
 	self     domain.ServerID
 	boot     uint32
 	topology *domain.Topology
 	clock    domain.Clock
 	wire     Wire
 
-	order []domain.ServerID // this shard's first, since every answer waits for them
+	replicas []domain.ServerID // of this shard
+	order    []domain.ServerID // this shard's first, since every answer waits for them
 	versions
 	idClock idClock
 	leads   atomic.Uint64
 	paths   []path                   // by server - 1
 	leaders []atomic.Pointer[Leader] // by shard; Server is 0 once it has stepped down
+	credit  credit
+	delay   atomic.Int64
+
+	// These belong to Tick. It has been called on time ever since awakeSince.
+	tickedAt, awakeSince time.Duration
+	delays               []time.Duration // scratch space
 }
 
 type path struct {
@@ -116,18 +133,22 @@ type path struct {
 	queued             atomic.Bool // messages are in body
 	written            atomic.Bool // packets are with the wire
 
-	newest      atomic.Uint32 // the version that its release last said it has
-	shortOfRoom atomic.Bool   // as it last said
+	newest       atomic.Uint32 // the version that its release last said it has
+	shortOfRoom  atomic.Bool   // as it last said
+	darkReplicas atomic.Uint32 // likewise
+	lateness     atomic.Int32
 
 	pacing  sync.Mutex
 	flushes ratelimit.Bucket // for FlushPaced
 
-	sending  sync.Mutex
-	body     codec.Coder
-	head     codec.Coder
-	sent     uint64
-	sentAt   time.Duration
-	probedAt time.Duration
+	sending sync.Mutex
+	body    codec.Coder
+	head    codec.Coder
+	sent    uint64
+	sentAt  time.Duration
+	kept    kept
+	receipt receipt
+	timing
 
 	receiving sync.Mutex
 	boots     []bootCursor // the last few, since a late packet may come from an earlier one
@@ -140,7 +161,7 @@ type bootCursor struct {
 
 // NewMesh returns a mesh. boot must be random.
 func NewMesh(self domain.ServerID, boot uint32, topology *domain.Topology, clock domain.Clock, wire Wire) *Mesh {
-	m := &Mesh{Release: version.This, self: self, boot: boot, topology: topology, clock: clock, wire: wire,
+	m := &Mesh{Release: version.This, self: self, boot: boot, topology: topology, clock: clock, wire: wire, replicas: topology.Replicas(topology.ShardOfServer(self)),
 		paths: make([]path, topology.Servers()), leaders: make([]atomic.Pointer[Leader], topology.Shards())}
 	for i := range m.leaders {
 		m.leaders[i].Store(&Leader{})
@@ -155,9 +176,12 @@ func NewMesh(self domain.ServerID, boot uint32, topology *domain.Topology, clock
 
 func (m *Mesh) path(id domain.ServerID) *path { return &m.paths[id-1] }
 
-func (m *Mesh) header(to domain.ServerID, v version.Number, number uint64, now time.Duration) []byte {
-	p := m.path(to)
-	h := Header{v, m.Release.Newest, m.self, to, m.boot, number, m.leads.Load(), counts(&p.heard, now), m.idClock.read(now), m.path(m.self).shortOfRoom.Load()}
+// header returns the head of a path's next packet. The caller has locked the path.
+func (m *Mesh) header(to domain.ServerID, now time.Duration) []byte {
+	p, own := m.path(to), m.path(m.self)
+	h := Header{Version: p.body.Version, Newest: m.Release.Newest, From: m.self, To: to, Boot: m.boot, Number: p.sent,
+		Leads: m.leads.Load(), DarkReplicas: own.darkReplicas.Load(), Hears: counts(&p.heard, now), Time: m.idClock.read(now), ShortOfRoom: own.shortOfRoom.Load()}
+	p.receipt.take(&h, now)
 	p.head.Reset(p.head.Buffer()[:0])
 	h.Fields(&p.head)
 	return p.head.Buffer()
@@ -179,11 +203,7 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		return fmt.Errorf("a packet from server %d has header %+v: %w", via, h, codec.ErrMalformed)
 	}
 	if h.To != m.self {
-		next := h.To // a packet is relayed at most twice
-		if via == h.From {
-			next = m.detour(h.To, now)
-		}
-		m.write(next, nil, packet)
+		m.write(h.To, nil, packet)
 		deliver(Delivery{From: h.From, Relayed: true})
 		return nil
 	}
@@ -198,10 +218,18 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	if !fresh {
 		return nil
 	}
+	p.sending.Lock()
+	p.receipt.note(h.Number, len(c.Buffer()) > 0 && h.From != m.self, now)
+	p.acknowledged(&h, now)
+	if via != m.route(h.From, now) { // a copy has overtaken its original, so the way back is in doubt too
+		p.lateUntil = now + silence
+	}
+	p.sending.Unlock()
 	m.idClock.raise(h.Time, now)
 	p.newest.Store(uint32(h.Newest))
 	if h.From != m.self {
 		p.shortOfRoom.Store(h.ShortOfRoom)
+		p.darkReplicas.Store(h.DarkReplicas)
 	}
 	p.alive.Store(int64(now + silence))
 	d := Delivery{From: h.From, At: now, Lost: lost, NewLeader: m.noteLeader(h)}
@@ -230,9 +258,6 @@ func (m *Mesh) heardDirectly(p *path, hearsUs bool, now time.Duration) {
 
 // admit reports whether a packet is newer than all before it, and whether any were skipped.
 func (p *path) admit(h Header) (fresh, lost bool) {
-	if h.Number == 0 {
-		return false, false
-	}
 	i := slices.IndexFunc(p.boots, func(b bootCursor) bool { return b.boot == h.Boot })
 	if i < 0 {
 		p.boots = append(p.boots[max(0, len(p.boots)-7):], bootCursor{h.Boot, h.Number})
@@ -265,6 +290,11 @@ func (m *Mesh) noteLeader(h Header) (isNew bool) {
 // Lead tells every server that this one now serves as leader in a term or, with 0, no longer does.
 func (m *Mesh) Lead(term uint64) {
 	m.leads.Store(term)
+	m.tellAll()
+}
+
+// tellAll makes the next flush send a header to every server.
+func (m *Mesh) tellAll() {
 	for i := range m.paths {
 		m.paths[i].queued.Store(true)
 	}
@@ -280,7 +310,7 @@ func (m *Mesh) greetAll() {
 func (p *path) greet() {
 	p.sending.Lock()
 	defer p.sending.Unlock()
-	p.sentAt, p.probedAt = -pingEvery, -pingEvery
+	p.sentAt = -pingEvery
 }
 
 // Leader returns who last claimed to lead a shard. Server is 0 if nobody does.

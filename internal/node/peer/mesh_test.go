@@ -117,7 +117,10 @@ func TestMessagesArriveInOrderOnceOrAreReportedLost(t *testing.T) {
 	n.arrive(p[0], p[0], p[2], p[1], p[3], p[2])
 	n.expect("0 lost 2 3")
 
-	// The last packet's loss shows with the next ping.
+	// If its copies are lost too, the last packet's loss shows with the next ping.
+	n.isolate(true, 1)
+	n.run(2 * keptFor)
+	n.isolate(false, 1)
 	n.run(pingEvery + 50*time.Millisecond)
 	n.expect("lost")
 }

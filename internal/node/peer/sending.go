@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -35,7 +36,7 @@ func (m *Mesh) Send(to domain.ServerID, message Message) {
 func (m *Mesh) Flush() { m.flush(m.order, false) }
 
 // FlushShard sends what is queued for this shard's replicas.
-func (m *Mesh) FlushShard() { m.flush(m.topology.Replicas(m.topology.ShardOfServer(m.self)), false) }
+func (m *Mesh) FlushShard() { m.flush(m.replicas, false) }
 
 // Hurry sends what is queued for one server, however busy the path.
 func (m *Mesh) Hurry(to domain.ServerID) {
@@ -94,22 +95,39 @@ func (p *path) chargeFlush(now, gap time.Duration) {
 	p.flushes.Charge(now, gap)
 }
 
-// Tick pings quiet paths, probes broken ones, and flushes. Call it many times a second.
+// Tick pings quiet paths, sees to what is late, and flushes. One goroutine must call it at least twice in leastPatience.
 func (m *Mesh) Tick() {
 	now := m.clock.Now()
-	for i := range m.paths {
-		p, to := &m.paths[i], domain.ServerID(i+1)
-		p.sending.Lock()
-		if now-p.sentAt >= pingEvery {
-			m.pack(to, m.route(to, now), now)
-		}
-		if now-p.probedAt >= pingEvery {
-			p.probedAt = now
-			m.write(to, m.header(to, m.Version(), 0, now), nil)
-		}
-		p.sending.Unlock()
+	if now-m.tickedAt > leastPatience {
+		m.awakeSince = now
 	}
+	m.tickedAt = now
+	m.delays = m.delays[:0]
+	for i := range m.paths {
+		m.tickPath(domain.ServerID(i+1), now)
+	}
+	m.delay.Store(int64(lowerMedian(m.delays)))
+	m.findDarkReplicas()
 	m.Flush()
+}
+
+func (m *Mesh) tickPath(to domain.ServerID, now time.Duration) {
+	p := m.path(to)
+	p.sending.Lock()
+	defer p.sending.Unlock()
+	lateness := min(p.waited(now, m.awakeSince)/p.patience(), math.MaxInt32)
+	p.lateness.Store(int32(lateness))
+	if lateness > 0 {
+		p.lateUntil = now + silence
+	}
+	if now-p.sentAt >= pingEvery || p.receipt.due(now) {
+		m.pack(to, m.route(to, now), now)
+	}
+	m.sendCopies(to, now)
+	everHeard := p.alive.Load() != 0 // or the first to start would seem the least fit
+	if to != m.self && everHeard && (now < p.busyUntil || slices.Contains(m.replicas, to)) {
+		m.delays = append(m.delays, p.delay(now, m.awakeSince))
+	}
 }
 
 // pack makes a packet of the messages for a server, whose path the caller has locked.
@@ -117,13 +135,19 @@ func (m *Mesh) pack(to, via domain.ServerID, now time.Duration) {
 	p := m.path(to)
 	p.sent++
 	p.sentAt = now
-	if via == to {
-		p.probedAt = now
-	}
 	if len(p.body.Buffer()) == 0 {
 		p.body.Version = m.Version()
 	}
-	m.write(via, m.header(to, p.body.Version, p.sent, now), p.body.Buffer())
+	head, body := m.header(to, now), p.body.Buffer()
+	m.write(via, head, body)
+	if to != m.self {
+		if len(body) > 0 {
+			p.expect(now)
+		}
+		m.credit.earn(len(body))
+		p.kept.add(p.sent, head, body, now)
+		m.sendCopies(to, now)
+	}
 	p.body.Reset(p.body.Buffer()[:0])
 	p.queued.Store(false)
 }
@@ -145,21 +169,5 @@ func (m *Mesh) route(to domain.ServerID, now time.Duration) domain.ServerID {
 			return theirs
 		}
 	}
-	return m.detour(to, now)
-}
-
-// detour returns the server itself if the path to it works. If two leaders cannot
-// reach each other but each reaches its followers, no election will help, and
-// their holds would freeze. So another replica of either shard relays.
-func (m *Mesh) detour(to domain.ServerID, now time.Duration) domain.ServerID {
-	if to == m.self || counts(&m.path(to).good, now) {
-		return to
-	}
-	relays := slices.Concat(m.topology.Replicas(m.topology.ShardOfServer(to)), m.topology.Replicas(m.topology.ShardOfServer(m.self)))
-	relays = slices.DeleteFunc(relays, func(id domain.ServerID) bool { return id == m.self || !counts(&m.path(id).good, now) })
-	if len(relays) == 0 {
-		return to
-	}
-	// Whether a relay reaches the other side is not known, so each has its turn.
-	return relays[int(now/silence)%len(relays)]
+	return to
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
 // The replica, not the library, decides when to campaign. So a replica that is
@@ -25,7 +26,9 @@ type elections struct {
 	tickAt     time.Duration
 	campaignAt time.Duration
 	lastLeader domain.ServerID
-	attempts   int // real elections since there was a leader
+	lastTerm   uint64 // in which lastLeader was followed
+	triedAt    int    // its lateness, at the last campaign against it
+	attempts   int    // real elections since there was a leader
 	draining   bool
 }
 
@@ -40,13 +43,47 @@ func (r *Replica) startElections() {
 	}
 }
 
-func (r *Replica) postponeCampaign() {
+// place is how many turns this replica leaves to others before it campaigns.
+func (r *Replica) place() int {
 	e, n := &r.elections, len(r.Replicas)
 	place := (r.rank(r.Self) - r.rank(e.lastLeader) + n - 1) % n
-	if e.draining {
-		place += n // after all the others have had their turns
+	switch leader := r.others[e.lastLeader]; {
+	case e.draining:
+		return place + n
+	case leader != nil && fitter(leader.fittestDelay, r.fitness.delay):
+		return n - 1
 	}
-	wait := electionTimeout + tick + time.Duration(place)*turn + time.Duration(r.Rand.Int64N(int64(tick)))
+	return place
+}
+
+// replaceDarkLeader campaigns as soon as the leader's server stops acknowledging packets, which a busy follower
+// notices in about 100 ms. The election timeout is left for an idle shard, and a leader that is stuck in a sync.
+func (r *Replica) replaceDarkLeader() {
+	e := &r.elections
+	lateness := r.Network.Lateness(e.lastLeader)
+	if lateness < peer.Dark {
+		e.triedAt = 0
+		return
+	}
+	status := r.raft.BasicStatus()
+	following := e.lastTerm != 0 && status.GetTerm() == e.lastTerm && status.RaftState != raft.StateLeader
+	if following && lateness > e.triedAt && lateness >= peer.Dark+r.place() && r.caughtUp() {
+		e.triedAt = lateness
+		_ = r.raft.Campaign() // it needs a majority's consent to raise the term, so a wrong guess disturbs nobody
+	}
+}
+
+// doubtLeader lets this replica vote before its election timeout has passed, if its leader is late.
+func (r *Replica) doubtLeader() {
+	leader := domain.ServerID(r.raft.BasicStatus().Lead)
+	if leader != 0 && r.Network.Lateness(leader) > 0 {
+		_ = r.raft.ForgetLeader()
+	}
+}
+
+func (r *Replica) postponeCampaign() {
+	e := &r.elections
+	wait := electionTimeout + tick + time.Duration(r.place())*turn + time.Duration(r.Rand.Int64N(int64(tick)))
 	if e.attempts > 1 { // the votes are split, or disks are too slow for them to come in time
 		wait += time.Duration(r.Rand.Int64N(int64(min(e.attempts, 8)) * int64(electionTimeout)))
 	}
@@ -58,6 +95,7 @@ func (r *Replica) noteForElections(m *raftpb.Message) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if r.raft.BasicStatus().Lead == m.GetFrom() {
 			r.elections.lastLeader = domain.ServerID(m.GetFrom())
+			r.elections.lastTerm = r.raft.BasicStatus().GetTerm()
 			r.elections.attempts = 0
 			r.postponeCampaign()
 		}
@@ -78,7 +116,6 @@ func (r *Replica) tickElections(now time.Duration) {
 		r.postponeCampaign()
 		return
 	}
-	r.health.settledAt = now
 	for range min(missed+1, electionTimeout/tick) {
 		// This is the one way to let the election timeout pass without campaigning.
 		r.raft.TickQuiesced()

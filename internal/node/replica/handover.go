@@ -55,7 +55,7 @@ func (r *Replica) noteWilling(id domain.ServerID, willing bool) {
 	}
 }
 
-// HandOver starts passing leadership to a replica or, given 0, to the most up to date that is willing.
+// HandOver starts passing leadership to a replica or, given 0, to the best that is willing.
 func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 	if r.raft == nil || r.raft.BasicStatus().RaftState != raft.StateLeader {
 		return domain.Refuse(domain.NotFound, "server %d does not lead its shard: ask the one that does", r.Self)
@@ -70,7 +70,7 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 	var best domain.ServerID
 	for _, i := range r.Rand.Perm(len(r.Replicas)) { // at random among equals, since one may fail every time
 		id := r.Replicas[i]
-		if (to == 0 || id == to) && r.mayTakeOver(id) && (best == 0 || r.progress(id).Match > r.progress(best).Match+maxInOneGo) {
+		if (to == 0 || id == to) && r.mayTakeOver(id) && (best == 0 || r.betterSuccessor(id, best)) {
 			best = id
 		}
 	}
@@ -82,12 +82,19 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 	return nil
 }
 
+func (r *Replica) betterSuccessor(id, than domain.ServerID) bool {
+	if a, b := r.others[id].delay, r.others[than].delay; fitter(a, b) || fitter(b, a) {
+		return a < b
+	}
+	return r.progress(id).Match > r.progress(than).Match+maxInOneGo
+}
+
 func (r *Replica) mayTakeOver(id domain.ServerID) bool {
-	return r.answers(id) && r.others[id].willing && r.progress(id).Match+nearlyThere >= r.applied.Index
+	return r.answers(id) && r.Network.Lateness(id) == 0 && r.others[id].willing && r.progress(id).Match+nearlyThere >= r.applied.Index
 }
 
 // tickHandovers counts the rest, and then has a leader give way if it should.
-func (r *Replica) tickHandovers(now time.Duration) {
+func (r *Replica) tickHandovers() {
 	h, status := &r.handovers, r.raft.BasicStatus()
 	if status.Lead == raft.None || status.LeadTransferee != raft.None {
 		return
@@ -102,6 +109,6 @@ func (r *Replica) tickHandovers(now time.Duration) {
 	case r.elections.draining:
 		_ = r.HandOver(0) // if none is willing now, the next tick looks again
 	default:
-		r.handOverIfDegraded(now)
+		r.handOverIfUnfit()
 	}
 }

@@ -52,6 +52,8 @@ type Network interface {
 	Send(to domain.ServerID, m peer.Message)
 	Hurry(to domain.ServerID)
 	Flush()
+	Lateness(domain.ServerID) int
+	Delay() time.Duration
 }
 
 // Config is what a replica needs.
@@ -90,7 +92,7 @@ type Replica struct {
 	elections elections
 	handovers handovers
 	readiness readiness
-	health    health
+	fitness   fitness
 	snapshots snapshots
 	saving    saving
 	others    map[domain.ServerID]*other
@@ -98,10 +100,11 @@ type Replica struct {
 
 // other is soft state about another replica.
 type other struct {
-	heardAt     time.Duration
-	wall        domain.WallTime // its clock at heardAt, or zero
-	degradation uint8
-	willing     bool
+	heardAt      time.Duration
+	wall         domain.WallTime // its clock at heardAt, or zero
+	delay        time.Duration   // see fitness
+	fittestDelay time.Duration   // among its followers, if it leads
+	willing      bool
 	// probed is set when it has answered a heartbeat, after which even an empty append matters.
 	probed bool
 	// copies is the index of the snapshot that it last asked anyone for, which counts until copiesUntil.
@@ -200,7 +203,8 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	}
 	o := r.others[from]
 	o.heardAt = r.Clock.Now()
-	o.degradation = envelope.Degradation
+	o.delay = envelope.Delay
+	o.fittestDelay = envelope.FittestDelay
 	o.wall = envelope.Wall
 	r.noteWilling(from, envelope.Willing)
 	switch m.GetType() {
@@ -208,6 +212,8 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 		o.probed = true
 	case raftpb.MsgApp:
 		r.announced = max(r.announced, m.GetCommit())
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		r.doubtLeader()
 	case raftpb.MsgSnap:
 		if r.fetchSnapshot(from, envelope) {
 			return
@@ -262,14 +268,16 @@ func (r *Replica) Work() time.Duration {
 	}
 	ticked := now >= r.elections.tickAt
 	if ticked {
+		r.measureFitness(now)
 		r.tickElections(now)
-		r.tickHandovers(now)
+		r.tickHandovers()
 		r.askForCommit(now)
 		r.tickSnapshots(now)
 	}
 	if r.raft == nil { // the end of a snapshot can show that it must rejoin
 		return tick
 	}
+	r.replaceDarkLeader()
 	if ticked || r.unapplied.overdue {
 		r.applySlice(r.raft.BasicStatus())
 	}
@@ -351,7 +359,7 @@ func (r *Replica) send(messages []*raftpb.Message) {
 			r.postponeCampaign()
 		}
 		r.Network.Send(to, &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to),
-			Degradation: r.degradation(), Willing: r.willing(), Wall: r.Clock.Wall(), Message: m})
+			Delay: r.fitness.delay, FittestDelay: r.fitness.fittestDelay, Willing: r.willing(), Wall: r.Clock.Wall(), Message: m})
 	}
 	for _, o := range r.others {
 		o.probed = false

@@ -204,7 +204,10 @@ func TestALostReplyIsAskedForAgain(t *testing.T) {
 	r.submit(change())
 	r.dead = 2
 	r.answer(2, 0, &domain.Done{})
+	r.run(200 * time.Millisecond) // its copy is lost too
 	r.dead = 0
+	r.meshes[2].Lead(5) // the next packet shows the gap
+	r.meshes[2].Flush()
 	r.run(500 * time.Millisecond)
 	r.answer(2, 1, &domain.Done{})
 	r.expect(2, "done")

@@ -1,0 +1,155 @@
+package peer
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// TCP waits at least 200 ms before it sends a lost packet again, and holds up all behind it. So while a path is
+// late, and for a while after, each packet is also sent through a relay. The receiver takes whichever comes first.
+const (
+	// A packet is kept until it is acknowledged, within these bounds. Beyond them its loss is reported, if it is lost.
+	keptFor  = 3 * time.Second
+	maxKept  = 4 << 20
+	idleKept = 256 << 10 // is the most room that an empty buffer keeps
+
+	// Copies may add a twentieth to what a server sends, and it may save up maxCredit bytes. Otherwise: the cluster slows
+	// down, so everything is sent three times, so it slows down. A packet costs as much as packetCost more bytes.
+	copiesShare = 20
+	maxCredit   = 8 << 20
+	packetCost  = 1 << 10
+	// A packet of this size is late because it is large, as when a replica is catching up. A copy would be no sooner.
+	bulk = 64 << 10
+)
+
+// kept is a path's unacknowledged packets.
+type kept struct {
+	packets []keptPacket // with consecutive numbers
+	bytes   bytes.Buffer // theirs, in order
+
+	// Invariant: the relay has been given the first copied packets, which take copiedBytes, and no
+	// others. So the receiver finds no gap, whichever way is faster.
+	copied, copiedBytes int
+	relay               domain.ServerID
+	// The next relay is tried if nothing is acknowledged by nextRelayAt. Each has twice as long as the last.
+	nextRelayAt time.Duration
+	relaysTried int
+}
+
+type keptPacket struct {
+	number      uint64
+	at          time.Duration
+	size        int
+	hasMessages bool
+}
+
+func (k *kept) add(number uint64, head, body []byte, now time.Duration) {
+	k.packets = append(k.packets, keptPacket{number, now, len(head) + len(body), len(body) > 0})
+	k.bytes.Write(head)
+	k.bytes.Write(body)
+	if k.bytes.Len() > maxKept || now-k.packets[0].at > keptFor {
+		k.forget((len(k.packets) + 3) / 4)
+	}
+}
+
+func (k *kept) forget(oldest int) {
+	size := 0
+	for _, p := range k.packets[:oldest] {
+		size += p.size
+	}
+	k.packets = slices.Delete(k.packets, 0, oldest)
+	k.bytes.Next(size)
+	k.copied = max(k.copied-oldest, 0)
+	k.copiedBytes = max(k.copiedBytes-size, 0)
+	if k.bytes.Len() == 0 && k.bytes.Cap() > idleKept {
+		k.bytes = bytes.Buffer{}
+	}
+}
+
+// acknowledged takes a header's word for what has arrived. The caller has locked the path.
+func (p *path) acknowledged(h *Header, now time.Duration) {
+	k := &p.kept
+	if len(k.packets) == 0 || h.Got < k.packets[0].number || h.Got > p.sent { // the last is about an earlier boot
+		return
+	}
+	p.observe(now - k.packets[0].at - time.Duration(h.HeldMicros)*time.Microsecond)
+	k.forget(int(h.Got-k.packets[0].number) + 1)
+	k.relaysTried = 0
+	k.nextRelayAt = now + p.patience()
+	i := slices.IndexFunc(k.packets, func(p keptPacket) bool { return p.hasMessages })
+	p.waiting = i >= 0
+	if p.waiting {
+		p.waitingSince = k.packets[i].at
+	}
+	if p.waited(now, 0) < p.patience() {
+		p.lateness.Store(0)
+	}
+}
+
+// sendCopies gives a relay the packets that it has yet to be given, if their path, which the caller has locked, needs one.
+func (m *Mesh) sendCopies(to domain.ServerID, now time.Duration) {
+	p := m.path(to)
+	k := &p.kept
+	// If two leaders cannot reach each other but each reaches its followers, no election will
+	// help, and their holds would freeze. So a relay that is the only way has no budget.
+	broken := !counts(&p.good, now) && m.route(to, now) == to
+	if len(k.packets) == 0 || !broken && now >= p.lateUntil {
+		return
+	}
+	if k.relay == 0 || now >= k.nextRelayAt && now-k.packets[0].at >= p.patience() && (p.waiting || broken) {
+		k.relay = m.nextRelay(to, k.relay, now)
+		k.copied, k.copiedBytes = 0, 0
+		k.nextRelayAt = now + min(p.patience()<<min(k.relaysTried, 4), silence)
+		k.relaysTried++
+	}
+	for ; k.relay != 0 && k.copied < len(k.packets); k.copied++ {
+		size := k.packets[k.copied].size
+		if !broken && size >= bulk {
+			return
+		}
+		paid := broken || m.credit.spend(size)
+		if !paid {
+			return
+		}
+		m.write(k.relay, nil, k.bytes.Bytes()[k.copiedBytes:][:size])
+		k.copiedBytes += size
+		m.Copies.Add(1)
+	}
+}
+
+// nextRelay returns a replica of either shard that answers promptly, or 0. Whether it reaches the other side is not known, so each has its turn.
+func (m *Mesh) nextRelay(to, last domain.ServerID, now time.Duration) domain.ServerID {
+	relays := slices.Clone(m.replicas)
+	if !slices.Contains(relays, to) {
+		relays = append(relays, m.topology.Replicas(m.topology.ShardOfServer(to))...)
+	}
+	usual, first := m.route(to, now), slices.Index(relays, last)+1
+	for i := range relays {
+		id := relays[(first+i)%len(relays)]
+		if id != m.self && id != usual && (id == to || counts(&m.path(id).good, now) && m.Lateness(id) == 0) {
+			return id
+		}
+	}
+	return 0
+}
+
+// A credit is what may be spent on copies. Goroutines that race may overrun its bounds by a packet each.
+type credit struct{ spent atomic.Int64 }
+
+func (c *credit) earn(size int) {
+	if c.spent.Load() > 0 {
+		c.spent.Add(-int64(size+packetCost) / copiesShare)
+	}
+}
+
+func (c *credit) spend(size int) bool {
+	if c.spent.Load() >= maxCredit {
+		return false
+	}
+	c.spent.Add(int64(size + packetCost))
+	return true
+}

@@ -1,0 +1,79 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+func TestALatePacketGoesThroughARelayAndIsNoLoss(t *testing.T) {
+	n := newNetwork(t)
+	n.blocked[[2]domain.ServerID{1, 4}] = true
+	n.send(1)
+	n.send(2)
+	n.run(leastPatience + 50*time.Millisecond)
+	n.expect("1 2")
+
+	n.send(3)
+	n.run(time.Millisecond)
+	n.expect("3")
+}
+
+func TestAPromptPathHasNoCopies(t *testing.T) {
+	n := newNetwork(t)
+	before := n.meshes[1].Copies.Load()
+	for number := range uint64(100) {
+		n.send(number)
+		n.run(25 * time.Millisecond)
+	}
+	if copies := n.meshes[1].Copies.Load() - before; copies != 0 {
+		t.Errorf("it sent %d copies", copies)
+	}
+}
+
+func TestAServerThatWasPausedFindsNothingLate(t *testing.T) {
+	n := newNetwork(t)
+	n.send(1)
+	n.now += time.Second
+	n.meshes[1].Tick()
+	if lateness := n.meshes[1].Lateness(4); lateness != 0 {
+		t.Errorf("the lateness is %d", lateness)
+	}
+}
+
+func TestCopiesKeepToTheirShare(t *testing.T) {
+	n := newNetwork(t)
+	const packets = 100_000
+	n.send(0)
+	n.take()
+	n.run(leastPatience + 50*time.Millisecond)
+	for number := range uint64(packets) {
+		n.send(number)
+		if number%100 == 0 {
+			n.arrive(n.take()...)
+			n.meshes[4].Send(1, &LinkQuery{})
+			n.meshes[4].Flush()
+		}
+	}
+	saved := int64(maxCredit / packetCost)
+	if copies := n.meshes[1].Copies.Load(); copies < saved || copies > saved+packets/copiesShare+100 {
+		t.Errorf("it sent %d copies of %d packets", copies, packets)
+	}
+}
+
+func TestALeaderTellsEveryoneOfADarkReplicaUnlessTheFaultMayBeItsOwn(t *testing.T) {
+	for want, dark := range map[string][]domain.ServerID{"[3]": {3}, "[]": {2, 3}} {
+		n := newNetwork(t)
+		n.meshes[1].Lead(1)
+		detector := NewFailureDetector(n.meshes[4])
+		n.blamed(detector, time.Second)
+		n.isolate(true, dark...)
+		for _, follower := range dark {
+			n.meshes[1].Send(follower, &LinkQuery{})
+		}
+		if got := n.blamed(detector, 200*time.Millisecond); got != want {
+			t.Errorf("it blamed %s, want %s", got, want)
+		}
+	}
+}
