@@ -66,7 +66,7 @@ func (c *Conn) greet(ctx context.Context) (stream, *pb.ServerBatch, *Error) {
 		cfg.Dial = c.dial
 	}
 	c.edition = cfg.keyring.current()
-	hello := &pb.Hello{Listen: cfg.listens() && c.state.StandbyFor == 0, StandbyFor: c.state.StandbyFor}
+	hello := c.state.Hello(cfg.listens())
 	var first *pb.ServerBatch
 	stream, err := cfg.openStream(ctx, address)
 	if err == nil {
@@ -205,7 +205,8 @@ func (c *Conn) read(batch *pb.ServerBatch) {
 }
 
 func signalsOf(batch *pb.ServerBatch) clientcore.Batch {
-	return clientcore.Batch{Window: batch.Window, Time: batch.Time, Leave: batch.Leave, TakeOver: batch.TakeOver}
+	return clientcore.Batch{Window: batch.Window, Time: batch.Time, Leave: batch.Leave, TakeOver: batch.TakeOver,
+		Check: batch.Check, Invited: len(batch.Invitations) > 0}
 }
 
 func (c *Conn) receive(batch *pb.ServerBatch, received time.Time) {

@@ -78,7 +78,7 @@ func (c effects) Done(state *clientcore.Call) {
 
 func (c effects) Ping(s *clientcore.Stream) { connOf(s).post(nil) }
 
-func (c effects) Listen(s *clientcore.Stream) { connOf(s).post(encodeHello(&pb.Hello{Listen: true})) }
+func (c effects) Hello(s *clientcore.Stream) { connOf(s).post(encodeHello(s.Hello(c.cfg.listens()))) }
 
 func (c effects) KeepAlive(s *clientcore.Stream, times int) {
 	tcp, idle := connOf(s).tcp.Load(), c.cfg.keepAlive()

@@ -6,7 +6,7 @@
 //
 //  1. Repeat a request, after the hint and a random pause, until it has a lasting answer (call.go).
 //  2. Keep within the stream's window (window.go).
-//  3. Ping a server that owes an answer, and leave it if it stays silent (watch.go).
+//  3. Ping a server that owes an answer, and leave it if it stays silent or the standby answers first (watch.go).
 //  4. Move when told to, or when a server says only its own "unavailable" (stream.go).
 //
 // search.go finds a server, standby.go keeps a second one in reserve, and home.go returns to the first.
@@ -40,8 +40,8 @@ type Effects interface {
 	Done(call *Call)
 	// Ping sends an empty batch.
 	Ping(s *Stream)
-	// Listen sends a second hello, which makes a standby the listener.
-	Listen(s *Stream)
+	// Hello sends the stream's hello again, because its role has changed.
+	Hello(s *Stream)
 	// KeepAlive puts a stream's TCP keepalives this many times further apart than at first.
 	KeepAlive(s *Stream, times int)
 	// Close ends a stream, or the attempt to open it. Later events about it are ignored.
@@ -84,8 +84,11 @@ type Client struct {
 	search  *search // nil unless a server is being looked for
 
 	// Invariant: a standby exists or is planned only beside a main stream, and stands by for that one.
-	standby   *Stream
-	standbyAt Time
+	standby       *Stream
+	standbyAt     Time
+	standbyFailed bool // the last one never opened
+	// maySwapAt is when a slow main stream may next be left for the standby.
+	maySwapAt Time
 
 	// Invariant: no call is held that the main stream has room for. Callers bound how many there are.
 	held   [ranks]list.List
@@ -129,6 +132,9 @@ func (c *Client) Tick(now Time) {
 	if c.main != nil {
 		c.watch(now, c.main)
 	}
+	if c.standby != nil {
+		c.watch(now, c.standby)
+	}
 	c.release(now)
 	for len(c.timers) > 0 && c.timers[0].due <= now {
 		c.attempt(now, c.timers[0])
@@ -157,6 +163,9 @@ func (c *Client) settle(now Time) {
 	}
 	if c.main != nil {
 		next = min(next, c.nextLook(c.main))
+	}
+	if c.standby != nil {
+		next = min(next, c.nextLook(c.standby))
 	}
 	for _, s := range c.retired {
 		next = min(next, c.nextLook(s))

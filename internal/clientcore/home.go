@@ -52,7 +52,8 @@ func (c *Client) openedHome(now Time, s *Stream) {
 	c.dropStandby()
 	c.retire(now)
 	c.search = nil
-	c.use(now, s, true)
+	c.use(now, s)
+	c.planStandby(now, true)
 	c.closeIfDrained(now, old)
 }
 

@@ -175,7 +175,8 @@ func (p *player) play(words []string) {
 	case "failed":
 		p.client.Failed(p.now, p.streams[subject], o.problem(), o.has("timed_out"))
 	case "heard":
-		p.client.Heard(p.now, p.streams[subject], Batch{Window: uint32(o.number("window")), Leave: o.has("leave"), TakeOver: o.has("take_over")})
+		p.client.Heard(p.now, p.streams[subject], Batch{Window: uint32(o.number("window")), Leave: o.has("leave"), TakeOver: o.has("take_over"),
+			Check: o.has("check"), Invited: o.has("invited")})
 	case "broken":
 		p.client.Broken(p.now, p.streams[subject])
 	case "call":
@@ -252,7 +253,17 @@ func (p *player) Done(call *Call) {
 
 func (p *player) Lost(s *Stream, call *Call)     { p.say("lost %s %s", call.Data, s.Address) }
 func (p *player) Ping(s *Stream)                 { p.say("ping %s", s.Address) }
-func (p *player) Listen(s *Stream)               { p.say("listen %s", s.Address) }
 func (p *player) KeepAlive(s *Stream, times int) { p.say("keepalive %s times=%d", s.Address, times) }
 func (p *player) Close(s *Stream)                { p.say("close %s", s.Address) }
 func (p *player) Wake(at Time)                   { p.wakeAt = at }
+
+func (p *player) Hello(s *Stream) {
+	switch {
+	case s.StandbyFor != 0:
+		p.say("hello %s standby_for=%d", s.Address, s.StandbyFor)
+	case s.StandbyAt != 0:
+		p.say("hello %s listen standby_at=%d", s.Address, s.StandbyAt)
+	default:
+		p.say("hello %s listen", s.Address)
+	}
+}

@@ -44,7 +44,8 @@ func (c *Client) Connect() {
 func (c *Client) Adopt(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 	s.welcome = welcome
 	c.idClock.hear(now, first.Time)
-	c.use(now, s, true)
+	c.use(now, s)
+	c.planStandby(now, true)
 }
 
 func (c *Client) searchIdly(now Time) {
@@ -127,7 +128,9 @@ func (c *Client) Opened(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 	case c.welcome == nil && c.leaveLeader(now, s):
 	default:
 		c.search = nil
-		c.use(now, s, !c.used)
+		first := !c.used
+		c.use(now, s)
+		c.planStandby(now, first)
 	}
 	c.settle(now)
 }
@@ -149,11 +152,10 @@ func (c *Client) leaveLeader(now Time, s *Stream) bool {
 	return true
 }
 
-// use makes s the main stream. It is calm unless a fault has forced the move, which others may be making too.
-func (c *Client) use(now Time, s *Stream, calm bool) {
+// use makes s the main stream.
+func (c *Client) use(now Time, s *Stream) {
 	c.main, c.welcome, c.tried, c.used = s, s.welcome, s.Address, true
 	s.quietSince, s.idleAfter, s.doubtedAt = now, c.between(idleFrom, idleUntil), never
-	c.planStandby(now, calm)
 	c.planReturn(now)
 }
 

@@ -5,21 +5,26 @@ import (
 	"time"
 )
 
-// A standby is an idle stream to another site, whose server says when the one in use has fallen silent.
+// A standby is an idle stream to another site. It takes over when its server says that the one in use has fallen silent,
+// or when it answers a ping sooner. Most faults last a second, so the two change places and neither is closed.
 
 const (
 	// The first standby is opened at once. Any other comes between these times after
 	// a loss, which may have hit a third of all terminals together.
-	standbyFrom, standbyUntil = 10 * time.Second, time.Minute
+	standbyFrom, standbyUntil = 5 * time.Second, 30 * time.Second
+	// A swap sends every open call again. Otherwise: two doors are overloaded; their clients
+	// swap to and fro as fast as they can ping; so the doors are overloaded.
+	swapEvery = 3 * time.Second
 	// While there is a standby, keepalives are this many times further apart. Those of the main stream
 	// must still come within a vote's usual timeout: if every server loses power, no standby speaks.
-	calmMain, calmStandby = 2, 12
+	calmMain, calmStandby = 2, 6
 )
 
-func (c *Client) planStandby(now Time, first bool) {
+// planStandby is calm unless a fault has forced a move, which others may be making too.
+func (c *Client) planStandby(now Time, calm bool) {
 	switch {
 	case !c.config.Standby || len(c.otherSites()) == 0:
-	case first:
+	case calm:
 		c.connectStandby()
 	default:
 		c.standbyAt = now + c.between(standbyFrom, standbyUntil)
@@ -28,7 +33,13 @@ func (c *Client) planStandby(now Time, first bool) {
 
 func (c *Client) connectStandby() {
 	c.standbyAt = never
-	c.standby = &Stream{Address: c.pick(c.otherSites()), StandbyFor: c.welcome.Server}
+	choices := c.addresses(func(server uint32) bool {
+		return slices.Contains(c.welcome.Standbys, server) && !slices.Contains(c.welcome.Leaders, server) // leaders have enough to do
+	})
+	if len(choices) == 0 || c.standbyFailed {
+		choices = c.otherSites()
+	}
+	c.standby = &Stream{Address: c.pick(choices), StandbyFor: c.welcome.Server}
 	c.out.Connect(c.standby, maxLimit)
 }
 
@@ -38,17 +49,42 @@ func (c *Client) openedStandby(now Time) {
 		return
 	}
 	c.main.expect(now)
+	c.pair()
+}
+
+func (c *Client) hasStandby() bool { return c.standby != nil && c.standby.welcome != nil }
+
+// pair tells the main stream's server where the standby is.
+func (c *Client) pair() {
+	c.main.StandbyFor, c.main.StandbyAt = 0, c.standby.welcome.Server
+	c.out.Hello(c.main)
 	c.out.KeepAlive(c.main, calmMain)
 	c.out.KeepAlive(c.standby, calmStandby)
+}
+
+// swap makes the standby the main stream, and the main stream the standby, which is closed unless it speaks soon.
+func (c *Client) swap(now Time) {
+	old := c.main
+	c.dropReturn()
+	c.standby, c.main = old, c.standby
+	c.use(now, c.main)
+	c.maySwapAt = now + swapEvery
+	c.pair()
+	old.StandbyFor, old.StandbyAt = c.welcome.Server, 0
+	c.out.Hello(old)
+	c.ping(now, old)
+	c.stopFollowing(now, old)
+	c.loseAll(now, old)
 }
 
 // promoteStandby watches the new main stream until it speaks, since its server may have died unnoticed.
 func (c *Client) promoteStandby(now Time) {
 	s := c.standby
 	c.standby = nil
-	c.use(now, s, false)
-	s.unproven = true
-	c.out.Listen(s)
+	c.use(now, s)
+	c.planStandby(now, false)
+	s.unproven, s.StandbyFor = true, 0
+	c.out.Hello(s)
 	c.out.KeepAlive(s, 1)
 }
 
@@ -57,6 +93,7 @@ func (c *Client) lostStandby(now Time) {
 		c.out.KeepAlive(c.main, 1)
 		c.main.expect(now) // or all who lost their standbys together would ping together
 	}
+	c.standbyFailed = c.standby.welcome == nil
 	c.standby = nil
 	c.planStandby(now, false)
 }

@@ -11,8 +11,8 @@ import (
 // A Stream is one connection to one server.
 type Stream struct {
 	Address string
-	// StandbyFor is the server that its hello names, or 0.
-	StandbyFor uint32
+	// StandbyFor and StandbyAt are the servers that its hello names, or 0. They change only once it is open.
+	StandbyFor, StandbyAt uint32
 	// Data is the driver's own.
 	Data any
 
@@ -31,6 +31,11 @@ type Stream struct {
 
 	usefulAt  Time // of its last useful answer
 	doubtedAt Time // since when it has said only its own "unavailable"
+}
+
+// Hello returns what to say of the stream's role, for a client that listens or not.
+func (s *Stream) Hello(listens bool) *pb.Hello {
+	return &pb.Hello{Listen: listens && s.StandbyFor == 0, StandbyFor: s.StandbyFor, StandbyAt: s.StandbyAt}
 }
 
 // Call returns the call that a response is for, or nil, and whether this is the attempt's first response.
@@ -81,13 +86,15 @@ func (s *Stream) take(tag uint64) *Call {
 
 // A Batch is what a Client needs to know of a server's batch, apart from its responses.
 type Batch struct {
-	Window          uint32
-	Time            uint64
-	Leave, TakeOver bool
+	Window                 uint32
+	Time                   uint64
+	Leave, TakeOver, Check bool
+	Invited                bool // it has an invitation
 }
 
 // Heard takes each batch after a stream's first, even an empty one.
 func (c *Client) Heard(now Time, s *Stream, b Batch) {
+	asked := s.steps > 0
 	s.heard(now)
 	c.idClock.hear(now, b.Time)
 	if b.Window != 0 {
@@ -96,11 +103,15 @@ func (c *Client) Heard(now Time, s *Stream, b Batch) {
 	switch {
 	case s == c.standby && b.Leave:
 		c.closeStream(now, s)
-	case s == c.standby && b.TakeOver:
-		c.closeStream(now, c.main)
+	case s == c.standby && (b.TakeOver || asked && c.main.steps > 1 && now >= c.maySwapAt):
+		c.swap(now)
+	case s == c.standby && b.Check && c.main.steps == 0:
+		c.ping(now, c.main)
 	case s == c.main && b.Leave:
 		c.retire(now)
 		c.closeIfDrained(now, s)
+	case s == c.main && b.Invited && c.hasStandby():
+		s.unproven = true // so that it is pinged if the vote takes long, and knows that the invitation came
 	}
 	c.settle(now)
 }
@@ -148,10 +159,8 @@ func (c *Client) retire(now Time) {
 	c.main = nil
 	c.dropReturn()
 	c.retired = append(c.retired, s)
-	for _, tag := range slices.Sorted(maps.Keys(s.following)) {
-		c.askAgain(now, s.take(tag))
-	}
-	if c.standby != nil && c.standby.welcome != nil {
+	c.stopFollowing(now, s)
+	if c.hasStandby() {
 		c.promoteStandby(now)
 		return
 	}
@@ -162,7 +171,7 @@ func (c *Client) retire(now Time) {
 }
 
 func (c *Client) closeIfDrained(now Time, s *Stream) {
-	if s != c.main && len(s.open) == 0 {
+	if s != c.main && s != c.standby && len(s.open) == 0 {
 		c.closeStream(now, s)
 	}
 }
@@ -182,7 +191,17 @@ func (c *Client) closeStream(now Time, s *Stream) {
 		c.retire(now)
 	}
 	c.retired = slices.DeleteFunc(c.retired, func(other *Stream) bool { return other == s })
+	c.loseAll(now, s)
+}
+
+func (c *Client) loseAll(now Time, s *Stream) {
 	for len(s.open) > 0 {
 		c.lose(now, s, s.take(s.answeredTo+1))
+	}
+}
+
+func (c *Client) stopFollowing(now Time, s *Stream) {
+	for _, tag := range slices.Sorted(maps.Keys(s.following)) {
+		c.askAgain(now, s.take(tag))
 	}
 }

@@ -6,6 +6,7 @@ const (
 	// Silence is counted in steps of a tenth of Config.Silence. A server that owes an answer is
 	// pinged after stepsToPing, and left after stepsToLeave more.
 	stepsToPing, stepsToLeave = 3, 7
+	// With a standby, a wrong guess costs little. So the first two steps are half as long, and the second pings the standby.
 	// A server that owes nothing, but may have something to push, is pinged after a random time between
 	// these. Its steps are idleStep times as long, since after an outage it may well be slow.
 	idleFrom, idleUntil = 3 * time.Second, 5 * time.Second
@@ -18,7 +19,7 @@ const (
 type watch struct {
 	quietSince Time          // when it last spoke, or came to owe an answer if that is later
 	idleAfter  time.Duration // fixed for the stream
-	unproven   bool          // it was a standby, and has said nothing since
+	unproven   bool          // it must speak, though it has no call to answer
 
 	// steps counts the looks at a ping that is unanswered, with the one that sent it. Each look
 	// is one step, however late it comes. So a client that is frozen or short of processor time
@@ -46,11 +47,19 @@ func (c *Client) Suspicious() bool { return c.main != nil && c.main.steps > 0 }
 func (c *Client) nextLook(s *Stream) Time {
 	step := c.config.Silence / (stepsToPing + stepsToLeave)
 	switch {
+	case s == c.standby && s.steps > 0:
+		return s.lookedAt + idleStep*step
+	case s == c.standby:
+		return never
+	case s == c.main && c.hasStandby() && s.steps < 2:
+		step /= 2
+	}
+	switch {
 	case s.owes() && s.steps > 0:
 		return s.lookedAt + step
 	case s.owes():
 		return s.quietSince + stepsToPing*step
-	case c.standby != nil && c.standby.welcome != nil: // its server will say if this one falls silent
+	case c.hasStandby(): // its server will say if this one falls silent
 		return never
 	case c.standby == nil && c.standbyAt == never && len(s.following) == 0:
 		return never
@@ -78,4 +87,13 @@ func (c *Client) watch(now Time, s *Stream) {
 	}
 	s.steps++
 	s.lookedAt = now
+	if s == c.main && s.steps == 2 && c.hasStandby() && c.standby.steps == 0 {
+		c.ping(now, c.standby)
+	}
+}
+
+// ping starts to watch a stream that was not suspected.
+func (c *Client) ping(now Time, s *Stream) {
+	c.out.Ping(s)
+	s.unproven, s.steps, s.lookedAt = true, 1, now
 }

@@ -35,6 +35,8 @@ const DoorTick = 25 * time.Millisecond
 type Terminals interface {
 	router.Terminals
 	Evict(domain.TerminalID)
+	// Check passes on a peer.Check from a server.
+	Check(domain.TerminalID, domain.ServerID)
 }
 
 // Config is what a node needs.
@@ -153,7 +155,9 @@ func (n *Node) deliver(d peer.Delivery) {
 	}
 	rest := d.Messages[:0]
 	for _, m := range d.Messages {
-		if !n.Router.Receive(d.From, m) && !n.hear(d.From, m) {
+		if check, ok := m.(*peer.Check); ok {
+			n.Terminals.Check(check.Terminal, d.From)
+		} else if !n.Router.Receive(d.From, m) && !n.hear(d.From, m) {
 			rest = append(rest, m)
 		}
 	}
@@ -176,6 +180,11 @@ func (n *Node) TickDoor() {
 	if slices.ContainsFunc(n.Topology.Replicas(n.Topology.ShardOfServer(n.Self)), func(id domain.ServerID) bool { return n.Mesh.Lateness(id) >= peer.Dark }) {
 		n.Wake() // it may be the leader
 	}
+}
+
+// AskToCheck has another door tell a terminal that this one cannot reach it.
+func (n *Node) AskToCheck(terminal domain.TerminalID, door domain.ServerID) {
+	n.Mesh.Send(door, &peer.Check{Terminal: terminal})
 }
 
 // IDTime returns the time for a door to hand out. A server that has heard of none can only guess, and a wrong guess costs an id.

@@ -215,6 +215,7 @@ func (s *server) tickDoor(ctx context.Context) {
 		s.notePause("door", time.Since(last)-node.DoorTick)
 		last = time.Now()
 		s.door.Hold()
+		s.door.Unheard(s.node.AskToCheck)
 		s.node.TickDoor()
 		s.door.Release()
 		for _, silent := range detector.Silent() {

@@ -4,13 +4,8 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tollgate-clearing/tollgate/internal/clientcore"
-	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
-
-var listen, _ = proto.Marshal(&pb.ClientBatch{Hello: &pb.Hello{Listen: true}})
 
 // effects does what the core asks. The line's lock is held.
 type effects struct{ *Line }
@@ -51,8 +46,8 @@ func (l effects) Done(state *clientcore.Call) {
 	l.lastEnded = c
 }
 
-func (l effects) Ping(s *clientcore.Stream)   { sessionOf(s).stream.send(nil) }
-func (l effects) Listen(s *clientcore.Stream) { sessionOf(s).stream.send(listen) }
+func (l effects) Ping(s *clientcore.Stream)  { sessionOf(s).stream.send(nil) }
+func (l effects) Hello(s *clientcore.Stream) { sessionOf(s).stream.send(sessionOf(s).hello()) }
 
 func (l effects) KeepAlive(s *clientcore.Stream, times int) {
 	sessionOf(s).stream.keepAlive(time.Duration(times) * l.config.KeepAlive)

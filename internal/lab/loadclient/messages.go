@@ -17,8 +17,8 @@ import (
 const (
 	clientRequests = 2
 
-	serverWelcome, serverResponses, serverInvitations, serverOutcomes = 1, 2, 3, 4
-	serverLeave, serverTakeOver, serverWindow, serverTime             = 5, 6, 7, 8
+	serverWelcome, serverResponses, serverInvitations, serverOutcomes  = 1, 2, 3, 4
+	serverLeave, serverTakeOver, serverWindow, serverTime, serverCheck = 5, 6, 7, 8, 9
 
 	requestTag, requestVote, requestStatus, requestAcquire      = 1, 3, 5, 10
 	responseTag, responseProblem, responsePayment, responseMore = 1, 2, 3, 15

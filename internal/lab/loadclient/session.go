@@ -71,8 +71,7 @@ func (s *session) greet(ctx context.Context) (stream, []byte, error) {
 		return nil, nil, err
 	}
 	stop := context.AfterFunc(ctx, stream.close)
-	hello := &pb.Hello{Listen: config.Invited != nil && s.state.StandbyFor == 0, StandbyFor: s.state.StandbyFor}
-	encoded, _ := proto.Marshal(&pb.ClientBatch{Hello: hello})
+	encoded := s.hello()
 	stream.send(encoded)
 	first, err := stream.receive()
 	if !stop() {
@@ -137,6 +136,11 @@ func (s *session) flushPaced() {
 	}
 }
 
+func (s *session) hello() []byte {
+	encoded, _ := proto.Marshal(&pb.ClientBatch{Hello: s.state.Hello(s.line.config.Invited != nil)}) // it has no text, so it cannot fail
+	return encoded
+}
+
 // read is a connection's only goroutine.
 func (s *session) read(batch []byte) {
 	var err error
@@ -155,6 +159,10 @@ func (s *session) readBatch(batch []byte) (b clientcore.Batch) {
 			b.Leave = v.number != 0
 		case field == serverTakeOver:
 			b.TakeOver = v.number != 0
+		case field == serverCheck:
+			b.Check = v.number != 0
+		case field == serverInvitations:
+			b.Invited = true
 		case field == serverTime:
 			b.Time = v.number
 		case field == serverWindow && !s.line.config.Impolite:

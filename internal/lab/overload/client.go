@@ -192,5 +192,5 @@ func (c *client) Done(ended *clientcore.Call) {
 func (c *client) Lost(stream, *clientcore.Call) { c.seen.Unanswered++ }
 func (c *client) Close(s stream)                { s.Data.(*connection).closed = true }
 func (c *client) Wake(at time.Duration)         { c.at(at, func() { c.core.Tick(c.now) }) }
-func (c *client) Listen(stream)                 {}
+func (c *client) Hello(stream)                  {}
 func (c *client) KeepAlive(stream, int)         {}

@@ -266,6 +266,9 @@ func (p *process) Invite(to domain.TerminalID, invitation *domain.Invitation) {
 	}
 }
 
+// Check has nothing to do, since simulated terminals keep no standbys.
+func (*process) Check(domain.TerminalID, domain.ServerID) {}
+
 func (p *process) Notify(to domain.TerminalID, outcome *domain.Payment) {
 	p.world.note("%v is notified of %v: %+v", to, outcome.ID, outcome.Outcome)
 	p.world.oracle.payments.told(outcome)

@@ -214,13 +214,17 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	if via == h.From {
 		m.heardDirectly(p, h.Hears, now)
 	}
-	fresh, lost := p.admit(h)
+	fresh, lost, reborn := p.admit(h)
 	if !fresh {
 		return nil
 	}
 	p.sending.Lock()
 	p.receipt.note(h.Number, len(c.Buffer()) > 0 && h.From != m.self, now)
 	p.acknowledged(&h, now)
+	if reborn { // what was sent to its last life is of no use to it
+		p.kept.forget(len(p.kept.packets))
+		p.waiting, p.lateUntil = false, 0
+	}
 	if via != m.route(h.From, now) { // a copy has overtaken its original, so the way back is in doubt too
 		p.lateUntil = now + silence
 	}
@@ -251,21 +255,19 @@ func (m *Mesh) heardDirectly(p *path, hearsUs bool, now time.Duration) {
 	p.heard.Store(int64(now + silence))
 	if hearsUs {
 		p.good.Store(int64(now + silence))
-	} else {
-		p.good.Store(0)
 	}
 }
 
-// admit reports whether a packet is newer than all before it, and whether any were skipped.
-func (p *path) admit(h Header) (fresh, lost bool) {
+// admit reports whether a packet is newer than all before it, whether any were skipped, and whether its sender has started again.
+func (p *path) admit(h Header) (fresh, lost, reborn bool) {
 	i := slices.IndexFunc(p.boots, func(b bootCursor) bool { return b.boot == h.Boot })
 	if i < 0 {
 		p.boots = append(p.boots[max(0, len(p.boots)-7):], bootCursor{h.Boot, h.Number})
-		return true, true
+		return true, true, len(p.boots) > 1
 	}
 	last := p.boots[i].number
 	p.boots[i].number = max(last, h.Number)
-	return h.Number > last, h.Number > last+1
+	return h.Number > last, h.Number > last+1, false
 }
 
 func (m *Mesh) noteLeader(h Header) (isNew bool) {

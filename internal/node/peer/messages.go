@@ -25,6 +25,7 @@ var Messages = codec.NewUnion[Message](
 	&Watch{}, &Outcome{}, &HistoryAsk{}, &ReceiptWanted{}, &Receipt{},
 	&PostingsQuery{}, &PostingsReport{},
 	&PiecesWanted{}, &Piece{},
+	&Check{},
 )
 
 // Between the replicas of a shard.
@@ -192,6 +193,11 @@ type (
 		Arrived, Departed []domain.TerminalID
 	}
 )
+
+// Check goes from a door to the one that has a terminal's standby. The terminal has said nothing since an invitation.
+type Check struct{ Terminal domain.TerminalID }
+
+func (m *Check) Fields(c *codec.Coder) { m.Terminal.Fields(c) }
 
 // From a leader to a door.
 type (

@@ -214,6 +214,7 @@ func (d *Door) Invite(to domain.TerminalID, invitation *domain.Invitation) {
 	}
 	if s.conn.caller().mayInvite(invitation.ID.Member(), d.now()) && s.out.invite(invitation) {
 		d.counts.invitations.Add(1)
+		d.noteInvited(s)
 	} else {
 		d.counts.dropped.Add(1)
 	}

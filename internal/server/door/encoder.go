@@ -22,5 +22,5 @@ func (e *encoder) batch(m *mail) {
 	for _, p := range m.outcomes {
 		e.Outcome(p)
 	}
-	e.Signals(m.leave, m.takeOver, uint32(m.window), m.time)
+	e.Signals(m.leave, m.takeOver, m.check, uint32(m.window), m.time)
 }

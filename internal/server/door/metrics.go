@@ -12,7 +12,7 @@ type counts struct {
 	connections, sessions, inFlight                atomic.Int64
 	requests, parked, shed, overQuota, unavailable atomic.Int64
 	invitations, dropped, connectionsDropped       atomic.Int64
-	standbys, takeOvers, resumed                   atomic.Int64
+	standbys, takeOvers, checks, resumed           atomic.Int64
 	outOfCredit                                    atomic.Int64
 	waits                                          prometheus.Observer
 }
@@ -25,6 +25,7 @@ func (d *Door) declareMetrics(r *metrics.Registry) {
 	r.Func("connections", "Connections of terminals and operators that are open at this door.", c.connections.Load)
 	r.Func("sessions", "Streams that terminals have open at this door.", c.sessions.Load)
 	r.Func("standbys", "Streams that wait here to take over if their terminal's own server falls silent.", c.standbys.Load)
+	r.Func("checks_total", "Standby streams that were told to ping their terminal's own server, which had heard nothing since an invitation.", c.checks.Load)
 	r.Func("take_overs_total", "Standby streams that were told to take over, because their terminal's own server fell silent.", c.takeOvers.Load)
 	r.Func("requests_in_flight", "Requests that this door has taken and not yet answered.", c.inFlight.Load)
 	r.Func("requests_total", "Well-formed requests that reached this door, including those that it refused.", c.requests.Load)

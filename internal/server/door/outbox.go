@@ -30,6 +30,7 @@ type mail struct {
 	welcome   *pb.Welcome
 	leave     bool
 	takeOver  bool
+	check     bool
 	window    int32 // if it has changed
 	time      domain.IDTime
 	responses []response
@@ -229,6 +230,8 @@ func (o *outbox) take(m *mail) bool {
 	o.leave = false
 	m.takeOver = o.takeOver
 	o.takeOver = false
+	m.check = o.check
+	o.check = false
 
 	n, weight := 0, 0
 	for ; n < len(o.responses) && weight < maxSent; n++ {

@@ -2,6 +2,7 @@ package door
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -34,6 +35,8 @@ type session struct {
 	out        outbox
 	begun      bool
 	standbyFor domain.ServerID // or zero; only the reader uses it
+	standbyAt  atomic.Uint32   // the server that has its terminal's standby, or zero
+	invitedAt  atomic.Int64    // when it was first sent an invitation since it last spoke, or zero
 }
 
 func (d *Door) newSession(conn *conn, carrier carrier) *session {
@@ -57,19 +60,16 @@ func (s *session) step() (pause time.Duration, _ error) {
 	if err := s.receive(); err != nil {
 		return 0, err
 	}
-	if !s.begun {
-		if p := s.begin(s.batch.Hello); p != nil {
+	s.invitedAt.Store(0)
+	if !s.begun || s.batch.Hello != nil {
+		if p := s.greet(s.batch.Hello); p != nil {
 			return 0, p
 		}
-	}
-	if s.batch.Hello.GetListen() && s.door.standDown(s) {
-		s.conn.caller().start(s.door.now())
-		s.door.listen(s)
 	}
 	return s.take(), nil
 }
 
-func (s *session) begin(hello *pb.Hello) *domain.Problem {
+func (s *session) greet(hello *pb.Hello) *domain.Problem {
 	d := s.door
 	if hello == nil {
 		return domain.Refuse(domain.Malformed, "the first batch has no hello: begin every stream with one")
@@ -77,6 +77,29 @@ func (s *session) begin(hello *pb.Hello) *domain.Problem {
 	if p := d.checkStandby(hello); p != nil {
 		return p
 	}
+	s.standbyAt.Store(hello.StandbyAt)
+	if s.begun {
+		s.changeRole(hello)
+	} else {
+		s.begin(hello)
+	}
+	return nil
+}
+
+func (s *session) changeRole(hello *pb.Hello) {
+	d := s.door
+	if hello.StandbyFor != 0 {
+		d.stopListening(s)
+		d.standDown(s)
+		d.standBy(s, domain.ServerID(hello.StandbyFor))
+	} else if hello.Listen && d.standDown(s) {
+		s.conn.caller().start(d.now())
+		d.listen(s)
+	}
+}
+
+func (s *session) begin(hello *pb.Hello) {
+	d := s.door
 	s.begun = true
 	s.conn.caller().start(d.now())
 	// Nobody else has the outbox yet. Its first batch is sent only once the session has joined.
@@ -85,7 +108,6 @@ func (s *session) begin(hello *pb.Hello) *domain.Problem {
 	d.join(s, hello.Listen)
 	d.standBy(s, domain.ServerID(hello.StandbyFor))
 	s.out.post(func(m *mail) { m.leave = m.leave || d.Leaving() })
-	return nil
 }
 
 // end follows the last step, and waits until what was taken is answered.

@@ -3,6 +3,8 @@ package door
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -25,6 +27,61 @@ const renewStandbyAfter = 48 * time.Hour
 type standbys struct {
 	mu      sync.Mutex
 	waiting map[domain.ServerID]map[*session]time.Duration // by the server that they stand by for, with when each is renewed
+	// invited are the listeners with a standby elsewhere that were invited in the last checkAfter, in order.
+	invited []invited
+}
+
+type invited struct {
+	session *session
+	at      time.Duration
+}
+
+// checkAfter is how long a terminal with a standby may say nothing after an invitation. One that is still thinking pings sooner.
+const checkAfter = 200 * time.Millisecond
+
+func (d *Door) noteInvited(s *session) {
+	if s.standbyAt.Load() == 0 || s.invitedAt.Load() != 0 {
+		return
+	}
+	d.standbys.mu.Lock()
+	defer d.standbys.mu.Unlock()
+	now := d.now()
+	s.invitedAt.Store(int64(now))
+	d.standbys.invited = append(d.standbys.invited, invited{s, now})
+}
+
+// Unheard visits the terminals that have said nothing since an invitation, each once, with the server of its standby.
+// Only the door can notice that: an idle voter whose own path has gone dark misses nothing that it knows of.
+func (d *Door) Unheard(visit func(terminal domain.TerminalID, standby domain.ServerID)) {
+	b, now := &d.standbys, d.now()
+	b.mu.Lock()
+	n := sort.Search(len(b.invited), func(i int) bool { return now-b.invited[i].at < checkAfter })
+	due := slices.Clone(b.invited[:n])
+	b.invited = slices.Delete(b.invited, 0, n)
+	b.mu.Unlock()
+	for _, i := range due {
+		unheard := i.session.invitedAt.CompareAndSwap(int64(i.at), 0)
+		if standby := i.session.standbyAt.Load(); unheard && standby != 0 {
+			visit(i.session.conn.caller().id, domain.ServerID(standby))
+		}
+	}
+}
+
+// Check asks a terminal that stands by here to ping its stream at another server.
+func (d *Door) Check(terminal domain.TerminalID, at domain.ServerID) {
+	c := d.caller(terminal)
+	if c == nil {
+		return
+	}
+	for _, s := range c.allSessions() {
+		d.standbys.mu.Lock()
+		_, standsBy := d.standbys.waiting[at][s]
+		d.standbys.mu.Unlock()
+		if standsBy {
+			d.counts.checks.Add(1)
+			s.out.post(func(m *mail) { m.check = true })
+		}
+	}
 }
 
 func (d *Door) filesOver(share float64) bool {
@@ -33,6 +90,8 @@ func (d *Door) filesOver(share float64) bool {
 
 func (d *Door) checkStandby(hello *pb.Hello) *domain.Problem {
 	switch server := hello.StandbyFor; {
+	case hello.StandbyAt == uint32(d.Server) || hello.StandbyAt > uint32(d.Topology.Servers()):
+		return domain.Refuse(domain.Malformed, "the standby cannot be at server %d: name another server of the cluster", hello.StandbyAt)
 	case server == 0:
 	case hello.Listen || server == uint32(d.Server) || server > uint32(d.Topology.Servers()):
 		return domain.Refuse(domain.Malformed, "cannot stand by for server %d: name another server of the cluster, and do not listen yet", server)

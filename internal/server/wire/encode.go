@@ -55,11 +55,12 @@ func (e *Encoder) Invitation(i *domain.Invitation) { e.invitation(3, i) }
 func (e *Encoder) Outcome(p *domain.Payment) { e.payment(4, p) }
 
 // Signals sets the batch's flags and time, and its window unless that is zero.
-func (e *Encoder) Signals(leave, takeOver bool, window uint32, now domain.IDTime) {
+func (e *Encoder) Signals(leave, takeOver, check bool, window uint32, now domain.IDTime) {
 	e.flag(5, leave)
 	e.flag(6, takeOver)
 	e.uint(7, uint64(window))
 	e.uint(8, uint64(now))
+	e.flag(9, check)
 }
 
 func (e *Encoder) problem(field byte, p *domain.Problem) {

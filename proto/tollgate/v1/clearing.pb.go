@@ -2361,9 +2361,12 @@ type Hello struct {
 	// several streams, the newest at each server gets them, at up to three servers.
 	Listen bool `protobuf:"varint,1,opt,name=listen,proto3" json:"listen,omitempty"`
 	// Instead of listening: keep this stream in reserve for the one that listens at
-	// this server, which is one of Welcome.standbys there. A later hello with
-	// listen makes it the listener, and gets no reply.
-	StandbyFor    uint32 `protobuf:"varint,2,opt,name=standby_for,json=standbyFor,proto3" json:"standby_for,omitempty"`
+	// this server, which is one of Welcome.standbys there. A later hello changes
+	// the stream from the one to the other, and gets no reply.
+	StandbyFor uint32 `protobuf:"varint,2,opt,name=standby_for,json=standbyFor,proto3" json:"standby_for,omitempty"`
+	// With listen: the server that has this terminal's standby. If the terminal then
+	// sends nothing for 200 ms after an invitation, that server sends it a check.
+	StandbyAt     uint32 `protobuf:"varint,3,opt,name=standby_at,json=standbyAt,proto3" json:"standby_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2408,6 +2411,13 @@ func (x *Hello) GetListen() bool {
 func (x *Hello) GetStandbyFor() uint32 {
 	if x != nil {
 		return x.StandbyFor
+	}
+	return 0
+}
+
+func (x *Hello) GetStandbyAt() uint32 {
+	if x != nil {
+		return x.StandbyAt
 	}
 	return 0
 }
@@ -2885,7 +2895,7 @@ type ServerBatch struct {
 	// The server is stopping or draining. It answers what it has taken; send new
 	// requests elsewhere.
 	Leave bool `protobuf:"varint,5,opt,name=leave,proto3" json:"leave,omitempty"`
-	// To a standby, once: the server that it stands by for has fallen silent.
+	// To a standby, once for each hello: the server that it stands by for has fallen silent.
 	// Listen here, and send here whatever that server has not answered.
 	TakeOver bool `protobuf:"varint,6,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
 	// Unless zero: from now on, keep at most this many new calls unanswered on this
@@ -2894,7 +2904,9 @@ type ServerBatch struct {
 	Window uint32 `protobuf:"varint,7,opt,name=window,proto3" json:"window,omitempty"`
 	// The cluster's time, for the ids of new payments. It counts milliseconds.
 	// Count on from the last that came, by a monotonic clock.
-	Time          uint64 `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`
+	Time uint64 `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`
+	// To a standby: an invitation may not have got through on the listening stream. Ping it.
+	Check         bool `protobuf:"varint,9,opt,name=check,proto3" json:"check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2983,6 +2995,13 @@ func (x *ServerBatch) GetTime() uint64 {
 		return x.Time
 	}
 	return 0
+}
+
+func (x *ServerBatch) GetCheck() bool {
+	if x != nil {
+		return x.Check
+	}
+	return false
 }
 
 type Welcome struct {
@@ -3562,11 +3581,13 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"i\n" +
 	"\vClientBatch\x12(\n" +
 	"\x05hello\x18\x01 \x01(\v2\x12.tollgate.v1.HelloR\x05hello\x120\n" +
-	"\brequests\x18\x02 \x03(\v2\x14.tollgate.v1.RequestR\brequests\"@\n" +
+	"\brequests\x18\x02 \x03(\v2\x14.tollgate.v1.RequestR\brequests\"_\n" +
 	"\x05Hello\x12\x16\n" +
 	"\x06listen\x18\x01 \x01(\bR\x06listen\x12\x1f\n" +
 	"\vstandby_for\x18\x02 \x01(\rR\n" +
-	"standbyFor\"\x8a\f\n" +
+	"standbyFor\x12\x1d\n" +
+	"\n" +
+	"standby_at\x18\x03 \x01(\rR\tstandbyAt\"\x8a\f\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x03pay\x18\x02 \x01(\v2\x17.tollgate.v1.PayRequestH\x00R\x03pay\x12.\n" +
@@ -3598,7 +3619,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\fset_controls\x18\x1e \x01(\v2\x1f.tollgate.v1.SetControlsRequestH\x00R\vsetControls\x12M\n" +
 	"\x0fget_confinement\x18\x1f \x01(\v2\".tollgate.v1.GetConfinementRequestH\x00R\x0egetConfinement\x12M\n" +
 	"\x0fset_confinement\x18  \x01(\v2\".tollgate.v1.SetConfinementRequestH\x00R\x0esetConfinementB\x06\n" +
-	"\x04body\"\xbe\x02\n" +
+	"\x04body\"\xd4\x02\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
 	"\tresponses\x18\x02 \x03(\v2\x15.tollgate.v1.ResponseR\tresponses\x129\n" +
@@ -3607,7 +3628,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x05leave\x18\x05 \x01(\bR\x05leave\x12\x1b\n" +
 	"\ttake_over\x18\x06 \x01(\bR\btakeOver\x12\x16\n" +
 	"\x06window\x18\a \x01(\rR\x06window\x12\x12\n" +
-	"\x04time\x18\b \x01(\x04R\x04time\"\x9a\x01\n" +
+	"\x04time\x18\b \x01(\x04R\x04time\x12\x14\n" +
+	"\x05check\x18\t \x01(\bR\x05check\"\x9a\x01\n" +
 	"\aWelcome\x12'\n" +
 	"\x03you\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\x03you\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +

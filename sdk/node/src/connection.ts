@@ -91,7 +91,7 @@ export class Connection {
     this.#socket.on("close", () => this.#end(this.#explain("the server closed the connection")));
   }
 
-  hello(hello: { listen: boolean; standbyFor?: number }): void {
+  hello(hello: { listen: boolean; standbyFor?: number; standbyAt?: number }): void {
     this.#post(toBinary(ClientBatchSchema, create(ClientBatchSchema, { hello })));
   }
 

@@ -65,7 +65,7 @@ export class Session {
       send: (s, tag, call) => this.#send(s, tag, call as Job),
       done: (call) => (call as Job).finish(),
       ping: (s) => this.#connections.get(s)!.ping(),
-      listen: (s) => this.#connections.get(s)!.hello({ listen: true }),
+      hello: (s) => this.#connections.get(s)!.hello(s.hello(!!invited)),
       keepAlive: (s, times) => this.#connections.get(s)!.keepAlive(times),
       close: (s) => this.#disconnect(s),
       wake: (at) => this.#wake(at),
@@ -151,7 +151,7 @@ export class Session {
     const received = (batch: ServerBatch) => this.#receive(s, batch);
     const ended = (why: Problem) => (s.welcome ? this.#core.broken(performance.now(), s) : this.#failed(s, why));
     const connection = new Connection(s.address, this.#currentCredentials(), this.#met, received, ended);
-    connection.hello({ listen: !!this.invited && !s.standbyFor, standbyFor: s.standbyFor });
+    connection.hello(s.hello(!!this.invited));
     this.#connections.set(s, connection);
     this.#openingLimits.set(s, setTimeout(() => this.#failed(s, unavailable(`${s.address} did not answer in time`), true), limit));
   }
@@ -179,7 +179,7 @@ export class Session {
 
   #receive(s: Stream, batch: ServerBatch): void {
     const now = performance.now();
-    if (s.welcome) this.#core.heard(now, s, batch);
+    if (s.welcome) this.#core.heard(now, s, { ...batch, invited: batch.invitations.length > 0 });
     else if (!batch.welcome || batch.leave) return this.#failed(s, unavailable(`${s.address} is stopping or draining`));
     else {
       this.#endOpening(s);

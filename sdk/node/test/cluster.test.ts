@@ -1,8 +1,8 @@
 // These tests need a cluster. node_test.go starts one, and says where it is.
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
+import { execFile, execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { request } from "node:https";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -53,12 +53,19 @@ function watchRequests(t: TestContext) {
 }
 
 /** Freezes the client's server until the test ends, or the result is called. */
-function freezeServerOf(t: TestContext, client: Client): () => void {
+async function freezeServerOf(t: TestContext, client: Client): Promise<() => void> {
   const pid = cluster.pids[client.server - 1];
   process.kill(pid, "SIGSTOP");
   const thaw = () => void process.kill(pid, "SIGCONT");
   t.after(thaw);
+  // The signal takes effect a moment later, and on a busy machine a whole payment fits in that moment.
+  while (!isStopped(pid)) await sleep(1, undefined, { signal: t.signal });
   return thaw;
+}
+
+function isStopped(pid: number): boolean {
+  if (process.platform !== "linux") return execFileSync("ps", ["-o", "stat=", "-p", String(pid)], { encoding: "utf8" }).trim().startsWith("T");
+  return readdirSync(`/proc/${pid}/task`).every((thread) => readFileSync(`/proc/${pid}/task/${thread}/stat`, "utf8").includes(") T "));
 }
 
 const standbysAt = (address: string) => metricAt(address, "standbys");
@@ -414,7 +421,7 @@ test("an id that is too old before it arrives is aborted for good", { timeout: 6
 
 test("a frozen server is left for one that the client was never given", async (t) => {
   const client = await connect(t, "1.1", { servers: [cluster.servers[0]] });
-  freezeServerOf(t, client);
+  await freezeServerOf(t, client);
   assert.equal((await client.pay(client.newId(ownPayment), ownPayment)).state, State.COMMITTED);
   assert.notEqual(client.server, 1);
 });
@@ -424,7 +431,7 @@ test("an idle voter whose server is frozen is invited at its standby, and gets a
   const standby = await awaitStandby(t);
   const shop = await connect(t, "2.1", { servers: [cluster.servers[standby - 1]] });
   t.mock.method(Math, "random", () => 0); // the shortest pause before the next standby
-  const thaw = freezeServerOf(t, voter);
+  const thaw = await freezeServerOf(t, voter);
 
   // A voter with a standby never pings, so only the standby can tell it to move.
   const terms = { legs: [{ ...ownPayment.legs[0], signer: voter.self }, ownPayment.legs[1]], voteTimeoutMs: 5000 };

@@ -72,7 +72,7 @@ class Player implements Effects {
       case "failed":
         return core.failed(now, stream, problemOf(o), "timed_out" in o);
       case "heard":
-        return core.heard(now, stream, { window, leave: "leave" in o, takeOver: "take_over" in o });
+        return core.heard(now, stream, { window, leave: "leave" in o, takeOver: "take_over" in o, check: "check" in o, invited: "invited" in o });
       case "broken":
         return core.broken(now, stream);
       case "call":
@@ -137,7 +137,7 @@ class Player implements Effects {
 
   lost = (s: Stream, call: Call) => this.#say(`lost ${this.#names.get(call)} ${s.address}`);
   ping = (s: Stream) => this.#say(`ping ${s.address}`);
-  listen = (s: Stream) => this.#say(`listen ${s.address}`);
+  hello = (s: Stream) => this.#say(`hello ${s.address} ${s.standbyFor ? `standby_for=${s.standbyFor}` : s.standbyAt ? `listen standby_at=${s.standbyAt}` : "listen"}`);
   keepAlive = (s: Stream, times: number) => this.#say(`keepalive ${s.address} times=${times}`);
   close = (s: Stream) => this.#say(`close ${s.address}`);
 

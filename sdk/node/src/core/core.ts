@@ -18,8 +18,8 @@ export interface Effects {
   done(call: Call): void;
   /** Sends an empty batch. */
   ping(s: Stream): void;
-  /** Sends a second hello, which makes a standby the listener. */
-  listen(s: Stream): void;
+  /** Sends the stream's hello again, because its role has changed. */
+  hello(s: Stream): void;
   /** Puts a stream's TCP keepalives this many times further apart than at first. */
   keepAlive(s: Stream, times: number): void;
   /** Ends a stream, or the attempt to open it. Later events about it are ignored. */
@@ -50,6 +50,9 @@ export interface Batch {
   time?: bigint;
   leave?: boolean;
   takeOver?: boolean;
+  check?: boolean;
+  /** It has an invitation. */
+  invited?: boolean;
 }
 
 /** A search tries one server at a time until one welcomes the client. */
@@ -70,6 +73,7 @@ const maxPause = 500;
 const usualPatience = 1000;
 
 // A server that owes an answer is pinged after some steps of silence, and left after some more.
+// With a standby, a wrong guess costs little. So the first two steps are half as long, and the second pings the standby.
 const step = 100;
 const stepsToPing = 3;
 const stepsToLeave = 7;
@@ -93,9 +97,11 @@ const maxIdlePause = 2000;
 const [firstLimit, queuedLimit, maxLimit] = [1000, 3000, 16_000];
 
 // The first standby is opened at once. Any other comes between these times after a loss, which may have hit a third of all terminals.
-const [standbyFrom, standbyUntil] = [10_000, 60_000];
+const [standbyFrom, standbyUntil] = [5000, 30_000];
+// A swap sends every open call again, so the clients of two overloaded doors must not swap to and fro as fast as they can ping.
+const swapEvery = 3000;
 // While there is a standby, keepalives are this many times further apart.
-const [calmMain, calmStandby] = [2, 12];
+const [calmMain, calmStandby] = [2, 6];
 
 // A client tries to go home between these times after it moved, and after each failure. By then the rush is over, and it causes no other.
 const [homeFrom, homeUntil] = [90_000, 150_000];
@@ -117,6 +123,8 @@ export class Core {
   // Invariant: a standby exists or is planned only beside a main stream, and stands by for that one.
   #standby?: Stream;
   #standbyAt = Infinity;
+  #standbyFailed = false; // the last one never opened
+  #maySwapAt = 0; // when a slow main stream may next be left for the standby
 
   #home = 0; // the first server that it used
   #shards = 0; // the most leaders that any welcome has named
@@ -149,6 +157,7 @@ export class Core {
     if (now >= this.#wakeAt) this.#wakeAt = Infinity;
     for (const s of [...this.#retired]) this.#watch(now, s);
     if (this.#main) this.#watch(now, this.#main);
+    if (this.#standby) this.#watch(now, this.#standby);
     this.#release(now);
     while (this.#timers.first && this.#timers.first.due <= now) this.#attempt(now, this.#timers.first);
     if (this.#search && this.#search.at <= now) this.#tryServer(this.#nextAddress());
@@ -174,6 +183,7 @@ export class Core {
     this.#release(now);
     let next = Math.min(this.#standbyAt, this.#returnAt, this.#search?.at ?? Infinity, this.#timers.first?.due ?? Infinity);
     if (this.#main) next = Math.min(next, this.#nextLook(this.#main));
+    if (this.#standby) next = Math.min(next, this.#nextLook(this.#standby));
     for (const s of this.#retired) next = Math.min(next, this.#nextLook(s));
     if (next >= this.#wakeAt) return;
     this.#wakeAt = next;
@@ -358,11 +368,13 @@ export class Core {
     }
   }
 
-  // Rule 3: ping a server that owes an answer, and leave it if it stays silent.
+  // Rule 3: ping a server that owes an answer, and leave it if it stays silent or the standby answers first.
 
   /** When a stream next needs watching. */
   #nextLook(s: Stream): number {
-    if (s.owes) return s.steps > 0 ? s.lookedAt + step : s.quietSince + stepsToPing * step;
+    if (s === this.#standby) return s.steps > 0 ? s.lookedAt + idleStep : Infinity;
+    const each = s === this.#main && this.#standby?.welcome && s.steps < 2 ? step / 2 : step;
+    if (s.owes) return s.steps > 0 ? s.lookedAt + each : s.quietSince + stepsToPing * each;
     if (this.#standby?.welcome) return Infinity; // its server will say if this one falls silent
     if (!this.#standby && this.#standbyAt === Infinity && s.following.size === 0) return Infinity;
     return s.steps > 0 ? s.lookedAt + idleStep : s.quietSince + s.idleAfter;
@@ -380,20 +392,33 @@ export class Core {
     if (s.steps === 0) this.out.ping(s);
     s.steps++;
     s.lookedAt = now;
+    if (s === this.#main && s.steps === 2 && this.#standby?.welcome && this.#standby.steps === 0) this.#ping(now, this.#standby);
+  }
+
+  /** Starts to watch a stream that was not suspected. */
+  #ping(now: number, s: Stream): void {
+    this.out.ping(s);
+    s.unproven = true;
+    s.steps = 1;
+    s.lookedAt = now;
   }
 
   // Rule 4: move when told to, or when a server says only its own "unavailable".
 
   /** Takes each batch after a stream's first, even an empty one. */
-  heard(now: number, s: Stream, { window, time, leave, takeOver }: Batch): void {
+  heard(now: number, s: Stream, { window, time, leave, takeOver, check, invited }: Batch): void {
+    const asked = s.steps > 0;
     s.heard(now);
     if (time) this.#idClock = { time, at: now };
     if (window) s.window = window;
     if (s === this.#standby && leave) this.#closeStream(now, s);
-    else if (s === this.#standby && takeOver) this.#closeStream(now, this.#main!);
+    else if (s === this.#standby && (takeOver || (asked && this.#main!.steps > 1 && now >= this.#maySwapAt))) this.#swap(now, this.#main!, s);
+    else if (s === this.#standby && check && this.#main!.steps === 0) this.#ping(now, this.#main!);
     else if (s === this.#main && leave) {
       this.#retire(now, s);
       this.#closeIfDrained(now, s);
+    } else if (s === this.#main && invited && this.#standby?.welcome) {
+      s.unproven = true; // so that it is pinged if the vote takes long, and knows that the invitation came
     }
     this.#settle(now);
   }
@@ -434,7 +459,7 @@ export class Core {
   }
 
   #closeIfDrained(now: number, s: Stream): void {
-    if (s !== this.#main && s.open.size === 0) this.#closeStream(now, s);
+    if (s !== this.#main && s !== this.#standby && s.open.size === 0) this.#closeStream(now, s);
   }
 
   #closeStream(now: number, s: Stream): void {
@@ -518,18 +543,18 @@ export class Core {
       return this.#tryServer(this.#pick(followers));
     }
     this.#search = undefined;
-    this.#use(now, s, !this.#used);
+    const first = !this.#used;
+    this.#use(now, s);
+    this.#planStandby(now, first);
   }
 
-  /** Makes s the main stream. It is calm unless a fault has forced the move, which others may be making too. */
-  #use(now: number, s: Stream, calm: boolean): void {
+  #use(now: number, s: Stream): void {
     this.#used = true;
     this.#main = s;
     this.#tried = s.address;
     this.welcome = s.welcome;
     s.quietSince = now;
     s.idleAfter = this.#between(idleFrom, idleUntil);
-    this.#planStandby(now, calm);
     this.#planReturn(now);
   }
 
@@ -578,7 +603,8 @@ export class Core {
     this.#dropStandby();
     this.#retire(now, old);
     this.#search = undefined;
-    this.#use(now, s, true);
+    this.#use(now, s);
+    this.#planStandby(now, true);
     this.#closeIfDrained(now, old);
   }
 
@@ -592,33 +618,62 @@ export class Core {
     this.#returnAt = Infinity;
   }
 
-  // A standby is an idle stream to another site, whose server says when the one in use has fallen silent.
+  // A standby is an idle stream to another site. It takes over when its server says that the one in use has fallen silent,
+  // or when it answers a ping sooner. Most faults last a second, so the two change places and neither is closed.
 
-  #planStandby(now: number, first: boolean): void {
+  /** It is calm unless a fault has forced a move, which others may be making too. */
+  #planStandby(now: number, calm: boolean): void {
     if (!this.settings.standby || this.#otherSites().length === 0) return;
-    if (first) this.#connectStandby();
+    if (calm) this.#connectStandby();
     else this.#standbyAt = now + this.#between(standbyFrom, standbyUntil);
   }
 
   #connectStandby(): void {
     this.#standbyAt = Infinity;
-    this.#standby = new Stream(this.#pick(this.#otherSites()), this.welcome!.server);
+    const { server, standbys, leaders } = this.welcome!;
+    const followers = this.#addresses((other) => standbys.includes(other) && !leaders.includes(other)); // leaders have enough to do
+    this.#standby = new Stream(this.#pick(followers.length > 0 && !this.#standbyFailed ? followers : this.#otherSites()), server);
     this.out.connect(this.#standby, maxLimit);
   }
 
   #openedStandby(now: number, s: Stream): void {
     if (!s.welcome!.standbys.includes(this.welcome!.server)) return this.#closeStream(now, s); // it does not watch that server
     this.#main!.expect(now);
-    this.out.keepAlive(this.#main!, calmMain);
-    this.out.keepAlive(s, calmStandby);
+    this.#pair(this.#main!, s);
+  }
+
+  /** Tells the main stream's server where the standby is. */
+  #pair(main: Stream, standby: Stream): void {
+    main.standbyFor = 0;
+    main.standbyAt = standby.welcome!.server;
+    this.out.hello(main);
+    this.out.keepAlive(main, calmMain);
+    this.out.keepAlive(standby, calmStandby);
+  }
+
+  /** Makes the standby the main stream, and the main stream the standby, which is closed unless it speaks soon. */
+  #swap(now: number, old: Stream, s: Stream): void {
+    this.#dropReturn();
+    this.#standby = old;
+    this.#use(now, s);
+    this.#maySwapAt = now + swapEvery;
+    this.#pair(s, old);
+    old.standbyFor = s.welcome!.server;
+    old.standbyAt = 0;
+    this.out.hello(old);
+    this.#ping(now, old);
+    for (const tag of old.following.keys()) this.#askAgain(now, old.take(tag)!);
+    for (const tag of old.open.keys()) this.#lose(now, old, tag);
   }
 
   /** Watches the new main stream until it speaks, since its server may have died unnoticed. */
   #promoteStandby(now: number, s: Stream): void {
     this.#standby = undefined;
-    this.#use(now, s, false);
+    this.#use(now, s);
+    this.#planStandby(now, false);
     s.unproven = true;
-    this.out.listen(s);
+    s.standbyFor = 0;
+    this.out.hello(s);
     this.out.keepAlive(s, 1);
   }
 
@@ -627,6 +682,7 @@ export class Core {
       this.out.keepAlive(this.#main!, 1);
       this.#main!.expect(now); // or all who lost their standbys together would ping together
     }
+    this.#standbyFailed = !s.welcome;
     this.#standby = undefined;
     this.#planStandby(now, false);
   }

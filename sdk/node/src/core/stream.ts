@@ -20,7 +20,7 @@ export class Stream {
   quietSince = 0;
   /** How long it may be silent while it owes nothing. */
   idleAfter = 0;
-  /** It was a standby, and has said nothing since. */
+  /** It must speak, though it has no call to answer. */
   unproven = false;
   /**
    * The looks at a ping that is unanswered, with the one that sent it. Each look is one step, however late it
@@ -36,12 +36,18 @@ export class Stream {
 
   constructor(
     readonly address: string,
-    /** The server that its hello names, or 0. */
-    readonly standbyFor = 0,
+    /** The servers that its hello names, or 0. */
+    public standbyFor = 0,
+    public standbyAt = 0,
   ) {}
 
   get owes(): boolean {
     return this.open.size > 0 || this.unproven;
+  }
+
+  /** What to say of its role, for a client that listens or not. */
+  hello(listens: boolean): { listen: boolean; standbyFor: number; standbyAt: number } {
+    return { listen: listens && !this.standbyFor, standbyFor: this.standbyFor, standbyAt: this.standbyAt };
   }
 
   hasRoom(call: Call): boolean {
