@@ -33,9 +33,8 @@ func (f *fake) streamCount(want int) {
 
 func TestAStandbyTakesOverAtOnceAndIsReplacedMuchLater(t *testing.T) {
 	for name, lose := range map[string]func(main, standby *stream){
-		"told to": func(_, standby *stream) { standby.send(&pb.ServerBatch{TakeOver: true}) },
-		"crash":   func(main, _ *stream) { main.crash() },
-		"leave":   func(main, _ *stream) { main.send(&pb.ServerBatch{Leave: true}) },
+		"crash": func(main, _ *stream) { main.crash() },
+		"leave": func(main, _ *stream) { main.send(&pb.ServerBatch{Leave: true}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			withFake(t, func(f *fake) {
@@ -52,6 +51,20 @@ func TestAStandbyTakesOverAtOnceAndIsReplacedMuchLater(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStandbyThatIsToldToTakeOverChangesPlacesWithTheMainStream(t *testing.T) {
+	withFake(t, func(f *fake) {
+		c, main, standby := f.dialWithStandby()
+		standby.send(&pb.ServerBatch{TakeOver: true})
+		f.with(func() {
+			f.equal(standby.hellos[1:], []*pb.Hello{{Listen: true, StandbyAt: main.server}})
+			f.equal(main.hellos[1:], []*pb.Hello{{Listen: true, StandbyAt: standby.server}, {StandbyFor: standby.server}})
+		})
+		f.equal(c.Server(), standby.server)
+		time.Sleep(29 * time.Second)
+		f.streamCount(2)
+	})
 }
 
 func TestACallThatAStandbyTakesOverIsNeverRefused(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 const (
 	// The first standby is opened at once. Any other comes between these times after
 	// a loss, which may have hit a third of all terminals together.
-	standbyFrom, standbyUntil = 5 * time.Second, 30 * time.Second
+	standbyFrom, standbyUntil = 10 * time.Second, 30 * time.Second
 	// A swap sends every open call again. Otherwise: two doors are overloaded; their clients
 	// swap to and fro as fast as they can ping; so the doors are overloaded.
 	swapEvery = 3 * time.Second

@@ -156,9 +156,14 @@ func TestAnIdleLineListensAtItsStandby(t *testing.T) {
 			greetings := make(chan greeting, 3)
 			l := dialGreeted(t, Config{Standby: true, Invited: func(Invitation) {}}, greetings, echo, echo)
 			l.AwaitStandby(t.Context())
-			main, standby := <-greetings, <-greetings
-			if main.server == 2 { // each server reports by itself
-				main, standby = standby, main
+			at := map[uint32]greeting{} // each server reports by itself
+			for range 3 {
+				g := <-greetings
+				at[uint32(g.server)] = g
+			}
+			main, standby := at[1], at[2]
+			if main.StandbyAt != 2 {
+				t.Fatalf("the main stream last said %v", main.Hello)
 			}
 			if standby.StandbyFor != 1 || standby.Listen {
 				t.Fatalf("the standby said %v", standby.Hello)
@@ -168,10 +173,15 @@ func TestAnIdleLineListensAtItsStandby(t *testing.T) {
 			} else {
 				main.stream.Send(&pb.ServerBatch{Leave: true})
 			}
-			if next := <-greetings; !next.Listen || next.stream != standby.stream {
-				t.Fatalf("it said %v at server %d, and not on its standby", next.Hello, next.server)
+			for range map[bool]int{true: 2, false: 1}[told] {
+				next := <-greetings
+				if next.Listen != (next.stream == standby.stream) || !next.Listen && next.StandbyFor != 2 {
+					t.Fatalf("it said %v at server %d", next.Hello, next.server)
+				}
 			}
-			<-main.stream.Context().Done()
+			if !told {
+				<-main.stream.Context().Done()
+			}
 			if got := l.Do(put(7, nil)); got.GetValue().GetVersion() != 7 || l.Door() != 1 {
 				t.Errorf("got %v at door %d, want version 7 at door 1", got, l.Door())
 			}

@@ -28,10 +28,10 @@ type standbys struct {
 	mu      sync.Mutex
 	waiting map[domain.ServerID]map[*session]time.Duration // by the server that they stand by for, with when each is renewed
 	// invited are the listeners with a standby elsewhere that were invited in the last checkAfter, in order.
-	invited []invited
+	invited []invitedSession
 }
 
-type invited struct {
+type invitedSession struct {
 	session *session
 	at      time.Duration
 }
@@ -47,7 +47,7 @@ func (d *Door) noteInvited(s *session) {
 	defer d.standbys.mu.Unlock()
 	now := d.now()
 	s.invitedAt.Store(int64(now))
-	d.standbys.invited = append(d.standbys.invited, invited{s, now})
+	d.standbys.invited = append(d.standbys.invited, invitedSession{s, now})
 }
 
 // Unheard visits the terminals that have said nothing since an invitation, each once, with the server of its standby.

@@ -71,9 +71,51 @@ func TestAStandbyIsRenewedBeforeItsTicketExpires(t *testing.T) {
 	})
 }
 
+func TestAListenerCanBecomeAStandbyAndIsThenCheckedOnlyForItsServer(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		a := r.connect(alice, true)
+		a.Send(&pb.ClientBatch{Hello: &pb.Hello{StandbyFor: 2}})
+		a.ping()
+		r.door.Check(alice.Terminal, 3)
+		r.door.Check(bob.Terminal, 2)
+		r.door.Invite(alice.Terminal, invitation(paymentID(bob, 1)))
+		if got := a.ping(); got.Check || len(got.Invitations) > 0 || !r.backend.saw("arrive", "depart") {
+			t.Fatalf("it still listens, or was checked wrongly; it got %v", got)
+		}
+		r.door.Check(alice.Terminal, 2)
+		if !must(a.Recv()).Check {
+			t.Fatal("it was not told to check")
+		}
+	})
+}
+
+func TestOnlyATerminalThatSaysNothingAfterAnInvitationIsUnheard(t *testing.T) {
+	r := newRig(t)
+	var streams []stream
+	for _, who := range []identity.Identity{bob, alice} {
+		s := r.connect(who, true)
+		s.Send(&pb.ClientBatch{Hello: &pb.Hello{Listen: true, StandbyAt: 2}})
+		s.ping()
+		r.door.Invite(who.Terminal, invitation(paymentID(bob, 1)))
+		must(s.Recv())
+		streams = append(streams, s)
+	}
+	streams[0].ping()
+	r.eventually("alice is unheard", func() (found bool) {
+		r.door.Unheard(func(terminal domain.TerminalID, standby domain.ServerID) {
+			found = true
+			if terminal != alice.Terminal || standby != 2 {
+				t.Errorf("%v is unheard, with a standby at %d", terminal, standby)
+			}
+		})
+		return found
+	})
+}
+
 func TestAStandbyMustNameAnotherServer(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
-		for _, hello := range []*pb.Hello{{StandbyFor: 1}, {StandbyFor: 5}, {StandbyFor: 1<<16 + 2}, {StandbyFor: 2, Listen: true}} {
+		for _, hello := range []*pb.Hello{{StandbyFor: 1}, {StandbyFor: 5}, {StandbyFor: 1<<16 + 2}, {StandbyFor: 2, Listen: true},
+			{Listen: true, StandbyAt: 1}, {Listen: true, StandbyAt: 5}} {
 			s := r.open(alice)
 			s.Send(&pb.ClientBatch{Hello: hello})
 			wantRefusal(t, problemIn(s.end()), pb.Code_CODE_MALFORMED)

@@ -97,7 +97,7 @@ const maxIdlePause = 2000;
 const [firstLimit, queuedLimit, maxLimit] = [1000, 3000, 16_000];
 
 // The first standby is opened at once. Any other comes between these times after a loss, which may have hit a third of all terminals.
-const [standbyFrom, standbyUntil] = [5000, 30_000];
+const [standbyFrom, standbyUntil] = [10_000, 30_000];
 // A swap sends every open call again, so the clients of two overloaded doors must not swap to and fro as fast as they can ping.
 const swapEvery = 3000;
 // While there is a standby, keepalives are this many times further apart.
