@@ -78,7 +78,9 @@ func (c effects) Done(state *clientcore.Call) {
 
 func (c effects) Ping(s *clientcore.Stream) { connOf(s).post(nil) }
 
-func (c effects) Hello(s *clientcore.Stream) { connOf(s).post(encodeHello(s.Hello(c.cfg.listens()))) }
+func (c effects) Hello(s *clientcore.Stream) {
+	connOf(s).postHello(encodeHello(s.Hello(c.cfg.listens())))
+}
 
 func (c effects) KeepAlive(s *clientcore.Stream, times int) {
 	tcp, idle := connOf(s).tcp.Load(), c.cfg.keepAlive()

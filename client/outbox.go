@@ -45,8 +45,18 @@ func (c *Conn) post(encoded []byte) {
 	} else {
 		o.batches = append(o.batches, encodedBatch{encoded, 1})
 	}
-	if !o.writing {
-		o.writing = true
+	c.startWriting()
+}
+
+// postHello keeps a hello in a batch of its own. Otherwise it would merge with another, or swallow a ping.
+func (c *Conn) postHello(encoded []byte) {
+	c.outbox.batches = append(c.outbox.batches, encodedBatch{encoded, maxBatchRequests})
+	c.startWriting()
+}
+
+func (c *Conn) startWriting() {
+	if !c.outbox.writing {
+		c.outbox.writing = true
 		go c.write()
 	}
 }

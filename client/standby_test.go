@@ -62,7 +62,7 @@ func TestAStandbyThatIsToldToTakeOverChangesPlacesWithTheMainStream(t *testing.T
 			f.equal(main.hellos[1:], []*pb.Hello{{Listen: true, StandbyAt: standby.server}, {StandbyFor: standby.server}})
 		})
 		f.equal(c.Server(), standby.server)
-		time.Sleep(29 * time.Second)
+		time.Sleep(time.Minute)
 		f.streamCount(2)
 	})
 }

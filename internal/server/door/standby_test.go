@@ -101,7 +101,8 @@ func TestOnlyATerminalThatSaysNothingAfterAnInvitationIsUnheard(t *testing.T) {
 		streams = append(streams, s)
 	}
 	streams[0].ping()
-	r.eventually("alice is unheard", func() (found bool) {
+	found := false
+	r.eventually("alice is unheard", func() bool {
 		r.door.Unheard(func(terminal domain.TerminalID, standby domain.ServerID) {
 			found = true
 			if terminal != alice.Terminal || standby != 2 {

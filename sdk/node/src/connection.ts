@@ -93,6 +93,7 @@ export class Connection {
 
   hello(hello: { listen: boolean; standbyFor?: number; standbyAt?: number }): void {
     this.#post(toBinary(ClientBatchSchema, create(ClientBatchSchema, { hello })));
+    this.#flush(); // otherwise it would merge with the next hello, or swallow a ping
   }
 
   send(tag: number, request: Uint8Array): void {
