@@ -92,6 +92,8 @@ func (c *Client) lostStandby(now Time) {
 	if c.standby.welcome != nil {
 		c.out.KeepAlive(c.main, 1)
 		c.main.expect(now) // or all who lost their standbys together would ping together
+		c.main.StandbyAt = 0
+		c.out.Hello(c.main)
 	}
 	c.standbyFailed = c.standby.welcome == nil
 	c.standby = nil

@@ -48,7 +48,7 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 			Help: "Messages from this shard that other shards have yet to acknowledge."},
 		{Name: "log_stalled_ms", Value: stalled.Milliseconds(),
 			Help: "How long work has waited with no log entry applied, or 0 if that is not unusually long."},
-		{Name: "delay_us", Value: status.Delay.Microseconds(),
+		{Name: "delay_us", Value: n.Mesh.Fitness(n.Self).Delay().Microseconds(),
 			Help: "A round trip to this server's peers and a sync of its disk, with a memory of trouble. A leader hands over to a replica with under half of its own."},
 		{Name: "diverged", Value: diverged,
 			Help: "1 if this replica's checksum has differed from its leader's, so that one of them has applied the log wrongly."},

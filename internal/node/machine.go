@@ -17,6 +17,7 @@ func (n machine) Load(disk rows.HaltingDisk) {
 	n.cuts.drop(func(*cut) bool { return true })
 	n.mustApply("this replica's data", shard.VersionOf(disk))
 	n.Shard = shard.Load(n.Topology.ShardOfServer(n.Self), n.Topology, disk)
+	n.deposits = leader.NewDeposits(n.Shard, &n.Limits)
 	n.Mesh.Raise(n.Shard.Version)
 	n.Mesh.RaiseIDTime(n.Shard.Catalogue.IDClock)
 	n.History.Load()
@@ -52,6 +53,8 @@ func (n machine) Apply(data []byte) {
 	if n.leader != nil {
 		n.leader.Applied(results)
 		n.applied = true
+	} else {
+		n.deposits.Follow(entry, results, n.Clock.Now())
 	}
 }
 
@@ -92,7 +95,7 @@ func (n machine) Pending() int             { return n.Shard.Pending() }
 
 func (n machine) Lead(term uint64) {
 	n.leader = leader.New(leader.Config{Clock: n.Clock, OtherClocks: n.Replica.OtherClocks, Network: n.Mesh,
-		Newest: n.Release.Newest, Limits: n.Limits, Pace: n.Pace, Threads: n.Threads, Tally: &n.tally, Trace: n.Trace, Log: n.Log}, n.Shard, term)
+		Newest: n.Release.Newest, Limits: n.Limits, Pace: n.Pace, Threads: n.Threads, Tally: &n.tally, Deposits: n.deposits, Trace: n.Trace, Log: n.Log}, n.Shard, term)
 	n.Mesh.Lead(term)
 }
 

@@ -88,14 +88,15 @@ type Node struct {
 	cuts    cuts
 
 	// The replica's side.
-	Replica *replica.Replica
-	Shard   *shard.Shard
-	History *history.History
-	store   *store.Store
-	leader  *leader.Leader // nil unless it leads
-	tally   leader.Tally
-	stall   stallWatch
-	logged  loggedRevocations
+	Replica  *replica.Replica
+	Shard    *shard.Shard
+	History  *history.History
+	store    *store.Store
+	leader   *leader.Leader // nil unless it leads
+	tally    leader.Tally
+	deposits *leader.Deposits
+	stall    stallWatch
+	logged   loggedRevocations
 	// formerVersion is the one that the shard was last raised from, since this process started.
 	formerVersion version.Number
 	encoded       []byte
@@ -288,7 +289,8 @@ type network struct{ *Node }
 
 func (n network) Send(to domain.ServerID, m peer.Message) { n.Mesh.Send(to, m) }
 func (n network) Lateness(id domain.ServerID) int         { return n.Mesh.Lateness(id) }
-func (n network) Delay() time.Duration                    { return n.Mesh.Delay() }
+func (n network) Fitness(id domain.ServerID) peer.Fitness { return n.Mesh.Fitness(id) }
+func (n network) NoteSync(took time.Duration)             { n.Mesh.NoteSync(took) }
 func (n network) Hurry(to domain.ServerID)                { n.Mesh.Hurry(to) }
 
 func (n network) Flush() {

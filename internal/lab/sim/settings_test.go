@@ -89,3 +89,26 @@ func TestABudgetOutlastsRestartsAndLateCalls(t *testing.T) {
 	}
 	s.end()
 }
+
+func TestAnElectionRenewsNoBudget(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	abortedOf := func(tries int) (aborted int) {
+		for range tries {
+			pay := s.transfer(s.alice, s.account(0, 1), s.account(0, 2))
+			pay.Terms.Legs[0].Amount, pay.Terms.Legs[1].Amount = -1e15, 1e15
+			pay.Terms.Memo = make([]byte, 200)
+			if p, ok := s.once(s.alice, s.leaderOf(0), pay).(*domain.Payment); ok && p.State == domain.Aborted {
+				aborted++
+			}
+		}
+		return aborted
+	}
+	budget := domain.Budget{TerminalKeptBytes: 300, GatewayKeptBytes: 300}
+	s.expect("done", s.operator.await(&call.SetBudget{For: domain.BudgetScope(s.alice.id.Member()), Budget: budget}))
+	saved := abortedOf(40)
+	first, followers := s.cast(0)
+	s.handTo(first, followers[0])
+	if again := abortedOf(40); saved < 15 || saved > 25 || again > 5 {
+		t.Errorf("%d payments aborted under the first leader, and %d more under the next", saved, again)
+	}
+}

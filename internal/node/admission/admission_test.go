@@ -165,15 +165,15 @@ func TestDepositsLimitOnlyWhatIsNotRewarded(t *testing.T) {
 		"ten members":                     {true, members, 2000, never, defaults.Limits.Total.KeptBytes},
 		"a terminal that mostly commits":  {false, gateways[:1], 100, func(i int) bool { return i%5 != 0 }, 100_000},
 	} {
-		ledger := newLedger(defaults)
-		if got := spend(&ledger, test.gateway, test.callers, test.bytes, test.commits); got < test.want*95/100 || got > test.want*105/100 {
+		ledger := NewLedger(defaults)
+		if got := spend(ledger, test.gateway, test.callers, test.bytes, test.commits); got < test.want*95/100 || got > test.want*105/100 {
 			t.Errorf("%s: %d bytes a second, want %d", name, got, test.want)
 		}
 	}
 }
 
 func TestIdleCallersAreForgotten(t *testing.T) {
-	ledger := newLedger(defaults)
+	ledger := NewLedger(defaults)
 	for i := range uint32(100) {
 		ledger.Deposit(domain.Terminal(1, 1+i), false, 100, time.Duration(i)*savedFor)
 	}

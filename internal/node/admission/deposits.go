@@ -49,8 +49,9 @@ type account struct {
 	pardons uint32 // that it has had
 }
 
-func newLedger(budgets Budgets) Ledger {
-	return Ledger{budgets: budgets, byOwner: map[domain.MemberID]*account{}, newer: map[domain.TerminalID]*account{}}
+// NewLedger returns a ledger in which nothing has been spent.
+func NewLedger(budgets Budgets) *Ledger {
+	return &Ledger{budgets: budgets, byOwner: map[domain.MemberID]*account{}, newer: map[domain.TerminalID]*account{}}
 }
 
 // Deposit takes bytes from a caller and its member. If either is short, it takes nothing and says for how long.
@@ -67,6 +68,18 @@ func (l *Ledger) Deposit(caller domain.TerminalID, gateway bool, bytes int, now 
 		member.pay(bytes, memberRate, now)
 	}
 	return wait
+}
+
+// Record takes a deposit that another replica allowed while it led. It leaves no debt, since a log that is replayed seems to come all at once.
+func (l *Ledger) Record(caller domain.TerminalID, gateway bool, bytes int, now time.Duration) {
+	l.age(now)
+	own, member := l.accounts(caller)
+	own.gateway = gateway
+	ownRate, memberRate := l.rates(caller, gateway)
+	own.pay(bytes, ownRate, now)
+	member.pay(bytes, memberRate, now)
+	own.saved.Forgive(now, savedFor)
+	member.saved.Forgive(now, savedFor)
 }
 
 // Return gives a deposit back, because its call was refused through no fault of its caller's.

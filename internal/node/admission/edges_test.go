@@ -78,19 +78,19 @@ func spendAll(l *Ledger, caller domain.TerminalID, gateway bool, now time.Durati
 func TestEarningsCarryACallerThroughAnOutageButAreBounded(t *testing.T) {
 	caller := domain.Terminal(1, 1)
 	for gateway, rate := range map[bool]int{false: defaults.Budget.TerminalKeptBytes, true: defaults.Budget.GatewayKeptBytes} {
-		ledger := newLedger(defaults)
-		spendAll(&ledger, caller, gateway, 0) // so it is in debt, and has only what it earns
+		ledger := NewLedger(defaults)
+		spendAll(ledger, caller, gateway, 0) // so it is in debt, and has only what it earns
 		ledger.Reward(caller, 1000*rate)
-		if got := spendAll(&ledger, caller, gateway, 0); got != 320*rate {
+		if got := spendAll(ledger, caller, gateway, 0); got != 320*rate {
 			t.Errorf("it could deposit %d seconds' worth, want 320", got/rate)
 		}
 	}
 }
 
 func TestACallerThatAbortsOneInThreeIsLimited(t *testing.T) {
-	ledger := newLedger(defaults)
+	ledger := NewLedger(defaults)
 	attempts := 0
-	got := spend(&ledger, false, []domain.TerminalID{domain.Terminal(1, 1)}, 100, func(int) bool {
+	got := spend(ledger, false, []domain.TerminalID{domain.Terminal(1, 1)}, 100, func(int) bool {
 		attempts++
 		return attempts%3 != 0
 	})
@@ -100,11 +100,11 @@ func TestACallerThatAbortsOneInThreeIsLimited(t *testing.T) {
 }
 
 func TestMembersThatSpendLittleTakeNoShareOfTheTotal(t *testing.T) {
-	ledger := newLedger(defaults)
+	ledger := NewLedger(defaults)
 	for member := range domain.MemberID(100) {
 		ledger.Deposit(domain.Terminal(2+member, 1), false, 100, 0)
 	}
-	got := spend(&ledger, true, []domain.TerminalID{domain.Terminal(1, 1)}, 2000, func(int) bool { return false })
+	got := spend(ledger, true, []domain.TerminalID{domain.Terminal(1, 1)}, 2000, func(int) bool { return false })
 	if got < defaults.Budget.GatewayKeptBytes*95/100 {
 		t.Errorf("the one that spends was allowed %d bytes a second", got)
 	}

@@ -42,7 +42,7 @@ const (
 // take turns, by cost. In its turn a member's finishing calls go first, since they need no budget.
 // So however much one member sends, another's call waits for one turn of each that is waiting.
 type Queue[T any] struct {
-	Ledger
+	*Ledger
 
 	control fifo[queued[T]]
 	members map[domain.MemberID]*lanes[T] // only operators can add members
@@ -71,7 +71,7 @@ type lanes[T any] struct {
 
 // NewQueue returns an empty queue.
 func NewQueue[T any](budgets Budgets) *Queue[T] {
-	return &Queue[T]{Ledger: newLedger(budgets), members: map[domain.MemberID]*lanes[T]{}}
+	return &Queue[T]{Ledger: NewLedger(budgets), members: map[domain.MemberID]*lanes[T]{}}
 }
 
 // Len returns how many calls are queued.

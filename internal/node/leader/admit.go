@@ -12,12 +12,6 @@ import (
 
 // This file tells the queue what each call costs, and who pays.
 
-// budgets are those of the cluster file, unless operators have set others.
-type budgets struct{ *Leader }
-
-func (l budgets) Of(m domain.MemberID) domain.Budget { return l.shard.Budgets.Of(m, &l.Limits) }
-func (l budgets) Total() domain.TotalBudget          { return l.shard.Budgets.Total(&l.Limits) }
-
 // enqueue queues an ask for an entry, at its caller's expense.
 func (l *Leader) enqueue(a *ask, class call.Class) { l.enqueueFor(a.call.Caller.Member(), a, class) }
 
@@ -31,9 +25,9 @@ func (l *Leader) enqueueFor(member domain.MemberID, a *ask, class call.Class) {
 	}
 }
 
-// enqueueWithDeposit is enqueue for a call that may leave so many bytes on the disk.
-func (l *Leader) enqueueWithDeposit(a *ask, class call.Class, bytes int) {
-	if a.call.Class() != call.Control {
+// enqueueWithDeposit is enqueue for a call that may leave bytes on the disk.
+func (l *Leader) enqueueWithDeposit(a *ask, class call.Class) {
+	if bytes := depositFor(a.call); bytes > 0 {
 		wait := l.queue.Deposit(a.call.Caller, a.call.Gateway, bytes, l.Clock.Now())
 		if wait > 0 {
 			l.Tally.OverBudget++
@@ -64,21 +58,10 @@ func (l *Leader) turnAway(a *ask, problem *domain.Problem) {
 	l.reply(a, problem)
 }
 
-// settleDeposit gives back the deposit of a call that has been applied, if it is due now. A payment's is due when it commits.
 func (l *Leader) settleDeposit(a *ask, result shard.Result) {
-	problem, refused := result.Answer.(*domain.Problem)
-	_, proposal := a.call.Request.(*call.Pay)
-	switch {
-	case a.deposit == 0:
-	case refused && problem.Reason == domain.Unavailable:
-		l.queue.Return(a.call.Caller, int(a.deposit))
-	case result.Repeat && result.Payment.State != domain.Aborted: // or an aborted payment could fill the log for nothing
-		l.queue.Return(a.call.Caller, int(a.deposit))
-	case !refused && paysForGrowth(a.call.Request):
-		l.queue.Return(a.call.Caller, int(a.deposit)-result.Grew)
-		l.meter.Add(a.call.Caller, admission.KeptBytes, max(result.Grew, 0))
-	case !refused && !proposal:
-		l.meter.Add(a.call.Caller, admission.KeptBytes, int(a.deposit))
+	if a.deposit != 0 {
+		kept := settle(l.queue.Ledger, a.call, int(a.deposit), result)
+		l.meter.Add(a.call.Caller, admission.KeptBytes, kept)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
-	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 )
 
 // An ask is a call from a door, until it is answered.
@@ -67,20 +66,10 @@ func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 		l.enqueue(a, class)
 	case *call.Put:
 		l.receivePut(a, r)
-	case *call.DeclarePool:
-		l.enqueueWithDeposit(a, call.Other, lease.RowSize(r.Resource, 4*len(r.SharedWith)))
-	case *call.DeletePool:
-		l.enqueueWithDeposit(a, call.Other, rowBytes)
-	case *call.SetDelegates:
-		l.enqueueWithDeposit(a, call.Other, rowBytes+4*len(r.Delegates))
-	case *call.SetInviters:
-		l.enqueueWithDeposit(a, call.Other, rowBytes+4*len(r.Members))
-	case *call.SetConfinement: // its row, and its act
-		l.enqueueWithDeposit(a, call.Other, 2*(rowBytes+8*len(r.Accounts)))
 	case *call.Upgrade:
 		l.receiveUpgrade(a, r)
 	default:
-		l.enqueue(a, call.Other)
+		l.enqueueWithDeposit(a, call.Other)
 	}
 }
 

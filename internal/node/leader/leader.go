@@ -61,12 +61,13 @@ type Config struct {
 	Network     Network
 	Limits      domain.Limits
 	// Newest is the release's newest version, at which a new cluster starts.
-	Newest  version.Number
-	Pace    time.Duration // the least between entries, when busy
-	Threads int           // that the server has
-	Tally   *Tally
-	Trace   *trace.Recorder // may be nil
-	Log     *slog.Logger
+	Newest   version.Number
+	Pace     time.Duration // the least between entries, when busy
+	Threads  int           // that the server has
+	Tally    *Tally
+	Deposits *Deposits       // nil to start with full budgets
+	Trace    *trace.Recorder // may be nil
+	Log      *slog.Logger
 }
 
 // A Tally counts what a server has done while leading.
@@ -154,7 +155,10 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
 		claims: map[claim]bool{}, watched: map[domain.PaymentID][]domain.ServerID{}, onPayment: map[domain.PaymentID]*ask{},
 		onLease: map[lease.Key]*ask{}, onHolders: map[domain.Resource][]*ask{}, waiters: map[lease.Key]domain.LeaseTime{}}
-	l.queue = admission.NewQueue[*ask](budgets{l})
+	l.queue = admission.NewQueue[*ask](budgets{s, &l.Limits})
+	if cfg.Deposits != nil {
+		l.queue.Ledger = cfg.Deposits.ledger
+	}
 	l.meter = admission.NewMeter(cfg.Clock.Now())
 	l.next.entry = shard.Entry{NewLeader: true, Cut: s.Cut}
 	if s.Limits != cfg.Limits.Shard {

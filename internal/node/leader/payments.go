@@ -27,7 +27,7 @@ func (l *Leader) receivePay(a *ask, r *call.Pay) {
 			class = l.claim(a, true)
 		}
 	}
-	l.enqueueWithDeposit(a, class, paymentBytes(&r.Terms))
+	l.enqueueWithDeposit(a, class)
 }
 
 // crowded reports whether a payment's invitations cost much more than it does. Such a payment is Other work, which
@@ -38,7 +38,7 @@ func (l *Leader) receiveCancel(a *ask, r *call.Cancel) {
 	if p := l.shard.Coordinator.FindOpen(r.ID); p != nil {
 		l.enqueue(a, l.claim(a, !p.Final()))
 	} else {
-		l.enqueueWithDeposit(a, call.Other, rowBytes)
+		l.enqueueWithDeposit(a, call.Other)
 	}
 }
 

@@ -50,7 +50,7 @@ func (l *Leader) receivePut(a *ask, r *call.Put) {
 	if a.read {
 		l.enqueue(a, call.Other)
 	} else {
-		l.enqueueWithDeposit(a, call.Other, lease.RowSize(r.Resource, len(r.Data)))
+		l.enqueueWithDeposit(a, call.Other)
 	}
 }
 

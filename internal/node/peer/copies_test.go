@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -74,6 +75,26 @@ func TestALeaderTellsEveryoneOfADarkReplicaUnlessTheFaultMayBeItsOwn(t *testing.
 		}
 		if got := n.blamed(detector, 200*time.Millisecond); got != want {
 			t.Errorf("it blamed %s, want %s", got, want)
+		}
+	}
+}
+
+func TestOnlyADoorThatKeepsLosingPacketsIsWorse(t *testing.T) {
+	n := newNetwork(t)
+	for round := range 20 {
+		for from, mesh := range n.meshes {
+			for to := range n.meshes {
+				if to != from {
+					mesh.Send(to, &LinkQuery{})
+				}
+			}
+		}
+		n.isolate(round%2 == 0, 1)
+		n.run(200 * time.Millisecond)
+	}
+	for id, want := range map[domain.ServerID]string{1: "[]", 2: "[1]", 4: "[1]"} {
+		if got := fmt.Sprint(n.meshes[id].WorseDoors()); got != want {
+			t.Errorf("server %d finds %s worse, want %s", id, got, want)
 		}
 	}
 }

@@ -52,6 +52,7 @@ type Header struct {
 	Hears        bool          // packets from To have lately reached From directly
 	Time         domain.IDTime // the sender's id clock, or 0
 	ShortOfRoom  bool          // the sender's disk is nearly full
+	Fitness      Fitness
 }
 
 func (h *Header) Fields(c *codec.Coder) {
@@ -68,6 +69,7 @@ func (h *Header) Fields(c *codec.Coder) {
 	c.Bool(&h.Hears)
 	codec.Uint(c, &h.Time)
 	c.Bool(&h.ShortOfRoom)
+	h.Fitness.Fields(c)
 }
 
 // A Delivery is a packet's contents. Between two servers, messages arrive in
@@ -119,7 +121,7 @@ type Mesh struct {
 	paths   []path                   // by server - 1
 	leaders []atomic.Pointer[Leader] // by shard; Server is 0 once it has stepped down
 	credit  credit
-	delay   atomic.Int64
+	sync    atomic.Int64 // how long the disk takes, smoothed
 
 	// These belong to Tick. It has been called on time ever since awakeSince.
 	tickedAt, awakeSince time.Duration
@@ -136,6 +138,7 @@ type path struct {
 	newest       atomic.Uint32 // the version that its release last said it has
 	shortOfRoom  atomic.Bool   // as it last said
 	darkReplicas atomic.Uint32 // likewise
+	fitness      sharedFitness // likewise
 	lateness     atomic.Int32
 
 	pacing  sync.Mutex
@@ -170,6 +173,8 @@ func NewMesh(self domain.ServerID, boot uint32, topology *domain.Topology, clock
 		shard := (int(topology.ShardOfServer(self)) + i) % topology.Shards()
 		m.order = append(m.order, topology.Replicas(domain.ShardID(shard))...)
 	}
+	m.tickedAt = clock.Now()
+	m.path(self).fitness.store(Fitness{RoundTrip: untried})
 	m.greetAll()
 	return m
 }
@@ -180,7 +185,8 @@ func (m *Mesh) path(id domain.ServerID) *path { return &m.paths[id-1] }
 func (m *Mesh) header(to domain.ServerID, now time.Duration) []byte {
 	p, own := m.path(to), m.path(m.self)
 	h := Header{Version: p.body.Version, Newest: m.Release.Newest, From: m.self, To: to, Boot: m.boot, Number: p.sent,
-		Leads: m.leads.Load(), DarkReplicas: own.darkReplicas.Load(), Hears: counts(&p.heard, now), Time: m.idClock.read(now), ShortOfRoom: own.shortOfRoom.Load()}
+		Leads: m.leads.Load(), DarkReplicas: own.darkReplicas.Load(), Hears: counts(&p.heard, now), Time: m.idClock.read(now),
+		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self)}
 	p.receipt.take(&h, now)
 	p.head.Reset(p.head.Buffer()[:0])
 	h.Fields(&p.head)
@@ -234,6 +240,7 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	if h.From != m.self {
 		p.shortOfRoom.Store(h.ShortOfRoom)
 		p.darkReplicas.Store(h.DarkReplicas)
+		p.fitness.store(h.Fitness)
 	}
 	p.alive.Store(int64(now + silence))
 	d := Delivery{From: h.From, At: now, Lost: lost, NewLeader: m.noteLeader(h)}

@@ -33,8 +33,6 @@ type (
 	// Raft carries one of the library's messages between two incarnations.
 	Raft struct {
 		From, To uint64 // incarnation numbers, as the sender knows them
-		// Delay is how poor a leader the sender would make. A leader adds its fittest follower's.
-		Delay, FittestDelay time.Duration
 		// Willing says that the sender would take leadership if it were handed it.
 		Willing bool
 		Wall    domain.WallTime // the sender's clock
@@ -231,8 +229,6 @@ type (
 func (m *Raft) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.To)
-	codec.Int(c, &m.Delay)
-	codec.Int(c, &m.FittestDelay)
 	c.Bool(&m.Willing)
 	codec.Int(c, &m.Wall)
 	var body []byte

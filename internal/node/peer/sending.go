@@ -101,12 +101,12 @@ func (m *Mesh) Tick() {
 	if now-m.tickedAt > leastPatience {
 		m.awakeSince = now
 	}
-	m.tickedAt = now
 	m.delays = m.delays[:0]
 	for i := range m.paths {
 		m.tickPath(domain.ServerID(i+1), now)
 	}
-	m.delay.Store(int64(lowerMedian(m.delays)))
+	m.measureFitness(m.delays, now-m.tickedAt)
+	m.tickedAt = now
 	m.findDarkReplicas()
 	m.Flush()
 }

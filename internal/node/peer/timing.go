@@ -16,7 +16,7 @@ const (
 	leastPatience = 50 * time.Millisecond
 	// Dark is the Lateness of a server that has not answered by a second path either.
 	Dark = 2
-	// maxDelay bounds what one path counts for in Delay.
+	// maxDelay bounds what one path counts for in a server's Fitness.
 	maxDelay = time.Second
 )
 
@@ -95,19 +95,6 @@ func (t *timing) delay(now, awakeSince time.Duration) time.Duration {
 // Lateness says how many times over, at the last Tick, a server had used up the time that it has
 // to acknowledge messages. It is 0 if nothing is late, or nothing has been sent.
 func (m *Mesh) Lateness(id domain.ServerID) int { return int(m.path(id).lateness.Load()) }
-
-// Delay is the median round trip to the servers that this one works with. One other that is in trouble
-// does not raise it. It rises when this one goes dark, loses packets, or is short of processor time.
-func (m *Mesh) Delay() time.Duration { return time.Duration(m.delay.Load()) }
-
-// lowerMedian reorders delays. Of two paths it takes the better, since the other may be its far end's fault.
-func lowerMedian(delays []time.Duration) time.Duration {
-	if len(delays) == 0 {
-		return 0
-	}
-	slices.Sort(delays)
-	return delays[(len(delays)-1)/2]
-}
 
 // findDarkReplicas has a leader tell every server which of its replicas are dark. It hears from them more often than
 // any other does. If most are late, the fault is more likely its own.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -47,10 +48,13 @@ func (r *Replica) startElections() {
 func (r *Replica) place() int {
 	e, n := &r.elections, len(r.Replicas)
 	place := (r.rank(r.Self) - r.rank(e.lastLeader) + n - 1) % n
-	switch leader := r.others[e.lastLeader]; {
+	fitter := func(id domain.ServerID) bool {
+		return id != e.lastLeader && r.Network.Fitness(id).Fitter(r.Network.Fitness(r.Self))
+	}
+	switch {
 	case e.draining:
 		return place + n
-	case leader != nil && fitter(leader.fittestDelay, r.fitness.delay):
+	case slices.ContainsFunc(r.Replicas, fitter):
 		return n - 1
 	}
 	return place

@@ -83,8 +83,8 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 }
 
 func (r *Replica) betterSuccessor(id, than domain.ServerID) bool {
-	if a, b := r.others[id].delay, r.others[than].delay; fitter(a, b) || fitter(b, a) {
-		return a < b
+	if a, b := r.Network.Fitness(id), r.Network.Fitness(than); a.Fitter(b) || b.Fitter(a) {
+		return a.Fitter(b)
 	}
 	return r.progress(id).Match > r.progress(than).Match+maxInOneGo
 }
@@ -110,5 +110,25 @@ func (r *Replica) tickHandovers() {
 		_ = r.HandOver(0) // if none is willing now, the next tick looks again
 	default:
 		r.handOverIfUnfit()
+	}
+}
+
+// handOverIfUnfit gives way to a much fitter replica. A slow follower costs little, since
+// a majority need not include it. A slow leader slows every payment on its shard.
+func (r *Replica) handOverIfUnfit() {
+	to, own := r.Self, r.Network.Fitness(r.Self)
+	best := own
+	for _, id := range r.Replicas {
+		if f := r.Network.Fitness(id); f.Fitter(own) && f.Delay() < best.Delay() && r.mayTakeOver(id) {
+			to, best = id, f
+		}
+	}
+	if to == r.Self {
+		return
+	}
+	problem := r.HandOver(to)
+	if problem == nil {
+		r.Log.Warn("handing leadership over to a fitter replica", "to", to, "its_delay", best.Delay(),
+			"round_trip", own.RoundTrip.Round(100*time.Microsecond), "sync", own.Sync.Round(100*time.Microsecond))
 	}
 }

@@ -53,7 +53,8 @@ type Network interface {
 	Hurry(to domain.ServerID)
 	Flush()
 	Lateness(domain.ServerID) int
-	Delay() time.Duration
+	Fitness(domain.ServerID) peer.Fitness
+	NoteSync(took time.Duration)
 }
 
 // Config is what a replica needs.
@@ -92,7 +93,6 @@ type Replica struct {
 	elections elections
 	handovers handovers
 	readiness readiness
-	fitness   fitness
 	snapshots snapshots
 	saving    saving
 	others    map[domain.ServerID]*other
@@ -100,11 +100,10 @@ type Replica struct {
 
 // other is soft state about another replica.
 type other struct {
-	heardAt      time.Duration
-	wall         domain.WallTime // its clock at heardAt, or zero
-	delay        time.Duration   // see fitness
-	fittestDelay time.Duration   // among its followers, if it leads
-	willing      bool
+	heardAt time.Duration
+	wall    domain.WallTime // its clock at heardAt, or zero
+	delay   time.Duration   // see fitness
+	willing bool
 	// probed is set when it has answered a heartbeat, after which even an empty append matters.
 	probed bool
 	// copies is the index of the snapshot that it last asked anyone for, which counts until copiesUntil.
@@ -203,8 +202,6 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	}
 	o := r.others[from]
 	o.heardAt = r.Clock.Now()
-	o.delay = envelope.Delay
-	o.fittestDelay = envelope.FittestDelay
 	o.wall = envelope.Wall
 	r.noteWilling(from, envelope.Willing)
 	switch m.GetType() {
@@ -268,7 +265,6 @@ func (r *Replica) Work() time.Duration {
 	}
 	ticked := now >= r.elections.tickAt
 	if ticked {
-		r.measureFitness(now)
 		r.tickElections(now)
 		r.tickHandovers()
 		r.askForCommit(now)
@@ -344,7 +340,7 @@ func (r *Replica) sync(entries []*raftpb.Entry) {
 	began := r.Clock.Now()
 	r.Store.Log.Append(entries)
 	r.writeSyncMarker()
-	r.noteSync(r.Clock.Now() - began)
+	r.Network.NoteSync(r.Clock.Now() - began)
 }
 
 func (r *Replica) send(messages []*raftpb.Message) {
@@ -359,7 +355,7 @@ func (r *Replica) send(messages []*raftpb.Message) {
 			r.postponeCampaign()
 		}
 		r.Network.Send(to, &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to),
-			Delay: r.fitness.delay, FittestDelay: r.fitness.fittestDelay, Willing: r.willing(), Wall: r.Clock.Wall(), Message: m})
+			Willing: r.willing(), Wall: r.Clock.Wall(), Message: m})
 	}
 	for _, o := range r.others {
 		o.probed = false

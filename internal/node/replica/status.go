@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"log/slog"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -18,15 +17,12 @@ type Status struct {
 	Leader                  domain.ServerID
 	LastIndex, AppliedIndex uint64
 	Incarnation             uint64
-	// Delay is how poor a leader it would make.
-	Delay          time.Duration
-	HealthProblems []string
+	HealthProblems          []string
 }
 
 // Status returns the replica's account of itself.
 func (r *Replica) Status() Status {
 	s := Status{Role: "rejoining", Term: r.Store.Log.Head.Term, LastIndex: r.Store.Log.End().Index, AppliedIndex: r.applied.Index}
-	s.Delay = r.fitness.delay
 	s.Incarnation = r.incarnation().Number
 	if problem := r.waitingFor(); problem != "" {
 		s.HealthProblems = append(s.HealthProblems, problem)

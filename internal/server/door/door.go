@@ -187,15 +187,29 @@ func (d *Door) SayLeave() {
 	}
 }
 
-// SendAway is SayLeave for a door that is cut off. Its terminals may never hear,
-// so after a grace it closes the streams that it told. Otherwise it would come
-// back reporting thousands of terminals that have long since gone.
-func (d *Door) SendAway(grace time.Duration) {
+// SendAway is SayLeave for a door that is cut off. A terminal with two streams has swapped them already, and will want
+// this one as its standby if the fault is brief. So it is told only if the door is still cut off after a grace.
+func (d *Door) SendAway(grace time.Duration, stillCutOff func() bool) {
+	d.sendAway(grace, func(s *session) bool { return !s.paired.Load() })
+	time.AfterFunc(grace, func() {
+		if stillCutOff() {
+			d.sendAway(grace, func(s *session) bool { return s.paired.Load() })
+		}
+	})
+}
+
+// sendAway closes the streams that it told after a grace, since their terminals may never hear.
+// Otherwise the door would come back reporting thousands of terminals that have long since gone.
+func (d *Door) sendAway(grace time.Duration, chosen func(*session) bool) {
 	var told []*session
 	for _, c := range d.allCallers() {
-		told = append(told, c.allSessions()...)
+		for _, s := range c.allSessions() {
+			if chosen(s) {
+				s.out.post(func(m *mail) { m.leave = true })
+				told = append(told, s)
+			}
+		}
 	}
-	d.SayLeave()
 	time.AfterFunc(grace, func() {
 		for _, s := range told {
 			if slices.Contains(s.conn.caller().allSessions(), s) {

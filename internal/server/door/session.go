@@ -36,6 +36,7 @@ type session struct {
 	begun      bool
 	standbyFor domain.ServerID // or zero; only the reader uses it
 	standbyAt  atomic.Uint32   // the server that has its terminal's standby, or zero
+	paired     atomic.Bool     // it has a standby, or is one
 	invitedAt  atomic.Int64    // when it was first sent an invitation since it last spoke, or zero
 }
 
@@ -78,6 +79,7 @@ func (s *session) greet(hello *pb.Hello) *domain.Problem {
 		return p
 	}
 	s.standbyAt.Store(hello.StandbyAt)
+	s.paired.Store(hello.StandbyAt != 0 || hello.StandbyFor != 0)
 	if s.begun {
 		s.changeRole(hello)
 	} else {

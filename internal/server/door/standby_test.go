@@ -144,10 +144,23 @@ func TestStandbysGiveWayWhenFilesRunShort(t *testing.T) {
 	r.eventually("only listeners remain", func() bool { return r.metric("connections") == 18 })
 }
 
+func TestADoorSendsAStandbyAwayOnlyIfItStaysCutOff(t *testing.T) {
+	r := newRig(t)
+	standby := r.standBy(alice, 2)
+	asked := make(chan struct{})
+	r.door.SendAway(time.Millisecond, func() bool { close(asked); return false })
+	<-asked
+	if standby.ping().Leave {
+		t.Fatal("it was told to leave")
+	}
+	r.door.SendAway(time.Millisecond, func() bool { return true })
+	r.eventually("it is gone", func() bool { return r.metric("standbys") == 0 })
+}
+
 func TestADoorThatIsCutOffForgetsOnlyThoseItSentAway(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
 		deaf := r.connect(alice, true)
-		r.door.SendAway(100 * time.Millisecond)
+		r.door.SendAway(100*time.Millisecond, func() bool { return true })
 		newcomer := r.connect(bob, false)
 		deaf.end()
 		r.eventually("alice departs", func() bool { return r.backend.saw("arrive", "depart") })

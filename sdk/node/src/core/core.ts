@@ -681,6 +681,8 @@ export class Core {
     if (s.welcome) {
       this.out.keepAlive(this.#main!, 1);
       this.#main!.expect(now); // or all who lost their standbys together would ping together
+      this.#main!.standbyAt = 0;
+      this.out.hello(this.#main!);
     }
     this.#standbyFailed = !s.welcome;
     this.#standby = undefined;
