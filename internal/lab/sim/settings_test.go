@@ -96,7 +96,7 @@ func TestAnElectionRenewsNoBudget(t *testing.T) {
 		for range tries {
 			pay := s.transfer(s.alice, s.account(0, 1), s.account(0, 2))
 			pay.Terms.Legs[0].Amount, pay.Terms.Legs[1].Amount = -1e15, 1e15
-			pay.Terms.Memo = make([]byte, 200)
+			pay.Terms.Memo = string(make([]byte, 200))
 			if p, ok := s.once(s.alice, s.leaderOf(0), pay).(*domain.Payment); ok && p.State == domain.Aborted {
 				aborted++
 			}
