@@ -49,6 +49,8 @@ type Posting struct {
 	// These are from the payment's terms.
 	Reference string    `json:"reference,omitempty"`
 	Refunds   PaymentID `json:"refunds,omitzero"`
+	// Period is the period of settlement that the payment is in.
+	Period uint32 `json:"period,omitempty"`
 }
 
 // A Page is part of a statement or of the feed.
@@ -216,6 +218,7 @@ func postingFrom(p *pb.Posting) Posting {
 		Act:       p.Act,
 		Reference: p.Reference,
 		Refunds:   idFrom(p.Refunds),
+		Period:    p.Period,
 	}
 }
 

@@ -132,6 +132,8 @@ func (s *Shard) carryOut(c call.Call) Result {
 		return Result{Answer: &domain.Done{}}
 	case *call.Activate:
 		return answer(&domain.Done{}, s.activate(r.Generation))
+	case *call.ClosePeriod:
+		return answer(&domain.Done{}, s.closePeriod(r.Period))
 	case *call.CloseGap:
 		return answer(&domain.Done{}, s.closeGap())
 	case call.ServerAct, *call.Upgrade: // the leader has raised the entry's version

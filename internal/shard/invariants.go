@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // CheckInvariants reports what is wrong with the whole state, between two entries. The
@@ -11,6 +12,9 @@ import (
 func (s *Shard) CheckInvariants() error {
 	if len(s.local) > 0 {
 		return fmt.Errorf("%d messages to the shard itself are undelivered", len(s.local))
+	}
+	if own := s.closedBy[s.Self]; slices.Min(s.closedBy) != s.Ledger.LastSettled() || slices.Max(s.closedBy) != own || s.Ledger.OpenPeriod() != own+1 {
+		return fmt.Errorf("the shards have closed the periods %v, and here %d is settled and %d open", s.closedBy, s.Ledger.LastSettled(), s.Ledger.OpenPeriod())
 	}
 	return errors.Join(
 		s.Ledger.CheckInvariants(s.Participant.HeldLegs()),

@@ -28,6 +28,8 @@ func (s *Shard) Read(c call.Call) Result {
 		return Result{Answer: &call.InHistory{Through: s.Ledger.LastPosting(r.Account)}}
 	case *call.Feed:
 		return Result{Answer: &call.InHistory{Through: s.Ledger.Recent().Count}}
+	case *call.GetSettlement:
+		return Result{Answer: s.Ledger.Settlement(r.Period, r.Member, r.From)}
 	case *call.OpenAccounts:
 		return answer(&domain.Done{}, s.openAccounts(r))
 

@@ -144,6 +144,10 @@ func (s *story) request(caller domain.TerminalID, subject string) call.Request {
 	case "budget":
 		return &call.SetBudget{OnShard: call.OnShard{To: shardNamed(subject)}, For: domain.ParseBudgetScope(s.value("for")),
 			Budget: domain.Budget{Payments: number[int](s, "payments"), KeptBytes: number[int](s, "kept")}, Replaces: number[domain.Revision](s, "replaces")}
+	case "close-period":
+		return &call.ClosePeriod{OnShard: call.OnShard{To: shardNamed(subject)}, Period: number[domain.Period](s, "period")}
+	case "positions":
+		return &call.GetSettlement{OnShard: call.OnShard{To: shardNamed(subject)}, Period: number[domain.Period](s, "period"), Member: number[domain.MemberID](s, "member")}
 	case "survey":
 		return &call.Survey{OnShard: call.OnShard{To: shardNamed(subject)}}
 	case "acts":

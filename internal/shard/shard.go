@@ -96,6 +96,7 @@ type Shard struct {
 	belows   map[uint64]domain.IDTime // of the sealed segments that lateSegment has looked at
 
 	closings         closings
+	closedBy         closedBy
 	confinedBy       quota.Tally[domain.MemberID]
 	leaderHadApplied uint64 // how many entries, when it made the one that is being applied
 
@@ -132,6 +133,8 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 	s.loadSettings(disk)
 	s.loadConfinements(disk)
 	s.closings.load(s.dirty, topology.Shards())
+	s.closedBy = make(closedBy, topology.Shards())
+	s.dirty.Get(closedByKey, &s.closedBy)
 	s.Ledger = ledger.Load(s.dirty)
 	s.Ends = link.Load(s.dirty, topology.Shards())
 	s.Coordinator = commit.LoadCoordinator(&s.Env, s.dirty)
@@ -148,6 +151,7 @@ func (s *Shard) Checkpoint(w rows.Writer) {
 	s.dirty.Write(w, shardKey, s)
 	s.dirty.Write(w, catalogueKey, &s.Catalogue)
 	s.dirty.Write(w, closingsKey, &s.closings)
+	s.dirty.Write(w, closedByKey, &s.closedBy)
 	s.acts.checkpoint(w)
 	s.Ledger.Checkpoint(w)
 	s.Ends.Checkpoint(w)
@@ -189,6 +193,9 @@ func (s *Shard) Apply(e *Entry) []Result {
 		s.Limits = *e.Limits
 	}
 	s.advanceHistory(e)
+	if s.Catalogue.AwaitsActivation {
+		s.Ledger.NoteRestore()
+	}
 	// The silent go first, so that an expiry in this entry does not grant to one.
 	for _, waiter := range e.Silent {
 		s.Leases.Drop(waiter)
@@ -246,7 +253,7 @@ func (s *Shard) deliver(m commit.Message) {
 	case *commit.Prepare:
 		s.Participant.Prepare(m)
 	case *commit.Decision:
-		s.Participant.Decision(m)
+		s.Participant.Decision(m, s.periodOf(m))
 	case *commit.Settled:
 		s.Participant.Settled(m.ID)
 	case *commit.Prepared:
@@ -257,6 +264,8 @@ func (s *Shard) deliver(m commit.Message) {
 		s.noteClosing(m)
 	case *commit.Cleared:
 		s.Ledger.Cleared(m.Account)
+	case *commit.PeriodClosed:
+		s.notePeriodClosed(m)
 	}
 }
 

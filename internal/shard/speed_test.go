@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/shard/link"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -128,5 +130,22 @@ func TestEachOpenedAccountCountsTowardsACheckpoint(t *testing.T) {
 	s.Checkpoint(nowhere{})
 	if before < accounts || s.Pending() != 0 {
 		t.Errorf("%d changes were pending, and %d after a checkpoint", before, s.Pending())
+	}
+}
+
+// BenchmarkClosePeriod is how long a shard of 1.25 million accounts, which have all been paid, applies nothing else.
+func BenchmarkClosePeriod(b *testing.B) {
+	for _, members := range []int{50, 10_000} {
+		b.Run(fmt.Sprint(members, " members"), func(b *testing.B) {
+			books, euro := ledger.Load(rows.NewDirtySet(rows.Memory{})), domain.CurrencyOf("EUR")
+			for id := range domain.AccountID(1_250_000) {
+				books.Open(id+1, domain.AccountSettings{Owner: domain.MemberID(1 + rand.IntN(members)), Currency: euro}, nil, 1, 0)
+				books.Credit(domain.Leg{Account: id + 1, Amount: 1, Currency: euro}, &ledger.Cause{Period: 1})
+			}
+			for b.Loop() {
+				books.ClosePeriod(0)
+				books.SettlePeriod()
+			}
+		})
 	}
 }

@@ -43,6 +43,7 @@ var Requests = codec.NewUnion[Request](
 	&Watch{}, &DeletePool{},
 	&SetControls{}, &GetConfinement{}, &SetConfinement{},
 	&ListAccounts{},
+	&ClosePeriod{}, &GetSettlement{},
 )
 
 // Answers codes any answer.
@@ -53,6 +54,7 @@ var Answers = codec.NewUnion[Answer](
 	&InHistory{},
 	&domain.Confinement{},
 	&domain.Accounts{},
+	&domain.Settlement{},
 )
 
 func (k *Call) Fields(c *codec.Coder) {
@@ -66,7 +68,7 @@ func Reads(r Request) bool {
 	switch r := r.(type) {
 	case *Status, *GetAccount, *ListAccounts, *Statement, *Feed, *Await, *Inspect, *Watch, *Get, *CheckToken, *Survey, *ListActs, *LastCut, *GetBudgets, *GetInviters:
 		return true
-	case *GetConfinement:
+	case *GetConfinement, *GetSettlement:
 		return true
 	case *OpenAccounts:
 		return r.CheckOnly

@@ -141,6 +141,7 @@ func (p *Posting) Fields(c *codec.Coder) {
 	if p.Act == 0 {
 		p.Payment.Fields(c)
 		p.Remittance.Fields(c)
+		codec.Uint(c, &p.Period)
 	}
 	codec.Uint(c, &p.Account)
 	codec.Uint(c, &p.Owner)

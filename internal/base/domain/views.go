@@ -122,6 +122,7 @@ type Posting struct {
 	Owner      MemberID // the account's
 	Amount     int64
 	Currency   Currency
+	Period     Period // the payment's; zero for an opening balance
 	Balance    Sum
 	At         WallTime
 	// SetBack is how far At is before the latest date of the shard's earlier postings. It is zero unless a clock was set back.

@@ -28,6 +28,7 @@ type oracle struct {
 	late     lateRules
 	history  historyRules
 	controls controlRules
+	periods  periodRules
 }
 
 // A truth is one shard's log and state.
@@ -53,6 +54,7 @@ func newOracle(w *world) *oracle {
 	o.leases = newLeaseRules(o)
 	o.late = newLateRules(o)
 	o.controls = newControlRules(o)
+	o.periods = newPeriodRules(o)
 	o.history = newHistoryRules(o)
 	for id := range domain.ShardID(w.shards) {
 		t := &truth{rows: summedRows{Memory: rows.Memory{}}, log: []logged{{term: store.Origin.Term}},
@@ -150,6 +152,7 @@ func (o *oracle) apply(t *truth, data []byte) {
 	o.leases.applied(t, &entry, results)
 	o.late.applied(t, &entry, results)
 	o.controls.applied(t, &entry, results)
+	o.periods.applied(t)
 	o.checkClocks(t, &entry)
 	if err := t.CheckInvariants(); err != nil {
 		o.world.fail("invariants", "shard %d: %v", t.Self, err)

@@ -74,6 +74,7 @@ func (l *load) finish() {
 	l.probe("the faults are over")
 	l.awaitQuiet()
 	payments.checkBooks(append(l.oracle.controls.finish(), l.accounts...))
+	l.oracle.periods.finish()
 	l.awaitCollection()
 	unchecked := len(l.servers)
 	for _, s := range l.servers {

@@ -98,6 +98,7 @@ func (w *world) play() {
 	l.lying = pick(w, 0, 0.1, 0.4)
 	l.start(pick(w, 20*time.Millisecond, 50*time.Millisecond, 150*time.Millisecond))
 	l.startControls(pick(w, 20*time.Millisecond, 200*time.Millisecond, time.Second))
+	l.startSettling()
 
 	// A run that has only a few kinds of fault goes deeper into each.
 	n, share := &nemesis{world: w, backups: map[*server][]backup{}}, pick(w, 0.1, 0.3, 1)

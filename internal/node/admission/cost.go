@@ -46,6 +46,8 @@ func Cost(request call.Request) int {
 		return 4
 	case *call.Inspect, *call.SetDelegates: // which writes a whole page of accounts
 		return 32
+	case *call.GetSettlement: // which reads a page of positions
+		return 32
 	case *call.ListAccounts:
 		return 128
 	case *call.Statement:

@@ -12,7 +12,7 @@ import (
 
 // PaymentCommands returns the commands that make and read payments and accounts.
 func PaymentCommands() []*cobra.Command {
-	return []*cobra.Command{accountCommand(), payCommand(), listenCommand(), voteCommand(), invitersCommand(), confinementCommand(), captureCommand(), cancelCommand(), paymentCommand()}
+	return []*cobra.Command{accountCommand(), payCommand(), listenCommand(), voteCommand(), invitersCommand(), confinementCommand(), captureCommand(), cancelCommand(), paymentCommand(), settlementCommand()}
 }
 
 // LeaseCommands returns the commands that take leases and write under them.
@@ -23,7 +23,7 @@ func LeaseCommands() []*cobra.Command {
 // OperatorCommands returns the commands that watch and mend a running cluster.
 func OperatorCommands() []*cobra.Command {
 	return []*cobra.Command{
-		contextCommand(), statusCommand(), keysCommand(), topCommand(), slowCommand(), budgetCommand(), consoleCommand(), auditCommand(), backupCommand(), closeGapCommand(), handOverCommand(),
+		contextCommand(), statusCommand(), keysCommand(), topCommand(), slowCommand(), budgetCommand(), consoleCommand(), settleCommand(), auditCommand(), backupCommand(), closeGapCommand(), handOverCommand(),
 		drainCommand(), upgradeCommand(), vouchCommand(), actsCommand(), evidenceCommand(), revokeCommand(), memberCommand(), endLeaseCommand(),
 	}
 }

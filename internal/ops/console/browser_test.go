@@ -148,6 +148,17 @@ func TestInABrowser(t *testing.T) {
 	lookUp()
 	b.shows("found", `committed.*Captured\s+4\.00 EUR`)
 
+	if err := operator.OpenAccounts(ctx, client.AccountRun{First: 5, Count: 1, Owner: 2, Currency: "EUR"}); err != nil {
+		t.Fatal(err)
+	}
+	sale := client.Transfer(1, 5, 300, "EUR")
+	must(alice.Pay(ctx, alice.NewID(sale), sale))
+	must(operator.Settle(ctx, 1))
+	b.click("#found form button")
+	must(chromedp.Run(b.tab, chromedp.Evaluate[string](`document.querySelector("#find input").value = ""`)))
+	b.do(chromedp.SendKeys("#find input", "period 1\r"))
+	b.shows("found", `Period 1.*1\s+-3\.00 EUR\s+2\s+3\.00 EUR`)
+
 	lies := make(chan bool, 1)
 	_, server = serve(&console.Demo{
 		Kill:    func(id uint32) error { cluster.Kill(domain.ServerID(id)); return nil },

@@ -138,6 +138,14 @@ func (c *cluster) find(ctx context.Context, query string) (map[string]message, e
 		payment, err := server.Status(ctx, &pb.StatusRequest{Id: id.Proto(), Detail: true})
 		return map[string]message{"payment": {payment}}, plainly(err)
 	}
+	if digits, ok := strings.CutPrefix(query, "period "); ok {
+		period, err := strconv.ParseUint(digits, 10, 32)
+		if err != nil || period == 0 {
+			return nil, errors.New("give a period's number, from 1")
+		}
+		settlement, err := server.GetSettlement(ctx, &pb.GetSettlementRequest{Period: uint32(period)})
+		return map[string]message{"settlement": {settlement}}, plainly(err)
+	}
 	confinement := func(of client.Terminal) (*pb.Confinement, error) {
 		return server.GetConfinement(ctx, &pb.GetConfinementRequest{Terminal: of.Proto()})
 	}
@@ -148,7 +156,7 @@ func (c *cluster) find(ctx context.Context, query string) (map[string]message, e
 	}
 	number, err := strconv.ParseUint(query, 10, 64)
 	if err != nil {
-		return nil, errors.New("give an account's number, a terminal such as 12.3, or a payment's id as PROPOSER:ANCHOR:TIME:KEY")
+		return nil, errors.New("give an account's number, a terminal such as 12.3, a period such as \"period 1\", or a payment's id as PROPOSER:ANCHOR:TIME:KEY")
 	}
 	account, err := server.GetAccount(ctx, &pb.GetAccountRequest{Account: number})
 	if err != nil {

@@ -26,6 +26,7 @@ type posting struct {
 	Previous uint64 `parquet:"previous,optional"` // the number of the account's posting before this one
 	Payment  string `parquet:"payment,optional"`  // null for an opening balance
 	Act      uint64 `parquet:"act,optional"`      // null for any other posting
+	Period   uint32 `parquet:"period,optional"`   // of settlement; null for an opening balance
 	Account  uint64 `parquet:"account"`
 	Owner    uint32 `parquet:"owner,dict"`
 	Amount   int64  `parquet:"amount"`
@@ -77,7 +78,7 @@ type fence struct {
 // Postings writes the postings of one of a shard's segments as a Parquet file. After an error, what was written is not one.
 func Postings(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
 	return write(w, s.PostingsAfter(0), func(p segment.Posting) (posting, error) {
-		row := posting{Shard: uint32(shard), Number: p.Number, Previous: p.Previous, Payment: unlessZero(p.Payment), Act: p.Act,
+		row := posting{Shard: uint32(shard), Number: p.Number, Previous: p.Previous, Payment: unlessZero(p.Payment), Act: p.Act, Period: uint32(p.Period),
 			Account: uint64(p.Account), Owner: uint32(p.Owner), Amount: p.Amount, Currency: p.Currency.String(), PostedAt: int64(p.At)}
 		row.Reference, row.Refunds = purpose(p.Remittance)
 		high, low := p.Balance.Halves()

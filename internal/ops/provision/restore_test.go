@@ -284,3 +284,29 @@ func TestARestoreKeepsTheAuthority(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPeriodClosesWhileLostPaymentsCanBeMadeAgain(t *testing.T) {
+	closes := func(c *tiny, period domain.Period) bool {
+		_, done := c.shard.Call(call.Call{Caller: shardtest.Operator, Request: &call.ClosePeriod{Period: period}}).(*domain.Done)
+		return done
+	}
+	first := newAging(t)
+	closes(first, 1)
+	from := first.backUp(t)
+	closes(first, 2) // which is lost
+	c := must(restoreTiny(t, Restore{Backup: from, Replaces: first.Dir}))
+	if closes(c, 2) {
+		t.Error("a period closed while the gap was open")
+	}
+	c.closeGap()
+	if closes(c, 2) {
+		t.Error("a period closed before the floor had passed the gap")
+	}
+	c.age()
+	for i, want := range []bool{false, true, false} {
+		period := domain.Period(i + 1)
+		if !closes(c, period) || c.shard.Shard(0).Ledger.Settlement(period, 0, 0).Restored != want {
+			t.Errorf("period %d did not close, or its mark of a restore is not %v", period, want)
+		}
+	}
+}

@@ -22,7 +22,9 @@ func (d *Door) readFeed(c *caller, f *wire.Feed) (_ call.Answer, marked bool) {
 		}
 	} else {
 		for shard := range f.Cursors {
-			unread = append(unread, domain.ShardID(shard))
+			if !f.Ended(shard) {
+				unread = append(unread, domain.ShardID(shard))
+			}
 		}
 	}
 	answers, marked := d.askForParts(c, f, unread)

@@ -105,6 +105,8 @@ func (r *request) send() {
 		go func() { r.answered(r.door.readFeed(r.caller, asked)) }()
 	case *call.GetInviters, *call.SetInviters:
 		go func() { r.answered(r.door.askAboutInviters(r.caller, asked)) }()
+	case *call.GetSettlement:
+		go func() { r.answered(r.door.readSettlement(r.caller, *asked)) }()
 	case *call.GetConfinement:
 		go func() { r.answered(r.door.getConfinement(r.caller, *asked)) }()
 	case *call.SetConfinement:
@@ -177,7 +179,7 @@ func (r *request) finish(answer call.Answer) {
 // weightOf says roughly how large a request's answer may be.
 func weightOf(r call.Request) int {
 	switch r.(type) {
-	case *call.Statement, *call.ListAccounts, *call.Inspect, *wire.Feed:
+	case *call.Statement, *call.ListAccounts, *call.GetSettlement, *call.Inspect, *wire.Feed:
 		return 32
 	}
 	return 1

@@ -3,13 +3,18 @@ package wire
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-const feedCursorVersion = 1
+// A cursor is a list of numbers: one of these kinds, the shard that comes first, and each shard's place.
+const (
+	feedCursor   = 1
+	periodCursor = 2 // which goes on with the period, and each shard's end
+)
 
 // A Feed asks for a page of every shard's postings. It never reaches the backend itself.
 type Feed struct {
@@ -17,6 +22,9 @@ type Feed struct {
 	Wait    bool
 	first   int      // the shard whose postings come first; it rotates, so that none starves
 	Cursors []uint64 // by shard
+	// Unless it is zero, only this period's postings are given, and each shard is read only as far as its end.
+	period domain.Period
+	ends   []uint64
 }
 
 // A feedPage is the answer to a Feed.
@@ -35,7 +43,7 @@ func feedIn(in *pb.FeedRequest, shards int) (call.Request, *domain.Problem) {
 	}
 	b, err := base64.RawURLEncoding.DecodeString(in.Cursor)
 	var numbers []uint64
-	for err == nil && len(b) > 0 && len(numbers) < shards+2 {
+	for err == nil && len(b) > 0 && len(numbers) < 2*shards+3 {
 		number, size := binary.Uvarint(b)
 		if size <= 0 {
 			break
@@ -43,11 +51,18 @@ func feedIn(in *pb.FeedRequest, shards int) (call.Request, *domain.Problem) {
 		numbers = append(numbers, number)
 		b = b[size:]
 	}
-	if len(b) > 0 || len(numbers) != shards+2 || numbers[0] != feedCursorVersion || numbers[1] >= uint64(shards) {
+	whole := len(numbers) == shards+2 && numbers[0] == feedCursor
+	ofPeriod := len(numbers) == 2*shards+3 && numbers[0] == periodCursor
+	if len(b) > 0 || !whole && !ofPeriod || numbers[1] >= uint64(shards) {
 		return nil, badCursor()
 	}
 	f.first = int(numbers[1])
-	f.Cursors = numbers[2:]
+	f.Cursors = numbers[2 : shards+2]
+	if ofPeriod {
+		f.period = domain.Period(numbers[shards+2])
+		f.ends = numbers[shards+3:]
+		f.Wait = false // nothing more will come
+	}
 	return f, nil
 }
 
@@ -56,12 +71,20 @@ func badCursor() *domain.Problem {
 }
 
 func (f *Feed) cursor() string {
-	b := binary.AppendUvarint([]byte{feedCursorVersion}, uint64(f.first))
-	for _, cursor := range f.Cursors {
-		b = binary.AppendUvarint(b, cursor)
+	numbers := append([]uint64{feedCursor, uint64(f.first)}, f.Cursors...)
+	if f.period != 0 {
+		numbers[0] = periodCursor
+		numbers = slices.Concat(numbers, []uint64{uint64(f.period)}, f.ends)
+	}
+	var b []byte
+	for _, number := range numbers {
+		b = binary.AppendUvarint(b, number)
 	}
 	return base64.RawURLEncoding.EncodeToString(b)
 }
+
+// Ended reports whether a shard has no more of the period that is being read.
+func (f *Feed) Ended(shard int) bool { return f.period != 0 && f.Cursors[shard] >= f.ends[shard] }
 
 // Part returns what to ask of one shard, when so many are asked.
 func (f *Feed) Part(shard domain.ShardID, asked int) call.Request {
@@ -89,10 +112,14 @@ func (f *Feed) Merge(answers []call.Answer) (_ call.Answer, moved bool) {
 			page.More = true
 			continue
 		}
-		page.Postings = append(page.Postings, postingsOut(part)...)
-		page.More = page.More || part.More
+		for _, posting := range postingsOut(part) {
+			if f.period == 0 || posting.Period == uint32(f.period) {
+				page.Postings = append(page.Postings, posting)
+			}
+		}
 		moved = moved || part.Cursor != f.Cursors[shard]
 		f.Cursors[shard] = part.Cursor
+		page.More = page.More || part.More && !f.Ended(shard)
 	}
 	f.first = (f.first + 1) % shards
 	page.Cursor = f.cursor()

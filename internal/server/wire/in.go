@@ -37,6 +37,8 @@ func BodyOf(r *pb.Request) proto.Message {
 		return b.Statement
 	case *pb.Request_Feed:
 		return b.Feed
+	case *pb.Request_GetSettlement:
+		return b.GetSettlement
 	case *pb.Request_Acquire:
 		return b.Acquire
 	case *pb.Request_Await:
@@ -121,6 +123,8 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 		return statementIn(m)
 	case *pb.FeedRequest:
 		return feedIn(m, t.Shards())
+	case *pb.GetSettlementRequest:
+		return &call.GetSettlement{Period: domain.Period(m.Period), Member: domain.MemberID(m.Member), From: domain.MemberID(m.FromMember)}, nil
 
 	case *pb.AcquireRequest:
 		return &call.Acquire{OnResource: on(m.Resource), Ticket: domain.Ticket(m.Ticket), Serial: domain.Serial(m.Serial),
@@ -149,6 +153,8 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 
 	case *pb.EndLeaseRequest:
 		return &call.EndLease{OnResource: on(m.Resource), Token: domain.Token(m.Token)}, nil
+	case *pb.ClosePeriodRequest:
+		return &call.ClosePeriod{Period: domain.Period(m.Period)}, nil
 	case *pb.SurveyRequest:
 		on, p := shardIn(t, m.Shard)
 		return &call.Survey{OnShard: on, Limit: int(m.Limit)}, p

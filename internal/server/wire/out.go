@@ -29,6 +29,8 @@ func ResponseOut(tag uint64, answer call.Answer) *pb.Response {
 		out.Body = &pb.Response_Accounts{Accounts: m}
 	case *pb.PostingPage:
 		out.Body = &pb.Response_Postings{Postings: m}
+	case *pb.Settlement:
+		out.Body = &pb.Response_Settlement{Settlement: m}
 	case *pb.Standing:
 		out.Body = &pb.Response_Standing{Standing: m}
 	case *pb.Lease:
@@ -64,6 +66,10 @@ func AnswerOut(answer call.Answer) proto.Message {
 		return &pb.PostingPage{Postings: postingsOut(a), Cursor: statementCursor(a), More: a.More}
 	case *feedPage:
 		return a.page
+	case *settlementPage:
+		return a.page
+	case *domain.Done:
+		return new(pb.Done)
 	case *mergedInviters:
 		return &pb.Inviters{Members: numbers[uint32](a.Members), Version: uint32(a.Version), Partial: a.partial}
 	case *mergedConfinement:
@@ -168,7 +174,7 @@ func accountOut(a *domain.Account) *pb.Account {
 func postingsOut(page *domain.Postings) []*pb.Posting {
 	return each(page.Postings, func(p domain.Posting) *pb.Posting {
 		out := &pb.Posting{
-			Shard: uint32(page.Shard), Number: p.Number, Act: p.Act, Account: uint64(p.Account),
+			Shard: uint32(page.Shard), Number: p.Number, Act: p.Act, Period: uint32(p.Period), Account: uint64(p.Account),
 			Amount: p.Amount, Currency: p.Currency.String(), Balance: p.Balance.String(), PostedAtUs: microsOut(p.At),
 		}
 		if p.Act == 0 {

@@ -52,7 +52,7 @@ type Env struct {
 type Message interface{ codec.Value }
 
 // Messages codes any message.
-var Messages = codec.NewUnion[Message](&Prepare{}, &Decision{}, &Settled{}, &Prepared{}, &PrepareRejected{}, &Closing{}, &Cleared{})
+var Messages = codec.NewUnion[Message](&Prepare{}, &Decision{}, &Settled{}, &Prepared{}, &PrepareRejected{}, &Closing{}, &Cleared{}, &PeriodClosed{})
 
 // From coordinator to participant.
 type (
@@ -107,6 +107,17 @@ type (
 	// Cleared answers it. No later Decision on its link credits the account without a prepare.
 	Cleared struct{ Account domain.AccountID }
 )
+
+// PeriodClosed goes from each shard to every other. It follows all of its sender's decisions of that period, and precedes all later ones.
+type PeriodClosed struct {
+	By     domain.ShardID
+	Period domain.Period
+}
+
+func (m *PeriodClosed) Fields(c *codec.Coder) {
+	codec.Uint(c, &m.By)
+	codec.Uint(c, &m.Period)
+}
 
 func (m *Closing) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Account)

@@ -189,8 +189,8 @@ func (s *Participant) reject(id domain.PaymentID, reason domain.Code, account do
 }
 
 // Decision applies a coordinator's decision: it posts what this shard prepared for the payment, or frees it.
-func (s *Participant) Decision(m *Decision) {
-	cause := ledger.Cause{Payment: m.ID, Remittance: m.Remittance, At: s.Now.Wall}
+func (s *Participant) Decision(m *Decision, period domain.Period) {
+	cause := ledger.Cause{Payment: m.ID, Remittance: m.Remittance, Period: period, At: s.Now.Wall}
 	for _, credit := range m.Credits {
 		s.ledger.Credit(credit, &cause)
 	}

@@ -97,6 +97,7 @@ func Load(dirty *rows.DirtySet) *Ledger {
 	l := &Ledger{dirty: dirty}
 	dirty.Get(accountPagesKey, &l.accountPages)
 	l.postings.load(dirty)
+	dirty.Get(periodsKey, &l.periods)
 	var older, newer []change
 	first, end := (l.postings.count-l.postings.behind(pagesOn(dirty.Disk())))/pageSize, l.postings.count/pageSize
 	middle := (first + end) / 2
@@ -189,6 +190,7 @@ func (l *Ledger) Checkpoint(w rows.Writer) {
 	l.dirty.Write(w, accountPagesKey, &l.accountPages)
 	l.postings.checkpoint(w)
 	l.opened = 0
+	l.dirty.Write(w, periodsKey, &l.periods)
 }
 
 // Rows visits every account, in the order in which they were opened.

@@ -20,6 +20,7 @@ type Ledger struct {
 	accountPages accountPages
 	postings     postings
 	opened       int // since the last checkpoint
+	periods      periods
 }
 
 // Opened returns how many accounts have been opened since the last checkpoint.
@@ -168,11 +169,12 @@ func (l *Ledger) Abort(leg domain.Leg) { l.find(leg.Account).reserve(leg, -1) }
 type Cause struct {
 	Payment    domain.PaymentID
 	Remittance domain.Remittance
+	Period     domain.Period
 	At         domain.WallTime
 }
 
 func (c *Cause) posting(amount int64) domain.Posting {
-	return domain.Posting{Payment: c.Payment, Remittance: c.Remittance, Amount: amount, At: c.At}
+	return domain.Posting{Payment: c.Payment, Remittance: c.Remittance, Period: c.Period, Amount: amount, At: c.At}
 }
 
 // Commit finishes a prepared leg: it moves an amount, which is all of the leg's or part of it, and appends the posting.
@@ -202,6 +204,9 @@ func (l *Ledger) post(a *account, p domain.Posting) {
 	p.Owner = a.Owner
 	p.Currency = a.Currency
 	p.Balance = a.balance
+	if p.Act == 0 {
+		l.periods.noteLate(&p)
+	}
 	a.lastPosting = l.postings.append(p)
 	if a.lastPosting%accountsPerPage == 0 {
 		l.writeNextAccountPage()

@@ -45,6 +45,7 @@ const (
 	StoredFor      Table = 'u' // how many pools and values each member keeps, and the version of its undeclared resources
 	Values         Table = 'v'
 	Archivals      Table = 'w' // where each segment is in the archive
+	Periods        Table = 'x' // each member's net positions in each settled period
 	Confinements   Table = 'y' // of terminals, and suspensions of members
 	Controls       Table = 'z' // for each account whose controls have been set
 )

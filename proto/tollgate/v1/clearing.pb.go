@@ -1260,6 +1260,238 @@ func (x *PostingPage) GetMore() bool {
 	return false
 }
 
+type GetSettlementRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Periods are numbered from 1. Zero asks only for open_period and last_settled.
+	Period uint32 `protobuf:"varint,1,opt,name=period,proto3" json:"period,omitempty"`
+	// The caller's if left out. An operator may name any member, or none for all.
+	Member uint32 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	// The last page's next_member; zero for the first.
+	FromMember    uint32 `protobuf:"varint,3,opt,name=from_member,json=fromMember,proto3" json:"from_member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSettlementRequest) Reset() {
+	*x = GetSettlementRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettlementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettlementRequest) ProtoMessage() {}
+
+func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
+func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GetSettlementRequest) GetPeriod() uint32 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
+func (x *GetSettlementRequest) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *GetSettlementRequest) GetFromMember() uint32 {
+	if x != nil {
+		return x.FromMember
+	}
+	return 0
+}
+
+// A Settlement is a page of a period's positions. Over all members, they sum to zero in each currency.
+type Settlement struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Period     uint32                 `protobuf:"varint,1,opt,name=period,proto3" json:"period,omitempty"`
+	ClosedAtUs int64                  `protobuf:"varint,2,opt,name=closed_at_us,json=closedAtUs,proto3" json:"closed_at_us,omitempty"`
+	// In order of member and currency. Those that are zero are left out, so a page may be empty.
+	Positions []*Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	// Unless zero, there is another page.
+	NextMember uint32 `protobuf:"varint,4,opt,name=next_member,json=nextMember,proto3" json:"next_member,omitempty"`
+	// With this cursor, Feed gives just the postings of this period, and then has no more.
+	FeedCursor string `protobuf:"bytes,5,opt,name=feed_cursor,json=feedCursor,proto3" json:"feed_cursor,omitempty"`
+	// The cluster was restored from a backup in this period. So it takes the place of
+	// any with this number or a higher one that had been settled since the backup.
+	Restored bool `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`
+	// The period of the payments that commit now, and the last whose figures can be read.
+	OpenPeriod    uint32 `protobuf:"varint,7,opt,name=open_period,json=openPeriod,proto3" json:"open_period,omitempty"`
+	LastSettled   uint32 `protobuf:"varint,8,opt,name=last_settled,json=lastSettled,proto3" json:"last_settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settlement) Reset() {
+	*x = Settlement{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settlement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settlement) ProtoMessage() {}
+
+func (x *Settlement) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
+func (*Settlement) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Settlement) GetPeriod() uint32 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
+func (x *Settlement) GetClosedAtUs() int64 {
+	if x != nil {
+		return x.ClosedAtUs
+	}
+	return 0
+}
+
+func (x *Settlement) GetPositions() []*Position {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *Settlement) GetNextMember() uint32 {
+	if x != nil {
+		return x.NextMember
+	}
+	return 0
+}
+
+func (x *Settlement) GetFeedCursor() string {
+	if x != nil {
+		return x.FeedCursor
+	}
+	return ""
+}
+
+func (x *Settlement) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
+func (x *Settlement) GetOpenPeriod() uint32 {
+	if x != nil {
+		return x.OpenPeriod
+	}
+	return 0
+}
+
+func (x *Settlement) GetLastSettled() uint32 {
+	if x != nil {
+		return x.LastSettled
+	}
+	return 0
+}
+
+// A Position is what the accounts that a member owns gained by a period's payments.
+type Position struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Member   uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Currency string                 `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	// A decimal number of the smallest unit, negative if it paid more than it was paid.
+	Net           string `protobuf:"bytes,3,opt,name=net,proto3" json:"net,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Position) Reset() {
+	*x = Position{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Position) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Position) ProtoMessage() {}
+
+func (x *Position) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Position.ProtoReflect.Descriptor instead.
+func (*Position) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Position) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Position) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *Position) GetNet() string {
+	if x != nil {
+		return x.Net
+	}
+	return ""
+}
+
 type AcquireRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Resource *Resource              `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
@@ -1281,7 +1513,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1525,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1538,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AcquireRequest) GetResource() *Resource {
@@ -1356,7 +1588,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1600,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1613,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AwaitRequest) GetResource() *Resource {
@@ -1418,7 +1650,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1662,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1675,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Standing) GetLease() *Lease {
@@ -1471,7 +1703,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1715,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1728,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RenewRequest) GetResource() *Resource {
@@ -1536,7 +1768,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1780,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1793,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReleaseRequest) GetResource() *Resource {
@@ -1602,7 +1834,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1846,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1859,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Released) GetEnded() bool {
@@ -1646,7 +1878,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1890,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1903,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *InspectRequest) GetResource() *Resource {
@@ -1696,7 +1928,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1940,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1953,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchRequest) GetResource() *Resource {
@@ -1779,7 +2011,7 @@ type ResourceState struct {
 
 func (x *ResourceState) Reset() {
 	*x = ResourceState{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +2023,7 @@ func (x *ResourceState) String() string {
 func (*ResourceState) ProtoMessage() {}
 
 func (x *ResourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +2036,7 @@ func (x *ResourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceState.ProtoReflect.Descriptor instead.
 func (*ResourceState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ResourceState) GetResource() *Resource {
@@ -1910,7 +2142,7 @@ type DeclarePoolRequest struct {
 
 func (x *DeclarePoolRequest) Reset() {
 	*x = DeclarePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2154,7 @@ func (x *DeclarePoolRequest) String() string {
 func (*DeclarePoolRequest) ProtoMessage() {}
 
 func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2167,7 @@ func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeclarePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeclarePoolRequest) GetResource() *Resource {
@@ -1984,7 +2216,7 @@ type DeletePoolRequest struct {
 
 func (x *DeletePoolRequest) Reset() {
 	*x = DeletePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2228,7 @@ func (x *DeletePoolRequest) String() string {
 func (*DeletePoolRequest) ProtoMessage() {}
 
 func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2241,7 @@ func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeletePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DeletePoolRequest) GetResource() *Resource {
@@ -2045,7 +2277,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2289,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2302,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PutRequest) GetResource() *Resource {
@@ -2126,7 +2358,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2370,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2383,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetRequest) GetResource() *Resource {
@@ -2184,7 +2416,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2428,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2441,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Value) GetVersion() uint64 {
@@ -2252,7 +2484,7 @@ type CheckTokenRequest struct {
 
 func (x *CheckTokenRequest) Reset() {
 	*x = CheckTokenRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2496,7 @@ func (x *CheckTokenRequest) String() string {
 func (*CheckTokenRequest) ProtoMessage() {}
 
 func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2509,7 @@ func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTokenRequest.ProtoReflect.Descriptor instead.
 func (*CheckTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CheckTokenRequest) GetResource() *Resource {
@@ -2313,7 +2545,7 @@ type ClientBatch struct {
 
 func (x *ClientBatch) Reset() {
 	*x = ClientBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2557,7 @@ func (x *ClientBatch) String() string {
 func (*ClientBatch) ProtoMessage() {}
 
 func (x *ClientBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2570,7 @@ func (x *ClientBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientBatch.ProtoReflect.Descriptor instead.
 func (*ClientBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ClientBatch) GetHello() *Hello {
@@ -2373,7 +2605,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2617,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2630,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Hello) GetListen() bool {
@@ -2448,6 +2680,7 @@ type Request struct {
 	//	*Request_GetInviters
 	//	*Request_SetInviters
 	//	*Request_ListAccounts
+	//	*Request_GetSettlement
 	//	*Request_Watch
 	//	*Request_DeletePool
 	//	*Request_SetControls
@@ -2460,7 +2693,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2705,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2718,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -2682,6 +2915,15 @@ func (x *Request) GetListAccounts() *ListAccountsRequest {
 	return nil
 }
 
+func (x *Request) GetGetSettlement() *GetSettlementRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetSettlement); ok {
+			return x.GetSettlement
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetWatch() *WatchRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Watch); ok {
@@ -2811,6 +3053,10 @@ type Request_ListAccounts struct {
 	ListAccounts *ListAccountsRequest `protobuf:"bytes,21,opt,name=list_accounts,json=listAccounts,proto3,oneof"`
 }
 
+type Request_GetSettlement struct {
+	GetSettlement *GetSettlementRequest `protobuf:"bytes,22,opt,name=get_settlement,json=getSettlement,proto3,oneof"`
+}
+
 type Request_Watch struct {
 	Watch *WatchRequest `protobuf:"bytes,40,opt,name=watch,proto3,oneof"`
 }
@@ -2871,6 +3117,8 @@ func (*Request_SetInviters) isRequest_Body() {}
 
 func (*Request_ListAccounts) isRequest_Body() {}
 
+func (*Request_GetSettlement) isRequest_Body() {}
+
 func (*Request_Watch) isRequest_Body() {}
 
 func (*Request_DeletePool) isRequest_Body() {}
@@ -2913,7 +3161,7 @@ type ServerBatch struct {
 
 func (x *ServerBatch) Reset() {
 	*x = ServerBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3173,7 @@ func (x *ServerBatch) String() string {
 func (*ServerBatch) ProtoMessage() {}
 
 func (x *ServerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3186,7 @@ func (x *ServerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerBatch.ProtoReflect.Descriptor instead.
 func (*ServerBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ServerBatch) GetWelcome() *Welcome {
@@ -3022,7 +3270,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3282,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3295,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Welcome) GetYou() *Terminal {
@@ -3102,6 +3350,7 @@ type Response struct {
 	//	*Response_Inviters
 	//	*Response_Confinement
 	//	*Response_Accounts
+	//	*Response_Settlement
 	Body isResponse_Body `protobuf_oneof:"body"`
 	// Set on a pending payment, for a request with wait. A second response with this
 	// tag will bring the outcome, however long that takes, unless the stream ends
@@ -3113,7 +3362,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3374,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3387,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{40}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -3263,6 +3512,15 @@ func (x *Response) GetAccounts() *AccountPage {
 	return nil
 }
 
+func (x *Response) GetSettlement() *Settlement {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Settlement); ok {
+			return x.Settlement
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetMore() bool {
 	if x != nil {
 		return x.More
@@ -3322,6 +3580,10 @@ type Response_Accounts struct {
 	Accounts *AccountPage `protobuf:"bytes,12,opt,name=accounts,proto3,oneof"`
 }
 
+type Response_Settlement struct {
+	Settlement *Settlement `protobuf:"bytes,13,opt,name=settlement,proto3,oneof"`
+}
+
 func (*Response_Problem) isResponse_Body() {}
 
 func (*Response_Payment) isResponse_Body() {}
@@ -3346,6 +3608,8 @@ func (*Response_Confinement) isResponse_Body() {}
 
 func (*Response_Accounts) isResponse_Body() {}
 
+func (*Response_Settlement) isResponse_Body() {}
+
 // An Invitation asks a terminal to vote. Its terms have every default filled in.
 type Invitation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3360,7 +3624,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3636,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3649,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{41}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Invitation) GetId() *PaymentId {
@@ -3499,7 +3763,30 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\vPostingPage\x120\n" +
 	"\bpostings\x18\x01 \x03(\v2\x14.tollgate.v1.PostingR\bpostings\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xae\x01\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"g\n" +
+	"\x14GetSettlementRequest\x12\x16\n" +
+	"\x06period\x18\x01 \x01(\rR\x06period\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1f\n" +
+	"\vfrom_member\x18\x03 \x01(\rR\n" +
+	"fromMember\"\x9d\x02\n" +
+	"\n" +
+	"Settlement\x12\x16\n" +
+	"\x06period\x18\x01 \x01(\rR\x06period\x12 \n" +
+	"\fclosed_at_us\x18\x02 \x01(\x03R\n" +
+	"closedAtUs\x123\n" +
+	"\tpositions\x18\x03 \x03(\v2\x15.tollgate.v1.PositionR\tpositions\x12\x1f\n" +
+	"\vnext_member\x18\x04 \x01(\rR\n" +
+	"nextMember\x12\x1f\n" +
+	"\vfeed_cursor\x18\x05 \x01(\tR\n" +
+	"feedCursor\x12\x1a\n" +
+	"\brestored\x18\x06 \x01(\bR\brestored\x12\x1f\n" +
+	"\vopen_period\x18\a \x01(\rR\n" +
+	"openPeriod\x12!\n" +
+	"\flast_settled\x18\b \x01(\rR\vlastSettled\"P\n" +
+	"\bPosition\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1a\n" +
+	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x10\n" +
+	"\x03net\x18\x03 \x01(\tR\x03net\"\xae\x01\n" +
 	"\x0eAcquireRequest\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x15\n" +
@@ -3587,7 +3874,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\vstandby_for\x18\x02 \x01(\rR\n" +
 	"standbyFor\x12\x1d\n" +
 	"\n" +
-	"standby_at\x18\x03 \x01(\rR\tstandbyAt\"\x8a\f\n" +
+	"standby_at\x18\x03 \x01(\rR\tstandbyAt\"\xd6\f\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x03pay\x18\x02 \x01(\v2\x17.tollgate.v1.PayRequestH\x00R\x03pay\x12.\n" +
@@ -3612,7 +3899,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"checkToken\x12D\n" +
 	"\fget_inviters\x18\x13 \x01(\v2\x1f.tollgate.v1.GetInvitersRequestH\x00R\vgetInviters\x12D\n" +
 	"\fset_inviters\x18\x14 \x01(\v2\x1f.tollgate.v1.SetInvitersRequestH\x00R\vsetInviters\x12G\n" +
-	"\rlist_accounts\x18\x15 \x01(\v2 .tollgate.v1.ListAccountsRequestH\x00R\flistAccounts\x121\n" +
+	"\rlist_accounts\x18\x15 \x01(\v2 .tollgate.v1.ListAccountsRequestH\x00R\flistAccounts\x12J\n" +
+	"\x0eget_settlement\x18\x16 \x01(\v2!.tollgate.v1.GetSettlementRequestH\x00R\rgetSettlement\x121\n" +
 	"\x05watch\x18( \x01(\v2\x19.tollgate.v1.WatchRequestH\x00R\x05watch\x12A\n" +
 	"\vdelete_pool\x18) \x01(\v2\x1e.tollgate.v1.DeletePoolRequestH\x00R\n" +
 	"deletePool\x12D\n" +
@@ -3635,7 +3923,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x18\n" +
 	"\aleaders\x18\x04 \x03(\rR\aleaders\x12\x1a\n" +
-	"\bstandbys\x18\x05 \x03(\rR\bstandbys\"\xad\x05\n" +
+	"\bstandbys\x18\x05 \x03(\rR\bstandbys\"\xe8\x05\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\aproblem\x18\x02 \x01(\v2\x14.tollgate.v1.ProblemH\x00R\aproblem\x120\n" +
@@ -3650,7 +3938,10 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	" \x01(\v2\x12.tollgate.v1.ValueH\x00R\x05value\x123\n" +
 	"\binviters\x18\v \x01(\v2\x15.tollgate.v1.InvitersH\x00R\binviters\x12<\n" +
 	"\vconfinement\x18\x1e \x01(\v2\x18.tollgate.v1.ConfinementH\x00R\vconfinement\x126\n" +
-	"\baccounts\x18\f \x01(\v2\x18.tollgate.v1.AccountPageH\x00R\baccounts\x12\x12\n" +
+	"\baccounts\x18\f \x01(\v2\x18.tollgate.v1.AccountPageH\x00R\baccounts\x129\n" +
+	"\n" +
+	"settlement\x18\r \x01(\v2\x17.tollgate.v1.SettlementH\x00R\n" +
+	"settlement\x12\x12\n" +
 	"\x04more\x18\x0f \x01(\bR\x04moreB\x06\n" +
 	"\x04body\"\x99\x01\n" +
 	"\n" +
@@ -3658,7 +3949,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs2\xf2\r\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs2\xbf\x0e\n" +
 	"\bClearing\x12A\n" +
 	"\aConnect\x12\x18.tollgate.v1.ClientBatch\x1a\x18.tollgate.v1.ServerBatch(\x010\x01\x12:\n" +
 	"\x05NewId\x12\x19.tollgate.v1.NewIdRequest\x1a\x16.tollgate.v1.PaymentId\x124\n" +
@@ -3676,7 +3967,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\fSetDelegates\x12 .tollgate.v1.SetDelegatesRequest\x1a\x14.tollgate.v1.Account\x12D\n" +
 	"\vSetControls\x12\x1f.tollgate.v1.SetControlsRequest\x1a\x14.tollgate.v1.Account\x12D\n" +
 	"\tStatement\x12\x1d.tollgate.v1.StatementRequest\x1a\x18.tollgate.v1.PostingPage\x12:\n" +
-	"\x04Feed\x12\x18.tollgate.v1.FeedRequest\x1a\x18.tollgate.v1.PostingPage\x12=\n" +
+	"\x04Feed\x12\x18.tollgate.v1.FeedRequest\x1a\x18.tollgate.v1.PostingPage\x12K\n" +
+	"\rGetSettlement\x12!.tollgate.v1.GetSettlementRequest\x1a\x17.tollgate.v1.Settlement\x12=\n" +
 	"\aAcquire\x12\x1b.tollgate.v1.AcquireRequest\x1a\x15.tollgate.v1.Standing\x129\n" +
 	"\x05Await\x12\x19.tollgate.v1.AwaitRequest\x1a\x15.tollgate.v1.Standing\x126\n" +
 	"\x05Renew\x12\x19.tollgate.v1.RenewRequest\x1a\x12.tollgate.v1.Lease\x12=\n" +
@@ -3703,7 +3995,7 @@ func file_tollgate_v1_clearing_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_clearing_proto_rawDescData
 }
 
-var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*NewIdRequest)(nil),          // 0: tollgate.v1.NewIdRequest
 	(*PayRequest)(nil),            // 1: tollgate.v1.PayRequest
@@ -3725,172 +4017,180 @@ var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*StatementRequest)(nil),      // 17: tollgate.v1.StatementRequest
 	(*FeedRequest)(nil),           // 18: tollgate.v1.FeedRequest
 	(*PostingPage)(nil),           // 19: tollgate.v1.PostingPage
-	(*AcquireRequest)(nil),        // 20: tollgate.v1.AcquireRequest
-	(*AwaitRequest)(nil),          // 21: tollgate.v1.AwaitRequest
-	(*Standing)(nil),              // 22: tollgate.v1.Standing
-	(*RenewRequest)(nil),          // 23: tollgate.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 24: tollgate.v1.ReleaseRequest
-	(*Released)(nil),              // 25: tollgate.v1.Released
-	(*InspectRequest)(nil),        // 26: tollgate.v1.InspectRequest
-	(*WatchRequest)(nil),          // 27: tollgate.v1.WatchRequest
-	(*ResourceState)(nil),         // 28: tollgate.v1.ResourceState
-	(*DeclarePoolRequest)(nil),    // 29: tollgate.v1.DeclarePoolRequest
-	(*DeletePoolRequest)(nil),     // 30: tollgate.v1.DeletePoolRequest
-	(*PutRequest)(nil),            // 31: tollgate.v1.PutRequest
-	(*GetRequest)(nil),            // 32: tollgate.v1.GetRequest
-	(*Value)(nil),                 // 33: tollgate.v1.Value
-	(*CheckTokenRequest)(nil),     // 34: tollgate.v1.CheckTokenRequest
-	(*ClientBatch)(nil),           // 35: tollgate.v1.ClientBatch
-	(*Hello)(nil),                 // 36: tollgate.v1.Hello
-	(*Request)(nil),               // 37: tollgate.v1.Request
-	(*ServerBatch)(nil),           // 38: tollgate.v1.ServerBatch
-	(*Welcome)(nil),               // 39: tollgate.v1.Welcome
-	(*Response)(nil),              // 40: tollgate.v1.Response
-	(*Invitation)(nil),            // 41: tollgate.v1.Invitation
-	(*PaymentId)(nil),             // 42: tollgate.v1.PaymentId
-	(*Terms)(nil),                 // 43: tollgate.v1.Terms
-	(*Terminal)(nil),              // 44: tollgate.v1.Terminal
-	(*Account)(nil),               // 45: tollgate.v1.Account
-	(*Posting)(nil),               // 46: tollgate.v1.Posting
-	(*Resource)(nil),              // 47: tollgate.v1.Resource
-	(*Lease)(nil),                 // 48: tollgate.v1.Lease
-	(*Payment)(nil),               // 49: tollgate.v1.Payment
-	(*Problem)(nil),               // 50: tollgate.v1.Problem
+	(*GetSettlementRequest)(nil),  // 20: tollgate.v1.GetSettlementRequest
+	(*Settlement)(nil),            // 21: tollgate.v1.Settlement
+	(*Position)(nil),              // 22: tollgate.v1.Position
+	(*AcquireRequest)(nil),        // 23: tollgate.v1.AcquireRequest
+	(*AwaitRequest)(nil),          // 24: tollgate.v1.AwaitRequest
+	(*Standing)(nil),              // 25: tollgate.v1.Standing
+	(*RenewRequest)(nil),          // 26: tollgate.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 27: tollgate.v1.ReleaseRequest
+	(*Released)(nil),              // 28: tollgate.v1.Released
+	(*InspectRequest)(nil),        // 29: tollgate.v1.InspectRequest
+	(*WatchRequest)(nil),          // 30: tollgate.v1.WatchRequest
+	(*ResourceState)(nil),         // 31: tollgate.v1.ResourceState
+	(*DeclarePoolRequest)(nil),    // 32: tollgate.v1.DeclarePoolRequest
+	(*DeletePoolRequest)(nil),     // 33: tollgate.v1.DeletePoolRequest
+	(*PutRequest)(nil),            // 34: tollgate.v1.PutRequest
+	(*GetRequest)(nil),            // 35: tollgate.v1.GetRequest
+	(*Value)(nil),                 // 36: tollgate.v1.Value
+	(*CheckTokenRequest)(nil),     // 37: tollgate.v1.CheckTokenRequest
+	(*ClientBatch)(nil),           // 38: tollgate.v1.ClientBatch
+	(*Hello)(nil),                 // 39: tollgate.v1.Hello
+	(*Request)(nil),               // 40: tollgate.v1.Request
+	(*ServerBatch)(nil),           // 41: tollgate.v1.ServerBatch
+	(*Welcome)(nil),               // 42: tollgate.v1.Welcome
+	(*Response)(nil),              // 43: tollgate.v1.Response
+	(*Invitation)(nil),            // 44: tollgate.v1.Invitation
+	(*PaymentId)(nil),             // 45: tollgate.v1.PaymentId
+	(*Terms)(nil),                 // 46: tollgate.v1.Terms
+	(*Terminal)(nil),              // 47: tollgate.v1.Terminal
+	(*Account)(nil),               // 48: tollgate.v1.Account
+	(*Posting)(nil),               // 49: tollgate.v1.Posting
+	(*Resource)(nil),              // 50: tollgate.v1.Resource
+	(*Lease)(nil),                 // 51: tollgate.v1.Lease
+	(*Payment)(nil),               // 52: tollgate.v1.Payment
+	(*Problem)(nil),               // 53: tollgate.v1.Problem
 }
 var file_tollgate_v1_clearing_proto_depIdxs = []int32{
-	42,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
-	43,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
-	42,  // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
-	42,  // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
-	42,  // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
-	44,  // 5: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
-	44,  // 6: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	45,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
+	46,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
+	45,  // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
+	45,  // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
+	45,  // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
+	47,  // 5: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	47,  // 6: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
 	10,  // 7: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
-	44,  // 8: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
+	47,  // 8: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
 	10,  // 9: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
-	45,  // 10: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
-	46,  // 11: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
-	47,  // 12: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
-	47,  // 13: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
-	48,  // 14: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
-	47,  // 15: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
-	47,  // 16: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
-	47,  // 17: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
-	47,  // 18: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
-	47,  // 19: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
-	48,  // 20: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
-	44,  // 21: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
-	47,  // 22: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
-	47,  // 23: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
-	47,  // 24: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
-	47,  // 25: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
-	47,  // 26: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
-	44,  // 27: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
-	36,  // 28: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
-	37,  // 29: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
-	1,   // 30: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
-	2,   // 31: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
-	3,   // 32: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
-	4,   // 33: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
-	12,  // 34: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
-	15,  // 35: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
-	17,  // 36: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
-	18,  // 37: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
-	20,  // 38: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
-	21,  // 39: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
-	23,  // 40: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
-	24,  // 41: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
-	26,  // 42: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
-	29,  // 43: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
-	31,  // 44: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
-	32,  // 45: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
-	34,  // 46: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
-	5,   // 47: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
-	6,   // 48: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
-	13,  // 49: tollgate.v1.Request.list_accounts:type_name -> tollgate.v1.ListAccountsRequest
-	27,  // 50: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
-	30,  // 51: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
-	16,  // 52: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
-	8,   // 53: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
-	9,   // 54: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
-	39,  // 55: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
-	40,  // 56: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
-	41,  // 57: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
-	49,  // 58: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
-	44,  // 59: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
-	50,  // 60: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
-	49,  // 61: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
-	45,  // 62: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
-	19,  // 63: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
-	22,  // 64: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
-	48,  // 65: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
-	25,  // 66: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
-	28,  // 67: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
-	33,  // 68: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
-	7,   // 69: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
-	11,  // 70: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
-	14,  // 71: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
-	42,  // 72: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
-	43,  // 73: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
-	35,  // 74: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
-	0,   // 75: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
-	1,   // 76: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
-	2,   // 77: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
-	3,   // 78: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
-	4,   // 79: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
-	5,   // 80: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
-	6,   // 81: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
-	8,   // 82: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
-	9,   // 83: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
-	12,  // 84: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
-	13,  // 85: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
-	15,  // 86: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
-	16,  // 87: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
-	17,  // 88: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
-	18,  // 89: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
-	20,  // 90: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
-	21,  // 91: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
-	23,  // 92: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
-	24,  // 93: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
-	26,  // 94: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
-	27,  // 95: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
-	29,  // 96: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
-	30,  // 97: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
-	31,  // 98: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
-	32,  // 99: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
-	34,  // 100: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
-	38,  // 101: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
-	42,  // 102: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
-	49,  // 103: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
-	49,  // 104: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
-	49,  // 105: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
-	49,  // 106: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
-	7,   // 107: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
-	7,   // 108: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
-	11,  // 109: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
-	11,  // 110: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
-	45,  // 111: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
-	14,  // 112: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
-	45,  // 113: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
-	45,  // 114: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
-	19,  // 115: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
-	19,  // 116: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
-	22,  // 117: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
-	22,  // 118: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
-	48,  // 119: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
-	25,  // 120: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
-	28,  // 121: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
-	28,  // 122: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
-	28,  // 123: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
-	28,  // 124: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
-	33,  // 125: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
-	33,  // 126: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
-	48,  // 127: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
-	101, // [101:128] is the sub-list for method output_type
-	74,  // [74:101] is the sub-list for method input_type
-	74,  // [74:74] is the sub-list for extension type_name
-	74,  // [74:74] is the sub-list for extension extendee
-	0,   // [0:74] is the sub-list for field type_name
+	48,  // 10: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
+	49,  // 11: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
+	22,  // 12: tollgate.v1.Settlement.positions:type_name -> tollgate.v1.Position
+	50,  // 13: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
+	50,  // 14: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
+	51,  // 15: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
+	50,  // 16: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
+	50,  // 17: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
+	50,  // 18: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
+	50,  // 19: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
+	50,  // 20: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
+	51,  // 21: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
+	47,  // 22: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
+	50,  // 23: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
+	50,  // 24: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
+	50,  // 25: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
+	50,  // 26: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
+	50,  // 27: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
+	47,  // 28: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
+	39,  // 29: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
+	40,  // 30: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
+	1,   // 31: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
+	2,   // 32: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
+	3,   // 33: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
+	4,   // 34: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
+	12,  // 35: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
+	15,  // 36: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
+	17,  // 37: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
+	18,  // 38: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
+	23,  // 39: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
+	24,  // 40: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
+	26,  // 41: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
+	27,  // 42: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
+	29,  // 43: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
+	32,  // 44: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
+	34,  // 45: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
+	35,  // 46: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
+	37,  // 47: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
+	5,   // 48: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
+	6,   // 49: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
+	13,  // 50: tollgate.v1.Request.list_accounts:type_name -> tollgate.v1.ListAccountsRequest
+	20,  // 51: tollgate.v1.Request.get_settlement:type_name -> tollgate.v1.GetSettlementRequest
+	30,  // 52: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
+	33,  // 53: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
+	16,  // 54: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
+	8,   // 55: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
+	9,   // 56: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
+	42,  // 57: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
+	43,  // 58: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
+	44,  // 59: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
+	52,  // 60: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
+	47,  // 61: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
+	53,  // 62: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
+	52,  // 63: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
+	48,  // 64: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
+	19,  // 65: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
+	25,  // 66: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
+	51,  // 67: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
+	28,  // 68: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
+	31,  // 69: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
+	36,  // 70: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
+	7,   // 71: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
+	11,  // 72: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
+	14,  // 73: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
+	21,  // 74: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
+	45,  // 75: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
+	46,  // 76: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
+	38,  // 77: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
+	0,   // 78: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
+	1,   // 79: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
+	2,   // 80: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
+	3,   // 81: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
+	4,   // 82: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
+	5,   // 83: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
+	6,   // 84: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
+	8,   // 85: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
+	9,   // 86: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
+	12,  // 87: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
+	13,  // 88: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
+	15,  // 89: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
+	16,  // 90: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
+	17,  // 91: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
+	18,  // 92: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
+	20,  // 93: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
+	23,  // 94: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
+	24,  // 95: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
+	26,  // 96: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
+	27,  // 97: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
+	29,  // 98: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
+	30,  // 99: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
+	32,  // 100: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
+	33,  // 101: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
+	34,  // 102: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
+	35,  // 103: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
+	37,  // 104: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
+	41,  // 105: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
+	45,  // 106: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
+	52,  // 107: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
+	52,  // 108: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
+	52,  // 109: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
+	52,  // 110: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
+	7,   // 111: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
+	7,   // 112: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
+	11,  // 113: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
+	11,  // 114: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
+	48,  // 115: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
+	14,  // 116: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
+	48,  // 117: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
+	48,  // 118: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
+	19,  // 119: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
+	19,  // 120: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
+	21,  // 121: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
+	25,  // 122: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
+	25,  // 123: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
+	51,  // 124: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
+	28,  // 125: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
+	31,  // 126: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
+	31,  // 127: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
+	31,  // 128: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
+	31,  // 129: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
+	36,  // 130: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
+	36,  // 131: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
+	51,  // 132: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
+	105, // [105:133] is the sub-list for method output_type
+	77,  // [77:105] is the sub-list for method input_type
+	77,  // [77:77] is the sub-list for extension type_name
+	77,  // [77:77] is the sub-list for extension extendee
+	0,   // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_clearing_proto_init() }
@@ -3899,9 +4199,9 @@ func file_tollgate_v1_clearing_proto_init() {
 		return
 	}
 	file_tollgate_v1_types_proto_init()
-	file_tollgate_v1_clearing_proto_msgTypes[31].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[32].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[37].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[34].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[35].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[40].OneofWrappers = []any{
 		(*Request_Pay)(nil),
 		(*Request_Vote)(nil),
 		(*Request_Cancel)(nil),
@@ -3922,13 +4222,14 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Request_GetInviters)(nil),
 		(*Request_SetInviters)(nil),
 		(*Request_ListAccounts)(nil),
+		(*Request_GetSettlement)(nil),
 		(*Request_Watch)(nil),
 		(*Request_DeletePool)(nil),
 		(*Request_SetControls)(nil),
 		(*Request_GetConfinement)(nil),
 		(*Request_SetConfinement)(nil),
 	}
-	file_tollgate_v1_clearing_proto_msgTypes[40].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[43].OneofWrappers = []any{
 		(*Response_Problem)(nil),
 		(*Response_Payment)(nil),
 		(*Response_Account)(nil),
@@ -3941,6 +4242,7 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Response_Inviters)(nil),
 		(*Response_Confinement)(nil),
 		(*Response_Accounts)(nil),
+		(*Response_Settlement)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3948,7 +4250,7 @@ func file_tollgate_v1_clearing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_clearing_proto_rawDesc), len(file_tollgate_v1_clearing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

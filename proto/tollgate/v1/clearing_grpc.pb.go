@@ -35,6 +35,7 @@ const (
 	Clearing_SetControls_FullMethodName    = "/tollgate.v1.Clearing/SetControls"
 	Clearing_Statement_FullMethodName      = "/tollgate.v1.Clearing/Statement"
 	Clearing_Feed_FullMethodName           = "/tollgate.v1.Clearing/Feed"
+	Clearing_GetSettlement_FullMethodName  = "/tollgate.v1.Clearing/GetSettlement"
 	Clearing_Acquire_FullMethodName        = "/tollgate.v1.Clearing/Acquire"
 	Clearing_Await_FullMethodName          = "/tollgate.v1.Clearing/Await"
 	Clearing_Renew_FullMethodName          = "/tollgate.v1.Clearing/Renew"
@@ -97,6 +98,9 @@ type ClearingClient interface {
 	// Feed pages through the postings of every account that the caller's member
 	// owns (for an operator, all postings), oldest first on each shard.
 	Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (*PostingPage, error)
+	// GetSettlement reads the net positions of a closed period: those of the caller's
+	// member or, for an operator, of all. They never change. It needs every shard.
+	GetSettlement(ctx context.Context, in *GetSettlementRequest, opts ...grpc.CallOption) (*Settlement, error)
 	// Acquire takes a lease or joins the resource's queue.
 	Acquire(ctx context.Context, in *AcquireRequest, opts ...grpc.CallOption) (*Standing, error)
 	// Await tells where a ticket stands, and keeps its place: a waiter that has
@@ -294,6 +298,16 @@ func (c *clearingClient) Feed(ctx context.Context, in *FeedRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *clearingClient) GetSettlement(ctx context.Context, in *GetSettlementRequest, opts ...grpc.CallOption) (*Settlement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Settlement)
+	err := c.cc.Invoke(ctx, Clearing_GetSettlement_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clearingClient) Acquire(ctx context.Context, in *AcquireRequest, opts ...grpc.CallOption) (*Standing, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Standing)
@@ -453,6 +467,9 @@ type ClearingServer interface {
 	// Feed pages through the postings of every account that the caller's member
 	// owns (for an operator, all postings), oldest first on each shard.
 	Feed(context.Context, *FeedRequest) (*PostingPage, error)
+	// GetSettlement reads the net positions of a closed period: those of the caller's
+	// member or, for an operator, of all. They never change. It needs every shard.
+	GetSettlement(context.Context, *GetSettlementRequest) (*Settlement, error)
 	// Acquire takes a lease or joins the resource's queue.
 	Acquire(context.Context, *AcquireRequest) (*Standing, error)
 	// Await tells where a ticket stands, and keeps its place: a waiter that has
@@ -534,6 +551,9 @@ func (UnimplementedClearingServer) Statement(context.Context, *StatementRequest)
 }
 func (UnimplementedClearingServer) Feed(context.Context, *FeedRequest) (*PostingPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method Feed not implemented")
+}
+func (UnimplementedClearingServer) GetSettlement(context.Context, *GetSettlementRequest) (*Settlement, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSettlement not implemented")
 }
 func (UnimplementedClearingServer) Acquire(context.Context, *AcquireRequest) (*Standing, error) {
 	return nil, status.Error(codes.Unimplemented, "method Acquire not implemented")
@@ -866,6 +886,24 @@ func _Clearing_Feed_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Clearing_GetSettlement_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetSettlementRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).GetSettlement(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_GetSettlement_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).GetSettlement(ctx, req.(*GetSettlementRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Clearing_Acquire_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AcquireRequest)
 	if err := dec(in); err != nil {
@@ -1130,6 +1168,10 @@ var Clearing_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Feed",
 			Handler:    _Clearing_Feed_Handler,
+		},
+		{
+			MethodName: "GetSettlement",
+			Handler:    _Clearing_GetSettlement_Handler,
 		},
 		{
 			MethodName: "Acquire",

@@ -231,6 +231,50 @@ func (*CloseGapRequest) Descriptor() ([]byte, []int) {
 	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{3}
 }
 
+type ClosePeriodRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Period        uint32                 `protobuf:"varint,1,opt,name=period,proto3" json:"period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosePeriodRequest) Reset() {
+	*x = ClosePeriodRequest{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosePeriodRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosePeriodRequest) ProtoMessage() {}
+
+func (x *ClosePeriodRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosePeriodRequest.ProtoReflect.Descriptor instead.
+func (*ClosePeriodRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ClosePeriodRequest) GetPeriod() uint32 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
 type RevokeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Terminal      *Terminal              `protobuf:"bytes,1,opt,name=terminal,proto3" json:"terminal,omitempty"`
@@ -240,7 +284,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[4]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +296,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[4]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +309,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RevokeRequest) GetTerminal() *Terminal {
@@ -285,7 +329,7 @@ type EndLeaseRequest struct {
 
 func (x *EndLeaseRequest) Reset() {
 	*x = EndLeaseRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[5]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +341,7 @@ func (x *EndLeaseRequest) String() string {
 func (*EndLeaseRequest) ProtoMessage() {}
 
 func (x *EndLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[5]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +354,7 @@ func (x *EndLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLeaseRequest.ProtoReflect.Descriptor instead.
 func (*EndLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EndLeaseRequest) GetResource() *Resource {
@@ -338,7 +382,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[6]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +394,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[6]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +407,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SurveyRequest) GetShard() uint32 {
@@ -397,7 +441,7 @@ type ShardSurvey struct {
 
 func (x *ShardSurvey) Reset() {
 	*x = ShardSurvey{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[7]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +453,7 @@ func (x *ShardSurvey) String() string {
 func (*ShardSurvey) ProtoMessage() {}
 
 func (x *ShardSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[7]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +466,7 @@ func (x *ShardSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSurvey.ProtoReflect.Descriptor instead.
 func (*ShardSurvey) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardSurvey) GetShard() uint32 {
@@ -476,7 +520,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +532,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +545,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Evidence) GetTerminal() *Terminal {
@@ -552,7 +596,7 @@ type ListActsRequest struct {
 
 func (x *ListActsRequest) Reset() {
 	*x = ListActsRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +608,7 @@ func (x *ListActsRequest) String() string {
 func (*ListActsRequest) ProtoMessage() {}
 
 func (x *ListActsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +621,7 @@ func (x *ListActsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListActsRequest.ProtoReflect.Descriptor instead.
 func (*ListActsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListActsRequest) GetShard() uint32 {
@@ -613,7 +657,7 @@ type ActPage struct {
 
 func (x *ActPage) Reset() {
 	*x = ActPage{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +669,7 @@ func (x *ActPage) String() string {
 func (*ActPage) ProtoMessage() {}
 
 func (x *ActPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +682,7 @@ func (x *ActPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActPage.ProtoReflect.Descriptor instead.
 func (*ActPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ActPage) GetActs() []*Act {
@@ -673,7 +717,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +729,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +742,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Act) GetNumber() uint64 {
@@ -745,7 +789,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +801,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +814,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpgradeRequest) GetVersion() uint32 {
@@ -795,7 +839,7 @@ type Budget struct {
 
 func (x *Budget) Reset() {
 	*x = Budget{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +851,7 @@ func (x *Budget) String() string {
 func (*Budget) ProtoMessage() {}
 
 func (x *Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +864,7 @@ func (x *Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budget.ProtoReflect.Descriptor instead.
 func (*Budget) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Budget) GetPayments() uint64 {
@@ -866,7 +910,7 @@ type GetBudgetsRequest struct {
 
 func (x *GetBudgetsRequest) Reset() {
 	*x = GetBudgetsRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +922,7 @@ func (x *GetBudgetsRequest) String() string {
 func (*GetBudgetsRequest) ProtoMessage() {}
 
 func (x *GetBudgetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +935,7 @@ func (x *GetBudgetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBudgetsRequest.ProtoReflect.Descriptor instead.
 func (*GetBudgetsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 type Budgets struct {
@@ -906,7 +950,7 @@ type Budgets struct {
 
 func (x *Budgets) Reset() {
 	*x = Budgets{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +962,7 @@ func (x *Budgets) String() string {
 func (*Budgets) ProtoMessage() {}
 
 func (x *Budgets) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +975,7 @@ func (x *Budgets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budgets.ProtoReflect.Descriptor instead.
 func (*Budgets) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Budgets) GetBudgets() []*ScopedBudget {
@@ -966,7 +1010,7 @@ type ScopedBudget struct {
 
 func (x *ScopedBudget) Reset() {
 	*x = ScopedBudget{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1022,7 @@ func (x *ScopedBudget) String() string {
 func (*ScopedBudget) ProtoMessage() {}
 
 func (x *ScopedBudget) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1035,7 @@ func (x *ScopedBudget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopedBudget.ProtoReflect.Descriptor instead.
 func (*ScopedBudget) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScopedBudget) GetScope() string {
@@ -1043,7 +1087,7 @@ type SetBudgetRequest struct {
 
 func (x *SetBudgetRequest) Reset() {
 	*x = SetBudgetRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1099,7 @@ func (x *SetBudgetRequest) String() string {
 func (*SetBudgetRequest) ProtoMessage() {}
 
 func (x *SetBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1112,7 @@ func (x *SetBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBudgetRequest.ProtoReflect.Descriptor instead.
 func (*SetBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetBudgetRequest) GetScope() string {
@@ -1102,7 +1146,7 @@ type TopRequest struct {
 
 func (x *TopRequest) Reset() {
 	*x = TopRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1158,7 @@ func (x *TopRequest) String() string {
 func (*TopRequest) ProtoMessage() {}
 
 func (x *TopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1171,7 @@ func (x *TopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopRequest.ProtoReflect.Descriptor instead.
 func (*TopRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TopRequest) GetLimit() uint32 {
@@ -1148,7 +1192,7 @@ type Costs struct {
 
 func (x *Costs) Reset() {
 	*x = Costs{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1204,7 @@ func (x *Costs) String() string {
 func (*Costs) ProtoMessage() {}
 
 func (x *Costs) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1217,7 @@ func (x *Costs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Costs.ProtoReflect.Descriptor instead.
 func (*Costs) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Costs) GetMembers() []*Cost {
@@ -1211,7 +1255,7 @@ type Cost struct {
 
 func (x *Cost) Reset() {
 	*x = Cost{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1267,7 @@ func (x *Cost) String() string {
 func (*Cost) ProtoMessage() {}
 
 func (x *Cost) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1280,7 @@ func (x *Cost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cost.ProtoReflect.Descriptor instead.
 func (*Cost) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Cost) GetMember() uint32 {
@@ -1291,7 +1335,7 @@ type ActivateRequest struct {
 
 func (x *ActivateRequest) Reset() {
 	*x = ActivateRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1347,7 @@ func (x *ActivateRequest) String() string {
 func (*ActivateRequest) ProtoMessage() {}
 
 func (x *ActivateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1360,7 @@ func (x *ActivateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateRequest.ProtoReflect.Descriptor instead.
 func (*ActivateRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ActivateRequest) GetGeneration() uint32 {
@@ -1334,7 +1378,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1390,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1403,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 // Versions number the rules and the formats. docs/deployment.md explains upgrades.
@@ -1379,7 +1423,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1435,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1448,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Versions) GetRelease() string {
@@ -1468,7 +1512,7 @@ type ServerState struct {
 
 func (x *ServerState) Reset() {
 	*x = ServerState{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1524,7 @@ func (x *ServerState) String() string {
 func (*ServerState) ProtoMessage() {}
 
 func (x *ServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1537,7 @@ func (x *ServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerState.ProtoReflect.Descriptor instead.
 func (*ServerState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ServerState) GetServer() uint32 {
@@ -1614,7 +1658,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1670,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1683,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Keys) GetTrustVersion() uint32 {
@@ -1702,7 +1746,7 @@ type SlowPayment struct {
 
 func (x *SlowPayment) Reset() {
 	*x = SlowPayment{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1758,7 @@ func (x *SlowPayment) String() string {
 func (*SlowPayment) ProtoMessage() {}
 
 func (x *SlowPayment) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1771,7 @@ func (x *SlowPayment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowPayment.ProtoReflect.Descriptor instead.
 func (*SlowPayment) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SlowPayment) GetId() *PaymentId {
@@ -1784,7 +1828,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1840,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1853,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Histogram) GetBuckets() []*Bucket {
@@ -1844,7 +1888,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1900,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1913,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Bucket) GetUpperBound() float64 {
@@ -1895,7 +1939,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1951,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +1964,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VouchRequest) GetStateVersion() uint64 {
@@ -1941,7 +1985,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +1997,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2010,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HandOverRequest) GetTo() uint32 {
@@ -1993,7 +2037,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[31]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2049,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[31]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2062,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DrainRequest) GetUndo() bool {
@@ -2052,7 +2096,9 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x0fopening_balance\x18\a \x01(\x12R\x0eopeningBalance\"B\n" +
 	"\x13OpenAccountsRequest\x12+\n" +
 	"\x04runs\x18\x01 \x03(\v2\x17.tollgate.v1.AccountRunR\x04runs\"\x11\n" +
-	"\x0fCloseGapRequest\"B\n" +
+	"\x0fCloseGapRequest\",\n" +
+	"\x12ClosePeriodRequest\x12\x16\n" +
+	"\x06period\x18\x01 \x01(\rR\x06period\"B\n" +
 	"\rRevokeRequest\x121\n" +
 	"\bterminal\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bterminal\"Z\n" +
 	"\x0fEndLeaseRequest\x121\n" +
@@ -2198,7 +2244,7 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\"G\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\bR\x04undo\x12#\n" +
-	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\xc8\v\n" +
+	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\x8b\f\n" +
 	"\bOperator\x12C\n" +
 	"\fOpenAccounts\x12 .tollgate.v1.OpenAccountsRequest\x1a\x11.tollgate.v1.Done\x127\n" +
 	"\x06Revoke\x12\x1a.tollgate.v1.RevokeRequest\x1a\x11.tollgate.v1.Done\x12?\n" +
@@ -2208,7 +2254,8 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\aTakeCut\x12\x1b.tollgate.v1.TakeCutRequest\x1a\x10.tollgate.v1.Cut\x129\n" +
 	"\aUpgrade\x12\x1b.tollgate.v1.UpgradeRequest\x1a\x11.tollgate.v1.Done\x12;\n" +
 	"\bActivate\x12\x1c.tollgate.v1.ActivateRequest\x1a\x11.tollgate.v1.Done\x12;\n" +
-	"\bCloseGap\x12\x1c.tollgate.v1.CloseGapRequest\x1a\x11.tollgate.v1.Done\x12B\n" +
+	"\bCloseGap\x12\x1c.tollgate.v1.CloseGapRequest\x1a\x11.tollgate.v1.Done\x12A\n" +
+	"\vClosePeriod\x12\x1f.tollgate.v1.ClosePeriodRequest\x1a\x11.tollgate.v1.Done\x12B\n" +
 	"\n" +
 	"GetBudgets\x12\x1e.tollgate.v1.GetBudgetsRequest\x1a\x14.tollgate.v1.Budgets\x12=\n" +
 	"\tSetBudget\x12\x1d.tollgate.v1.SetBudgetRequest\x1a\x11.tollgate.v1.Done\x12B\n" +
@@ -2238,143 +2285,146 @@ func file_tollgate_v1_operator_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_operator_proto_rawDescData
 }
 
-var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*Done)(nil),                // 0: tollgate.v1.Done
 	(*AccountRun)(nil),          // 1: tollgate.v1.AccountRun
 	(*OpenAccountsRequest)(nil), // 2: tollgate.v1.OpenAccountsRequest
 	(*CloseGapRequest)(nil),     // 3: tollgate.v1.CloseGapRequest
-	(*RevokeRequest)(nil),       // 4: tollgate.v1.RevokeRequest
-	(*EndLeaseRequest)(nil),     // 5: tollgate.v1.EndLeaseRequest
-	(*SurveyRequest)(nil),       // 6: tollgate.v1.SurveyRequest
-	(*ShardSurvey)(nil),         // 7: tollgate.v1.ShardSurvey
-	(*Evidence)(nil),            // 8: tollgate.v1.Evidence
-	(*ListActsRequest)(nil),     // 9: tollgate.v1.ListActsRequest
-	(*ActPage)(nil),             // 10: tollgate.v1.ActPage
-	(*Act)(nil),                 // 11: tollgate.v1.Act
-	(*UpgradeRequest)(nil),      // 12: tollgate.v1.UpgradeRequest
-	(*Budget)(nil),              // 13: tollgate.v1.Budget
-	(*GetBudgetsRequest)(nil),   // 14: tollgate.v1.GetBudgetsRequest
-	(*Budgets)(nil),             // 15: tollgate.v1.Budgets
-	(*ScopedBudget)(nil),        // 16: tollgate.v1.ScopedBudget
-	(*SetBudgetRequest)(nil),    // 17: tollgate.v1.SetBudgetRequest
-	(*TopRequest)(nil),          // 18: tollgate.v1.TopRequest
-	(*Costs)(nil),               // 19: tollgate.v1.Costs
-	(*Cost)(nil),                // 20: tollgate.v1.Cost
-	(*ActivateRequest)(nil),     // 21: tollgate.v1.ActivateRequest
-	(*DescribeRequest)(nil),     // 22: tollgate.v1.DescribeRequest
-	(*Versions)(nil),            // 23: tollgate.v1.Versions
-	(*ServerState)(nil),         // 24: tollgate.v1.ServerState
-	(*Keys)(nil),                // 25: tollgate.v1.Keys
-	(*SlowPayment)(nil),         // 26: tollgate.v1.SlowPayment
-	(*Histogram)(nil),           // 27: tollgate.v1.Histogram
-	(*Bucket)(nil),              // 28: tollgate.v1.Bucket
-	(*VouchRequest)(nil),        // 29: tollgate.v1.VouchRequest
-	(*HandOverRequest)(nil),     // 30: tollgate.v1.HandOverRequest
-	(*DrainRequest)(nil),        // 31: tollgate.v1.DrainRequest
-	nil,                         // 32: tollgate.v1.Act.DetailsEntry
-	nil,                         // 33: tollgate.v1.ServerState.MetricsEntry
-	nil,                         // 34: tollgate.v1.ServerState.HistogramsEntry
-	nil,                         // 35: tollgate.v1.SlowPayment.StagesUsEntry
-	(*Terminal)(nil),            // 36: tollgate.v1.Terminal
-	(*Resource)(nil),            // 37: tollgate.v1.Resource
-	(*Payment)(nil),             // 38: tollgate.v1.Payment
-	(*ResourceState)(nil),       // 39: tollgate.v1.ResourceState
-	(*PaymentId)(nil),           // 40: tollgate.v1.PaymentId
-	(*TakeCutRequest)(nil),      // 41: tollgate.v1.TakeCutRequest
-	(*ReadCutRequest)(nil),      // 42: tollgate.v1.ReadCutRequest
-	(*SummariseCutRequest)(nil), // 43: tollgate.v1.SummariseCutRequest
-	(*SumCutRequest)(nil),       // 44: tollgate.v1.SumCutRequest
-	(*ChecksumCutRequest)(nil),  // 45: tollgate.v1.ChecksumCutRequest
-	(*CheckSegmentRequest)(nil), // 46: tollgate.v1.CheckSegmentRequest
-	(*ReadSegmentRequest)(nil),  // 47: tollgate.v1.ReadSegmentRequest
-	(*ReleaseCutRequest)(nil),   // 48: tollgate.v1.ReleaseCutRequest
-	(*Released)(nil),            // 49: tollgate.v1.Released
-	(*Cut)(nil),                 // 50: tollgate.v1.Cut
-	(*CutChunk)(nil),            // 51: tollgate.v1.CutChunk
-	(*CutSummary)(nil),          // 52: tollgate.v1.CutSummary
-	(*CutSums)(nil),             // 53: tollgate.v1.CutSums
-	(*CutChecksums)(nil),        // 54: tollgate.v1.CutChecksums
-	(*SegmentCheck)(nil),        // 55: tollgate.v1.SegmentCheck
-	(*SegmentPiece)(nil),        // 56: tollgate.v1.SegmentPiece
+	(*ClosePeriodRequest)(nil),  // 4: tollgate.v1.ClosePeriodRequest
+	(*RevokeRequest)(nil),       // 5: tollgate.v1.RevokeRequest
+	(*EndLeaseRequest)(nil),     // 6: tollgate.v1.EndLeaseRequest
+	(*SurveyRequest)(nil),       // 7: tollgate.v1.SurveyRequest
+	(*ShardSurvey)(nil),         // 8: tollgate.v1.ShardSurvey
+	(*Evidence)(nil),            // 9: tollgate.v1.Evidence
+	(*ListActsRequest)(nil),     // 10: tollgate.v1.ListActsRequest
+	(*ActPage)(nil),             // 11: tollgate.v1.ActPage
+	(*Act)(nil),                 // 12: tollgate.v1.Act
+	(*UpgradeRequest)(nil),      // 13: tollgate.v1.UpgradeRequest
+	(*Budget)(nil),              // 14: tollgate.v1.Budget
+	(*GetBudgetsRequest)(nil),   // 15: tollgate.v1.GetBudgetsRequest
+	(*Budgets)(nil),             // 16: tollgate.v1.Budgets
+	(*ScopedBudget)(nil),        // 17: tollgate.v1.ScopedBudget
+	(*SetBudgetRequest)(nil),    // 18: tollgate.v1.SetBudgetRequest
+	(*TopRequest)(nil),          // 19: tollgate.v1.TopRequest
+	(*Costs)(nil),               // 20: tollgate.v1.Costs
+	(*Cost)(nil),                // 21: tollgate.v1.Cost
+	(*ActivateRequest)(nil),     // 22: tollgate.v1.ActivateRequest
+	(*DescribeRequest)(nil),     // 23: tollgate.v1.DescribeRequest
+	(*Versions)(nil),            // 24: tollgate.v1.Versions
+	(*ServerState)(nil),         // 25: tollgate.v1.ServerState
+	(*Keys)(nil),                // 26: tollgate.v1.Keys
+	(*SlowPayment)(nil),         // 27: tollgate.v1.SlowPayment
+	(*Histogram)(nil),           // 28: tollgate.v1.Histogram
+	(*Bucket)(nil),              // 29: tollgate.v1.Bucket
+	(*VouchRequest)(nil),        // 30: tollgate.v1.VouchRequest
+	(*HandOverRequest)(nil),     // 31: tollgate.v1.HandOverRequest
+	(*DrainRequest)(nil),        // 32: tollgate.v1.DrainRequest
+	nil,                         // 33: tollgate.v1.Act.DetailsEntry
+	nil,                         // 34: tollgate.v1.ServerState.MetricsEntry
+	nil,                         // 35: tollgate.v1.ServerState.HistogramsEntry
+	nil,                         // 36: tollgate.v1.SlowPayment.StagesUsEntry
+	(*Terminal)(nil),            // 37: tollgate.v1.Terminal
+	(*Resource)(nil),            // 38: tollgate.v1.Resource
+	(*Payment)(nil),             // 39: tollgate.v1.Payment
+	(*ResourceState)(nil),       // 40: tollgate.v1.ResourceState
+	(*PaymentId)(nil),           // 41: tollgate.v1.PaymentId
+	(*TakeCutRequest)(nil),      // 42: tollgate.v1.TakeCutRequest
+	(*ReadCutRequest)(nil),      // 43: tollgate.v1.ReadCutRequest
+	(*SummariseCutRequest)(nil), // 44: tollgate.v1.SummariseCutRequest
+	(*SumCutRequest)(nil),       // 45: tollgate.v1.SumCutRequest
+	(*ChecksumCutRequest)(nil),  // 46: tollgate.v1.ChecksumCutRequest
+	(*CheckSegmentRequest)(nil), // 47: tollgate.v1.CheckSegmentRequest
+	(*ReadSegmentRequest)(nil),  // 48: tollgate.v1.ReadSegmentRequest
+	(*ReleaseCutRequest)(nil),   // 49: tollgate.v1.ReleaseCutRequest
+	(*Released)(nil),            // 50: tollgate.v1.Released
+	(*Cut)(nil),                 // 51: tollgate.v1.Cut
+	(*CutChunk)(nil),            // 52: tollgate.v1.CutChunk
+	(*CutSummary)(nil),          // 53: tollgate.v1.CutSummary
+	(*CutSums)(nil),             // 54: tollgate.v1.CutSums
+	(*CutChecksums)(nil),        // 55: tollgate.v1.CutChecksums
+	(*SegmentCheck)(nil),        // 56: tollgate.v1.SegmentCheck
+	(*SegmentPiece)(nil),        // 57: tollgate.v1.SegmentPiece
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
-	36, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
-	37, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
-	38, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
-	39, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
-	8,  // 5: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
-	36, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
-	40, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
-	11, // 8: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
-	36, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
-	32, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
-	16, // 11: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
-	13, // 12: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
-	13, // 13: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
-	13, // 14: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
-	20, // 15: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
-	20, // 16: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
-	33, // 17: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
-	23, // 18: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
-	34, // 19: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
-	26, // 20: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
-	25, // 21: tollgate.v1.ServerState.keys:type_name -> tollgate.v1.Keys
-	36, // 22: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
-	40, // 23: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
-	35, // 24: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
-	36, // 25: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
-	28, // 26: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
-	27, // 27: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
+	37, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
+	38, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
+	39, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
+	40, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
+	9,  // 5: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
+	37, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
+	41, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
+	12, // 8: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
+	37, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
+	33, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
+	17, // 11: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
+	14, // 12: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
+	14, // 13: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
+	14, // 14: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
+	21, // 15: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
+	21, // 16: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
+	34, // 17: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
+	24, // 18: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
+	35, // 19: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
+	27, // 20: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
+	26, // 21: tollgate.v1.ServerState.keys:type_name -> tollgate.v1.Keys
+	37, // 22: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
+	41, // 23: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
+	36, // 24: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
+	37, // 25: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
+	29, // 26: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
+	28, // 27: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
 	2,  // 28: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
-	4,  // 29: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
-	5,  // 30: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
-	6,  // 31: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
-	9,  // 32: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
-	41, // 33: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
-	12, // 34: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
-	21, // 35: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
+	5,  // 29: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
+	6,  // 30: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
+	7,  // 31: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
+	10, // 32: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
+	42, // 33: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	13, // 34: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
+	22, // 35: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
 	3,  // 36: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
-	14, // 37: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
-	17, // 38: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
-	22, // 39: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	18, // 40: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
-	29, // 41: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	30, // 42: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	31, // 43: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	42, // 44: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	43, // 45: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
-	44, // 46: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	45, // 47: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
-	46, // 48: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
-	47, // 49: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
-	48, // 50: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
-	0,  // 51: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
-	0,  // 52: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	49, // 53: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	7,  // 54: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	10, // 55: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	50, // 56: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	0,  // 57: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
-	0,  // 58: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
-	0,  // 59: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
-	15, // 60: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
-	0,  // 61: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
-	24, // 62: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	19, // 63: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
-	0,  // 64: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 65: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 66: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	51, // 67: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	52, // 68: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
-	53, // 69: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	54, // 70: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
-	55, // 71: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
-	56, // 72: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
-	0,  // 73: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
-	51, // [51:74] is the sub-list for method output_type
-	28, // [28:51] is the sub-list for method input_type
+	4,  // 37: tollgate.v1.Operator.ClosePeriod:input_type -> tollgate.v1.ClosePeriodRequest
+	15, // 38: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
+	18, // 39: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
+	23, // 40: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	19, // 41: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
+	30, // 42: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	31, // 43: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	32, // 44: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	43, // 45: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	44, // 46: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
+	45, // 47: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	46, // 48: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
+	47, // 49: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
+	48, // 50: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
+	49, // 51: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
+	0,  // 52: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
+	0,  // 53: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	50, // 54: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	8,  // 55: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	11, // 56: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	51, // 57: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	0,  // 58: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
+	0,  // 59: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
+	0,  // 60: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
+	0,  // 61: tollgate.v1.Operator.ClosePeriod:output_type -> tollgate.v1.Done
+	16, // 62: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
+	0,  // 63: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
+	25, // 64: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	20, // 65: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
+	0,  // 66: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 67: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 68: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	52, // 69: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	53, // 70: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
+	54, // 71: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	55, // 72: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
+	56, // 73: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
+	57, // 74: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
+	0,  // 75: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
+	52, // [52:76] is the sub-list for method output_type
+	28, // [28:52] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name
@@ -2394,7 +2444,7 @@ func file_tollgate_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_operator_proto_rawDesc), len(file_tollgate_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	Operator_Upgrade_FullMethodName      = "/tollgate.v1.Operator/Upgrade"
 	Operator_Activate_FullMethodName     = "/tollgate.v1.Operator/Activate"
 	Operator_CloseGap_FullMethodName     = "/tollgate.v1.Operator/CloseGap"
+	Operator_ClosePeriod_FullMethodName  = "/tollgate.v1.Operator/ClosePeriod"
 	Operator_GetBudgets_FullMethodName   = "/tollgate.v1.Operator/GetBudgets"
 	Operator_SetBudget_FullMethodName    = "/tollgate.v1.Operator/SetBudget"
 	Operator_Describe_FullMethodName     = "/tollgate.v1.Operator/Describe"
@@ -76,6 +77,9 @@ type OperatorClient interface {
 	// CloseGap ends the wait after a restore. One window later, the ids that the
 	// backup lacked can no longer start payments, and are answered LOST.
 	CloseGap(ctx context.Context, in *CloseGapRequest, opts ...grpc.CallOption) (*Done, error)
+	// ClosePeriod closes the open period of settlement, and opens the next. It does
+	// nothing if the period is closed already. GetSettlement then gives its figures.
+	ClosePeriod(ctx context.Context, in *ClosePeriodRequest, opts ...grpc.CallOption) (*Done, error)
 	// GetBudgets reads the budgets on every shard that answers.
 	GetBudgets(ctx context.Context, in *GetBudgetsRequest, opts ...grpc.CallOption) (*Budgets, error)
 	// SetBudget replaces what is set for one scope, on every shard. If it fails
@@ -201,6 +205,16 @@ func (c *operatorClient) CloseGap(ctx context.Context, in *CloseGapRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Done)
 	err := c.cc.Invoke(ctx, Operator_CloseGap_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) ClosePeriod(ctx context.Context, in *ClosePeriodRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Operator_ClosePeriod_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -379,6 +393,9 @@ type OperatorServer interface {
 	// CloseGap ends the wait after a restore. One window later, the ids that the
 	// backup lacked can no longer start payments, and are answered LOST.
 	CloseGap(context.Context, *CloseGapRequest) (*Done, error)
+	// ClosePeriod closes the open period of settlement, and opens the next. It does
+	// nothing if the period is closed already. GetSettlement then gives its figures.
+	ClosePeriod(context.Context, *ClosePeriodRequest) (*Done, error)
 	// GetBudgets reads the budgets on every shard that answers.
 	GetBudgets(context.Context, *GetBudgetsRequest) (*Budgets, error)
 	// SetBudget replaces what is set for one scope, on every shard. If it fails
@@ -446,6 +463,9 @@ func (UnimplementedOperatorServer) Activate(context.Context, *ActivateRequest) (
 }
 func (UnimplementedOperatorServer) CloseGap(context.Context, *CloseGapRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method CloseGap not implemented")
+}
+func (UnimplementedOperatorServer) ClosePeriod(context.Context, *ClosePeriodRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method ClosePeriod not implemented")
 }
 func (UnimplementedOperatorServer) GetBudgets(context.Context, *GetBudgetsRequest) (*Budgets, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetBudgets not implemented")
@@ -668,6 +688,24 @@ func _Operator_CloseGap_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServer).CloseGap(ctx, req.(*CloseGapRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_ClosePeriod_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClosePeriodRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).ClosePeriod(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_ClosePeriod_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).ClosePeriod(ctx, req.(*ClosePeriodRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -966,6 +1004,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CloseGap",
 			Handler:    _Operator_CloseGap_Handler,
+		},
+		{
+			MethodName: "ClosePeriod",
+			Handler:    _Operator_ClosePeriod_Handler,
 		},
 		{
 			MethodName: "GetBudgets",

@@ -1136,8 +1136,10 @@ type Posting struct {
 	// opened the account. Otherwise 0.
 	Act uint64 `protobuf:"varint,9,opt,name=act,proto3" json:"act,omitempty"`
 	// From the payment's terms.
-	Reference     string     `protobuf:"bytes,10,opt,name=reference,proto3" json:"reference,omitempty"`
-	Refunds       *PaymentId `protobuf:"bytes,11,opt,name=refunds,proto3" json:"refunds,omitempty"`
+	Reference string     `protobuf:"bytes,10,opt,name=reference,proto3" json:"reference,omitempty"`
+	Refunds   *PaymentId `protobuf:"bytes,11,opt,name=refunds,proto3" json:"refunds,omitempty"`
+	// The period of settlement that the payment is in. Zero for an opening balance.
+	Period        uint32 `protobuf:"varint,12,opt,name=period,proto3" json:"period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1249,13 @@ func (x *Posting) GetRefunds() *PaymentId {
 		return x.Refunds
 	}
 	return nil
+}
+
+func (x *Posting) GetPeriod() uint32 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
 }
 
 // A Lease is the right to a resource, or to one slot of a pool, for a time.
@@ -1493,7 +1502,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x06frozen\x18\v \x01(\bR\x06frozen\x12\x18\n" +
 	"\aclosing\x18\f \x01(\bR\aclosing\x12\x16\n" +
 	"\x06closed\x18\r \x01(\bR\x06closed\x12)\n" +
-	"\x10controls_version\x18\x0e \x01(\rR\x0fcontrolsVersion\"\xd5\x02\n" +
+	"\x10controls_version\x18\x0e \x01(\rR\x0fcontrolsVersion\"\xed\x02\n" +
 	"\aPosting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x120\n" +
@@ -1507,7 +1516,8 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x03act\x18\t \x01(\x04R\x03act\x12\x1c\n" +
 	"\treference\x18\n" +
 	" \x01(\tR\treference\x120\n" +
-	"\arefunds\x18\v \x01(\v2\x16.tollgate.v1.PaymentIdR\arefunds\"\xb5\x01\n" +
+	"\arefunds\x18\v \x01(\v2\x16.tollgate.v1.PaymentIdR\arefunds\x12\x16\n" +
+	"\x06period\x18\f \x01(\rR\x06period\"\xb5\x01\n" +
 	"\x05Lease\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12-\n" +
 	"\x06holder\x18\x02 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\x12\x14\n" +

@@ -4,8 +4,8 @@ import { splitAddress } from "./connection.js";
 import { checkConsent, type Consent } from "./consent.js";
 import type { RequestBody } from "./core/call.js";
 import type { Credentials } from "./credentials.js";
-import { TollgateError } from "./errors.js";
-import type { AccountPage, Confinement, Invitation, Inviters, PostingPage, ResourceState, Value } from "./gen/tollgate/v1/clearing_pb.js";
+import { SettlementMismatch, TollgateError } from "./errors.js";
+import type { AccountPage, Confinement, Invitation, Inviters, PostingPage, ResourceState, Settlement, Value } from "./gen/tollgate/v1/clearing_pb.js";
 import {
   type Account,
   Code,
@@ -227,6 +227,56 @@ export class Client {
       cursor = page.cursor;
       if (page.postings.length > 0) yield page;
     }
+  }
+
+  /** Says which period of settlement is open, and which is the last whose figures can be read, or zero. */
+  async periods(signal?: AbortSignal): Promise<{ open: number; lastSettled: number }> {
+    const { openPeriod, lastSettled } = await this.call<Settlement>({ case: "getSettlement", value: {} }, signal);
+    return { open: openPeriod, lastSettled };
+  }
+
+  /** Reads a closed period's net positions: those of the caller's member or, for an operator, of all. They never change. */
+  async settlement(period: number, signal?: AbortSignal): Promise<Settlement> {
+    checkUint32("a period", period);
+    if (period === 0) throw new TollgateError(Code.MALFORMED, false, "no period is named: they are numbered from 1");
+    const positions = [];
+    for (let fromMember = 0; ; ) {
+      const page = await this.call<Settlement>({ case: "getSettlement", value: { period, fromMember } }, signal);
+      positions.push(...page.positions);
+      if (page.nextMember === 0) return { ...page, positions };
+      fromMember = page.nextMember;
+    }
+  }
+
+  /** Yields the part of the caller's feed that is in a closed period, and reads no other. */
+  async *settledPostings(period: number, signal?: AbortSignal): AsyncGenerator<Posting> {
+    const { feedCursor } = await this.settlement(period, signal);
+    for (let cursor = feedCursor, more = true; more; ) {
+      const page = await this.call<PostingPage>({ case: "feed", value: { cursor } }, signal);
+      ({ cursor, more } = page);
+      yield* page.postings;
+    }
+  }
+
+  /**
+   * Adds up the postings of a settlement's period in the caller's feed, and returns how many there are. It throws
+   * a SettlementMismatch unless they come to the positions of the caller's member. For an operator, all must come to zero.
+   */
+  async checkSettlement({ period, positions }: Settlement, signal?: AbortSignal): Promise<number> {
+    const excess = new Map<string, bigint>(); // of the feed over the positions
+    const add = (currency: string, amount: bigint) => excess.set(currency, (excess.get(currency) ?? 0n) + amount);
+    let postings = 0;
+    for await (const { currency, amount } of this.settledPostings(period, signal)) {
+      add(currency, amount);
+      postings++;
+    }
+    for (const { member, currency, net } of positions) {
+      if (this.self.member === 0 || member === this.self.member) add(currency, -BigInt(net));
+    }
+    for (const [currency, amount] of excess) {
+      if (amount !== 0n) throw new SettlementMismatch(`in period ${period}, the postings in ${currency} exceed the position by ${amount}`);
+    }
+    return postings;
   }
 
   /** Reads which members may invite this terminal. None means anyone. */

@@ -30,3 +30,8 @@ export class TollgateError extends Error {
     return new TollgateError(this.code, unknown, this.detail, this.retryAfterMs, this.fromShard, this.current);
   }
 }
+
+/** A settlement does not agree with the feed. */
+export class SettlementMismatch extends Error {
+  override readonly name = "SettlementMismatch";
+}

@@ -1,7 +1,7 @@
 export { Client, type Config, type Controls, type RestrictionsInit, type PoolSettings, type StatementOptions } from "./client.js";
 export { checkConsent, type Consent } from "./consent.js";
 export { loadCredentials, type Credentials } from "./credentials.js";
-export { TollgateError } from "./errors.js";
+export { SettlementMismatch, TollgateError } from "./errors.js";
 export { formatId, parseId, sameId, transfer, type ResourceInit, type TermsInit } from "./ids.js";
 export { Lease, type LeaseOptions } from "./lease.js";
 export * from "./gen/tollgate/v1/clearing_pb.js";

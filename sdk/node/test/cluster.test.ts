@@ -85,6 +85,27 @@ async function awaitStandby(t: TestContext): Promise<number> {
   }
 }
 
+test("a member checks its position in a period against its feed", async (t) => {
+  const [payer, payee] = [await connect(t, "1.1"), await connect(t, "2.1")];
+  const settle = () => promisify(execFile)(cluster.binary, ["settle", "--cluster", cluster.dir]);
+  const pay = () => payer.pay(payer.newId(ownPayment), ownPayment);
+  await pay();
+  await settle();
+  const { open } = await payee.periods();
+  await pay();
+  await pay();
+  await assert.rejects(payee.settlement(open), { code: Code.NOT_FOUND });
+  await assert.rejects(payee.settlement(0), { code: Code.MALFORMED });
+  await settle();
+  await pay();
+
+  const settlement = await payee.settlement(open);
+  assert.deepEqual(settlement.positions.map(({ member, currency, net }) => [member, currency, net]), [[2, "EUR", "2"]]);
+  assert.equal(await payee.checkSettlement(settlement), 2);
+  settlement.positions[0].net = "3";
+  await assert.rejects(payee.checkSettlement(settlement), { name: "SettlementMismatch" });
+});
+
 test("a client's second connection resumes its first one's session", async (t) => {
   const resumed = async () => (await Promise.all(cluster.servers.map((address) => metricAt(address, "handshakes_resumed_total")))).reduce((a, b) => a + b);
   const before = await resumed();

@@ -5,7 +5,8 @@ import {amount, awaited, clock, html, link, paymentId, paymentLink, pill, quoted
 const facts = pairs => html('dl', {}, pairs.filter(([, value]) => value && value.length !== 0)
   .flatMap(([name, value]) => [html('dt', {}, name), html('dd', {}, value)]));
 
-export const showFound = found => found.payment ? payment(found.payment) : found.confinement ? confinement(found) : account(found);
+export const showFound = found => found.payment ? payment(found.payment) : found.confinement ? confinement(found)
+  : found.settlement ? settlement(found.settlement) : account(found);
 
 function payment(p) {
   const {detail} = p, {terms} = detail, state = words(p.state);
@@ -32,6 +33,19 @@ function payment(p) {
     table(['Account', 'Signer', 'Amount'],
       (terms?.legs ?? []).map(leg => [link(leg.account), leg.signer ? terminal(leg.signer) : '', amount(leg.amount, leg.currency)]),
       'It was cancelled before it was proposed.'),
+  ];
+}
+
+function settlement(s) {
+  return [
+    html('h3', {}, `Period ${s.period} `, s.restored ? pill('warn', 'restored from a backup') : ''),
+    facts([
+      ['Closed', clock(s.closed_at_us)],
+      ['Before it', s.period > 1 && link(`period ${s.period - 1}`)],
+      ['After it', s.period < s.last_settled && link(`period ${s.period + 1}`)],
+      ['Not shown', s.next_member > 0 && `members from ${s.next_member} on: see tollgate settlement show`],
+    ]),
+    table(['Member', 'Net position'], s.positions.map(p => [`${p.member}`, amount(p.net, p.currency)]), 'Every position is zero.'),
   ];
 }
 

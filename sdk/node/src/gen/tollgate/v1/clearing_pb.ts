@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/clearing.proto.
  */
 export const file_tollgate_v1_clearing: GenFile = /*@__PURE__*/
-  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiHgoMTmV3SWRSZXF1ZXN0Eg4KBmFuY2hvchgBIAEoBCJhCgpQYXlSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDAoEd2FpdBgDIAEoCCJsCgtWb3RlUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZkaWdlc3QYAiABKAwSCwoDeWVzGAMgASgIEgwKBHdhaXQYBCABKAgSDgoGYW1vdW50GAUgASgDIjMKDUNhbmNlbFJlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQiUQoNU3RhdHVzUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIMCgR3YWl0GAIgASgIEg4KBmRldGFpbBgDIAEoCCIUChJHZXRJbnZpdGVyc1JlcXVlc3QiNwoSU2V0SW52aXRlcnNSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SEAoIcmVwbGFjZXMYAiABKA0iPQoISW52aXRlcnMSDwoHbWVtYmVycxgBIAMoDRIPCgd2ZXJzaW9uGAIgASgNEg8KB3BhcnRpYWwYAyABKAgiQAoVR2V0Q29uZmluZW1lbnRSZXF1ZXN0EicKCHRlcm1pbmFsGAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwigwEKFVNldENvbmZpbmVtZW50UmVxdWVzdBInCgh0ZXJtaW5hbBgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEi8KDHJlc3RyaWN0aW9ucxgCIAEoCzIZLnRvbGxnYXRlLnYxLlJlc3RyaWN0aW9ucxIQCghyZXBsYWNlcxgDIAEoBCJqCgxSZXN0cmljdGlvbnMSEQoJc3VzcGVuZGVkGAEgASgIEhQKDHJlY2VpdmVfb25seRgCIAEoCBIQCghhY2NvdW50cxgDIAMoBBINCgVsaW1pdBgEIAEoEhIQCghjdXJyZW5jeRgFIAEoCSKgAQoLQ29uZmluZW1lbnQSJwoIdGVybWluYWwYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIvCgxyZXN0cmljdGlvbnMYAiABKAsyGS50b2xsZ2F0ZS52MS5SZXN0cmljdGlvbnMSDwoHdmVyc2lvbhgDIAEoBBIPCgdwYXJ0aWFsGAQgASgIEhUKDXNpbGVudF9zaGFyZHMYBSADKA0iJAoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoBCI1ChNMaXN0QWNjb3VudHNSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRIOCgZtZW1iZXIYAiABKA0iUwoLQWNjb3VudFBhZ2USJgoIYWNjb3VudHMYASADKAsyFC50b2xsZ2F0ZS52MS5BY2NvdW50Eg4KBmN1cnNvchgCIAEoCRIMCgRtb3JlGAMgASgIIksKE1NldERlbGVnYXRlc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIRCglkZWxlZ2F0ZXMYAiADKA0SEAoIcmVwbGFjZXMYAyABKA0iZwoSU2V0Q29udHJvbHNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSDgoGZnJvemVuGAIgASgIEg8KB2Nsb3NpbmcYAyABKAgSDQoFZmxvb3IYBCABKBISEAoIcmVwbGFjZXMYBSABKA0ieAoQU3RhdGVtZW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg4KBmN1cnNvchgCIAEoCRINCgVsaW1pdBgDIAEoDRIPCgdmcm9tX3VzGAQgASgDEhAKCHVudGlsX3VzGAUgASgDEhEKCXJlZmVyZW5jZRgGIAEoCSI6CgtGZWVkUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSDQoFbGltaXQYAiABKA0SDAoEd2FpdBgDIAEoCCJTCgtQb3N0aW5nUGFnZRImCghwb3N0aW5ncxgBIAMoCzIULnRvbGxnYXRlLnYxLlBvc3RpbmcSDgoGY3Vyc29yGAIgASgJEgwKBG1vcmUYAyABKAgigAEKDkFjcXVpcmVSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDgoGdGlja2V0GAIgASgEEg4KBnR0bF9tcxgDIAEoDRIVCg13YWl0X2xpbWl0X21zGAQgASgNEg4KBnNlcmlhbBgFIAEoBCJVCgxBd2FpdFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIOCgZ0aWNrZXQYAiABKAQSDAoEd2FpdBgDIAEoCCI/CghTdGFuZGluZxIhCgVsZWFzZRgBIAEoCzISLnRvbGxnYXRlLnYxLkxlYXNlEhAKCHBvc2l0aW9uGAIgASgNIlYKDFJlbmV3UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEg4KBnR0bF9tcxgDIAEoDSJoCg5SZWxlYXNlUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEg4KBnRpY2tldBgDIAEoBBIOCgZzZXJpYWwYBCABKAQiGQoIUmVsZWFzZWQSDQoFZW5kZWQYASABKAgiOQoOSW5zcGVjdFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZSJxCgxXYXRjaFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIUCgxuZXdlc3RfdG9rZW4YAiABKAQSFAoMaG9sZGVyX2NvdW50GAMgASgNEgwKBHdhaXQYBCABKAgiuwIKDVJlc291cmNlU3RhdGUSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgVzbG90cxgCIAEoDRITCgtzaGFyZWRfd2l0aBgDIAMoDRIjCgdob2xkZXJzGAQgAygLMhIudG9sbGdhdGUudjEuTGVhc2USJgoHd2FpdGVycxgFIAMoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEhQKDGhvbGRlcl9jb3VudBgGIAEoDRIUCgx3YWl0ZXJfY291bnQYByABKA0SEAoIZHJhaW5pbmcYCCABKA0SFgoOYmxvY2tlZF9kZWJpdHMYCSABKA0SDwoHdmVyc2lvbhgKIAEoDRITCgttYXhfaG9sZF9tcxgLIAEoDRIUCgxuZXdlc3RfdG9rZW4YDCABKAQiiAEKEkRlY2xhcmVQb29sUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXNsb3RzGAIgASgNEhMKC3NoYXJlZF93aXRoGAMgAygNEhAKCHJlcGxhY2VzGAQgASgNEhMKC21heF9ob2xkX21zGAUgASgNIk4KEURlbGV0ZVBvb2xSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USEAoIcmVwbGFjZXMYAiABKA0ijwEKClB1dFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIPCgd2ZXJzaW9uGAMgASgEEgwKBGRhdGEYBCABKAwSEQoEc2xvdBgFIAEoDUgAiAEBEg4KBmRlbGV0ZRgGIAEoCEIHCgVfc2xvdCJRCgpHZXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USEQoEc2xvdBgCIAEoDUgAiAEBQgcKBV9zbG90IkYKBVZhbHVlEg8KB3ZlcnNpb24YASABKAQSDQoFdG9rZW4YAiABKAQSDAoEZGF0YRgDIAEoDBIPCgdkZWxldGVkGAQgASgIInIKEUNoZWNrVG9rZW5SZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSJQoGaG9sZGVyGAMgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwiWAoLQ2xpZW50QmF0Y2gSIQoFaGVsbG8YASABKAsyEi50b2xsZ2F0ZS52MS5IZWxsbxImCghyZXF1ZXN0cxgCIAMoCzIULnRvbGxnYXRlLnYxLlJlcXVlc3QiQAoFSGVsbG8SDgoGbGlzdGVuGAEgASgIEhMKC3N0YW5kYnlfZm9yGAIgASgNEhIKCnN0YW5kYnlfYXQYAyABKA0iiwoKB1JlcXVlc3QSCwoDdGFnGAEgASgEEiYKA3BheRgCIAEoCzIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3RIABIoCgR2b3RlGAMgASgLMhgudG9sbGdhdGUudjEuVm90ZVJlcXVlc3RIABIsCgZjYW5jZWwYBCABKAsyGi50b2xsZ2F0ZS52MS5DYW5jZWxSZXF1ZXN0SAASLAoGc3RhdHVzGAUgASgLMhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdEgAEjUKC2dldF9hY2NvdW50GAYgASgLMh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3RIABI5Cg1zZXRfZGVsZWdhdGVzGAcgASgLMiAudG9sbGdhdGUudjEuU2V0RGVsZWdhdGVzUmVxdWVzdEgAEjIKCXN0YXRlbWVudBgIIAEoCzIdLnRvbGxnYXRlLnYxLlN0YXRlbWVudFJlcXVlc3RIABIoCgRmZWVkGAkgASgLMhgudG9sbGdhdGUudjEuRmVlZFJlcXVlc3RIABIuCgdhY3F1aXJlGAogASgLMhsudG9sbGdhdGUudjEuQWNxdWlyZVJlcXVlc3RIABIqCgVhd2FpdBgLIAEoCzIZLnRvbGxnYXRlLnYxLkF3YWl0UmVxdWVzdEgAEioKBXJlbmV3GAwgASgLMhkudG9sbGdhdGUudjEuUmVuZXdSZXF1ZXN0SAASLgoHcmVsZWFzZRgNIAEoCzIbLnRvbGxnYXRlLnYxLlJlbGVhc2VSZXF1ZXN0SAASLgoHaW5zcGVjdBgOIAEoCzIbLnRvbGxnYXRlLnYxLkluc3BlY3RSZXF1ZXN0SAASNwoMZGVjbGFyZV9wb29sGA8gASgLMh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0SAASJgoDcHV0GBAgASgLMhcudG9sbGdhdGUudjEuUHV0UmVxdWVzdEgAEiYKA2dldBgRIAEoCzIXLnRvbGxnYXRlLnYxLkdldFJlcXVlc3RIABI1CgtjaGVja190b2tlbhgSIAEoCzIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0SAASNwoMZ2V0X2ludml0ZXJzGBMgASgLMh8udG9sbGdhdGUudjEuR2V0SW52aXRlcnNSZXF1ZXN0SAASNwoMc2V0X2ludml0ZXJzGBQgASgLMh8udG9sbGdhdGUudjEuU2V0SW52aXRlcnNSZXF1ZXN0SAASOQoNbGlzdF9hY2NvdW50cxgVIAEoCzIgLnRvbGxnYXRlLnYxLkxpc3RBY2NvdW50c1JlcXVlc3RIABIqCgV3YXRjaBgoIAEoCzIZLnRvbGxnYXRlLnYxLldhdGNoUmVxdWVzdEgAEjUKC2RlbGV0ZV9wb29sGCkgASgLMh4udG9sbGdhdGUudjEuRGVsZXRlUG9vbFJlcXVlc3RIABI3CgxzZXRfY29udHJvbHMYHiABKAsyHy50b2xsZ2F0ZS52MS5TZXRDb250cm9sc1JlcXVlc3RIABI9Cg9nZXRfY29uZmluZW1lbnQYHyABKAsyIi50b2xsZ2F0ZS52MS5HZXRDb25maW5lbWVudFJlcXVlc3RIABI9Cg9zZXRfY29uZmluZW1lbnQYICABKAsyIi50b2xsZ2F0ZS52MS5TZXRDb25maW5lbWVudFJlcXVlc3RIAEIGCgRib2R5IoMCCgtTZXJ2ZXJCYXRjaBIlCgd3ZWxjb21lGAEgASgLMhQudG9sbGdhdGUudjEuV2VsY29tZRIoCglyZXNwb25zZXMYAiADKAsyFS50b2xsZ2F0ZS52MS5SZXNwb25zZRIsCgtpbnZpdGF0aW9ucxgDIAMoCzIXLnRvbGxnYXRlLnYxLkludml0YXRpb24SJgoIb3V0Y29tZXMYBCADKAsyFC50b2xsZ2F0ZS52MS5QYXltZW50Eg0KBWxlYXZlGAUgASgIEhEKCXRha2Vfb3ZlchgGIAEoCBIOCgZ3aW5kb3cYByABKA0SDAoEdGltZRgIIAEoBBINCgVjaGVjaxgJIAEoCCJxCgdXZWxjb21lEiIKA3lvdRgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEg4KBnNlcnZlchgCIAEoDRIPCgdzZXJ2ZXJzGAMgAygJEg8KB2xlYWRlcnMYBCADKA0SEAoIc3RhbmRieXMYBSADKA0isAQKCFJlc3BvbnNlEgsKA3RhZxgBIAEoBBInCgdwcm9ibGVtGAIgASgLMhQudG9sbGdhdGUudjEuUHJvYmxlbUgAEicKB3BheW1lbnQYAyABKAsyFC50b2xsZ2F0ZS52MS5QYXltZW50SAASJwoHYWNjb3VudBgEIAEoCzIULnRvbGxnYXRlLnYxLkFjY291bnRIABIsCghwb3N0aW5ncxgFIAEoCzIYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlSAASKQoIc3RhbmRpbmcYBiABKAsyFS50b2xsZ2F0ZS52MS5TdGFuZGluZ0gAEiMKBWxlYXNlGAcgASgLMhIudG9sbGdhdGUudjEuTGVhc2VIABIpCghyZWxlYXNlZBgIIAEoCzIVLnRvbGxnYXRlLnYxLlJlbGVhc2VkSAASLgoIcmVzb3VyY2UYCSABKAsyGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlSAASIwoFdmFsdWUYCiABKAsyEi50b2xsZ2F0ZS52MS5WYWx1ZUgAEikKCGludml0ZXJzGAsgASgLMhUudG9sbGdhdGUudjEuSW52aXRlcnNIABIvCgtjb25maW5lbWVudBgeIAEoCzIYLnRvbGxnYXRlLnYxLkNvbmZpbmVtZW50SAASLAoIYWNjb3VudHMYDCABKAsyGC50b2xsZ2F0ZS52MS5BY2NvdW50UGFnZUgAEgwKBG1vcmUYDyABKAhCBgoEYm9keSJ5CgpJbnZpdGF0aW9uEiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDgoGZGlnZXN0GAMgASgMEhQKDHJlbWFpbmluZ19tcxgEIAEoDTLyDQoIQ2xlYXJpbmcSQQoHQ29ubmVjdBIYLnRvbGxnYXRlLnYxLkNsaWVudEJhdGNoGhgudG9sbGdhdGUudjEuU2VydmVyQmF0Y2goATABEjoKBU5ld0lkEhkudG9sbGdhdGUudjEuTmV3SWRSZXF1ZXN0GhYudG9sbGdhdGUudjEuUGF5bWVudElkEjQKA1BheRIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjYKBFZvdGUSGC50b2xsZ2F0ZS52MS5Wb3RlUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGQ2FuY2VsEhoudG9sbGdhdGUudjEuQ2FuY2VsUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGU3RhdHVzEhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSRQoLR2V0SW52aXRlcnMSHy50b2xsZ2F0ZS52MS5HZXRJbnZpdGVyc1JlcXVlc3QaFS50b2xsZ2F0ZS52MS5JbnZpdGVycxJFCgtTZXRJbnZpdGVycxIfLnRvbGxnYXRlLnYxLlNldEludml0ZXJzUmVxdWVzdBoVLnRvbGxnYXRlLnYxLkludml0ZXJzEk4KDkdldENvbmZpbmVtZW50EiIudG9sbGdhdGUudjEuR2V0Q29uZmluZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuQ29uZmluZW1lbnQSTgoOU2V0Q29uZmluZW1lbnQSIi50b2xsZ2F0ZS52MS5TZXRDb25maW5lbWVudFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Db25maW5lbWVudBJCCgpHZXRBY2NvdW50Eh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkoKDExpc3RBY2NvdW50cxIgLnRvbGxnYXRlLnYxLkxpc3RBY2NvdW50c1JlcXVlc3QaGC50b2xsZ2F0ZS52MS5BY2NvdW50UGFnZRJGCgxTZXREZWxlZ2F0ZXMSIC50b2xsZ2F0ZS52MS5TZXREZWxlZ2F0ZXNSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJECgtTZXRDb250cm9scxIfLnRvbGxnYXRlLnYxLlNldENvbnRyb2xzUmVxdWVzdBoULnRvbGxnYXRlLnYxLkFjY291bnQSRAoJU3RhdGVtZW50Eh0udG9sbGdhdGUudjEuU3RhdGVtZW50UmVxdWVzdBoYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlEjoKBEZlZWQSGC50b2xsZ2F0ZS52MS5GZWVkUmVxdWVzdBoYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlEj0KB0FjcXVpcmUSGy50b2xsZ2F0ZS52MS5BY3F1aXJlUmVxdWVzdBoVLnRvbGxnYXRlLnYxLlN0YW5kaW5nEjkKBUF3YWl0EhkudG9sbGdhdGUudjEuQXdhaXRSZXF1ZXN0GhUudG9sbGdhdGUudjEuU3RhbmRpbmcSNgoFUmVuZXcSGS50b2xsZ2F0ZS52MS5SZW5ld1JlcXVlc3QaEi50b2xsZ2F0ZS52MS5MZWFzZRI9CgdSZWxlYXNlEhsudG9sbGdhdGUudjEuUmVsZWFzZVJlcXVlc3QaFS50b2xsZ2F0ZS52MS5SZWxlYXNlZBJCCgdJbnNwZWN0EhsudG9sbGdhdGUudjEuSW5zcGVjdFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEj4KBVdhdGNoEhkudG9sbGdhdGUudjEuV2F0Y2hSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRJKCgtEZWNsYXJlUG9vbBIfLnRvbGxnYXRlLnYxLkRlY2xhcmVQb29sUmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSSAoKRGVsZXRlUG9vbBIeLnRvbGxnYXRlLnYxLkRlbGV0ZVBvb2xSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRIyCgNQdXQSFy50b2xsZ2F0ZS52MS5QdXRSZXF1ZXN0GhIudG9sbGdhdGUudjEuVmFsdWUSMgoDR2V0EhcudG9sbGdhdGUudjEuR2V0UmVxdWVzdBoSLnRvbGxnYXRlLnYxLlZhbHVlEkAKCkNoZWNrVG9rZW4SHi50b2xsZ2F0ZS52MS5DaGVja1Rva2VuUmVxdWVzdBoSLnRvbGxnYXRlLnYxLkxlYXNlQkRaQmdpdGh1Yi5jb20vdG9sbGdhdGUtY2xlYXJpbmcvdG9sbGdhdGUvcHJvdG8vdG9sbGdhdGUvdjE7dG9sbGdhdGV2MWIGcHJvdG8z", [file_tollgate_v1_types]);
+  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiHgoMTmV3SWRSZXF1ZXN0Eg4KBmFuY2hvchgBIAEoBCJhCgpQYXlSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDAoEd2FpdBgDIAEoCCJsCgtWb3RlUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZkaWdlc3QYAiABKAwSCwoDeWVzGAMgASgIEgwKBHdhaXQYBCABKAgSDgoGYW1vdW50GAUgASgDIjMKDUNhbmNlbFJlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQiUQoNU3RhdHVzUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIMCgR3YWl0GAIgASgIEg4KBmRldGFpbBgDIAEoCCIUChJHZXRJbnZpdGVyc1JlcXVlc3QiNwoSU2V0SW52aXRlcnNSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SEAoIcmVwbGFjZXMYAiABKA0iPQoISW52aXRlcnMSDwoHbWVtYmVycxgBIAMoDRIPCgd2ZXJzaW9uGAIgASgNEg8KB3BhcnRpYWwYAyABKAgiQAoVR2V0Q29uZmluZW1lbnRSZXF1ZXN0EicKCHRlcm1pbmFsGAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwigwEKFVNldENvbmZpbmVtZW50UmVxdWVzdBInCgh0ZXJtaW5hbBgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEi8KDHJlc3RyaWN0aW9ucxgCIAEoCzIZLnRvbGxnYXRlLnYxLlJlc3RyaWN0aW9ucxIQCghyZXBsYWNlcxgDIAEoBCJqCgxSZXN0cmljdGlvbnMSEQoJc3VzcGVuZGVkGAEgASgIEhQKDHJlY2VpdmVfb25seRgCIAEoCBIQCghhY2NvdW50cxgDIAMoBBINCgVsaW1pdBgEIAEoEhIQCghjdXJyZW5jeRgFIAEoCSKgAQoLQ29uZmluZW1lbnQSJwoIdGVybWluYWwYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIvCgxyZXN0cmljdGlvbnMYAiABKAsyGS50b2xsZ2F0ZS52MS5SZXN0cmljdGlvbnMSDwoHdmVyc2lvbhgDIAEoBBIPCgdwYXJ0aWFsGAQgASgIEhUKDXNpbGVudF9zaGFyZHMYBSADKA0iJAoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoBCI1ChNMaXN0QWNjb3VudHNSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRIOCgZtZW1iZXIYAiABKA0iUwoLQWNjb3VudFBhZ2USJgoIYWNjb3VudHMYASADKAsyFC50b2xsZ2F0ZS52MS5BY2NvdW50Eg4KBmN1cnNvchgCIAEoCRIMCgRtb3JlGAMgASgIIksKE1NldERlbGVnYXRlc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIRCglkZWxlZ2F0ZXMYAiADKA0SEAoIcmVwbGFjZXMYAyABKA0iZwoSU2V0Q29udHJvbHNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSDgoGZnJvemVuGAIgASgIEg8KB2Nsb3NpbmcYAyABKAgSDQoFZmxvb3IYBCABKBISEAoIcmVwbGFjZXMYBSABKA0ieAoQU3RhdGVtZW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg4KBmN1cnNvchgCIAEoCRINCgVsaW1pdBgDIAEoDRIPCgdmcm9tX3VzGAQgASgDEhAKCHVudGlsX3VzGAUgASgDEhEKCXJlZmVyZW5jZRgGIAEoCSI6CgtGZWVkUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSDQoFbGltaXQYAiABKA0SDAoEd2FpdBgDIAEoCCJTCgtQb3N0aW5nUGFnZRImCghwb3N0aW5ncxgBIAMoCzIULnRvbGxnYXRlLnYxLlBvc3RpbmcSDgoGY3Vyc29yGAIgASgJEgwKBG1vcmUYAyABKAgiSwoUR2V0U2V0dGxlbWVudFJlcXVlc3QSDgoGcGVyaW9kGAEgASgNEg4KBm1lbWJlchgCIAEoDRITCgtmcm9tX21lbWJlchgDIAEoDSLDAQoKU2V0dGxlbWVudBIOCgZwZXJpb2QYASABKA0SFAoMY2xvc2VkX2F0X3VzGAIgASgDEigKCXBvc2l0aW9ucxgDIAMoCzIVLnRvbGxnYXRlLnYxLlBvc2l0aW9uEhMKC25leHRfbWVtYmVyGAQgASgNEhMKC2ZlZWRfY3Vyc29yGAUgASgJEhAKCHJlc3RvcmVkGAYgASgIEhMKC29wZW5fcGVyaW9kGAcgASgNEhQKDGxhc3Rfc2V0dGxlZBgIIAEoDSI5CghQb3NpdGlvbhIOCgZtZW1iZXIYASABKA0SEAoIY3VycmVuY3kYAiABKAkSCwoDbmV0GAMgASgJIoABCg5BY3F1aXJlUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIOCgZ0dGxfbXMYAyABKA0SFQoNd2FpdF9saW1pdF9tcxgEIAEoDRIOCgZzZXJpYWwYBSABKAQiVQoMQXdhaXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDgoGdGlja2V0GAIgASgEEgwKBHdhaXQYAyABKAgiPwoIU3RhbmRpbmcSIQoFbGVhc2UYASABKAsyEi50b2xsZ2F0ZS52MS5MZWFzZRIQCghwb3NpdGlvbhgCIAEoDSJWCgxSZW5ld1JlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIOCgZ0dGxfbXMYAyABKA0iaAoOUmVsZWFzZVJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIOCgZ0aWNrZXQYAyABKAQSDgoGc2VyaWFsGAQgASgEIhkKCFJlbGVhc2VkEg0KBWVuZGVkGAEgASgIIjkKDkluc3BlY3RSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2UicQoMV2F0Y2hSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USFAoMbmV3ZXN0X3Rva2VuGAIgASgEEhQKDGhvbGRlcl9jb3VudBgDIAEoDRIMCgR3YWl0GAQgASgIIrsCCg1SZXNvdXJjZVN0YXRlEicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SIwoHaG9sZGVycxgEIAMoCzISLnRvbGxnYXRlLnYxLkxlYXNlEiYKB3dhaXRlcnMYBSADKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIUCgxob2xkZXJfY291bnQYBiABKA0SFAoMd2FpdGVyX2NvdW50GAcgASgNEhAKCGRyYWluaW5nGAggASgNEhYKDmJsb2NrZWRfZGViaXRzGAkgASgNEg8KB3ZlcnNpb24YCiABKA0SEwoLbWF4X2hvbGRfbXMYCyABKA0SFAoMbmV3ZXN0X3Rva2VuGAwgASgEIogBChJEZWNsYXJlUG9vbFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgVzbG90cxgCIAEoDRITCgtzaGFyZWRfd2l0aBgDIAMoDRIQCghyZXBsYWNlcxgEIAEoDRITCgttYXhfaG9sZF9tcxgFIAEoDSJOChFEZWxldGVQb29sUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEhAKCHJlcGxhY2VzGAIgASgNIo8BCgpQdXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDwoHdmVyc2lvbhgDIAEoBBIMCgRkYXRhGAQgASgMEhEKBHNsb3QYBSABKA1IAIgBARIOCgZkZWxldGUYBiABKAhCBwoFX3Nsb3QiUQoKR2V0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEhEKBHNsb3QYAiABKA1IAIgBAUIHCgVfc2xvdCJGCgVWYWx1ZRIPCgd2ZXJzaW9uGAEgASgEEg0KBXRva2VuGAIgASgEEgwKBGRhdGEYAyABKAwSDwoHZGVsZXRlZBgEIAEoCCJyChFDaGVja1Rva2VuUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEiUKBmhvbGRlchgDIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsIlgKC0NsaWVudEJhdGNoEiEKBWhlbGxvGAEgASgLMhIudG9sbGdhdGUudjEuSGVsbG8SJgoIcmVxdWVzdHMYAiADKAsyFC50b2xsZ2F0ZS52MS5SZXF1ZXN0IkAKBUhlbGxvEg4KBmxpc3RlbhgBIAEoCBITCgtzdGFuZGJ5X2ZvchgCIAEoDRISCgpzdGFuZGJ5X2F0GAMgASgNIsgKCgdSZXF1ZXN0EgsKA3RhZxgBIAEoBBImCgNwYXkYAiABKAsyFy50b2xsZ2F0ZS52MS5QYXlSZXF1ZXN0SAASKAoEdm90ZRgDIAEoCzIYLnRvbGxnYXRlLnYxLlZvdGVSZXF1ZXN0SAASLAoGY2FuY2VsGAQgASgLMhoudG9sbGdhdGUudjEuQ2FuY2VsUmVxdWVzdEgAEiwKBnN0YXR1cxgFIAEoCzIaLnRvbGxnYXRlLnYxLlN0YXR1c1JlcXVlc3RIABI1CgtnZXRfYWNjb3VudBgGIAEoCzIeLnRvbGxnYXRlLnYxLkdldEFjY291bnRSZXF1ZXN0SAASOQoNc2V0X2RlbGVnYXRlcxgHIAEoCzIgLnRvbGxnYXRlLnYxLlNldERlbGVnYXRlc1JlcXVlc3RIABIyCglzdGF0ZW1lbnQYCCABKAsyHS50b2xsZ2F0ZS52MS5TdGF0ZW1lbnRSZXF1ZXN0SAASKAoEZmVlZBgJIAEoCzIYLnRvbGxnYXRlLnYxLkZlZWRSZXF1ZXN0SAASLgoHYWNxdWlyZRgKIAEoCzIbLnRvbGxnYXRlLnYxLkFjcXVpcmVSZXF1ZXN0SAASKgoFYXdhaXQYCyABKAsyGS50b2xsZ2F0ZS52MS5Bd2FpdFJlcXVlc3RIABIqCgVyZW5ldxgMIAEoCzIZLnRvbGxnYXRlLnYxLlJlbmV3UmVxdWVzdEgAEi4KB3JlbGVhc2UYDSABKAsyGy50b2xsZ2F0ZS52MS5SZWxlYXNlUmVxdWVzdEgAEi4KB2luc3BlY3QYDiABKAsyGy50b2xsZ2F0ZS52MS5JbnNwZWN0UmVxdWVzdEgAEjcKDGRlY2xhcmVfcG9vbBgPIAEoCzIfLnRvbGxnYXRlLnYxLkRlY2xhcmVQb29sUmVxdWVzdEgAEiYKA3B1dBgQIAEoCzIXLnRvbGxnYXRlLnYxLlB1dFJlcXVlc3RIABImCgNnZXQYESABKAsyFy50b2xsZ2F0ZS52MS5HZXRSZXF1ZXN0SAASNQoLY2hlY2tfdG9rZW4YEiABKAsyHi50b2xsZ2F0ZS52MS5DaGVja1Rva2VuUmVxdWVzdEgAEjcKDGdldF9pbnZpdGVycxgTIAEoCzIfLnRvbGxnYXRlLnYxLkdldEludml0ZXJzUmVxdWVzdEgAEjcKDHNldF9pbnZpdGVycxgUIAEoCzIfLnRvbGxnYXRlLnYxLlNldEludml0ZXJzUmVxdWVzdEgAEjkKDWxpc3RfYWNjb3VudHMYFSABKAsyIC50b2xsZ2F0ZS52MS5MaXN0QWNjb3VudHNSZXF1ZXN0SAASOwoOZ2V0X3NldHRsZW1lbnQYFiABKAsyIS50b2xsZ2F0ZS52MS5HZXRTZXR0bGVtZW50UmVxdWVzdEgAEioKBXdhdGNoGCggASgLMhkudG9sbGdhdGUudjEuV2F0Y2hSZXF1ZXN0SAASNQoLZGVsZXRlX3Bvb2wYKSABKAsyHi50b2xsZ2F0ZS52MS5EZWxldGVQb29sUmVxdWVzdEgAEjcKDHNldF9jb250cm9scxgeIAEoCzIfLnRvbGxnYXRlLnYxLlNldENvbnRyb2xzUmVxdWVzdEgAEj0KD2dldF9jb25maW5lbWVudBgfIAEoCzIiLnRvbGxnYXRlLnYxLkdldENvbmZpbmVtZW50UmVxdWVzdEgAEj0KD3NldF9jb25maW5lbWVudBggIAEoCzIiLnRvbGxnYXRlLnYxLlNldENvbmZpbmVtZW50UmVxdWVzdEgAQgYKBGJvZHkigwIKC1NlcnZlckJhdGNoEiUKB3dlbGNvbWUYASABKAsyFC50b2xsZ2F0ZS52MS5XZWxjb21lEigKCXJlc3BvbnNlcxgCIAMoCzIVLnRvbGxnYXRlLnYxLlJlc3BvbnNlEiwKC2ludml0YXRpb25zGAMgAygLMhcudG9sbGdhdGUudjEuSW52aXRhdGlvbhImCghvdXRjb21lcxgEIAMoCzIULnRvbGxnYXRlLnYxLlBheW1lbnQSDQoFbGVhdmUYBSABKAgSEQoJdGFrZV9vdmVyGAYgASgIEg4KBndpbmRvdxgHIAEoDRIMCgR0aW1lGAggASgEEg0KBWNoZWNrGAkgASgIInEKB1dlbGNvbWUSIgoDeW91GAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwSDgoGc2VydmVyGAIgASgNEg8KB3NlcnZlcnMYAyADKAkSDwoHbGVhZGVycxgEIAMoDRIQCghzdGFuZGJ5cxgFIAMoDSLfBAoIUmVzcG9uc2USCwoDdGFnGAEgASgEEicKB3Byb2JsZW0YAiABKAsyFC50b2xsZ2F0ZS52MS5Qcm9ibGVtSAASJwoHcGF5bWVudBgDIAEoCzIULnRvbGxnYXRlLnYxLlBheW1lbnRIABInCgdhY2NvdW50GAQgASgLMhQudG9sbGdhdGUudjEuQWNjb3VudEgAEiwKCHBvc3RpbmdzGAUgASgLMhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2VIABIpCghzdGFuZGluZxgGIAEoCzIVLnRvbGxnYXRlLnYxLlN0YW5kaW5nSAASIwoFbGVhc2UYByABKAsyEi50b2xsZ2F0ZS52MS5MZWFzZUgAEikKCHJlbGVhc2VkGAggASgLMhUudG9sbGdhdGUudjEuUmVsZWFzZWRIABIuCghyZXNvdXJjZRgJIAEoCzIaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGVIABIjCgV2YWx1ZRgKIAEoCzISLnRvbGxnYXRlLnYxLlZhbHVlSAASKQoIaW52aXRlcnMYCyABKAsyFS50b2xsZ2F0ZS52MS5JbnZpdGVyc0gAEi8KC2NvbmZpbmVtZW50GB4gASgLMhgudG9sbGdhdGUudjEuQ29uZmluZW1lbnRIABIsCghhY2NvdW50cxgMIAEoCzIYLnRvbGxnYXRlLnYxLkFjY291bnRQYWdlSAASLQoKc2V0dGxlbWVudBgNIAEoCzIXLnRvbGxnYXRlLnYxLlNldHRsZW1lbnRIABIMCgRtb3JlGA8gASgIQgYKBGJvZHkieQoKSW52aXRhdGlvbhIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIhCgV0ZXJtcxgCIAEoCzISLnRvbGxnYXRlLnYxLlRlcm1zEg4KBmRpZ2VzdBgDIAEoDBIUCgxyZW1haW5pbmdfbXMYBCABKA0yvw4KCENsZWFyaW5nEkEKB0Nvbm5lY3QSGC50b2xsZ2F0ZS52MS5DbGllbnRCYXRjaBoYLnRvbGxnYXRlLnYxLlNlcnZlckJhdGNoKAEwARI6CgVOZXdJZBIZLnRvbGxnYXRlLnYxLk5ld0lkUmVxdWVzdBoWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBI0CgNQYXkSFy50b2xsZ2F0ZS52MS5QYXlSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBI2CgRWb3RlEhgudG9sbGdhdGUudjEuVm90ZVJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjoKBkNhbmNlbBIaLnRvbGxnYXRlLnYxLkNhbmNlbFJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjoKBlN0YXR1cxIaLnRvbGxnYXRlLnYxLlN0YXR1c1JlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EkUKC0dldEludml0ZXJzEh8udG9sbGdhdGUudjEuR2V0SW52aXRlcnNSZXF1ZXN0GhUudG9sbGdhdGUudjEuSW52aXRlcnMSRQoLU2V0SW52aXRlcnMSHy50b2xsZ2F0ZS52MS5TZXRJbnZpdGVyc1JlcXVlc3QaFS50b2xsZ2F0ZS52MS5JbnZpdGVycxJOCg5HZXRDb25maW5lbWVudBIiLnRvbGxnYXRlLnYxLkdldENvbmZpbmVtZW50UmVxdWVzdBoYLnRvbGxnYXRlLnYxLkNvbmZpbmVtZW50Ek4KDlNldENvbmZpbmVtZW50EiIudG9sbGdhdGUudjEuU2V0Q29uZmluZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuQ29uZmluZW1lbnQSQgoKR2V0QWNjb3VudBIeLnRvbGxnYXRlLnYxLkdldEFjY291bnRSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJKCgxMaXN0QWNjb3VudHMSIC50b2xsZ2F0ZS52MS5MaXN0QWNjb3VudHNSZXF1ZXN0GhgudG9sbGdhdGUudjEuQWNjb3VudFBhZ2USRgoMU2V0RGVsZWdhdGVzEiAudG9sbGdhdGUudjEuU2V0RGVsZWdhdGVzUmVxdWVzdBoULnRvbGxnYXRlLnYxLkFjY291bnQSRAoLU2V0Q29udHJvbHMSHy50b2xsZ2F0ZS52MS5TZXRDb250cm9sc1JlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkQKCVN0YXRlbWVudBIdLnRvbGxnYXRlLnYxLlN0YXRlbWVudFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZRI6CgRGZWVkEhgudG9sbGdhdGUudjEuRmVlZFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZRJLCg1HZXRTZXR0bGVtZW50EiEudG9sbGdhdGUudjEuR2V0U2V0dGxlbWVudFJlcXVlc3QaFy50b2xsZ2F0ZS52MS5TZXR0bGVtZW50Ej0KB0FjcXVpcmUSGy50b2xsZ2F0ZS52MS5BY3F1aXJlUmVxdWVzdBoVLnRvbGxnYXRlLnYxLlN0YW5kaW5nEjkKBUF3YWl0EhkudG9sbGdhdGUudjEuQXdhaXRSZXF1ZXN0GhUudG9sbGdhdGUudjEuU3RhbmRpbmcSNgoFUmVuZXcSGS50b2xsZ2F0ZS52MS5SZW5ld1JlcXVlc3QaEi50b2xsZ2F0ZS52MS5MZWFzZRI9CgdSZWxlYXNlEhsudG9sbGdhdGUudjEuUmVsZWFzZVJlcXVlc3QaFS50b2xsZ2F0ZS52MS5SZWxlYXNlZBJCCgdJbnNwZWN0EhsudG9sbGdhdGUudjEuSW5zcGVjdFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEj4KBVdhdGNoEhkudG9sbGdhdGUudjEuV2F0Y2hSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRJKCgtEZWNsYXJlUG9vbBIfLnRvbGxnYXRlLnYxLkRlY2xhcmVQb29sUmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSSAoKRGVsZXRlUG9vbBIeLnRvbGxnYXRlLnYxLkRlbGV0ZVBvb2xSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRIyCgNQdXQSFy50b2xsZ2F0ZS52MS5QdXRSZXF1ZXN0GhIudG9sbGdhdGUudjEuVmFsdWUSMgoDR2V0EhcudG9sbGdhdGUudjEuR2V0UmVxdWVzdBoSLnRvbGxnYXRlLnYxLlZhbHVlEkAKCkNoZWNrVG9rZW4SHi50b2xsZ2F0ZS52MS5DaGVja1Rva2VuUmVxdWVzdBoSLnRvbGxnYXRlLnYxLkxlYXNlQkRaQmdpdGh1Yi5jb20vdG9sbGdhdGUtY2xlYXJpbmcvdG9sbGdhdGUvcHJvdG8vdG9sbGdhdGUvdjE7dG9sbGdhdGV2MWIGcHJvdG8z", [file_tollgate_v1_types]);
 
 /**
  * @generated from message tollgate.v1.NewIdRequest
@@ -641,6 +641,135 @@ export const PostingPageSchema: GenMessage<PostingPage> = /*@__PURE__*/
   messageDesc(file_tollgate_v1_clearing, 19);
 
 /**
+ * @generated from message tollgate.v1.GetSettlementRequest
+ */
+export type GetSettlementRequest = Message<"tollgate.v1.GetSettlementRequest"> & {
+  /**
+   * Periods are numbered from 1. Zero asks only for open_period and last_settled.
+   *
+   * @generated from field: uint32 period = 1;
+   */
+  period: number;
+
+  /**
+   * The caller's if left out. An operator may name any member, or none for all.
+   *
+   * @generated from field: uint32 member = 2;
+   */
+  member: number;
+
+  /**
+   * The last page's next_member; zero for the first.
+   *
+   * @generated from field: uint32 from_member = 3;
+   */
+  fromMember: number;
+};
+
+/**
+ * Describes the message tollgate.v1.GetSettlementRequest.
+ * Use `create(GetSettlementRequestSchema)` to create a new message.
+ */
+export const GetSettlementRequestSchema: GenMessage<GetSettlementRequest> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 20);
+
+/**
+ * A Settlement is a page of a period's positions. Over all members, they sum to zero in each currency.
+ *
+ * @generated from message tollgate.v1.Settlement
+ */
+export type Settlement = Message<"tollgate.v1.Settlement"> & {
+  /**
+   * @generated from field: uint32 period = 1;
+   */
+  period: number;
+
+  /**
+   * @generated from field: int64 closed_at_us = 2;
+   */
+  closedAtUs: bigint;
+
+  /**
+   * In order of member and currency. Those that are zero are left out, so a page may be empty.
+   *
+   * @generated from field: repeated tollgate.v1.Position positions = 3;
+   */
+  positions: Position[];
+
+  /**
+   * Unless zero, there is another page.
+   *
+   * @generated from field: uint32 next_member = 4;
+   */
+  nextMember: number;
+
+  /**
+   * With this cursor, Feed gives just the postings of this period, and then has no more.
+   *
+   * @generated from field: string feed_cursor = 5;
+   */
+  feedCursor: string;
+
+  /**
+   * The cluster was restored from a backup in this period. So it takes the place of
+   * any with this number or a higher one that had been settled since the backup.
+   *
+   * @generated from field: bool restored = 6;
+   */
+  restored: boolean;
+
+  /**
+   * The period of the payments that commit now, and the last whose figures can be read.
+   *
+   * @generated from field: uint32 open_period = 7;
+   */
+  openPeriod: number;
+
+  /**
+   * @generated from field: uint32 last_settled = 8;
+   */
+  lastSettled: number;
+};
+
+/**
+ * Describes the message tollgate.v1.Settlement.
+ * Use `create(SettlementSchema)` to create a new message.
+ */
+export const SettlementSchema: GenMessage<Settlement> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 21);
+
+/**
+ * A Position is what the accounts that a member owns gained by a period's payments.
+ *
+ * @generated from message tollgate.v1.Position
+ */
+export type Position = Message<"tollgate.v1.Position"> & {
+  /**
+   * @generated from field: uint32 member = 1;
+   */
+  member: number;
+
+  /**
+   * @generated from field: string currency = 2;
+   */
+  currency: string;
+
+  /**
+   * A decimal number of the smallest unit, negative if it paid more than it was paid.
+   *
+   * @generated from field: string net = 3;
+   */
+  net: string;
+};
+
+/**
+ * Describes the message tollgate.v1.Position.
+ * Use `create(PositionSchema)` to create a new message.
+ */
+export const PositionSchema: GenMessage<Position> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 22);
+
+/**
  * @generated from message tollgate.v1.AcquireRequest
  */
 export type AcquireRequest = Message<"tollgate.v1.AcquireRequest"> & {
@@ -687,7 +816,7 @@ export type AcquireRequest = Message<"tollgate.v1.AcquireRequest"> & {
  * Use `create(AcquireRequestSchema)` to create a new message.
  */
 export const AcquireRequestSchema: GenMessage<AcquireRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 20);
+  messageDesc(file_tollgate_v1_clearing, 23);
 
 /**
  * @generated from message tollgate.v1.AwaitRequest
@@ -716,7 +845,7 @@ export type AwaitRequest = Message<"tollgate.v1.AwaitRequest"> & {
  * Use `create(AwaitRequestSchema)` to create a new message.
  */
 export const AwaitRequestSchema: GenMessage<AwaitRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 21);
+  messageDesc(file_tollgate_v1_clearing, 24);
 
 /**
  * A Standing says that a ticket holds a lease, or is durably in the queue.
@@ -744,7 +873,7 @@ export type Standing = Message<"tollgate.v1.Standing"> & {
  * Use `create(StandingSchema)` to create a new message.
  */
 export const StandingSchema: GenMessage<Standing> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 22);
+  messageDesc(file_tollgate_v1_clearing, 25);
 
 /**
  * @generated from message tollgate.v1.RenewRequest
@@ -771,7 +900,7 @@ export type RenewRequest = Message<"tollgate.v1.RenewRequest"> & {
  * Use `create(RenewRequestSchema)` to create a new message.
  */
 export const RenewRequestSchema: GenMessage<RenewRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 23);
+  messageDesc(file_tollgate_v1_clearing, 26);
 
 /**
  * Set token, or ticket. A ticket cancels a wait, and releases its lease if the
@@ -809,7 +938,7 @@ export type ReleaseRequest = Message<"tollgate.v1.ReleaseRequest"> & {
  * Use `create(ReleaseRequestSchema)` to create a new message.
  */
 export const ReleaseRequestSchema: GenMessage<ReleaseRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 24);
+  messageDesc(file_tollgate_v1_clearing, 27);
 
 /**
  * @generated from message tollgate.v1.Released
@@ -828,7 +957,7 @@ export type Released = Message<"tollgate.v1.Released"> & {
  * Use `create(ReleasedSchema)` to create a new message.
  */
 export const ReleasedSchema: GenMessage<Released> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 25);
+  messageDesc(file_tollgate_v1_clearing, 28);
 
 /**
  * @generated from message tollgate.v1.InspectRequest
@@ -845,7 +974,7 @@ export type InspectRequest = Message<"tollgate.v1.InspectRequest"> & {
  * Use `create(InspectRequestSchema)` to create a new message.
  */
 export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 26);
+  messageDesc(file_tollgate_v1_clearing, 29);
 
 /**
  * @generated from message tollgate.v1.WatchRequest
@@ -882,7 +1011,7 @@ export type WatchRequest = Message<"tollgate.v1.WatchRequest"> & {
  * Use `create(WatchRequestSchema)` to create a new message.
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 27);
+  messageDesc(file_tollgate_v1_clearing, 30);
 
 /**
  * @generated from message tollgate.v1.ResourceState
@@ -967,7 +1096,7 @@ export type ResourceState = Message<"tollgate.v1.ResourceState"> & {
  * Use `create(ResourceStateSchema)` to create a new message.
  */
 export const ResourceStateSchema: GenMessage<ResourceState> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 28);
+  messageDesc(file_tollgate_v1_clearing, 31);
 
 /**
  * @generated from message tollgate.v1.DeclarePoolRequest
@@ -1014,7 +1143,7 @@ export type DeclarePoolRequest = Message<"tollgate.v1.DeclarePoolRequest"> & {
  * Use `create(DeclarePoolRequestSchema)` to create a new message.
  */
 export const DeclarePoolRequestSchema: GenMessage<DeclarePoolRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 29);
+  messageDesc(file_tollgate_v1_clearing, 32);
 
 /**
  * @generated from message tollgate.v1.DeletePoolRequest
@@ -1038,7 +1167,7 @@ export type DeletePoolRequest = Message<"tollgate.v1.DeletePoolRequest"> & {
  * Use `create(DeletePoolRequestSchema)` to create a new message.
  */
 export const DeletePoolRequestSchema: GenMessage<DeletePoolRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 30);
+  messageDesc(file_tollgate_v1_clearing, 33);
 
 /**
  * @generated from message tollgate.v1.PutRequest
@@ -1089,7 +1218,7 @@ export type PutRequest = Message<"tollgate.v1.PutRequest"> & {
  * Use `create(PutRequestSchema)` to create a new message.
  */
 export const PutRequestSchema: GenMessage<PutRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 31);
+  messageDesc(file_tollgate_v1_clearing, 34);
 
 /**
  * @generated from message tollgate.v1.GetRequest
@@ -1113,7 +1242,7 @@ export type GetRequest = Message<"tollgate.v1.GetRequest"> & {
  * Use `create(GetRequestSchema)` to create a new message.
  */
 export const GetRequestSchema: GenMessage<GetRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 32);
+  messageDesc(file_tollgate_v1_clearing, 35);
 
 /**
  * @generated from message tollgate.v1.Value
@@ -1152,7 +1281,7 @@ export type Value = Message<"tollgate.v1.Value"> & {
  * Use `create(ValueSchema)` to create a new message.
  */
 export const ValueSchema: GenMessage<Value> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 33);
+  messageDesc(file_tollgate_v1_clearing, 36);
 
 /**
  * @generated from message tollgate.v1.CheckTokenRequest
@@ -1181,7 +1310,7 @@ export type CheckTokenRequest = Message<"tollgate.v1.CheckTokenRequest"> & {
  * Use `create(CheckTokenRequestSchema)` to create a new message.
  */
 export const CheckTokenRequestSchema: GenMessage<CheckTokenRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 34);
+  messageDesc(file_tollgate_v1_clearing, 37);
 
 /**
  * The first batch on a stream carries hello. A batch holds at most 1,024
@@ -1206,7 +1335,7 @@ export type ClientBatch = Message<"tollgate.v1.ClientBatch"> & {
  * Use `create(ClientBatchSchema)` to create a new message.
  */
 export const ClientBatchSchema: GenMessage<ClientBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 35);
+  messageDesc(file_tollgate_v1_clearing, 38);
 
 /**
  * @generated from message tollgate.v1.Hello
@@ -1243,7 +1372,7 @@ export type Hello = Message<"tollgate.v1.Hello"> & {
  * Use `create(HelloSchema)` to create a new message.
  */
 export const HelloSchema: GenMessage<Hello> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 36);
+  messageDesc(file_tollgate_v1_clearing, 39);
 
 /**
  * @generated from message tollgate.v1.Request
@@ -1381,6 +1510,12 @@ export type Request = Message<"tollgate.v1.Request"> & {
     case: "listAccounts";
   } | {
     /**
+     * @generated from field: tollgate.v1.GetSettlementRequest get_settlement = 22;
+     */
+    value: GetSettlementRequest;
+    case: "getSettlement";
+  } | {
+    /**
      * @generated from field: tollgate.v1.WatchRequest watch = 40;
      */
     value: WatchRequest;
@@ -1417,7 +1552,7 @@ export type Request = Message<"tollgate.v1.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 37);
+  messageDesc(file_tollgate_v1_clearing, 40);
 
 /**
  * @generated from message tollgate.v1.ServerBatch
@@ -1497,7 +1632,7 @@ export type ServerBatch = Message<"tollgate.v1.ServerBatch"> & {
  * Use `create(ServerBatchSchema)` to create a new message.
  */
 export const ServerBatchSchema: GenMessage<ServerBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 38);
+  messageDesc(file_tollgate_v1_clearing, 41);
 
 /**
  * @generated from message tollgate.v1.Welcome
@@ -1542,7 +1677,7 @@ export type Welcome = Message<"tollgate.v1.Welcome"> & {
  * Use `create(WelcomeSchema)` to create a new message.
  */
 export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 39);
+  messageDesc(file_tollgate_v1_clearing, 42);
 
 /**
  * @generated from message tollgate.v1.Response
@@ -1628,6 +1763,12 @@ export type Response = Message<"tollgate.v1.Response"> & {
      */
     value: AccountPage;
     case: "accounts";
+  } | {
+    /**
+     * @generated from field: tollgate.v1.Settlement settlement = 13;
+     */
+    value: Settlement;
+    case: "settlement";
   } | { case: undefined; value?: undefined };
 
   /**
@@ -1645,7 +1786,7 @@ export type Response = Message<"tollgate.v1.Response"> & {
  * Use `create(ResponseSchema)` to create a new message.
  */
 export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 40);
+  messageDesc(file_tollgate_v1_clearing, 43);
 
 /**
  * An Invitation asks a terminal to vote. Its terms have every default filled in.
@@ -1681,7 +1822,7 @@ export type Invitation = Message<"tollgate.v1.Invitation"> & {
  * Use `create(InvitationSchema)` to create a new message.
  */
 export const InvitationSchema: GenMessage<Invitation> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 41);
+  messageDesc(file_tollgate_v1_clearing, 44);
 
 /**
  * Clearing is what terminals call. Any server takes any request; the caller is
@@ -1857,6 +1998,17 @@ export const Clearing: GenService<{
     methodKind: "unary";
     input: typeof FeedRequestSchema;
     output: typeof PostingPageSchema;
+  },
+  /**
+   * GetSettlement reads the net positions of a closed period: those of the caller's
+   * member or, for an operator, of all. They never change. It needs every shard.
+   *
+   * @generated from rpc tollgate.v1.Clearing.GetSettlement
+   */
+  getSettlement: {
+    methodKind: "unary";
+    input: typeof GetSettlementRequestSchema;
+    output: typeof SettlementSchema;
   },
   /**
    * Acquire takes a lease or joins the resource's queue.

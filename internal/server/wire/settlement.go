@@ -1,0 +1,54 @@
+package wire
+
+import (
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+type settlementPage struct {
+	domain.Done
+	page *pb.Settlement
+}
+
+// MergeSettlements adds up the shards' shares of a page. None of the answers may be a problem.
+func MergeSettlements(period domain.Period, answers []call.Answer) call.Answer {
+	shares := each(answers, func(a call.Answer) *domain.Settlement { return a.(*domain.Settlement) })
+	all, feed := *shares[0], Feed{period: period}
+	all.Positions = nil
+	for _, share := range shares {
+		all.Open = max(all.Open, share.Open)
+		all.Settled = min(all.Settled, share.Settled)
+		all.Restored = all.Restored || share.Restored
+		all.Positions = append(all.Positions, share.Positions...)
+		if all.Next == 0 || share.Next != 0 && share.Next < all.Next {
+			all.Next = share.Next
+		}
+		feed.Cursors = append(feed.Cursors, share.After)
+		feed.ends = append(feed.ends, share.Through)
+	}
+	page := &pb.Settlement{OpenPeriod: uint32(all.Open), LastSettled: uint32(all.Settled)}
+	switch {
+	case period == 0:
+		return &settlementPage{page: page}
+	case period >= all.Open:
+		return domain.Refuse(domain.NotFound, "period %d has not been closed: the open one is %d", period, all.Open)
+	case period > all.Settled:
+		p := domain.Refuse(domain.Unavailable, "period %d is closed, and some of its postings may still be on their way: ask again", period)
+		p.FromShard = true
+		return p
+	}
+	// Some shard has yet to give its share of the members from Next on.
+	whole := slices.DeleteFunc(all.Positions, func(p domain.NetPosition) bool { return all.Next != 0 && p.Member >= all.Next })
+	page.Positions = each(domain.Netted(whole), func(p domain.NetPosition) *pb.Position {
+		return &pb.Position{Member: uint32(p.Member), Currency: p.Currency.String(), Net: p.Net.String()}
+	})
+	page.Period = uint32(period)
+	page.ClosedAtUs = microsOut(all.Closed)
+	page.Restored = all.Restored
+	page.NextMember = uint32(all.Next)
+	page.FeedCursor = feed.cursor()
+	return &settlementPage{page: page}
+}

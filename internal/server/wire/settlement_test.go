@@ -1,0 +1,33 @@
+package wire
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+func TestAPeriodIsGivenOnlyOnceEveryShardHasSettledIt(t *testing.T) {
+	answer := MergeSettlements(1, []call.Answer{&domain.Settlement{Open: 2, Settled: 1}, &domain.Settlement{Open: 2}})
+	err, _ := answer.(error)
+	if p, ok := errors.AsType[*domain.Problem](err); !ok || p.Reason != domain.Unavailable {
+		t.Errorf("the answer is %+v", answer)
+	}
+}
+
+func TestAPeriodsFeedBeginsAndEndsWithThePeriod(t *testing.T) {
+	share := &domain.Settlement{Open: 9, Settled: 8, PeriodSummary: domain.PeriodSummary{After: 1000, Through: 1002}}
+	page := AnswerOut(MergeSettlements(5, []call.Answer{share})).(*pb.Settlement)
+	request, _ := feedIn(&pb.FeedRequest{Cursor: page.FeedCursor}, 1)
+	feed := request.(*Feed)
+	if !slices.Equal(feed.Cursors, []uint64{1000}) {
+		t.Fatalf("it begins after %v", feed.Cursors)
+	}
+	answer, _ := feed.Merge([]call.Answer{&domain.Postings{Postings: []domain.Posting{{Period: 4}, {Period: 5}, {Period: 6}}, Cursor: 1003, More: true}})
+	if got := AnswerOut(answer).(*pb.PostingPage); len(got.Postings) != 1 || got.More {
+		t.Errorf("the page is %v", got)
+	}
+}
