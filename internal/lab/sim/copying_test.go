@@ -129,6 +129,28 @@ func TestSegmentsThatAreSealedDuringACopyAreCopiedToo(t *testing.T) {
 	}
 }
 
+// A replica that copies segments little faster than its shard seals them finds, after
+// each snapshot, that the log has gone on without it. So their waits for the two disks must overlap.
+func TestOneSegmentIsWrittenWhileTheNextIsRead(t *testing.T) {
+	const segments, slowestJob = 30, 80 * time.Millisecond
+	s := newSaga(t, 4)
+	leader, followers := s.cast(0)
+	for s.collected(leader) < segments {
+		s.payOnce(leader)
+	}
+	s.runFor(3 * time.Second)
+	s.saveTime = slowestJob
+	wiped := followers[0]
+	s.restartOn(wiped, nil)
+	has := func() int { return len(wiped.disk.image().matching("history/*.seg")) }
+	s.poll(10*time.Second, func() bool { return has() > 0 })
+	s.runFor(segments * slowestJob)
+	if has() < segments {
+		t.Errorf("it has copied %d segments of %d", has(), segments)
+	}
+	s.awaitReady(wiped)
+}
+
 // hide takes a file from servers for a while. One that has it open can still read it.
 func hide(path string, from ...*server) (show func()) {
 	rename := func(old, new string) {

@@ -35,10 +35,11 @@ type copying struct {
 func (c *copying) offset() int64 { return c.written + int64(len(c.received)) }
 
 func (h *History) beginCopy(g shard.Seal) {
-	c := &copying{Seal: g}
-	h.mender.lastCopied = g.Number
-	h.mender.swept = false
-	h.runJob(func() { c.written = h.Files.partialSize(g) }, func() { h.mender.copying = c })
+	m := &h.mender
+	m.lastCopied = g.Number
+	m.swept = false
+	m.copying = &copying{Seal: g, written: m.partial[g]}
+	h.continueCopy(h.Clock.Now())
 }
 
 func (h *History) continueCopy(now time.Duration) {
@@ -86,13 +87,18 @@ func (h *History) ReceivePiece(from domain.ServerID, m *peer.Piece) {
 	c.askAt = h.Clock.Now() + askAgainAfter
 }
 
-// writeBurst writes one burst while the next is on its way.
+// writeBurst writes one burst while the next is on its way, be that of this file or of another. Otherwise: segments
+// are copied hardly faster than they are sealed; by the end, the log that follows the snapshot is gone; so all begins again.
 func (h *History) writeBurst(c *copying) {
+	m := &h.mender
 	burst, at, last := c.received, c.written, c.last
 	c.written = c.offset()
 	c.received = nil
 	c.paused = false
-	if !last {
+	donor := m.donor
+	if last {
+		h.beginCopyAfter(c.Seal)
+	} else {
 		h.askForPieces(c)
 	}
 	var err error
@@ -102,14 +108,29 @@ func (h *History) writeBurst(c *copying) {
 			err = h.Files.adoptPartial(c.Seal)
 		}
 	}, func() {
-		if errors.Is(err, segment.ErrDamaged) {
-			h.Log.Warn("a copy of a segment did not verify", "segment", c.Number, "from", h.Others[h.mender.donor], "error", err)
-			*c = copying{Seal: c.Seal, donors: c.donors}
-			h.nextDonor(c)
-		} else if err != nil || last {
+		switch {
+		case errors.Is(err, segment.ErrDamaged):
+			h.Log.Warn("a copy of a segment did not verify", "segment", c.Number, "from", h.Others[donor], "error", err)
+			delete(m.partial, c.Seal)
+			m.copying = &copying{Seal: c.Seal, donors: c.donors} // any other has written nothing yet
+			m.lastCopied = c.Number
+			m.donor = donor
+			h.nextDonor(m.copying)
+		case err != nil || last:
 			h.endCopy(c, err)
+		default:
+			m.partial[c.Seal] = c.written
 		}
 	})
+}
+
+// beginCopyAfter asks for the next file that is wanted, if there is one.
+func (h *History) beginCopyAfter(g shard.Seal) {
+	m := &h.mender
+	wanted := slices.DeleteFunc(slices.Concat(m.own, m.offered), func(other shard.Seal) bool { return other == g || m.conditions[other] != lacking })
+	if len(wanted) > 0 {
+		h.beginCopy(nextAfter(wanted, g.Number))
+	}
 }
 
 // copyFromArchive helps only with a segment that has been archived, and perhaps dropped, since the copy began.
@@ -126,13 +147,16 @@ func (h *History) copyFromArchive(c *copying) {
 
 func (h *History) endCopy(c *copying, err error) {
 	m := &h.mender
-	m.copying = nil
+	if m.copying == c || err != nil {
+		m.copying = nil
+	}
 	if err != nil {
 		h.Log.Warn("could not copy a segment", "segment", c.Number, "error", err)
 		m.copyAt = h.Clock.Now() + copyAgainAfter
 		return
 	}
 	h.Log.Info("copied a segment", "segment", c.Number)
+	delete(m.partial, c.Seal)
 	m.note(c.Seal, sound)
 	m.copied++
 }

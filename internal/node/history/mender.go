@@ -19,6 +19,8 @@ const (
 	scrubRest  = 100
 	// copyAgainAfter follows a copy for which no source would do.
 	copyAgainAfter = time.Second
+	// verifyAtOnce bounds a job, since files that are archived meanwhile need not be read.
+	verifyAtOnce = 16
 )
 
 // A condition is what this process knows of a segment's file.
@@ -40,6 +42,7 @@ type mender struct {
 	own, offered []shard.Seal
 	listed       uint64 // the last that has been considered for own
 	conditions   map[shard.Seal]condition
+	partial      map[shard.Seal]int64 // how much of a lacking file has been copied
 	// idle means that there is nothing to do but scrub, so Work need not look.
 	idle bool
 
@@ -60,6 +63,7 @@ type mender struct {
 
 func (h *History) prepareMending() {
 	h.mender.conditions = map[shard.Seal]condition{}
+	h.mender.partial = map[shard.Seal]int64{}
 	h.mender.failed = map[shard.Seal]bool{}
 	h.mender.scrubAt = h.Clock.Now() + scrubEvery
 	h.sending = map[domain.ServerID]*atomic.Bool{}
@@ -152,6 +156,7 @@ func (m *mender) update(s *state, archived uint64) {
 	for _, list := range []*[]shard.Seal{&m.own, &m.offered} {
 		for len(*list) > 0 && (*list)[0].Number <= archived {
 			delete(m.conditions, (*list)[0])
+			delete(m.partial, (*list)[0])
 			*list = (*list)[1:]
 		}
 	}
@@ -202,7 +207,7 @@ func (h *History) chooseJob(now time.Duration) {
 	case len(unopened) > 0: // a start reads only trailers, so that it stays short
 		h.examine(unopened, present)
 	case len(unverified) > 0:
-		h.examine(unverified[:1], sound)
+		h.examine(unverified[:min(len(unverified), verifyAtOnce)], sound)
 	case len(wanted) == 0:
 		m.idle = true
 	case now >= m.copyAt:
@@ -219,6 +224,7 @@ func (h *History) scrub(now time.Duration) {
 	m := &h.mender
 	m.scrubAt = now + scrubEvery
 	if m.idle && !m.swept {
+		clear(m.partial)
 		h.runJob(h.Files.removePartials, func() { m.swept = true })
 		m.scrubAt = now
 	} else if len(m.own) > 0 {
@@ -231,10 +237,13 @@ func (h *History) scrub(now time.Duration) {
 // examine finds out whether files are in a condition, or lacking.
 func (h *History) examine(list []shard.Seal, hoped condition) {
 	m, began := &h.mender, h.Clock.Now()
-	errs := make([]error, len(list))
+	errs, partial := make([]error, len(list)), make([]int64, len(list))
 	h.runJob(func() {
 		for i, g := range list {
 			errs[i] = h.Files.check(Name(g.Number, g.Hash), g, hoped == sound)
+			if errs[i] != nil {
+				partial[i] = h.Files.partialSize(g)
+			}
 		}
 		if err := h.Files.syncFolder(); err != nil { // the last process may have been killed just after a rename
 			errs = slices.Repeat([]error{err}, len(list))
@@ -244,6 +253,7 @@ func (h *History) examine(list []shard.Seal, hoped condition) {
 			m.note(g, hoped)
 			if errs[i] != nil {
 				m.note(g, lacking)
+				m.partial[g] = partial[i]
 			}
 			if errs[i] != nil && slices.Contains(m.own, g) {
 				h.Log.Error("a segment of history is missing or damaged; copying it again", "segment", g.Number, "error", errs[i])
