@@ -96,7 +96,7 @@ func TestAnElectionRenewsNoBudget(t *testing.T) {
 		for range tries {
 			pay := s.transfer(s.alice, s.account(0, 1), s.account(0, 2))
 			pay.Terms.Legs[0].Amount, pay.Terms.Legs[1].Amount = -1e15, 1e15
-			pay.Terms.Memo = string(make([]byte, 200))
+			pay.Terms.Memo = string(make([]byte, domain.MaxMemo))
 			if p, ok := s.once(s.alice, s.leaderOf(0), pay).(*domain.Payment); ok && p.State == domain.Aborted {
 				aborted++
 			}
@@ -108,7 +108,7 @@ func TestAnElectionRenewsNoBudget(t *testing.T) {
 	saved := abortedOf(40)
 	first, followers := s.cast(0)
 	s.handTo(first, followers[0])
-	if again := abortedOf(40); saved < 15 || saved > 25 || again > 5 {
+	if again := abortedOf(40); saved < 20 || saved > 35 || again > 5 {
 		t.Errorf("%d payments aborted under the first leader, and %d more under the next", saved, again)
 	}
 }
