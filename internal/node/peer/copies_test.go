@@ -98,3 +98,35 @@ func TestOnlyADoorThatKeepsLosingPacketsIsWorse(t *testing.T) {
 		}
 	}
 }
+
+// A relay may always be a little faster than the usual way, as when that waits to share a leader's packets.
+func TestCopiesThatOvertakeDoNotKeepEachOtherGoing(t *testing.T) {
+	n := newNetwork(t)
+	exchange := func(d time.Duration) (copies int64) {
+		before := n.meshes[1].Copies.Load() + n.meshes[4].Copies.Load()
+		for end := n.now + d; n.now < end; n.run(25 * time.Millisecond) {
+			n.send(0)
+			n.meshes[4].Send(1, &LinkQuery{})
+			n.meshes[4].Flush()
+			var direct []flight
+			for len(n.inFlight) > 0 {
+				for _, f := range n.take() {
+					if f.from == 1 && f.to == 4 || f.from == 4 && f.to == 1 {
+						direct = append(direct, f)
+					} else {
+						n.arrive(f)
+					}
+				}
+			}
+			n.arrive(direct...)
+		}
+		return n.meshes[1].Copies.Load() + n.meshes[4].Copies.Load() - before
+	}
+	n.blocked[[2]domain.ServerID{1, 4}] = true
+	exchange(200 * time.Millisecond)
+	clear(n.blocked)
+	exchange(3 * silence)
+	if copies := exchange(time.Second); copies != 0 {
+		t.Errorf("%d copies were sent long after the fault", copies)
+	}
+}

@@ -49,6 +49,7 @@ type Header struct {
 	HeldMicros   uint32
 	Leads        uint64        // the term in which the sender serves as leader, or 0
 	DarkReplicas uint32        // a bit for each replica of its shard that a leader finds dark
+	Echo         bool          // any copy of this is sent only because one has come from To
 	Hears        bool          // packets from To have lately reached From directly
 	Time         domain.IDTime // the sender's id clock, or 0
 	ShortOfRoom  bool          // the sender's disk is nearly full
@@ -66,6 +67,7 @@ func (h *Header) Fields(c *codec.Coder) {
 	codec.Uint(c, &h.HeldMicros)
 	codec.Uint(c, &h.Leads)
 	codec.Uint(c, &h.DarkReplicas)
+	c.Bool(&h.Echo)
 	c.Bool(&h.Hears)
 	codec.Uint(c, &h.Time)
 	c.Bool(&h.ShortOfRoom)
@@ -186,7 +188,7 @@ func (m *Mesh) header(to domain.ServerID, now time.Duration) []byte {
 	p, own := m.path(to), m.path(m.self)
 	h := Header{Version: p.body.Version, Newest: m.Release.Newest, From: m.self, To: to, Boot: m.boot, Number: p.sent,
 		Leads: m.leads.Load(), DarkReplicas: own.darkReplicas.Load(), Hears: counts(&p.heard, now), Time: m.idClock.read(now),
-		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self)}
+		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self), Echo: now < p.lateUntil && now >= p.foundLateUntil}
 	p.receipt.take(&h, now)
 	p.head.Reset(p.head.Buffer()[:0])
 	h.Fields(&p.head)
@@ -231,7 +233,9 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		p.kept.forget(len(p.kept.packets))
 		p.waiting, p.lateUntil = false, 0
 	}
-	if via != m.route(h.From, now) { // a copy has overtaken its original, so the way back is in doubt too
+	// A copy has overtaken its original, so the way back is in doubt too. But an echo shows nothing. Otherwise: a
+	// relay is always a little faster; each end's copies keep the other's going; both seem unfit for ever.
+	if via != m.route(h.From, now) && !h.Echo {
 		p.lateUntil = now + silence
 	}
 	p.sending.Unlock()

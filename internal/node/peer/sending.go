@@ -119,6 +119,7 @@ func (m *Mesh) tickPath(to domain.ServerID, now time.Duration) {
 	p.lateness.Store(int32(lateness))
 	if lateness > 0 {
 		p.lateUntil = now + silence
+		p.foundLateUntil = p.lateUntil
 	}
 	if now-p.sentAt >= pingEvery || p.receipt.due(now) {
 		m.pack(to, m.route(to, now), now)

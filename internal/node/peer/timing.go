@@ -55,10 +55,11 @@ func (r *receipt) due(now time.Duration) bool { return r.dueAt != 0 && now >= r.
 type timing struct {
 	roundTrip time.Duration // smoothed
 	// waiting is set while a packet with messages is unacknowledged. The oldest left at waitingSince.
-	waiting      bool
-	waitingSince time.Duration
-	busyUntil    time.Duration // it has lately carried messages
-	lateUntil    time.Duration // it has lately been late
+	waiting        bool
+	waitingSince   time.Duration
+	busyUntil      time.Duration // it has lately carried messages
+	lateUntil      time.Duration // it has lately been late, one way or the other
+	foundLateUntil time.Duration // this end has lately found it late
 }
 
 func (t *timing) patience() time.Duration { return leastPatience + 2*t.roundTrip }
