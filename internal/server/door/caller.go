@@ -27,6 +27,8 @@ const (
 	readCost = 256
 	// refusalCost is how many requests are charged for what does no work: a ping, or a request that ignored the window.
 	refusalCost = 8
+	// arrivalCost is how many are charged for beginning to listen, which every leader must be told.
+	arrivalCost = 500
 	// Decoding a request is free up to freeDecoding. Beyond that a caller may have one part in decodingShare of a thread.
 	freeDecoding  = 10 * time.Microsecond
 	decodingShare = 10
@@ -313,6 +315,7 @@ func (d *Door) join(s *session, listen bool) {
 // listen makes s its terminal's newest listener.
 func (d *Door) listen(s *session) {
 	c := s.conn.caller()
+	c.charge(min(ratelimit.Cost(arrivalCost, c.limits.RequestsPerSecond), budgetBurst/8), d.now())
 	d.presence.Lock()
 	defer d.presence.Unlock()
 	c.mu.Lock()

@@ -190,25 +190,29 @@ func (d *Door) SayLeave() {
 // SendAway is SayLeave for a door that is cut off. A terminal with two streams has swapped them already, and will want
 // this one as its standby if the fault is brief. So it is told only if the door is still cut off after a grace.
 func (d *Door) SendAway(grace time.Duration, stillCutOff func() bool) {
-	d.sendAway(grace, func(s *session) bool { return !s.paired.Load() })
+	var single, paired []*session
+	for _, c := range d.allCallers() {
+		for _, s := range c.allSessions() {
+			if s.paired.Load() {
+				paired = append(paired, s)
+			} else {
+				single = append(single, s)
+			}
+		}
+	}
+	d.sendAway(grace, single)
 	time.AfterFunc(grace, func() {
 		if stillCutOff() {
-			d.sendAway(grace, func(s *session) bool { return s.paired.Load() })
+			d.sendAway(grace, paired)
 		}
 	})
 }
 
 // sendAway closes the streams that it told after a grace, since their terminals may never hear.
 // Otherwise the door would come back reporting thousands of terminals that have long since gone.
-func (d *Door) sendAway(grace time.Duration, chosen func(*session) bool) {
-	var told []*session
-	for _, c := range d.allCallers() {
-		for _, s := range c.allSessions() {
-			if chosen(s) {
-				s.out.post(func(m *mail) { m.leave = true })
-				told = append(told, s)
-			}
-		}
+func (d *Door) sendAway(grace time.Duration, told []*session) {
+	for _, s := range told {
+		s.out.post(func(m *mail) { m.leave = true })
 	}
 	time.AfterFunc(grace, func() {
 		for _, s := range told {

@@ -228,8 +228,8 @@ func (o *outbox) take(m *mail) bool {
 	m.leave = o.leave
 	o.welcome = nil
 	o.leave = false
-	m.takeOver = o.takeOver
-	o.takeOver = false
+	m.takeOver = o.takeOver && m.welcome == nil // a stream is nobody's standby until its welcome has been read
+	o.takeOver = o.takeOver && !m.takeOver
 	m.check = o.check
 	o.check = false
 
@@ -247,7 +247,7 @@ func (o *outbox) take(m *mail) bool {
 	for _, p := range m.outcomes {
 		o.noticed.release(p.ID.Member())
 	}
-	o.due = len(o.responses)+len(o.invitations)+len(o.outcomes) > 0
+	o.due = o.takeOver || len(o.responses)+len(o.invitations)+len(o.outcomes) > 0
 	return true
 }
 

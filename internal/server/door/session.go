@@ -38,6 +38,8 @@ type session struct {
 	standbyAt  atomic.Uint32   // the server that has its terminal's standby, or zero
 	paired     atomic.Bool     // it has a standby, or is one
 	invitedAt  atomic.Int64    // when it was first sent an invitation since it last spoke, or zero
+
+	mayTakeOverAt time.Duration // under the standbys' lock
 }
 
 func (d *Door) newSession(conn *conn, carrier carrier) *session {

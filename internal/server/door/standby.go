@@ -12,6 +12,10 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
+// takeOverEvery is how often one stream may be told to take over. Otherwise: two overloaded doors each find
+// the other dark; their terminals swap, and repeat every open call, at each tick; so the doors are overloaded.
+const takeOverEvery = time.Second
+
 // Standbys give way when files run short. These are shares of the process's limit.
 const (
 	refuseStandbysAt = 0.85
@@ -162,20 +166,33 @@ func (d *Door) TakeOver(silent domain.ServerID) {
 	if d.Leaving() {
 		return
 	}
-	d.standbys.mu.Lock()
-	sessions := d.standbys.waiting[silent]
-	delete(d.standbys.waiting, silent)
-	d.standbys.mu.Unlock()
+	sessions := d.standbys.takeFor(silent, d.now())
 	if len(sessions) == 0 {
 		return
 	}
 	d.Log.Warn("a server is silent or slow; taking its terminals over", "from", silent, "terminals", len(sessions))
 	d.counts.takeOvers.Add(int64(len(sessions)))
 	go func() {
-		for s := range sessions {
+		for _, s := range sessions {
 			s.out.post(func(m *mail) { m.takeOver = true })
 		}
 	}()
+}
+
+func (b *standbys) takeFor(server domain.ServerID, now time.Duration) (taken []*session) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for s := range b.waiting[server] {
+		if now >= s.mayTakeOverAt {
+			s.mayTakeOverAt = now + takeOverEvery
+			taken = append(taken, s)
+			delete(b.waiting[server], s)
+		}
+	}
+	if len(b.waiting[server]) == 0 {
+		delete(b.waiting, server)
+	}
+	return taken
 }
 
 // makeRoom closes a standby if files are short.

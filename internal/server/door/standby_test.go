@@ -167,3 +167,68 @@ func TestADoorThatIsCutOffForgetsOnlyThoseItSentAway(t *testing.T) {
 		newcomer.ping()
 	})
 }
+
+// Two doors may each find the other dark or slow. Their terminals would then swap, and repeat every call, at each tick.
+func TestAStreamThatHasJustTakenOverIsNotToldToAgainAtOnce(t *testing.T) {
+	r := newRig(t)
+	s := r.standBy(alice, 2)
+	began := time.Now()
+	r.door.TakeOver(2)
+	must(s.Recv())
+	s.Send(&pb.ClientBatch{Hello: &pb.Hello{Listen: true, StandbyAt: 2}})
+	s.Send(&pb.ClientBatch{Hello: &pb.Hello{StandbyFor: 2}})
+	s.ping()
+	r.eventually("it is told again", func() bool {
+		r.door.TakeOver(2)
+		return r.metric("take_overs_total") == 2
+	})
+	if took := time.Since(began); took < takeOverEvery {
+		t.Errorf("it was told twice in %v", took)
+	}
+}
+
+// Clients read only the welcome in a stream's first batch, and a standby is told only once.
+func TestTheFirstBatchNeverSaysTakeOver(t *testing.T) {
+	r := newRig(t)
+	r.standBy(alice, 2)
+	out := &r.door.newSession(r.door.caller(alice.Terminal).allSessions()[0].conn, nil).out
+	out.mail = mail{welcome: &pb.Welcome{}, takeOver: true}
+	out.due = true
+	var first, second mail
+	out.take(&first)
+	out.take(&second)
+	if first.takeOver || !second.takeOver {
+		t.Errorf("the first batch says %v, and the second %v", first.takeOver, second.takeOver)
+	}
+}
+
+func TestATerminalPaysForTellingEveryLeaderThatItListens(t *testing.T) {
+	const arrivals = 4
+	r := newRig(t, func(c *Config) { c.Limits.Terminal.RequestsPerSecond = 4000 })
+	began := r.door.now()
+	s := r.standBy(alice, 2)
+	for range arrivals {
+		s.Send(&pb.ClientBatch{Hello: &pb.Hello{Listen: true}})
+		s.Send(&pb.ClientBatch{Hello: &pb.Hello{StandbyFor: 2}})
+	}
+	s.ping()
+	c := r.door.caller(alice.Terminal)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if used := c.budget.Used(began); used < arrivals*time.Second/10 {
+		t.Errorf("%d arrivals cost %v of its budget", arrivals, used)
+	}
+}
+
+func TestADoorThatStaysCutOffSendsAwayATerminalThatHasLostItsStandby(t *testing.T) {
+	r := newRig(t)
+	s := r.connect(alice, true)
+	s.Send(&pb.ClientBatch{Hello: &pb.Hello{Listen: true, StandbyAt: 2}})
+	s.ping()
+	r.door.SendAway(time.Millisecond, func() bool {
+		s.Send(&pb.ClientBatch{Hello: &pb.Hello{Listen: true}})
+		s.ping()
+		return true
+	})
+	r.eventually("alice departs", func() bool { return r.backend.saw("arrive", "depart") })
+}
