@@ -33,7 +33,10 @@ func (c *Cluster) setFrozen(ids []domain.ServerID, frozen bool, signal func(*Pro
 }
 
 // Freeze stops the process where it is, with its connections open.
-func (p *Process) Freeze() { p.signal(syscall.SIGSTOP) }
+func (p *Process) Freeze() {
+	p.signal(syscall.SIGSTOP)
+	p.awaitStop() // on a busy machine, a whole payment fits in before the signal takes effect
+}
 
 // PartitionOneWay stops what one server sends from reaching the others. It still hears
 // them, until either end gives up on their connection: a new one needs both ways.
