@@ -84,6 +84,55 @@ func TestACallThatAStandbyTakesOverIsNeverRefused(t *testing.T) {
 	})
 }
 
+// After a swap the old stream stays open, so both copies of a call may be answered.
+func TestARefusalOfACallsFirstCopyIsNotItsAnswer(t *testing.T) {
+	withFake(t, func(f *fake) {
+		c, _, standby := f.dialWithStandby()
+		result := pay(f.Context(), c)
+		first := f.next("pay")
+		standby.send(&pb.ServerBatch{TakeOver: true})
+		second := f.next("pay")
+		first.refuse(client.NotPermitted)
+		time.Sleep(10 * time.Millisecond)
+		second.state(client.Committed)
+		f.equal(must(result()).State, client.Committed)
+	})
+}
+
+func TestALeaseIsNotTimedFromACopyThatWasSentAfterItsGrant(t *testing.T) {
+	withFake(t, func(f *fake) {
+		c, _, standby := f.dialWithStandby()
+		result := acquire(f.Context(), c, client.LeaseOptions{NoRenewal: true})
+		first, granted := f.next("acquire"), time.Now()
+		time.Sleep(time.Second)
+		standby.send(&pb.ServerBatch{TakeOver: true})
+		second := f.next("acquire")
+		left := 10*time.Second - time.Since(granted)
+		first.grant(5, 10*time.Second)
+		time.Sleep(10 * time.Millisecond)
+		second.grant(5, left)
+		f.endsJustBefore(must(result()).Context(), granted.Add(10*time.Second))
+	})
+}
+
+func TestALeaseIsNotTimedFromACopyThatWasSentAfterItsRenewal(t *testing.T) {
+	withFake(t, func(f *fake) {
+		c, _, standby := f.dialWithStandby()
+		result := acquire(f.Context(), c, client.LeaseOptions{})
+		f.next("acquire").grant(5, 10*time.Second)
+		lease := must(result())
+		first, renewed := f.next("renew"), time.Now()
+		time.Sleep(time.Second)
+		standby.send(&pb.ServerBatch{TakeOver: true})
+		f.next("renew")
+		first.renewed(10 * time.Second)
+		<-lease.Context().Done()
+		if held := time.Since(renewed); held >= 10*time.Second {
+			f.Fatalf("it was held for %v after a renewal for 10 s", held)
+		}
+	})
+}
+
 func TestAnIdleClientLeavesAPromotedStandbyThatIsSilent(t *testing.T) {
 	withFake(t, func(f *fake) {
 		c, main, standby := f.dialWithStandby()
