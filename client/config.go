@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tollgate-clearing/tollgate/internal/clientcore"
+	"github.com/tollgate-clearing/tollgate/proto/tcp"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -134,5 +135,9 @@ func (cfg *Config) dial(ctx context.Context, address string) (net.Conn, error) {
 	if idle := cfg.keepAlive(); idle > 0 {
 		dialer.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: idle, Interval: time.Second, Count: 3}
 	}
-	return dialer.DialContext(ctx, "tcp", address)
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err == nil {
+		tcp.ResendSooner(conn.(*net.TCPConn))
+	}
+	return conn, err
 }

@@ -48,7 +48,7 @@ func (c *Client) nextLook(s *Stream) Time {
 	step := c.config.Silence / (stepsToPing + stepsToLeave)
 	switch {
 	case s == c.standby && s.steps > 0:
-		return s.lookedAt + idleStep*step
+		return s.lookedAt + c.main.idleAfter/idleStep // at random, since a third of all standbys may be lost together
 	case s == c.standby:
 		return never
 	case s == c.main && c.hasStandby() && s.steps < 2:

@@ -79,7 +79,7 @@ func failover(r *run) {
 		r.figure("outage_"+key+"_ms", ms(outage))
 		r.figure("p99_"+key+"_ms", ms(r.load.clean.dueIn(s).wait(0.99)))
 	}
-	r.atMost("outage_max_ms", ms(worst), 1500)
+	r.atMost("outage_max_ms", ms(worst), 400)
 	r.atMost("rolling_restart_failed", float64(r.load.clean.dueIn(rolling).failed()), 0)
 	r.figure("rolling_restart_p99_ms", ms(r.load.clean.dueIn(rolling).wait(0.99)))
 }

@@ -17,7 +17,7 @@ func lostSite(r *run) {
 	r.startCluster(localcluster.Options{Shards: w.Size.Shards, Replicas: w.Size.Replicas})
 	window := sized(r, 3*time.Second, 10*time.Second)
 
-	freeze := func(standby bool) (frozen, thawed timeline) {
+	freeze := func(standby bool) (frozen, thawed timeline, outage time.Duration) {
 		w := *w
 		w.Standby = standby
 		if standby {
@@ -34,15 +34,19 @@ func lostSite(r *run) {
 		back := r.now()
 		r.sleep(window / 2)
 		r.finish()
-		return r.load.clean.dueIn(span{from, from + window}), r.load.clean.dueIn(span{back, r.now()})
+		for _, shard := range r.shards() {
+			outage = max(outage, r.load.clean.involving(shard).outage(span{from, from + window}))
+		}
+		return r.load.clean.dueIn(span{from, from + window}), r.load.clean.dueIn(span{back, r.now()}), outage
 	}
 
-	without, _ := freeze(false)
+	without, _, _ := freeze(false)
 	r.figure("clean_without_standbys", float64(len(without)))
 	r.figure("failed_without_standbys", float64(without.failed()))
-	with, thawed := freeze(true)
+	with, thawed, outage := freeze(true)
 	r.figure("clean", float64(len(with)))
 	r.atMost("failed", float64(with.failed()), 0)
+	r.atMost("outage_max_ms", ms(outage), 400)
 	r.atMost("p999_ms", ms(with.wait(0.999)), 1500)
 	r.atMost("failed_after_thaw", float64(thawed.failed()), 0)
 }

@@ -118,3 +118,15 @@ func (s *story) darken(who *server, d time.Duration) {
 	s.runFor(d)
 	heal()
 }
+
+func TestTheOnlyReplicaThatCanWinDoesNotWaitForItsTurn(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	first, followers := s.cast(0)
+	s.keepBusy(first)
+	s.darken(followers[0], 1500*time.Millisecond) // so its turn is the last
+	s.runFor(2 * time.Second)
+	s.network.partitionOneWay(only(first), only(followers[1]))
+	s.runFor(15 * time.Millisecond)
+	s.network.isolate(first)
+	s.awaitSuccessor(170*time.Millisecond, first)
+}

@@ -176,7 +176,9 @@ func NewMesh(self domain.ServerID, boot uint32, topology *domain.Topology, clock
 		m.order = append(m.order, topology.Replicas(domain.ShardID(shard))...)
 	}
 	m.tickedAt = clock.Now()
-	m.path(self).fitness.store(Fitness{RoundTrip: untried})
+	for i := range m.paths {
+		m.paths[i].fitness.store(Fitness{RoundTrip: untried})
+	}
 	m.greetAll()
 	return m
 }

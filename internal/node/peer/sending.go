@@ -126,7 +126,8 @@ func (m *Mesh) tickPath(to domain.ServerID, now time.Duration) {
 	}
 	m.sendCopies(to, now)
 	everHeard := p.alive.Load() != 0 // or the first to start would seem the least fit
-	if to != m.self && everHeard && (now < p.busyUntil || slices.Contains(m.replicas, to)) {
+	worksWith := to != m.self && (now < p.busyUntil || slices.Contains(m.replicas, to))
+	if worksWith && everHeard && !m.saidToBeDark(to) {
 		m.delays = append(m.delays, p.delay(now, m.awakeSince))
 	}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -24,13 +23,14 @@ const (
 )
 
 type elections struct {
-	tickAt     time.Duration
-	campaignAt time.Duration
-	lastLeader domain.ServerID
-	lastTerm   uint64 // in which lastLeader was followed
-	triedAt    int    // its lateness, at the last campaign against it
-	attempts   int    // real elections since there was a leader
-	draining   bool
+	tickAt        time.Duration
+	campaignAt    time.Duration
+	lastLeader    domain.ServerID
+	lastTerm      uint64 // in which lastLeader was followed
+	triedAt       int    // its lateness, at the last campaign against it
+	rivalIsBehind bool   // so it cannot win, and there is no turn to wait for
+	attempts      int    // real elections since there was a leader
+	draining      bool
 }
 
 func (r *Replica) startElections() {
@@ -44,18 +44,22 @@ func (r *Replica) startElections() {
 	}
 }
 
-// place is how many turns this replica leaves to others before it campaigns.
-func (r *Replica) place() int {
+// place is how many turns this replica leaves to others before it campaigns. Those that are much fitter go first, and the last leader last.
+func (r *Replica) place() (place int) {
 	e, n := &r.elections, len(r.Replicas)
-	place := (r.rank(r.Self) - r.rank(e.lastLeader) + n - 1) % n
-	fitter := func(id domain.ServerID) bool {
-		return id != e.lastLeader && r.Network.Fitness(id).Fitter(r.Network.Fitness(r.Self))
+	rotation := func(id domain.ServerID) int { return (r.rank(id) - r.rank(e.lastLeader) + n - 1) % n }
+	if e.draining {
+		return n + rotation(r.Self) // after all the others have had their turns
 	}
-	switch {
-	case e.draining:
-		return place + n
-	case slices.ContainsFunc(r.Replicas, fitter):
+	if r.Self == e.lastLeader {
 		return n - 1
+	}
+	own := r.Network.Fitness(r.Self)
+	for _, id := range r.Replicas {
+		theirs := r.Network.Fitness(id)
+		if id != e.lastLeader && (theirs.Fitter(own) || rotation(id) < rotation(r.Self) && !own.Fitter(theirs)) {
+			place++
+		}
 	}
 	return place
 }
@@ -65,24 +69,27 @@ func (r *Replica) place() int {
 func (r *Replica) replaceDarkLeader() {
 	e := &r.elections
 	lateness := r.Network.Lateness(e.lastLeader)
-	if lateness < peer.Dark {
-		e.triedAt = 0
+	if lateness == 0 {
+		e.triedAt, e.rivalIsBehind = 0, false
 		return
 	}
 	status := r.raft.BasicStatus()
 	following := e.lastTerm != 0 && status.GetTerm() == e.lastTerm && status.RaftState != raft.StateLeader
-	if following && lateness > e.triedAt && lateness >= peer.Dark+r.place() && r.caughtUp() {
+	itsTurn := lateness >= peer.Dark+r.place() || e.rivalIsBehind && !e.draining
+	if following && itsTurn && lateness > e.triedAt && r.caughtUp() {
 		e.triedAt = lateness
 		_ = r.raft.Campaign() // it needs a majority's consent to raise the term, so a wrong guess disturbs nobody
 	}
 }
 
 // doubtLeader lets this replica vote before its election timeout has passed, if its leader is late.
-func (r *Replica) doubtLeader() {
-	leader := domain.ServerID(r.raft.BasicStatus().Lead)
-	if leader != 0 && r.Network.Lateness(leader) > 0 {
-		_ = r.raft.ForgetLeader()
+func (r *Replica) doubtLeader(request *raftpb.Message) {
+	e, end := &r.elections, r.Store.Log.End()
+	if r.Network.Lateness(e.lastLeader) == 0 || r.raft.BasicStatus().GetTerm() != e.lastTerm {
+		return
 	}
+	_ = r.raft.ForgetLeader()
+	e.rivalIsBehind = request.GetLogTerm() <= end.Term && request.GetIndex() < end.Index
 }
 
 func (r *Replica) postponeCampaign() {

@@ -17,6 +17,8 @@ const (
 	minRest    = 500 * time.Millisecond
 	restGrowth = 4
 	maxRest    = 32 * time.Second
+	// settleFor is how long a leader stays before it gives way to a fitter one. The doors have only just told it everything.
+	settleFor = time.Second
 	// nearlyThere is how many entries the next leader may lack. Proposals stop while it catches up.
 	nearlyThere = 100
 )
@@ -24,7 +26,8 @@ const (
 // handovers are this replica's attempts to pass leadership on. They outlast a term, because
 // an attempt can also fail by deposing this leader, which is then elected again.
 type handovers struct {
-	term uint64 // of the last attempt
+	term     uint64 // of the last attempt
+	ledSince time.Duration
 	// worked is how long the shard has had a leader, and no handover by this replica, since the last attempt.
 	worked time.Duration
 	// Invariant (termination): a replica makes no attempt of its own accord while worked < rest.
@@ -77,7 +80,7 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 	if best == 0 {
 		return domain.Refuse(domain.Unavailable, "no such replica of this shard is answering, up to date and not drained: see tollgate status")
 	}
-	*h = handovers{term: status.GetTerm(), rest: min(max(minRest, restGrowth*h.rest), maxRest)}
+	*h = handovers{term: status.GetTerm(), ledSince: h.ledSince, rest: min(max(minRest, restGrowth*h.rest), maxRest)}
 	r.raft.TransferLeader(uint64(best))
 	return nil
 }
@@ -108,7 +111,7 @@ func (r *Replica) tickHandovers() {
 	case h.worked < h.rest:
 	case r.elections.draining:
 		_ = r.HandOver(0) // if none is willing now, the next tick looks again
-	default:
+	case r.leading != 0 && r.Clock.Now()-h.ledSince >= settleFor:
 		r.handOverIfUnfit()
 	}
 }

@@ -210,7 +210,7 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	case raftpb.MsgApp:
 		r.announced = max(r.announced, m.GetCommit())
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		r.doubtLeader()
+		r.doubtLeader(m)
 	case raftpb.MsgSnap:
 		if r.fetchSnapshot(from, envelope) {
 			return

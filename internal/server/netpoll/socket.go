@@ -14,6 +14,8 @@ import (
 	"os"
 	"sync"
 	"syscall"
+
+	"github.com/tollgate-clearing/tollgate/proto/tcp"
 )
 
 // ErrWouldBlock is what a watched connection's Read returns instead of waiting. It is
@@ -51,9 +53,10 @@ type transfer struct {
 }
 
 // Wrap takes over a TCP connection.
-func Wrap(tcp *net.TCPConn) *Conn {
-	raw, _ := tcp.SyscallConn() // fails only for a nil connection
-	c := &Conn{Conn: tcp}
+func Wrap(conn *net.TCPConn) *Conn {
+	raw, _ := conn.SyscallConn() // fails only for a nil connection
+	tcp.ResendSooner(conn)
+	c := &Conn{Conn: conn}
 	c.read.poll = raw.Read
 	c.read.attempt = c.read.reading
 	c.write.poll = raw.Write

@@ -372,7 +372,7 @@ export class Core {
 
   /** When a stream next needs watching. */
   #nextLook(s: Stream): number {
-    if (s === this.#standby) return s.steps > 0 ? s.lookedAt + idleStep : Infinity;
+    if (s === this.#standby) return s.steps > 0 ? s.lookedAt + this.#main!.idleAfter / 5 : Infinity; // at random, since many may be lost together
     const each = s === this.#main && this.#standby?.welcome && s.steps < 2 ? step / 2 : step;
     if (s.owes) return s.steps > 0 ? s.lookedAt + each : s.quietSince + stepsToPing * each;
     if (this.#standby?.welcome) return Infinity; // its server will say if this one falls silent
