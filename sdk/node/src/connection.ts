@@ -92,8 +92,10 @@ export class Connection {
   }
 
   hello(hello: { listen: boolean; standbyFor?: number; standbyAt?: number }): void {
+    // It has a batch to itself. Otherwise it would merge with another hello, or swallow a ping.
+    this.#flush();
     this.#post(toBinary(ClientBatchSchema, create(ClientBatchSchema, { hello })));
-    this.#flush(); // otherwise it would merge with the next hello, or swallow a ping
+    this.#flush();
   }
 
   send(tag: number, request: Uint8Array): void {

@@ -9,6 +9,7 @@ import { join } from "node:path";
 import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { TLSSocket } from "node:tls";
 import { promisify } from "node:util";
 import { fromBinary } from "@bufbuild/protobuf";
 import { Connection } from "../src/connection.js";
@@ -438,6 +439,17 @@ test("an id that is too old before it arrives is aborted for good", { timeout: 6
     if (state === State.ABORTED) return assert.deepEqual([reason, (await client.cancel(id)).reason], [Code.EXPIRED, Code.EXPIRED]);
     await sleep(500, undefined, { signal: t.signal });
   }
+});
+
+// A server answers only an empty batch as a ping.
+test("a ping stays empty if a hello follows it at once", (t) => {
+  const credentials = loadCredentials(join(cluster.dir, "terminals", "1.1"));
+  const connection = new Connection(cluster.servers[0], credentials, { generation: 0, credentials }, () => {}, () => {});
+  t.after(() => connection.close());
+  const { mock } = t.mock.method(TLSSocket.prototype, "write", () => true);
+  connection.ping();
+  connection.hello({ listen: true });
+  assert.deepEqual(mock.calls[0].arguments[0], Buffer.alloc(4));
 });
 
 test("a frozen server is left for one that the client was never given", async (t) => {
