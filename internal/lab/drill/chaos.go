@@ -34,9 +34,10 @@ func chaos(r *run) {
 // strikeFor runs several lanes of faults at once, each over its own shards. A lane
 // lets a shard recover before striking again, so that no two disks are lost together.
 func (r *run) strikeFor(length time.Duration, lanes int) {
-	end := r.now() + length
+	end, earlier := r.now()+length, r.lanes
+	r.lanes += lanes
 	r.crowd(lanes, func(lane int) {
-		random := rand.New(rand.NewPCG(r.Seed, uint64(lane)))
+		random := rand.New(rand.NewPCG(r.Seed, uint64(earlier+lane)))
 		for r.now() < end {
 			r.strike(domain.ShardID(lane+lanes*random.IntN(len(r.shards())/lanes)), random)
 			r.sleep(time.Duration(random.Int64N(int64(2 * time.Second))))

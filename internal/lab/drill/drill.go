@@ -51,6 +51,7 @@ var All = []Drill{
 	{"pools", "a busy pool has an election, is resized, and loses every holder", pools},
 	{"lock-churn", "millions of locks come and go while hostile terminals fill queues", lockChurn},
 	{"melee", "every fault, while a few terminals fight over a few accounts and locks", melee},
+	{"business-day", "banks and shops authorise, capture, refund and settle under every fault, as the authority is rotated", businessDay},
 }
 
 // Options say how to run a drill.

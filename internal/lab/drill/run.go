@@ -31,6 +31,7 @@ type run struct {
 	sayFigures bool // as soon as each is known
 
 	stormLoads int // how many of them have been made
+	lanes      int // of faults so far, each with random numbers of its own
 
 	mu       sync.Mutex
 	result   Result
