@@ -4,6 +4,8 @@
 // It stores each order's payment id before it pays. So a till that crashed, or never
 // heard the outcome, just runs again: the customer cannot be charged twice. An id has a
 // time in it, so it cannot be worked out again from the order's name.
+//
+// With -database it keeps its orders in PostgreSQL. Then -reconcile compares them with a period that the network has settled.
 package main
 
 import (
@@ -16,6 +18,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/tollgate-clearing/tollgate/client"
 )
@@ -30,13 +34,15 @@ func main() {
 		amount      = flag.Int64("amount", 0, "the price in cents")
 		order       = flag.String("order", "", "the order's name, never used for another")
 		orders      = flag.String("orders", "", "the folder that keeps each order's payment id (default CREDENTIALS/orders)")
+		postgres    = flag.String("database", "", "PostgreSQL's connection string, to keep the orders there instead")
+		reconcile   = flag.Uint("reconcile", 0, "instead of charging, compare the database's orders with this period")
 		signer      client.Terminal
 	)
 	flag.TextVar(&signer, "signer", signer, "the customer's terminal")
 	flag.Parse()
 	log.SetFlags(0)
-	if *order == "" {
-		log.Fatal("give -order")
+	if (*order == "") == (*reconcile == 0) || *reconcile != 0 && *postgres == "" {
+		log.Fatal("give either -order, or -reconcile and -database")
 	}
 
 	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
@@ -50,6 +56,22 @@ func main() {
 		log.Fatal(err)
 	}
 	defer till.Close()
+
+	var book orderBook = folder(cmp.Or(*orders, filepath.Join(*credentials, "orders")))
+	if *postgres != "" {
+		conn, err := pgx.Connect(ctx, *postgres)
+		if err != nil {
+			log.Fatal(err)
+		}
+		book = database{conn}
+	}
+	if *reconcile != 0 {
+		// A busy period takes longer than a sale may.
+		if err := book.(database).reconcile(context.Background(), till, uint32(*reconcile)); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 
 	fee := max(*amount/100, 1)
 	terms := client.Terms{
@@ -65,7 +87,7 @@ func main() {
 	if err := (client.Consent{}).Check(till.Self(), terms); err != nil {
 		log.Fatalf("this attempt charged nothing: %v", err)
 	}
-	id, err := idOfOrder(cmp.Or(*orders, filepath.Join(*credentials, "orders")), *order, till.NewID(terms))
+	id, err := book.idOf(ctx, *order, *amount-fee, till.NewID(terms))
 	if err != nil {
 		log.Fatalf("this attempt charged nothing: %v", err)
 	}
@@ -79,6 +101,9 @@ func main() {
 		log.Fatalf("this attempt charged nothing: %v", err)
 	case p.Committed():
 		fmt.Printf("%s is paid\n", *order)
+		if err := book.markPaid(ctx, *order); err != nil {
+			log.Printf("reconciling will mark it so: %v", err)
+		}
 	default:
 		log.Fatalf("%s is not paid: %v", *order, p.Reason)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,11 +12,20 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 )
 
-// idOfOrder returns the id that is stored for an order, after storing the fresh one if there
-// is none. Two runs at once get the same id. With a database, this is an insert under a unique
-// order name, committed before paying.
-func idOfOrder(folder, order string, fresh client.PaymentID) (client.PaymentID, error) {
-	path := filepath.Join(folder, fmt.Sprintf("%x", sha256.Sum256([]byte(order))))
+// An orderBook keeps each order's payment id.
+type orderBook interface {
+	// idOf returns the id that is stored for an order, after durably storing the fresh one if there is none. Two runs at once get the same id.
+	idOf(ctx context.Context, order string, takings int64, fresh client.PaymentID) (client.PaymentID, error)
+	markPaid(ctx context.Context, order string) error
+}
+
+// A folder is the least that a till needs: a file for each order, with only its id.
+type folder string
+
+func (folder) markPaid(context.Context, string) error { return nil }
+
+func (f folder) idOf(_ context.Context, order string, _ int64, fresh client.PaymentID) (client.PaymentID, error) {
+	path := filepath.Join(string(f), fmt.Sprintf("%x", sha256.Sum256([]byte(order))))
 	if err := storeOnce(path, fresh.String()); err != nil {
 		return client.PaymentID{}, fmt.Errorf("store the id of %s: %w", order, err)
 	}

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tollgate-clearing/tollgate/client"
+)
+
+// A database keeps orders in PostgreSQL, in the table of schema.sql.
+type database struct{ *pgx.Conn }
+
+func (db database) idOf(ctx context.Context, order string, takings int64, fresh client.PaymentID) (client.PaymentID, error) {
+	var stored string
+	err := db.QueryRow(ctx, `INSERT INTO orders (name, payment, takings) VALUES ($1, $2, $3)
+		ON CONFLICT (name) DO UPDATE SET name = orders.name RETURNING payment`, order, fresh.String(), takings).Scan(&stored)
+	if err != nil {
+		return client.PaymentID{}, fmt.Errorf("store the id of %s: %w", order, err)
+	}
+	return client.ParsePaymentID(stored)
+}
+
+func (db database) markPaid(ctx context.Context, order string) error {
+	_, err := db.Exec(ctx, "UPDATE orders SET paid = true WHERE name = $1", order)
+	return err
+}
+
+// reconcile compares the orders with a settled period, in both directions, and prints each difference. It may be run again.
+func (db database) reconcile(ctx context.Context, shop *client.Client, period uint32) error {
+	settlement, err := shop.Settlement(ctx, period)
+	if err != nil {
+		return err
+	}
+	// The position is the sum of the period's postings. So if each of those is an order's, it is the sum of the orders.
+	if _, err := shop.CheckSettlement(ctx, settlement); err != nil {
+		return err
+	}
+	var orders, differences, total int64
+	for posting, err := range shop.SettledPostings(ctx, period) {
+		if err != nil {
+			return err
+		}
+		// This also finds an order whose till never heard that it was paid.
+		tag, err := db.Exec(ctx, "UPDATE orders SET paid = true, period = $1 WHERE payment = $2 AND takings = $3 AND $4 = 'EUR'",
+			period, posting.Payment.String(), posting.Amount, posting.Currency)
+		if err != nil {
+			return err
+		}
+		if tag.RowsAffected() == 0 {
+			fmt.Printf("no order is for %d %s by payment %s\n", posting.Amount, posting.Currency, posting.Payment)
+			differences++
+			continue
+		}
+		orders++
+		total += posting.Amount
+	}
+	unpaid, err := db.neverPaid(ctx, shop)
+	if err != nil {
+		return err
+	}
+	for _, order := range unpaid {
+		fmt.Printf("%s is marked as paid, and was not\n", order)
+		differences++
+	}
+	if differences > 0 {
+		return fmt.Errorf("period %d has %d differences", period, differences)
+	}
+	fmt.Printf("period %d agrees: %d orders come to the position of %d cents\n", period, orders, total)
+	return nil
+}
+
+// neverPaid asks about the paid orders that are in no period yet. Most will be in the next.
+func (db database) neverPaid(ctx context.Context, shop *client.Client) (unpaid []string, _ error) {
+	rows, _ := db.Query(ctx, "SELECT name, payment FROM orders WHERE paid AND period IS NULL ORDER BY name") // ForEachRow returns its error
+	var order, payment string
+	_, err := pgx.ForEachRow(rows, []any{&order, &payment}, func() error {
+		id, err := client.ParsePaymentID(payment)
+		if err != nil {
+			return err
+		}
+		p, err := shop.Status(ctx, id)
+		if err != nil && !errors.Is(err, client.NotFound) {
+			return err
+		}
+		if !p.Committed() {
+			unpaid = append(unpaid, order)
+		}
+		return nil
+	})
+	return unpaid, err
+}
