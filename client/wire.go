@@ -66,11 +66,13 @@ func resourceFrom(r *pb.Resource) Resource {
 	return Resource{Account: r.GetAccount(), Owner: r.GetOwner(), Name: r.GetName()}
 }
 
+func legFrom(l *pb.Leg) Leg {
+	return Leg{Account: l.Account, Amount: l.Amount, Currency: l.Currency, Signer: terminalFrom(l.Signer)}
+}
+
 func termsFrom(t *pb.Terms) Terms {
 	return Terms{
-		Legs: each(t.GetLegs(), func(l *pb.Leg) Leg {
-			return Leg{Account: l.Account, Amount: l.Amount, Currency: l.Currency, Signer: terminalFrom(l.Signer)}
-		}),
+		Legs:   each(t.GetLegs(), legFrom),
 		Voters: each(t.GetVoters(), terminalFrom),
 		Fences: each(t.GetFences(), func(f *pb.Fence) Fence {
 			return Fence{Resource: resourceFrom(f.Resource), Token: f.Token, Holder: terminalFrom(f.Holder)}

@@ -83,6 +83,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [What a payee can learn](reconciliation.md) | The door asks who owns a payment's accounts; references on postings | Owners in the payment's record; an index of references |
 | [Authorisations](authorisations.md) | A pause before a payment's last vote; only the payee's credit shrinks | Escrow accounts; holds as objects of their own |
 | [Settlement](settlement.md) | Markers on the links end a period, and positions come from balances | Periods by date; reading an audit's cut; a running total for each member |
+| [Receipts](receipts.md) | A door signs the answer to a status, with its server's own key | Signing every outcome; a key for the cluster; a proof from the chain of segments |
 | [Following a feed](following.md) | Followers wait at the door, which asks whose postings are new | Pushing postings; holding calls at a replica |
 | [Reading history](reading.md) | Followers read after the leader checks; two levels of owners; each posting says how far its date is set back | An index row for each posting; dates that never fall |
 

@@ -34,6 +34,8 @@ type (
 		Wait, Detail bool
 		// Via is an account that the caller may read, or zero. Only the door sets it, once it has asked the account's shard.
 		Via domain.AccountID
+		// Receipt means that the door will sign the answer. To a shard it only raises the cost.
+		Receipt bool
 	}
 )
 
@@ -96,6 +98,7 @@ func (r *Status) Fields(c *codec.Coder) {
 	c.Bool(&r.Wait)
 	c.Bool(&r.Detail)
 	codec.Uint(c, &r.Via)
+	c.Bool(&r.Receipt)
 }
 
 // Waits reports whether a request asks to be held for a payment's outcome.

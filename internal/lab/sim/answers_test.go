@@ -24,6 +24,7 @@ func TestNobodyHearsCommittedBeforeThePayersShardHasIt(t *testing.T) {
 	heal := s.network.isolate(s.replicasOf(1)...)
 	s.expect("unknown", s.once(s.bob, door, vote))
 	s.expect("unknown", s.once(s.alice, door, &call.Status{ID: pay.ID}))
+	s.expect("unknown", s.once(s.alice, door, &call.Status{ID: pay.ID, Detail: true, Receipt: true}))
 	s.expect("unknown", s.once(s.alice, door, pay))
 	if len(s.alice.notices)+len(s.bob.notices) > 0 {
 		t.Fatalf("notices were sent: %v and %v", s.alice.notices, s.bob.notices)

@@ -36,6 +36,10 @@ func Cost(request call.Request) int {
 	switch r := request.(type) {
 	case *call.Pay:
 		return PaymentCost(&r.Terms)
+	case *call.Status:
+		if r.Receipt {
+			return 16
+		}
 	case *call.Put:
 		return 1 + len(r.Data)/64
 	case *call.Get, *call.DeclarePool, *call.GetInviters, *call.SetInviters:

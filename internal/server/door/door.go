@@ -62,6 +62,7 @@ type Door struct {
 	credit   credit
 	sender   sender
 	standbys standbys
+	signing  chan struct{} // is full while a receipt is signed, so that receipts take at most one core
 
 	longBatches *netpoll.Turns
 	entrances   sync.Map // to those, by member
@@ -92,6 +93,7 @@ func New(config Config) *Door {
 	d := &Door{
 		Config:    config,
 		started:   time.Now(),
+		signing:   make(chan struct{}, 1),
 		port:      config.Gate.Port(accept.Door),
 		health:    health.NewServer(),
 		grpcConns: accept.NewHandover(),

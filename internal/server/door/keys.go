@@ -3,6 +3,7 @@ package door
 import (
 	"crypto/tls"
 	"slices"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
@@ -14,6 +15,7 @@ type Keys interface {
 	// DoorTLS returns new settings, for one handshake.
 	DoorTLS() *tls.Config
 	Trust() *identity.Trust
+	SignReceipt(statement []byte, signed, decided time.Time) (signature, certificate []byte, _ error)
 }
 
 // The server's order decides. gRPC clients offer only h2, and curl offers

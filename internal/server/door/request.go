@@ -129,6 +129,10 @@ func (r *request) answered(answer call.Answer, marked bool) {
 		go r.readViaAccount(problem, marked)
 		return
 	}
+	if p, ok := answer.(*domain.Payment); ok && wantsReceipt(r.call) {
+		go func() { r.answered(r.sign(p), marked) }()
+		return
+	}
 	r.measure(answer, now)
 	if refused && problem.Reason == domain.Unavailable && now-r.arrived > timedOut {
 		r.cost = 0

@@ -23,7 +23,7 @@ var (
 var Roles = map[string][]identity.Role{
 	"Connect": reads, // each request on the stream is checked by its own name
 
-	"Status": reads, "GetAccount": reads, "ListAccounts": reads, "Statement": reads, "Feed": reads,
+	"Status": reads, "GetReceipt": reads, "GetAccount": reads, "ListAccounts": reads, "Statement": reads, "Feed": reads,
 	"GetInviters": reads, "GetConfinement": reads, "GetSettlement": reads,
 	"Inspect": reads, "Watch": reads, "Get": reads, "CheckToken": reads,
 	"Survey": reads, "ListActs": reads, "GetBudgets": reads, "Describe": reads, "Top": reads,

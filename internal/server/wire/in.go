@@ -27,6 +27,8 @@ func BodyOf(r *pb.Request) proto.Message {
 		return b.Cancel
 	case *pb.Request_Status:
 		return b.Status
+	case *pb.Request_GetReceipt:
+		return b.GetReceipt
 	case *pb.Request_GetAccount:
 		return b.GetAccount
 	case *pb.Request_SetDelegates:
@@ -101,6 +103,9 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 	case *pb.StatusRequest:
 		id, p := idIn(caller, m.Id)
 		return &call.Status{ID: id, Wait: m.Wait, Detail: m.Detail}, p
+	case *pb.GetReceiptRequest:
+		id, p := idIn(caller, m.Id)
+		return &call.Status{ID: id, Detail: true, Receipt: true}, p
 	case *pb.GetInvitersRequest:
 		return &call.GetInviters{}, nil
 	case *pb.SetInvitersRequest:

@@ -29,6 +29,8 @@ func ResponseOut(tag uint64, answer call.Answer) *pb.Response {
 		out.Body = &pb.Response_Accounts{Accounts: m}
 	case *pb.PostingPage:
 		out.Body = &pb.Response_Postings{Postings: m}
+	case *pb.Receipt:
+		out.Body = &pb.Response_Receipt{Receipt: m}
 	case *pb.Settlement:
 		out.Body = &pb.Response_Settlement{Settlement: m}
 	case *pb.Standing:
@@ -66,6 +68,8 @@ func AnswerOut(answer call.Answer) proto.Message {
 		return &pb.PostingPage{Postings: postingsOut(a), Cursor: statementCursor(a), More: a.More}
 	case *feedPage:
 		return a.page
+	case *Receipt:
+		return a.Signed
 	case *settlementPage:
 		return a.page
 	case *domain.Done:
@@ -144,15 +148,17 @@ func IDOut(id *domain.PaymentID) *pb.PaymentId {
 func termsOut(t *domain.Terms) *pb.Terms {
 	reference, refunds := purposeOut(t.Remittance)
 	return &pb.Terms{
-		Legs: each(t.Legs, func(l domain.Leg) *pb.Leg {
-			return &pb.Leg{Account: uint64(l.Account), Amount: l.Amount, Currency: l.Currency.String(), Signer: TerminalOut(l.Signer)}
-		}),
+		Legs: each(t.Legs, legOut),
 		Fences: each(t.Fences, func(f domain.Fence) *pb.Fence {
 			return &pb.Fence{Resource: resourceOut(f.Resource), Token: uint64(f.Token), Holder: TerminalOut(f.Holder)}
 		}),
 		Voters: each(t.Voters, TerminalOut), VoteTimeoutMs: millisOut(t.VoteTimeout), Memo: t.Memo, VoteLater: t.VoteLater,
 		Proposer: TerminalOut(t.Proposer), Reference: reference, Refunds: refunds, CaptureWithinMs: millisOut(t.CaptureWithin),
 	}
+}
+
+func legOut(l domain.Leg) *pb.Leg {
+	return &pb.Leg{Account: uint64(l.Account), Amount: l.Amount, Currency: l.Currency.String(), Signer: TerminalOut(l.Signer)}
 }
 
 func purposeOut(r domain.Remittance) (reference string, refunds *pb.PaymentId) {

@@ -311,6 +311,177 @@ func (x *StatusRequest) GetDetail() bool {
 	return false
 }
 
+type GetReceiptRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *PaymentId             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReceiptRequest) Reset() {
+	*x = GetReceiptRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReceiptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReceiptRequest) ProtoMessage() {}
+
+func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
+func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetReceiptRequest) GetId() *PaymentId {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+// A Receipt can be checked with only the cluster's ca.pem. docs/api.md says how.
+type Receipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded ReceiptStatement. Keep these very bytes.
+	Statement []byte `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
+	// ECDSA with SHA-256, in ASN.1, of "Tollgate receipt 1", a zero byte and the statement.
+	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The signing server's, in DER.
+	Certificate   []byte `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Receipt) GetStatement() []byte {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
+}
+
+func (x *Receipt) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *Receipt) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+type ReceiptStatement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Committed or aborted. Its detail leaves out what is awaited, and settled_at_us.
+	Payment *Payment `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
+	// What moved. After a partial capture that differs from the terms' legs, and after an abort it is empty.
+	Posted []*Leg `protobuf:"bytes,2,rep,name=posted,proto3" json:"posted,omitempty"`
+	// By the signing server's clock.
+	SignedAtUs    int64 `protobuf:"varint,3,opt,name=signed_at_us,json=signedAtUs,proto3" json:"signed_at_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiptStatement) Reset() {
+	*x = ReceiptStatement{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiptStatement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiptStatement) ProtoMessage() {}
+
+func (x *ReceiptStatement) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiptStatement.ProtoReflect.Descriptor instead.
+func (*ReceiptStatement) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReceiptStatement) GetPayment() *Payment {
+	if x != nil {
+		return x.Payment
+	}
+	return nil
+}
+
+func (x *ReceiptStatement) GetPosted() []*Leg {
+	if x != nil {
+		return x.Posted
+	}
+	return nil
+}
+
+func (x *ReceiptStatement) GetSignedAtUs() int64 {
+	if x != nil {
+		return x.SignedAtUs
+	}
+	return 0
+}
+
 type GetInvitersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -319,7 +490,7 @@ type GetInvitersRequest struct {
 
 func (x *GetInvitersRequest) Reset() {
 	*x = GetInvitersRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +502,7 @@ func (x *GetInvitersRequest) String() string {
 func (*GetInvitersRequest) ProtoMessage() {}
 
 func (x *GetInvitersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +515,7 @@ func (x *GetInvitersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvitersRequest.ProtoReflect.Descriptor instead.
 func (*GetInvitersRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{8}
 }
 
 type SetInvitersRequest struct {
@@ -360,7 +531,7 @@ type SetInvitersRequest struct {
 
 func (x *SetInvitersRequest) Reset() {
 	*x = SetInvitersRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +543,7 @@ func (x *SetInvitersRequest) String() string {
 func (*SetInvitersRequest) ProtoMessage() {}
 
 func (x *SetInvitersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +556,7 @@ func (x *SetInvitersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetInvitersRequest.ProtoReflect.Descriptor instead.
 func (*SetInvitersRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetInvitersRequest) GetMembers() []uint32 {
@@ -418,7 +589,7 @@ type Inviters struct {
 
 func (x *Inviters) Reset() {
 	*x = Inviters{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +601,7 @@ func (x *Inviters) String() string {
 func (*Inviters) ProtoMessage() {}
 
 func (x *Inviters) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +614,7 @@ func (x *Inviters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inviters.ProtoReflect.Descriptor instead.
 func (*Inviters) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Inviters) GetMembers() []uint32 {
@@ -477,7 +648,7 @@ type GetConfinementRequest struct {
 
 func (x *GetConfinementRequest) Reset() {
 	*x = GetConfinementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +660,7 @@ func (x *GetConfinementRequest) String() string {
 func (*GetConfinementRequest) ProtoMessage() {}
 
 func (x *GetConfinementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +673,7 @@ func (x *GetConfinementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfinementRequest.ProtoReflect.Descriptor instead.
 func (*GetConfinementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetConfinementRequest) GetTerminal() *Terminal {
@@ -528,7 +699,7 @@ type SetConfinementRequest struct {
 
 func (x *SetConfinementRequest) Reset() {
 	*x = SetConfinementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +711,7 @@ func (x *SetConfinementRequest) String() string {
 func (*SetConfinementRequest) ProtoMessage() {}
 
 func (x *SetConfinementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +724,7 @@ func (x *SetConfinementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetConfinementRequest.ProtoReflect.Descriptor instead.
 func (*SetConfinementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetConfinementRequest) GetTerminal() *Terminal {
@@ -598,7 +769,7 @@ type Restrictions struct {
 
 func (x *Restrictions) Reset() {
 	*x = Restrictions{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +781,7 @@ func (x *Restrictions) String() string {
 func (*Restrictions) ProtoMessage() {}
 
 func (x *Restrictions) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +794,7 @@ func (x *Restrictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restrictions.ProtoReflect.Descriptor instead.
 func (*Restrictions) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Restrictions) GetSuspended() bool {
@@ -677,7 +848,7 @@ type Confinement struct {
 
 func (x *Confinement) Reset() {
 	*x = Confinement{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +860,7 @@ func (x *Confinement) String() string {
 func (*Confinement) ProtoMessage() {}
 
 func (x *Confinement) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +873,7 @@ func (x *Confinement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confinement.ProtoReflect.Descriptor instead.
 func (*Confinement) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Confinement) GetTerminal() *Terminal {
@@ -749,7 +920,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +932,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +945,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetAccountRequest) GetAccount() uint64 {
@@ -796,7 +967,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +979,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +992,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListAccountsRequest) GetCursor() string {
@@ -852,7 +1023,7 @@ type AccountPage struct {
 
 func (x *AccountPage) Reset() {
 	*x = AccountPage{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1035,7 @@ func (x *AccountPage) String() string {
 func (*AccountPage) ProtoMessage() {}
 
 func (x *AccountPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1048,7 @@ func (x *AccountPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPage.ProtoReflect.Descriptor instead.
 func (*AccountPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AccountPage) GetAccounts() []*Account {
@@ -915,7 +1086,7 @@ type SetDelegatesRequest struct {
 
 func (x *SetDelegatesRequest) Reset() {
 	*x = SetDelegatesRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1098,7 @@ func (x *SetDelegatesRequest) String() string {
 func (*SetDelegatesRequest) ProtoMessage() {}
 
 func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1111,7 @@ func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDelegatesRequest.ProtoReflect.Descriptor instead.
 func (*SetDelegatesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetDelegatesRequest) GetAccount() uint64 {
@@ -982,7 +1153,7 @@ type SetControlsRequest struct {
 
 func (x *SetControlsRequest) Reset() {
 	*x = SetControlsRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1165,7 @@ func (x *SetControlsRequest) String() string {
 func (*SetControlsRequest) ProtoMessage() {}
 
 func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1178,7 @@ func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetControlsRequest.ProtoReflect.Descriptor instead.
 func (*SetControlsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetControlsRequest) GetAccount() uint64 {
@@ -1066,7 +1237,7 @@ type StatementRequest struct {
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1249,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1262,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StatementRequest) GetAccount() uint64 {
@@ -1150,7 +1321,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1333,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1346,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FeedRequest) GetCursor() string {
@@ -1211,7 +1382,7 @@ type PostingPage struct {
 
 func (x *PostingPage) Reset() {
 	*x = PostingPage{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1394,7 @@ func (x *PostingPage) String() string {
 func (*PostingPage) ProtoMessage() {}
 
 func (x *PostingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1407,7 @@ func (x *PostingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingPage.ProtoReflect.Descriptor instead.
 func (*PostingPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PostingPage) GetPostings() []*Posting {
@@ -1274,7 +1445,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1457,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1470,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetSettlementRequest) GetPeriod() uint32 {
@@ -1346,7 +1517,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1529,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1542,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Settlement) GetPeriod() uint32 {
@@ -1443,7 +1614,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1626,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1639,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Position) GetMember() uint32 {
@@ -1513,7 +1684,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1696,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1709,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AcquireRequest) GetResource() *Resource {
@@ -1588,7 +1759,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1771,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1784,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AwaitRequest) GetResource() *Resource {
@@ -1650,7 +1821,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1833,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1846,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Standing) GetLease() *Lease {
@@ -1703,7 +1874,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1886,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1899,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RenewRequest) GetResource() *Resource {
@@ -1768,7 +1939,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1951,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1964,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReleaseRequest) GetResource() *Resource {
@@ -1834,7 +2005,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2017,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2030,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Released) GetEnded() bool {
@@ -1878,7 +2049,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2061,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2074,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InspectRequest) GetResource() *Resource {
@@ -1928,7 +2099,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2111,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2124,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchRequest) GetResource() *Resource {
@@ -2011,7 +2182,7 @@ type ResourceState struct {
 
 func (x *ResourceState) Reset() {
 	*x = ResourceState{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2194,7 @@ func (x *ResourceState) String() string {
 func (*ResourceState) ProtoMessage() {}
 
 func (x *ResourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2207,7 @@ func (x *ResourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceState.ProtoReflect.Descriptor instead.
 func (*ResourceState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ResourceState) GetResource() *Resource {
@@ -2142,7 +2313,7 @@ type DeclarePoolRequest struct {
 
 func (x *DeclarePoolRequest) Reset() {
 	*x = DeclarePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2325,7 @@ func (x *DeclarePoolRequest) String() string {
 func (*DeclarePoolRequest) ProtoMessage() {}
 
 func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2338,7 @@ func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeclarePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DeclarePoolRequest) GetResource() *Resource {
@@ -2216,7 +2387,7 @@ type DeletePoolRequest struct {
 
 func (x *DeletePoolRequest) Reset() {
 	*x = DeletePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2399,7 @@ func (x *DeletePoolRequest) String() string {
 func (*DeletePoolRequest) ProtoMessage() {}
 
 func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2412,7 @@ func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeletePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DeletePoolRequest) GetResource() *Resource {
@@ -2277,7 +2448,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2460,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2473,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PutRequest) GetResource() *Resource {
@@ -2358,7 +2529,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2541,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2554,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetRequest) GetResource() *Resource {
@@ -2416,7 +2587,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2599,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2612,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Value) GetVersion() uint64 {
@@ -2484,7 +2655,7 @@ type CheckTokenRequest struct {
 
 func (x *CheckTokenRequest) Reset() {
 	*x = CheckTokenRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2667,7 @@ func (x *CheckTokenRequest) String() string {
 func (*CheckTokenRequest) ProtoMessage() {}
 
 func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2680,7 @@ func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTokenRequest.ProtoReflect.Descriptor instead.
 func (*CheckTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CheckTokenRequest) GetResource() *Resource {
@@ -2545,7 +2716,7 @@ type ClientBatch struct {
 
 func (x *ClientBatch) Reset() {
 	*x = ClientBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2728,7 @@ func (x *ClientBatch) String() string {
 func (*ClientBatch) ProtoMessage() {}
 
 func (x *ClientBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2741,7 @@ func (x *ClientBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientBatch.ProtoReflect.Descriptor instead.
 func (*ClientBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ClientBatch) GetHello() *Hello {
@@ -2605,7 +2776,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2788,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2801,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Hello) GetListen() bool {
@@ -2681,6 +2852,7 @@ type Request struct {
 	//	*Request_SetInviters
 	//	*Request_ListAccounts
 	//	*Request_GetSettlement
+	//	*Request_GetReceipt
 	//	*Request_Watch
 	//	*Request_DeletePool
 	//	*Request_SetControls
@@ -2693,7 +2865,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2877,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2890,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{40}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -2924,6 +3096,15 @@ func (x *Request) GetGetSettlement() *GetSettlementRequest {
 	return nil
 }
 
+func (x *Request) GetGetReceipt() *GetReceiptRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetReceipt); ok {
+			return x.GetReceipt
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetWatch() *WatchRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Watch); ok {
@@ -3057,6 +3238,10 @@ type Request_GetSettlement struct {
 	GetSettlement *GetSettlementRequest `protobuf:"bytes,22,opt,name=get_settlement,json=getSettlement,proto3,oneof"`
 }
 
+type Request_GetReceipt struct {
+	GetReceipt *GetReceiptRequest `protobuf:"bytes,23,opt,name=get_receipt,json=getReceipt,proto3,oneof"`
+}
+
 type Request_Watch struct {
 	Watch *WatchRequest `protobuf:"bytes,40,opt,name=watch,proto3,oneof"`
 }
@@ -3119,6 +3304,8 @@ func (*Request_ListAccounts) isRequest_Body() {}
 
 func (*Request_GetSettlement) isRequest_Body() {}
 
+func (*Request_GetReceipt) isRequest_Body() {}
+
 func (*Request_Watch) isRequest_Body() {}
 
 func (*Request_DeletePool) isRequest_Body() {}
@@ -3161,7 +3348,7 @@ type ServerBatch struct {
 
 func (x *ServerBatch) Reset() {
 	*x = ServerBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3360,7 @@ func (x *ServerBatch) String() string {
 func (*ServerBatch) ProtoMessage() {}
 
 func (x *ServerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3373,7 @@ func (x *ServerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerBatch.ProtoReflect.Descriptor instead.
 func (*ServerBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{41}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ServerBatch) GetWelcome() *Welcome {
@@ -3270,7 +3457,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3469,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3482,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{42}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Welcome) GetYou() *Terminal {
@@ -3351,6 +3538,7 @@ type Response struct {
 	//	*Response_Confinement
 	//	*Response_Accounts
 	//	*Response_Settlement
+	//	*Response_Receipt
 	Body isResponse_Body `protobuf_oneof:"body"`
 	// Set on a pending payment, for a request with wait. A second response with this
 	// tag will bring the outcome, however long that takes, unless the stream ends
@@ -3362,7 +3550,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3374,7 +3562,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3575,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{43}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -3521,6 +3709,15 @@ func (x *Response) GetSettlement() *Settlement {
 	return nil
 }
 
+func (x *Response) GetReceipt() *Receipt {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Receipt); ok {
+			return x.Receipt
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetMore() bool {
 	if x != nil {
 		return x.More
@@ -3584,6 +3781,10 @@ type Response_Settlement struct {
 	Settlement *Settlement `protobuf:"bytes,13,opt,name=settlement,proto3,oneof"`
 }
 
+type Response_Receipt struct {
+	Receipt *Receipt `protobuf:"bytes,14,opt,name=receipt,proto3,oneof"`
+}
+
 func (*Response_Problem) isResponse_Body() {}
 
 func (*Response_Payment) isResponse_Body() {}
@@ -3610,6 +3811,8 @@ func (*Response_Accounts) isResponse_Body() {}
 
 func (*Response_Settlement) isResponse_Body() {}
 
+func (*Response_Receipt) isResponse_Body() {}
+
 // An Invitation asks a terminal to vote. Its terms have every default filled in.
 type Invitation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3624,7 +3827,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3839,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3852,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{44}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Invitation) GetId() *PaymentId {
@@ -3703,7 +3906,18 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\rStatusRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\bR\x06detail\"\x14\n" +
+	"\x06detail\x18\x03 \x01(\bR\x06detail\";\n" +
+	"\x11GetReceiptRequest\x12&\n" +
+	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\"g\n" +
+	"\aReceipt\x12\x1c\n" +
+	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\x8e\x01\n" +
+	"\x10ReceiptStatement\x12.\n" +
+	"\apayment\x18\x01 \x01(\v2\x14.tollgate.v1.PaymentR\apayment\x12(\n" +
+	"\x06posted\x18\x02 \x03(\v2\x10.tollgate.v1.LegR\x06posted\x12 \n" +
+	"\fsigned_at_us\x18\x03 \x01(\x03R\n" +
+	"signedAtUs\"\x14\n" +
 	"\x12GetInvitersRequest\"J\n" +
 	"\x12SetInvitersRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\rR\amembers\x12\x1a\n" +
@@ -3874,7 +4088,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\vstandby_for\x18\x02 \x01(\rR\n" +
 	"standbyFor\x12\x1d\n" +
 	"\n" +
-	"standby_at\x18\x03 \x01(\rR\tstandbyAt\"\xd6\f\n" +
+	"standby_at\x18\x03 \x01(\rR\tstandbyAt\"\x99\r\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x03pay\x18\x02 \x01(\v2\x17.tollgate.v1.PayRequestH\x00R\x03pay\x12.\n" +
@@ -3900,7 +4114,9 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\fget_inviters\x18\x13 \x01(\v2\x1f.tollgate.v1.GetInvitersRequestH\x00R\vgetInviters\x12D\n" +
 	"\fset_inviters\x18\x14 \x01(\v2\x1f.tollgate.v1.SetInvitersRequestH\x00R\vsetInviters\x12G\n" +
 	"\rlist_accounts\x18\x15 \x01(\v2 .tollgate.v1.ListAccountsRequestH\x00R\flistAccounts\x12J\n" +
-	"\x0eget_settlement\x18\x16 \x01(\v2!.tollgate.v1.GetSettlementRequestH\x00R\rgetSettlement\x121\n" +
+	"\x0eget_settlement\x18\x16 \x01(\v2!.tollgate.v1.GetSettlementRequestH\x00R\rgetSettlement\x12A\n" +
+	"\vget_receipt\x18\x17 \x01(\v2\x1e.tollgate.v1.GetReceiptRequestH\x00R\n" +
+	"getReceipt\x121\n" +
 	"\x05watch\x18( \x01(\v2\x19.tollgate.v1.WatchRequestH\x00R\x05watch\x12A\n" +
 	"\vdelete_pool\x18) \x01(\v2\x1e.tollgate.v1.DeletePoolRequestH\x00R\n" +
 	"deletePool\x12D\n" +
@@ -3923,7 +4139,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x18\n" +
 	"\aleaders\x18\x04 \x03(\rR\aleaders\x12\x1a\n" +
-	"\bstandbys\x18\x05 \x03(\rR\bstandbys\"\xe8\x05\n" +
+	"\bstandbys\x18\x05 \x03(\rR\bstandbys\"\x9a\x06\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\aproblem\x18\x02 \x01(\v2\x14.tollgate.v1.ProblemH\x00R\aproblem\x120\n" +
@@ -3941,7 +4157,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\baccounts\x18\f \x01(\v2\x18.tollgate.v1.AccountPageH\x00R\baccounts\x129\n" +
 	"\n" +
 	"settlement\x18\r \x01(\v2\x17.tollgate.v1.SettlementH\x00R\n" +
-	"settlement\x12\x12\n" +
+	"settlement\x120\n" +
+	"\areceipt\x18\x0e \x01(\v2\x14.tollgate.v1.ReceiptH\x00R\areceipt\x12\x12\n" +
 	"\x04more\x18\x0f \x01(\bR\x04moreB\x06\n" +
 	"\x04body\"\x99\x01\n" +
 	"\n" +
@@ -3949,14 +4166,16 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs2\xbf\x0e\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs2\x83\x0f\n" +
 	"\bClearing\x12A\n" +
 	"\aConnect\x12\x18.tollgate.v1.ClientBatch\x1a\x18.tollgate.v1.ServerBatch(\x010\x01\x12:\n" +
 	"\x05NewId\x12\x19.tollgate.v1.NewIdRequest\x1a\x16.tollgate.v1.PaymentId\x124\n" +
 	"\x03Pay\x12\x17.tollgate.v1.PayRequest\x1a\x14.tollgate.v1.Payment\x126\n" +
 	"\x04Vote\x12\x18.tollgate.v1.VoteRequest\x1a\x14.tollgate.v1.Payment\x12:\n" +
 	"\x06Cancel\x12\x1a.tollgate.v1.CancelRequest\x1a\x14.tollgate.v1.Payment\x12:\n" +
-	"\x06Status\x12\x1a.tollgate.v1.StatusRequest\x1a\x14.tollgate.v1.Payment\x12E\n" +
+	"\x06Status\x12\x1a.tollgate.v1.StatusRequest\x1a\x14.tollgate.v1.Payment\x12B\n" +
+	"\n" +
+	"GetReceipt\x12\x1e.tollgate.v1.GetReceiptRequest\x1a\x14.tollgate.v1.Receipt\x12E\n" +
 	"\vGetInviters\x12\x1f.tollgate.v1.GetInvitersRequest\x1a\x15.tollgate.v1.Inviters\x12E\n" +
 	"\vSetInviters\x12\x1f.tollgate.v1.SetInvitersRequest\x1a\x15.tollgate.v1.Inviters\x12N\n" +
 	"\x0eGetConfinement\x12\".tollgate.v1.GetConfinementRequest\x1a\x18.tollgate.v1.Confinement\x12N\n" +
@@ -3995,202 +4214,213 @@ func file_tollgate_v1_clearing_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_clearing_proto_rawDescData
 }
 
-var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*NewIdRequest)(nil),          // 0: tollgate.v1.NewIdRequest
 	(*PayRequest)(nil),            // 1: tollgate.v1.PayRequest
 	(*VoteRequest)(nil),           // 2: tollgate.v1.VoteRequest
 	(*CancelRequest)(nil),         // 3: tollgate.v1.CancelRequest
 	(*StatusRequest)(nil),         // 4: tollgate.v1.StatusRequest
-	(*GetInvitersRequest)(nil),    // 5: tollgate.v1.GetInvitersRequest
-	(*SetInvitersRequest)(nil),    // 6: tollgate.v1.SetInvitersRequest
-	(*Inviters)(nil),              // 7: tollgate.v1.Inviters
-	(*GetConfinementRequest)(nil), // 8: tollgate.v1.GetConfinementRequest
-	(*SetConfinementRequest)(nil), // 9: tollgate.v1.SetConfinementRequest
-	(*Restrictions)(nil),          // 10: tollgate.v1.Restrictions
-	(*Confinement)(nil),           // 11: tollgate.v1.Confinement
-	(*GetAccountRequest)(nil),     // 12: tollgate.v1.GetAccountRequest
-	(*ListAccountsRequest)(nil),   // 13: tollgate.v1.ListAccountsRequest
-	(*AccountPage)(nil),           // 14: tollgate.v1.AccountPage
-	(*SetDelegatesRequest)(nil),   // 15: tollgate.v1.SetDelegatesRequest
-	(*SetControlsRequest)(nil),    // 16: tollgate.v1.SetControlsRequest
-	(*StatementRequest)(nil),      // 17: tollgate.v1.StatementRequest
-	(*FeedRequest)(nil),           // 18: tollgate.v1.FeedRequest
-	(*PostingPage)(nil),           // 19: tollgate.v1.PostingPage
-	(*GetSettlementRequest)(nil),  // 20: tollgate.v1.GetSettlementRequest
-	(*Settlement)(nil),            // 21: tollgate.v1.Settlement
-	(*Position)(nil),              // 22: tollgate.v1.Position
-	(*AcquireRequest)(nil),        // 23: tollgate.v1.AcquireRequest
-	(*AwaitRequest)(nil),          // 24: tollgate.v1.AwaitRequest
-	(*Standing)(nil),              // 25: tollgate.v1.Standing
-	(*RenewRequest)(nil),          // 26: tollgate.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 27: tollgate.v1.ReleaseRequest
-	(*Released)(nil),              // 28: tollgate.v1.Released
-	(*InspectRequest)(nil),        // 29: tollgate.v1.InspectRequest
-	(*WatchRequest)(nil),          // 30: tollgate.v1.WatchRequest
-	(*ResourceState)(nil),         // 31: tollgate.v1.ResourceState
-	(*DeclarePoolRequest)(nil),    // 32: tollgate.v1.DeclarePoolRequest
-	(*DeletePoolRequest)(nil),     // 33: tollgate.v1.DeletePoolRequest
-	(*PutRequest)(nil),            // 34: tollgate.v1.PutRequest
-	(*GetRequest)(nil),            // 35: tollgate.v1.GetRequest
-	(*Value)(nil),                 // 36: tollgate.v1.Value
-	(*CheckTokenRequest)(nil),     // 37: tollgate.v1.CheckTokenRequest
-	(*ClientBatch)(nil),           // 38: tollgate.v1.ClientBatch
-	(*Hello)(nil),                 // 39: tollgate.v1.Hello
-	(*Request)(nil),               // 40: tollgate.v1.Request
-	(*ServerBatch)(nil),           // 41: tollgate.v1.ServerBatch
-	(*Welcome)(nil),               // 42: tollgate.v1.Welcome
-	(*Response)(nil),              // 43: tollgate.v1.Response
-	(*Invitation)(nil),            // 44: tollgate.v1.Invitation
-	(*PaymentId)(nil),             // 45: tollgate.v1.PaymentId
-	(*Terms)(nil),                 // 46: tollgate.v1.Terms
-	(*Terminal)(nil),              // 47: tollgate.v1.Terminal
-	(*Account)(nil),               // 48: tollgate.v1.Account
-	(*Posting)(nil),               // 49: tollgate.v1.Posting
-	(*Resource)(nil),              // 50: tollgate.v1.Resource
-	(*Lease)(nil),                 // 51: tollgate.v1.Lease
-	(*Payment)(nil),               // 52: tollgate.v1.Payment
-	(*Problem)(nil),               // 53: tollgate.v1.Problem
+	(*GetReceiptRequest)(nil),     // 5: tollgate.v1.GetReceiptRequest
+	(*Receipt)(nil),               // 6: tollgate.v1.Receipt
+	(*ReceiptStatement)(nil),      // 7: tollgate.v1.ReceiptStatement
+	(*GetInvitersRequest)(nil),    // 8: tollgate.v1.GetInvitersRequest
+	(*SetInvitersRequest)(nil),    // 9: tollgate.v1.SetInvitersRequest
+	(*Inviters)(nil),              // 10: tollgate.v1.Inviters
+	(*GetConfinementRequest)(nil), // 11: tollgate.v1.GetConfinementRequest
+	(*SetConfinementRequest)(nil), // 12: tollgate.v1.SetConfinementRequest
+	(*Restrictions)(nil),          // 13: tollgate.v1.Restrictions
+	(*Confinement)(nil),           // 14: tollgate.v1.Confinement
+	(*GetAccountRequest)(nil),     // 15: tollgate.v1.GetAccountRequest
+	(*ListAccountsRequest)(nil),   // 16: tollgate.v1.ListAccountsRequest
+	(*AccountPage)(nil),           // 17: tollgate.v1.AccountPage
+	(*SetDelegatesRequest)(nil),   // 18: tollgate.v1.SetDelegatesRequest
+	(*SetControlsRequest)(nil),    // 19: tollgate.v1.SetControlsRequest
+	(*StatementRequest)(nil),      // 20: tollgate.v1.StatementRequest
+	(*FeedRequest)(nil),           // 21: tollgate.v1.FeedRequest
+	(*PostingPage)(nil),           // 22: tollgate.v1.PostingPage
+	(*GetSettlementRequest)(nil),  // 23: tollgate.v1.GetSettlementRequest
+	(*Settlement)(nil),            // 24: tollgate.v1.Settlement
+	(*Position)(nil),              // 25: tollgate.v1.Position
+	(*AcquireRequest)(nil),        // 26: tollgate.v1.AcquireRequest
+	(*AwaitRequest)(nil),          // 27: tollgate.v1.AwaitRequest
+	(*Standing)(nil),              // 28: tollgate.v1.Standing
+	(*RenewRequest)(nil),          // 29: tollgate.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 30: tollgate.v1.ReleaseRequest
+	(*Released)(nil),              // 31: tollgate.v1.Released
+	(*InspectRequest)(nil),        // 32: tollgate.v1.InspectRequest
+	(*WatchRequest)(nil),          // 33: tollgate.v1.WatchRequest
+	(*ResourceState)(nil),         // 34: tollgate.v1.ResourceState
+	(*DeclarePoolRequest)(nil),    // 35: tollgate.v1.DeclarePoolRequest
+	(*DeletePoolRequest)(nil),     // 36: tollgate.v1.DeletePoolRequest
+	(*PutRequest)(nil),            // 37: tollgate.v1.PutRequest
+	(*GetRequest)(nil),            // 38: tollgate.v1.GetRequest
+	(*Value)(nil),                 // 39: tollgate.v1.Value
+	(*CheckTokenRequest)(nil),     // 40: tollgate.v1.CheckTokenRequest
+	(*ClientBatch)(nil),           // 41: tollgate.v1.ClientBatch
+	(*Hello)(nil),                 // 42: tollgate.v1.Hello
+	(*Request)(nil),               // 43: tollgate.v1.Request
+	(*ServerBatch)(nil),           // 44: tollgate.v1.ServerBatch
+	(*Welcome)(nil),               // 45: tollgate.v1.Welcome
+	(*Response)(nil),              // 46: tollgate.v1.Response
+	(*Invitation)(nil),            // 47: tollgate.v1.Invitation
+	(*PaymentId)(nil),             // 48: tollgate.v1.PaymentId
+	(*Terms)(nil),                 // 49: tollgate.v1.Terms
+	(*Payment)(nil),               // 50: tollgate.v1.Payment
+	(*Leg)(nil),                   // 51: tollgate.v1.Leg
+	(*Terminal)(nil),              // 52: tollgate.v1.Terminal
+	(*Account)(nil),               // 53: tollgate.v1.Account
+	(*Posting)(nil),               // 54: tollgate.v1.Posting
+	(*Resource)(nil),              // 55: tollgate.v1.Resource
+	(*Lease)(nil),                 // 56: tollgate.v1.Lease
+	(*Problem)(nil),               // 57: tollgate.v1.Problem
 }
 var file_tollgate_v1_clearing_proto_depIdxs = []int32{
-	45,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
-	46,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
-	45,  // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
-	45,  // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
-	45,  // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
-	47,  // 5: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
-	47,  // 6: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
-	10,  // 7: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
-	47,  // 8: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
-	10,  // 9: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
-	48,  // 10: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
-	49,  // 11: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
-	22,  // 12: tollgate.v1.Settlement.positions:type_name -> tollgate.v1.Position
-	50,  // 13: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
-	50,  // 14: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
-	51,  // 15: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
-	50,  // 16: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
-	50,  // 17: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
-	50,  // 18: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
-	50,  // 19: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
-	50,  // 20: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
-	51,  // 21: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
-	47,  // 22: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
-	50,  // 23: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
-	50,  // 24: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
-	50,  // 25: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
-	50,  // 26: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
-	50,  // 27: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
-	47,  // 28: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
-	39,  // 29: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
-	40,  // 30: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
-	1,   // 31: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
-	2,   // 32: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
-	3,   // 33: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
-	4,   // 34: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
-	12,  // 35: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
-	15,  // 36: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
-	17,  // 37: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
-	18,  // 38: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
-	23,  // 39: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
-	24,  // 40: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
-	26,  // 41: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
-	27,  // 42: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
-	29,  // 43: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
-	32,  // 44: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
-	34,  // 45: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
-	35,  // 46: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
-	37,  // 47: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
-	5,   // 48: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
-	6,   // 49: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
-	13,  // 50: tollgate.v1.Request.list_accounts:type_name -> tollgate.v1.ListAccountsRequest
-	20,  // 51: tollgate.v1.Request.get_settlement:type_name -> tollgate.v1.GetSettlementRequest
-	30,  // 52: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
-	33,  // 53: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
-	16,  // 54: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
-	8,   // 55: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
-	9,   // 56: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
-	42,  // 57: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
-	43,  // 58: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
-	44,  // 59: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
-	52,  // 60: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
-	47,  // 61: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
-	53,  // 62: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
-	52,  // 63: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
-	48,  // 64: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
-	19,  // 65: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
-	25,  // 66: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
-	51,  // 67: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
-	28,  // 68: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
-	31,  // 69: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
-	36,  // 70: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
-	7,   // 71: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
-	11,  // 72: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
-	14,  // 73: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
-	21,  // 74: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
-	45,  // 75: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
-	46,  // 76: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
-	38,  // 77: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
-	0,   // 78: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
-	1,   // 79: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
-	2,   // 80: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
-	3,   // 81: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
-	4,   // 82: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
-	5,   // 83: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
-	6,   // 84: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
-	8,   // 85: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
-	9,   // 86: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
-	12,  // 87: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
-	13,  // 88: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
-	15,  // 89: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
-	16,  // 90: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
-	17,  // 91: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
-	18,  // 92: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
-	20,  // 93: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
-	23,  // 94: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
-	24,  // 95: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
-	26,  // 96: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
-	27,  // 97: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
-	29,  // 98: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
-	30,  // 99: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
-	32,  // 100: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
-	33,  // 101: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
-	34,  // 102: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
-	35,  // 103: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
-	37,  // 104: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
-	41,  // 105: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
-	45,  // 106: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
-	52,  // 107: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
-	52,  // 108: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
-	52,  // 109: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
-	52,  // 110: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
-	7,   // 111: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
-	7,   // 112: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
-	11,  // 113: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
-	11,  // 114: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
-	48,  // 115: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
-	14,  // 116: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
-	48,  // 117: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
-	48,  // 118: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
-	19,  // 119: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
-	19,  // 120: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
-	21,  // 121: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
-	25,  // 122: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
-	25,  // 123: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
-	51,  // 124: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
-	28,  // 125: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
-	31,  // 126: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
-	31,  // 127: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
-	31,  // 128: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
-	31,  // 129: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
-	36,  // 130: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
-	36,  // 131: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
-	51,  // 132: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
-	105, // [105:133] is the sub-list for method output_type
-	77,  // [77:105] is the sub-list for method input_type
-	77,  // [77:77] is the sub-list for extension type_name
-	77,  // [77:77] is the sub-list for extension extendee
-	0,   // [0:77] is the sub-list for field type_name
+	48,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
+	49,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
+	48,  // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
+	48,  // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
+	48,  // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
+	48,  // 5: tollgate.v1.GetReceiptRequest.id:type_name -> tollgate.v1.PaymentId
+	50,  // 6: tollgate.v1.ReceiptStatement.payment:type_name -> tollgate.v1.Payment
+	51,  // 7: tollgate.v1.ReceiptStatement.posted:type_name -> tollgate.v1.Leg
+	52,  // 8: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	52,  // 9: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	13,  // 10: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
+	52,  // 11: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
+	13,  // 12: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
+	53,  // 13: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
+	54,  // 14: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
+	25,  // 15: tollgate.v1.Settlement.positions:type_name -> tollgate.v1.Position
+	55,  // 16: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
+	55,  // 17: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
+	56,  // 18: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
+	55,  // 19: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
+	55,  // 20: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
+	55,  // 21: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
+	55,  // 22: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
+	55,  // 23: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
+	56,  // 24: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
+	52,  // 25: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
+	55,  // 26: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
+	55,  // 27: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
+	55,  // 28: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
+	55,  // 29: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
+	55,  // 30: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
+	52,  // 31: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
+	42,  // 32: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
+	43,  // 33: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
+	1,   // 34: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
+	2,   // 35: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
+	3,   // 36: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
+	4,   // 37: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
+	15,  // 38: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
+	18,  // 39: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
+	20,  // 40: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
+	21,  // 41: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
+	26,  // 42: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
+	27,  // 43: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
+	29,  // 44: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
+	30,  // 45: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
+	32,  // 46: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
+	35,  // 47: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
+	37,  // 48: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
+	38,  // 49: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
+	40,  // 50: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
+	8,   // 51: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
+	9,   // 52: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
+	16,  // 53: tollgate.v1.Request.list_accounts:type_name -> tollgate.v1.ListAccountsRequest
+	23,  // 54: tollgate.v1.Request.get_settlement:type_name -> tollgate.v1.GetSettlementRequest
+	5,   // 55: tollgate.v1.Request.get_receipt:type_name -> tollgate.v1.GetReceiptRequest
+	33,  // 56: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
+	36,  // 57: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
+	19,  // 58: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
+	11,  // 59: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
+	12,  // 60: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
+	45,  // 61: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
+	46,  // 62: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
+	47,  // 63: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
+	50,  // 64: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
+	52,  // 65: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
+	57,  // 66: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
+	50,  // 67: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
+	53,  // 68: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
+	22,  // 69: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
+	28,  // 70: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
+	56,  // 71: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
+	31,  // 72: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
+	34,  // 73: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
+	39,  // 74: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
+	10,  // 75: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
+	14,  // 76: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
+	17,  // 77: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
+	24,  // 78: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
+	6,   // 79: tollgate.v1.Response.receipt:type_name -> tollgate.v1.Receipt
+	48,  // 80: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
+	49,  // 81: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
+	41,  // 82: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
+	0,   // 83: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
+	1,   // 84: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
+	2,   // 85: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
+	3,   // 86: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
+	4,   // 87: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
+	5,   // 88: tollgate.v1.Clearing.GetReceipt:input_type -> tollgate.v1.GetReceiptRequest
+	8,   // 89: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
+	9,   // 90: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
+	11,  // 91: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
+	12,  // 92: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
+	15,  // 93: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
+	16,  // 94: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
+	18,  // 95: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
+	19,  // 96: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
+	20,  // 97: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
+	21,  // 98: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
+	23,  // 99: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
+	26,  // 100: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
+	27,  // 101: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
+	29,  // 102: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
+	30,  // 103: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
+	32,  // 104: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
+	33,  // 105: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
+	35,  // 106: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
+	36,  // 107: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
+	37,  // 108: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
+	38,  // 109: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
+	40,  // 110: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
+	44,  // 111: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
+	48,  // 112: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
+	50,  // 113: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
+	50,  // 114: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
+	50,  // 115: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
+	50,  // 116: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
+	6,   // 117: tollgate.v1.Clearing.GetReceipt:output_type -> tollgate.v1.Receipt
+	10,  // 118: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
+	10,  // 119: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
+	14,  // 120: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
+	14,  // 121: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
+	53,  // 122: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
+	17,  // 123: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
+	53,  // 124: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
+	53,  // 125: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
+	22,  // 126: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
+	22,  // 127: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
+	24,  // 128: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
+	28,  // 129: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
+	28,  // 130: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
+	56,  // 131: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
+	31,  // 132: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
+	34,  // 133: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
+	34,  // 134: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
+	34,  // 135: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
+	34,  // 136: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
+	39,  // 137: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
+	39,  // 138: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
+	56,  // 139: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
+	111, // [111:140] is the sub-list for method output_type
+	82,  // [82:111] is the sub-list for method input_type
+	82,  // [82:82] is the sub-list for extension type_name
+	82,  // [82:82] is the sub-list for extension extendee
+	0,   // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_clearing_proto_init() }
@@ -4199,9 +4429,9 @@ func file_tollgate_v1_clearing_proto_init() {
 		return
 	}
 	file_tollgate_v1_types_proto_init()
-	file_tollgate_v1_clearing_proto_msgTypes[34].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[35].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[40].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[37].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[38].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[43].OneofWrappers = []any{
 		(*Request_Pay)(nil),
 		(*Request_Vote)(nil),
 		(*Request_Cancel)(nil),
@@ -4223,13 +4453,14 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Request_SetInviters)(nil),
 		(*Request_ListAccounts)(nil),
 		(*Request_GetSettlement)(nil),
+		(*Request_GetReceipt)(nil),
 		(*Request_Watch)(nil),
 		(*Request_DeletePool)(nil),
 		(*Request_SetControls)(nil),
 		(*Request_GetConfinement)(nil),
 		(*Request_SetConfinement)(nil),
 	}
-	file_tollgate_v1_clearing_proto_msgTypes[43].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[46].OneofWrappers = []any{
 		(*Response_Problem)(nil),
 		(*Response_Payment)(nil),
 		(*Response_Account)(nil),
@@ -4243,6 +4474,7 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Response_Confinement)(nil),
 		(*Response_Accounts)(nil),
 		(*Response_Settlement)(nil),
+		(*Response_Receipt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4250,7 +4482,7 @@ func file_tollgate_v1_clearing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_clearing_proto_rawDesc), len(file_tollgate_v1_clearing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Clearing_Vote_FullMethodName           = "/tollgate.v1.Clearing/Vote"
 	Clearing_Cancel_FullMethodName         = "/tollgate.v1.Clearing/Cancel"
 	Clearing_Status_FullMethodName         = "/tollgate.v1.Clearing/Status"
+	Clearing_GetReceipt_FullMethodName     = "/tollgate.v1.Clearing/GetReceipt"
 	Clearing_GetInviters_FullMethodName    = "/tollgate.v1.Clearing/GetInviters"
 	Clearing_SetInviters_FullMethodName    = "/tollgate.v1.Clearing/SetInviters"
 	Clearing_GetConfinement_FullMethodName = "/tollgate.v1.Clearing/GetConfinement"
@@ -77,6 +78,9 @@ type ClearingClient interface {
 	// Status is for operators, and terminals of the proposer's or a voter's member.
 	// Once a payment has committed, it is also for whoever may read one of its accounts.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*Payment, error)
+	// GetReceipt has the server sign a payment's outcome and terms, for anyone who may
+	// call Status. It is refused as BUSY while the payment is pending or authorised.
+	GetReceipt(ctx context.Context, in *GetReceiptRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// GetInviters and SetInviters read and replace the members that may invite
 	// the caller. Every shard keeps a copy, so they need every shard.
 	GetInviters(ctx context.Context, in *GetInvitersRequest, opts ...grpc.CallOption) (*Inviters, error)
@@ -192,6 +196,16 @@ func (c *clearingClient) Status(ctx context.Context, in *StatusRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Payment)
 	err := c.cc.Invoke(ctx, Clearing_Status_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clearingClient) GetReceipt(ctx context.Context, in *GetReceiptRequest, opts ...grpc.CallOption) (*Receipt, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Receipt)
+	err := c.cc.Invoke(ctx, Clearing_GetReceipt_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -446,6 +460,9 @@ type ClearingServer interface {
 	// Status is for operators, and terminals of the proposer's or a voter's member.
 	// Once a payment has committed, it is also for whoever may read one of its accounts.
 	Status(context.Context, *StatusRequest) (*Payment, error)
+	// GetReceipt has the server sign a payment's outcome and terms, for anyone who may
+	// call Status. It is refused as BUSY while the payment is pending or authorised.
+	GetReceipt(context.Context, *GetReceiptRequest) (*Receipt, error)
 	// GetInviters and SetInviters read and replace the members that may invite
 	// the caller. Every shard keeps a copy, so they need every shard.
 	GetInviters(context.Context, *GetInvitersRequest) (*Inviters, error)
@@ -521,6 +538,9 @@ func (UnimplementedClearingServer) Cancel(context.Context, *CancelRequest) (*Pay
 }
 func (UnimplementedClearingServer) Status(context.Context, *StatusRequest) (*Payment, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedClearingServer) GetReceipt(context.Context, *GetReceiptRequest) (*Receipt, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetReceipt not implemented")
 }
 func (UnimplementedClearingServer) GetInviters(context.Context, *GetInvitersRequest) (*Inviters, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetInviters not implemented")
@@ -702,6 +722,24 @@ func _Clearing_Status_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClearingServer).Status(ctx, req.(*StatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Clearing_GetReceipt_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetReceiptRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).GetReceipt(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_GetReceipt_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).GetReceipt(ctx, req.(*GetReceiptRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1128,6 +1166,10 @@ var Clearing_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Status",
 			Handler:    _Clearing_Status_Handler,
+		},
+		{
+			MethodName: "GetReceipt",
+			Handler:    _Clearing_GetReceipt_Handler,
 		},
 		{
 			MethodName: "GetInviters",

@@ -5,7 +5,7 @@ import { checkConsent, type Consent } from "./consent.js";
 import type { RequestBody } from "./core/call.js";
 import type { Credentials } from "./credentials.js";
 import { SettlementMismatch, TollgateError } from "./errors.js";
-import type { AccountPage, Confinement, Invitation, Inviters, PostingPage, ResourceState, Settlement, Value } from "./gen/tollgate/v1/clearing_pb.js";
+import type { AccountPage, Confinement, Invitation, Inviters, PostingPage, Receipt, ResourceState, Settlement, Value } from "./gen/tollgate/v1/clearing_pb.js";
 import {
   type Account,
   Code,
@@ -186,6 +186,11 @@ export class Client {
   /** A payment's state now, with its detail. NOT_FOUND is not final: cancel makes it so. */
   status(id: PaymentId, signal?: AbortSignal): Promise<Payment> {
     return this.call({ case: "status", value: { id, detail: true } }, signal);
+  }
+
+  /** Has a server sign a payment's outcome, however old, for verifyReceipt. It is refused as BUSY while the payment is pending or authorised. */
+  receipt(id: PaymentId, signal?: AbortSignal): Promise<Receipt> {
+    return this.call({ case: "getReceipt", value: { id } }, signal);
   }
 
   account(account: bigint, signal?: AbortSignal): Promise<Account> {

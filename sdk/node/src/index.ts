@@ -4,6 +4,7 @@ export { loadCredentials, type Credentials } from "./credentials.js";
 export { SettlementMismatch, TollgateError } from "./errors.js";
 export { formatId, parseId, sameId, transfer, type ResourceInit, type TermsInit } from "./ids.js";
 export { Lease, type LeaseOptions } from "./lease.js";
+export { BadReceipt, formatReceipt, parseReceipt, verifyReceipt, type Proof } from "./receipt.js";
 export * from "./gen/tollgate/v1/clearing_pb.js";
 export {
   Code,

@@ -1,6 +1,7 @@
 // These tests need a cluster. node_test.go starts one, and says where it is.
 import assert from "node:assert/strict";
 import { execFile, execFileSync } from "node:child_process";
+import { sign, X509Certificate } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { request } from "node:https";
@@ -11,9 +12,10 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
 import { promisify } from "node:util";
-import { fromBinary } from "@bufbuild/protobuf";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Connection } from "../src/connection.js";
 import { Client, Code, type Config, type Consent, formatId, loadCredentials, parseId, type Payment, RequestSchema, sameId, State, type TermsInit, transfer } from "../src/index.js";
+import { formatReceipt, parseReceipt, type Receipt, ReceiptStatementSchema, verifyReceipt } from "../src/index.js";
 
 const cluster: { id: string; binary: string; dir: string; foreign: string; servers: string[]; pids: number[] } = JSON.parse(process.env.TEST_CLUSTER!);
 
@@ -85,6 +87,42 @@ async function awaitStandby(t: TestContext): Promise<number> {
     await sleep(100, undefined, { signal: t.signal });
   }
 }
+
+const caNow = () => readFileSync(join(cluster.dir, "terminals", "1.1", "ca.pem"));
+
+test("a receipt is checked offline, and only a server can make one", async (t) => {
+  const payer = await connect(t, "1.1");
+  const { id } = await payer.pay(payer.newId(ownPayment), ownPayment);
+  const receipt = parseReceipt(formatReceipt(await payer.receipt(id!)));
+  const proof = verifyReceipt(receipt, caNow());
+  assert.ok(sameId(proof.payment.id!, id!) && proof.cluster === cluster.id && !proof.retiredAuthority);
+  assert.deepEqual(proof.posted.map((leg) => leg.amount), [-1n, 1n]);
+  const printed = await promisify(execFile)(cluster.binary, ["receipt", "get", formatId(id!), "--cluster", cluster.dir]);
+  assert.deepEqual(verifyReceipt(parseReceipt(printed.stdout), caNow()).payment, proof.payment);
+
+  const signAs = (folder: string, statement = receipt.statement, label = "Tollgate receipt 1\0"): Receipt => {
+    const { cert, key } = loadCredentials(folder);
+    return { ...receipt, statement, certificate: new X509Certificate(cert).raw, signature: sign("sha256", Buffer.concat([Buffer.from(label), statement]), key) };
+  };
+  const altered = fromBinary(ReceiptStatementSchema, receipt.statement);
+  altered.signedAtUs += BigInt(30 * yearMs) * 1000n;
+  const late = toBinary(ReceiptStatementSchema, altered);
+  const server = join(cluster.dir, "servers", "1");
+  verifyReceipt(signAs(server), caNow());
+  const forgeries: [Receipt, RegExp][] = [
+    [signAs(join(cluster.dir, "terminals", "1.1")), /not a server/],
+    [signAs(join(cluster.dir, "operator")), /not a server/],
+    [signAs(cluster.foreign), /not from an authority/],
+    [signAs(server, receipt.statement, ""), /does not match/],
+    [signAs(server, late), /dates/],
+    [signAs(server, new Uint8Array()), /no outcome/],
+    [{ ...receipt, statement: late }, /does not match/],
+    [{ ...receipt, certificate: new Uint8Array() }, /no certificate/],
+  ];
+  for (const [forgery, message] of forgeries) assert.throws(() => verifyReceipt(forgery, caNow()), { name: "BadReceipt", message });
+  const revocation = `# revoked server: tollgate://${cluster.id}/server/0/1\n`;
+  assert.throws(() => verifyReceipt(signAs(server), revocation + caNow()), /revoked/);
+});
 
 test("a member checks its position in a period against its feed", async (t) => {
   const [payer, payee] = [await connect(t, "1.1"), await connect(t, "2.1")];
@@ -503,6 +541,9 @@ test("no call is lost while a server is revoked and a company's authority takes 
   await change("authority revoke-server 1");
   await until("copied");
 
+  const sale = await client.pay(client.newId(ownPayment), ownPayment);
+  const receipt = await client.receipt(sale.id!);
+
   writeFileSync(join(scratch, "csr"), await change("authority request"));
   writeFileSync(join(scratch, "ext"), "basicConstraints=critical,CA:TRUE\nkeyUsage=keyCertSign\n");
   await run("openssl", "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=Acme -keyout acme.key -out acme.pem");
@@ -518,4 +559,6 @@ test("no call is lost while a server is revoked and a company's authority takes 
   stop = true;
   await paying;
   await connect(t, "1.2");
+  assert.ok(verifyReceipt(receipt, caNow()).retiredAuthority);
+  assert.ok(!verifyReceipt(await client.receipt(sale.id!), caNow()).retiredAuthority);
 });

@@ -4,7 +4,7 @@
 
 import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Account, AccountSchema, Lease, LeaseSchema, Payment, PaymentId, PaymentIdSchema, PaymentSchema, Posting, Problem, Resource, Terminal, Terms } from "./types_pb.js";
+import type { Account, AccountSchema, Lease, LeaseSchema, Leg, Payment, PaymentId, PaymentIdSchema, PaymentSchema, Posting, Problem, Resource, Terminal, Terms } from "./types_pb.js";
 import { file_tollgate_v1_types } from "./types_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/clearing.proto.
  */
 export const file_tollgate_v1_clearing: GenFile = /*@__PURE__*/
-  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiHgoMTmV3SWRSZXF1ZXN0Eg4KBmFuY2hvchgBIAEoBCJhCgpQYXlSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDAoEd2FpdBgDIAEoCCJsCgtWb3RlUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZkaWdlc3QYAiABKAwSCwoDeWVzGAMgASgIEgwKBHdhaXQYBCABKAgSDgoGYW1vdW50GAUgASgDIjMKDUNhbmNlbFJlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQiUQoNU3RhdHVzUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIMCgR3YWl0GAIgASgIEg4KBmRldGFpbBgDIAEoCCIUChJHZXRJbnZpdGVyc1JlcXVlc3QiNwoSU2V0SW52aXRlcnNSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SEAoIcmVwbGFjZXMYAiABKA0iPQoISW52aXRlcnMSDwoHbWVtYmVycxgBIAMoDRIPCgd2ZXJzaW9uGAIgASgNEg8KB3BhcnRpYWwYAyABKAgiQAoVR2V0Q29uZmluZW1lbnRSZXF1ZXN0EicKCHRlcm1pbmFsGAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwigwEKFVNldENvbmZpbmVtZW50UmVxdWVzdBInCgh0ZXJtaW5hbBgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEi8KDHJlc3RyaWN0aW9ucxgCIAEoCzIZLnRvbGxnYXRlLnYxLlJlc3RyaWN0aW9ucxIQCghyZXBsYWNlcxgDIAEoBCJqCgxSZXN0cmljdGlvbnMSEQoJc3VzcGVuZGVkGAEgASgIEhQKDHJlY2VpdmVfb25seRgCIAEoCBIQCghhY2NvdW50cxgDIAMoBBINCgVsaW1pdBgEIAEoEhIQCghjdXJyZW5jeRgFIAEoCSKgAQoLQ29uZmluZW1lbnQSJwoIdGVybWluYWwYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIvCgxyZXN0cmljdGlvbnMYAiABKAsyGS50b2xsZ2F0ZS52MS5SZXN0cmljdGlvbnMSDwoHdmVyc2lvbhgDIAEoBBIPCgdwYXJ0aWFsGAQgASgIEhUKDXNpbGVudF9zaGFyZHMYBSADKA0iJAoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoBCI1ChNMaXN0QWNjb3VudHNSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRIOCgZtZW1iZXIYAiABKA0iUwoLQWNjb3VudFBhZ2USJgoIYWNjb3VudHMYASADKAsyFC50b2xsZ2F0ZS52MS5BY2NvdW50Eg4KBmN1cnNvchgCIAEoCRIMCgRtb3JlGAMgASgIIksKE1NldERlbGVnYXRlc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIRCglkZWxlZ2F0ZXMYAiADKA0SEAoIcmVwbGFjZXMYAyABKA0iZwoSU2V0Q29udHJvbHNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSDgoGZnJvemVuGAIgASgIEg8KB2Nsb3NpbmcYAyABKAgSDQoFZmxvb3IYBCABKBISEAoIcmVwbGFjZXMYBSABKA0ieAoQU3RhdGVtZW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg4KBmN1cnNvchgCIAEoCRINCgVsaW1pdBgDIAEoDRIPCgdmcm9tX3VzGAQgASgDEhAKCHVudGlsX3VzGAUgASgDEhEKCXJlZmVyZW5jZRgGIAEoCSI6CgtGZWVkUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSDQoFbGltaXQYAiABKA0SDAoEd2FpdBgDIAEoCCJTCgtQb3N0aW5nUGFnZRImCghwb3N0aW5ncxgBIAMoCzIULnRvbGxnYXRlLnYxLlBvc3RpbmcSDgoGY3Vyc29yGAIgASgJEgwKBG1vcmUYAyABKAgiSwoUR2V0U2V0dGxlbWVudFJlcXVlc3QSDgoGcGVyaW9kGAEgASgNEg4KBm1lbWJlchgCIAEoDRITCgtmcm9tX21lbWJlchgDIAEoDSLDAQoKU2V0dGxlbWVudBIOCgZwZXJpb2QYASABKA0SFAoMY2xvc2VkX2F0X3VzGAIgASgDEigKCXBvc2l0aW9ucxgDIAMoCzIVLnRvbGxnYXRlLnYxLlBvc2l0aW9uEhMKC25leHRfbWVtYmVyGAQgASgNEhMKC2ZlZWRfY3Vyc29yGAUgASgJEhAKCHJlc3RvcmVkGAYgASgIEhMKC29wZW5fcGVyaW9kGAcgASgNEhQKDGxhc3Rfc2V0dGxlZBgIIAEoDSI5CghQb3NpdGlvbhIOCgZtZW1iZXIYASABKA0SEAoIY3VycmVuY3kYAiABKAkSCwoDbmV0GAMgASgJIoABCg5BY3F1aXJlUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIOCgZ0dGxfbXMYAyABKA0SFQoNd2FpdF9saW1pdF9tcxgEIAEoDRIOCgZzZXJpYWwYBSABKAQiVQoMQXdhaXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDgoGdGlja2V0GAIgASgEEgwKBHdhaXQYAyABKAgiPwoIU3RhbmRpbmcSIQoFbGVhc2UYASABKAsyEi50b2xsZ2F0ZS52MS5MZWFzZRIQCghwb3NpdGlvbhgCIAEoDSJWCgxSZW5ld1JlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIOCgZ0dGxfbXMYAyABKA0iaAoOUmVsZWFzZVJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIOCgZ0aWNrZXQYAyABKAQSDgoGc2VyaWFsGAQgASgEIhkKCFJlbGVhc2VkEg0KBWVuZGVkGAEgASgIIjkKDkluc3BlY3RSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2UicQoMV2F0Y2hSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USFAoMbmV3ZXN0X3Rva2VuGAIgASgEEhQKDGhvbGRlcl9jb3VudBgDIAEoDRIMCgR3YWl0GAQgASgIIrsCCg1SZXNvdXJjZVN0YXRlEicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SIwoHaG9sZGVycxgEIAMoCzISLnRvbGxnYXRlLnYxLkxlYXNlEiYKB3dhaXRlcnMYBSADKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIUCgxob2xkZXJfY291bnQYBiABKA0SFAoMd2FpdGVyX2NvdW50GAcgASgNEhAKCGRyYWluaW5nGAggASgNEhYKDmJsb2NrZWRfZGViaXRzGAkgASgNEg8KB3ZlcnNpb24YCiABKA0SEwoLbWF4X2hvbGRfbXMYCyABKA0SFAoMbmV3ZXN0X3Rva2VuGAwgASgEIogBChJEZWNsYXJlUG9vbFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgVzbG90cxgCIAEoDRITCgtzaGFyZWRfd2l0aBgDIAMoDRIQCghyZXBsYWNlcxgEIAEoDRITCgttYXhfaG9sZF9tcxgFIAEoDSJOChFEZWxldGVQb29sUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEhAKCHJlcGxhY2VzGAIgASgNIo8BCgpQdXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDwoHdmVyc2lvbhgDIAEoBBIMCgRkYXRhGAQgASgMEhEKBHNsb3QYBSABKA1IAIgBARIOCgZkZWxldGUYBiABKAhCBwoFX3Nsb3QiUQoKR2V0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEhEKBHNsb3QYAiABKA1IAIgBAUIHCgVfc2xvdCJGCgVWYWx1ZRIPCgd2ZXJzaW9uGAEgASgEEg0KBXRva2VuGAIgASgEEgwKBGRhdGEYAyABKAwSDwoHZGVsZXRlZBgEIAEoCCJyChFDaGVja1Rva2VuUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEiUKBmhvbGRlchgDIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsIlgKC0NsaWVudEJhdGNoEiEKBWhlbGxvGAEgASgLMhIudG9sbGdhdGUudjEuSGVsbG8SJgoIcmVxdWVzdHMYAiADKAsyFC50b2xsZ2F0ZS52MS5SZXF1ZXN0IkAKBUhlbGxvEg4KBmxpc3RlbhgBIAEoCBITCgtzdGFuZGJ5X2ZvchgCIAEoDRISCgpzdGFuZGJ5X2F0GAMgASgNIsgKCgdSZXF1ZXN0EgsKA3RhZxgBIAEoBBImCgNwYXkYAiABKAsyFy50b2xsZ2F0ZS52MS5QYXlSZXF1ZXN0SAASKAoEdm90ZRgDIAEoCzIYLnRvbGxnYXRlLnYxLlZvdGVSZXF1ZXN0SAASLAoGY2FuY2VsGAQgASgLMhoudG9sbGdhdGUudjEuQ2FuY2VsUmVxdWVzdEgAEiwKBnN0YXR1cxgFIAEoCzIaLnRvbGxnYXRlLnYxLlN0YXR1c1JlcXVlc3RIABI1CgtnZXRfYWNjb3VudBgGIAEoCzIeLnRvbGxnYXRlLnYxLkdldEFjY291bnRSZXF1ZXN0SAASOQoNc2V0X2RlbGVnYXRlcxgHIAEoCzIgLnRvbGxnYXRlLnYxLlNldERlbGVnYXRlc1JlcXVlc3RIABIyCglzdGF0ZW1lbnQYCCABKAsyHS50b2xsZ2F0ZS52MS5TdGF0ZW1lbnRSZXF1ZXN0SAASKAoEZmVlZBgJIAEoCzIYLnRvbGxnYXRlLnYxLkZlZWRSZXF1ZXN0SAASLgoHYWNxdWlyZRgKIAEoCzIbLnRvbGxnYXRlLnYxLkFjcXVpcmVSZXF1ZXN0SAASKgoFYXdhaXQYCyABKAsyGS50b2xsZ2F0ZS52MS5Bd2FpdFJlcXVlc3RIABIqCgVyZW5ldxgMIAEoCzIZLnRvbGxnYXRlLnYxLlJlbmV3UmVxdWVzdEgAEi4KB3JlbGVhc2UYDSABKAsyGy50b2xsZ2F0ZS52MS5SZWxlYXNlUmVxdWVzdEgAEi4KB2luc3BlY3QYDiABKAsyGy50b2xsZ2F0ZS52MS5JbnNwZWN0UmVxdWVzdEgAEjcKDGRlY2xhcmVfcG9vbBgPIAEoCzIfLnRvbGxnYXRlLnYxLkRlY2xhcmVQb29sUmVxdWVzdEgAEiYKA3B1dBgQIAEoCzIXLnRvbGxnYXRlLnYxLlB1dFJlcXVlc3RIABImCgNnZXQYESABKAsyFy50b2xsZ2F0ZS52MS5HZXRSZXF1ZXN0SAASNQoLY2hlY2tfdG9rZW4YEiABKAsyHi50b2xsZ2F0ZS52MS5DaGVja1Rva2VuUmVxdWVzdEgAEjcKDGdldF9pbnZpdGVycxgTIAEoCzIfLnRvbGxnYXRlLnYxLkdldEludml0ZXJzUmVxdWVzdEgAEjcKDHNldF9pbnZpdGVycxgUIAEoCzIfLnRvbGxnYXRlLnYxLlNldEludml0ZXJzUmVxdWVzdEgAEjkKDWxpc3RfYWNjb3VudHMYFSABKAsyIC50b2xsZ2F0ZS52MS5MaXN0QWNjb3VudHNSZXF1ZXN0SAASOwoOZ2V0X3NldHRsZW1lbnQYFiABKAsyIS50b2xsZ2F0ZS52MS5HZXRTZXR0bGVtZW50UmVxdWVzdEgAEioKBXdhdGNoGCggASgLMhkudG9sbGdhdGUudjEuV2F0Y2hSZXF1ZXN0SAASNQoLZGVsZXRlX3Bvb2wYKSABKAsyHi50b2xsZ2F0ZS52MS5EZWxldGVQb29sUmVxdWVzdEgAEjcKDHNldF9jb250cm9scxgeIAEoCzIfLnRvbGxnYXRlLnYxLlNldENvbnRyb2xzUmVxdWVzdEgAEj0KD2dldF9jb25maW5lbWVudBgfIAEoCzIiLnRvbGxnYXRlLnYxLkdldENvbmZpbmVtZW50UmVxdWVzdEgAEj0KD3NldF9jb25maW5lbWVudBggIAEoCzIiLnRvbGxnYXRlLnYxLlNldENvbmZpbmVtZW50UmVxdWVzdEgAQgYKBGJvZHkigwIKC1NlcnZlckJhdGNoEiUKB3dlbGNvbWUYASABKAsyFC50b2xsZ2F0ZS52MS5XZWxjb21lEigKCXJlc3BvbnNlcxgCIAMoCzIVLnRvbGxnYXRlLnYxLlJlc3BvbnNlEiwKC2ludml0YXRpb25zGAMgAygLMhcudG9sbGdhdGUudjEuSW52aXRhdGlvbhImCghvdXRjb21lcxgEIAMoCzIULnRvbGxnYXRlLnYxLlBheW1lbnQSDQoFbGVhdmUYBSABKAgSEQoJdGFrZV9vdmVyGAYgASgIEg4KBndpbmRvdxgHIAEoDRIMCgR0aW1lGAggASgEEg0KBWNoZWNrGAkgASgIInEKB1dlbGNvbWUSIgoDeW91GAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwSDgoGc2VydmVyGAIgASgNEg8KB3NlcnZlcnMYAyADKAkSDwoHbGVhZGVycxgEIAMoDRIQCghzdGFuZGJ5cxgFIAMoDSLfBAoIUmVzcG9uc2USCwoDdGFnGAEgASgEEicKB3Byb2JsZW0YAiABKAsyFC50b2xsZ2F0ZS52MS5Qcm9ibGVtSAASJwoHcGF5bWVudBgDIAEoCzIULnRvbGxnYXRlLnYxLlBheW1lbnRIABInCgdhY2NvdW50GAQgASgLMhQudG9sbGdhdGUudjEuQWNjb3VudEgAEiwKCHBvc3RpbmdzGAUgASgLMhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2VIABIpCghzdGFuZGluZxgGIAEoCzIVLnRvbGxnYXRlLnYxLlN0YW5kaW5nSAASIwoFbGVhc2UYByABKAsyEi50b2xsZ2F0ZS52MS5MZWFzZUgAEikKCHJlbGVhc2VkGAggASgLMhUudG9sbGdhdGUudjEuUmVsZWFzZWRIABIuCghyZXNvdXJjZRgJIAEoCzIaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGVIABIjCgV2YWx1ZRgKIAEoCzISLnRvbGxnYXRlLnYxLlZhbHVlSAASKQoIaW52aXRlcnMYCyABKAsyFS50b2xsZ2F0ZS52MS5JbnZpdGVyc0gAEi8KC2NvbmZpbmVtZW50GB4gASgLMhgudG9sbGdhdGUudjEuQ29uZmluZW1lbnRIABIsCghhY2NvdW50cxgMIAEoCzIYLnRvbGxnYXRlLnYxLkFjY291bnRQYWdlSAASLQoKc2V0dGxlbWVudBgNIAEoCzIXLnRvbGxnYXRlLnYxLlNldHRsZW1lbnRIABIMCgRtb3JlGA8gASgIQgYKBGJvZHkieQoKSW52aXRhdGlvbhIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIhCgV0ZXJtcxgCIAEoCzISLnRvbGxnYXRlLnYxLlRlcm1zEg4KBmRpZ2VzdBgDIAEoDBIUCgxyZW1haW5pbmdfbXMYBCABKA0yvw4KCENsZWFyaW5nEkEKB0Nvbm5lY3QSGC50b2xsZ2F0ZS52MS5DbGllbnRCYXRjaBoYLnRvbGxnYXRlLnYxLlNlcnZlckJhdGNoKAEwARI6CgVOZXdJZBIZLnRvbGxnYXRlLnYxLk5ld0lkUmVxdWVzdBoWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBI0CgNQYXkSFy50b2xsZ2F0ZS52MS5QYXlSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBI2CgRWb3RlEhgudG9sbGdhdGUudjEuVm90ZVJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjoKBkNhbmNlbBIaLnRvbGxnYXRlLnYxLkNhbmNlbFJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjoKBlN0YXR1cxIaLnRvbGxnYXRlLnYxLlN0YXR1c1JlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EkUKC0dldEludml0ZXJzEh8udG9sbGdhdGUudjEuR2V0SW52aXRlcnNSZXF1ZXN0GhUudG9sbGdhdGUudjEuSW52aXRlcnMSRQoLU2V0SW52aXRlcnMSHy50b2xsZ2F0ZS52MS5TZXRJbnZpdGVyc1JlcXVlc3QaFS50b2xsZ2F0ZS52MS5JbnZpdGVycxJOCg5HZXRDb25maW5lbWVudBIiLnRvbGxnYXRlLnYxLkdldENvbmZpbmVtZW50UmVxdWVzdBoYLnRvbGxnYXRlLnYxLkNvbmZpbmVtZW50Ek4KDlNldENvbmZpbmVtZW50EiIudG9sbGdhdGUudjEuU2V0Q29uZmluZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuQ29uZmluZW1lbnQSQgoKR2V0QWNjb3VudBIeLnRvbGxnYXRlLnYxLkdldEFjY291bnRSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJKCgxMaXN0QWNjb3VudHMSIC50b2xsZ2F0ZS52MS5MaXN0QWNjb3VudHNSZXF1ZXN0GhgudG9sbGdhdGUudjEuQWNjb3VudFBhZ2USRgoMU2V0RGVsZWdhdGVzEiAudG9sbGdhdGUudjEuU2V0RGVsZWdhdGVzUmVxdWVzdBoULnRvbGxnYXRlLnYxLkFjY291bnQSRAoLU2V0Q29udHJvbHMSHy50b2xsZ2F0ZS52MS5TZXRDb250cm9sc1JlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkQKCVN0YXRlbWVudBIdLnRvbGxnYXRlLnYxLlN0YXRlbWVudFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZRI6CgRGZWVkEhgudG9sbGdhdGUudjEuRmVlZFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZRJLCg1HZXRTZXR0bGVtZW50EiEudG9sbGdhdGUudjEuR2V0U2V0dGxlbWVudFJlcXVlc3QaFy50b2xsZ2F0ZS52MS5TZXR0bGVtZW50Ej0KB0FjcXVpcmUSGy50b2xsZ2F0ZS52MS5BY3F1aXJlUmVxdWVzdBoVLnRvbGxnYXRlLnYxLlN0YW5kaW5nEjkKBUF3YWl0EhkudG9sbGdhdGUudjEuQXdhaXRSZXF1ZXN0GhUudG9sbGdhdGUudjEuU3RhbmRpbmcSNgoFUmVuZXcSGS50b2xsZ2F0ZS52MS5SZW5ld1JlcXVlc3QaEi50b2xsZ2F0ZS52MS5MZWFzZRI9CgdSZWxlYXNlEhsudG9sbGdhdGUudjEuUmVsZWFzZVJlcXVlc3QaFS50b2xsZ2F0ZS52MS5SZWxlYXNlZBJCCgdJbnNwZWN0EhsudG9sbGdhdGUudjEuSW5zcGVjdFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEj4KBVdhdGNoEhkudG9sbGdhdGUudjEuV2F0Y2hSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRJKCgtEZWNsYXJlUG9vbBIfLnRvbGxnYXRlLnYxLkRlY2xhcmVQb29sUmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSSAoKRGVsZXRlUG9vbBIeLnRvbGxnYXRlLnYxLkRlbGV0ZVBvb2xSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRIyCgNQdXQSFy50b2xsZ2F0ZS52MS5QdXRSZXF1ZXN0GhIudG9sbGdhdGUudjEuVmFsdWUSMgoDR2V0EhcudG9sbGdhdGUudjEuR2V0UmVxdWVzdBoSLnRvbGxnYXRlLnYxLlZhbHVlEkAKCkNoZWNrVG9rZW4SHi50b2xsZ2F0ZS52MS5DaGVja1Rva2VuUmVxdWVzdBoSLnRvbGxnYXRlLnYxLkxlYXNlQkRaQmdpdGh1Yi5jb20vdG9sbGdhdGUtY2xlYXJpbmcvdG9sbGdhdGUvcHJvdG8vdG9sbGdhdGUvdjE7dG9sbGdhdGV2MWIGcHJvdG8z", [file_tollgate_v1_types]);
+  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiHgoMTmV3SWRSZXF1ZXN0Eg4KBmFuY2hvchgBIAEoBCJhCgpQYXlSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDAoEd2FpdBgDIAEoCCJsCgtWb3RlUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZkaWdlc3QYAiABKAwSCwoDeWVzGAMgASgIEgwKBHdhaXQYBCABKAgSDgoGYW1vdW50GAUgASgDIjMKDUNhbmNlbFJlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQiUQoNU3RhdHVzUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIMCgR3YWl0GAIgASgIEg4KBmRldGFpbBgDIAEoCCI3ChFHZXRSZWNlaXB0UmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZCJECgdSZWNlaXB0EhEKCXN0YXRlbWVudBgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwSEwoLY2VydGlmaWNhdGUYAyABKAwicQoQUmVjZWlwdFN0YXRlbWVudBIlCgdwYXltZW50GAEgASgLMhQudG9sbGdhdGUudjEuUGF5bWVudBIgCgZwb3N0ZWQYAiADKAsyEC50b2xsZ2F0ZS52MS5MZWcSFAoMc2lnbmVkX2F0X3VzGAMgASgDIhQKEkdldEludml0ZXJzUmVxdWVzdCI3ChJTZXRJbnZpdGVyc1JlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIQCghyZXBsYWNlcxgCIAEoDSI9CghJbnZpdGVycxIPCgdtZW1iZXJzGAEgAygNEg8KB3ZlcnNpb24YAiABKA0SDwoHcGFydGlhbBgDIAEoCCJAChVHZXRDb25maW5lbWVudFJlcXVlc3QSJwoIdGVybWluYWwYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbCKDAQoVU2V0Q29uZmluZW1lbnRSZXF1ZXN0EicKCHRlcm1pbmFsGAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwSLwoMcmVzdHJpY3Rpb25zGAIgASgLMhkudG9sbGdhdGUudjEuUmVzdHJpY3Rpb25zEhAKCHJlcGxhY2VzGAMgASgEImoKDFJlc3RyaWN0aW9ucxIRCglzdXNwZW5kZWQYASABKAgSFAoMcmVjZWl2ZV9vbmx5GAIgASgIEhAKCGFjY291bnRzGAMgAygEEg0KBWxpbWl0GAQgASgSEhAKCGN1cnJlbmN5GAUgASgJIqABCgtDb25maW5lbWVudBInCgh0ZXJtaW5hbBgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEi8KDHJlc3RyaWN0aW9ucxgCIAEoCzIZLnRvbGxnYXRlLnYxLlJlc3RyaWN0aW9ucxIPCgd2ZXJzaW9uGAMgASgEEg8KB3BhcnRpYWwYBCABKAgSFQoNc2lsZW50X3NoYXJkcxgFIAMoDSIkChFHZXRBY2NvdW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEIjUKE0xpc3RBY2NvdW50c1JlcXVlc3QSDgoGY3Vyc29yGAEgASgJEg4KBm1lbWJlchgCIAEoDSJTCgtBY2NvdW50UGFnZRImCghhY2NvdW50cxgBIAMoCzIULnRvbGxnYXRlLnYxLkFjY291bnQSDgoGY3Vyc29yGAIgASgJEgwKBG1vcmUYAyABKAgiSwoTU2V0RGVsZWdhdGVzUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEhEKCWRlbGVnYXRlcxgCIAMoDRIQCghyZXBsYWNlcxgDIAEoDSJnChJTZXRDb250cm9sc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIOCgZmcm96ZW4YAiABKAgSDwoHY2xvc2luZxgDIAEoCBINCgVmbG9vchgEIAEoEhIQCghyZXBsYWNlcxgFIAEoDSJ4ChBTdGF0ZW1lbnRSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSDgoGY3Vyc29yGAIgASgJEg0KBWxpbWl0GAMgASgNEg8KB2Zyb21fdXMYBCABKAMSEAoIdW50aWxfdXMYBSABKAMSEQoJcmVmZXJlbmNlGAYgASgJIjoKC0ZlZWRSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRINCgVsaW1pdBgCIAEoDRIMCgR3YWl0GAMgASgIIlMKC1Bvc3RpbmdQYWdlEiYKCHBvc3RpbmdzGAEgAygLMhQudG9sbGdhdGUudjEuUG9zdGluZxIOCgZjdXJzb3IYAiABKAkSDAoEbW9yZRgDIAEoCCJLChRHZXRTZXR0bGVtZW50UmVxdWVzdBIOCgZwZXJpb2QYASABKA0SDgoGbWVtYmVyGAIgASgNEhMKC2Zyb21fbWVtYmVyGAMgASgNIsMBCgpTZXR0bGVtZW50Eg4KBnBlcmlvZBgBIAEoDRIUCgxjbG9zZWRfYXRfdXMYAiABKAMSKAoJcG9zaXRpb25zGAMgAygLMhUudG9sbGdhdGUudjEuUG9zaXRpb24SEwoLbmV4dF9tZW1iZXIYBCABKA0SEwoLZmVlZF9jdXJzb3IYBSABKAkSEAoIcmVzdG9yZWQYBiABKAgSEwoLb3Blbl9wZXJpb2QYByABKA0SFAoMbGFzdF9zZXR0bGVkGAggASgNIjkKCFBvc2l0aW9uEg4KBm1lbWJlchgBIAEoDRIQCghjdXJyZW5jeRgCIAEoCRILCgNuZXQYAyABKAkigAEKDkFjcXVpcmVSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDgoGdGlja2V0GAIgASgEEg4KBnR0bF9tcxgDIAEoDRIVCg13YWl0X2xpbWl0X21zGAQgASgNEg4KBnNlcmlhbBgFIAEoBCJVCgxBd2FpdFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIOCgZ0aWNrZXQYAiABKAQSDAoEd2FpdBgDIAEoCCI/CghTdGFuZGluZxIhCgVsZWFzZRgBIAEoCzISLnRvbGxnYXRlLnYxLkxlYXNlEhAKCHBvc2l0aW9uGAIgASgNIlYKDFJlbmV3UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEg4KBnR0bF9tcxgDIAEoDSJoCg5SZWxlYXNlUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEg4KBnRpY2tldBgDIAEoBBIOCgZzZXJpYWwYBCABKAQiGQoIUmVsZWFzZWQSDQoFZW5kZWQYASABKAgiOQoOSW5zcGVjdFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZSJxCgxXYXRjaFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIUCgxuZXdlc3RfdG9rZW4YAiABKAQSFAoMaG9sZGVyX2NvdW50GAMgASgNEgwKBHdhaXQYBCABKAgiuwIKDVJlc291cmNlU3RhdGUSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgVzbG90cxgCIAEoDRITCgtzaGFyZWRfd2l0aBgDIAMoDRIjCgdob2xkZXJzGAQgAygLMhIudG9sbGdhdGUudjEuTGVhc2USJgoHd2FpdGVycxgFIAMoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEhQKDGhvbGRlcl9jb3VudBgGIAEoDRIUCgx3YWl0ZXJfY291bnQYByABKA0SEAoIZHJhaW5pbmcYCCABKA0SFgoOYmxvY2tlZF9kZWJpdHMYCSABKA0SDwoHdmVyc2lvbhgKIAEoDRITCgttYXhfaG9sZF9tcxgLIAEoDRIUCgxuZXdlc3RfdG9rZW4YDCABKAQiiAEKEkRlY2xhcmVQb29sUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXNsb3RzGAIgASgNEhMKC3NoYXJlZF93aXRoGAMgAygNEhAKCHJlcGxhY2VzGAQgASgNEhMKC21heF9ob2xkX21zGAUgASgNIk4KEURlbGV0ZVBvb2xSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USEAoIcmVwbGFjZXMYAiABKA0ijwEKClB1dFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIPCgd2ZXJzaW9uGAMgASgEEgwKBGRhdGEYBCABKAwSEQoEc2xvdBgFIAEoDUgAiAEBEg4KBmRlbGV0ZRgGIAEoCEIHCgVfc2xvdCJRCgpHZXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USEQoEc2xvdBgCIAEoDUgAiAEBQgcKBV9zbG90IkYKBVZhbHVlEg8KB3ZlcnNpb24YASABKAQSDQoFdG9rZW4YAiABKAQSDAoEZGF0YRgDIAEoDBIPCgdkZWxldGVkGAQgASgIInIKEUNoZWNrVG9rZW5SZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSJQoGaG9sZGVyGAMgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwiWAoLQ2xpZW50QmF0Y2gSIQoFaGVsbG8YASABKAsyEi50b2xsZ2F0ZS52MS5IZWxsbxImCghyZXF1ZXN0cxgCIAMoCzIULnRvbGxnYXRlLnYxLlJlcXVlc3QiQAoFSGVsbG8SDgoGbGlzdGVuGAEgASgIEhMKC3N0YW5kYnlfZm9yGAIgASgNEhIKCnN0YW5kYnlfYXQYAyABKA0i/woKB1JlcXVlc3QSCwoDdGFnGAEgASgEEiYKA3BheRgCIAEoCzIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3RIABIoCgR2b3RlGAMgASgLMhgudG9sbGdhdGUudjEuVm90ZVJlcXVlc3RIABIsCgZjYW5jZWwYBCABKAsyGi50b2xsZ2F0ZS52MS5DYW5jZWxSZXF1ZXN0SAASLAoGc3RhdHVzGAUgASgLMhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdEgAEjUKC2dldF9hY2NvdW50GAYgASgLMh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3RIABI5Cg1zZXRfZGVsZWdhdGVzGAcgASgLMiAudG9sbGdhdGUudjEuU2V0RGVsZWdhdGVzUmVxdWVzdEgAEjIKCXN0YXRlbWVudBgIIAEoCzIdLnRvbGxnYXRlLnYxLlN0YXRlbWVudFJlcXVlc3RIABIoCgRmZWVkGAkgASgLMhgudG9sbGdhdGUudjEuRmVlZFJlcXVlc3RIABIuCgdhY3F1aXJlGAogASgLMhsudG9sbGdhdGUudjEuQWNxdWlyZVJlcXVlc3RIABIqCgVhd2FpdBgLIAEoCzIZLnRvbGxnYXRlLnYxLkF3YWl0UmVxdWVzdEgAEioKBXJlbmV3GAwgASgLMhkudG9sbGdhdGUudjEuUmVuZXdSZXF1ZXN0SAASLgoHcmVsZWFzZRgNIAEoCzIbLnRvbGxnYXRlLnYxLlJlbGVhc2VSZXF1ZXN0SAASLgoHaW5zcGVjdBgOIAEoCzIbLnRvbGxnYXRlLnYxLkluc3BlY3RSZXF1ZXN0SAASNwoMZGVjbGFyZV9wb29sGA8gASgLMh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0SAASJgoDcHV0GBAgASgLMhcudG9sbGdhdGUudjEuUHV0UmVxdWVzdEgAEiYKA2dldBgRIAEoCzIXLnRvbGxnYXRlLnYxLkdldFJlcXVlc3RIABI1CgtjaGVja190b2tlbhgSIAEoCzIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0SAASNwoMZ2V0X2ludml0ZXJzGBMgASgLMh8udG9sbGdhdGUudjEuR2V0SW52aXRlcnNSZXF1ZXN0SAASNwoMc2V0X2ludml0ZXJzGBQgASgLMh8udG9sbGdhdGUudjEuU2V0SW52aXRlcnNSZXF1ZXN0SAASOQoNbGlzdF9hY2NvdW50cxgVIAEoCzIgLnRvbGxnYXRlLnYxLkxpc3RBY2NvdW50c1JlcXVlc3RIABI7Cg5nZXRfc2V0dGxlbWVudBgWIAEoCzIhLnRvbGxnYXRlLnYxLkdldFNldHRsZW1lbnRSZXF1ZXN0SAASNQoLZ2V0X3JlY2VpcHQYFyABKAsyHi50b2xsZ2F0ZS52MS5HZXRSZWNlaXB0UmVxdWVzdEgAEioKBXdhdGNoGCggASgLMhkudG9sbGdhdGUudjEuV2F0Y2hSZXF1ZXN0SAASNQoLZGVsZXRlX3Bvb2wYKSABKAsyHi50b2xsZ2F0ZS52MS5EZWxldGVQb29sUmVxdWVzdEgAEjcKDHNldF9jb250cm9scxgeIAEoCzIfLnRvbGxnYXRlLnYxLlNldENvbnRyb2xzUmVxdWVzdEgAEj0KD2dldF9jb25maW5lbWVudBgfIAEoCzIiLnRvbGxnYXRlLnYxLkdldENvbmZpbmVtZW50UmVxdWVzdEgAEj0KD3NldF9jb25maW5lbWVudBggIAEoCzIiLnRvbGxnYXRlLnYxLlNldENvbmZpbmVtZW50UmVxdWVzdEgAQgYKBGJvZHkigwIKC1NlcnZlckJhdGNoEiUKB3dlbGNvbWUYASABKAsyFC50b2xsZ2F0ZS52MS5XZWxjb21lEigKCXJlc3BvbnNlcxgCIAMoCzIVLnRvbGxnYXRlLnYxLlJlc3BvbnNlEiwKC2ludml0YXRpb25zGAMgAygLMhcudG9sbGdhdGUudjEuSW52aXRhdGlvbhImCghvdXRjb21lcxgEIAMoCzIULnRvbGxnYXRlLnYxLlBheW1lbnQSDQoFbGVhdmUYBSABKAgSEQoJdGFrZV9vdmVyGAYgASgIEg4KBndpbmRvdxgHIAEoDRIMCgR0aW1lGAggASgEEg0KBWNoZWNrGAkgASgIInEKB1dlbGNvbWUSIgoDeW91GAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwSDgoGc2VydmVyGAIgASgNEg8KB3NlcnZlcnMYAyADKAkSDwoHbGVhZGVycxgEIAMoDRIQCghzdGFuZGJ5cxgFIAMoDSKIBQoIUmVzcG9uc2USCwoDdGFnGAEgASgEEicKB3Byb2JsZW0YAiABKAsyFC50b2xsZ2F0ZS52MS5Qcm9ibGVtSAASJwoHcGF5bWVudBgDIAEoCzIULnRvbGxnYXRlLnYxLlBheW1lbnRIABInCgdhY2NvdW50GAQgASgLMhQudG9sbGdhdGUudjEuQWNjb3VudEgAEiwKCHBvc3RpbmdzGAUgASgLMhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2VIABIpCghzdGFuZGluZxgGIAEoCzIVLnRvbGxnYXRlLnYxLlN0YW5kaW5nSAASIwoFbGVhc2UYByABKAsyEi50b2xsZ2F0ZS52MS5MZWFzZUgAEikKCHJlbGVhc2VkGAggASgLMhUudG9sbGdhdGUudjEuUmVsZWFzZWRIABIuCghyZXNvdXJjZRgJIAEoCzIaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGVIABIjCgV2YWx1ZRgKIAEoCzISLnRvbGxnYXRlLnYxLlZhbHVlSAASKQoIaW52aXRlcnMYCyABKAsyFS50b2xsZ2F0ZS52MS5JbnZpdGVyc0gAEi8KC2NvbmZpbmVtZW50GB4gASgLMhgudG9sbGdhdGUudjEuQ29uZmluZW1lbnRIABIsCghhY2NvdW50cxgMIAEoCzIYLnRvbGxnYXRlLnYxLkFjY291bnRQYWdlSAASLQoKc2V0dGxlbWVudBgNIAEoCzIXLnRvbGxnYXRlLnYxLlNldHRsZW1lbnRIABInCgdyZWNlaXB0GA4gASgLMhQudG9sbGdhdGUudjEuUmVjZWlwdEgAEgwKBG1vcmUYDyABKAhCBgoEYm9keSJ5CgpJbnZpdGF0aW9uEiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDgoGZGlnZXN0GAMgASgMEhQKDHJlbWFpbmluZ19tcxgEIAEoDTKDDwoIQ2xlYXJpbmcSQQoHQ29ubmVjdBIYLnRvbGxnYXRlLnYxLkNsaWVudEJhdGNoGhgudG9sbGdhdGUudjEuU2VydmVyQmF0Y2goATABEjoKBU5ld0lkEhkudG9sbGdhdGUudjEuTmV3SWRSZXF1ZXN0GhYudG9sbGdhdGUudjEuUGF5bWVudElkEjQKA1BheRIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjYKBFZvdGUSGC50b2xsZ2F0ZS52MS5Wb3RlUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGQ2FuY2VsEhoudG9sbGdhdGUudjEuQ2FuY2VsUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGU3RhdHVzEhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSQgoKR2V0UmVjZWlwdBIeLnRvbGxnYXRlLnYxLkdldFJlY2VpcHRSZXF1ZXN0GhQudG9sbGdhdGUudjEuUmVjZWlwdBJFCgtHZXRJbnZpdGVycxIfLnRvbGxnYXRlLnYxLkdldEludml0ZXJzUmVxdWVzdBoVLnRvbGxnYXRlLnYxLkludml0ZXJzEkUKC1NldEludml0ZXJzEh8udG9sbGdhdGUudjEuU2V0SW52aXRlcnNSZXF1ZXN0GhUudG9sbGdhdGUudjEuSW52aXRlcnMSTgoOR2V0Q29uZmluZW1lbnQSIi50b2xsZ2F0ZS52MS5HZXRDb25maW5lbWVudFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Db25maW5lbWVudBJOCg5TZXRDb25maW5lbWVudBIiLnRvbGxnYXRlLnYxLlNldENvbmZpbmVtZW50UmVxdWVzdBoYLnRvbGxnYXRlLnYxLkNvbmZpbmVtZW50EkIKCkdldEFjY291bnQSHi50b2xsZ2F0ZS52MS5HZXRBY2NvdW50UmVxdWVzdBoULnRvbGxnYXRlLnYxLkFjY291bnQSSgoMTGlzdEFjY291bnRzEiAudG9sbGdhdGUudjEuTGlzdEFjY291bnRzUmVxdWVzdBoYLnRvbGxnYXRlLnYxLkFjY291bnRQYWdlEkYKDFNldERlbGVnYXRlcxIgLnRvbGxnYXRlLnYxLlNldERlbGVnYXRlc1JlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkQKC1NldENvbnRyb2xzEh8udG9sbGdhdGUudjEuU2V0Q29udHJvbHNSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJECglTdGF0ZW1lbnQSHS50b2xsZ2F0ZS52MS5TdGF0ZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2USOgoERmVlZBIYLnRvbGxnYXRlLnYxLkZlZWRSZXF1ZXN0GhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2USSwoNR2V0U2V0dGxlbWVudBIhLnRvbGxnYXRlLnYxLkdldFNldHRsZW1lbnRSZXF1ZXN0GhcudG9sbGdhdGUudjEuU2V0dGxlbWVudBI9CgdBY3F1aXJlEhsudG9sbGdhdGUudjEuQWNxdWlyZVJlcXVlc3QaFS50b2xsZ2F0ZS52MS5TdGFuZGluZxI5CgVBd2FpdBIZLnRvbGxnYXRlLnYxLkF3YWl0UmVxdWVzdBoVLnRvbGxnYXRlLnYxLlN0YW5kaW5nEjYKBVJlbmV3EhkudG9sbGdhdGUudjEuUmVuZXdSZXF1ZXN0GhIudG9sbGdhdGUudjEuTGVhc2USPQoHUmVsZWFzZRIbLnRvbGxnYXRlLnYxLlJlbGVhc2VSZXF1ZXN0GhUudG9sbGdhdGUudjEuUmVsZWFzZWQSQgoHSW5zcGVjdBIbLnRvbGxnYXRlLnYxLkluc3BlY3RSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRI+CgVXYXRjaBIZLnRvbGxnYXRlLnYxLldhdGNoUmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSSgoLRGVjbGFyZVBvb2wSHy50b2xsZ2F0ZS52MS5EZWNsYXJlUG9vbFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEkgKCkRlbGV0ZVBvb2wSHi50b2xsZ2F0ZS52MS5EZWxldGVQb29sUmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSMgoDUHV0EhcudG9sbGdhdGUudjEuUHV0UmVxdWVzdBoSLnRvbGxnYXRlLnYxLlZhbHVlEjIKA0dldBIXLnRvbGxnYXRlLnYxLkdldFJlcXVlc3QaEi50b2xsZ2F0ZS52MS5WYWx1ZRJACgpDaGVja1Rva2VuEh4udG9sbGdhdGUudjEuQ2hlY2tUb2tlblJlcXVlc3QaEi50b2xsZ2F0ZS52MS5MZWFzZUJEWkJnaXRodWIuY29tL3RvbGxnYXRlLWNsZWFyaW5nL3RvbGxnYXRlL3Byb3RvL3RvbGxnYXRlL3YxO3RvbGxnYXRldjFiBnByb3RvMw", [file_tollgate_v1_types]);
 
 /**
  * @generated from message tollgate.v1.NewIdRequest
@@ -150,6 +150,91 @@ export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
   messageDesc(file_tollgate_v1_clearing, 4);
 
 /**
+ * @generated from message tollgate.v1.GetReceiptRequest
+ */
+export type GetReceiptRequest = Message<"tollgate.v1.GetReceiptRequest"> & {
+  /**
+   * @generated from field: tollgate.v1.PaymentId id = 1;
+   */
+  id?: PaymentId | undefined;
+};
+
+/**
+ * Describes the message tollgate.v1.GetReceiptRequest.
+ * Use `create(GetReceiptRequestSchema)` to create a new message.
+ */
+export const GetReceiptRequestSchema: GenMessage<GetReceiptRequest> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 5);
+
+/**
+ * A Receipt can be checked with only the cluster's ca.pem. docs/api.md says how.
+ *
+ * @generated from message tollgate.v1.Receipt
+ */
+export type Receipt = Message<"tollgate.v1.Receipt"> & {
+  /**
+   * An encoded ReceiptStatement. Keep these very bytes.
+   *
+   * @generated from field: bytes statement = 1;
+   */
+  statement: Uint8Array;
+
+  /**
+   * ECDSA with SHA-256, in ASN.1, of "Tollgate receipt 1", a zero byte and the statement.
+   *
+   * @generated from field: bytes signature = 2;
+   */
+  signature: Uint8Array;
+
+  /**
+   * The signing server's, in DER.
+   *
+   * @generated from field: bytes certificate = 3;
+   */
+  certificate: Uint8Array;
+};
+
+/**
+ * Describes the message tollgate.v1.Receipt.
+ * Use `create(ReceiptSchema)` to create a new message.
+ */
+export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 6);
+
+/**
+ * @generated from message tollgate.v1.ReceiptStatement
+ */
+export type ReceiptStatement = Message<"tollgate.v1.ReceiptStatement"> & {
+  /**
+   * Committed or aborted. Its detail leaves out what is awaited, and settled_at_us.
+   *
+   * @generated from field: tollgate.v1.Payment payment = 1;
+   */
+  payment?: Payment | undefined;
+
+  /**
+   * What moved. After a partial capture that differs from the terms' legs, and after an abort it is empty.
+   *
+   * @generated from field: repeated tollgate.v1.Leg posted = 2;
+   */
+  posted: Leg[];
+
+  /**
+   * By the signing server's clock.
+   *
+   * @generated from field: int64 signed_at_us = 3;
+   */
+  signedAtUs: bigint;
+};
+
+/**
+ * Describes the message tollgate.v1.ReceiptStatement.
+ * Use `create(ReceiptStatementSchema)` to create a new message.
+ */
+export const ReceiptStatementSchema: GenMessage<ReceiptStatement> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 7);
+
+/**
  * @generated from message tollgate.v1.GetInvitersRequest
  */
 export type GetInvitersRequest = Message<"tollgate.v1.GetInvitersRequest"> & {
@@ -160,7 +245,7 @@ export type GetInvitersRequest = Message<"tollgate.v1.GetInvitersRequest"> & {
  * Use `create(GetInvitersRequestSchema)` to create a new message.
  */
 export const GetInvitersRequestSchema: GenMessage<GetInvitersRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 5);
+  messageDesc(file_tollgate_v1_clearing, 8);
 
 /**
  * @generated from message tollgate.v1.SetInvitersRequest
@@ -187,7 +272,7 @@ export type SetInvitersRequest = Message<"tollgate.v1.SetInvitersRequest"> & {
  * Use `create(SetInvitersRequestSchema)` to create a new message.
  */
 export const SetInvitersRequestSchema: GenMessage<SetInvitersRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 6);
+  messageDesc(file_tollgate_v1_clearing, 9);
 
 /**
  * Inviters are the members whose payments may name a terminal as a voter, signer
@@ -223,7 +308,7 @@ export type Inviters = Message<"tollgate.v1.Inviters"> & {
  * Use `create(InvitersSchema)` to create a new message.
  */
 export const InvitersSchema: GenMessage<Inviters> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 7);
+  messageDesc(file_tollgate_v1_clearing, 10);
 
 /**
  * @generated from message tollgate.v1.GetConfinementRequest
@@ -242,7 +327,7 @@ export type GetConfinementRequest = Message<"tollgate.v1.GetConfinementRequest">
  * Use `create(GetConfinementRequestSchema)` to create a new message.
  */
 export const GetConfinementRequestSchema: GenMessage<GetConfinementRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 8);
+  messageDesc(file_tollgate_v1_clearing, 11);
 
 /**
  * @generated from message tollgate.v1.SetConfinementRequest
@@ -277,7 +362,7 @@ export type SetConfinementRequest = Message<"tollgate.v1.SetConfinementRequest">
  * Use `create(SetConfinementRequestSchema)` to create a new message.
  */
 export const SetConfinementRequestSchema: GenMessage<SetConfinementRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 9);
+  messageDesc(file_tollgate_v1_clearing, 12);
 
 /**
  * Restrictions say what a terminal may not do. With any of them, it also cannot
@@ -327,7 +412,7 @@ export type Restrictions = Message<"tollgate.v1.Restrictions"> & {
  * Use `create(RestrictionsSchema)` to create a new message.
  */
 export const RestrictionsSchema: GenMessage<Restrictions> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 10);
+  messageDesc(file_tollgate_v1_clearing, 13);
 
 /**
  * @generated from message tollgate.v1.Confinement
@@ -370,7 +455,7 @@ export type Confinement = Message<"tollgate.v1.Confinement"> & {
  * Use `create(ConfinementSchema)` to create a new message.
  */
 export const ConfinementSchema: GenMessage<Confinement> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 11);
+  messageDesc(file_tollgate_v1_clearing, 14);
 
 /**
  * @generated from message tollgate.v1.GetAccountRequest
@@ -387,7 +472,7 @@ export type GetAccountRequest = Message<"tollgate.v1.GetAccountRequest"> & {
  * Use `create(GetAccountRequestSchema)` to create a new message.
  */
 export const GetAccountRequestSchema: GenMessage<GetAccountRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 12);
+  messageDesc(file_tollgate_v1_clearing, 15);
 
 /**
  * @generated from message tollgate.v1.ListAccountsRequest
@@ -413,7 +498,7 @@ export type ListAccountsRequest = Message<"tollgate.v1.ListAccountsRequest"> & {
  * Use `create(ListAccountsRequestSchema)` to create a new message.
  */
 export const ListAccountsRequestSchema: GenMessage<ListAccountsRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 13);
+  messageDesc(file_tollgate_v1_clearing, 16);
 
 /**
  * The accounts come shard by shard, in the order in which they were opened.
@@ -446,7 +531,7 @@ export type AccountPage = Message<"tollgate.v1.AccountPage"> & {
  * Use `create(AccountPageSchema)` to create a new message.
  */
 export const AccountPageSchema: GenMessage<AccountPage> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 14);
+  messageDesc(file_tollgate_v1_clearing, 17);
 
 /**
  * @generated from message tollgate.v1.SetDelegatesRequest
@@ -478,7 +563,7 @@ export type SetDelegatesRequest = Message<"tollgate.v1.SetDelegatesRequest"> & {
  * Use `create(SetDelegatesRequestSchema)` to create a new message.
  */
 export const SetDelegatesRequestSchema: GenMessage<SetDelegatesRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 15);
+  messageDesc(file_tollgate_v1_clearing, 18);
 
 /**
  * All three controls are replaced, so repeat those that are to stay.
@@ -524,7 +609,7 @@ export type SetControlsRequest = Message<"tollgate.v1.SetControlsRequest"> & {
  * Use `create(SetControlsRequestSchema)` to create a new message.
  */
 export const SetControlsRequestSchema: GenMessage<SetControlsRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 16);
+  messageDesc(file_tollgate_v1_clearing, 19);
 
 /**
  * @generated from message tollgate.v1.StatementRequest
@@ -577,7 +662,7 @@ export type StatementRequest = Message<"tollgate.v1.StatementRequest"> & {
  * Use `create(StatementRequestSchema)` to create a new message.
  */
 export const StatementRequestSchema: GenMessage<StatementRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 17);
+  messageDesc(file_tollgate_v1_clearing, 20);
 
 /**
  * @generated from message tollgate.v1.FeedRequest
@@ -609,7 +694,7 @@ export type FeedRequest = Message<"tollgate.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 18);
+  messageDesc(file_tollgate_v1_clearing, 21);
 
 /**
  * @generated from message tollgate.v1.PostingPage
@@ -638,7 +723,7 @@ export type PostingPage = Message<"tollgate.v1.PostingPage"> & {
  * Use `create(PostingPageSchema)` to create a new message.
  */
 export const PostingPageSchema: GenMessage<PostingPage> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 19);
+  messageDesc(file_tollgate_v1_clearing, 22);
 
 /**
  * @generated from message tollgate.v1.GetSettlementRequest
@@ -671,7 +756,7 @@ export type GetSettlementRequest = Message<"tollgate.v1.GetSettlementRequest"> &
  * Use `create(GetSettlementRequestSchema)` to create a new message.
  */
 export const GetSettlementRequestSchema: GenMessage<GetSettlementRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 20);
+  messageDesc(file_tollgate_v1_clearing, 23);
 
 /**
  * A Settlement is a page of a period's positions. Over all members, they sum to zero in each currency.
@@ -736,7 +821,7 @@ export type Settlement = Message<"tollgate.v1.Settlement"> & {
  * Use `create(SettlementSchema)` to create a new message.
  */
 export const SettlementSchema: GenMessage<Settlement> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 21);
+  messageDesc(file_tollgate_v1_clearing, 24);
 
 /**
  * A Position is what the accounts that a member owns gained by a period's payments.
@@ -767,7 +852,7 @@ export type Position = Message<"tollgate.v1.Position"> & {
  * Use `create(PositionSchema)` to create a new message.
  */
 export const PositionSchema: GenMessage<Position> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 22);
+  messageDesc(file_tollgate_v1_clearing, 25);
 
 /**
  * @generated from message tollgate.v1.AcquireRequest
@@ -816,7 +901,7 @@ export type AcquireRequest = Message<"tollgate.v1.AcquireRequest"> & {
  * Use `create(AcquireRequestSchema)` to create a new message.
  */
 export const AcquireRequestSchema: GenMessage<AcquireRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 23);
+  messageDesc(file_tollgate_v1_clearing, 26);
 
 /**
  * @generated from message tollgate.v1.AwaitRequest
@@ -845,7 +930,7 @@ export type AwaitRequest = Message<"tollgate.v1.AwaitRequest"> & {
  * Use `create(AwaitRequestSchema)` to create a new message.
  */
 export const AwaitRequestSchema: GenMessage<AwaitRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 24);
+  messageDesc(file_tollgate_v1_clearing, 27);
 
 /**
  * A Standing says that a ticket holds a lease, or is durably in the queue.
@@ -873,7 +958,7 @@ export type Standing = Message<"tollgate.v1.Standing"> & {
  * Use `create(StandingSchema)` to create a new message.
  */
 export const StandingSchema: GenMessage<Standing> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 25);
+  messageDesc(file_tollgate_v1_clearing, 28);
 
 /**
  * @generated from message tollgate.v1.RenewRequest
@@ -900,7 +985,7 @@ export type RenewRequest = Message<"tollgate.v1.RenewRequest"> & {
  * Use `create(RenewRequestSchema)` to create a new message.
  */
 export const RenewRequestSchema: GenMessage<RenewRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 26);
+  messageDesc(file_tollgate_v1_clearing, 29);
 
 /**
  * Set token, or ticket. A ticket cancels a wait, and releases its lease if the
@@ -938,7 +1023,7 @@ export type ReleaseRequest = Message<"tollgate.v1.ReleaseRequest"> & {
  * Use `create(ReleaseRequestSchema)` to create a new message.
  */
 export const ReleaseRequestSchema: GenMessage<ReleaseRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 27);
+  messageDesc(file_tollgate_v1_clearing, 30);
 
 /**
  * @generated from message tollgate.v1.Released
@@ -957,7 +1042,7 @@ export type Released = Message<"tollgate.v1.Released"> & {
  * Use `create(ReleasedSchema)` to create a new message.
  */
 export const ReleasedSchema: GenMessage<Released> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 28);
+  messageDesc(file_tollgate_v1_clearing, 31);
 
 /**
  * @generated from message tollgate.v1.InspectRequest
@@ -974,7 +1059,7 @@ export type InspectRequest = Message<"tollgate.v1.InspectRequest"> & {
  * Use `create(InspectRequestSchema)` to create a new message.
  */
 export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 29);
+  messageDesc(file_tollgate_v1_clearing, 32);
 
 /**
  * @generated from message tollgate.v1.WatchRequest
@@ -1011,7 +1096,7 @@ export type WatchRequest = Message<"tollgate.v1.WatchRequest"> & {
  * Use `create(WatchRequestSchema)` to create a new message.
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 30);
+  messageDesc(file_tollgate_v1_clearing, 33);
 
 /**
  * @generated from message tollgate.v1.ResourceState
@@ -1096,7 +1181,7 @@ export type ResourceState = Message<"tollgate.v1.ResourceState"> & {
  * Use `create(ResourceStateSchema)` to create a new message.
  */
 export const ResourceStateSchema: GenMessage<ResourceState> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 31);
+  messageDesc(file_tollgate_v1_clearing, 34);
 
 /**
  * @generated from message tollgate.v1.DeclarePoolRequest
@@ -1143,7 +1228,7 @@ export type DeclarePoolRequest = Message<"tollgate.v1.DeclarePoolRequest"> & {
  * Use `create(DeclarePoolRequestSchema)` to create a new message.
  */
 export const DeclarePoolRequestSchema: GenMessage<DeclarePoolRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 32);
+  messageDesc(file_tollgate_v1_clearing, 35);
 
 /**
  * @generated from message tollgate.v1.DeletePoolRequest
@@ -1167,7 +1252,7 @@ export type DeletePoolRequest = Message<"tollgate.v1.DeletePoolRequest"> & {
  * Use `create(DeletePoolRequestSchema)` to create a new message.
  */
 export const DeletePoolRequestSchema: GenMessage<DeletePoolRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 33);
+  messageDesc(file_tollgate_v1_clearing, 36);
 
 /**
  * @generated from message tollgate.v1.PutRequest
@@ -1218,7 +1303,7 @@ export type PutRequest = Message<"tollgate.v1.PutRequest"> & {
  * Use `create(PutRequestSchema)` to create a new message.
  */
 export const PutRequestSchema: GenMessage<PutRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 34);
+  messageDesc(file_tollgate_v1_clearing, 37);
 
 /**
  * @generated from message tollgate.v1.GetRequest
@@ -1242,7 +1327,7 @@ export type GetRequest = Message<"tollgate.v1.GetRequest"> & {
  * Use `create(GetRequestSchema)` to create a new message.
  */
 export const GetRequestSchema: GenMessage<GetRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 35);
+  messageDesc(file_tollgate_v1_clearing, 38);
 
 /**
  * @generated from message tollgate.v1.Value
@@ -1281,7 +1366,7 @@ export type Value = Message<"tollgate.v1.Value"> & {
  * Use `create(ValueSchema)` to create a new message.
  */
 export const ValueSchema: GenMessage<Value> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 36);
+  messageDesc(file_tollgate_v1_clearing, 39);
 
 /**
  * @generated from message tollgate.v1.CheckTokenRequest
@@ -1310,7 +1395,7 @@ export type CheckTokenRequest = Message<"tollgate.v1.CheckTokenRequest"> & {
  * Use `create(CheckTokenRequestSchema)` to create a new message.
  */
 export const CheckTokenRequestSchema: GenMessage<CheckTokenRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 37);
+  messageDesc(file_tollgate_v1_clearing, 40);
 
 /**
  * The first batch on a stream carries hello. A batch holds at most 1,024
@@ -1335,7 +1420,7 @@ export type ClientBatch = Message<"tollgate.v1.ClientBatch"> & {
  * Use `create(ClientBatchSchema)` to create a new message.
  */
 export const ClientBatchSchema: GenMessage<ClientBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 38);
+  messageDesc(file_tollgate_v1_clearing, 41);
 
 /**
  * @generated from message tollgate.v1.Hello
@@ -1372,7 +1457,7 @@ export type Hello = Message<"tollgate.v1.Hello"> & {
  * Use `create(HelloSchema)` to create a new message.
  */
 export const HelloSchema: GenMessage<Hello> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 39);
+  messageDesc(file_tollgate_v1_clearing, 42);
 
 /**
  * @generated from message tollgate.v1.Request
@@ -1516,6 +1601,12 @@ export type Request = Message<"tollgate.v1.Request"> & {
     case: "getSettlement";
   } | {
     /**
+     * @generated from field: tollgate.v1.GetReceiptRequest get_receipt = 23;
+     */
+    value: GetReceiptRequest;
+    case: "getReceipt";
+  } | {
+    /**
      * @generated from field: tollgate.v1.WatchRequest watch = 40;
      */
     value: WatchRequest;
@@ -1552,7 +1643,7 @@ export type Request = Message<"tollgate.v1.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 40);
+  messageDesc(file_tollgate_v1_clearing, 43);
 
 /**
  * @generated from message tollgate.v1.ServerBatch
@@ -1632,7 +1723,7 @@ export type ServerBatch = Message<"tollgate.v1.ServerBatch"> & {
  * Use `create(ServerBatchSchema)` to create a new message.
  */
 export const ServerBatchSchema: GenMessage<ServerBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 41);
+  messageDesc(file_tollgate_v1_clearing, 44);
 
 /**
  * @generated from message tollgate.v1.Welcome
@@ -1677,7 +1768,7 @@ export type Welcome = Message<"tollgate.v1.Welcome"> & {
  * Use `create(WelcomeSchema)` to create a new message.
  */
 export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 42);
+  messageDesc(file_tollgate_v1_clearing, 45);
 
 /**
  * @generated from message tollgate.v1.Response
@@ -1769,6 +1860,12 @@ export type Response = Message<"tollgate.v1.Response"> & {
      */
     value: Settlement;
     case: "settlement";
+  } | {
+    /**
+     * @generated from field: tollgate.v1.Receipt receipt = 14;
+     */
+    value: Receipt;
+    case: "receipt";
   } | { case: undefined; value?: undefined };
 
   /**
@@ -1786,7 +1883,7 @@ export type Response = Message<"tollgate.v1.Response"> & {
  * Use `create(ResponseSchema)` to create a new message.
  */
 export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 43);
+  messageDesc(file_tollgate_v1_clearing, 46);
 
 /**
  * An Invitation asks a terminal to vote. Its terms have every default filled in.
@@ -1822,7 +1919,7 @@ export type Invitation = Message<"tollgate.v1.Invitation"> & {
  * Use `create(InvitationSchema)` to create a new message.
  */
 export const InvitationSchema: GenMessage<Invitation> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 44);
+  messageDesc(file_tollgate_v1_clearing, 47);
 
 /**
  * Clearing is what terminals call. Any server takes any request; the caller is
@@ -1899,6 +1996,17 @@ export const Clearing: GenService<{
     methodKind: "unary";
     input: typeof StatusRequestSchema;
     output: typeof PaymentSchema;
+  },
+  /**
+   * GetReceipt has the server sign a payment's outcome and terms, for anyone who may
+   * call Status. It is refused as BUSY while the payment is pending or authorised.
+   *
+   * @generated from rpc tollgate.v1.Clearing.GetReceipt
+   */
+  getReceipt: {
+    methodKind: "unary";
+    input: typeof GetReceiptRequestSchema;
+    output: typeof ReceiptSchema;
   },
   /**
    * GetInviters and SetInviters read and replace the members that may invite

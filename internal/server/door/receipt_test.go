@@ -1,0 +1,76 @@
+package door
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire/wiretest"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// stuckKeys do not finish signing until they are let go.
+type stuckKeys struct {
+	Keys
+	entered, letGo chan struct{}
+}
+
+func (k stuckKeys) SignReceipt(statement []byte, signed, decided time.Time) ([]byte, []byte, error) {
+	k.entered <- struct{}{}
+	<-k.letGo
+	return k.Keys.SignReceipt(statement, signed, decided)
+}
+
+func committedWithDetail(id domain.PaymentID) *domain.Payment {
+	p := payment(id, domain.Committed)
+	p.Detail = &domain.PaymentDetail{Terms: domain.Terms{Legs: []domain.Leg{{Account: 1, Amount: -1}, {Account: 2, Amount: 1}}}}
+	return p
+}
+
+func TestSigningIsChargedAndHoldsUpOnlyOtherReceipts(t *testing.T) {
+	t.Parallel()
+	keys := stuckKeys{entered: make(chan struct{}, 2), letGo: make(chan struct{})}
+	r := newRig(t, func(c *Config) {
+		keys.Keys = c.Keys
+		c.Keys = keys
+	})
+	r.backend.answerWith(func(c call.Call) call.Answer {
+		asked := c.Request.(*call.Status)
+		if dear := admission.Cost(asked) > 1; dear != asked.Receipt {
+			t.Errorf("%+v costs %d", asked, admission.Cost(asked))
+		}
+		return committedWithDetail(asked.ID)
+	})
+	client, request := r.clearing(alice), wiretest.Parse(new(pb.GetReceiptRequest), wiretest.GoodID)
+	first := make(chan error)
+	go func() {
+		_, err := client.GetReceipt(t.Context(), request)
+		first <- err
+	}()
+	<-keys.entered
+	must(client.Status(t.Context(), &pb.StatusRequest{Id: request.Id}))
+	if _, err := client.GetReceipt(t.Context(), request); status.Code(err) != codes.ResourceExhausted {
+		t.Errorf("one that never had its turn got %v", err)
+	}
+	close(keys.letGo)
+	if err := <-first; err != nil {
+		t.Error(err)
+	}
+}
+
+func BenchmarkSignReceipt(b *testing.B) {
+	keeper := must(must(identity.NewAuthority("test")).Issue(identity.Server(1))).Keeper()
+	p, now := committedWithDetail(domain.PaymentID{}), time.Now()
+	for b.Loop() {
+		if _, _, err := keeper.SignReceipt(must(wire.ReceiptStatement(p, now)), now, now); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
