@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fmt"
+	"hash/maphash"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -22,10 +23,10 @@ type ask struct {
 	reached      time.Duration // this server, on the Clock
 	read         bool          // it waits for an entry, but is not in it
 	answered     bool
-	claimed      bool // as finishing
 	marked       bool // its door is to slow its caller down
 	guest        bool // it waits in another member's turn, so its wait is no reason to mark it
 	deposit      int32
+	claimed      fingerprint       // zero unless it has been claimed as finishing
 	inviter      domain.TerminalID // of a vote that has been claimed
 
 	reinvite *roster // if it is no call, but a batch of invitations to send again
@@ -93,6 +94,14 @@ type claim struct {
 	yes     bool // or to keep, and not to end
 }
 
+// A fingerprint stands for a claim, in an eighth of the space. It is never zero. If two claims
+// had the same, the second would only wait as other work does. The seed is secret.
+type fingerprint uint64
+
+var claimSeed = maphash.MakeSeed()
+
+func (c claim) fingerprint() fingerprint { return fingerprint(maphash.Comparable(claimSeed, c) | 1) }
+
 func claimOf(c call.Call) claim {
 	switch r := c.Request.(type) {
 	case *call.Vote:
@@ -113,18 +122,19 @@ func claimOf(c call.Call) claim {
 
 // claim returns Finishing if the shard bears an ask's claim out, and no other copy is on its way to the log.
 func (l *Leader) claim(a *ask, borneOut bool) call.Class {
-	if !borneOut || l.claims[claimOf(a.call)] {
+	claimed := claimOf(a.call).fingerprint()
+	if !borneOut || l.claims[claimed] {
 		return call.Other
 	}
-	l.claims[claimOf(a.call)] = true
-	a.claimed = true
+	l.claims[claimed] = true
+	a.claimed = claimed
 	return call.Finishing
 }
 
 func (l *Leader) forgetClaim(a *ask) {
-	if a.claimed {
-		delete(l.claims, claimOf(a.call))
-		a.claimed = false
+	if a.claimed != 0 {
+		delete(l.claims, a.claimed)
+		a.claimed = 0
 	}
 }
 

@@ -306,7 +306,7 @@ func TestCallsHeldForOnePaymentAreEachAnsweredOnce(t *testing.T) {
 	if len(r.answers) != early {
 		t.Fatalf("%d calls were answered, and %d were due", len(r.answers), early)
 	}
-	for a := r.onPayment[id]; a != nil; a = a.next {
+	for a := r.onPayment[r.shard.Coordinator.FindOpen(id)]; a != nil; a = a.next {
 		if a.answered || a.next != nil && a.next.prev != a {
 			t.Fatal("the chain is broken")
 		}

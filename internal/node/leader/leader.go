@@ -112,7 +112,7 @@ type Leader struct {
 	meter    *admission.Meter
 	// Invariant (termination): a claim is here only while its call is queued or in flight.
 	// A vote's that was left behind would keep it out of the log for the rest of the term.
-	claims map[claim]bool
+	claims map[fingerprint]bool
 
 	links    []linkState // by shard
 	presence presence
@@ -124,7 +124,7 @@ type Leader struct {
 	// onPayment, onLease or onHolders has its timer in held, so it is answered even if nothing happens.
 	held      timers.Queue[*ask]
 	arrivals  uint64
-	onPayment map[domain.PaymentID]*ask              // held asks, chained
+	onPayment map[*commit.Payment]*ask               // held asks, chained
 	watched   map[domain.PaymentID][]domain.ServerID // open payments, and the doors that wait for their outcomes
 	onLease   map[lease.Key]*ask
 	onHolders map[domain.Resource][]*ask // each has been through the queue, so budgets bound them
@@ -153,7 +153,7 @@ type round struct {
 func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l := &Leader{Config: cfg, shard: s, term: term,
 		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
-		claims: map[claim]bool{}, watched: map[domain.PaymentID][]domain.ServerID{}, onPayment: map[domain.PaymentID]*ask{},
+		claims: map[fingerprint]bool{}, watched: map[domain.PaymentID][]domain.ServerID{}, onPayment: map[*commit.Payment]*ask{},
 		onLease: map[lease.Key]*ask{}, onHolders: map[domain.Resource][]*ask{}, waiters: map[lease.Key]domain.LeaseTime{}}
 	l.queue = admission.NewQueue[*ask](budgets{s, &l.Limits})
 	if cfg.Deposits != nil {

@@ -21,7 +21,7 @@ func (l *Leader) receivePay(a *ask, r *call.Pay) {
 	class := call.Proposal
 	if crowded(r) {
 		class = call.Other
-	} else if len(r.Terms.Fences) > 0 && !l.claims[claimOf(a.call)] {
+	} else if len(r.Terms.Fences) > 0 && !l.claims[claimOf(a.call).fingerprint()] {
 		expedited := l.queue.Expedite(a.call.Caller.Member(), admission.PaymentCost(&r.Terms), l.Clock.Now())
 		if expedited {
 			class = l.claim(a, true)
@@ -97,11 +97,11 @@ func (l *Leader) view(p *commit.Payment, detail bool) *domain.Payment {
 
 func (l *Leader) holdForPayment(a *ask, p *commit.Payment) {
 	a.payment = p
-	a.next = l.onPayment[p.ID]
+	a.next = l.onPayment[p]
 	if a.next != nil {
 		a.next.prev = a
 	}
-	l.onPayment[p.ID] = a
+	l.onPayment[p] = a
 }
 
 func (l *Leader) stopHolding(a *ask) {
@@ -112,9 +112,9 @@ func (l *Leader) stopHolding(a *ask) {
 	case a.prev != nil:
 		a.prev.next = a.next
 	case a.next != nil:
-		l.onPayment[a.payment.ID] = a.next
+		l.onPayment[a.payment] = a.next
 	default:
-		delete(l.onPayment, a.payment.ID)
+		delete(l.onPayment, a.payment)
 	}
 }
 
@@ -191,7 +191,7 @@ func (l *Leader) receiveWatch(door domain.ServerID, m *peer.Watch) {
 func (l *Leader) announce(p *commit.Payment) {
 	outcome, parties := l.view(p, false), p.Parties()
 	var told uint32
-	for a := l.onPayment[p.ID]; a != nil; a = a.next {
+	for a := l.onPayment[p]; a != nil; a = a.next {
 		if i := slices.Index(parties, a.call.Caller); i >= 0 {
 			told |= 1 << i
 		}
@@ -201,7 +201,7 @@ func (l *Leader) announce(p *commit.Payment) {
 			l.reply(a, outcome)
 		}
 	}
-	delete(l.onPayment, p.ID)
+	delete(l.onPayment, p)
 	for _, door := range l.watched[p.ID] {
 		l.Network.Send(door, &peer.Outcome{Payment: *outcome})
 	}
