@@ -59,8 +59,11 @@ func (t *Terms) Digest(id PaymentID) Digest {
 }
 
 // Parties returns everyone who must say yes, once each, the proposer first.
-func (t *Terms) Parties() []TerminalID {
-	parties := append(make([]TerminalID, 0, 2), t.Proposer)
+func (t *Terms) Parties() []TerminalID { return t.PartiesIn(make([]TerminalID, 2)) }
+
+// PartiesIn is Parties, but uses the memory of room if that is enough.
+func (t *Terms) PartiesIn(room []TerminalID) []TerminalID {
+	parties := append(room[:0], t.Proposer)
 	add := func(party TerminalID) {
 		if party != 0 && !slices.Contains(parties, party) {
 			parties = append(parties, party)

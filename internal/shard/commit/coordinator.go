@@ -288,12 +288,17 @@ func (c *Coordinator) Cancel(caller domain.TerminalID, id domain.PaymentID) (*Pa
 }
 
 func (c *Coordinator) save(p *Payment) {
-	switch {
-	case c.open.get(p.ID) != nil:
+	if c.open.get(p.ID) != nil {
 		c.dirty.Touch(p)
-	case p.ID.Time < c.Sealed: // the rows of its time must not change any more
+	} else {
+		c.saveSettled(p)
+	}
+}
+
+func (c *Coordinator) saveSettled(p *Payment) {
+	if p.ID.Time < c.Sealed { // the rows of its time must not change any more
 		c.dirty.Put(p.ID.AppendKey(rows.Late.Key(c.LateSegment(p.ID.Time))), &p.Record)
-	default:
+	} else {
 		c.settled.put(&p.Record)
 	}
 }

@@ -36,6 +36,7 @@ func (c *Coordinator) decide(p *Payment, outcome domain.Outcome) {
 		concerned = p.allItems()
 		remittance = p.Terms.Remittance
 	}
+	p.owed = p.inline.owed[:0]
 	for shard, part := range p.byShard(concerned) {
 		number := c.Links.Send(shard, &Decision{ID: p.ID, Commit: commit, KeepPins: c.keepsPins(p, shard, part),
 			Credits: p.legs(part & p.certain), Remittance: remittance, Left: p.left()})
@@ -111,5 +112,5 @@ func (c *Coordinator) settle(p *Payment) {
 	c.open.remove(p.ID)
 	c.rooms.of(p.Terms.Authorisation()).Add(p.ID.Member(), -1)
 	c.dirty.Drop(p)
-	c.save(p)
+	c.saveSettled(p)
 }

@@ -47,7 +47,7 @@ func (c *Coordinator) CheckInvariants(inOutbox func(to domain.ShardID, number ui
 		counted.of(p.Terms.Authorisation()).Add(p.ID.Member(), 1)
 		for _, voter := range p.parties[1:] {
 			if !p.Final() && p.Yes&p.bit(voter) == 0 {
-				invited.Add(pair{voter, p.ID.Member()}, 1)
+				invited.Add(pairOf(voter, p.ID.Member()), 1)
 			}
 		}
 	}

@@ -17,9 +17,11 @@ type invitations struct {
 	byPair  quota.Tally[pair]
 }
 
-type pair struct {
-	voter    domain.TerminalID
-	proposer domain.MemberID
+// A pair is a voter and a proposing member. A struct of the two would have padding, which makes a map's key slow.
+type pair [2]uint64
+
+func pairOf(voter domain.TerminalID, proposer domain.MemberID) pair {
+	return pair{uint64(voter), uint64(proposer)}
 }
 
 type invitationList struct {
@@ -33,14 +35,14 @@ type invitation struct {
 }
 
 func (v *invitations) admits(voter domain.TerminalID, proposer domain.MemberID, capacity int) bool {
-	return quota.Admits(v.byPair.Of(pair{voter, proposer}), v.byVoter[voter].count, capacity)
+	return quota.Admits(v.byPair.Of(pairOf(voter, proposer)), v.byVoter[voter].count, capacity)
 }
 
 func (v *invitations) add(p *Payment) {
 	if v.byVoter == nil {
 		v.byVoter = map[domain.TerminalID]invitationList{}
 	}
-	p.invitations = make([]invitation, len(p.parties)-1)
+	p.invitations = append(p.inline.invitations[:0], make([]invitation, len(p.parties)-1)...)
 	for i, voter := range p.parties[1:] {
 		if p.Yes&p.bit(voter) != 0 {
 			continue
@@ -51,7 +53,7 @@ func (v *invitations) add(p *Payment) {
 			list.newest.newer = added
 		}
 		v.byVoter[voter] = invitationList{added, list.count + 1}
-		v.byPair.Add(pair{voter, p.ID.Member()}, 1)
+		v.byPair.Add(pairOf(voter, p.ID.Member()), 1)
 	}
 }
 
@@ -76,7 +78,7 @@ func (v *invitations) answered(p *Payment, voter domain.TerminalID) {
 	} else {
 		v.byVoter[voter] = list
 	}
-	v.byPair.Add(pair{voter, p.ID.Member()}, -1)
+	v.byPair.Add(pairOf(voter, p.ID.Member()), -1)
 }
 
 func (v *invitations) remove(p *Payment) {

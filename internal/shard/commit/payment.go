@@ -52,6 +52,14 @@ type Payment struct {
 	parties     []domain.TerminalID
 	shards      []domain.ShardID // of each item
 	invitations []invitation     // one for each party but the proposer
+
+	// inline holds the lists above while they are short, as most are. So a payment is one piece of memory, and not five.
+	inline struct {
+		owed        [1]decisionSent
+		parties     [2]domain.TerminalID
+		shards      [4]domain.ShardID
+		invitations [1]invitation
+	}
 }
 
 type decisionSent struct {
@@ -77,8 +85,8 @@ func (p *Payment) Fields(c *codec.Coder) {
 
 func (p *Payment) derive(topology *domain.Topology) *Payment {
 	p.digest = p.Terms.Digest(p.ID)
-	p.parties = p.Terms.Parties()
-	p.shards = make([]domain.ShardID, 0, len(p.Terms.Legs)+len(p.Terms.Fences))
+	p.parties = p.Terms.PartiesIn(p.inline.parties[:])
+	p.shards = p.inline.shards[:0]
 	for _, leg := range p.Terms.Legs {
 		p.shards = append(p.shards, topology.ShardOfAccount(leg.Account))
 	}
