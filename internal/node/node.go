@@ -229,7 +229,10 @@ func (n *Node) work() time.Duration {
 		if n.leader != nil {
 			n.leader.NoteArrival(d.At)
 		}
-		for _, m := range d.Messages {
+		for i, m := range d.Messages {
+			if n.leader != nil {
+				n.leader.Warm(d.Messages, i)
+			}
 			n.receive(d.From, m)
 		}
 		if d.Lost && n.leader != nil {

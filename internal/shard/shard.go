@@ -221,7 +221,10 @@ func (s *Shard) Apply(e *Entry) []Result {
 	}
 	s.arrived = reset(s.arrived)
 	s.answerClosings()
-	for _, c := range e.Calls {
+	for i, c := range e.Calls {
+		if ahead := commit.ToWarm(e.Calls, i); ahead != nil {
+			s.Coordinator.Warm(ahead, s.Participant)
+		}
 		s.results = append(s.results, s.execute(c))
 		s.drainLocal()
 	}

@@ -119,6 +119,7 @@ type Leader struct {
 	known    knowledge
 	tracer   tracer
 	clocks   [5]domain.WallTime // scratch space
+	warming  []call.Call        // likewise
 
 	// Invariant (termination): between calls of the Leader's methods, every ask in
 	// onPayment, onLease or onHolders has its timer in held, so it is answered even if nothing happens.

@@ -74,9 +74,13 @@ func (c *Coordinator) sortOwed() {
 func (c *Coordinator) Owed(to domain.ShardID, after, last uint64) iter.Seq[*Payment] {
 	return func(yield func(*Payment) bool) {
 		queue := c.owed[to]
-		i, _ := slices.BinarySearchFunc(queue, after+1, func(o owed, n uint64) int { return cmp.Compare(o.number, n) })
-		for _, o := range queue[i:] {
-			if o.number > last || !yield(o.payment) {
+		byNumber := func(o owed, n uint64) int { return cmp.Compare(o.number, n) }
+		first, _ := slices.BinarySearchFunc(queue, after+1, byNumber)
+		end, _ := slices.BinarySearchFunc(queue, last+1, byNumber)
+		queue = queue[first:end]
+		for i, o := range queue {
+			c.warmOwed(ToWarm(queue, i))
+			if !yield(o.payment) {
 				return
 			}
 		}

@@ -12,8 +12,9 @@ import (
 // misses the processor's caches less often.
 type index[T identified] struct {
 	// Invariant: it is at most three quarters full, and no free slot lies between an item and its home.
-	slots []indexSlot[T]
-	count int
+	slots  []indexSlot[T]
+	count  int
+	warmed uint32
 }
 
 type identified interface{ id() *domain.PaymentID }
@@ -56,6 +57,27 @@ func (x *index[T]) get(id domain.PaymentID) (item T) {
 		item = x.slots[i].item
 	}
 	return item
+}
+
+// appendLikely appends the items that some ids probably have. It reads all their
+// slots before it depends on any, and reads no item, so its cache misses overlap.
+func (x *index[T]) appendLikely(items []T, hashes []uint32) []T {
+	if x.count == 0 {
+		return items
+	}
+	for _, hash := range hashes {
+		x.warmed += x.slots[x.wrap(int(hash))].hash
+	}
+	for _, hash := range hashes {
+		i := x.wrap(int(hash))
+		for x.slots[i].hash != 0 && x.slots[i].hash != hash {
+			i = x.wrap(i + 1)
+		}
+		if x.slots[i].hash != 0 {
+			items = append(items, x.slots[i].item)
+		}
+	}
+	return items
 }
 
 // add takes an item whose id is not there.

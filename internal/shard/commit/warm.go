@@ -1,16 +1,18 @@
 package commit
 
-// A payment that has lain open for seconds is in none of the processor's caches,
-// and its pieces are scattered. Taken one at a time, it stalls for longer than its
+import "github.com/tollgate-clearing/tollgate/internal/base/call"
+
+// A payment that has waited for a vote is in none of the processor's nearer caches, and nor is
+// a request that another core decoded. Taken one at a time, they stall for longer than their
 // work takes. So a long run of them is read first, and the misses overlap.
 // That changes nothing but a sum, which keeps the compiler from dropping the reads.
 const (
 	warmAtOnce   = 64 // fit in the nearest caches together
-	worthWarming = 32
+	worthWarming = 8
 )
 
-// toWarm returns the piece of a list that is to be warmed before item i is taken, if any.
-func toWarm[T any](list []T, i int) []T {
+// ToWarm returns the piece of a list that is to be warmed before item i is taken, if any.
+func ToWarm[T any](list []T, i int) []T {
 	if i%warmAtOnce != 0 || len(list)-i < worthWarming {
 		return nil
 	}
@@ -20,49 +22,109 @@ func toWarm[T any](list []T, i int) []T {
 // forEach visits payments that were gathered in c.batch.
 func (c *Coordinator) forEach(batch []*Payment, visit func(*Payment)) {
 	for i, p := range batch {
-		c.warm(toWarm(batch, i))
+		if ahead := ToWarm(batch, i); ahead != nil {
+			c.warm(ahead)
+			c.warmSlots(ahead)
+		}
 		visit(p)
 	}
 	clear(batch)
 	c.batch = batch
 }
 
+// warm reads a field in each of a payment's cache lines, and then what those point to.
 func (c *Coordinator) warm(payments []*Payment) {
+	var sum uint64
 	for _, p := range payments {
-		c.warmed += uint64(p.ID.Anchor) + uint64(p.Yes) + uint64(p.asked) + uint64(len(p.Terms.Memo)+len(p.parties)+len(p.invitations))
+		sum += uint64(p.ID.Anchor) + uint64(len(p.Terms.Fences)+len(p.Terms.Memo)) + uint64(p.State) + uint64(p.Yes)
+		sum += uint64(p.asked) + uint64(len(p.parties)+len(p.invitations)) + uint64(p.inline.shards[0])
 	}
 	for _, p := range payments {
-		legs := p.Terms.Legs
-		c.warmed += uint64(p.parties[0]) + uint64(p.shards[0]) + uint64(legs[0].Account+legs[len(legs)-1].Account)
-		if len(p.invitations) > 0 && p.invitations[0].payment != nil {
-			c.warmed++
-		}
-		if len(p.owed) > 0 {
-			c.warmed += p.owed[0].number
+		for _, leg := range p.Terms.Legs {
+			sum += uint64(leg.Account)
 		}
 	}
+	c.warmed += sum
+}
+
+func (c *Coordinator) warmSlots(payments []*Payment) {
+	hashes := make([]uint32, 0, warmAtOnce)
 	for _, p := range payments {
-		if len(p.owed) == 1 && c.open.get(p.ID) != nil { // it is about to be removed
-			c.warmed++
+		hashes = append(hashes, hashOf(p.ID))
+	}
+	c.open.appendLikely(make([]*Payment, 0, warmAtOnce), hashes)
+}
+
+func (c *Coordinator) warmOwed(queue []owed) {
+	if queue == nil {
+		return
+	}
+	payments := make([]*Payment, 0, warmAtOnce)
+	for _, o := range queue {
+		payments = append(payments, o.payment)
+	}
+	c.warm(payments)
+}
+
+// Warm reads the proposals and votes among some calls, and the payments that they name.
+// If a participant is given, it also reads that one's parts of them.
+func (c *Coordinator) Warm(calls []call.Call, participant *Participant) {
+	var sum uint64
+	for _, one := range calls {
+		switch r := one.Request.(type) {
+		case *call.Pay:
+			sum += uint64(r.ID.Time) + uint64(len(r.Terms.Fences)+len(r.Terms.Memo)) + uint64(r.Certain)
+		case *call.Vote:
+			sum += uint64(r.ID.Time) + uint64(r.Amount)
 		}
+	}
+	hashes := make([]uint32, 0, warmAtOnce)
+	for _, one := range calls {
+		switch r := one.Request.(type) {
+		case *call.Pay:
+			hashes = append(hashes, hashOf(r.ID))
+			for _, leg := range r.Terms.Legs {
+				sum += uint64(leg.Signer)
+			}
+		case *call.Vote:
+			hashes = append(hashes, hashOf(r.ID))
+		}
+	}
+	c.warmed += sum
+	c.warm(c.open.appendLikely(make([]*Payment, 0, warmAtOnce), hashes))
+	if participant != nil {
+		participant.warm(hashes)
 	}
 }
 
 // Warm is called before message i is delivered. It reads the parts that those ahead will finish.
 func (s *Participant) Warm(messages []Message, i int) {
-	messages = toWarm(messages, i)
+	messages = ToWarm(messages, i)
 	if messages == nil {
 		return
 	}
-	found := make([]*part, 0, warmAtOnce)
+	hashes := make([]uint32, 0, warmAtOnce)
 	for _, m := range messages {
 		if decision, ok := m.(*Decision); ok {
-			found = append(found, s.parts.get(decision.ID))
+			hashes = append(hashes, hashOf(decision.ID))
 		}
 	}
-	for _, p := range found {
-		if p != nil && len(p.Legs) > 0 && p.next == nil {
-			s.warmed += uint64(p.Legs[0].Account)
+	s.warm(hashes)
+}
+
+func (s *Participant) warm(hashes []uint32) {
+	var sum uint64
+	parts := s.parts.appendLikely(make([]*part, 0, warmAtOnce), hashes)
+	for _, p := range parts {
+		sum += uint64(p.ID.Time) + uint64(len(p.Fences))
+		if p.next != nil {
+			sum++
 		}
 	}
+	for _, p := range parts {
+		if len(p.Legs) > 0 {
+			sum += uint64(p.Legs[0].Account)
+		}
+	}
+	s.warmed += sum
 }
