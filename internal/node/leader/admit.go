@@ -20,7 +20,8 @@ func (l *Leader) enqueueFor(member domain.MemberID, a *ask, class call.Class) {
 	if a.call.Class() == call.Control {
 		class = call.Control
 	}
-	if !l.queue.Add(a, admission.Work{Member: member, Class: class, Cost: l.cost(a.call)}, l.Clock.Now()) {
+	a.cost = int32(l.cost(a.call))
+	if !l.queue.Add(a, admission.Work{Member: member, Class: class, Cost: int(a.cost)}, l.Clock.Now()) {
 		l.shed(a)
 	}
 }

@@ -15,19 +15,19 @@ import (
 
 // An ask is a call from a door, until it is answered.
 type ask struct {
-	timers.Timer // Due is when it must be answered
-	door         domain.ServerID
-	tag          uint64
-	call         call.Call
-	arrived      domain.LeaseTime
-	reached      time.Duration // this server, on the Clock
-	read         bool          // it waits for an entry, but is not in it
-	answered     bool
-	marked       bool // its door is to slow its caller down
-	guest        bool // it waits in another member's turn, so its wait is no reason to mark it
-	deposit      int32
-	claimed      fingerprint       // zero unless it has been claimed as finishing
-	inviter      domain.TerminalID // of a vote that has been claimed
+	timers.Timer  // Due is when it must be answered
+	door          domain.ServerID
+	tag           uint64
+	call          call.Call
+	arrived       domain.LeaseTime
+	reached       time.Duration // this server, on the Clock
+	read          bool          // it waits for an entry, but is not in it
+	answered      bool
+	marked        bool // its door is to slow its caller down
+	guest         bool // it waits in another member's turn, so its wait is no reason to mark it
+	deposit, cost int32
+	claimed       fingerprint       // zero unless it has been claimed as finishing
+	inviter       domain.TerminalID // of a vote that has been claimed
 
 	reinvite *roster // if it is no call, but a batch of invitations to send again
 

@@ -125,7 +125,7 @@ type Leader struct {
 	// onPayment, onLease or onHolders has its timer in held, so it is answered even if nothing happens.
 	held      timers.Queue[*ask]
 	arrivals  uint64
-	onPayment map[*commit.Payment]*ask               // held asks, chained
+	onPayment map[*commit.Payment]*ask               // held asks, chained; a settled payment is never waited for
 	watched   map[domain.PaymentID][]domain.ServerID // open payments, and the doors that wait for their outcomes
 	onLease   map[lease.Key]*ask
 	onHolders map[domain.Resource][]*ask // each has been through the queue, so budgets bound them
@@ -306,7 +306,7 @@ func (l *Leader) take(r *round, a *ask, verdict admission.Verdict) {
 }
 
 func (l *Leader) serve(r *round, a *ask) {
-	l.meter.Add(payer(a), admission.WorkServed, l.cost(a.call))
+	l.meter.Add(payer(a), admission.WorkServed, int(a.cost))
 	if a.read {
 		r.reads = append(r.reads, a)
 	} else if problem := l.checkRoom(a.call.Request); problem != nil {

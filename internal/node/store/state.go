@@ -29,7 +29,8 @@ type State struct {
 	collected atomic.Uint64 // what Collected would return, or for a moment less
 
 	// The last Save's memory serves the next, but is not kept for it: a burst needs many megabytes.
-	spare weak.Pointer[changes]
+	spare     weak.Pointer[changes]
+	lastBytes int // that the last Save gathered
 
 	applied domain.Position
 	saving  chan error // of the last Save, until it is known to be done
@@ -147,12 +148,13 @@ func (s *State) Save(applied domain.Position, gather func(rows.Writer)) {
 	s.settle()
 	gathered := s.spare.Value()
 	if gathered == nil {
-		gathered = new(changes)
+		gathered = &changes{bytes: make([]byte, 0, s.lastBytes+s.lastBytes/4)}
 		s.spare = weak.Make(gathered)
 	}
 	gathered.reset()
 	gather(gathered)
 	gathered.Set(appliedKey, rows.Encode(version.First, &applied))
+	s.lastBytes = len(gathered.bytes)
 	done := make(chan error, 1)
 	s.applied = applied
 	s.saving = done

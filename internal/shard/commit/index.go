@@ -1,8 +1,10 @@
 package commit
 
 import (
+	"encoding/binary"
 	"hash/maphash"
 	"iter"
+	"math/bits"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
@@ -28,11 +30,20 @@ type indexSlot[T any] struct {
 }
 
 // The seed is secret, since terminals choose ids. Nothing depends on the order of slots.
-var indexSeed = maphash.MakeSeed()
+var indexSeed = [...]uint64{secret(), secret(), secret(), secret(), secret(), secret()}
 
-func hashOf(id domain.PaymentID) uint32 {
-	id.Maker = domain.Terminal(id.Member(), 0) // as Unlabelled does, without copying the id twice
-	return uint32(maphash.Comparable(indexSeed, id)) | 1<<31
+func secret() uint64 { return new(maphash.Hash).Sum64() } // each Hash draws its own seed
+
+// hashOf mixes as wyhash does. Package maphash would need a copy of the id without its label.
+func hashOf(id *domain.PaymentID) uint32 {
+	key := mix(binary.LittleEndian.Uint64(id.Key[:8])^indexSeed[0], binary.LittleEndian.Uint64(id.Key[8:])^indexSeed[1])
+	place := mix(uint64(id.Time)^indexSeed[2], uint64(id.Anchor)^indexSeed[3])
+	return uint32(mix(key^place^indexSeed[4], uint64(id.Maker.Member())^indexSeed[5])) | 1<<31
+}
+
+func mix(a, b uint64) uint64 {
+	high, low := bits.Mul64(a, b)
+	return high ^ low
 }
 
 func (x *index[T]) wrap(i int) int { return i & (len(x.slots) - 1) }
@@ -42,7 +53,7 @@ func (x *index[T]) find(id domain.PaymentID) int {
 	if x.count == 0 {
 		return -1
 	}
-	hash := hashOf(id)
+	hash := hashOf(&id)
 	for i := x.wrap(int(hash)); x.slots[i].hash != 0; i = x.wrap(i + 1) {
 		if x.slots[i].hash == hash && x.slots[i].item.id().Same(id) {
 			return i
@@ -92,7 +103,7 @@ func (x *index[T]) add(item T) {
 			}
 		}
 	}
-	x.place(indexSlot[T]{item, hashOf(*item.id())})
+	x.place(indexSlot[T]{item, hashOf(item.id())})
 }
 
 func (x *index[T]) place(slot indexSlot[T]) {

@@ -12,7 +12,7 @@ func TestIDsThatShareAFingerprintAreKeptApart(t *testing.T) {
 	seen := map[uint32]*Record{}
 	for anchor := domain.AccountID(1); first == nil; anchor++ {
 		second = &Record{ID: domain.PaymentID{Anchor: anchor}}
-		key := hashOf(second.ID)
+		key := hashOf(&second.ID)
 		first = seen[key]
 		seen[key] = second
 	}

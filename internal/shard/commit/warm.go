@@ -50,7 +50,7 @@ func (c *Coordinator) warm(payments []*Payment) {
 func (c *Coordinator) warmSlots(payments []*Payment) {
 	hashes := make([]uint32, 0, warmAtOnce)
 	for _, p := range payments {
-		hashes = append(hashes, hashOf(p.ID))
+		hashes = append(hashes, hashOf(&p.ID))
 	}
 	c.open.appendLikely(make([]*Payment, 0, warmAtOnce), hashes)
 }
@@ -82,12 +82,12 @@ func (c *Coordinator) Warm(calls []call.Call, participant *Participant) {
 	for _, one := range calls {
 		switch r := one.Request.(type) {
 		case *call.Pay:
-			hashes = append(hashes, hashOf(r.ID))
+			hashes = append(hashes, hashOf(&r.ID))
 			for _, leg := range r.Terms.Legs {
 				sum += uint64(leg.Signer)
 			}
 		case *call.Vote:
-			hashes = append(hashes, hashOf(r.ID))
+			hashes = append(hashes, hashOf(&r.ID))
 		}
 	}
 	c.warmed += sum
@@ -106,7 +106,7 @@ func (s *Participant) Warm(messages []Message, i int) {
 	hashes := make([]uint32, 0, warmAtOnce)
 	for _, m := range messages {
 		if decision, ok := m.(*Decision); ok {
-			hashes = append(hashes, hashOf(decision.ID))
+			hashes = append(hashes, hashOf(&decision.ID))
 		}
 	}
 	s.warm(hashes)
