@@ -225,20 +225,7 @@ func (n *Node) Guard(f func()) (err error) {
 
 func (n *Node) work() time.Duration {
 	n.resting.Store(false)
-	for _, d := range n.inbox.take() {
-		if n.leader != nil {
-			n.leader.NoteArrival(d.At)
-		}
-		for i, m := range d.Messages {
-			if n.leader != nil {
-				n.leader.Warm(d.Messages, i)
-			}
-			n.receive(d.From, m)
-		}
-		if d.Lost && n.leader != nil {
-			n.leader.Lost(d.From)
-		}
-	}
+	n.receiveAll(n.inbox.take())
 	n.mustApply("the cluster", n.Mesh.Version())
 	for n.leader != nil && n.Replica.CanPropose() {
 		entry := n.leader.Propose()
@@ -265,6 +252,25 @@ func (n *Node) work() time.Duration {
 	n.expireCuts()
 	n.watchForStall()
 	return wait
+}
+
+func (n *Node) receiveAll(deliveries []peer.Delivery) {
+	warmed := 0 // of the messages that come next
+	for k, d := range deliveries {
+		if n.leader != nil {
+			n.leader.NoteArrival(d.At)
+		}
+		for i, m := range d.Messages {
+			if n.leader != nil && warmed <= 0 {
+				warmed = n.leader.Warm(d.Messages[i:], deliveries[k+1:])
+			}
+			warmed--
+			n.receive(d.From, m)
+		}
+		if d.Lost && n.leader != nil {
+			n.leader.Lost(d.From)
+		}
+	}
 }
 
 func (n *Node) receive(from domain.ServerID, message peer.Message) {

@@ -5,19 +5,25 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
-// Warm may be called before message i is received. It changes nothing, but brings
-// what the next few will need into the processor's caches, all at once.
-func (l *Leader) Warm(messages []peer.Message, i int) {
-	messages = commit.ToWarm(messages, i)
-	if messages == nil {
-		return
-	}
-	for _, message := range messages {
-		if m, ok := message.(*peer.Ask); ok {
-			l.warming = append(l.warming, m.Call)
+// Warm brings what the next few messages will need into the processor's caches, and changes nothing.
+// They are the rest of one delivery, and then later ones. It returns how many it has covered.
+func (l *Leader) Warm(next []peer.Message, later []peer.Delivery) (covered int) {
+	gather := func(messages []peer.Message) {
+		for _, message := range messages[:min(len(messages), commit.WarmAtOnce-covered)] {
+			covered++
+			if m, ok := message.(*peer.Ask); ok {
+				l.warming = append(l.warming, m.Call)
+			}
 		}
 	}
-	l.shard.Coordinator.Warm(l.warming, nil)
+	gather(next)
+	for i := 0; i < len(later) && covered < commit.WarmAtOnce; i++ {
+		gather(later[i].Messages)
+	}
+	if calls := commit.ToWarm(l.warming, 0); calls != nil {
+		l.shard.Coordinator.Warm(calls, nil)
+	}
 	clear(l.warming)
 	l.warming = l.warming[:0]
+	return covered
 }

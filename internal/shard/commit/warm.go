@@ -7,16 +7,17 @@ import "github.com/tollgate-clearing/tollgate/internal/base/call"
 // work takes. So a long run of them is read first, and the misses overlap.
 // That changes nothing but a sum, which keeps the compiler from dropping the reads.
 const (
-	warmAtOnce   = 64 // fit in the nearest caches together
+	// WarmAtOnce is how many fit in the nearest caches together.
+	WarmAtOnce   = 64
 	worthWarming = 8
 )
 
 // ToWarm returns the piece of a list that is to be warmed before item i is taken, if any.
 func ToWarm[T any](list []T, i int) []T {
-	if i%warmAtOnce != 0 || len(list)-i < worthWarming {
+	if i%WarmAtOnce != 0 || len(list)-i < worthWarming {
 		return nil
 	}
-	return list[i:min(i+warmAtOnce, len(list))]
+	return list[i:min(i+WarmAtOnce, len(list))]
 }
 
 // forEach visits payments that were gathered in c.batch.
@@ -48,18 +49,18 @@ func (c *Coordinator) warm(payments []*Payment) {
 }
 
 func (c *Coordinator) warmSlots(payments []*Payment) {
-	hashes := make([]uint32, 0, warmAtOnce)
+	hashes := make([]uint32, 0, WarmAtOnce)
 	for _, p := range payments {
 		hashes = append(hashes, hashOf(&p.ID))
 	}
-	c.open.appendLikely(make([]*Payment, 0, warmAtOnce), hashes)
+	c.open.appendLikely(make([]*Payment, 0, WarmAtOnce), hashes)
 }
 
 func (c *Coordinator) warmOwed(queue []owed) {
 	if queue == nil {
 		return
 	}
-	payments := make([]*Payment, 0, warmAtOnce)
+	payments := make([]*Payment, 0, WarmAtOnce)
 	for _, o := range queue {
 		payments = append(payments, o.payment)
 	}
@@ -78,7 +79,7 @@ func (c *Coordinator) Warm(calls []call.Call, participant *Participant) {
 			sum += uint64(r.ID.Time) + uint64(r.Amount)
 		}
 	}
-	hashes := make([]uint32, 0, warmAtOnce)
+	hashes := make([]uint32, 0, WarmAtOnce)
 	for _, one := range calls {
 		switch r := one.Request.(type) {
 		case *call.Pay:
@@ -91,7 +92,7 @@ func (c *Coordinator) Warm(calls []call.Call, participant *Participant) {
 		}
 	}
 	c.warmed += sum
-	c.warm(c.open.appendLikely(make([]*Payment, 0, warmAtOnce), hashes))
+	c.warm(c.open.appendLikely(make([]*Payment, 0, WarmAtOnce), hashes))
 	if participant != nil {
 		participant.warm(hashes)
 	}
@@ -103,7 +104,7 @@ func (s *Participant) Warm(messages []Message, i int) {
 	if messages == nil {
 		return
 	}
-	hashes := make([]uint32, 0, warmAtOnce)
+	hashes := make([]uint32, 0, WarmAtOnce)
 	for _, m := range messages {
 		if decision, ok := m.(*Decision); ok {
 			hashes = append(hashes, hashOf(&decision.ID))
@@ -114,7 +115,7 @@ func (s *Participant) Warm(messages []Message, i int) {
 
 func (s *Participant) warm(hashes []uint32) {
 	var sum uint64
-	parts := s.parts.appendLikely(make([]*part, 0, warmAtOnce), hashes)
+	parts := s.parts.appendLikely(make([]*part, 0, WarmAtOnce), hashes)
 	for _, p := range parts {
 		sum += uint64(p.ID.Time) + uint64(len(p.Fences))
 		if p.next != nil {
