@@ -37,6 +37,26 @@ func TestAnAuthorisationIsCapturedLongAfterItsTimeIsSealed(t *testing.T) {
 	f.payeeHas(28)
 }
 
+func TestASuspendedTillCannotVoidAnAuthorisation(t *testing.T) {
+	ctx, f := t.Context(), startForgetful(t)
+	shop, till := f.voter, localtest.Dial(t, f.cluster, "2.2", client.Config{})
+	terms := client.Transfer(1, 2, 50, "EUR")
+	terms.Legs[0].Signer = f.payer.Self()
+	terms.CaptureWithin = time.Hour
+	terms.VoteTimeout = 5 * time.Minute
+	id := f.propose(till, terms)
+	consent := client.Consent{Debits: []client.Debit{{Account: 1, Currency: "EUR", AtMost: 50}}, CaptureWithin: time.Hour}
+	must(f.payer.Sign(ctx, id, must(f.payer.Explain(ctx, id)).Detail.Digest, consent))
+	f.answers("a wait", "authorised")(shop.Wait(ctx, id))
+
+	must(shop.Confine(ctx, till.Self(), client.Restrictions{Suspended: true}))
+	f.answers("a void", "refused suspended")(till.Cancel(ctx, id))
+	f.answers("a no", "refused suspended")(till.Vote(ctx, id, nil, false))
+	f.answers("a capture of a cent", "refused suspended")(till.CapturePart(ctx, id, 1))
+	f.answers("the shop's capture", "committed")(shop.Capture(ctx, id))
+	f.payeeHas(50)
+}
+
 func TestANegativeTimeToCaptureDoesNotPayAtOnce(t *testing.T) {
 	terms := client.Transfer(1, 2, 10, "EUR")
 	terms.CaptureWithin = -time.Hour

@@ -48,7 +48,7 @@ func (c *Client) changeControls(ctx context.Context, account uint64, change func
 
 // Restrictions say what a terminal may not do. With any of them, it also cannot change delegates, pools or confinements.
 type Restrictions struct {
-	// Suspended leaves it only reading, voting no, cancelling and releasing.
+	// Suspended leaves it only reading, releasing, voting no when invited, and cancelling what it proposed, until that is authorised.
 	Suspended bool `json:"suspended,omitempty"`
 	// ReceiveOnly lets it sign no debit and lease no account.
 	ReceiveOnly bool `json:"receive_only,omitempty"`

@@ -24,6 +24,7 @@ A yes that was given before the confinement stands. Checking again at the commit
 
 - Any terminal of a member may give the last yes to a payment that another left open with `vote_later`. A till that could only receive could then release the debit of one that could pay.
   That vote is now judged as if the till had signed those debits. It is refused and aborts nothing, so that a suspension does not void a merchant's authorisations.
+- A suspended till could still void its shop's authorisations, and its places in a queue still became leases. Now it can end only its own payments that bind nobody, and a grant looks at confinements.
 - On a shard that the change has yet to reach, the till is still free, and could lift its confinement there with a higher version. So no terminal can change its own.
 - A shard takes any version above its own. A thief with a free terminal could name the highest that there is, and nobody could ever confine that member's terminals again.
   Versions have 64 bits, and may not run far ahead of the id clock, which no call can move.

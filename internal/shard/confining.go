@@ -55,7 +55,7 @@ func (s *Shard) checkConfinement(c call.Call) *domain.Problem {
 	switch c.Request.(type) {
 	case *call.Pay, *call.Vote: // the coordinator judges each yes, so a repeat still learns its outcome
 		return nil
-	case *call.Cancel, *call.Release:
+	case *call.Cancel, *call.Release: // and it judges whose payment may be cancelled
 		return nil
 	}
 	if s.Confinements.Suspended(c.Caller) {
@@ -77,7 +77,7 @@ func (s *Shard) checkConfinement(c call.Call) *domain.Problem {
 	default:
 		return domain.Refuse(domain.Confined, "%s is confined, so it cannot change its member's settings: use a terminal that is not", c.Caller)
 	}
-	if leased.Account != 0 && !own.MayUse(leased.Account) {
+	if !s.Confinements.MayLease(c.Caller, leased) {
 		return domain.Refuse(domain.Confined, "%s is confined, and may not use account %d: see tollgate confinement show", c.Caller, leased.Account)
 	}
 	return nil

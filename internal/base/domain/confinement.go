@@ -52,6 +52,12 @@ func (all Confinements) Suspended(terminal TerminalID) bool {
 	return own != nil && own.Suspended || members != nil && members.Suspended
 }
 
+// MayLease reports whether a terminal may hold a lease on a resource, if its member may.
+func (all Confinements) MayLease(terminal TerminalID, r Resource) bool {
+	c := all[terminal]
+	return !all.Suspended(terminal) && (c == nil || r.Account == 0 || c.MayUse(r.Account))
+}
+
 // CheckYes says whether a terminal may agree to some legs for a signer, which is usually itself.
 // If it may not, the account is that of a debit that it may not sign, or 0.
 func (all Confinements) CheckYes(terminal, signer TerminalID, legs []Leg) (Code, AccountID) {

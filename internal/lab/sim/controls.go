@@ -46,6 +46,7 @@ func (l *load) startControls(gap time.Duration) {
 	l.repeat(gap, c.credit)
 	l.repeat(150*time.Millisecond, c.control)
 	l.repeat(5*gap, c.steal)
+	l.repeat(10*gap, c.obstruct)
 	l.repeat(time.Second, c.confine)
 }
 
@@ -107,6 +108,18 @@ func (c *controlLoad) steal() {
 	})
 }
 
+// obstruct has the thief queue for a lock, and void an authorisation that is its own or another terminal's.
+func (c *controlLoad) obstruct() {
+	c.ask(c.till, &call.Acquire{OnResource: on(pick(c.world, c.resources[:2]...)), Ticket: domain.Ticket(c.number()), TTL: 20 * time.Millisecond, WaitLimit: 3 * time.Second}, ignore)
+
+	proposer := pick(c.world, c.till, c.payers[0])
+	pay := c.transfer(proposer, c.accounts[1], c.accounts[2])
+	pay.Terms.CaptureWithin = time.Second
+	c.ask(proposer, pay, func(call.Answer) {
+		c.soon(time.Second, func() { c.ask(c.till, &call.Cancel{ID: pay.ID}, ignore) })
+	})
+}
+
 // confine changes the thief's confinement, on each shard at another time.
 func (c *controlLoad) confine() {
 	to := pick(c.world, domain.Restrictions{}, domain.Restrictions{Suspended: true}, domain.Restrictions{ReceiveOnly: true},
@@ -125,11 +138,12 @@ type controlRules struct {
 	confinement map[domain.ShardID]domain.Confinement
 	// forbidden has each payment that the thief has agreed to, and whether its confinement forbade that.
 	forbidden map[domain.PaymentID]bool
+	judged    map[*grant]bool // of the thief's leases
 }
 
 func newControlRules(o *oracle) controlRules {
 	return controlRules{oracle: o, accounts: map[domain.AccountID]*domain.Account{},
-		confinement: map[domain.ShardID]domain.Confinement{}, forbidden: map[domain.PaymentID]bool{}}
+		confinement: map[domain.ShardID]domain.Confinement{}, forbidden: map[domain.PaymentID]bool{}, judged: map[*grant]bool{}}
 }
 
 func (r *controlRules) applied(t *truth, entry *shard.Entry, results []shard.Result) {
@@ -139,6 +153,7 @@ func (r *controlRules) applied(t *truth, entry *shard.Entry, results []shard.Res
 			r.accounts[id] = now
 		}
 	}
+	before := r.confinement[t.Self]
 	for i, c := range entry.Calls {
 		if set, ok := results[i].Answer.(*domain.Confinement); ok {
 			if set.Version < r.confinement[t.Self].Version {
@@ -146,7 +161,8 @@ func (r *controlRules) applied(t *truth, entry *shard.Entry, results []shard.Res
 			}
 			r.confinement[t.Self] = *set
 		}
-		if p := results[i].Payment; p != nil && c.Caller == thief {
+		_, cancel := c.Request.(*call.Cancel)
+		if p := results[i].Payment; p != nil && c.Caller == thief && !cancel && len(p.Terms.Legs) > 0 {
 			if _, agreed := r.forbidden[p.ID]; !agreed {
 				r.forbidden[p.ID] = oversteps(r.confinement[t.Self].Restrictions, p.Terms.Legs)
 			}
@@ -157,6 +173,44 @@ func (r *controlRules) applied(t *truth, entry *shard.Entry, results []shard.Res
 			r.world.fail("confinement", "%v committed, though %v was not allowed to sign %v", p.ID, thief, p.Terms.Legs)
 		}
 	}
+	if before.Version != r.confinement[t.Self].Version { // either may have been in force
+		before.Restrictions = domain.Restrictions{}
+	}
+	r.checkObstruction(t, before.Restrictions)
+}
+
+// checkObstruction judges what the thief has cancelled, and been granted, in an entry that left its restrictions alone.
+func (r *controlRules) checkObstruction(t *truth, to domain.Restrictions) {
+	for _, p := range t.Coordinator.Decided {
+		reliedOn := p.Terms.Proposer != thief || r.payments.payment(p.ID).authorised
+		if to.Suspended && p.Reason == domain.Cancelled && p.Culprit == thief && reliedOn {
+			r.world.fail("confinement", "%v is suspended, and has cancelled %v", thief, p.ID)
+		}
+	}
+	for _, res := range r.leases.all {
+		for _, g := range res.current {
+			if g.Holder != thief || r.judged[g] {
+				continue
+			}
+			r.judged[g] = true
+			if barsLease(to, res.name) {
+				r.world.fail("confinement", "%v was granted %v, which its confinement forbids", thief, res.name)
+			}
+		}
+	}
+}
+
+func barsLease(to domain.Restrictions, name domain.Resource) bool {
+	unlisted := to.ReceiveOnly || len(to.Accounts) > 0 && !slices.Contains(to.Accounts, name.Account)
+	return to.Suspended || name.Account != 0 && unlisted
+}
+
+// barredDuring reports whether the thief was forbidden a lease at some point of an entry, which these rules have yet to see.
+func (r *controlRules) barredDuring(t *truth, results []shard.Result, name domain.Resource) bool {
+	return barsLease(r.confinement[t.Self].Restrictions, name) || slices.ContainsFunc(results, func(result shard.Result) bool {
+		set, ok := result.Answer.(*domain.Confinement)
+		return ok && barsLease(set.Restrictions, name)
+	})
 }
 
 // oversteps knows that the thief signs the first two legs of its payments.

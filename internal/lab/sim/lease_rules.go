@@ -146,7 +146,7 @@ func (r *leaseRules) applied(t *truth, entry *shard.Entry, results []shard.Resul
 		if r.ofResource(res.name) == t {
 			state := t.Leases.Inspect(res.name)
 			r.checkMaxHold(t, res, state, entry, results)
-			r.checkQueue(t, res, state)
+			r.checkQueue(t, res, state, results)
 			r.checkHolders(t, res, state)
 			r.checkValues(t, res, state)
 			res.settings = state
@@ -220,11 +220,13 @@ func (r *leaseRules) checkToken(caller domain.TerminalID, name domain.Resource, 
 	}
 }
 
-func (r *leaseRules) checkQueue(t *truth, res *resource, state *domain.ResourceState) {
+func (r *leaseRules) checkQueue(t *truth, res *resource, state *domain.ResourceState, results []shard.Result) {
 	var waiting []waiter
 	var lastToken domain.Token
 	for _, w := range res.queue {
 		switch standing, _ := t.Leases.Standing(w.Key, t.Now.Lease); {
+		case standing == nil && len(waiting) == 0 && w.Terminal == thief && r.controls.barredDuring(t, results, res.name):
+			r.world.counts["confined waiters passed over"]++
 		case standing == nil:
 			r.world.fail("fairness", "%+v has lost its place for no reason", w.Key)
 		case standing.Lease == nil:

@@ -197,6 +197,25 @@ func TestOnlyTrueClaimsToBeFinishingNeedNoBudget(t *testing.T) {
 	}
 }
 
+// It would be refused however often it came, so it must not pass for a call that finishes something.
+func TestASuspendedTerminalsCancelIsNotServedBeyondItsBudget(t *testing.T) {
+	r, other := newRig(), domain.Terminal(hostile.Member(), 7)
+	do := func(caller domain.TerminalID, request call.Request) call.Answer {
+		tag := r.ask(call.Call{Caller: caller, Request: request}, 500*time.Millisecond)
+		r.passInSteps(800 * time.Millisecond)
+		return r.answers[tag]
+	}
+	open := shardtest.Transfer(other, 1, 1, 2, 1, honest).Request.(*call.Pay)
+	open.Terms.VoteTimeout = time.Minute
+	do(other, open)
+	do(other, &call.SetConfinement{Terminal: hostile, Restrictions: domain.Restrictions{Suspended: true}})
+	r.Limits.Budget.OtherWork = 1
+	do(hostile, &call.Statement{OnAccount: call.OnAccount{Account: 1}, Limit: domain.MaxPage})
+	if answer := do(hostile, &call.Cancel{ID: open.ID}); !refusedAs(domain.Overloaded)(answer) {
+		t.Errorf("got %+v", answer)
+	}
+}
+
 func TestOnlyPaymentsThatDoNotCommitUseUpABudget(t *testing.T) {
 	for name, from := range map[string]domain.AccountID{"its own": 1, "another's": 2} {
 		r := newRig()

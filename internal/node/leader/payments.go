@@ -36,7 +36,7 @@ func crowded(r *call.Pay) bool { return admission.InvitationsCost(&r.Terms) > 8 
 
 func (l *Leader) receiveCancel(a *ask, r *call.Cancel) {
 	if p := l.shard.Coordinator.FindOpen(r.ID); p != nil {
-		l.enqueue(a, l.claim(a, !p.Final()))
+		l.enqueue(a, l.claim(a, !p.Final() && l.shard.Coordinator.CheckEnding(p, a.call.Caller) == nil))
 	} else {
 		l.enqueueWithDeposit(a, call.Other)
 	}

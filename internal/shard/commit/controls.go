@@ -19,13 +19,26 @@ func (c *Coordinator) agree(p *Payment, terminal domain.TerminalID) {
 	c.advance(p)
 }
 
-// checkStandIn refuses a yes that is given for the proposer, if the voter could not have signed the proposer's debits itself.
+// checkStandIn judges a vote that is cast for the proposer. It refuses a yes if the voter could not have signed the proposer's debits itself.
 // The payment does not abort, since another of the member's terminals may yet say yes, or this one once it is free to.
-func (c *Coordinator) checkStandIn(p *Payment, voter domain.TerminalID) *domain.Problem {
+func (c *Coordinator) checkStandIn(p *Payment, voter domain.TerminalID, yes bool) *domain.Problem {
+	if !yes {
+		return c.CheckEnding(p, voter)
+	}
 	if code, _ := c.Confinements.CheckYes(voter, p.Terms.Proposer, p.Terms.Legs); code != domain.OK {
 		return domain.Refuse(code, "%s is %s, and may not say yes to payment %s: see tollgate confinement show", voter, code, p.ID)
 	}
 	return nil
+}
+
+// CheckEnding refuses a cancel, or a no for the proposer, from a suspended terminal, unless the payment is its own and binds nobody yet.
+// Otherwise: a thief steals the till, and voids its own bill. A member that is suspended as a whole may still let money go.
+func (c *Coordinator) CheckEnding(p *Payment, terminal domain.TerminalID) *domain.Problem {
+	own := c.Confinements[terminal]
+	if own == nil || !own.Suspended || p.Final() || p.State == domain.Pending && p.Terms.Proposer == terminal {
+		return nil
+	}
+	return domain.Refuse(domain.Suspended, "%s is suspended, and may not end payment %s: use another of its member's terminals", terminal, p.ID)
 }
 
 // checkSigner says whether a debit may be held, as far as confinements go. It looks at the signer again,

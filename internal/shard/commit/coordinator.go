@@ -229,8 +229,8 @@ func (c *Coordinator) Weigh(voter domain.TerminalID, v *call.Vote) (p *Payment, 
 		return nil, false, problem
 	}
 	news = same&bit == 0 && (!p.Final() || opposite&bit&^p.sharedSeat() != 0)
-	if news && v.Yes && bit == p.sharedSeat() {
-		if problem := c.checkStandIn(p, voter); problem != nil {
+	if news && bit == p.sharedSeat() {
+		if problem := c.checkStandIn(p, voter, v.Yes); problem != nil {
 			return nil, false, problem
 		}
 	}
@@ -281,6 +281,8 @@ func (c *Coordinator) Cancel(caller domain.TerminalID, id domain.PaymentID) (*Pa
 		p.Decided, p.Settled = c.Now.Wall, c.Now.Wall
 		c.Started++
 		c.save(p)
+	} else if problem := c.CheckEnding(p, caller); problem != nil {
+		return nil, problem
 	} else if !p.Final() {
 		c.abort(p, cancelled)
 	}

@@ -11,7 +11,7 @@ import (
 func Restore(backup rows.Disk, w rows.Writer) {
 	dirty := rows.NewDirtySet(backup)
 	dirty.Version = rows.Reader(backup.Get(countersKey)).Version
-	t := Load(dirty, nil, nil, nil, nil)
+	t := Load(dirty, nil, nil, nil, nil, nil)
 	t.lastToken = t.Generation().LastToken()
 	for c := range t.timers.All() {
 		c.Due = 0

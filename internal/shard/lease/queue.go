@@ -208,7 +208,7 @@ func (t *Table) promote(p *pool) {
 	for p.hasRoom() && len(p.waiters) > 0 {
 		c := p.waiters[0]
 		t.leaveQueue(c)
-		if c.Due > t.now.Lease && t.permit(p, c.terminal) == nil {
+		if c.Due > t.now.Lease && t.permit(p, c.terminal) == nil && t.confined.MayLease(c.terminal, p.resource) {
 			t.grant(c)
 		} else {
 			t.forget(c) // it has given up, or lost the right while it waited

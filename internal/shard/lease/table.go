@@ -52,6 +52,7 @@ type Table struct {
 	limits   *domain.ShardLimits
 	accounts Accounts
 	payments Payments
+	confined domain.Confinements
 
 	// Invariant (exclusion): every token ever granted here is at most lastToken.
 	// It stays within its generation, even if every waiter is granted.
@@ -90,10 +91,10 @@ func (t *Table) Fields(c *codec.Coder) {
 	codec.Uint(c, &t.arrivals)
 }
 
-// Load returns the table that is on disk. It reads the time and the limits
-// through the pointers, which the shard keeps up to date.
-func Load(dirty *rows.DirtySet, now *domain.Stamp, limits *domain.ShardLimits, accounts Accounts, payments Payments) *Table {
-	t := &Table{dirty: dirty, now: now, limits: limits, accounts: accounts, payments: payments,
+// Load returns the table that is on disk. The shard keeps the time, the limits
+// and the confinements up to date.
+func Load(dirty *rows.DirtySet, now *domain.Stamp, limits *domain.ShardLimits, confined domain.Confinements, accounts Accounts, payments Payments) *Table {
+	t := &Table{dirty: dirty, now: now, limits: limits, confined: confined, accounts: accounts, payments: payments,
 		active: map[domain.Resource]*pool{}, claims: map[claimKey]*claim{}, leases: map[domain.Token]*claim{}}
 	dirty.Get(countersKey, t)
 	t.serials = loadSerials(dirty, now)

@@ -752,8 +752,9 @@ func (x *SetConfinementRequest) GetReplaces() uint64 {
 // change delegates, pools or confinements.
 type Restrictions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// It can only read, vote no, cancel and release. If a whole member is
-	// suspended, its accounts take no new debit from a delegate either.
+	// It can only read, release, vote no when invited, and cancel what it proposed,
+	// until that is authorised. If a whole member is suspended, it can still cancel
+	// and void, and its accounts take no new debit from a delegate either.
 	Suspended bool `protobuf:"varint,1,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// It signs no debit and leases no account.
 	ReceiveOnly bool `protobuf:"varint,2,opt,name=receive_only,json=receiveOnly,proto3" json:"receive_only,omitempty"`

@@ -372,8 +372,9 @@ export const SetConfinementRequestSchema: GenMessage<SetConfinementRequest> = /*
  */
 export type Restrictions = Message<"tollgate.v1.Restrictions"> & {
   /**
-   * It can only read, vote no, cancel and release. If a whole member is
-   * suspended, its accounts take no new debit from a delegate either.
+   * It can only read, release, vote no when invited, and cancel what it proposed,
+   * until that is authorised. If a whole member is suspended, it can still cancel
+   * and void, and its accounts take no new debit from a delegate either.
    *
    * @generated from field: bool suspended = 1;
    */
