@@ -313,3 +313,25 @@ func TestABackupWithAShardThatIsTooOldIsRefused(t *testing.T) {
 	_, err := backup.Verify(dir)
 	refuses(t, err, "is at version 1")
 }
+
+func TestAnAuthorisationIsCapturedInPartAfterARestore(t *testing.T) {
+	lost := shardtest.New(t, 2)
+	from, to := lost.Account(0, 1), lost.Account(1, 1)
+	lost.Open(from, shardtest.Euros(1, 100))
+	lost.Open(to, shardtest.Euros(1, 0))
+	authorise := shardtest.Transfer(alice, 1, from, to, 100)
+	pay := authorise.Request.(*call.Pay)
+	pay.Terms.CaptureWithin = domain.MaxCaptureWithin
+	lost.Call(authorise)
+	lost.Flow()
+
+	dir := take(t, lost)
+	c := shardtest.Load(t, restore(t, dir, adopt(t, dir, 1)))
+	c.Call(call.Call{Caller: bob, Request: &call.Vote{ID: pay.ID, Yes: true, Amount: 60}})
+	c.Flow()
+	expect(t, cuttest.Audit(c.Rows()))
+	payer, payee := c.Shard(0).Ledger.Account(from), c.Shard(1).Ledger.Account(to)
+	if payer.Available() != domain.SumOf(40) || payee.Balance != domain.SumOf(60) || payee.Incoming != (domain.Sum{}) {
+		t.Errorf("the payer has %+v, and the payee %+v", payer, payee)
+	}
+}

@@ -317,3 +317,47 @@ func TestChangesOfDelegatesAreSealed(t *testing.T) {
 	c, _ = cuttest.New(disks, 1)
 	expect(t, c.AuditFully(t.Context()), "server 1: segment 1: damaged")
 }
+
+// The authorisation's id is sealed while it is open, so its outcome lands in a later segment, with other legs than its terms have.
+func TestAPartialCaptureIsAuditedAtEveryStage(t *testing.T) {
+	s, payee := newAgedScene(t), domain.Terminal(2, 1)
+	audit := func() {
+		t.Helper()
+		c, _ := s.cut()
+		expect(t, c.Audit(t.Context()))
+		expect(t, c.AuditFully(t.Context()))
+	}
+	fee := s.Account(1, 2)
+	s.Open(fee, shardtest.Euros(3, 0))
+	pay := shardtest.Transfer(payer, 1<<40, s.from, s.to, 100).Request.(*call.Pay)
+	pay.ID.Maker = payee
+	pay.ID.Time = domain.IDTimeAt(0, s.Now.Wall) + 1
+	pay.Terms.CaptureWithin = domain.MaxCaptureWithin
+	pay.Terms.Legs[1].Amount = 97
+	pay.Terms.Legs = append(pay.Terms.Legs, domain.Leg{Account: fee, Amount: 3, Currency: pay.Terms.Legs[0].Currency})
+	s.Call(call.Call{Caller: payee, Request: pay})
+	s.Call(call.Call{Caller: payer, Request: &call.Vote{ID: pay.ID, Digest: pay.Terms.Digest(pay.ID), Yes: true}})
+	s.Flow()
+	s.Call(call.Call{Caller: shardtest.Operator, Request: &call.SetControls{OnAccount: call.OnAccount{Account: fee}, Controls: domain.Controls{Closing: true}}})
+	s.Flow()
+	s.age()
+	audit()
+
+	s.Call(call.Call{Caller: payee, Request: &call.Vote{ID: pay.ID, Yes: true, Amount: 60}})
+	audit() // the decision is on its way to the payee's shard
+	s.Flow()
+	s.age()
+	s.age()
+	audit()
+
+	payOut := shardtest.Transfer(domain.Terminal(3, 1), 1, fee, s.to, 3)
+	payOut.Request.(*call.Pay).ID.Time = domain.IDTimeAt(0, s.Now.Wall)
+	s.Call(payOut)
+	s.Flow()
+	s.age()
+	audit()
+	books := s.Shard(1).Ledger
+	if got, want := books.Account(s.to).Balance, domain.SumOf(7*int64(len(s.paid))+60); got != want || !books.Account(fee).Closed {
+		t.Errorf("the payee has %v, want %v, and the fee's account is %+v, want it closed", got, want, books.Account(fee))
+	}
+}
