@@ -134,12 +134,12 @@ func totalsBefore(times []instant, legs []leg, timeOf func(leg) instant) []total
 // checkOverdraft finds a balance that was below its floor while nobody looked,
 // even with every credit as early and every debit as late as can be.
 func (w *worker) checkOverdraft(a *account) {
-	balance, floor := sumOf(a.opening.OpeningBalance), sumOf(w.setup.lowestFloor(a.id.account, a.opening.Floor))
+	balance := sumOf(a.opening.OpeningBalance)
 	worst := balance
 	for _, l := range a.legs {
 		worst = worst.plus(sumOf(min(l.amount, 0)))
 	}
-	if !worst.less(floor) {
+	if !worst.less(sum{}) { // no floor is above zero
 		return
 	}
 	kindest := func(l leg) instant {
@@ -151,7 +151,10 @@ func (w *worker) checkOverdraft(a *account) {
 	slices.SortFunc(a.legs, func(a, b leg) int { return cmp.Compare(kindest(a), kindest(b)) })
 	for _, l := range a.legs {
 		balance = balance.plus(sumOf(l.amount))
-		if l.amount < 0 && l.by != never && balance.less(floor) {
+		if l.amount > 0 || l.by == never || !balance.less(sum{}) {
+			continue
+		}
+		if floor := sumOf(w.setup.lowestFloor(a.id.account, a.opening.Floor, l.by)); balance.less(floor) {
 			w.report.breach(Floor, a.id, nil, "a debit of %d that had committed by %v left at most %v, and its floor is %v", -l.amount, l.by, balance, floor)
 			return
 		}

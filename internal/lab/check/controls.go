@@ -14,15 +14,20 @@ type change[T any] struct {
 	from, by instant // by is never if its fate is unknown
 }
 
-// throughout returns the setting that certainly held for all of a span of time, or the zero value. A change that
-// succeeded holds until an attempt that names a later version is sent, whatever becomes of that.
-func throughout[T any](changes []change[T], from, until instant) (held T) {
-	var last *change[T]
+// lastBefore returns the latest change that had certainly been made before a time, or nil.
+func lastBefore[T any](changes []change[T], t instant) (last *change[T]) {
 	for i := range changes {
-		if c := &changes[i]; c.by < from && (last == nil || c.replaces > last.replaces) {
+		if c := &changes[i]; c.by < t && (last == nil || c.replaces > last.replaces) {
 			last = c
 		}
 	}
+	return last
+}
+
+// throughout returns the setting that certainly held for all of a span of time, or the zero value. A change that
+// succeeded holds until an attempt that names a later version is sent, whatever becomes of that.
+func throughout[T any](changes []change[T], from, until instant) (held T) {
+	last := lastBefore(changes, from)
 	if last == nil || slices.ContainsFunc(changes, func(c change[T]) bool { return c.replaces > last.replaces && c.from <= until }) {
 		return held
 	}
@@ -44,12 +49,19 @@ func (s *setup) noteControls(e *event) {
 	s.confinements[t] = append(s.confinements[t], change[*pb.Restrictions]{confinement.Restrictions, confinement.Replaces, e.Start, e.doneBy()})
 }
 
-// lowestFloor returns the lowest that an account may ever have had.
-func (s *setup) lowestFloor(account uint64, opened int64) int64 {
-	for _, c := range s.controls[account] {
-		opened = min(opened, c.to.Floor)
+// lowestFloor returns the lowest that an account may have had at a time, given the one that it was opened with.
+func (s *setup) lowestFloor(account uint64, floor int64, at instant) int64 {
+	changes := s.controls[account]
+	last := lastBefore(changes, at)
+	if last != nil {
+		floor = last.to.Floor
 	}
-	return opened
+	for _, c := range changes {
+		if c.from <= at && (last == nil || c.replaces > last.replaces) {
+			floor = min(floor, c.to.Floor)
+		}
+	}
+	return floor
 }
 
 // checkControls checks that a committed payment was not begun and ended under a freeze or a confinement that forbade it.

@@ -46,6 +46,15 @@ func TestControls(t *testing.T) {
 			s.do(operator, control(&pb.SetControlsRequest{Account: 1, Floor: -50}), balance(100, 0))
 			s.do(alice, s.pay(transfer(1, 2, either[int64](s, 150, 151))), committed)
 		}},
+		{"an overdraft is used after it was withdrawn", Floor, func(s *story) {
+			s.do(operator, control(&pb.SetControlsRequest{Account: 1, Floor: -50}), balance(100, 0))
+			s.do(operator, control(&pb.SetControlsRequest{Account: 1, Replaces: 1}), either(s, unknown, balance(100, 0)))
+			s.do(alice, s.pay(transfer(1, 2, 150)), committed)
+		}},
+		{"an overdraft is used before it was allowed", Floor, func(s *story) {
+			s.do(alice, s.pay(transfer(1, 2, either[int64](s, 100, 150))), committed)
+			s.do(operator, control(&pb.SetControlsRequest{Account: 1, Floor: -50}), unknown)
+		}},
 		{"a credit that was on its way lands in a closed account", Closed, func(s *story) {
 			s.Opened(&pb.AccountRun{First: 4, Count: 1, Owner: 2, Currency: "EUR"})
 			answer := s.begin(alice, s.pay(transfer(1, 4, 10)))

@@ -21,12 +21,19 @@ const (
 // The thief is a terminal that the rest of the load does not use.
 var thief = domain.Terminal(1, 9)
 
-// lowestFloor allows for a floor that has been raised since a posting, in the same entry.
-func lowestFloor(a *domain.Account) int64 {
-	if a.ControlsVersion > 0 {
-		return -overdraft
+// lowestFloor returns the lowest that an account had during an entry, which the control rules have yet to see.
+func (r *controlRules) lowestFloor(now *domain.Account, entry *shard.Entry, results []shard.Result) int64 {
+	floor := now.Floor
+	if was := r.accounts[now.ID]; was != nil {
+		floor = min(floor, was.Floor)
 	}
-	return a.Floor
+	for i, c := range entry.Calls {
+		set, ok := c.Request.(*call.SetControls)
+		if _, accepted := results[i].Answer.(*domain.Account); ok && accepted && set.Account == now.ID {
+			floor = min(floor, set.Floor)
+		}
+	}
+	return floor
 }
 
 // A controlLoad is the part of a load that meets controls.

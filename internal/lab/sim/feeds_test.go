@@ -96,7 +96,7 @@ func TestOldPostingsAreFoundWithoutReadingNewerOnes(t *testing.T) {
 	request := &call.Statement{OnAccount: call.OnAccount{Account: s.account(0, 2)}, Cursor: 1500, Until: all[1500].At, Limit: 1}
 	for pages := 1; s.failure == nil; pages++ {
 		page, reads := read(request)
-		if page == nil || reads > 6 || pages == 1 && len(page.Postings) > 0 {
+		if page == nil || reads > 6 || pages == 1 && (len(page.Postings) > 0 || !page.More) {
 			t.Fatalf("page %d is %+v, after %d reads of segments", pages, page, reads)
 		}
 		rules.checkStatement(request, page, all, 0)

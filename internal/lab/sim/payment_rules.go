@@ -216,7 +216,8 @@ func (r *paymentRules) applied(t *truth, entry *shard.Entry, results []shard.Res
 		if posting.Act != 0 {
 			r.opened(posting, t.Ledger.Account(posting.Account))
 		} else {
-			r.posted(posting, t.Ledger.Account(posting.Account))
+			account := t.Ledger.Account(posting.Account)
+			r.posted(posting, account, r.controls.lowestFloor(account, entry, results))
 		}
 	}
 }
@@ -249,7 +250,7 @@ func (r *paymentRules) opened(posting domain.Posting, account *domain.Account) {
 	r.balances[account.ID] = []domain.Sum{posting.Balance}
 }
 
-func (r *paymentRules) posted(posting domain.Posting, account *domain.Account) {
+func (r *paymentRules) posted(posting domain.Posting, account *domain.Account, floor int64) {
 	p, id := r.payment(posting.Payment), posting.Account
 	if r.balances[id] == nil {
 		r.balances[id] = []domain.Sum{{}} // it was opened empty
@@ -264,8 +265,8 @@ func (r *paymentRules) posted(posting domain.Posting, account *domain.Account) {
 		r.world.fail("money", "%v was posted to account %d twice", p.id, id)
 	case !slices.ContainsFunc(p.legs, func(l domain.Leg) bool { return l.Account == id && l.Amount == posting.Amount }):
 		r.world.fail("money", "%+v is none of the legs %v", posting, p.legs)
-	case balance != posting.Balance || balance.Less(domain.SumOf(lowestFloor(account))):
-		r.world.fail("money", "%+v should leave %v, above a floor of %d", posting, balance, lowestFloor(account))
+	case balance != posting.Balance || balance.Less(domain.SumOf(floor)):
+		r.world.fail("money", "%+v should leave %v, above a floor of %d", posting, balance, floor)
 	}
 	p.posted = append(p.posted, id)
 	r.balances[id] = append(r.balances[id], balance)
