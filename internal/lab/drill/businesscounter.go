@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -30,11 +31,14 @@ type counter struct {
 	bank, shop              [2]*client.Client
 	currency                string
 	customer, takings, fees uint64
+
+	bankKey  tls.Certificate // for forging
+	receipts []filedReceipt
 }
 
 var counterStories = []func(*counter){
 	(*counter).sellAndRefund, (*counter).captureAll, (*counter).captureTwice, (*counter).voidOrCapture,
-	(*counter).captureAtTheDeadline, (*counter).freeze, (*counter).confine, (*counter).closeAnAccount,
+	(*counter).captureAtTheDeadline, (*counter).freeze, (*counter).confine, (*counter).closeAnAccount, (*counter).prove,
 }
 
 func (d *day) newCounter(i int, currency string, fees uint64) *counter {
@@ -47,6 +51,9 @@ func (d *day) newCounter(i int, currency string, fees uint64) *counter {
 		c.bank[j] = d.enrol(identity.Gateway(domain.Terminal(bank, number)))
 		c.shop[j] = d.enrol(identity.Gateway(domain.Terminal(shop, number)))
 	}
+	credentials, err := client.LoadCredentials(d.cluster.TerminalDir(domain.Terminal(bank, c.bank[1].Self().Number)))
+	d.must(err)
+	c.bankKey = credentials.Certificates[0]
 	return c
 }
 

@@ -85,16 +85,19 @@ const (
 	freeze            deed = "freezes"
 	confinement       deed = "confinements"
 	closing           deed = "closings"
+	receiptVerified   deed = "receipts_verified"
+	forgeryRefused    deed = "forged_receipts_refused"
 
-	settlement deed = "settlements"
-	rotation   deed = "rotations"
-	lie        deed = "lies"
+	settlement         deed = "settlements"
+	rotation           deed = "rotations"
+	lie                deed = "lies"
+	oldReceiptVerified deed = "receipts_verified_after_rotation"
 )
 
 var (
 	// Each of these is done in every period.
-	counterDeeds  = []deed{sale, refund, authorisation, fullCapture, partialCapture, void, lapse, withdrawalRefused, freeze, confinement, closing}
-	wholeDayDeeds = []deed{settlement, rotation, lie}
+	counterDeeds  = []deed{sale, refund, authorisation, fullCapture, partialCapture, void, lapse, withdrawalRefused, freeze, confinement, closing, receiptVerified, forgeryRefused}
+	wholeDayDeeds = []deed{settlement, rotation, lie, oldReceiptVerified}
 )
 
 // A day is a business day in progress.
@@ -135,7 +138,7 @@ func (d *day) awaitEveryDeed(since map[deed]int) {
 func (d *day) trade(meanwhile func()) {
 	before := d.tally()
 	finished := d.spawn(meanwhile)
-	d.strikeFor(sized(d.run, 7*time.Second, 40*time.Second), sized(d.run, 2, 4))
+	d.strikeFor(sized(d.run, 6*time.Second, 40*time.Second), sized(d.run, 2, 4))
 	finished()
 	d.awaitEveryDeed(before)
 }
@@ -150,7 +153,7 @@ func (d *day) settleWithoutALeader() {
 	d.ready()
 }
 
-// openShops sets n counters to work, until the function that it returns is called.
+// openShops sets n counters to work, until the function that it returns is called. Each then checks its receipts again.
 func (d *day) openShops(n int) (closeShops func()) {
 	currencies := []string{"EUR", "JPY"}
 	fees := map[string]uint64{}
@@ -168,6 +171,7 @@ func (d *day) openShops(n int) (closeShops func()) {
 			counters[i].serve(counterStories[turn%len(counterStories)])
 			d.sleep(rand.N(50 * time.Millisecond))
 		}
+		counters[i].verifyAgain()
 	})
 	return func() { stop.Store(true); stopped() }
 }
