@@ -40,19 +40,19 @@ type Credentials struct {
 // Load reads a credentials folder, and checks that its files belong together
 // and are in date.
 func Load(dir string) (*Credentials, error) {
-	c, err := load(dir)
+	c, err := load(dir, CertificateFile)
 	if err != nil {
 		return nil, fmt.Errorf("read credentials in %s: %w", dir, err)
 	}
 	return c, nil
 }
 
-func load(dir string) (*Credentials, error) {
+func load(dir, certificateFile string) (*Credentials, error) {
 	trust, err := LoadTrust(dir)
 	if err != nil {
 		return nil, err
 	}
-	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, CertificateFile), filepath.Join(dir, KeyFile))
+	pair, err := loadPair(dir, certificateFile)
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +61,19 @@ func load(dir string) (*Credentials, error) {
 		return nil, fmt.Errorf("%s: %w: have this cluster's authority issue a new one", CertificateFile, err)
 	}
 	return &Credentials{Identity: id, Expires: pair.Leaf.NotAfter, trust: trust, issuedFor: lineageOf(pair.Leaf), pair: pair, issuer: issuerOf(pair.Leaf)}, nil
+}
+
+// loadPair reads the key's file only once, even if the certificate is to come from it too.
+func loadPair(dir, certificateFile string) (tls.Certificate, error) {
+	key, err := os.ReadFile(filepath.Join(dir, KeyFile))
+	certificate := key
+	if err == nil && certificateFile != KeyFile {
+		certificate, err = os.ReadFile(filepath.Join(dir, certificateFile))
+	}
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
 }
 
 // Cluster returns the id of the cluster for which the credentials were issued.
@@ -85,6 +98,9 @@ func (c *Credentials) Save(dir string) error {
 }
 
 func (c *Credentials) saveKey(path string) error {
+	if c.pair.PrivateKey != nil && c.Role == RoleServer {
+		return writeKey(path, c.pair.PrivateKey, c.pair.Certificate...) // see Keep
+	}
 	if c.pair.PrivateKey != nil {
 		return writeKey(path, c.pair.PrivateKey)
 	}
@@ -165,10 +181,11 @@ func readOrMakeKey(path string) (*ecdsa.PrivateKey, error) {
 	return key, writeKey(path, key)
 }
 
-func writeKey(path string, key any) error {
+func writeKey(path string, key any, certificates ...[]byte) error {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return atomicfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
+	text := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
+	return atomicfile.Write(path, append(text, EncodeCertificates(certificates...)...), 0o600)
 }

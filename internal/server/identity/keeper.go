@@ -27,16 +27,23 @@ type Keeper struct {
 }
 
 // Keep reads a server's credentials from its bundle.
+//
+// A renewal replaces the key and the certificate one after the other, and may be interrupted. So a server's key
+// file has a copy of its certificate, and that stands in while the two files do not belong together.
 func Keep(dir string) (*Keeper, error) {
 	files := readFiles(dir)
-	c, err := Load(dir)
-	if err != nil {
-		return nil, err
+	c, refused := Load(dir)
+	if refused != nil {
+		var err error
+		c, err = load(dir, KeyFile)
+		if err != nil {
+			return nil, refused
+		}
 	}
 	if c.Role != RoleServer {
 		return nil, fmt.Errorf("%s holds the credentials of %s: name a server's bundle from `tollgate init`", dir, c.Identity)
 	}
-	return &Keeper{dir: dir, current: c, files: files}, nil
+	return &Keeper{dir: dir, current: c, files: files, refused: refused}, nil
 }
 
 // Keeper returns a keeper that always holds these credentials.
