@@ -29,7 +29,7 @@ The simulation missed this because its voters answered at once, so that even a s
 
 **That did not close the gap.** On a slower machine, in turns, the shard committed 47,000 to 50,800 against the old design's 66,000 to 72,500. Its replica's thread is now busy 87% of the time,
 and in one profile spent 19 µs on a commit where the old one spent 13. No one thing explains that: tracing is about 1 µs, and the rest is spread over admission, postings and applying.
-Marking after 300 ms, no bound on calls in transit, and gentler windows each changed nothing that we could tell from noise. Eight full entries in flight gave 4 to 15% more, but every member would wait behind them.
+Marking after 300 ms, no bound on calls in transit, and gentler windows each changed nothing that we could tell from noise. Eight full entries in flight gave 4 to 15% more, but every member would wait behind them. [Later work](hot-leader.md) made a payment cheaper.
 
 ## Storms still miss their targets
 
