@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -170,9 +171,15 @@ func (d *day) readAs(member domain.MemberID) (feed []entry, shown []client.Settl
 	ctx, cancel := context.WithTimeout(d.ctx, patience)
 	defer cancel()
 	c := d.connect(identity.Gateway(domain.Terminal(member, accountant)))
-	for page := (client.Page{More: true}); page.More; {
+	began, pages, slowest := time.Now(), 0, time.Duration(0)
+	defer func() { // also if it fails, to tell a feed that stalled from one that is long
+		d.say("member %d: %d postings in %d pages, of which the slowest took %.0f ms; %.1f s in all", member, len(feed), pages, ms(slowest), time.Since(began).Seconds())
+	}()
+	for page := (client.Page{More: true}); page.More; pages++ {
 		var err error
+		asked := time.Now()
 		page, err = c.Feed(ctx, page.Cursor, 0)
+		slowest = max(slowest, time.Since(asked))
 		d.must(err)
 		for _, posting := range page.Postings {
 			if posting.Payment != (client.PaymentID{}) {
