@@ -102,7 +102,6 @@ type Replica struct {
 type other struct {
 	heardAt time.Duration
 	wall    domain.WallTime // its clock at heardAt, or zero
-	delay   time.Duration   // see fitness
 	willing bool
 	// probed is set when it has answered a heartbeat, after which even an empty append matters.
 	probed bool
