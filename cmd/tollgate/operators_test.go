@@ -28,7 +28,7 @@ $ tollgate account delegates 7 2 >/dev/null
 $ for member in 3 4 5; do tollgate account delegates 7 $member --as 1.1 >/dev/null; done
 $ tollgate revoke 2.1 >/dev/null
 $ tollgate drain 2 >/dev/null; tollgate drain 2 --undo >/dev/null
-$ tollgate hand-over $(tollgate status | awk '$3 == 1 && $4 == "leader" { print $1 }') >/dev/null
+$ eventually 'tollgate hand-over 4 || tollgate hand-over 5 || tollgate hand-over 6'
 $ tollgate acts --member-changes 2 2>note
 WHEN  WHO WHAT DETAILS
 20... 0.1 open_accounts runs=[{first=7 count=1 owner=1 currency=EUR opening=1000000000000000 delegates=[]}]
@@ -101,10 +101,15 @@ func TestALateCallToAServerIsRefused(t *testing.T) {
 	}
 
 	// The leader is changed through another server's door, so only the term tells the third that it is late.
-	handOver := &pb.HandOverRequest{StateVersion: stateOf(t, c, third, led).StateVersion}
-	noError(t, serverLine(t, c, leader, 3).HandOver(ctx, uint32(third)))
-	stateOf(t, c, third, func(s *pb.ServerState) bool { return s.Role == "leader" })
-	_, err = c.Operate(third).HandOver(ctx, handOver)
+	before := stateOf(t, c, third, led)
+	line := serverLine(t, c, domain.ServerID(before.Leader), 3)
+	localtest.Eventually(t, func(ctx context.Context) error { // since on a busy machine no replica may be fit to take over
+		if stateOf(t, c, third, led).Term > before.Term {
+			return nil
+		}
+		return errors.Join(errors.New("the term has not changed"), line.HandOver(ctx, 0))
+	})
+	_, err = c.Operate(third).HandOver(ctx, &pb.HandOverRequest{StateVersion: before.StateVersion})
 	wantConflict("a hand-over in a later term", err)
 
 	c.Kill(leader)

@@ -71,20 +71,36 @@ function isStopped(pid: number): boolean {
   return readdirSync(`/proc/${pid}/task`).every((thread) => readFileSync(`/proc/${pid}/task/${thread}/stat`, "utf8").includes(") T "));
 }
 
-const standbysAt = (address: string) => metricAt(address, "standbys");
-
-async function metricAt(address: string, name: string): Promise<number> {
+async function describe(address: string): Promise<{ term: string; leader: number; metrics: Record<string, string> }> {
   const options = { ...loadCredentials(join(cluster.dir, "operator")), method: "POST", servername: "tollgate", agent: false };
   const [response] = await once(request(`https://${address}/tollgate.v1.Operator/Describe`, options).end("{}"), "response");
-  return Number(((await json(response)) as { metrics: Record<string, string> }).metrics[name]);
+  return json(response) as ReturnType<typeof describe>;
 }
 
-/** Waits until the cluster has one standby, and returns the number of its server. */
-async function awaitStandby(t: TestContext): Promise<number> {
+const metricAt = async (address: string, name: string) => Number((await describe(address)).metrics[name]);
+
+/** Waits until the cluster has one standby, apart from this client's own server, and returns the number of its server. */
+async function awaitStandby(t: TestContext, client: Client): Promise<number> {
   for (;;) {
-    const counts = await Promise.all(cluster.servers.map(standbysAt));
-    if (counts.reduce((a, b) => a + b) === 1) return counts.indexOf(1) + 1;
+    const counts = await Promise.all(cluster.servers.map((address) => metricAt(address, "standbys")));
+    const standby = counts.indexOf(1) + 1;
+    if (counts.reduce((a, b) => a + b) === 1 && standby !== client.server) return standby;
     await sleep(100, undefined, { signal: t.signal });
+  }
+}
+
+/**
+ * Returns the requests that are sent during an action. A client rightly repeats a request after an election, or when
+ * it moves to another server, and a busy machine causes both. So the action is done again until it has met neither.
+ */
+async function requestsInCalm(t: TestContext, client: Client, action: () => Promise<void>) {
+  const leaders = async () => (await Promise.all(cluster.servers.map(describe))).map(({ term, leader }) => [term, leader]).join();
+  const sent = watchRequests(t);
+  for (;;) {
+    const [before, server, earlier] = [await leaders(), client.server, sent().length];
+    await action();
+    const requests = sent().slice(earlier);
+    if (client.server === server && (await leaders()) === before) return requests;
   }
 }
 
@@ -151,7 +167,7 @@ test("a client's second connection resumes its first one's session", async (t) =
   // Servers that have only just started may not have each other's keys yet.
   while ((await resumed()) === before) {
     const client = await connect(t, "1.1", { vote: () => true });
-    await awaitStandby(t);
+    await awaitStandby(t, client);
     client.close();
   }
 });
@@ -407,18 +423,18 @@ test("calls beyond the door's window are held back, and those that finish work a
 test("a payment that waits for a slow voter is not asked about again", async (t) => {
   const shop = await connect(t, "2.1");
   const terms = { ...charge(5n), voteTimeoutMs: 3500 };
-  const sent = watchRequests(t);
-  assert.equal((await shop.pay(shop.newId(terms), terms)).reason, Code.TIMED_OUT);
-  assert.deepEqual(sent().map((body) => body.case), ["pay"]);
+  const sent = await requestsInCalm(t, shop, async () => assert.equal((await shop.pay(shop.newId(terms), terms)).reason, Code.TIMED_OUT));
+  assert.deepEqual(sent.map((body) => body.case), ["pay"]);
 });
 
 test("a withdrawal carries the serial of the acquisition that it withdraws", async (t) => {
   const [holder, waiter] = [await connect(t, "1.1"), await connect(t, "1.2")];
   await holder.acquire({ name: "withdrawn" });
-  const sent = watchRequests(t);
-  const patience = new AbortController();
-  await assert.rejects(waiter.acquire({ name: "withdrawn" }, { signal: patience.signal, queued: () => patience.abort() }), { code: Code.BUSY });
-  const serials = (kind: string) => sent().flatMap((body) => (body.case === kind ? [(body.value as { serial: bigint }).serial] : []));
+  const sent = await requestsInCalm(t, waiter, async () => {
+    const patience = new AbortController();
+    await assert.rejects(waiter.acquire({ name: "withdrawn" }, { signal: patience.signal, queued: () => patience.abort() }), { code: Code.BUSY });
+  });
+  const serials = (kind: string) => sent.flatMap((body) => (body.case === kind ? [(body.value as { serial: bigint }).serial] : []));
   assert.deepEqual(serials("release"), serials("acquire").slice(-1));
 });
 
@@ -429,15 +445,16 @@ test("a waiter that loses its place is told", { timeout: 30_000 }, async (t) => 
   await assert.rejects(waiter.acquire({ name: "dropped" }, { queued: freeze }), { code: Code.NOT_WAITING, unknown: false });
 });
 
-test("an error shows the server's hint", async (t) => {
+test("an error shows the server's hint", { timeout: 120_000 }, async (t) => {
   const client = await connect(t, "2.2");
   const terms = transfer(2n, 1n, 2n ** 50n, "EUR");
-  // Each aborts, and so uses up some of the terminal's budget for what is kept.
+  const budget = (...args: string[]) => promisify(execFile)(cluster.binary, ["budget", ...args, "--cluster", cluster.dir]);
+  await budget("set", "2", "--terminal-kept-bytes", "1");
+  t.after(() => budget("clear", "2"));
+  // Each aborts, and so uses up some of that budget, far faster than it comes back on the slowest machine.
   let hinted;
-  for (let round = 0; !hinted && round < 20; round++) { // a busy machine may not use it all up in one
-    const calls = Array.from({ length: 1000 }, () => client.pay(client.newId(terms), terms, AbortSignal.timeout(2000)));
-    const errors = (await Promise.allSettled(calls)).flatMap((call) => (call.status === "rejected" ? [call.reason] : []));
-    hinted = errors.find((error) => error.code === Code.QUOTA);
+  while (hinted?.code !== Code.QUOTA && !t.signal.aborted) {
+    hinted = await client.pay(client.newId(terms), terms, AbortSignal.timeout(2000)).catch((error) => error);
   }
   assert.match(hinted.message, new RegExp(`retry after ${hinted.retryAfterMs} ms`));
 });
@@ -499,8 +516,11 @@ test("a frozen server is left for one that the client was never given", async (t
 
 test("an idle voter whose server is frozen is invited at its standby, and gets another", { timeout: 30_000 }, async (t) => {
   const voter = await connect(t, "1.2", { vote: () => true, consent: () => upTo(1n) });
-  const standby = await awaitStandby(t);
-  const shop = await connect(t, "2.1", { servers: [cluster.servers[standby - 1]] });
+  let standby, shop;
+  do {
+    standby = await awaitStandby(t, voter);
+    shop = await connect(t, "2.1", { servers: [cluster.servers[standby - 1]] });
+  } while (voter.server === standby); // on a busy machine, the voter's two streams may have changed places meanwhile
   t.mock.method(Math, "random", () => 0); // the shortest pause before the next standby
   const thaw = await freezeServerOf(t, voter);
 
@@ -510,7 +530,7 @@ test("an idle voter whose server is frozen is invited at its standby, and gets a
   assert.equal(voter.server, standby);
 
   thaw();
-  assert.notEqual(await awaitStandby(t), standby);
+  await awaitStandby(t, voter);
 });
 
 test("a server that ca.pem lists as revoked is not used", async (t) => {
