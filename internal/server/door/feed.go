@@ -40,7 +40,7 @@ func (d *Door) askForParts(c *caller, f *wire.Feed, unread []domain.ShardID) ([]
 	var marked atomic.Bool
 	replies := make([]<-chan call.Answer, len(f.Cursors))
 	for _, shard := range unread {
-		replies[shard] = d.askNoting(c, f.Part(shard, len(unread)), &marked)
+		replies[shard] = d.askNoting(c, f.Part(shard, unread), &marked)
 	}
 	answers := make([]call.Answer, len(replies))
 	for shard, reply := range replies {

@@ -11,6 +11,7 @@ import (
 )
 
 // A cursor is a list of numbers: one of these kinds, the shard that comes first, and each shard's place.
+// A place is doubled, and one is added if the shard is behind.
 const (
 	feedCursor   = 1
 	periodCursor = 2 // which goes on with the period, and each shard's end
@@ -22,6 +23,8 @@ type Feed struct {
 	Wait    bool
 	first   int      // the shard whose postings come first; it rotates, so that none starves
 	Cursors []uint64 // by shard
+	// behind says, by shard, whether it had more than the last page could take.
+	behind []bool
 	// Unless it is zero, only this period's postings are given, and each shard is read only as far as its end.
 	period domain.Period
 	ends   []uint64
@@ -34,7 +37,7 @@ type feedPage struct {
 }
 
 func feedIn(in *pb.FeedRequest, shards int) (call.Request, *domain.Problem) {
-	f := &Feed{Feed: call.Feed{Limit: int(min(in.Limit, domain.MaxPage))}, Wait: in.Wait, Cursors: make([]uint64, shards)}
+	f := &Feed{Feed: call.Feed{Limit: int(min(in.Limit, domain.MaxPage))}, Wait: in.Wait, Cursors: make([]uint64, shards), behind: make([]bool, shards)}
 	if f.Limit == 0 {
 		f.Limit = domain.MaxPage
 	}
@@ -57,7 +60,10 @@ func feedIn(in *pb.FeedRequest, shards int) (call.Request, *domain.Problem) {
 		return nil, badCursor()
 	}
 	f.first = int(numbers[1])
-	f.Cursors = numbers[2 : shards+2]
+	for shard, number := range numbers[2 : shards+2] {
+		f.Cursors[shard] = number / 2
+		f.behind[shard] = number%2 == 1
+	}
 	if ofPeriod {
 		f.period = domain.Period(numbers[shards+2])
 		f.ends = numbers[shards+3:]
@@ -71,7 +77,14 @@ func badCursor() *domain.Problem {
 }
 
 func (f *Feed) cursor() string {
-	numbers := append([]uint64{feedCursor, uint64(f.first)}, f.Cursors...)
+	numbers := []uint64{feedCursor, uint64(f.first)}
+	for shard, place := range f.Cursors {
+		number := 2 * place
+		if f.behind[shard] {
+			number++
+		}
+		numbers = append(numbers, number)
+	}
 	if f.period != 0 {
 		numbers[0] = periodCursor
 		numbers = slices.Concat(numbers, []uint64{uint64(f.period)}, f.ends)
@@ -86,9 +99,22 @@ func (f *Feed) cursor() string {
 // Ended reports whether a shard has no more of the period that is being read.
 func (f *Feed) Ended(shard int) bool { return f.period != 0 && f.Cursors[shard] >= f.ends[shard] }
 
-// Part returns what to ask of one shard, when so many are asked.
-func (f *Feed) Part(shard domain.ShardID, asked int) call.Request {
-	return &call.Feed{OnShard: call.OnShard{To: shard}, Cursor: f.Cursors[shard], Limit: max(f.Limit/asked, 1)}
+// Part returns what to ask of one shard, of those that are asked. If any are behind, they share the page, and each of the others
+// is asked for one posting. Otherwise a member with one busy account would get only one shard's share of every page.
+func (f *Feed) Part(shard domain.ShardID, asked []domain.ShardID) call.Request {
+	behind := 0
+	for _, other := range asked {
+		if f.behind[other] {
+			behind++
+		}
+	}
+	limit := 1
+	if behind == 0 {
+		limit = f.Limit / len(asked)
+	} else if f.behind[shard] {
+		limit = (f.Limit - (len(asked) - behind)) / behind
+	}
+	return &call.Feed{OnShard: call.OnShard{To: shard}, Cursor: f.Cursors[shard], Limit: max(limit, 1)}
 }
 
 // Unmoved returns the answer of a shard that has nothing to read.
@@ -108,6 +134,7 @@ func (f *Feed) Merge(answers []call.Answer) (_ call.Answer, moved bool) {
 	for i := range shards {
 		shard := (f.first + i) % shards
 		part, ok := answers[shard].(*domain.Postings)
+		f.behind[shard] = ok && part.More // one that does not answer must not keep its share from the others
 		if !ok || len(page.Postings)+len(part.Postings) > f.Limit {
 			page.More = true
 			continue

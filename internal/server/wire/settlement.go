@@ -16,7 +16,7 @@ type settlementPage struct {
 // MergeSettlements adds up the shards' shares of a page. None of the answers may be a problem.
 func MergeSettlements(period domain.Period, answers []call.Answer) call.Answer {
 	shares := each(answers, func(a call.Answer) *domain.Settlement { return a.(*domain.Settlement) })
-	all, feed := *shares[0], Feed{period: period}
+	all, feed := *shares[0], Feed{period: period, behind: make([]bool, len(shares))}
 	all.Positions = nil
 	for _, share := range shares {
 		all.Open = max(all.Open, share.Open)
