@@ -27,6 +27,7 @@ The first row always ran first, and was idle for a while in four of its runs, so
 ## The choice
 
 The first three stay. `Apply` does what it did, and the recorded logs replay to the same hashes. In `BenchmarkPayment` a payment makes 17 allocations, not 21. An open payment takes 16 bytes more.
+They have not been timed against the design before admission, so we do not claim that the gap is closed.
 
 **There is no `default.pgo`.** Its gain could not be told from noise. And Go compiles every dependency again for a program that has a profile, and again for its tests:
 from an empty cache, building the tests and their server took 685 s of processor time, and a profile added 883.
@@ -36,6 +37,6 @@ from an empty cache, building the tests and their server took 685 s of processor
 - **We thought that the leader also idled**, behind its windows, its marks or its four entries in flight. In an overload it does not: it slept for under 1% of the time in most runs, and waited for its disk for 5%.
   So overlapping replication with applying gained nothing.
 - We expected admission's maps and meter to be dear. They are about 3% of the profile. The dear maps were those whose keys held a whole id, or had padding.
-- Reading ahead within one packet missed most calls, since a door's packet has only a few. It now spans packets.
+- Reading ahead within one packet missed most calls, since a door's packet has only a few. It now spans packets, which was not timed.
 
 What is left is flat: no function has over 6% of the profile. Allocation is a tenth in all, and tracing 7%. A large gain now needs a second core for a shard, to encode answers and checkpoints.
