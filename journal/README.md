@@ -38,7 +38,8 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Reading at a poll interval](poll-interval.md) | One goroutine reads every connection | A goroutine for each; rationed threads |
 | [The worst ten seconds](stalls.md) | Silent paths and CPU steal, found by watching each machine | Three wrong guesses about the servers |
 | [Which payer anchors](anchors.md) | The one who signs later | The first |
-| [Leaders short of CPU](cpu-steal.md) | Handing over by the host's steal time; serving before terminals are filed | Measuring lateness; moving terminals; hedging packets |
+| [A second path](second-paths.md) | Acknowledged packets, copied through a relay when late; clients that swap their two streams | Shorter timeouts; more pings; a second copy of each call |
+| [Which replica should lead](fitness.md) | The median round trip and a sync, with a memory | Steal time and slow syncs; judging one's mates |
 | [From 4 shards to 64](scale.md) | What limits a large cluster | A grid of leaders |
 | [Storage](storage.md) | Segment files for the log; accounts in pages | Pebble for the log; a row for each account |
 | [Segments and the archive](segments.md) | Sorted tables, with Parquet as an export; minio-go | Parquet as the format; gocloud.dev |
@@ -72,7 +73,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | | Chosen | Over |
 |---|---|---|
 | [One client](client.md) | One state machine with four rules, and a window that the server sets | Three copies; a throttle in the client; polling; heartbeats |
-| [Standby connections](standby.md) | An idle second connection, whose server says when to move | Keepalives; pings; listening twice |
+| [Standby connections](standby.md) | An idle second connection, which changes places with the first | Keepalives; pings; listening twice |
 | [A voter that has moved](returning-sites.md) | Inviting it at every door that reports it | Only the newest door |
 | [An idle client that no standby can warn](idle-clients.md) | Keepalives 10 s apart, and probes at random times | Keepalives 30 s apart; a new standby at once |
 | [After a blackout](blackout.md) | Cheaper handshakes, a faster start, and short attempts to connect | Shorter pauses; opening the door before the shard is loaded |

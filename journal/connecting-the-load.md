@@ -37,7 +37,7 @@ The failures that we traced in the last row had been open at the kill, and reach
 
 A load process with over 1,000 terminals lets 128 dial at once, with the leak. Smaller processes have no limit. **The firmer limit was undone** (`692184c`), because two reviewers found that it made
 the load gentle just when the servers were busy, and because it had been added after a failure. To make up for the limit that remains, `blackout` adds 62,500 callers, 15,000 at a time, who replay the
-first message of a handshake and hang up. Those exposed [a stall in new leaders](cpu-steal.md#a-handover-cost-too-much).
+first message of a handshake and hang up. Those exposed [a stall in new leaders](fitness.md#a-handover-cost-too-much).
 
 ## What we got wrong
 

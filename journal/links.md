@@ -19,7 +19,7 @@ payments in doubt. A numbered stream in each shard's replicated state needs neit
 - *Loss is reported.* Packets are numbered, and a gap makes a door send its presence and its unanswered calls again. We had planned versioned presence
   and timed resending of invitations; both went away, and an invitation is never sent twice without a reason.
 - *Nothing is delivered twice.* "Refused" would be a lie if a second copy of a call could succeed.
-- *A way round.* If a path is silent for 700 ms, a replica of either shard relays. Relays take turns, since nobody knows which of them reaches the far side.
+- *A way round.* If a path is [late](second-paths.md), a replica of either shard relays. Relays take turns, since nobody knows which of them reaches the far side.
 - *Who leads* is one field in every packet's header. There is no "not the leader" reply: a door that resends has doubt anyway.
 
 Servers speak framed TLS with a hand-listed binary codec, not gRPC and protobuf. Each type names its fields once for both directions, and the state machine uses the

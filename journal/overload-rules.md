@@ -13,7 +13,7 @@ A rule should stay only if a test fails without it. We took ten out, one at a ti
 | A handshake's caller is checked for having left | Not timed alone. It is for mass reconnection. | Test written |
 | New streams start narrow | A storm committed 16,300 a second twice, not 20,900 and 21,200 | Had a test |
 | An isolated door sends terminals away | A voter that only listens is never told | Had a test |
-| A leader with CPU steal hands over | Not timed | Had a test |
+| A leader with CPU steal hands over ([since replaced](fitness.md)) | Not timed | Had a test |
 
 ## A window that shut
 

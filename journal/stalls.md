@@ -16,7 +16,7 @@ In 4 minutes no server, and no machine, paused for 100 ms. A sync took 0.4 ms at
 
 The code as it then stood ran for 10 minutes on hosts that were busy throughout. There was no stall, and its worst 10 s was 124 ms, but its p99 was over 50 ms in every second.
 
-Later, [leadership was moved off machines with CPU steal](cpu-steal.md). Terminals are not, and late packets are not sent twice: that entry says why.
+Now [what is late goes a second way](second-paths.md), and [leadership and terminals leave a server that keeps others waiting](fitness.md).
 
 **A trap.** Two runs reported 32 and 168 violations, such as votes sent after the commit that counted them, and leases that overlapped by a few milliseconds. The load machines' clocks had drifted 62 ms apart, and the check allows 50 unless told otherwise.
 Their histories were not kept, so we could not check them again. With the clocks held together the same code had none, even at `--clock-error 10ms`. `bench` now measures the clocks itself.

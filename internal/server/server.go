@@ -221,9 +221,6 @@ func (s *server) tickDoor(ctx context.Context) {
 		for _, silent := range detector.Silent() {
 			s.door.TakeOver(silent)
 		}
-		for _, worse := range s.node.Mesh.WorseDoors() {
-			s.door.TakeOver(worse)
-		}
 		// A voter that only listens would never learn that this server is cut off.
 		// It is told once, so that it may come back if the others are no better.
 		isolated := s.node.Router.Isolated()

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -79,7 +78,7 @@ func TestALeaderTellsEveryoneOfADarkReplicaUnlessTheFaultMayBeItsOwn(t *testing.
 	}
 }
 
-func TestOnlyADoorThatKeepsLosingPacketsIsWorse(t *testing.T) {
+func TestOnlyAServerThatKeepsLosingPacketsIsUnfit(t *testing.T) {
 	n := newNetwork(t)
 	for round := range 20 {
 		for from, mesh := range n.meshes {
@@ -92,9 +91,10 @@ func TestOnlyADoorThatKeepsLosingPacketsIsWorse(t *testing.T) {
 		n.isolate(round%2 == 0, 1)
 		n.run(200 * time.Millisecond)
 	}
-	for id, want := range map[domain.ServerID]string{1: "[]", 2: "[1]", 4: "[1]"} {
-		if got := fmt.Sprint(n.meshes[id].WorseDoors()); got != want {
-			t.Errorf("server %d finds %s worse, want %s", id, got, want)
+	view := n.meshes[3]
+	for id := range n.meshes {
+		if unfit := view.Fitness(3).Fitter(view.Fitness(id)); unfit != (id == 1) {
+			t.Errorf("server %d has fitness %+v, and server 3 has %+v", id, view.Fitness(id), view.Fitness(3))
 		}
 	}
 }

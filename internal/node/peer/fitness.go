@@ -14,14 +14,13 @@ const (
 	riseIn, fallIn = 5 * time.Second, 30 * time.Second
 	// untried is where the memory of a round trip starts. A server that has just started was lately down.
 	untried = 10 * time.Millisecond
-	// One time is much less than another if twice it, and this margin, is less.
-	margin = 5 * time.Millisecond
+	margin  = 5 * time.Millisecond
 	// fitnessUnit is the precision of the times in a header.
 	fitnessUnit = 100 * time.Microsecond
 )
 
 // Fitness is how long a server has lately kept others waiting. Each of its packets says. Leadership
-// goes to the replica with the least of both times together, and terminals leave a door with a long round trip.
+// goes to the replica with the least of both times together.
 type Fitness struct {
 	// RoundTrip is the median, over the servers that it works with, of the time until they acknowledge its packets. One of
 	// them that is in trouble does not raise it. It rises when this server goes dark, loses packets or is short of processor time.
@@ -32,11 +31,8 @@ type Fitness struct {
 // Delay is what the server would add to each entry of its shard's log, if it led.
 func (f Fitness) Delay() time.Duration { return f.RoundTrip + f.Sync }
 
-// Fitter reports whether f would make a much better leader than other.
-func (f Fitness) Fitter(other Fitness) bool { return muchLess(f.Delay(), other.Delay()) }
-
-// muchLess is wide enough that nothing moves to and fro between servers that are about alike.
-func muchLess(a, b time.Duration) bool { return 2*a+margin < b }
+// Fitter reports whether f would make a much better leader than other. Replicas that are about alike must not pass leadership to and fro.
+func (f Fitness) Fitter(other Fitness) bool { return 2*f.Delay()+margin < other.Delay() }
 
 func (f *Fitness) Fields(c *codec.Coder) {
 	for _, d := range []*time.Duration{&f.RoundTrip, &f.Sync} {
@@ -80,15 +76,4 @@ func remember(old, measured, elapsed time.Duration) time.Duration {
 		within = fallIn
 	}
 	return old + time.Duration(float64(measured-old)*min(float64(elapsed)/float64(within), 1))
-}
-
-// WorseDoors returns the servers whose terminals would do much better here.
-func (m *Mesh) WorseDoors() (worse []domain.ServerID) {
-	own := m.Fitness(m.self).RoundTrip
-	for i := range m.paths {
-		if id := domain.ServerID(i + 1); muchLess(own, m.Fitness(id).RoundTrip) && m.Alive(id) {
-			worse = append(worse, id)
-		}
-	}
-	return worse
 }

@@ -158,7 +158,7 @@ func (d *Door) standDown(s *session) bool {
 	return true
 }
 
-// TakeOver tells those who stand by for a server that it is silent or slow. It does not block.
+// TakeOver tells those who stand by for a server that it has fallen silent. It does not block.
 //
 // A terminal is present here only once it has answered. Otherwise a standby left
 // by one that has since moved would draw its invitations into a dead connection.
@@ -170,7 +170,7 @@ func (d *Door) TakeOver(silent domain.ServerID) {
 	if len(sessions) == 0 {
 		return
 	}
-	d.Log.Warn("a server is silent or slow; taking its terminals over", "from", silent, "terminals", len(sessions))
+	d.Log.Warn("a server has fallen silent; taking its terminals over", "from", silent, "terminals", len(sessions))
 	d.counts.takeOvers.Add(int64(len(sessions)))
 	go func() {
 		for _, s := range sessions {

@@ -1,0 +1,45 @@
+# Which replica should lead
+
+**Problem.** A slow follower costs little, and a slow leader slows every payment on its shard. There were two rules: hand over after three slow syncs, and hand over if the host steals over 15% of the processor time.
+On 48 machines a leader went dark for a second, lost its place, and was handed it back for having little steal time. A site that lost packets kept all its leaders. Neither rule could see a network, and neither had a memory.
+
+**Options.**
+
+- **Steal time and slow syncs** (`e0d1f01`, and still there at `17bc1b8`). On 12 machines it had cut the worst 10 s from 41.0 to 35.8 ms, in one run each, while the host also eased off.
+- **Each replica judges its two mates.** Judged by arithmetic. A round trip belongs to both ends, and two followers have no traffic to compare. A leader that loses packets finds both followers bad, and so stays.
+- **How late a server's own timers fire.** That sees a leader's own load, so a busy shard would pass its leadership round and round.
+- **The median round trip to every server that it works with, plus a sync.** Chosen. [Acknowledgements](second-paths.md) give the round trips for nothing. One bad peer does not move a median, and a server's own trouble moves all its paths.
+
+**The choice.** Each packet carries its sender's two times. They rise within about 5 s and fall within 30. One server is fitter than another if twice its time and 5 ms is less. A leader hands over to a fitter replica, and in an election the fitter replica goes first.
+
+On 12 machines, with 5% of one site's packets lost, its two leaders had left within 2 and 7 s. In a run without faults on 48 busy machines there were two handovers in 95 s, and no election.
+
+**What it does not see.** Steal of 30 to 55% raised the delay only from about 6 ms to between 5 and 11, so such leaders mostly stay. To learn what that loses, we moved eight leaders by hand in a run at full size, seven of them from machines with over 35% steal to machines with under 15%.
+The leaders' p99 was 87 ms before, and 166 and 105 ms after. But all three replicas of the busiest shard were on bad hosts, so this shows no gain and does not rule one out.
+A follower that loses 5% of its packets is not found unfit either, since its paths to other servers are busy and recover at once. Its terminals rely on [resending sooner](second-paths.md).
+
+**Moving terminals by it lost** (in `24abe83`). A door told its standbys to take over from any door with a much longer round trip. On 48 busy machines, two doors shed 12,000 terminals and the p99 of the following seconds did not fall.
+After a site was lost, the remaining doors passed some 30,000 terminals among themselves, and those seconds had the run's worst waits outside its faults, up to 899 ms. Terminals now leave only a server that is dark, or that is slow to answer their own ping.
+
+**What we got wrong.** At first a lost site made innocent servers look unfit, because most of the leaders that they worked with were in it. Paths to a server that is known to be dark no longer count.
+And a replica that had just won an election handed over at once, so the doors told two leaders everything. It now stays for a second.
+
+## A handover cost too much
+
+With 250,000 terminals, a second with a handover had a p99 of 245 to 267 ms. Every door tells a new leader who is there, and filing them all in a map stopped it for 190 ms, as it did after every election.
+Now it searches the doors' sorted lists as they came, and files a few hundred between entries (`4de4952`): 79 to 89 ms, among seconds of 55 to 80.
+
+A new leader also knows of no account, so it looks accounts up for each payment of its backlog, and each answer looked through a block of 4,096. After every server had restarted, that stopped leaders for up to a second, and four shards
+held ten elections. The answer is now remembered (`6e4b6ed`), and they hold four. I had taken it for the handshakes, until a trace showed where the replica's time went.
+
+## A batch interval that ignores distance
+
+A busy leader's batch interval stretches with its rounds, which on VMs are mostly distance. I tried stretching it only with what a round takes beyond the best lately (`72330f3`, removed in `9b7ec6a`). On 12 VMs, one run each:
+
+| | p50 / p99 ms | µs a commit |
+|---|---|---|
+| As it is, at 2 ms | 21.2 / 35.1 | 519 |
+| Ignoring distance, at 2 ms | 21.7 / 36.0 | 545 |
+| Ignoring distance, at 1 ms | 18.6 / 33.7 | 641 |
+
+A quarter more processor time buys 1.4 ms of the p99. It may be worth trying again for sites that are far apart.
