@@ -23,7 +23,7 @@ const (
 type reader struct {
 	doors    []pb.ClearingClient
 	record   *recording.Writer
-	patience time.Duration // how long one batch is asked again
+	patience time.Duration // how long it waits for the answer that it wants, and for any answer
 	weary    atomic.Bool   // patience ran out once, so any definite answer will now do
 }
 
@@ -68,9 +68,10 @@ type stream struct {
 	hangUp context.CancelFunc
 }
 
-// read asks until every request of a batch is settled.
+// read asks until every request of a batch is settled. It gives up only when none has been for a while, however slow the cluster is.
 func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict) error {
-	for began := time.Now(); ; {
+	began := time.Now()
+	for progressed := began; ; {
 		responses, lastErr := s.exchange(ctx, batch)
 		late := time.Since(began) > s.patience
 		var again []*pb.Request
@@ -87,11 +88,14 @@ func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict)
 			}
 			again = append(again, request)
 		}
+		if len(again) < len(batch) {
+			progressed = time.Now()
+		}
 		batch = again
 		if len(batch) == 0 {
 			return nil
 		}
-		if late {
+		if time.Since(progressed) > s.patience {
 			return fmt.Errorf("no answer to %s in %v: %w", brief(batch[0]), s.patience, lastErr)
 		}
 		select {

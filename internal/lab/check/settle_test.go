@@ -3,12 +3,15 @@ package check
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -51,6 +54,30 @@ func (s *scriptedStream) Recv() (*pb.ServerBatch, error) {
 	response := proto.CloneOf(answers[0])
 	response.Tag = request.Tag
 	return &pb.ServerBatch{Responses: []*pb.Response{response}}, nil
+}
+
+// A slow cluster answers a few of each batch, and sheds the rest.
+func TestTheReaderGivesUpOnlyWhenAnswersStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		door := &scriptedDoor{answers: map[uint64][]*pb.Response{21: {shed}}}
+		var accounts []uint64
+		for n := range 20 {
+			accounts = append(accounts, uint64(n+1))
+			door.answers[uint64(n+1)] = append(slices.Repeat([]*pb.Response{shed}, n), balance(100, 0))
+		}
+		record, err := recording.Create(t.TempDir(), "final")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer record.Close()
+		r := &reader{doors: []pb.ClearingClient{door}, record: record, patience: 5 * rereadAfter}
+		if err := r.readAll(t.Context(), requests(accounts, accountRequest), nothingHeld); err != nil {
+			t.Error(err)
+		}
+		if r.readAll(t.Context(), requests(append(accounts, 21), accountRequest), nothingHeld) == nil {
+			t.Error("one account was never read, and the reader did not say so")
+		}
+	})
 }
 
 // The proposal lands between the reads of the two balances.
