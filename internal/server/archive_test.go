@@ -147,11 +147,18 @@ func TestChangesOfDelegatesAreReadFromTheArchive(t *testing.T) {
 func TestHistoryMovesToAFolderAndIsReadFromThere(t *testing.T) {
 	t.Parallel()
 	a := startArchived(t, 30)
-	a.payUntil("segments are dropped", hasDropped(2))
-	feed := wholeFeed(t, a.payer)
-	if len(feed) != int(a.accounts)+2*len(a.paid) || a.Sum(t.Context(), "archive_reads_total") == 0 {
-		t.Fatalf("the feed has %d postings of %d payments, or did not come from the archive", len(feed), len(a.paid))
-	}
+	var feed []client.Posting
+	localtest.Eventually(t, func(ctx context.Context) error { // since a replica may still have the postings in memory
+		a.payUntil("segments are dropped", hasDropped(2))
+		feed = wholeFeed(t, a.payer)
+		if len(feed) != int(a.accounts)+2*len(a.paid) {
+			t.Fatalf("the feed has %d postings of %d payments", len(feed), len(a.paid))
+		}
+		if a.Sum(ctx, "archive_reads_total") == 0 {
+			return errors.New("the feed did not come from the archive")
+		}
+		return nil
+	})
 	for _, id := range a.Servers() {
 		replace(t, a.Cluster, id)
 	}
