@@ -89,10 +89,20 @@ type turn struct {
 func (q *hotQueue) circulate(waiters []*client.Client, measure func()) {
 	first, err := q.owner.Acquire(q.ctx, q.account, client.LeaseOptions{})
 	q.must(err)
+	// One wait is as long as the queue, so only the time between two grants has a limit. The checker judges their order.
+	moving, giveUp := context.WithCancel(q.ctx)
+	defer giveUp()
+	stuck := time.AfterFunc(patience, func() {
+		q.violate("no waiter for %v was served in %v", q.account, patience)
+		giveUp()
+	})
+	defer stuck.Stop()
 	var lastRound atomic.Bool
 	served := q.crowd(len(waiters), func(i int) {
 		for last := false; !last; {
-			lease := q.take(waiters[i], q.account, 0)
+			lease, err := takeTurn(moving, waiters[i], q.account, 0)
+			q.must(err)
+			stuck.Reset(patience)
 			t := turn{token: lease.Token, granted: q.now()}
 			last = lastRound.Load()
 			if last && i%10 == 0 {
