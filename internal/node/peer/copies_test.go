@@ -130,3 +130,26 @@ func TestCopiesThatOvertakeDoNotKeepEachOtherGoing(t *testing.T) {
 		t.Errorf("%d copies were sent long after the fault", copies)
 	}
 }
+
+func TestSlowDoorsDoNotMakeALeaderSeemUnfit(t *testing.T) {
+	n := &network{t: t, meshes: map[domain.ServerID]*Mesh{}, blocked: map[[2]domain.ServerID]bool{}}
+	topology := domain.NewTopology([]domain.ShardID{0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3})
+	for id := domain.ServerID(1); id <= 12; id++ {
+		n.meshes[id] = NewMesh(id, 1, topology, n, port{n, id})
+		if id%3 == 1 {
+			n.meshes[id].Lead(1)
+		}
+	}
+	doors := []domain.ServerID{5, 6, 8, 9, 11, 12}
+	n.run(time.Second)
+	for round := range 40 {
+		for to := range n.meshes {
+			n.meshes[1].Send(to, &LinkQuery{})
+		}
+		n.isolate(round%2 == 0, doors...)
+		n.run(200 * time.Millisecond)
+	}
+	if leader, follower := n.meshes[1].Fitness(1), n.meshes[1].Fitness(2); follower.Fitter(leader) {
+		t.Errorf("the leader has %+v, and its follower %+v", leader, follower)
+	}
+}

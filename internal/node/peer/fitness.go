@@ -22,7 +22,7 @@ const (
 // Fitness is how long a server has lately kept others waiting. Each of its packets says. Leadership
 // goes to the replica with the least of both times together.
 type Fitness struct {
-	// RoundTrip is the median, over the servers that it works with, of the time until they acknowledge its packets. One of
+	// RoundTrip is the median, over the other shards' leaders and its own shard's replicas, of the time until they acknowledge its packets. One of
 	// them that is in trouble does not raise it. It rises when this server goes dark, loses packets or is short of processor time.
 	RoundTrip time.Duration
 	Sync      time.Duration // of its disk

@@ -85,7 +85,7 @@ func (n *network) take() (flights []flight) {
 
 func (n *network) run(d time.Duration) {
 	for end := n.now + d; n.now < end; n.now += 25 * time.Millisecond {
-		for id := range domain.ServerID(6) {
+		for id := range domain.ServerID(len(n.meshes)) {
 			n.meshes[id+1].Tick()
 		}
 		for len(n.inFlight) > 0 {

@@ -126,8 +126,10 @@ func (m *Mesh) tickPath(to domain.ServerID, now time.Duration) {
 	}
 	m.sendCopies(to, now)
 	everHeard := p.alive.Load() != 0 // or the first to start would seem the least fit
-	worksWith := to != m.self && (now < p.busyUntil || slices.Contains(m.replicas, to))
-	if worksWith && everHeard && !m.saidToBeDark(to) {
+	// Replicas must be measured against the same servers. Otherwise: doors are slow; a leader talks
+	// to doors, and its followers to leaders; so each replica seems unfit as soon as it leads.
+	yardstick := slices.Contains(m.replicas, to) || m.Leader(m.topology.ShardOfServer(to)).Server == to
+	if to != m.self && yardstick && everHeard && !m.saidToBeDark(to) {
 		m.delays = append(m.delays, p.delay(now, m.awakeSince))
 	}
 }

@@ -57,7 +57,6 @@ type timing struct {
 	// waiting is set while a packet with messages is unacknowledged. The oldest left at waitingSince.
 	waiting        bool
 	waitingSince   time.Duration
-	busyUntil      time.Duration // it has lately carried messages
 	lateUntil      time.Duration // it has lately been late, one way or the other
 	foundLateUntil time.Duration // this end has lately found it late
 }
@@ -70,7 +69,6 @@ func (t *timing) observe(roundTrip time.Duration) {
 }
 
 func (t *timing) expect(now time.Duration) {
-	t.busyUntil = now + silence
 	if !t.waiting {
 		t.waiting = true
 		t.waitingSince = now
