@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,15 +71,18 @@ type stream struct {
 
 // read asks until every request of a batch is settled. It gives up only when none has been for a while, however slow the cluster is.
 func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict) error {
-	began := time.Now()
+	began, size := time.Now(), len(batch)
 	for progressed := began; ; {
-		responses, lastErr := s.exchange(ctx, batch)
+		asked := batch[:min(size, len(batch))]
+		responses, lastErr := s.exchange(ctx, asked)
 		late := time.Since(began) > s.patience
-		var again []*pb.Request
-		for i, request := range batch {
+		again, unanswered := slices.Clone(batch[len(asked):]), 0
+		for i, request := range asked {
 			switch problem := responses[i].GetProblem(); {
 			case responses[i] == nil:
+				unanswered++
 			case problem != nil && !definite(request, problem):
+				unanswered++
 				lastErr = fmt.Errorf("%v: %s", problem.Code, problem.Message)
 			case settled(request, responses[i]) || s.weary.Load():
 				continue
@@ -87,6 +91,12 @@ func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict)
 				continue
 			}
 			again = append(again, request)
+		}
+		// A slow cluster that is asked too much at once answers none of it in time.
+		if unanswered == len(asked) {
+			size = max(size/2, 1)
+		} else if unanswered == 0 {
+			size = min(2*size, readsPerBatch)
 		}
 		if len(again) < len(batch) {
 			progressed = time.Now()

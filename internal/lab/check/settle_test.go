@@ -21,6 +21,7 @@ type scriptedDoor struct {
 	pb.ClearingClient
 	mu      sync.Mutex
 	answers map[uint64][]*pb.Response // by account; 0 for a status
+	most    int                       // if set, a larger batch is never answered
 }
 
 type scriptedStream struct {
@@ -34,6 +35,9 @@ func (d *scriptedDoor) Connect(context.Context, ...grpc.CallOption) (pb.Clearing
 }
 
 func (s *scriptedStream) Send(batch *pb.ClientBatch) error {
+	if s.door.most > 0 && len(batch.Requests) > s.door.most {
+		return errors.New("out of time")
+	}
 	s.asked = batch.Requests
 	return nil
 }
@@ -73,6 +77,10 @@ func TestTheReaderGivesUpOnlyWhenAnswersStop(t *testing.T) {
 		r := &reader{doors: []pb.ClearingClient{door}, record: record, patience: 5 * rereadAfter}
 		if err := r.readAll(t.Context(), requests(accounts, accountRequest), nothingHeld); err != nil {
 			t.Error(err)
+		}
+		door.most = 3
+		if err := r.readAll(t.Context(), requests(accounts, accountRequest), nothingHeld); err != nil {
+			t.Error("from a cluster that can take only a few at once:", err)
 		}
 		if r.readAll(t.Context(), requests(append(accounts, 21), accountRequest), nothingHeld) == nil {
 			t.Error("one account was never read, and the reader did not say so")
