@@ -8,11 +8,12 @@ On 48 machines a leader went dark for a second, lost its place, and was handed i
 - **Steal time and slow syncs** (`e0d1f01`, and still there at `17bc1b8`). On 12 machines it had cut the worst 10 s from 41.0 to 35.8 ms, in one run each, while the host also eased off.
 - **Each replica judges its two mates.** Judged by arithmetic. A round trip belongs to both ends, and two followers have no traffic to compare. A leader that loses packets finds both followers bad, and so stays.
 - **How late a server's own timers fire.** That sees a leader's own load, so a busy shard would pass its leadership round and round.
-- **The median round trip to every server that it works with, plus a sync.** Chosen. [Acknowledgements](second-paths.md) give the round trips for nothing. One bad peer does not move a median, and a server's own trouble moves all its paths.
+- **The median round trip to every server that it talks to** (`a6628cb`). A leader talks mostly to doors, and a follower to leaders. On 48 busy machines the doors were slower, so each replica seemed unfit once it led: 26 handovers in five minutes.
+- **The median round trip to its mates and the other shards' leaders, plus a sync.** Chosen. [Acknowledgements](second-paths.md) give the round trips for nothing. One bad peer does not move a median, and a server's own trouble moves all its paths.
 
 **The choice.** Each packet carries its sender's two times. They rise within about 5 s and fall within 30. One server is fitter than another if twice its time and 5 ms is less. A leader hands over to a fitter replica, and in an election the fitter replica goes first.
 
-On 12 machines, with 5% of one site's packets lost, its two leaders had left within 2 and 7 s. In a run without faults on 48 busy machines there were two handovers in 95 s, and no election.
+On 12 machines, with 5% of one site's packets lost, its two leaders had left within 2 and 7 s.
 
 **What it does not see.** Steal of 30 to 55% raised the delay only from about 6 ms to between 5 and 11, so such leaders mostly stay. To learn what that loses, we moved eight leaders by hand in a run at full size, seven of them from machines with over 35% steal to machines with under 15%.
 The leaders' p99 was 87 ms before, and 166 and 105 ms after. But all three replicas of the busiest shard were on bad hosts, so this shows no gain and does not rule one out.
