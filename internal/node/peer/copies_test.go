@@ -91,10 +91,11 @@ func TestOnlyAServerThatKeepsLosingPacketsIsUnfit(t *testing.T) {
 		n.isolate(round%2 == 0, 1)
 		n.run(200 * time.Millisecond)
 	}
-	view := n.meshes[3]
-	for id := range n.meshes {
-		if unfit := view.Fitness(3).Fitter(view.Fitness(id)); unfit != (id == 1) {
-			t.Errorf("server %d has fitness %+v, and server 3 has %+v", id, view.Fitness(id), view.Fitness(3))
+	for self, view := range n.meshes {
+		for id := range n.meshes {
+			if unfit := view.Fitness(self).Fitter(view.Fitness(id)); unfit != (id == 1 && self != 1) {
+				t.Errorf("server %d has fitness %+v, and finds that server %d has %+v", self, view.Fitness(self), id, view.Fitness(id))
+			}
 		}
 	}
 }
