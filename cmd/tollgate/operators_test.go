@@ -28,6 +28,7 @@ $ tollgate account delegates 7 2 >/dev/null
 $ for member in 3 4 5; do tollgate account delegates 7 $member --as 1.1 >/dev/null; done
 $ tollgate revoke 2.1 >/dev/null
 $ tollgate drain 2 >/dev/null; tollgate drain 2 --undo >/dev/null
+$ eventually 'tollgate status | grep -Eq "^ *[456] +[^ ]+ +1 +leader "'
 $ eventually 'tollgate hand-over 4 || tollgate hand-over 5 || tollgate hand-over 6'
 $ tollgate acts --member-changes 2 2>note
 WHEN  WHO WHAT DETAILS
