@@ -8,7 +8,7 @@ On 48 machines a leader went dark for a second, lost its place, and was handed i
 - **Steal time and slow syncs** (`e0d1f01`, and still there at `17bc1b8`). On 12 machines it had cut the worst 10 s from 41.0 to 35.8 ms, in one run each, while the host also eased off.
 - **Each replica judges its two mates.** Judged by arithmetic. A round trip belongs to both ends, and two followers have no traffic to compare. A leader that loses packets finds both followers bad, and so stays.
 - **How late a server's own timers fire.** That sees a leader's own load, so a busy shard would pass its leadership round and round.
-- **The median round trip to every server that it talks to** (`a6628cb`). A leader talks mostly to doors, and a follower to leaders. On 48 busy machines the doors were slower, so each replica seemed unfit once it led: 26 handovers in five minutes.
+- **The median round trip to every server that it talks to** (`a6628cb`). A leader talks mostly to doors, and a follower to leaders. On 48 busy machines the doors were slower, so each replica seemed unfit once it led: 25 handovers in five minutes.
 - **The median round trip to its mates and the other shards' leaders, plus a sync.** Chosen. [Acknowledgements](second-paths.md) give the round trips for nothing. One bad peer does not move a median, and a server's own trouble moves all its paths.
 
 **The choice.** Each packet carries its sender's two times. They rise within about 5 s and fall within 30. One server is fitter than another if twice its time and 5 ms is less. A leader hands over to a fitter replica, and in an election the fitter replica goes first.

@@ -101,8 +101,9 @@ func (m *Mesh) sendCopies(to domain.ServerID, now time.Duration) {
 		return
 	}
 	if k.relay == 0 || now >= k.nextRelayAt && now-k.packets[0].at >= p.patience() && (p.waiting || broken) {
-		k.relay = m.nextRelay(to, k.relay, now)
-		k.copied, k.copiedBytes = 0, 0
+		if next := m.nextRelay(to, k.relay, now); next != k.relay {
+			k.relay, k.copied, k.copiedBytes = next, 0, 0
+		}
 		k.nextRelayAt = now + min(p.patience()<<min(k.relaysTried, 4), silence)
 		k.relaysTried++
 	}

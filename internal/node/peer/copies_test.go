@@ -154,3 +154,16 @@ func TestSlowDoorsDoNotMakeALeaderSeemUnfit(t *testing.T) {
 		t.Errorf("the leader has %+v, and its follower %+v", leader, follower)
 	}
 }
+
+func TestAShardsOnlyRelayIsGivenEachPacketOnce(t *testing.T) {
+	n := newNetwork(t)
+	n.isolate(true, 3)
+	before := n.meshes[1].Copies.Load()
+	for number := range uint64(100) {
+		n.meshes[1].Send(3, &LinkQuery{Nonce: number})
+		n.run(25 * time.Millisecond)
+	}
+	if copies := n.meshes[1].Copies.Load() - before; copies > 110 { // there are a few pings too
+		t.Errorf("it sent %d copies of 100 packets", copies)
+	}
+}
