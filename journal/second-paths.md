@@ -48,4 +48,5 @@ A quarter of `peak.yaml` on 12 machines of 4 cores, whose ordinary second had a 
 - The fitter follower often lacked the last entry, so it could not win, and the other waited for its turn. That took 200 to 320 ms. A replica that sees a rival with a shorter log now campaigns at once.
 - Every old stream of a lost site was closed after exactly 3.5 s, and one second had a p99 of 319 ms. The time is now random.
 - Sooner elections exposed that an election renewed every attacker's budget. Followers now keep the deposits too.
+- Under the race detector on two cores, each new leader stood still for about a second over its backlog, and was replaced for that. Followers now wait longer after each brief term. A dark leader is still replaced at once.
 - A snapshot's chunks are late because they are large, and were copied. Large packets no longer are.

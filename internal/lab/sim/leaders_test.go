@@ -130,3 +130,21 @@ func TestTheOnlyReplicaThatCanWinDoesNotWaitForItsTurn(t *testing.T) {
 	s.network.isolate(first)
 	s.awaitSuccessor(170*time.Millisecond, first)
 }
+
+func TestElectionsEndThoughEachNewLeaderStandsStillForASecond(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	s.keepBusy(s.servers[0])
+	var last *server
+	leaders := 0
+	s.repeat(time.Millisecond, func() {
+		if leader := s.leaderOf(0); leader != nil && leader != last {
+			last = leader
+			leader.stalledTo = s.now + time.Second
+			leaders++
+		}
+	})
+	s.runFor(15 * time.Second)
+	if leaders < 2 || leaders > 6 {
+		t.Errorf("there were %d leaders", leaders)
+	}
+}

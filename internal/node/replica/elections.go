@@ -20,6 +20,9 @@ const (
 	// a leader checks that a majority still answers.
 	electionTimeout = 8 * tick
 	turn            = 3 * tick
+	// A leader that lasts less than briefTerm makes followers wait another electionTimeout for the next, up to maxBriefTerms.
+	// Otherwise: the machines are short of processor time; each new leader stands still while it takes in the backlog; so it is replaced.
+	briefTerm, maxBriefTerms = 3 * time.Second, 4
 )
 
 type elections struct {
@@ -27,9 +30,11 @@ type elections struct {
 	campaignAt    time.Duration
 	lastLeader    domain.ServerID
 	lastTerm      uint64 // in which lastLeader was followed
-	triedAt       int    // its lateness, at the last campaign against it
-	rivalIsBehind bool   // so it cannot win, and there is no turn to wait for
-	attempts      int    // real elections since there was a leader
+	termBegan     time.Duration
+	briefTerms    int  // in a row
+	triedAt       int  // its lateness, at the last campaign against it
+	rivalIsBehind bool // so it cannot win, and there is no turn to wait for
+	attempts      int  // real elections since there was a leader
 	draining      bool
 }
 
@@ -95,10 +100,26 @@ func (r *Replica) doubtLeader(request *raftpb.Message) {
 func (r *Replica) postponeCampaign() {
 	e := &r.elections
 	wait := electionTimeout + tick + time.Duration(r.place())*turn + time.Duration(r.Rand.Int64N(int64(tick)))
+	if r.Clock.Now()-e.termBegan < briefTerm {
+		wait += time.Duration(e.briefTerms) * electionTimeout
+	}
 	if e.attempts > 1 { // the votes are split, or disks are too slow for them to come in time
 		wait += time.Duration(r.Rand.Int64N(int64(min(e.attempts, 8)) * int64(electionTimeout)))
 	}
 	e.campaignAt = r.Clock.Now() + wait
+}
+
+// noteTerm takes a term that has a leader.
+func (r *Replica) noteTerm(term uint64) {
+	e, now := &r.elections, r.Clock.Now()
+	if term == e.lastTerm {
+		return
+	}
+	e.briefTerms = min(e.briefTerms+1, maxBriefTerms)
+	if e.lastTerm == 0 || now-e.termBegan >= briefTerm {
+		e.briefTerms = 0
+	}
+	e.lastTerm, e.termBegan = term, now
 }
 
 func (r *Replica) noteForElections(m *raftpb.Message) {
@@ -106,12 +127,18 @@ func (r *Replica) noteForElections(m *raftpb.Message) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if r.raft.BasicStatus().Lead == m.GetFrom() {
 			r.elections.lastLeader = domain.ServerID(m.GetFrom())
-			r.elections.lastTerm = r.raft.BasicStatus().GetTerm()
+			r.noteTerm(r.raft.BasicStatus().GetTerm())
 			r.elections.attempts = 0
 			r.postponeCampaign()
 		}
 	case raftpb.MsgTimeoutNow:
+		r.elections.termBegan = -briefTerm
 		r.postponeCampaign()
+	case raftpb.MsgVote:
+		if len(m.GetContext()) > 0 { // it is a handover, which says nothing about how long leaders last
+			r.elections.termBegan = -briefTerm
+			r.postponeCampaign()
+		}
 	}
 }
 
@@ -123,6 +150,7 @@ func (r *Replica) tickElections(now time.Duration) {
 		// One tick however many were missed: followers must have time to answer.
 		r.raft.Tick()
 		e.lastLeader = r.Self
+		r.noteTerm(status.GetTerm())
 		e.attempts = 0
 		r.postponeCampaign()
 		return
