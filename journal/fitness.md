@@ -8,7 +8,7 @@ On 48 machines a leader went dark for a second, lost its place, and was handed i
 - **Steal time and slow syncs** (`e0d1f01`, and still there at `17bc1b8`). On 12 machines it had cut the worst 10 s from 41.0 to 35.8 ms, in one run each, while the host also eased off.
 - **Each replica judges its two mates.** Judged by arithmetic. A round trip belongs to both ends, and two followers have no traffic to compare. A leader that loses packets finds both followers bad, and so stays.
 - **How late a server's own timers fire.** That sees a leader's own load, so a busy shard would pass its leadership round and round.
-- **The median round trip to every server that it talks to** (`a6628cb`). A leader talks mostly to doors, and a follower to leaders. On 48 busy machines the doors were slower, so each replica seemed unfit once it led: 25 handovers in five minutes.
+- **The median round trip to every server that it talks to** (`a6628cb`). A leader talks mostly to doors, and a follower to leaders. So slow doors make each replica seem unfit once it leads, as a test shows.
 - **The median round trip to its mates and the other shards' leaders, plus a sync.** Chosen. [Acknowledgements](second-paths.md) give the round trips for nothing. One bad peer does not move a median, and a server's own trouble moves all its paths.
 
 **The choice.** Each packet carries its sender's two times. They rise within about 5 s and fall within 30. One server is fitter than another if twice its time and 5 ms is less. A leader hands over to a fitter replica, and in an election the fitter replica goes first.
@@ -18,6 +18,9 @@ On 12 machines, with 5% of one site's packets lost, its two leaders had left wit
 **What it does not see.** Steal of 30 to 55% raised the delay only from about 6 ms to between 5 and 11, so such leaders mostly stay. To learn what that loses, we moved eight leaders by hand in a run at full size, seven of them from machines with over 35% steal to machines with under 15%.
 The leaders' p99 was 87 ms before, and 166 and 105 ms after. But all three replicas of the busiest shard were on bad hosts, so this shows no gain and does not rule one out.
 A follower that loses 5% of its packets is not found unfit either, since its paths to other servers are busy and recover at once. Its terminals rely on [resending sooner](second-paths.md).
+
+**It still moves leaders too often on busy hosts.** Five minutes at the peak had 25 handovers, both before and after replicas were measured against the same servers, and one shard's leadership went round twice.
+A path can be late only while it carries messages, so a leader is probably blamed for stalls that an idle follower does not notice. The handovers did no harm that we could measure: the p99 was 114 ms in the three seconds before one, 103 in its own, and 98 after.
 
 **Moving terminals by it lost** (in `24abe83`). A door told its standbys to take over from any door with a much longer round trip. On 48 busy machines, two doors shed 12,000 terminals and the p99 of the following seconds did not fall.
 After a site was lost, the remaining doors passed some 30,000 terminals among themselves, and those seconds had the run's worst waits outside its faults, up to 899 ms. Terminals now leave only a server that is dark, or that is slow to answer their own ping.

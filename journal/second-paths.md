@@ -39,7 +39,8 @@ A quarter of `peak.yaml` on 12 machines of 4 cores, whose ordinary second had a 
 | A site loses 5% of its packets (the median second) | 232 | 122, with the 50 ms resend |
 | A site goes dark | 1,116, with a p99.9 of 4,719 | 667; then 334, with a p99.9 of 416 |
 
-[docs/performance.md](../docs/performance.md) has the drills, and the runs at full size.
+`drill flaky --full` ran on one machine, three times each in turns. Its p99.9 went from 492, 489 and 469 ms (`17bc1b8`) to 66, 93 and 65 (`caf0ece`). The worst wait with a dark leader went from about 770 ms to 230, and with a dark path between leaders from 1,150 to 110.
+[docs/performance.md](../docs/performance.md) has the runs at full size.
 
 ## What we got wrong
 
