@@ -51,3 +51,9 @@ A quarter of `peak.yaml` on 12 machines of 4 cores, whose ordinary second had a 
 - Sooner elections exposed that an election renewed every attacker's budget. Followers now keep the deposits too.
 - Under the race detector on two cores, each new leader stood still for about a second over its backlog, and was replaced for that. Followers now wait longer after each brief term. A dark leader is still replaced at once.
 - A snapshot's chunks are late because they are large, and were copied. Large packets no longer are.
+
+## What is still wrong
+
+With 48 servers and the load on one 32-core machine, `peak.yaml` had a p99 of 1,979, 9,084 and 97 ms (`9a1cf7c`), in turns with 79, 144 and 59 ms (`8b454b8`). Much else differs between those commits, and the cause is not traced.
+But in the worst run a commit took 6.5 messages for 5.8, and the load took nearly twice its usual processor time, which is what swaps and repeated invitations would do.
+Copies between servers have a budget. Pings, checks and take-overs have only limits for each stream, and 250,000 streams add up. They need a budget too, which stops them when everything is slow.
