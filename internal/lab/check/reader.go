@@ -24,7 +24,7 @@ const (
 type reader struct {
 	doors    []pb.ClearingClient
 	record   *recording.Writer
-	patience time.Duration // how long it waits for the answer that it wants, and for any answer
+	patience time.Duration // how long one batch is asked again
 	weary    atomic.Bool   // patience ran out once, so any definite answer will now do
 }
 
@@ -69,10 +69,10 @@ type stream struct {
 	hangUp context.CancelFunc
 }
 
-// read asks until every request of a batch is settled. It gives up only when none has been for a while, however slow the cluster is.
+// read asks until every request of a batch is settled.
 func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict) error {
 	began, size := time.Now(), len(batch)
-	for progressed := began; ; {
+	for {
 		asked := batch[:min(size, len(batch))]
 		responses, lastErr := s.exchange(ctx, asked)
 		late := time.Since(began) > s.patience
@@ -98,14 +98,11 @@ func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict)
 		} else if unanswered == 0 {
 			size = min(2*size, readsPerBatch)
 		}
-		if len(again) < len(batch) {
-			progressed = time.Now()
-		}
 		batch = again
 		if len(batch) == 0 {
 			return nil
 		}
-		if time.Since(progressed) > s.patience {
+		if late {
 			return fmt.Errorf("no answer to %s in %v: %w", brief(batch[0]), s.patience, lastErr)
 		}
 		select {

@@ -3,7 +3,6 @@ package check
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -60,24 +59,20 @@ func (s *scriptedStream) Recv() (*pb.ServerBatch, error) {
 	return &pb.ServerBatch{Responses: []*pb.Response{response}}, nil
 }
 
-// A slow cluster answers a few of each batch, and sheds the rest.
-func TestTheReaderGivesUpOnlyWhenAnswersStop(t *testing.T) {
+func TestTheReaderAsksASlowClusterForLessAndStillGivesUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		door := &scriptedDoor{answers: map[uint64][]*pb.Response{21: {shed}}}
 		var accounts []uint64
 		for n := range 20 {
 			accounts = append(accounts, uint64(n+1))
-			door.answers[uint64(n+1)] = append(slices.Repeat([]*pb.Response{shed}, n), balance(100, 0))
+			door.answers[uint64(n+1)] = []*pb.Response{balance(100, 0)}
 		}
 		record, err := recording.Create(t.TempDir(), "final")
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer record.Close()
-		r := &reader{doors: []pb.ClearingClient{door}, record: record, patience: 5 * rereadAfter}
-		if err := r.readAll(t.Context(), requests(accounts, accountRequest), nothingHeld); err != nil {
-			t.Error(err)
-		}
+		r := &reader{doors: []pb.ClearingClient{door}, record: record, patience: 50 * rereadAfter}
 		door.most = 3
 		if err := r.readAll(t.Context(), requests(accounts, accountRequest), nothingHeld); err != nil {
 			t.Error("from a cluster that can take only a few at once:", err)

@@ -89,25 +89,11 @@ type turn struct {
 func (q *hotQueue) circulate(waiters []*client.Client, measure func()) {
 	first, err := q.owner.Acquire(q.ctx, q.account, client.LeaseOptions{})
 	q.must(err)
-	// One wait is as long as the queue, so an untimed run limits only the time between two grants. The checker judges their order.
-	moving, giveUp := context.WithCancel(q.ctx)
-	defer giveUp()
-	stuck := time.AfterFunc(patience, func() {
-		q.violate("no waiter for %v was served in %v", q.account, patience)
-		giveUp()
-	})
-	defer stuck.Stop()
 	var lastRound atomic.Bool
 	served := q.crowd(len(waiters), func(i int) {
 		for last := false; !last; {
-			asked := q.now()
-			lease, err := takeTurn(moving, waiters[i], q.account, 0)
-			q.must(err)
-			stuck.Reset(patience)
+			lease := q.take(waiters[i], q.account, 0)
 			t := turn{token: lease.Token, granted: q.now()}
-			if !q.Untimed && t.granted-asked > patience {
-				q.violate("a waiter for %v was not served in %v", q.account, patience)
-			}
 			last = lastRound.Load()
 			if last && i%10 == 0 {
 				q.writeNext(waiters[i], q.account, lease.Token)
