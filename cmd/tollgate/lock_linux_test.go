@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -19,6 +20,14 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
+
+// Under nohup, every child would inherit an ignored SIGHUP, which `tollgate lock` respects.
+// A signal that is caught has its default action again in a child.
+func init() {
+	if signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	}
+}
 
 // stubbornJob writes down its processes: itself, a child, and a daemon that has
 // left the job's session, lost its parent and ignores polite signals.
