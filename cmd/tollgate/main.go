@@ -3,15 +3,12 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/signal"
-	"strconv"
 	"syscall"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/printable"
 	"github.com/tollgate-clearing/tollgate/internal/ops/cli"
@@ -56,25 +53,6 @@ func rootCommand() *cobra.Command {
 	group("Deploying", initCommand(), formatCommand(), serverCommand(), requestCommand(), enrolCommand(), renewCommand(), authorityCommand(), moveCommand(), restoreCommand(), activateCommand())
 	group("Operating", append(cli.OperatorCommands(), exportCommand())...)
 	group("Testing", testingCommands()...)
+	makeFlagsStrict(root)
 	return root
-}
-
-// explainFlag puts plain words in place of strconv's, for a flag that is not a number.
-func explainFlag(_ *cobra.Command, err error) error {
-	invalid, isValue := errors.AsType[*pflag.InvalidValueError](err)
-	_, isStrconv := errors.AsType[*strconv.NumError](err)
-	if !isValue || !isStrconv {
-		return err
-	}
-	flag := invalid.GetFlag()
-	wanted := "a whole number"
-	switch kind := flag.Value.Type(); kind {
-	case "bool":
-		wanted = "true or false"
-	case "float64":
-		wanted = "a number"
-	case "uint16", "uint32", "uint64":
-		wanted += " from 0 to 2^" + kind[len("uint"):] + "-1"
-	}
-	return fmt.Errorf("--%s takes %s, and not %q", flag.Name, wanted, invalid.GetValue())
 }

@@ -13,6 +13,7 @@ import (
 	"context"
 	"flag"
 	"log"
+	"strconv"
 	"strings"
 	"time"
 
@@ -26,8 +27,13 @@ func main() {
 		servers     = flag.String("servers", "127.0.0.1:7100", "some servers' addresses")
 		credentials = flag.String("credentials", "", "the gateway's credentials folder")
 		database    = flag.String("database", "", "PostgreSQL's connection string")
-		account     = flag.Uint64("account", 0, "the theatre's account")
+		account     uint64
 	)
+	// flag.Uint64 would read account 00001000 as octal.
+	flag.Func("account", "the theatre's account", func(text string) (err error) {
+		account, err = strconv.ParseUint(text, 10, 64)
+		return err
+	})
 	flag.Parse()
 	ctx := context.Background()
 
@@ -39,7 +45,7 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	office := boxOffice{db, *account}
+	office := boxOffice{db, account}
 	c, err := client.Dial(ctx, client.Config{
 		Servers: strings.Split(*servers, ","),
 		TLS:     tls,

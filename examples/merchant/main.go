@@ -15,7 +15,9 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -24,18 +26,28 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 )
 
+// decimal is flag.Uint64 without octal, in which account 00001000 would be account 512.
+func decimal(name, usage string) *uint64 {
+	n := new(uint64)
+	flag.Func(name, usage, func(text string) (err error) {
+		*n, err = strconv.ParseUint(text, 10, 64)
+		return err
+	})
+	return n
+}
+
 func main() {
 	var (
 		servers     = flag.String("servers", "127.0.0.1:7100", "some servers' addresses")
 		credentials = flag.String("credentials", "", "the till's credentials folder")
-		shop        = flag.Uint64("shop", 0, "the shop's account")
-		fees        = flag.Uint64("fees", 0, "the account that takes the fee")
-		payer       = flag.Uint64("payer", 0, "the customer's account")
-		amount      = flag.Int64("amount", 0, "the price in cents")
+		shop        = decimal("shop", "the shop's account")
+		fees        = decimal("fees", "the account that takes the fee")
+		payer       = decimal("payer", "the customer's account")
+		amount      = decimal("amount", "the price in cents")
 		order       = flag.String("order", "", "the order's name, never used for another")
 		orders      = flag.String("orders", "", "the folder that keeps each order's payment id (default CREDENTIALS/orders)")
 		postgres    = flag.String("database", "", "PostgreSQL's connection string, to keep the orders there instead")
-		reconcile   = flag.Uint("reconcile", 0, "instead of charging, compare the database's orders with this period")
+		reconcile   = decimal("reconcile", "instead of charging, compare the database's orders with this period")
 		signer      client.Terminal
 	)
 	flag.TextVar(&signer, "signer", signer, "the customer's terminal")
@@ -43,6 +55,9 @@ func main() {
 	log.SetFlags(0)
 	if (*order == "") == (*reconcile == 0) || *reconcile != 0 && *postgres == "" {
 		log.Fatal("give either -order, or -reconcile and -database")
+	}
+	if *amount > math.MaxInt64 || *reconcile > math.MaxUint32 {
+		log.Fatal("-amount or -reconcile is too large")
 	}
 
 	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
@@ -73,11 +88,12 @@ func main() {
 		return
 	}
 
-	fee := max(*amount/100, 1)
+	price := int64(*amount)
+	fee := max(price/100, 1)
 	terms := client.Terms{
 		Legs: []client.Leg{
-			{Account: *payer, Amount: -*amount, Currency: "EUR", Signer: signer},
-			{Account: *shop, Amount: *amount - fee, Currency: "EUR"},
+			{Account: *payer, Amount: -price, Currency: "EUR", Signer: signer},
+			{Account: *shop, Amount: price - fee, Currency: "EUR"},
 			{Account: *fees, Amount: fee, Currency: "EUR"},
 		},
 		Memo: *order,
@@ -87,7 +103,7 @@ func main() {
 	if err := (client.Consent{}).Check(till.Self(), terms); err != nil {
 		log.Fatalf("this attempt charged nothing: %v", err)
 	}
-	id, err := book.idOf(ctx, *order, *amount-fee, till.NewID(terms))
+	id, err := book.idOf(ctx, *order, price-fee, till.NewID(terms))
 	if err != nil {
 		log.Fatalf("this attempt charged nothing: %v", err)
 	}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// mayBeEmpty are the flags for which an empty value is harmless, or is refused in better words. For any other it is
+// a script's mistake, such as a variable that was not set. To take it for the default would drop a voter, or a backup's key.
+var mayBeEmpty = []string{"memo", "reference", "cursor", "id", "key"}
+
+var errEmpty = errors.New("empty value")
+
+// A decimal is an integer flag in which a leading zero does not mean octal: 00001000 is a thousand.
+type decimal struct{ pflag.Value }
+
+func (d decimal) Set(text string) error {
+	if strings.HasPrefix(d.Type(), "uint") {
+		n, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return err
+		}
+		return d.Value.Set(strconv.FormatUint(n, 10))
+	}
+	n, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return err
+	}
+	return d.Value.Set(strconv.FormatInt(n, 10))
+}
+
+// A nonEmpty is a flag for text, or for a list of texts, that refuses an empty value.
+type nonEmpty struct{ pflag.Value }
+
+func (n nonEmpty) Set(text string) error {
+	if strings.TrimSpace(text) == "" {
+		return errEmpty
+	}
+	return n.Value.Set(text)
+}
+
+// makeFlagsStrict changes the flags of a command and of all below it, so that a new flag cannot be forgotten.
+func makeFlagsStrict(cmd *cobra.Command) {
+	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+		switch kind := flag.Value.Type(); {
+		case strings.HasPrefix(kind, "int") || strings.HasPrefix(kind, "uint"):
+			flag.Value = decimal{flag.Value}
+		case strings.HasPrefix(kind, "string") && !slices.Contains(mayBeEmpty, flag.Name):
+			flag.Value = nonEmpty{flag.Value}
+			if flag.DefValue == "[]" {
+				flag.DefValue = "" // or help would show it
+			}
+		}
+	})
+	for _, below := range cmd.Commands() {
+		makeFlagsStrict(below)
+	}
+}
+
+// explainFlag puts plain words in place of pflag's, for a flag that is empty or is not a number.
+func explainFlag(_ *cobra.Command, err error) error {
+	invalid, isValue := errors.AsType[*pflag.InvalidValueError](err)
+	if !isValue {
+		return err
+	}
+	flag := invalid.GetFlag()
+	if errors.Is(err, errEmpty) {
+		return fmt.Errorf("--%s is empty: give it a value, or leave it out", flag.Name)
+	}
+	if _, isStrconv := errors.AsType[*strconv.NumError](err); !isStrconv {
+		return err
+	}
+	wanted := "a whole number"
+	switch kind := flag.Value.Type(); kind {
+	case "bool":
+		wanted = "true or false"
+	case "float64":
+		wanted = "a number"
+	case "uint16", "uint32", "uint64":
+		wanted += " from 0 to 2^" + kind[len("uint"):] + "-1"
+	}
+	return fmt.Errorf("--%s takes %s, and not %q", flag.Name, wanted, invalid.GetValue())
+}
