@@ -38,6 +38,9 @@ Each segment is verified first. Those that TO has already are skipped, so run it
 		var parts []export.Part
 		if cmd.Flags().Changed("shard") {
 			parts, err = export.InFolder(objects, domain.ShardID(*shard))
+			if err == nil {
+				err = export.CheckNoGap(parts, args[1])
+			}
 		} else {
 			parts, err = export.InArchive(objects, *cluster)
 		}
@@ -54,6 +57,9 @@ Each segment is verified first. Those that TO has already are skipped, so run it
 				fresh++
 				fmt.Fprintf(cmd.ErrOrStderr(), "shard %d, segment %d\n", part.Shard, part.Number)
 			}
+		}
+		if err := export.Sync(args[1]); err != nil {
+			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Exported %d segments to %s, which had %d already.\n", fresh, args[1], len(parts)-fresh)
 		return nil

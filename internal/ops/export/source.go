@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/server/archive"
+	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 )
 
 // tables are the folders of an export.
@@ -97,17 +98,53 @@ func InFolder(objects []archive.Object, shard domain.ShardID) (parts []Part, _ e
 	return parts, nil
 }
 
+// CheckNoGap fails unless one shard's parts, with those that dir has already, run from segment 1 to the last of them.
+func CheckNoGap(parts []Part, dir string) error {
+	next := uint64(1)
+	for _, p := range parts {
+		for ; next < p.Number; next++ {
+			for table := range tables {
+				there, err := Part{Shard: p.Shard, Number: next}.files(filepath.Join(dir, table))
+				if err != nil {
+					return err
+				}
+				if len(there) == 0 {
+					return fmt.Errorf("it lacks segment %d of shard %d, and so does %s: export from another replica, or from the archive", next, p.Shard, dir)
+				}
+			}
+		}
+		next = p.Number + 1
+	}
+	return nil
+}
+
+func (p Part) stem() string { return fmt.Sprintf("shard-%d-%08d-", p.Shard, p.Number) }
+
+// files returns those in a table's folder that have the part's shard and number.
+func (p Part) files(folder string) ([]string, error) {
+	return fs.Glob(os.DirFS(folder), p.stem()+"*.parquet")
+}
+
+// Sync makes the names of an export's files durable, also those that an interrupted run wrote.
+func Sync(dir string) error {
+	for table := range tables {
+		if err := atomicfile.SyncFolder(filepath.Join(dir, table)); err != nil {
+			return err
+		}
+	}
+	return atomicfile.SyncFolder(dir)
+}
+
 // Export verifies a part, and writes a file for it in each table's folder. It reports false if they were there already.
 func (p Part) Export(ctx context.Context, from *archive.Place, dir string) (wrote bool, _ error) {
-	stem := fmt.Sprintf("shard-%d-%08d-", p.Shard, p.Number)
 	paths := map[string]string{}
 	for table := range tables {
 		folder := filepath.Join(dir, table)
-		if err := os.MkdirAll(folder, 0o700); err != nil {
+		if err := atomicfile.MakeFolder(folder); err != nil {
 			return false, err
 		}
-		path := filepath.Join(folder, stem+p.Hash[:16]+".parquet")
-		there, err := fs.Glob(os.DirFS(folder), stem+"*.parquet")
+		path := filepath.Join(folder, p.stem()+p.Hash[:16]+".parquet")
+		there, err := p.files(folder)
 		switch {
 		case err != nil:
 			return false, err

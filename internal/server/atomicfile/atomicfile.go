@@ -1,4 +1,4 @@
-// Package atomicfile replaces files that a running server may be reading.
+// Package atomicfile replaces files that a running server may be reading, and makes changes to folders durable.
 package atomicfile
 
 import (
@@ -23,14 +23,32 @@ func Write(path string, data []byte, mode os.FileMode) error {
 		_ = os.Remove(temp.Name()) // tidying up
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	if err := syncFolder(filepath.Dir(path)); err != nil {
+	if err := SyncFolder(filepath.Dir(path)); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil
 }
 
-// syncFolder makes a rename last. Without it, a power loss could bring the old file back.
-func syncFolder(path string) error {
+// MakeFolder makes a private folder, and any above it that are missing. Once it returns nil, those that it made are durable.
+func MakeFolder(path string) error {
+	path = filepath.Clean(path)
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return nil
+	}
+	parent := filepath.Dir(path)
+	if parent != path {
+		if err := MakeFolder(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncFolder(parent)
+}
+
+// SyncFolder makes a rename or a removal last. Without it, a power loss could bring the old file back.
+func SyncFolder(path string) error {
 	dir, err := os.Open(path)
 	if err != nil {
 		return err

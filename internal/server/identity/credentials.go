@@ -85,7 +85,7 @@ func (c *Credentials) Issuer() int { return c.issuer }
 // Save writes a credentials folder, replacing what it held. If the credentials
 // have no secret key, a key that is there stays only if it is theirs.
 func (c *Credentials) Save(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := atomicfile.MakeFolder(dir); err != nil {
 		return err
 	}
 	if err := c.trust.Save(dir); err != nil {
@@ -105,7 +105,7 @@ func (c *Credentials) saveKey(path string) error {
 		return writeKey(path, c.pair.PrivateKey)
 	}
 	if old, err := readKey(path); err == nil && !old.PublicKey.Equal(c.pair.Leaf.PublicKey) {
-		return os.Remove(path)
+		return os.Remove(path) // writing the certificate syncs the folder
 	}
 	return nil
 }

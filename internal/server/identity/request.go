@@ -9,13 +9,14 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
+
+	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 )
 
 // Request returns a signing request for the key in a credentials folder. It makes the key if there is none.
 func Request(dir string) ([]byte, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := atomicfile.MakeFolder(dir); err != nil {
 		return nil, err
 	}
 	key, err := readOrMakeKey(filepath.Join(dir, KeyFile))

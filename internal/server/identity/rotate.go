@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 )
 
 // These methods return what an authority becomes. Nothing lasts until Save. journal/authorities.md has the design.
@@ -153,7 +154,7 @@ func LoadAuthority(dir string) (*Authority, error) {
 // Save writes the authority's secret key and its Trust, and destroys the keys of those before it.
 // Each key has a file of its own, so after a crash the folder holds the old authority or the new.
 func (a *Authority) Save(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := atomicfile.MakeFolder(dir); err != nil {
 		return err
 	}
 	newest := NumberOf(a.trust.Newest())
@@ -168,5 +169,5 @@ func (a *Authority) Save(dir string) error {
 			return err
 		}
 	}
-	return nil
+	return atomicfile.SyncFolder(dir)
 }
