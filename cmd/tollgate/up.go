@@ -52,7 +52,11 @@ or --generation too, the restored cluster is activated.`,
 		out := cmd.OutOrStdout()
 		fmt.Fprintf(out, "%d shards on %d servers are up, with their data and logs in %s.\n", c.Topology.Shards(), c.Topology.Servers(), c.Dir)
 		sayGeneration(out, c.Config)
-		defer suggest(out, "local", c.Dir, []string{
+		context := "local"
+		if c.Config.Rehearsal() {
+			context = "" // it has the real cluster's accounts, so a command that reached it by mistake would look right
+		}
+		defer suggest(out, context, c.Dir, []string{
 			"status",
 			"enrol 1.1 --dir " + c.Dir,
 			"account open 7 --owner 1 --currency EUR --balance 10.00",
@@ -66,22 +70,27 @@ or --generation too, the restored cluster is activated.`,
 	return cmd
 }
 
-// suggest points the command line at a local cluster, until the result is called,
-// and prints commands to try.
+// suggest prints commands to try on a local cluster. If it is given a context's name and no
+// other is current, it points the command line at the cluster until the result is called.
 func suggest(out io.Writer, context, dir string, suggestions []string) (forget func()) {
 	program := os.Args[0]
 	if strings.Contains(program, "go-build") {
 		program = "go run ./cmd/tollgate"
 	}
-	if err := cli.SaveContext(context, cli.Context{Cluster: dir}); err != nil {
-		program = "TOLLGATE_CLUSTER=" + dir + " " + program
-	} else {
+	current := false
+	forget = func() {}
+	if context != "" {
+		current, forget = cli.LendContext(context, dir)
+	}
+	if current {
 		fmt.Fprintf(out, "It is now the current context, %q. ", context)
+	} else {
+		program = "TOLLGATE_CLUSTER=" + dir + " " + program
 	}
 	fmt.Fprint(out, "In another shell, try:\n\n")
 	for _, arguments := range suggestions {
 		fmt.Fprintf(out, "  %s %s\n", program, arguments)
 	}
 	fmt.Fprintln(out)
-	return func() { _ = cli.RemoveContext(context) } // it may never have been saved
+	return forget
 }

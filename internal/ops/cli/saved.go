@@ -46,6 +46,25 @@ func SaveContext(name string, c Context) error {
 	})
 }
 
+// LendContext makes a cluster's folder the current context, under a name, until giveBack is called. It does nothing if another
+// context is current or has that name, since every shell and scheduled job of the user would turn to the wrong cluster.
+func LendContext(name, cluster string) (current bool, giveBack func()) {
+	isOurs := func(c Context) bool { return c.Cluster == cluster && c.Credentials == "" && len(c.Servers) == 0 }
+	f, err := loadContexts()
+	if err != nil {
+		return false, func() {}
+	}
+	if c, exists := f.Contexts[name]; exists || f.Current != "" {
+		return f.Current == name && isOurs(c), func() {}
+	}
+	err = SaveContext(name, Context{Cluster: cluster})
+	return err == nil, func() {
+		if f, err := loadContexts(); err == nil && isOurs(f.Contexts[name]) {
+			_ = RemoveContext(name) // one that is left still names the same cluster
+		}
+	}
+}
+
 // RemoveContext forgets a context, if there is one of that name.
 func RemoveContext(name string) error {
 	return editContexts(func(f *contextFile) error {
@@ -108,7 +127,7 @@ func editContexts(edit func(*contextFile) error) error {
 		return err
 	}
 	path, _ := contextsPath() // loading has checked it
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := atomicfile.MakeFolder(filepath.Dir(path)); err != nil {
 		return fmt.Errorf("save contexts: %w", err)
 	}
 	return atomicfile.Write(path, append(text, '\n'), 0o600)
