@@ -34,6 +34,9 @@ type ServerState struct {
 	Metrics        map[string]int64 `json:"metrics,omitempty"`
 	Versions       Versions         `json:"versions"`
 	Keys           Keys             `json:"keys"`
+	// Shards is how many the cluster has, and Servers has every server's address, whether or not they are up.
+	Shards  uint32   `json:"-"`
+	Servers []string `json:"-"`
 
 	// Deprecated: use HealthProblems.
 	Troubles []string `json:"-"`
@@ -94,7 +97,7 @@ func (s *Server) Describe(ctx context.Context) (ServerState, error) {
 	return ServerState{
 		Server: m.Server, Shard: m.Shard, Role: m.Role, Term: m.Term, Leader: m.Leader,
 		LastIndex: m.LastIndex, AppliedIndex: m.AppliedIndex, Versions: versions, Keys: keysFrom(m.Keys),
-		HealthProblems: m.HealthProblems, Metrics: m.Metrics,
+		HealthProblems: m.HealthProblems, Metrics: m.Metrics, Shards: m.Shards, Servers: m.Servers,
 		Troubles: m.HealthProblems, Figures: m.Metrics,
 	}, nil
 }

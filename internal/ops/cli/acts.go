@@ -38,7 +38,7 @@ the latest are shown unless --member-changes asks for more. No act of an operato
 			return err
 		}
 		if status.Shards == 0 {
-			return errors.New("no server answered: see that the cluster is running")
+			return errNoServer
 		}
 		acts, incomplete := r.readActs(status.Shards, latest)
 		return errors.Join(incomplete, printRows(r, acts, "WHEN\tWHO\tWHAT\tDETAILS", func(a *act) string {

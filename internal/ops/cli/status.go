@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 // describeTime is how long a server may take before it is shown as down.
 const describeTime = 2 * time.Second
 
+var errNoServer = errors.New("no server answered: see that the cluster is running")
+
 // A report is what one server said of itself, or why it said nothing.
 type report struct {
 	Address string `json:"address"`
@@ -27,7 +30,7 @@ type report struct {
 }
 
 type clusterStatus struct {
-	// Serving means that every shard that was heard from has a leader, and a log that moves when there is work.
+	// Serving means that every shard has a leader, and a log that moves when there is work.
 	Serving    bool     `json:"serving"`
 	Shards     int      `json:"shards"`
 	Up         int      `json:"up"`
@@ -52,7 +55,7 @@ func statusCommand() *cobra.Command {
 			return err
 		}
 		if s.Up == 0 {
-			return exit{exitFailed, errors.New("no server answered: see that the cluster is running")}
+			return exit{exitFailed, errNoServer}
 		}
 		if len(s.Leaderless) == 0 {
 			return exit{exitFailed, fmt.Errorf("the log of shard %s stands still, so its payments are not decided: see its leader's health problem", list(s.Stalled))}
@@ -99,16 +102,12 @@ func (r *run) clusterStatus() (*clusterStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &clusterStatus{Servers: make([]report, len(addresses))}
-	errs := make([]error, len(addresses))
-	var group sync.WaitGroup
-	for i, address := range addresses {
-		group.Go(func() {
-			s.Servers[i].Address = address
-			s.Servers[i].ServerState, errs[i] = r.describe(address)
-		})
+	reports, errs := r.describeAll(addresses)
+	// A server that takes no stream, as when it drains, still says who the others are.
+	if i := slices.IndexFunc(reports, func(r report) bool { return len(r.Servers) > 0 }); i >= 0 && !slices.Equal(reports[i].Servers, addresses) {
+		reports, errs = r.describeAll(reports[i].Servers)
 	}
-	group.Wait()
+	s := &clusterStatus{Servers: reports}
 
 	refusals := 0
 	for i, err := range errs {
@@ -133,6 +132,19 @@ func (r *run) clusterStatus() (*clusterStatus, error) {
 	return s, nil
 }
 
+func (r *run) describeAll(addresses []string) ([]report, []error) {
+	reports, errs := make([]report, len(addresses)), make([]error, len(addresses))
+	var group sync.WaitGroup
+	for i, address := range addresses {
+		group.Go(func() {
+			reports[i].Address = address
+			reports[i].ServerState, errs[i] = r.describe(address)
+		})
+	}
+	group.Wait()
+	return reports, errs
+}
+
 func (r *run) describe(address string) (client.ServerState, error) {
 	server, err := client.OpenServer(address, r.config)
 	if err != nil {
@@ -153,7 +165,7 @@ func (s *clusterStatus) summarise(shards int) {
 			continue
 		}
 		s.Up++
-		s.Shards = max(s.Shards, int(server.Shard)+1)
+		s.Shards = max(s.Shards, int(server.Shards))
 		if server.Role == "leader" && server.Term >= leaders[server.Shard].Term {
 			leaders[server.Shard] = server
 		}
@@ -227,6 +239,9 @@ func (r *run) surveyAll() (all client.Survey, _ error) {
 	status, err := r.clusterStatus()
 	if err != nil {
 		return all, err
+	}
+	if status.Shards == 0 {
+		return all, errNoServer
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, 2*describeTime)
 	defer cancel()

@@ -1504,8 +1504,12 @@ type ServerState struct {
 	Histograms map[string]*Histogram `protobuf:"bytes,12,rep,name=histograms,proto3" json:"histograms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The slowest that it has seen in the last 30 to 60 s, and those with the
 	// slowest voters, in no order.
-	SlowPayments  []*SlowPayment `protobuf:"bytes,13,rep,name=slow_payments,json=slowPayments,proto3" json:"slow_payments,omitempty"`
-	Keys          *Keys          `protobuf:"bytes,14,opt,name=keys,proto3" json:"keys,omitempty"`
+	SlowPayments []*SlowPayment `protobuf:"bytes,13,rep,name=slow_payments,json=slowPayments,proto3" json:"slow_payments,omitempty"`
+	Keys         *Keys          `protobuf:"bytes,14,opt,name=keys,proto3" json:"keys,omitempty"`
+	// How many shards the cluster has, whether or not they are up.
+	Shards uint32 `protobuf:"varint,15,opt,name=shards,proto3" json:"shards,omitempty"`
+	// Every server's address for terminals, in order.
+	Servers       []string `protobuf:"bytes,16,rep,name=servers,proto3" json:"servers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1634,6 +1638,20 @@ func (x *ServerState) GetSlowPayments() []*SlowPayment {
 func (x *ServerState) GetKeys() *Keys {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *ServerState) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *ServerState) GetServers() []string {
+	if x != nil {
+		return x.Servers
 	}
 	return nil
 }
@@ -2184,7 +2202,7 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\rR\x06newest\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\rR\acurrent\x12#\n" +
-	"\roldest_needed\x18\x04 \x01(\rR\foldestNeeded\"\xc4\x05\n" +
+	"\roldest_needed\x18\x04 \x01(\rR\foldestNeeded\"\xf6\x05\n" +
 	"\vServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
@@ -2203,7 +2221,9 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"histograms\x18\f \x03(\v2(.tollgate.v1.ServerState.HistogramsEntryR\n" +
 	"histograms\x12=\n" +
 	"\rslow_payments\x18\r \x03(\v2\x18.tollgate.v1.SlowPaymentR\fslowPayments\x12%\n" +
-	"\x04keys\x18\x0e \x01(\v2\x11.tollgate.v1.KeysR\x04keys\x1a:\n" +
+	"\x04keys\x18\x0e \x01(\v2\x11.tollgate.v1.KeysR\x04keys\x12\x16\n" +
+	"\x06shards\x18\x0f \x01(\rR\x06shards\x12\x18\n" +
+	"\aservers\x18\x10 \x03(\tR\aservers\x1a:\n" +
 	"\fMetricsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aU\n" +

@@ -32,7 +32,9 @@ function setHealth(tone, text) {
 
 function drawHealth(shards) {
   const known = shards.filter(shard => shard.id !== null), up = view.servers.filter(s => s.state).length;
-  const leaderless = known.filter(shard => !shard.leader).map(shard => shard.id);
+  // A shard none of whose servers has ever answered is known only by the count that the others give.
+  const count = Math.max(0, ...view.servers.map(s => s.state?.shards ?? 0));
+  const leaderless = [...Array(count).keys()].filter(id => !known.some(shard => shard.id === id && shard.leader));
   const servers = `${up} of ${view.servers.length} servers up`;
   if (!up) setHealth('bad', `No server answers: ${view.servers[0].down}`);
   else if (leaderless.length) setHealth('bad', `No leader on shard ${leaderless.join(', ')} · ${servers}`);
