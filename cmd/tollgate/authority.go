@@ -144,11 +144,11 @@ func rotateCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), `Authority %d issues from now on, and the one before is still trusted. Back the folder up. Next:
-  1. Copy ca.pem to every server.                     Wait with: tollgate keys --until copied
-  2. tollgate renew --terminals, and hand those out.  Wait with: tollgate keys --until terminals
-  3. tollgate renew, and copy those to the servers.   Wait with: tollgate keys --until servers
+  1. Copy ca.pem to every server.                     Wait with: tollgate keys --until copied --version %[2]d
+  2. tollgate renew --terminals, and hand those out.  Wait with: tollgate keys --until terminals --version %[2]d
+  3. tollgate renew, and copy those to the servers.   Wait with: tollgate keys --until servers --version %[2]d
   4. tollgate authority retire
-`, identity.NumberOf(folder.Authority.Trust().Newest()))
+`, identity.NumberOf(folder.Authority.Trust().Newest()), folder.Authority.Trust().Version())
 		return nil
 	})
 }
@@ -164,8 +164,8 @@ func retireCommand() *cobra.Command {
 		if err := folder.Retire(); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Only authority %d is trusted. Copy ca.pem to every server and terminal, and back the folder up.\n",
-			identity.NumberOf(folder.Authority.Trust().Newest()))
+		fmt.Fprintf(cmd.OutOrStdout(), "Only authority %d is trusted. Copy ca.pem to every server and terminal, and back the folder up. Wait with: tollgate keys --until copied --version %d\n",
+			identity.NumberOf(folder.Authority.Trust().Newest()), folder.Authority.Trust().Version())
 		return nil
 	})
 }
@@ -187,8 +187,9 @@ func revokeServerCommand() *cobra.Command {
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), `Server %d's certificates so far are revoked. Back the folder up. Next:
   1. Copy ca.pem to every other server, and to every terminal. Until then each still trusts the old key.
+     Wait with: tollgate keys --until copied --version %d
   2. Copy %s, which has a new key, to a machine that you trust.
-`, id, folder.Bundle(id))
+`, id, folder.Authority.Trust().Version(), folder.Bundle(id))
 		return nil
 	})
 }

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -27,41 +29,64 @@ type serverKeys struct {
 type clusterKeys []serverKeys
 
 func keysCommand() *cobra.Command {
-	var until string
+	var (
+		until   string
+		version uint32
+	)
 	cmd := configured(&cobra.Command{
 		Use:   "keys",
 		Short: "Show whom each server trusts, who is behind in a rotation, and failed authentications",
 		Long: `Show whom each server trusts, who is behind in a rotation, and failed authentications.
 
 With --until it first waits, for as long as --timeout allows, until:
-  copied      every server uses the ca.pem that is among your own credentials, or a later one
+  copied      every server uses the newest ca.pem
   terminals   that, and nobody is connected with a certificate from the old authority
   servers     that, and every server's certificate is from the new authority
 
-A terminal that is not connected cannot be seen to be behind.`,
-		Example: "  tollgate keys\n  tollgate keys --until copied --timeout 10m",
+Give --version the number that "tollgate authority" printed, unless --cluster names the very folder
+that it changed. A terminal that is not connected cannot be seen to be behind.`,
+		Example: "  tollgate keys\n  tollgate keys --until copied --version 2 --timeout 10m",
 		Args:    cobra.NoArgs,
 	}, func(r *run) error {
 		step := slices.Index(rotationSteps, until)
 		if until != "" && step < 0 {
 			return fmt.Errorf("--until takes %s, and not %q", strings.Join(rotationSteps, ", "), until)
 		}
-		keys, err := r.awaitKeys(step)
+		keys, err := r.awaitKeys(step, int(version))
 		if err != nil {
 			return err
 		}
 		return r.print(keys, keys.write)
 	})
 	cmd.Flags().StringVar(&until, "until", "", "wait for a `step` of a rotation: copied, terminals or servers")
+	cmd.Flags().Uint32Var(&version, "version", 0, "with --until: the `version` of ca.pem that every server must have")
 	return cmd
 }
 
+// awaitedVersion returns the version of ca.pem that a wait is for. The operator's own
+// copy is not enough to go by, since it may be as old as the servers'.
+func (r *run) awaitedVersion(given int) (int, error) {
+	own, err := identity.LoadTrust(r.chosen.Credentials)
+	if err != nil {
+		return 0, err
+	}
+	if r.chosen.Cluster != "" {
+		if newest, err := identity.LoadTrust(filepath.Join(r.chosen.Cluster, "authority")); err == nil {
+			given = max(given, newest.Version())
+		}
+	}
+	if given == 0 {
+		return 0, errors.New("only the authority's folder knows which ca.pem is the newest: give --version the number that `tollgate authority list` prints there")
+	}
+	return max(given, own.Version()), nil
+}
+
 // awaitKeys does not wait if step is negative.
-func (r *run) awaitKeys(step int) (clusterKeys, error) {
+func (r *run) awaitKeys(step, version int) (clusterKeys, error) {
 	if step < 0 {
 		return r.keys()
 	}
-	trust, err := identity.LoadTrust(r.chosen.Credentials)
+	version, err := r.awaitedVersion(version)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +94,7 @@ func (r *run) awaitKeys(step int) (clusterKeys, error) {
 	for {
 		keys, err := r.keys()
 		if err == nil {
-			err = keys.reached(step, trust)
+			err = keys.reached(step, version)
 		}
 		if err == nil {
 			return keys, nil
@@ -102,13 +127,16 @@ func (r *run) keys() (keys clusterKeys, _ error) {
 	return keys, nil
 }
 
-func (keys clusterKeys) reached(step int, trust *identity.Trust) error {
+func (keys clusterKeys) reached(step, version int) error {
+	for _, k := range keys {
+		version = max(version, int(k.TrustVersion))
+	}
 	for _, k := range keys {
 		switch {
 		case k.Down != "":
 			return fmt.Errorf("server %d is down: %s", k.Server, k.Down)
-		case int(k.TrustVersion) < trust.Version():
-			return fmt.Errorf("server %d has version %d of ca.pem, and you have %d: copy it there, and see tollgate status", k.Server, k.TrustVersion, trust.Version())
+		case int(k.TrustVersion) < version:
+			return fmt.Errorf("server %d has version %d of ca.pem, and not %d: copy it there, and see tollgate status", k.Server, k.TrustVersion, version)
 		case step >= 1 && k.BehindCount > 0:
 			return fmt.Errorf("%d are connected to server %d with an old certificate, such as %s", k.BehindCount, k.Server, list(k.Behind))
 		case step >= 2 && k.Issuer != slices.Max(k.Trusted):
