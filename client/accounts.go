@@ -69,6 +69,8 @@ func (c *Client) Account(ctx context.Context, account uint64) (Account, error) {
 
 // Accounts yields those that a member owns or is a delegate of, in no useful order. Zero means the caller's
 // member or, for an operator, every account. If a page cannot be read, it yields an error last.
+//
+// Anyone can make a member the delegate of an account. So look at Owner before taking a credit there for the member's own.
 func (c *Client) Accounts(ctx context.Context, member uint32) iter.Seq2[Account, error] {
 	return func(yield func(Account, error) bool) {
 		for page := (&pb.AccountPage{More: true}); page.More; {

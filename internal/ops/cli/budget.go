@@ -81,7 +81,7 @@ func (r *run) setBudget(budget client.Budget) error {
 	if err := r.SetBudget(r.ctx, client.BudgetScope(r.args[0]), budget); err != nil {
 		return err
 	}
-	return showBudgets(r)
+	return unprinted(showBudgets(r))
 }
 
 func showBudgets(r *run) error {

@@ -79,10 +79,10 @@ The exit code is 1 if anything differs, and 4 if nothing does but a server could
 		}
 		report := audit(r.cmd.Context())
 		switch err := r.print(report, func(w io.Writer) { _, _ = io.WriteString(w, report.String()) }); {
-		case err != nil || report.Passed():
-			return err
 		case len(report.Differences) > 0:
 			return exit{exitFailed, errors.New("the audit found differences: see docs/deployment.md for what to do")}
+		case err != nil || report.Passed():
+			return err
 		}
 		return exit{exitUnknown, errors.New("the audit is not complete: see tollgate status, and audit again")}
 	})
@@ -109,11 +109,18 @@ To start a new cluster from it, use tollgate init --restore. To rehearse that, u
 		if err != nil {
 			return err
 		}
-		return r.say(m, "Backup %s is in %s: %d shards, %.1f MB.", m.ID, r.args[0], len(m.Shards), float64(m.Bytes())/1e6)
+		return r.say(m, "Backup %s is in %s, %s: %d shards, %.1f MB.", m.ID, r.args[0], secrecy(m), len(m.Shards), float64(m.Bytes())/1e6)
 	})
 	cmd.Flags().StringSliceVar(&recipients, "encrypt-to", nil, "public `keys` of age, any of whose secret keys can then decrypt the backup")
 	cmd.AddCommand(verifyCommand())
 	return cmd
+}
+
+func secrecy(m *backup.Manifest) string {
+	if len(m.Recipients) == 0 {
+		return "not encrypted"
+	}
+	return "encrypted"
 }
 
 func verifyCommand() *cobra.Command {
@@ -130,7 +137,7 @@ func verifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return p.say(m, "Backup %s is whole: %d shards of cluster %s, taken at %s.", m.ID, len(m.Shards), m.Cluster, timestamp(m.Taken))
+		return p.say(m, "Backup %s is whole: %d shards of cluster %s, taken at %s. It is %s.", m.ID, len(m.Shards), m.Cluster, timestamp(m.Taken), secrecy(m))
 	}
 	return cmd
 }

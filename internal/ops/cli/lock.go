@@ -63,7 +63,7 @@ A frozen machine can kill nothing, so pass the token with every write that matte
 		}
 		defer r.release(lease)
 		if r.json {
-			if err := r.print(object{"resource": resource, "token": lease.Token, "slot": lease.Slot}, nil); err != nil {
+			if err := r.write(object{"resource": resource, "token": lease.Token, "slot": lease.Slot}, nil); err != nil {
 				return err
 			}
 		}

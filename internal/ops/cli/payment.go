@@ -79,8 +79,8 @@ func findCommand() *cobra.Command {
 		Use:   "find REFERENCE",
 		Short: "Find the postings of the committed payments that have a reference",
 		Long: `Find the postings of the committed payments that have a reference. This looks through the
-statements of all your member's accounts, so name the account and the dates if there are many.
-The exit code is 1 if there are none.`,
+statements of all the accounts that your member owns, so name the account and the dates if there are many.
+An account of which it is only a delegate must be named. The exit code is 1 if there are none.`,
 		Example: `  tollgate payment find order-1042
   tollgate payment find order-1042 --account 8 --from 2027-01-01`,
 		Args: cobra.ExactArgs(1),
@@ -99,7 +99,10 @@ The exit code is 1 if there are none.`,
 				return err
 			}
 			for _, a := range all {
-				numbers = append(numbers, a.ID)
+				// Anyone can make the caller a delegate of an account, and then pay that one.
+				if member := r.Self().Member; a.Owner == member || member == 0 {
+					numbers = append(numbers, a.ID)
+				}
 			}
 		}
 		var page client.Page

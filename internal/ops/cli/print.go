@@ -28,8 +28,13 @@ func addPrinter(cmd *cobra.Command) *printer {
 	return p
 }
 
-// print writes value as JSON, or else calls text, whose tabs become columns.
+// print writes a command's result.
 func (p *printer) print(value any, text func(io.Writer)) error {
+	return unprinted(p.write(value, text))
+}
+
+// write writes value as JSON, or else calls text, whose tabs become columns.
+func (p *printer) write(value any, text func(io.Writer)) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.json {
@@ -38,6 +43,15 @@ func (p *printer) print(value any, text func(io.Writer)) error {
 	w := tabwriter.NewWriter(p.cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 	text(w)
 	return w.Flush()
+}
+
+// unprinted gives a failure to print the exit code for "unknown". The call may have had its effect,
+// so a script must not take it for a refusal, and pay again.
+func unprinted(err error) error {
+	if err == nil {
+		return nil
+	}
+	return exit{exitUnknown, fmt.Errorf("the result could not be printed, but what was done stands: %w", err)}
 }
 
 // say is print for a result of one line.

@@ -95,7 +95,7 @@ func withCSV(cmd *cobra.Command, get func(*run) (client.Settlement, error)) *cob
 			r.note("the cluster was restored in period %d, which takes the place of any that were settled after the backup: pay only the difference from those", s.Period)
 		}
 		if *asCSV {
-			return writeSettlementCSV(r.cmd.OutOrStdout(), s)
+			return unprinted(writeSettlementCSV(r.cmd.OutOrStdout(), s))
 		}
 		return r.print(s, func(w io.Writer) {
 			fmt.Fprintf(w, "period %d closed at %s\nMEMBER\tCURRENCY\tNET\n", s.Period, timestamp(s.Closed))

@@ -197,7 +197,10 @@ export class Client {
     return this.call({ case: "getAccount", value: { account } }, signal);
   }
 
-  /** Yields the accounts that a member owns or is a delegate of. Zero means the caller's member or, for an operator, every account. */
+  /**
+   * Yields the accounts that a member owns or is a delegate of. Zero means the caller's member or, for an operator, every account.
+   * Anyone can make a member the delegate of an account. So look at `owner` before taking a credit there for the member's own.
+   */
   async *accounts(member = 0, signal?: AbortSignal): AsyncGenerator<Account> {
     for (let cursor = "", more = true; more; ) {
       const page = await this.call<AccountPage>({ case: "listAccounts", value: { member, cursor } }, signal);
