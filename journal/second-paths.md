@@ -15,6 +15,9 @@ TCP adds to that, since it waits 200 ms to resend and then twice as long each ti
 Packets were numbered already. Each now also says which it has received, and a sender keeps what is unacknowledged. After 50 ms and two usual round trips it sends all of that through another replica, and goes on doing so for 700 ms.
 The receiver takes whichever copy comes first, so order is kept and no protocol above knows. Copies may add 5% to what a server sends. Under a general slowdown the round trips grow, and so does the patience.
 
+We had thought that trying each replica in turn would soon find a relay. It [took up to 11 s](bugs/relays-skip-far-followers.md), and one relay is [not always enough](bugs/leader-cut-off-from-other-shard-stays.md).
+So each packet says which servers its sender reaches, and a relay that cannot reach the far end passes the packet to one that can.
+
 The same signal says that a server is *dark*: it has acknowledged nothing, by either path, for twice that patience. A follower then campaigns, without waiting for Raft's timeout, and a leader tells every door to take that server's terminals over.
 We had meant to shorten Raft's own timeout. But a leader's replica also stands still for a sync or a checkpoint, while acknowledgements come from the door's side, which never touches the disk. And an idle shard would have paid for heartbeats that it does not need.
 

@@ -32,6 +32,10 @@ type resource struct {
 type waiter struct {
 	lease.Key
 	until domain.LeaseTime
+	// arrival tells its claim from a later one with the same ticket. It is 0 during the entry in which it joins.
+	arrival uint64
+	// retry marks the place that a waiter takes if this entry passed it over and then queued it afresh.
+	retry bool
 }
 
 // A grant is the life of one token.
@@ -137,10 +141,18 @@ func (r *leaseRules) applied(t *truth, entry *shard.Entry, results []shard.Resul
 			res.queue = slices.DeleteFunc(res.queue, func(w waiter) bool { return w.until <= t.Now.Lease })
 		}
 	}
+	reconfined := false
 	for i, c := range entry.Calls {
-		if _, refused := results[i].Answer.(*domain.Problem); !refused {
-			r.accepted(c, results[i].Answer, t.Now.Lease)
+		switch results[i].Answer.(type) {
+		case *domain.Problem:
+			continue
+		case *domain.Confinement:
+			reconfined = true
 		}
+		if acquire, ok := c.Request.(*call.Acquire); ok && reconfined {
+			r.resource(acquire.Resource).noteRetry(c.Caller, acquire, t.Now.Lease)
+		}
+		r.accepted(c, results[i].Answer, t.Now.Lease)
 	}
 	for _, res := range r.all {
 		if r.ofResource(res.name) == t {
@@ -158,12 +170,21 @@ func (res *resource) leave(k lease.Key) {
 	res.queue = slices.DeleteFunc(res.queue, func(w waiter) bool { return w.Key == k })
 }
 
+// noteRetry takes the call of a waiter whose confinement may just have been lifted.
+func (res *resource) noteRetry(caller domain.TerminalID, request *call.Acquire, now domain.LeaseTime) {
+	k := lease.Key{Resource: res.name, Terminal: caller, Ticket: request.Ticket}
+	i := slices.IndexFunc(res.queue, func(w waiter) bool { return w.Key == k })
+	if i >= 0 && res.queue[i].arrival != 0 && !slices.ContainsFunc(res.queue, func(w waiter) bool { return w.Key == k && w.retry }) {
+		res.queue = append(res.queue, waiter{Key: k, until: now.Add(request.WaitLimit), arrival: res.queue[i].arrival, retry: true})
+	}
+}
+
 func (r *leaseRules) accepted(c call.Call, answer call.Answer, now domain.LeaseTime) {
 	switch request := c.Request.(type) {
 	case *call.Acquire:
 		res, k := r.resource(request.Resource), lease.Key{Resource: request.Resource, Terminal: c.Caller, Ticket: request.Ticket}
 		if answer.(*domain.Standing).Lease == nil && !slices.ContainsFunc(res.queue, func(w waiter) bool { return w.Key == k }) {
-			res.queue = append(res.queue, waiter{k, now.Add(request.WaitLimit)})
+			res.queue = append(res.queue, waiter{Key: k, until: now.Add(request.WaitLimit)})
 		}
 	case *call.Release:
 		res := r.resource(request.Resource)
@@ -224,13 +245,20 @@ func (r *leaseRules) checkQueue(t *truth, res *resource, state *domain.ResourceS
 	var waiting []waiter
 	var lastToken domain.Token
 	for _, w := range res.queue {
-		switch standing, _ := t.Leases.Standing(w.Key, t.Now.Lease); {
+		standing, _ := t.Leases.Standing(w.Key, t.Now.Lease)
+		arrival := t.Leases.Arrival(w.Key)
+		afresh := w.arrival != 0 && arrival != 0 && arrival != w.arrival
+		if afresh && !w.retry {
+			standing = nil // the claim that had this place is gone
+		}
+		switch {
+		case w.retry && !afresh:
 		case standing == nil && len(waiting) == 0 && w.Terminal == thief && r.controls.barredDuring(t, results, res.name):
 			r.world.counts["confined waiters passed over"]++
 		case standing == nil:
 			r.world.fail("fairness", "%+v has lost its place for no reason", w.Key)
 		case standing.Lease == nil:
-			waiting = append(waiting, w)
+			waiting = append(waiting, waiter{Key: w.Key, until: w.until, arrival: arrival})
 		case len(waiting) > 0 || standing.Lease.Token < lastToken:
 			r.world.fail("fairness", "%+v was granted out of turn: the queue was %+v", w.Key, res.queue)
 		default:

@@ -96,7 +96,7 @@ func (m *Mesh) sendCopies(to domain.ServerID, now time.Duration) {
 	k := &p.kept
 	// If two leaders cannot reach each other but each reaches its followers, no election will
 	// help, and their holds would freeze. So a relay that is the only way has no budget.
-	broken := !counts(&p.good, now) && m.route(to, now) == to
+	broken := m.broken(to, now)
 	if len(k.packets) == 0 || !broken && now >= p.lateUntil {
 		return
 	}
@@ -122,20 +122,28 @@ func (m *Mesh) sendCopies(to domain.ServerID, now time.Duration) {
 	}
 }
 
-// nextRelay returns a replica of either shard that answers promptly, or 0. Whether it reaches the other side is not known, so each has its turn.
+// nextRelay returns a replica of either shard that answers promptly, or 0. Each has its turn. But if the path
+// is broken and some say that they reach the other side, only they do.
 func (m *Mesh) nextRelay(to, last domain.ServerID, now time.Duration) domain.ServerID {
 	relays := slices.Clone(m.replicas)
 	if !slices.Contains(relays, to) {
 		relays = append(relays, m.topology.Replicas(m.topology.ShardOfServer(to))...)
 	}
 	usual, first := m.route(to, now), slices.Index(relays, last)+1
+	broken := m.broken(to, now)
+	var untold domain.ServerID // the first that may know a way
 	for i := range relays {
 		id := relays[(first+i)%len(relays)]
-		if id != m.self && id != usual && (id == to || counts(&m.path(id).good, now) && m.Lateness(id) == 0) {
+		prompt := id == to || counts(&m.path(id).good, now) && m.Lateness(id) == 0
+		switch {
+		case id == m.self || id == usual || !prompt:
+		case !broken || m.Reaches(id, to):
 			return id
+		case untold == 0:
+			untold = id
 		}
 	}
-	return 0
+	return untold
 }
 
 // A credit is what may be spent on copies. Goroutines that race may overrun its bounds by a packet each.

@@ -54,6 +54,7 @@ type Header struct {
 	Time         domain.IDTime // the sender's id clock, or 0
 	ShortOfRoom  bool          // the sender's disk is nearly full
 	Fitness      Fitness
+	Reach        string // a bit for each server that the sender reaches directly
 }
 
 func (h *Header) Fields(c *codec.Coder) {
@@ -72,6 +73,7 @@ func (h *Header) Fields(c *codec.Coder) {
 	codec.Uint(c, &h.Time)
 	c.Bool(&h.ShortOfRoom)
 	h.Fitness.Fields(c)
+	c.String(&h.Reach)
 }
 
 // A Delivery is a packet's contents. Between two servers, messages arrive in
@@ -141,6 +143,7 @@ type path struct {
 	shortOfRoom  atomic.Bool   // as it last said
 	darkReplicas atomic.Uint32 // likewise
 	fitness      sharedFitness // likewise
+	reach        reach         // likewise
 	lateness     atomic.Int32
 
 	pacing  sync.Mutex
@@ -190,7 +193,7 @@ func (m *Mesh) header(to domain.ServerID, now time.Duration) []byte {
 	p, own := m.path(to), m.path(m.self)
 	h := Header{Version: p.body.Version, Newest: m.Release.Newest, From: m.self, To: to, Boot: m.boot, Number: p.sent,
 		Leads: m.leads.Load(), DarkReplicas: own.darkReplicas.Load(), Hears: counts(&p.heard, now), Time: m.idClock.read(now),
-		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self), Echo: now < p.lateUntil && now >= p.foundLateUntil}
+		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self), Reach: own.reach.load(), Echo: now < p.lateUntil && now >= p.foundLateUntil}
 	p.receipt.take(&h, now)
 	p.head.Reset(p.head.Buffer()[:0])
 	h.Fields(&p.head)
@@ -213,7 +216,7 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		return fmt.Errorf("a packet from server %d has header %+v: %w", via, h, codec.ErrMalformed)
 	}
 	if h.To != m.self {
-		m.write(h.To, nil, packet)
+		m.write(m.onward(via, &h, now), nil, packet)
 		deliver(Delivery{From: h.From, Relayed: true})
 		return nil
 	}
@@ -247,6 +250,7 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		p.shortOfRoom.Store(h.ShortOfRoom)
 		p.darkReplicas.Store(h.DarkReplicas)
 		p.fitness.store(h.Fitness)
+		p.reach.store(h.Reach)
 	}
 	p.alive.Store(int64(now + silence))
 	d := Delivery{From: h.From, At: now, Lost: lost, NewLeader: m.noteLeader(h)}

@@ -224,3 +224,35 @@ func TestABusyPathGathersForAGap(t *testing.T) {
 	n.arrive(n.take()...)
 	n.expect("4 5")
 }
+
+// Servers 1 and 4 lead. In each case the leaders' followers all reach each other.
+func TestLeadersThatAreCutOffAreReachedThroughTheirFollowers(t *testing.T) {
+	for name, cuts := range map[string]map[domain.ServerID][]domain.ServerID{
+		"the sender":   {1: {4, 5, 6}},
+		"the receiver": {4: {1, 2, 3}},
+		"both":         {1: {4, 5, 6}, 4: {1, 2, 3}},
+	} {
+		for _, shared := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, shared %v", name, shared), func(t *testing.T) {
+				n := newNetwork(t)
+				for _, m := range n.meshes {
+					m.Shared = shared
+				}
+				n.meshes[1].Lead(1)
+				n.meshes[4].Lead(1)
+				n.run(2 * time.Second)
+				for leader, others := range cuts {
+					for _, other := range others {
+						n.blocked[[2]domain.ServerID{leader, other}] = true
+						n.blocked[[2]domain.ServerID{other, leader}] = true
+					}
+				}
+				n.run(4 * silence)
+				n.heard = nil
+				n.send(1)
+				n.run(time.Millisecond)
+				n.expect("1")
+			})
+		}
+	}
+}

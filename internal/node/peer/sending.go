@@ -101,6 +101,7 @@ func (m *Mesh) Tick() {
 	if now-m.tickedAt > leastPatience {
 		m.awakeSince = now
 	}
+	m.measureReach(now)
 	m.delays = m.delays[:0]
 	for i := range m.paths {
 		m.tickPath(domain.ServerID(i+1), now)
@@ -161,15 +162,16 @@ func (m *Mesh) write(via domain.ServerID, head, body []byte) {
 	m.path(via).written.Store(true)
 }
 
-// route returns the server to hand a packet to.
+// route returns the server to hand a packet to. A shared route is left as soon as either half of it fails. Otherwise: a
+// leader is cut off from another; its followers go on sending through it; so the other never hears those who could relay.
 func (m *Mesh) route(to domain.ServerID, now time.Duration) domain.ServerID {
 	if m.Shared {
 		ours, theirs := m.Leader(m.topology.ShardOfServer(m.self)).Server, m.Leader(m.topology.ShardOfServer(to)).Server
 		switch {
 		case ours == theirs || ours == 0 || theirs == 0:
-		case to == theirs && m.self != ours && counts(&m.path(ours).good, now):
+		case to == theirs && m.self != ours && m.carries(ours, to, now):
 			return ours
-		case to != theirs && m.self == ours && counts(&m.path(theirs).good, now):
+		case to != theirs && m.self == ours && m.carries(theirs, to, now):
 			return theirs
 		}
 	}

@@ -58,3 +58,12 @@ func (t *Table) Contended(limit int) (states []domain.ResourceState) {
 	}
 	return states
 }
+
+// Arrival returns an acquisition's number in this shard's order of arrival, or 0 if it neither holds nor waits.
+// A ticket that is queued afresh has a new one.
+func (t *Table) Arrival(k Key) uint64 {
+	if c := t.claim(k); c != nil {
+		return c.Arrival
+	}
+	return 0
+}
