@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -68,7 +69,7 @@ func (p *process) config() node.Config {
 	if w.trace != nil {
 		log = slog.New(slog.NewTextHandler(logWriter{p}, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
 	}
-	disk := p.storeOptions(errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.useDisk)), log)
+	disk := p.storeOptions(errorfs.Wrap(cacheFS{p.disk, p}, errorfs.InjectorFunc(p.useDisk)), log)
 	disk.Failed = p.exit
 	disk.Scheduler = scheduler{p}
 	limits := domain.DefaultLimits()
@@ -191,11 +192,15 @@ func (p *process) useDisk(op errorfs.Op) error {
 	p.running.lag = 0
 	p.sleep(w.between(w.syncTime, 2*w.syncTime) + lag + p.slowness + max(0, p.stalledTo-w.now))
 	// If its manifest fails, Pebble's goroutine never returns, which would stop the simulator too. The store's own tests fail every write.
-	if !p.dead && p.diskError != nil && (strings.HasSuffix(op.Path, ".log") || strings.HasSuffix(op.Path, ".sst")) {
-		p.metError = true
-		return p.diskError
+	kind := filepath.Ext(op.Path)
+	if p.dead || p.diskError == nil || kind != ".log" && kind != ".sst" && kind != ".partial" {
+		return nil
 	}
-	return nil
+	p.metError = true
+	if kind != ".sst" && op.Kind != errorfs.OpRename { // no manifest will name that table, and another may take its name
+		p.unwritten.noteFailedSync(p.disk, op.Path)
+	}
+	return p.diskError
 }
 
 func (p *process) noteSynced() {

@@ -35,6 +35,7 @@ type server struct {
 	stalledTo time.Duration
 	diskError error // that writes return
 	corrupted bool  // so it may stop at any time, when it reads the bad place
+	unwritten unwritten
 	// rowsSlowness is added to the longest that a save or a flush takes, as when compactions are behind.
 	rowsSlowness time.Duration
 	// rowsLag is added to every one, and to every job of history.
@@ -83,7 +84,7 @@ func (s *server) powerOff() {
 	w.note("%v loses power", s)
 	part := w.rand.Float64()
 	written := pick(w, [2]float64{0, 0}, [2]float64{0, 0}, [2]float64{0, part}, [2]float64{part, 1}, [2]float64{0, 1})
-	s.disk = s.disk.torn(written[0], written[1])
+	s.disk = s.unwritten.lose(s.disk.torn(written[0], written[1]))
 	s.boot++
 	if p := s.process; p != nil {
 		if p.inDisk {
@@ -114,6 +115,7 @@ func (s *server) tripAt(part string, n int, f func()) {
 // swapDisk gives a server that is down another disk.
 func (s *server) swapDisk(files image) {
 	s.disk = files.disk()
+	clear(s.unwritten)
 	s.forgot = true
 }
 

@@ -71,7 +71,8 @@ func newWorld(rng *rand.Rand, s shape, trace io.Writer) *world {
 	w.network = newNetwork(w)
 	w.oracle = newOracle(w)
 	for i, shard := range shardOf {
-		w.servers = append(w.servers, &server{world: w, id: domain.ServerID(i + 1), shard: shard, release: version.This, disk: newDisk(), synced: map[uint64]uint64{}})
+		w.servers = append(w.servers, &server{world: w, id: domain.ServerID(i + 1), shard: shard, release: version.This, disk: newDisk(),
+			synced: map[uint64]uint64{}, unwritten: unwritten{}})
 	}
 	return w
 }

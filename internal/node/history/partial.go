@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
@@ -49,12 +50,13 @@ func (f *Files) readBytes(g shard.Seal, offset int64, limit int) (part []byte, l
 	return part, left <= int64(limit), nil
 }
 
+// partialSize returns how much of a copy is durable. It writes that again, since its last sync may have failed.
 func (f *Files) partialSize(g shard.Seal) int64 {
-	info, err := f.FS.Stat(f.FS.PathJoin(f.Dir, partialName(g)))
+	size, err := store.RewriteFile(f.FS, f.FS.PathJoin(f.Dir, partialName(g)))
 	if err != nil {
 		return 0
 	}
-	return info.Size()
+	return size
 }
 
 func (f *Files) extendPartial(g shard.Seal, part []byte, offset int64) error {

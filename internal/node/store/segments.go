@@ -19,7 +19,7 @@ import (
 //	marker (4 bytes)  length (4)  checksum of the body (4)  body
 //
 // A record is written and synced before the next is begun, and a segment is
-// never written again once its process has ended. Files are grown ahead with
+// never changed once its process has ended. Files are grown ahead with
 // zeros, so that nearly every sync has only data to write and no size.
 const (
 	frameSize      = 12
@@ -46,31 +46,44 @@ func (g *segments) path(s *segment) string {
 	return g.store.FS.PathJoin(g.store.Dir, logDir, fmt.Sprintf(segmentName, s.number, s.marker))
 }
 
+// segmentNamed returns nil for any other file.
+func segmentNamed(name string) *segment {
+	s := new(segment)
+	if _, err := fmt.Sscanf(name, segmentName, &s.number, &s.marker); err != nil {
+		return nil
+	}
+	return s
+}
+
 // replay opens every segment and visits each record's body.
 func (g *segments) replay(visit func(s *segment, offset int64, body []byte)) {
 	st := g.store
 	st.check("open the log", st.FS.MkdirAll(st.path(logDir), 0o700))
 	names, err := st.FS.List(st.path(logDir))
 	st.check("open the log", err)
+	names = slices.DeleteFunc(names, func(name string) bool { return segmentNamed(name) == nil })
 	slices.Sort(names)
 	var data []byte
 	for i, name := range names {
-		s := new(segment)
-		if _, err := fmt.Sscanf(name, segmentName, &s.number, &s.marker); err != nil {
-			continue
-		}
+		s := segmentNamed(name)
 		s.file, err = st.FS.OpenReadWrite(g.path(s), vfs.WriteCategoryUnspecified)
 		st.check("open the log", err)
 		g.list = append(g.list, s)
-		if i == len(names)-1 { // its last record may have been written and not synced, and is about to be believed
-			st.check("sync the log", s.file.SyncData())
-		}
 		info, err := s.file.Stat()
 		st.check("open the log", err)
 		data = slices.Grow(data[:0], int(info.Size()))[:info.Size()]
 		g.read(s, data, 0)
-		st.check("read "+name, s.records(data, visit))
-		if i == len(names)-1 && s.unframe(data) == nil { // each start on a full disk would leave one more
+		var from, to int64 // of its last record
+		st.check("read "+name, s.records(data, func(s *segment, offset int64, body []byte) {
+			from = offset - frameSize
+			to = offset + int64(len(body))
+			visit(s, offset, body)
+		}))
+		switch {
+		case i < len(names)-1:
+		case to > 0: // the log's last record is about to be believed, and its sync may not have ended, or may have failed
+			st.check("write the log's last record again", Rewrite(s.file, from, to))
+		default: // each start on a full disk would leave one more
 			g.list = g.list[:len(g.list)-1]
 			st.check("remove an empty log file", errors.Join(s.file.Close(), st.FS.Remove(g.path(s))))
 		}

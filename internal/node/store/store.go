@@ -154,6 +154,7 @@ func (s *Store) open(load func(*Store)) (err error) {
 		s.writeLabel()
 	}
 	s.check("remove half a snapshot", s.FS.RemoveAll(s.path(arrivingDir)))
+	s.syncDir(s.Dir) // the last process may have stopped just after the rename that lets the old rows go
 	s.finishInstall()
 	s.openDatabases()
 
