@@ -180,6 +180,8 @@ type Arrival struct {
 	db    *pebble.DB
 	// After is the last key that has arrived.
 	After []byte
+	// position comes first, and is written last.
+	position []byte
 }
 
 // Receive starts an arrival.
@@ -191,7 +193,13 @@ func (a *Arrival) Add(chunk []byte, checksum uint32) bool {
 		return false
 	}
 	var arrived changes
-	a.After = EachRow(chunk, arrived.Set)
+	a.After = EachRow(chunk, func(key, value []byte) {
+		if bytes.Equal(key, appliedKey) {
+			a.position = bytes.Clone(value)
+		} else {
+			arrived.Set(key, value)
+		}
+	})
 	a.store.check("write a snapshot", arrived.commit(a.db))
 	return true
 }
@@ -205,6 +213,7 @@ func (a *Arrival) Discard() error {
 // rename is the commit point: Open finishes whatever a crash leaves undone after it.
 func (a *Arrival) Install() {
 	s := a.store
+	s.check("install a snapshot", a.db.Set(appliedKey, a.position, pebble.NoSync))
 	s.check("install a snapshot", errors.Join(a.db.Flush(), closeDB(a.db)))
 	s.check("install a snapshot", s.FS.Rename(s.path(arrivingDir), s.path(arrivedDir)))
 	s.syncDir(s.Dir)

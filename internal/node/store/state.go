@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"weak"
@@ -15,6 +17,9 @@ import (
 
 // appliedKey holds the position of the last entry whose changes the rows have.
 // It sorts before every table.
+//
+// Invariant (durability): it is never written before the rows that it describes. Pebble takes a damaged manifest for
+// a torn one, and goes back to an earlier flush. Otherwise that has part of the rows, and a position that claims them all.
 var appliedKey = []byte{'!'}
 
 // A State is a shard's rows on disk. It is a rows.Disk.
@@ -48,6 +53,11 @@ func openState(s *Store) *State {
 	s.State = &State{store: s, db: s.openRows(stateDir), views: map[*View]bool{}}
 	if value := s.State.Get(appliedKey); value != nil {
 		rows.Decode(appliedKey, value, &s.State.applied)
+	} else {
+		s.State.ScanWhile(nil, func(_, _ []byte) bool {
+			s.check("open", fmt.Errorf("%w: there are rows, and no position", errDamaged))
+			return false
+		})
 	}
 	s.State.collected.Store(Collected(s.State))
 	s.State.durable = s.State.applied.Index
@@ -178,13 +188,15 @@ func (s *State) settle() {
 	}
 }
 
-// fill writes any number of rows, not atomically.
+// fill writes any number of rows, not atomically. It leaves out the position, if they come with one.
 func (s *State) fill(with func(rows.Writer) error) error { return with(directWriter{s}) }
 
 type directWriter struct{ *State }
 
 func (w directWriter) Set(key, value []byte) {
-	w.store.check("write rows", w.db.Set(key, value, pebble.NoSync))
+	if !bytes.Equal(key, appliedKey) {
+		w.store.check("write rows", w.db.Set(key, value, pebble.NoSync))
+	}
 }
 func (w directWriter) Delete(key []byte) {
 	w.store.check("write rows", w.db.Delete(key, pebble.NoSync))

@@ -94,7 +94,7 @@ func (r restorer) fill(w rows.Writer, files *history.Files) error {
 				leases.Set(key, value)
 			}
 			contents.Note(key, value)
-			w.Set(key, value) // the old log position is among them, and Format replaces it
+			w.Set(key, value) // the old log position is among them, and Format leaves it out
 		})
 	})
 	if err != nil {
