@@ -23,6 +23,7 @@ func (c *Client) SetFloor(ctx context.Context, account uint64, floor int64) (Acc
 }
 
 // CloseAccount makes an account take no new credit, and makes its floor zero. Credits that are on their way still arrive.
+// It succeeds once every shard has heard of it: while one is down, the outcome is unknown.
 // It is Closing until its members have paid all of its money out, and then Closed for good.
 // An overdrawn account is refused with InsufficientFunds.
 func (c *Client) CloseAccount(ctx context.Context, account uint64) (Account, error) {

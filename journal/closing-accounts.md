@@ -19,6 +19,8 @@ The account's shard stops preparing credits and sends `Closing` down each link. 
 A link keeps its order, so every credit that it had committed arrives before that answer. Closed then means: closing, every answer in, and balance, held and incoming all zero.
 That is worked out when the account is read, so the payment that empties it has nothing extra to do.
 
+The operator is answered only when every `Cleared` has come. I first answered at once, and [new credits committed after that](bugs/credit-after-closing-was-confirmed.md).
+
 **Stale knowledge** can come back in three ways, and each needed its own rule. The simulator catches a planted bug in each of the first two, and the third has a test.
 
 - The leader's cache. It forgets the account, and its block, when the `Closing` is applied.

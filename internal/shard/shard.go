@@ -86,6 +86,8 @@ type Shard struct {
 	NewlyRevoked []domain.TerminalID
 	// NewlyClosing lists the closings, on any shard, that the last entry began or heard of.
 	NewlyClosing []*commit.Closing
+	// NewlyCleared lists the accounts for whose closings the last entry brought an answer.
+	NewlyCleared []domain.AccountID
 
 	dirty    *rows.DirtySet
 	acts     acts
@@ -180,6 +182,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	s.results = reset(s.results)
 	s.NewlyRevoked = reset(s.NewlyRevoked)
 	s.NewlyClosing = reset(s.NewlyClosing)
+	s.NewlyCleared = reset(s.NewlyCleared)
 	s.Leases.Moved = reset(s.Leases.Moved)
 	s.Leases.Changed = reset(s.Leases.Changed)
 	s.Coordinator.Proposed = reset(s.Coordinator.Proposed)
@@ -267,6 +270,7 @@ func (s *Shard) deliver(m commit.Message) {
 		s.noteClosing(m)
 	case *commit.Cleared:
 		s.Ledger.Cleared(m.Account)
+		s.NewlyCleared = append(s.NewlyCleared, m.Account)
 	case *commit.PeriodClosed:
 		s.notePeriodClosed(m)
 	}

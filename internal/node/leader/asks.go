@@ -160,6 +160,11 @@ func (l *Leader) takeResult(a *ask, result shard.Result) {
 		l.heardFrom(keyOf(a, r.Resource, r.Ticket))
 	case *call.SetBudget:
 		l.queue.ForgiveDebts(l.Clock.Now())
+	case *call.SetControls:
+		if account, ok := result.Answer.(*domain.Account); ok && account.Closing {
+			l.holdForClosing(a, account)
+			return
+		}
 	}
 	l.reply(a, result.Answer)
 }
@@ -193,6 +198,8 @@ func (l *Leader) holdEnded(a *ask) {
 		l.answerAwait(a, keyOf(a, r.Resource, r.Ticket))
 	case *call.Watch:
 		l.watchEnded(a, r.Resource)
+	case *call.SetControls:
+		l.closingUnconfirmed(a, r.Account)
 	default:
 		l.answerAboutPayment(a)
 	}

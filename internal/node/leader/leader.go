@@ -122,13 +122,14 @@ type Leader struct {
 	warming  []call.Call        // likewise
 
 	// Invariant (termination): between calls of the Leader's methods, every ask in
-	// onPayment, onLease or onHolders has its timer in held, so it is answered even if nothing happens.
+	// onPayment, onLease, onHolders or onClosing has its timer in held, so it is answered even if nothing happens.
 	held      timers.Queue[*ask]
 	arrivals  uint64
 	onPayment map[*commit.Payment]*ask               // held asks, chained; a settled payment is never waited for
 	watched   map[domain.PaymentID][]domain.ServerID // open payments, and the doors that wait for their outcomes
 	onLease   map[lease.Key]*ask
 	onHolders map[domain.Resource][]*ask // each has been through the queue, so budgets bound them
+	onClosing map[domain.AccountID][]heldClosing
 
 	// When each waiter was last heard from. Invariant (fairness): a waiter is dropped
 	// only after a whole grace period of silence under this leader.
@@ -155,7 +156,8 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l := &Leader{Config: cfg, shard: s, term: term,
 		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
 		claims: map[fingerprint]bool{}, watched: map[domain.PaymentID][]domain.ServerID{}, onPayment: map[*commit.Payment]*ask{},
-		onLease: map[lease.Key]*ask{}, onHolders: map[domain.Resource][]*ask{}, waiters: map[lease.Key]domain.LeaseTime{}}
+		onLease: map[lease.Key]*ask{}, onHolders: map[domain.Resource][]*ask{}, onClosing: map[domain.AccountID][]heldClosing{},
+		waiters: map[lease.Key]domain.LeaseTime{}}
 	l.queue = admission.NewQueue[*ask](budgets{s, &l.Limits})
 	if cfg.Deposits != nil {
 		l.queue.Ledger = cfg.Deposits.ledger
@@ -353,6 +355,9 @@ func (l *Leader) Applied(results []shard.Result) {
 	}
 	for _, m := range l.shard.NewlyClosing {
 		l.forget(m)
+	}
+	for _, account := range l.shard.NewlyCleared {
+		l.confirmClosings(account)
 	}
 	for _, p := range l.shard.Coordinator.Proposed {
 		l.inviteAll(p)

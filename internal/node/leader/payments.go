@@ -121,7 +121,7 @@ func (l *Leader) stopHolding(a *ask) {
 // answerIfReady answers an ask that has just been held, or starts its timer.
 func (l *Leader) answerIfReady(a *ask) {
 	switch {
-	case a.answered:
+	case a.answered, a.payment == nil: // or it is held for a closing
 	case l.tellable(a.payment), !a.payment.Final() && !call.Waits(a.call.Request):
 		l.answerAboutPayment(a)
 	default:

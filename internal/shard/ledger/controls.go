@@ -76,5 +76,8 @@ func (l *Ledger) Cleared(id domain.AccountID) {
 	l.dirty.Put(rows.Controls.Key(uint64(id)), &row)
 }
 
+// Awaited returns how many shards have yet to answer the closings of an existing account.
+func (l *Ledger) Awaited(id domain.AccountID) int { return int(l.controlRow(l.find(id)).Awaited) }
+
 // Owner returns an existing account's.
 func (l *Ledger) Owner(id domain.AccountID) domain.MemberID { return l.find(id).Owner }

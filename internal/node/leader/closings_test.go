@@ -1,0 +1,53 @@
+package leader
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/link"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
+)
+
+func TestAClosingIsConfirmedOnlyWhenEveryShardHasHeard(t *testing.T) {
+	r, topology := newRig(), domain.NewTopology([]domain.ShardID{0, 1, 2})
+	here, account := shard.Load(0, topology, rows.Memory{}), domain.AccountID(1)
+	for topology.ShardOfAccount(account) != 0 {
+		account++
+	}
+	here.Ledger.Open(account, shardtest.Euros(1, 0), nil, 1, 0)
+	r.Leader = New(r.Config, here, 1)
+	closing := func(replaces domain.Revision) uint64 {
+		return r.ask(call.Call{Caller: shardtest.Operator,
+			Request: &call.SetControls{OnAccount: call.OnAccount{Account: account}, Controls: domain.Controls{Closing: true}, Replaces: replaces}}, time.Second)
+	}
+	hears := func(id domain.ShardID) {
+		there := shard.Load(id, topology, rows.Memory{})
+		there.Apply(&shard.Entry{Version: here.Version, Batches: []link.Batch{{First: 1, Messages: here.Ends.Unacknowledged(id, 1, 1)}}})
+		r.Receive(domain.ServerID(id+1), &peer.Link{Applied: 1, First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
+		r.passInSteps(10 * time.Millisecond)
+	}
+
+	first := closing(0)
+	r.passInSteps(10 * time.Millisecond)
+	hears(1)
+	r.passInSteps(time.Second)
+	if problem, ok := r.answers[first].(*domain.Problem); !ok || !problem.Unknown {
+		t.Fatalf("shard 2 has not heard, and the answer is %+v", r.answers[first])
+	}
+
+	r.Leader = New(r.Config, here, 1)
+	repeat, afresh := closing(0), closing(1)
+	r.passInSteps(10 * time.Millisecond)
+	if r.answers[repeat] != nil || r.answers[afresh] != nil {
+		t.Fatalf("shard 2 has not heard, and the next leader answers %+v and %+v", r.answers[repeat], r.answers[afresh])
+	}
+	hears(2)
+	if !r.served(repeat) || !r.served(afresh) || len(r.onClosing) > 0 {
+		t.Errorf("every shard has heard, and the answers are %+v and %+v", r.answers[repeat], r.answers[afresh])
+	}
+}
