@@ -131,10 +131,10 @@ type Leader struct {
 	onHolders map[domain.Resource][]*ask // each has been through the queue, so budgets bound them
 	onClosing map[domain.AccountID][]heldClosing
 
-	// When each waiter was last heard from. Invariant (fairness): a waiter is dropped
-	// only after a whole grace period of silence under this leader.
-	waiters      map[lease.Key]domain.LeaseTime
-	sweptAt      domain.LeaseTime
+	// When each waiter was last heard from, on silence's clock. Invariant (fairness): a waiter is
+	// dropped only after a whole grace period in which this leader could have heard it.
+	waiters      map[lease.Key]time.Duration
+	silence      silenceClock
 	unpacedUntil domain.LeaseTime // see queueMoving
 }
 
@@ -157,7 +157,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
 		claims: map[fingerprint]bool{}, watched: map[domain.PaymentID][]domain.ServerID{}, onPayment: map[*commit.Payment]*ask{},
 		onLease: map[lease.Key]*ask{}, onHolders: map[domain.Resource][]*ask{}, onClosing: map[domain.AccountID][]heldClosing{},
-		waiters: map[lease.Key]domain.LeaseTime{}}
+		waiters: map[lease.Key]time.Duration{}, silence: silenceClock{appliedAt: s.Now.Lease}}
 	l.queue = admission.NewQueue[*ask](budgets{s, &l.Limits})
 	if cfg.Deposits != nil {
 		l.queue.Ledger = cfg.Deposits.ledger
@@ -174,7 +174,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l.presence.init(s.Topology.Servers())
 	l.initLinks()
 	for waiter := range s.Leases.Waiters() {
-		l.waiters[waiter] = s.Now.Lease
+		l.waiters[waiter] = 0
 	}
 	return l
 }
@@ -346,6 +346,7 @@ func (l *Leader) Applied(results []shard.Result) {
 	l.inFlight[0] = nil
 	l.inFlight = l.inFlight[1:]
 	l.pace.observe(l.now().Sub(r.entry.Lease))
+	l.noteListening(l.now())
 	l.traceEntry(r, results)
 
 	// Calls about payments are held first, so that a party whose call decided

@@ -16,8 +16,23 @@ import (
 const (
 	grace      = 6 * time.Second
 	sweepEvery = 500 * time.Millisecond
-	maxDropped = 8192 // in one sweep
+	maxDropped = 8192 // in one entry
+	// mostPerEntry is the most of the time between two entries that counts as silence.
+	mostPerEntry = 500 * time.Millisecond
+	// After a gap of outageGap, doors have given calls up, and clients are waiting to ask
+	// again or looking for another server. So everyone gets a new period then too.
+	outageGap = 1500 * time.Millisecond
 )
+
+// A silenceClock times the waiters. It runs only while this leader applies entries. Otherwise:
+// the leader is paused, or its log stalls, and it blames the waiters for what it could not hear or answer.
+type silenceClock struct {
+	listened  time.Duration // what it shows
+	resumed   time.Duration // what it showed when the last outage ended
+	appliedAt domain.LeaseTime
+	sweptAt   domain.LeaseTime
+	found     []lease.Key // by the last sweep, and not yet in an entry
+}
 
 func keyOf(a *ask, r domain.Resource, ticket domain.Ticket) lease.Key {
 	return lease.Key{Resource: r, Terminal: a.call.Caller, Ticket: ticket}
@@ -66,7 +81,7 @@ func (l *Leader) rereadPut(a *ask, r *call.Put) {
 func (l *Leader) heardFrom(k lease.Key) bool {
 	waits := l.shard.Leases.Waits(k)
 	if waits {
-		l.waiters[k] = l.now()
+		l.waiters[k] = l.silence.listened
 	}
 	return waits
 }
@@ -130,24 +145,47 @@ func (l *Leader) answerAwait(a *ask, k lease.Key) {
 	}
 }
 
-// dropSilentWaiters has the next entry remove the waiters that were not heard from in the grace period.
-func (l *Leader) dropSilentWaiters(now domain.LeaseTime) {
-	if now.Sub(l.sweptAt) < sweepEvery {
-		return
+// noteListening follows each entry that is applied. While anyone waits, there is one every tickEvery.
+func (l *Leader) noteListening(now domain.LeaseTime) {
+	gap := now.Sub(l.silence.appliedAt)
+	l.silence.appliedAt = now
+	l.silence.listened += min(gap, mostPerEntry)
+	if gap > outageGap {
+		l.silence.resumed = l.silence.listened
 	}
-	l.sweptAt = now
-	var silent []lease.Key
+}
+
+func (l *Leader) isSilent(heard time.Duration) bool {
+	return l.silence.listened-max(heard, l.silence.resumed) > grace
+}
+
+// dropSilentWaiters has the next entry remove the waiters that were not heard from in the grace period.
+// Those that do not fit go in the entries that follow it, and the next sweep waits for them.
+func (l *Leader) dropSilentWaiters(now domain.LeaseTime) {
+	s := &l.silence
+	if len(s.found) == 0 && now.Sub(s.sweptAt) >= sweepEvery {
+		s.sweptAt = now
+		s.found = l.silentWaiters()
+	}
+	for len(s.found) > 0 && len(l.next.entry.Silent) < maxDropped {
+		k := s.found[0]
+		s.found = s.found[1:]
+		if heard, waits := l.waiters[k]; waits && l.isSilent(heard) {
+			delete(l.waiters, k)
+			l.next.entry.Silent = append(l.next.entry.Silent, k)
+			l.urgent = true
+		}
+	}
+}
+
+func (l *Leader) silentWaiters() (silent []lease.Key) {
 	for k, heard := range l.waiters {
-		if now.Sub(heard) > grace {
+		if l.isSilent(heard) {
 			silent = append(silent, k)
 		}
 	}
 	slices.SortFunc(silent, compareKeys)
-	for _, k := range silent[:min(len(silent), maxDropped)] {
-		delete(l.waiters, k)
-		l.next.entry.Silent = append(l.next.entry.Silent, k)
-		l.urgent = true
-	}
+	return silent
 }
 
 func compareKeys(a, b lease.Key) int {

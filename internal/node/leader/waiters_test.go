@@ -1,0 +1,62 @@
+package leader
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// rigWithAWaiter returns a rig in which a lease is held, and one waiter has just been heard for the last time.
+func rigWithAWaiter() (_ *rig, waits func() bool) {
+	r, on := newRig(), call.OnResource{Resource: domain.Resource{Account: 2}}
+	for n := range 2 {
+		r.ask(call.Call{Caller: honest, Request: &call.Acquire{OnResource: on, Ticket: domain.Ticket(1 + n), Serial: domain.Serial(1 + n),
+			TTL: time.Minute, WaitLimit: time.Hour}}, time.Second)
+	}
+	r.pass(time.Millisecond)
+	return r, func() bool { return r.shard.Leases.Inspect(on.Resource).WaiterCount == 1 }
+}
+
+func TestAnOutageIsNotAWaitersSilence(t *testing.T) {
+	for name, outage := range map[string]func(*rig){
+		"the leader is paused": func(r *rig) {
+			r.time += 7 * time.Second
+			r.Tend()
+		},
+		"the log is stalled, and the leader runs": func(r *rig) {
+			r.time += tickEvery
+			stalled := r.Propose()
+			for range 70 {
+				r.time += tickEvery
+				r.Tend()
+			}
+			r.Applied(r.shard.Apply(stalled))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, waits := rigWithAWaiter()
+			r.passInSteps(time.Second)
+			outage(r)
+			r.passInSteps(grace - tickEvery)
+			if !waits() {
+				t.Fatal("the waiter was dropped before it had had a grace period in which to come back")
+			}
+			r.passInSteps(time.Second)
+			if waits() {
+				t.Error("the waiter is never dropped")
+			}
+		})
+	}
+}
+
+func TestASlowLeaderStillDropsTheSilent(t *testing.T) {
+	r, waits := rigWithAWaiter()
+	for range 2*grace/time.Second + 2 {
+		r.pass(time.Second)
+	}
+	if waits() {
+		t.Error("a leader that logs one entry a second never drops a silent waiter")
+	}
+}
