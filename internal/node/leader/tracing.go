@@ -10,16 +10,17 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
-// maxTraced bounds the open payments whose times are noted. Beyond it, new ones are not traced.
+// maxTraced bounds the open payments whose times are noted. When it is reached, the older half is
+// forgotten, so that payments which stay open, as authorisations do, never keep new ones out.
 const maxTraced = 1 << 15
 
 // A tracer notes the times that package trace is told. All are on the Clock.
 type tracer struct {
 	// Invariant: each is open, was proposed under this leader, and is removed when it is delivered.
-	open    map[*commit.Payment]*milestones
-	message time.Duration  // when the one in hand reached this server
-	acker   domain.ShardID // that sent the latest acknowledgement
-	entry   passage        // of the one that is being applied
+	open, older map[*commit.Payment]*milestones
+	message     time.Duration  // when the one in hand reached this server
+	acker       domain.ShardID // that sent the latest acknowledgement
+	entry       passage        // of the one that is being applied
 }
 
 // A passage is a call's way through the log.
@@ -31,6 +32,21 @@ type milestones struct {
 	voter              domain.TerminalID
 	preparing          []domain.ShardID // after the last of those two
 	decided            time.Duration
+}
+
+func (t *tracer) begin(p *commit.Payment, m *milestones) {
+	if len(t.open) >= maxTraced/2 {
+		t.older = t.open
+		t.open = map[*commit.Payment]*milestones{}
+	}
+	t.open[p] = m
+}
+
+func (t *tracer) find(p *commit.Payment) *milestones {
+	if m := t.open[p]; m != nil {
+		return m
+	}
+	return t.older[p]
 }
 
 // NoteArrival says when the messages that follow reached this server. They may have waited since.
@@ -48,7 +64,7 @@ func (l *Leader) traceEntry(r *round, results []shard.Result) {
 		t.noteCall(a, results[i])
 	}
 	for _, p := range l.shard.Coordinator.Decided {
-		if m := t.open[p]; m != nil {
+		if m := t.find(p); m != nil {
 			m.decided = t.entry.applied
 		}
 	}
@@ -62,11 +78,11 @@ func (t *tracer) noteCall(a *ask, result shard.Result) {
 	passed.arrived = a.reached
 	switch a.call.Request.(type) {
 	case *call.Pay:
-		if result.Payment != nil && !result.Repeat && len(t.open) < maxTraced {
-			t.open[result.Payment] = &milestones{proposal: passed, preparing: result.Payment.Preparing()}
+		if result.Payment != nil && !result.Repeat {
+			t.begin(result.Payment, &milestones{proposal: passed, preparing: result.Payment.Preparing()})
 		}
 	case *call.Vote:
-		if m := t.open[result.Payment]; m != nil && m.decided == 0 && passed.arrived >= m.lastVote.arrived {
+		if m := t.find(result.Payment); m != nil && m.decided == 0 && passed.arrived >= m.lastVote.arrived {
 			m.lastVote = passed
 			m.voter = a.call.Caller
 			m.preparing = result.Payment.Preparing()
@@ -76,8 +92,9 @@ func (t *tracer) noteCall(a *ask, result shard.Result) {
 
 // traceDelivery records a payment that every shard has applied, if it committed.
 func (l *Leader) traceDelivery(p *commit.Payment) {
-	m := l.tracer.open[p]
+	m := l.tracer.find(p)
 	delete(l.tracer.open, p)
+	delete(l.tracer.older, p)
 	if m == nil || p.State != domain.Committed {
 		return
 	}
