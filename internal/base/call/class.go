@@ -12,7 +12,7 @@ const (
 	Proposal
 	// Other calls read, acquire, or change a setting.
 	Other
-	// Control is whatever an operator asks. It goes before all else.
+	// Control is whatever an operator asks. Its changes go before all else, and its reads take turns with members.
 	Control
 )
 

@@ -50,9 +50,9 @@ func Cost(request call.Request) int {
 		return 4
 	case *call.Inspect, *call.SetDelegates: // which writes a whole page of accounts
 		return 32
-	case *call.GetSettlement: // which reads a page of positions
+	case *call.GetSettlement, *call.ListActs: // which read a page from the disk
 		return 32
-	case *call.ListAccounts:
+	case *call.ListAccounts, *call.Survey:
 		return 128
 	case *call.Statement:
 		return 1 + r.Limit/2

@@ -18,6 +18,6 @@ func (q *Queue[T]) Expedite(member domain.MemberID, cost int, now time.Duration)
 	if m.lane[call.Finishing].len() >= maxExpedited || m.spent[call.Proposal].Wait(now, burst) > dropAfter {
 		return false
 	}
-	m.spent[call.Proposal].Charge(now, ratelimit.Cost(cost, q.rate(member, call.Proposal)))
+	m.spent[call.Proposal].Charge(now, ratelimit.Cost(cost, q.rate(m, call.Proposal)))
 	return true
 }

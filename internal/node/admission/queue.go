@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -38,20 +39,24 @@ const (
 	Dropped         // and so to be refused
 )
 
-// A Queue holds a leader's calls until they go into an entry. Operators go first. Then members
-// take turns, by cost. In its turn a member's finishing calls go first, since they need no budget.
-// So however much one member sends, another's call waits for one turn of each that is waiting.
+// A Queue holds a leader's calls until they go into an entry. Operators' changes go first, and leave members at least
+// half of it. Then members, and operators that read, take turns, by cost. In its turn a member's finishing calls go first, since
+// they need no budget. So however much one member sends, another's call waits for one turn of each that is waiting.
 type Queue[T any] struct {
 	*Ledger
+	// ReadRate is the cost in a second that operators' reads share, or zero for no limit.
+	ReadRate int
 
 	control fifo[queued[T]]
-	members map[domain.MemberID]*lanes[T] // only operators can add members
-	// Invariant: these are the members that have anything queued, each once.
+	members map[domain.MemberID]*lanes[T]   // only operators can add members
+	readers map[domain.TerminalID]*lanes[T] // operators, likewise
+	// Invariant: these are the members and readers that have anything queued, each once.
 	turns fifo[*lanes[T]]
 
 	length  int
 	backlog int // the cost of what is queued, less Other
 	others  int // members that have Other work queued
+	reading int // operators that have reads queued
 }
 
 type queued[T any] struct {
@@ -63,6 +68,7 @@ type queued[T any] struct {
 // lanes are one member's calls, by class, each in order of arrival.
 type lanes[T any] struct {
 	id     domain.MemberID
+	reader bool // they are an operator's, and only the lane of Other work is used
 	lane   [call.Control]fifo[queued[T]]
 	spent  [call.Control]ratelimit.Bucket
 	length int
@@ -71,7 +77,7 @@ type lanes[T any] struct {
 
 // NewQueue returns an empty queue.
 func NewQueue[T any](budgets Budgets) *Queue[T] {
-	return &Queue[T]{Ledger: NewLedger(budgets), members: map[domain.MemberID]*lanes[T]{}}
+	return &Queue[T]{Ledger: NewLedger(budgets), members: map[domain.MemberID]*lanes[T]{}, readers: map[domain.TerminalID]*lanes[T]{}}
 }
 
 // Len returns how many calls are queued.
@@ -88,22 +94,42 @@ func (q *Queue[T]) Add(item T, w Work, now time.Duration) bool {
 		q.length++
 		return true
 	}
-	m := q.lanesOf(w.Member)
-	if w.Class != call.Finishing && !quota.Admits(m.lane[w.Class].len(), q.length, capacity) {
+	return q.add(q.lanesOf(w.Member), w.Class, next)
+}
+
+// AddRead queues an operator's read. Each operator has a turn of its own, so one that reads in bulk holds up neither
+// members nor another operator. No budget applies, or a low one could keep operators from reading it to raise it.
+func (q *Queue[T]) AddRead(item T, operator domain.TerminalID, cost int, now time.Duration) bool {
+	if q.readers[operator] == nil {
+		q.readers[operator] = &lanes[T]{reader: true}
+	}
+	return q.add(q.readers[operator], call.Other, queued[T]{item, cost, now})
+}
+
+func (q *Queue[T]) add(m *lanes[T], class call.Class, next queued[T]) bool {
+	if class != call.Finishing && !quota.Admits(m.lane[class].len(), q.length, capacity) {
 		return false
 	}
 	if m.length == 0 {
 		q.turns.push(m)
 	}
-	if w.Class != call.Other {
-		q.backlog += w.Cost
+	if class != call.Other {
+		q.backlog += next.cost
 	} else if m.lane[call.Other].len() == 0 {
-		q.others++
+		*q.sharers(m)++
 	}
-	m.lane[w.Class].push(next)
+	m.lane[class].push(next)
 	m.length++
 	q.length++
 	return true
+}
+
+// sharers returns the count of those with whom m shares a rate for Other work.
+func (q *Queue[T]) sharers(m *lanes[T]) *int {
+	if m.reader {
+		return &q.reading
+	}
+	return &q.others
 }
 
 func (q *Queue[T]) lanesOf(member domain.MemberID) *lanes[T] {
@@ -137,8 +163,13 @@ func (q *Queue[T]) Wait(now time.Duration) time.Duration {
 // Take passes calls to do, which must not add any, until it has served a cost of
 // limit or nothing more may be served. It drops those that have waited too long.
 func (q *Queue[T]) Take(now time.Duration, limit int, do func(T, Verdict)) {
-	// Only operators' own calls can hold up theirs. Without a bound, bulk reads that time out and are repeated would stop the shard for good.
-	flooded := q.control.len() > limit
+	flooded, reserved := q.control.len() > limit, limit/2
+	left := reserved + max(0, q.takeControl(now, limit-reserved, flooded, do))
+	q.takeControl(now, q.takeTurns(now, left, do), flooded, do)
+}
+
+// takeControl returns what is left of the limit. In a flood it drops calls, or those that time out and are repeated would never end.
+func (q *Queue[T]) takeControl(now time.Duration, limit int, flooded bool, do func(T, Verdict)) int {
 	for q.control.len() > 0 && limit > 0 {
 		next := q.control.pop()
 		q.length--
@@ -153,6 +184,11 @@ func (q *Queue[T]) Take(now time.Duration, limit int, do func(T, Verdict)) {
 		}
 		limit -= next.cost
 	}
+	return limit
+}
+
+// takeTurns returns what is left of the limit.
+func (q *Queue[T]) takeTurns(now time.Duration, limit int, do func(T, Verdict)) int {
 	for stuck := 0; limit > 0 && stuck < q.turns.len(); {
 		m := q.turns.pop()
 		q.dropOld(m, now, do)
@@ -166,6 +202,7 @@ func (q *Queue[T]) Take(now time.Duration, limit int, do func(T, Verdict)) {
 			q.turns.push(m)
 		}
 	}
+	return limit
 }
 
 // dropOld spares finishing work, which was paid for when its payment or its lease was admitted.
@@ -188,7 +225,7 @@ func (q *Queue[T]) takeTurn(m *lanes[T], now time.Duration, do func(T, Verdict))
 		m.credit -= next.cost
 		cost += next.cost
 		if class != call.Finishing {
-			m.spent[class].Charge(now, ratelimit.Cost(next.cost, q.rate(m.id, class)))
+			m.spent[class].Charge(now, ratelimit.Cost(next.cost, q.rate(m, class)))
 		}
 		if now-next.arrived > markAfter && !q.light(m) {
 			do(next.item, Marked)
@@ -224,14 +261,17 @@ func (q *Queue[T]) remove(m *lanes[T], class call.Class) queued[T] {
 	if class != call.Other {
 		q.backlog -= next.cost
 	} else if m.lane[class].len() == 0 {
-		q.others--
+		*q.sharers(m)--
 	}
 	return next
 }
 
 // rate returns a member's budget for a class. Members that wait for Other work share its total equally.
-func (q *Queue[T]) rate(member domain.MemberID, class call.Class) int {
-	budget := q.budgets.Of(member)
+func (q *Queue[T]) rate(m *lanes[T], class call.Class) int {
+	if m.reader {
+		return shareOf(cmp.Or(q.ReadRate, math.MaxInt32), q.reading, math.MaxInt32)
+	}
+	budget := q.budgets.Of(m.id)
 	if class == call.Proposal {
 		return budget.Payments
 	}

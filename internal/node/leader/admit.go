@@ -17,11 +17,18 @@ func (l *Leader) enqueue(a *ask, class call.Class) { l.enqueueFor(a.call.Caller.
 
 func (l *Leader) enqueueFor(member domain.MemberID, a *ask, class call.Class) {
 	a.guest = member != a.call.Caller.Member()
-	if a.call.Class() == call.Control {
-		class = call.Control
+	cost, now := l.cost(a.call), l.Clock.Now()
+	a.cost = int32(cost)
+	var queued bool
+	switch {
+	case a.call.Class() != call.Control:
+		queued = l.queue.Add(a, admission.Work{Member: member, Class: class, Cost: cost}, now)
+	case a.read:
+		queued = l.queue.AddRead(a, a.call.Caller, cost, now)
+	default:
+		queued = l.queue.Add(a, admission.Work{Class: call.Control, Cost: cost}, now)
 	}
-	a.cost = int32(l.cost(a.call))
-	if !l.queue.Add(a, admission.Work{Member: member, Class: class, Cost: int(a.cost)}, l.Clock.Now()) {
+	if !queued {
 		l.shed(a)
 	}
 }
@@ -100,6 +107,10 @@ const (
 	postingsPerCost = 8
 	// maxCounted bounds the postings that a leader looks at to see how many a feed will return.
 	maxCounted = 1024
+	// surveyedPerCost is how many leases cost a survey as much as a small payment. It looks at the resource of each.
+	surveyedPerCost = 16
+	// operatorReadRate is what all operators' reads may cost a leader in a second.
+	operatorReadRate = 50_000
 )
 
 // cost adds what only the shard knows to a call's cost.
@@ -109,6 +120,10 @@ func (l *Leader) cost(c call.Call) int {
 	}
 	if r, ok := c.Request.(*call.Feed); ok {
 		return l.feedCost(c.Caller.Member(), r)
+	}
+	if _, ok := c.Request.(*call.Survey); ok {
+		leases, _ := l.shard.Leases.Count()
+		return admission.Cost(c.Request) + leases/surveyedPerCost
 	}
 	if r, ok := c.Request.(*call.Pay); ok && crowded(r) {
 		return (admission.Cost(r) + admission.InvitationsCost(&r.Terms)) * l.linkPrice(&r.Terms)

@@ -159,6 +159,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 		onLease: map[lease.Key]*ask{}, onHolders: map[domain.Resource][]*ask{}, onClosing: map[domain.AccountID][]heldClosing{},
 		waiters: map[lease.Key]time.Duration{}, silence: silenceClock{appliedAt: s.Now.Lease}}
 	l.queue = admission.NewQueue[*ask](budgets{s, &l.Limits})
+	l.queue.ReadRate = operatorReadRate
 	if cfg.Deposits != nil {
 		l.queue.Ledger = cfg.Deposits.ledger
 	}

@@ -22,6 +22,7 @@ const (
 type path struct {
 	// These are costs, since this door started.
 	sent, wanted, received uint64
+	readAhead              uint64                     // sent, as it was after the last read of an operator's that did not wait for room
 	waiting                *admission.Queue[*pending] // nil unless any call waits
 }
 
@@ -38,14 +39,25 @@ func (unlimited) Total() domain.TotalBudget { return domain.TotalBudget{OtherWor
 // offer sends a call to its leader, now or in its member's turn.
 func (r *Router) offer(p *pending, now time.Duration) {
 	s, class := &r.shards[p.shard], p.call.Class()
-	if class == call.Control || s.waiting == nil && s.room() > 0 {
+	if class == call.Control && !call.Reads(p.call.Request) || s.waiting == nil && s.room() > 0 {
 		r.send(p, now)
+		return
+	}
+	if class == call.Control && s.readAhead <= s.received { // one at a time, or bulk reads would keep the path full
+		r.send(p, now)
+		s.readAhead = s.sent
 		return
 	}
 	if s.waiting == nil {
 		s.waiting = admission.NewQueue[*pending](unlimited{})
 	}
-	if !s.waiting.Add(p, admission.Work{Member: p.call.Caller.Member(), Class: class, Cost: admission.Cost(p.call.Request)}, now) {
+	var queued bool
+	if cost := admission.Cost(p.call.Request); class == call.Control {
+		queued = s.waiting.AddRead(p, p.call.Caller, cost, now)
+	} else {
+		queued = s.waiting.Add(p, admission.Work{Member: p.call.Caller.Member(), Class: class, Cost: cost}, now)
+	}
+	if !queued {
 		p.giveUp()
 	}
 }

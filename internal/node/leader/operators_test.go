@@ -1,0 +1,50 @@
+package leader
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
+)
+
+// Whatever one operator floods a leader with, the next entry has room for a payment and for another operator's read.
+func TestOperatorsLeaveRoomForMembersAndEachOther(t *testing.T) {
+	for name, request := range map[string]call.Request{
+		"reads":   &call.GetAccount{OnAccount: call.OnAccount{Account: 1}},
+		"changes": &call.Revoke{Terminal: hostile},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig()
+			for range 4 * maxCost {
+				r.ask(call.Call{Caller: domain.Terminal(0, 2), Request: request}, time.Second)
+			}
+			payment := r.ask(shardtest.Transfer(honest, 1, 2, 1, 1), time.Second)
+			read := r.ask(call.Call{Caller: shardtest.Operator, Request: &call.GetBudgets{}}, time.Second)
+			r.Applied(r.shard.Apply(r.Propose()))
+			if !r.served(payment) || !r.served(read) {
+				t.Errorf("after one entry, the payment has the answer %v and the read %v", r.answers[payment], r.answers[read])
+			}
+		})
+	}
+}
+
+func TestASurveyIsChargedForTheLeases(t *testing.T) {
+	const leases, surveys = 16_000, 100
+	r := newRig()
+	for n := range leases {
+		r.ask(call.Call{Caller: hostile, Gateway: true, Request: &call.Acquire{OnResource: call.OnResource{Resource: domain.Resource{Owner: 1, Name: fmt.Sprint(n)}},
+			Ticket: domain.Ticket(1 + n), Serial: domain.Serial(1 + n), TTL: time.Minute}}, time.Second)
+		r.pass(100 * time.Microsecond)
+	}
+	clear(r.answers)
+	for range surveys {
+		r.ask(call.Call{Caller: shardtest.Operator, Request: &call.Survey{Limit: 1}}, time.Second)
+	}
+	r.passInSteps(time.Second)
+	if shed := r.count(refusedAs(domain.Overloaded)); shed < surveys/2 || shed == surveys {
+		t.Errorf("%d of %d surveys of %d leases were shed", shed, surveys, leases)
+	}
+}
