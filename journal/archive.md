@@ -9,7 +9,8 @@ place that is not declared replicated is refused in the cluster file, which save
 
 **Reading back is not enough.** It shows that the place has the leader's bytes, and not that those were right. A file that had rotted would be archived faithfully,
 and the two sound ones dropped. So the leader verifies its rows first. Nor does the leader's reading show that a follower can read: a folder may be
-mounted on one machine alone. So each replica opens a copy before it drops its own.
+mounted on one machine alone. Nor does it show that the copy is still there a month later. At first each replica only opened one copy's trailer before it dropped its own, which [lost segments](bugs/drop-last-sound-copy.md).
+Now it reads enough copies whole. And reading back does not show that the place is the right one: [a bare mount point](bugs/unmounted-archive-taken-for-the-real-one.md) passes.
 
 **Reading.** Fetching a whole segment for one old payment would move over 100 MB, and fill the disk that dropping had freed. Ranged reads need a handful of requests.
 Nothing is cached between calls, so there is no lock to hold while the archive is slow. On a busy machine, three runs of `go test ./internal/server -bench OldStatus -benchtime 3000x`
@@ -32,5 +33,7 @@ it is as good as down, and the question is whether a majority remains without it
 then be logged on a disk that is short of room. Every server already sends every other a packet four times a second, so one bit in the header tells all leaders, and they refuse before
 logging. No promise rests on the bit: if it is late, a few more payments go into the reserve.
 
-**Left open.** Nothing reads old copies again until somebody asks for them, so a place that rots at rest is found only by a read, an export or a full audit.
-A place that was lost is refilled by hand.
+**Mending.** Any replica may replace a bad copy, since the leader may not be the one that has a sound file. It uploads under a fresh name, another replica opens that, and the leader logs a new *edition* of the segment's copies.
+Writing over the bad object would need no entry, but a store may forbid it, and a damaged upload could replace one that another replica had just mended and relied on.
+
+**Left open.** The scrub is slow, so that it costs little. A place that has lost everything cannot be told from one that is not mounted, so an operator must rename or refill it.

@@ -35,6 +35,7 @@ type cut struct {
 type CutView struct {
 	*store.View
 	Segments history.Lender
+	Sources  *history.Sources
 }
 
 // cuts are kept and dropped only by the replica's side.
@@ -60,7 +61,7 @@ func (n *Node) keepCut(number uint64) {
 		oldest := n.cuts.kept[0]
 		n.cuts.drop(func(c *cut) bool { return c == oldest })
 	}
-	c := &cut{number: number, view: CutView{n.Replica.View(), n.History.Lender()}, usedAt: n.Clock.Now(), keepFor: keepCutFor}
+	c := &cut{number: number, view: CutView{n.Replica.View(), n.History.Lender(), n.History.Sources()}, usedAt: n.Clock.Now(), keepFor: keepCutFor}
 	n.cuts.mu.Lock()
 	defer n.cuts.mu.Unlock()
 	n.cuts.kept = append(n.cuts.kept, c)

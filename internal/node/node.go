@@ -239,7 +239,7 @@ func (n *Node) work() time.Duration {
 	written := n.History.Work(n.Shard)
 	if n.leader != nil {
 		n.leader.Seal(written)
-		n.leader.Archive(n.History.Upload(&n.Shard.Catalogue))
+		n.leader.Archive(n.History.Upload(n.Shard))
 	}
 	network{n}.Flush()
 	if n.leader != nil && n.Replica.CanPropose() {
@@ -285,6 +285,12 @@ func (n *Node) receive(from domain.ServerID, message peer.Message) {
 		n.History.SendPieces(from, m)
 	case *peer.Piece:
 		n.History.ReceivePiece(from, m)
+	case *peer.CopiesQuery:
+		n.History.LookForCopies(from, m)
+	case *peer.CopiesSeen:
+		n.History.NoteCopiesSeen(m)
+	case *peer.CopiesMended:
+		n.History.NoteCopiesMended(m)
 	default:
 		if !n.Replica.Receive(from, m) && n.leader != nil {
 			n.leader.Receive(from, m)

@@ -65,7 +65,7 @@ func (s *server) ReleaseCut(_ context.Context, in *pb.ReleaseCutRequest) (*pb.Do
 }
 
 func (s *server) part(view *pacedView) cutpart.Part {
-	return cutpart.Part{Shard: s.self.Shard, Topology: s.topology, Disk: view, Lender: view.Segments, Pause: view.pause}
+	return cutpart.Part{Shard: s.self.Shard, Topology: s.topology, Disk: view, Lender: view.Segments, Sources: view.Sources, Pause: view.pause}
 }
 
 // readCut runs read on the caller's goroutine, once this replica has the cut.

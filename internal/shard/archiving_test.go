@@ -41,3 +41,31 @@ func TestOnlyEnoughCopiesOfTheNextSegmentCount(t *testing.T) {
 		t.Errorf("the first segment's copies are %+v", got)
 	}
 }
+
+func TestEditionsOfASegmentsCopiesCountInOrder(t *testing.T) {
+	disk := rows.Memory{}
+	s := shard.Load(0, domain.NewTopology([]domain.ShardID{0}), disk)
+	s.Catalogue.Sealed.Number, s.Catalogue.Begun.Number = 2, 2
+	limits := domain.DefaultLimits().Shard
+	for _, step := range []struct {
+		name            string
+		number, edition uint64
+		enough          bool
+		want            string
+	}{
+		{"too early", 1, 1, true, ""},
+		{"first", 1, 0, true, "first"},
+		{"out of turn", 1, 2, true, "first"},
+		{"too few", 1, 1, false, "first"},
+		{"second", 1, 1, true, "second"},
+		{"late", 1, 1, true, "second"},
+		{"third", 1, 2, true, "third"},
+	} {
+		a := &shard.Archival{Number: step.number, Edition: step.edition, Copies: []shard.Copy{{Place: "east", Name: step.name, Replicated: step.enough}}}
+		s.Apply(&shard.Entry{Version: version.This.Newest, Limits: &limits, Archival: a})
+		last := s.LastArchival()
+		if got, _ := last.In("east"); got.Name != step.want {
+			t.Errorf("%s: the copy is %q", step.name, got.Name)
+		}
+	}
+}

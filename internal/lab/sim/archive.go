@@ -28,6 +28,7 @@ type place struct {
 type placeFaults struct {
 	down, hangs, full, corruptsUploads bool
 	delay                              time.Duration
+	onlyOn                             *server // if set, no other finds anything there
 }
 
 func (w *world) place(name string) *place {
@@ -75,6 +76,9 @@ func (a archive) reach(ctx context.Context, name string) (*place, error) {
 	}
 	if p.down || a.dead {
 		return nil, errArchiveDown
+	}
+	if p.onlyOn != nil && p.onlyOn != a.server {
+		return &place{objects: map[string][]byte{}}, nil
 	}
 	return p, nil
 }

@@ -248,5 +248,7 @@ func TestAReplicaThatCannotReachTheArchiveDropsNothing(t *testing.T) {
 		t.Fatalf("it had %d files, and has %d", had, s.files(server))
 	}
 	s.place("west").down = false
+	s.throughout(5*time.Second, "one place is not enough", func() bool { return s.files(server) == had })
+	s.place("east").down = false
 	s.within(5*time.Second, "it makes room", func() bool { return s.files(server) == 0 })
 }

@@ -1,8 +1,8 @@
 package history
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -25,6 +25,8 @@ const (
 	// tidyEvery is the least between two looks at which files can go. With nothing newly archived, it is tidyIdleEvery.
 	tidyEvery     = time.Second
 	tidyIdleEvery = 15 * time.Second
+	// longestScrubRest bounds the rest after a check of the archive, which may have waited long for a place that is down.
+	longestScrubRest = 10 * time.Minute
 	// reportFor is how long a failed read of the archive stays a health problem.
 	reportFor = time.Minute
 )
@@ -51,7 +53,8 @@ type Keep struct {
 }
 
 // An archiver has two jobs, of which it runs one each at a time. A leader uploads the segment after the last
-// that is archived. Every replica tidies: it drops archived files, and replaces those of them that are damaged.
+// that is archived. Every replica tidies: it drops archived files, replaces those of them that are damaged,
+// and checks and mends the archive's copies.
 type archiver struct {
 	ctx  context.Context
 	stop context.CancelFunc
@@ -59,7 +62,8 @@ type archiver struct {
 	uploading atomic.Bool
 	uploadAt  atomic.Int64
 	pause     time.Duration // belongs to the upload
-	uploaded  atomic.Pointer[shard.Archival]
+	uploaded  atomic.Pointer[offer]
+	looking   map[domain.ServerID]*atomic.Bool // whether a job is answering each other replica's CopiesQuery
 
 	tidying   atomic.Bool
 	tidiedAt  time.Duration
@@ -69,8 +73,14 @@ type archiver struct {
 	avoid     atomic.Pointer[string]     // the place that last failed a read, which is tried last
 	shortRoom atomic.Bool
 
-	uploadFailure, tidyFailure atomic.Pointer[error]
-	readFailure                atomic.Pointer[timedError]
+	doubts   doubts
+	scrubAt  atomic.Int64
+	scrubbed uint64                // belongs to the tidying
+	mended   atomic.Pointer[offer] // until it is in the rows on the disk, no other segment is mended
+	edition  *shard.Archival       // a later one that any replica has offered
+
+	uploadFailure, tidyFailure, checkFailure atomic.Pointer[error]
+	readFailure                              atomic.Pointer[timedError]
 
 	failures, reads, dropped atomic.Int64
 }
@@ -84,39 +94,68 @@ func (h *History) prepareArchiving() {
 	a := &h.archiver
 	a.ctx, a.stop = context.WithCancel(context.Background())
 	a.avoid.Store(new(string))
+	a.doubts.about = map[uint64]doubt{}
+	a.scrubAt.Store(int64(h.Clock.Now() + scrubEvery))
+	a.looking = map[domain.ServerID]*atomic.Bool{}
+	for _, id := range h.Others {
+		a.looking[id] = new(atomic.Bool)
+	}
 }
 
 // NoteShortOfRoom says whether the disk is nearly full. While it is, no archived file is kept. Any goroutine may call it.
 func (h *History) NoteShortOfRoom(short bool) { h.archiver.shortRoom.Store(short) }
 
 // Upload is for a leader. It starts to upload the next segment, and returns what is to be logged once it has.
-func (h *History) Upload(k *shard.Catalogue) *shard.Archival {
-	a, s, number := &h.archiver, h.state, k.Archived+1
+func (h *History) Upload(log *shard.Shard) *shard.Archival {
+	a, s, number := &h.archiver, h.state, log.Catalogue.Archived+1
+	if edition := a.edition; edition != nil {
+		a.edition = nil
+		return edition
+	}
 	if h.Archive == nil || number > s.collected.Load() || a.uploading.Load() {
 		return nil
 	}
-	if done := a.uploaded.Load(); done != nil && done.Number == number {
-		return done
+	switch done := a.uploaded.Load(); {
+	case done == nil || done.Number != number:
+	case done.seen:
+		a.pause = 0
+		a.uploadFailure.Store(nil)
+		return &done.Archival
+	case h.Clock.Now() < done.until:
+		h.say(done, &done.query)
+		return nil
+	default:
+		a.uploaded.Store(nil)
+		h.failUpload(errUnseen)
 	}
 	if int64(h.Clock.Now()) < a.uploadAt.Load() {
 		return nil
 	}
 	a.uploading.Store(true)
-	g, previous := shard.SegmentOn(s.rows, number), shard.SegmentOn(s.rows, number-1)
+	g, previous, last := shard.SegmentOn(s.rows, number), shard.SegmentOn(s.rows, number-1), log.LastArchival()
 	h.start(func() {
 		defer h.Wake()
 		defer a.uploading.Store(false)
-		done, err := h.upload(g, previous)
-		h.noteOutcome(&a.uploadFailure, "could not archive a segment", err)
+		// It goes to every place, so that each has the whole of history.
+		copies, firsts, err := h.upload(s, g, previous, last, h.Archive.Places())
 		if err != nil {
-			a.pause = min(max(2*a.pause, firstUploadPause), lastUploadPause)
-			a.uploadAt.Store(int64(h.Clock.Now() + a.pause))
+			h.failUpload(err)
 			return
 		}
-		a.pause = 0
-		a.uploaded.Store(done)
+		a.uploaded.Store(h.newOffer(shard.Archival{Number: number, Copies: copies}, g.Hash, firsts))
 	})
 	return nil
+}
+
+func (h *History) failUpload(err error) {
+	a := &h.archiver
+	h.noteOutcome(&a.uploadFailure, "could not archive a segment", err)
+	a.pause = longerPause(a.pause)
+	a.uploadAt.Store(int64(h.Clock.Now() + a.pause))
+}
+
+func longerPause(last time.Duration) time.Duration {
+	return min(max(2*last, firstUploadPause), lastUploadPause)
 }
 
 func (h *History) noteOutcome(failure *atomic.Pointer[error], message string, err error) {
@@ -131,43 +170,57 @@ func (h *History) noteOutcome(failure *atomic.Pointer[error], message string, er
 	}
 }
 
-// upload puts a segment in every place, so that each has the whole of history.
-func (h *History) upload(g, previous shard.Segment) (*shard.Archival, error) {
+// upload puts a segment in some places, until one fails. It returns the copies that it has made, and those of them that are the first in their place.
+func (h *History) upload(s *state, g, previous shard.Segment, last shard.Archival, places []string) (copies, firsts []shard.Copy, _ error) {
 	file, err := h.Files.FS.Open(h.Files.path(g.Seal()))
 	if err != nil {
 		h.Files.Misread(g.Seal())
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, nil, err
+	}
 	// Invariant (durability): what is read back has the bytes that were here before the rows were
 	// verified. Otherwise a file that had rotted would be archived faithfully, and the sound ones dropped.
-	sum := sha256.New()
-	size, err := io.Copy(sum, io.NewSectionReader(stoppable{file, &h.Files.stopped}, 0, 1<<62))
+	size := info.Size()
+	digests, sum, err := digestAll(stoppable{file, &h.Files.stopped}, size)
 	if err == nil {
 		err = verify(stoppable{file, &h.Files.stopped}, size, g.Hash)
 	}
 	if err != nil {
 		h.Files.Misread(g.Seal())
-		return nil, fmt.Errorf("segment %d: %w", g.Number, err)
+		return nil, nil, fmt.Errorf("segment %d: %w", g.Number, err)
 	}
-	done := &shard.Archival{Number: g.Number}
-	for _, place := range h.placesToUpload() {
-		c, err := h.Archive.Put(h.archiver.ctx, place, g, previous, file, size)
+	for _, place := range h.worstFirst(places) {
+		var c shard.Copy
+		used, err := h.recognise(s, place, last)
+		if err == nil {
+			c, err = h.Archive.Put(h.archiver.ctx, place, g, previous, file, size)
+		}
+		if err == nil && used { // it may have been unmounted meanwhile
+			_, err = h.recognise(s, place, last)
+		}
 		if err != nil {
 			h.archiver.avoid.Store(&place)
-			return nil, err
+			return copies, firsts, err
 		}
-		if !slices.Equal(c.SHA256[:], sum.Sum(nil)) {
-			return nil, fmt.Errorf("the file of segment %d changed while it was uploaded", g.Number)
+		if c.SHA256 != sum {
+			return copies, firsts, fmt.Errorf("the file of segment %d changed while it was uploaded", g.Number)
 		}
-		done.Copies = append(done.Copies, c)
+		c.Digests = digests
+		copies = append(copies, c)
+		if !used {
+			firsts = append(firsts, c)
+		}
 	}
-	return done, nil
+	return copies, firsts, nil
 }
 
-// placesToUpload begins with the one that last failed, so that the others do not get a copy for each attempt.
-func (h *History) placesToUpload() []string {
-	places := slices.Clone(h.Archive.Places())
+// worstFirst begins with the place that last failed, so that the others do not get a copy for each attempt.
+func (h *History) worstFirst(places []string) []string {
+	places = slices.Clone(places)
 	if i := slices.Index(places, *h.archiver.avoid.Load()); i > 0 {
 		places[0], places[i] = places[i], places[0]
 	}
@@ -200,7 +253,8 @@ func (h *History) startTidying(k *shard.Catalogue) {
 	// The rows on the disk say where the copies are, and they lag the log.
 	a.tidiedAt = now
 	through := min(shard.CatalogueOf(s.rows).Archived, s.collected.Load())
-	pressing := through != a.tidiedTo || a.misread.Load() != nil || a.shortRoom.Load() || a.tidyFailure.Load() != nil
+	pressing := through != a.tidiedTo || a.misread.Load() != nil || a.shortRoom.Load() || a.tidyFailure.Load() != nil ||
+		int64(now) >= a.scrubAt.Load() || h.dueDoubt() != 0
 	if !pressing && now < a.idleUntil {
 		return
 	}
@@ -210,15 +264,17 @@ func (h *History) startTidying(k *shard.Catalogue) {
 	wall := h.Clock.Wall()
 	h.start(func() {
 		defer a.tidying.Store(false)
-		err := errors.Join(h.drop(s, through, wall), h.replaceDamaged(s, through))
+		t := &tidying{History: h, state: s, through: through, places: map[string]error{}}
+		err := errors.Join(h.drop(t, wall), h.replaceDamaged(s, through))
 		if !s.stopped.Load() {
 			h.noteOutcome(&a.tidyFailure, "could not drop or replace an archived segment", err)
+			t.checkNext()
 		}
 	})
 }
 
 // drop removes the files that are archived and beyond what is to be kept, and what is left of attempts to copy them.
-func (h *History) drop(s *state, through uint64, now domain.WallTime) error {
+func (h *History) drop(t *tidying, now domain.WallTime) (waiting error) {
 	names, err := h.Files.FS.List(h.Files.Dir)
 	if err != nil {
 		return ignoreMissing(err)
@@ -230,10 +286,10 @@ func (h *History) drop(s *state, through uint64, now domain.WallTime) error {
 	}
 	for _, name := range slices.Backward(names) {
 		var number uint64
-		if _, err := fmt.Sscanf(name, "%d-", &number); err != nil || number > through {
+		if _, err := fmt.Sscanf(name, "%d-", &number); err != nil || number > t.through {
 			continue
 		}
-		g, copies, err := s.archived(number)
+		g, logged, err := t.state.archived(number)
 		if err != nil {
 			return err
 		}
@@ -246,8 +302,11 @@ func (h *History) drop(s *state, through uint64, now domain.WallTime) error {
 		if room >= 0 && time.Duration(now-g.Begun) <= h.Keep.For {
 			continue
 		}
-		// A leader has read it back, but this server may be unable to, as when a shared folder is not mounted here.
-		if err := h.withCopy(copies, func(c shard.Copy) error { return h.reach(c, &g) }); err != nil {
+		if d := h.archiver.doubts.of(number); d.pause > 0 && (d.checkAt > h.Clock.Now() || h.archiver.mended.Load() != nil) {
+			waiting = cmp.Or(waiting, d.found) // and it holds up no other
+			continue
+		}
+		if err := t.mayDrop(g, logged); err != nil {
 			return err
 		}
 		if err := ignoreMissing(h.Files.FS.Remove(path)); err != nil {
@@ -256,18 +315,13 @@ func (h *History) drop(s *state, through uint64, now domain.WallTime) error {
 		h.Files.forget(g.Hash)
 		h.archiver.dropped.Add(1)
 	}
-	return nil
+	return waiting
 }
 
 func ignoreMissing(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return err
-}
-
-func (h *History) reach(c shard.Copy, g *shard.Segment) error {
-	_, err := openAs(h.Archive.ReaderAt(h.archiver.ctx, c), c.Size, g.Hash)
 	return err
 }
 
@@ -291,11 +345,11 @@ func (h *History) replaceDamaged(s *state, through uint64) error {
 
 // fetch makes a segment's file out of the first copy that is sound.
 func (h *History) fetch(s *state, g shard.Seal) error {
-	_, copies, err := s.archived(g.Number)
+	_, logged, err := s.archived(g.Number)
 	if err != nil {
 		return err
 	}
-	return h.withCopy(copies, func(c shard.Copy) error {
+	return h.withCopy(logged, func(c shard.Copy) error {
 		return h.Files.createVerified(g, func(w io.Writer) error { return h.Archive.Fetch(h.archiver.ctx, c, w) })
 	})
 }
@@ -303,18 +357,18 @@ func (h *History) fetch(s *state, g shard.Seal) error {
 var errNoCopy = errors.New("the archive has no copy of it")
 
 // withCopy tries each copy until one will do.
-func (h *History) withCopy(copies []shard.Copy, use func(shard.Copy) error) error {
-	if h.Archive == nil || len(copies) == 0 {
+func (h *History) withCopy(logged shard.Archival, use func(shard.Copy) error) error {
+	if h.Archive == nil || len(logged.Copies) == 0 {
 		return errNoCopy
 	}
 	var errs []error
-	for _, c := range h.bestFirst(copies) {
+	for _, c := range h.bestFirst(logged.Copies) {
 		err := use(c)
 		if err == nil {
 			return nil
 		}
 		errs = append(errs, err)
-		h.noteBadCopy(c, err)
+		h.noteBadCopy(logged.Number, c, err)
 	}
 	return errors.Join(errs...)
 }
@@ -326,19 +380,27 @@ func (h *History) bestFirst(copies []shard.Copy) []shard.Copy {
 	return slices.Concat(copies[i+1:], copies[:i+1])
 }
 
-func (h *History) noteBadCopy(c shard.Copy, err error) {
+func (h *History) noteBadCopy(number uint64, c shard.Copy, err error) {
 	a := &h.archiver
+	a.doubts.raise(number)
 	a.avoid.Store(&c.Place)
 	a.failures.Add(1)
 	a.readFailure.Store(&timedError{fmt.Errorf("%s in %s: %w", c.Name, c.Place, err), h.Clock.Now()})
 }
 
 // archived returns a sealed segment and its copies. It holds no view while its caller waits for the archive.
-func (s *state) archived(number uint64) (g shard.Segment, copies []shard.Copy, err error) {
+func (s *state) archived(number uint64) (g shard.Segment, logged shard.Archival, err error) {
 	defer store.Recover(&err)
 	view := s.rows.Current()
 	defer view.Close()
-	return shard.SegmentOn(view, number), shard.CopiesOn(view, number), nil
+	return shard.SegmentOn(view, number), shard.ArchivalOn(view, number), nil
+}
+
+func (s *state) lastArchival() (last shard.Archival, err error) {
+	defer store.Recover(&err)
+	view := s.rows.Current()
+	defer view.Close()
+	return shard.ArchivalOn(view, shard.CatalogueOf(view).Archived), nil
 }
 
 // ArchiveProblems says what is wrong with the archive. Only a leader uploads.
@@ -352,6 +414,11 @@ func (h *History) ArchiveProblems(k *shard.Catalogue, leading bool) (problems []
 	}
 	if err := a.tidyFailure.Load(); err != nil {
 		problems = append(problems, "it cannot drop or replace a segment that is archived: "+(*err).Error())
+	}
+	if number := a.doubts.first(func(d doubt) bool { return d.found != nil }); number != 0 {
+		problems = append(problems, fmt.Sprintf("the archive has a bad copy of segment %d, which it has yet to replace: %v", number, a.doubts.of(number).found))
+	} else if err := a.checkFailure.Load(); err != nil {
+		problems = append(problems, "it cannot check the archive's copies: "+(*err).Error())
 	}
 	if failure := a.readFailure.Load(); failure != nil && h.Clock.Now() < failure.at+reportFor {
 		problems = append(problems, "it has lately failed to read from the archive, so calls about old history may go unanswered: "+failure.Error())

@@ -91,6 +91,7 @@ func (h *History) Load() {
 func (h *History) Work(s *shard.Shard) shard.Sealing {
 	h.startReads(s)
 	h.mend(&s.Catalogue)
+	h.offerMended()
 	h.startTidying(&s.Catalogue)
 	h.startReclaiming()
 	return h.startSealing(&s.Catalogue)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -37,22 +38,70 @@ func (h *History) Lender() Lender {
 		if opened {
 			return err
 		}
-		var far farSegment
-		_, copies, farErr := s.archived(g.Number)
+		_, logged, farErr := s.archived(g.Number)
 		if farErr == nil {
-			farErr = h.withCopy(copies, func(c shard.Copy) (err error) {
-				far.from = c
-				far.Segment, err = openAs(h.Archive.ReaderAt(h.archiver.ctx, c), c.Size, g.Hash)
-				return err
-			})
+			opened, farErr = h.lendCopy(g, logged, read)
 		}
-		if farErr != nil {
-			return errors.Join(err, farErr)
+		if opened {
+			return farErr
 		}
-		err = read(far.Segment)
-		if errors.Is(err, segment.ErrDamaged) { // so that the next attempt goes to another place
-			h.noteBadCopy(far.from, err)
+		return errors.Join(err, farErr)
+	}
+}
+
+// lendCopy lends the first of some copies that can be opened.
+func (h *History) lendCopy(g *shard.Segment, among shard.Archival, read func(*segment.Segment) error) (opened bool, err error) {
+	var far farSegment
+	err = h.withCopy(among, func(c shard.Copy) (err error) {
+		far.from = c
+		far.Segment, err = h.openCopy(h.archiver.ctx, c, g.Hash)
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	err = read(far.Segment)
+	if errors.Is(err, segment.ErrDamaged) { // so that the next attempt goes to another place
+		h.noteBadCopy(g.Number, far.from, err)
+	}
+	return true, err
+}
+
+// Sources are for a long job that chooses which file of a segment it reads. Any goroutine may use them.
+type Sources struct {
+	history *History
+	state   *state
+}
+
+// Sources returns those of the present rows.
+func (h *History) Sources() *Sources { return &Sources{h, h.state} }
+
+// Here lends only this replica's own files.
+func (s *Sources) Here() Lender { return s.history.Files.Read }
+
+// Places returns those that have a copy of a segment, among those that the cluster file names. If it names none of them, it returns them all.
+func (s *Sources) Places(number uint64) (places []string, _ error) {
+	_, logged, err := s.state.archived(number)
+	for _, c := range logged.Copies {
+		places = append(places, c.Place)
+	}
+	if archive := s.history.Archive; archive != nil {
+		if named := slices.DeleteFunc(slices.Clone(places), func(p string) bool { return !slices.Contains(archive.Places(), p) }); len(named) > 0 {
+			places = named
 		}
+	}
+	return places, err
+}
+
+// In lends only the copies in one place.
+func (s *Sources) In(place string) Lender {
+	return func(g *shard.Segment, read func(*segment.Segment) error) error {
+		_, logged, err := s.state.archived(g.Number)
+		if err != nil {
+			return err
+		}
+		logged.Copies = slices.DeleteFunc(logged.Copies, func(c shard.Copy) bool { return c.Place != place })
+		_, err = s.history.lendCopy(g, logged, read)
 		return err
 	}
 }
@@ -65,7 +114,7 @@ func (h *History) lendNear(r *read) Lender {
 	return func(g *shard.Segment, read func(*segment.Segment) error) error {
 		err := h.Files.Read(g, read)
 		if err != nil && h.Archive != nil {
-			if _, copies, _ := r.state.archived(g.Number); len(copies) > 0 {
+			if _, logged, _ := r.state.archived(g.Number); len(logged.Copies) > 0 {
 				return errFar
 			}
 		}
@@ -130,7 +179,7 @@ func (f *farRead) lend(g *shard.Segment, read func(*segment.Segment) error) erro
 	err = read(far.Segment)
 	if err != nil {
 		delete(f.open, g.Number)
-		f.blame(far.from, err)
+		f.blame(g.Number, far.from, err)
 	}
 	return err
 }
@@ -139,17 +188,17 @@ func (f *farRead) openFar(g *shard.Segment) (*farSegment, error) {
 	if far := f.open[g.Number]; far != nil {
 		return far, nil
 	}
-	_, copies, err := f.read.state.archived(g.Number)
+	_, logged, err := f.read.state.archived(g.Number)
 	if err != nil {
 		return nil, err
 	}
-	for _, c := range f.bestFirst(copies) {
+	for _, c := range f.bestFirst(logged.Copies) {
 		if f.badCopies[c] {
 			continue
 		}
-		s, err := openAs(f.Archive.ReaderAt(f.ctx, c), c.Size, g.Hash)
+		s, err := f.openCopy(f.ctx, c, g.Hash)
 		if err != nil {
-			f.blame(c, err)
+			f.blame(g.Number, c, err)
 			return nil, err
 		}
 		f.open[g.Number] = &farSegment{s, c}
@@ -158,10 +207,10 @@ func (f *farRead) openFar(g *shard.Segment) (*farSegment, error) {
 	return nil, fmt.Errorf("segment %d: no copy of it could be read", g.Number)
 }
 
-func (f *farRead) blame(c shard.Copy, err error) {
+func (f *farRead) blame(number uint64, c shard.Copy, err error) {
 	f.badCopies[c] = true
 	f.learnt = true
-	f.noteBadCopy(c, err)
+	f.noteBadCopy(number, c, err)
 }
 
 // hurried returns a past.Reader's Hurried.

@@ -250,9 +250,15 @@ func (l *Leader) Seal(seal shard.Sealing) {
 }
 
 // Archive logs that a segment has been read back from the archive, unless that has been logged.
+// It may leave out a later edition, which is offered until it is logged.
 func (l *Leader) Archive(a *shard.Archival) {
-	if a != nil && a.Number > max(l.archived, l.shard.Catalogue.Archived) {
+	switch {
+	case a == nil:
+	case a.Edition == 0 && a.Number > max(l.archived, l.shard.Catalogue.Archived):
 		l.archived = a.Number
+		l.next.entry.Archival = a
+		l.urgent = true
+	case a.Edition > 0 && l.next.entry.Archival == nil:
 		l.next.entry.Archival = a
 		l.urgent = true
 	}

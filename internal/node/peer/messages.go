@@ -26,6 +26,7 @@ var Messages = codec.NewUnion[Message](
 	&PostingsQuery{}, &PostingsReport{},
 	&PiecesWanted{}, &Piece{},
 	&Check{},
+	&CopiesQuery{}, &CopiesSeen{}, &CopiesMended{},
 )
 
 // Between the replicas of a shard.
@@ -94,7 +95,7 @@ const BurstChunks = 8
 // ForReplica reports whether a message is one of those between the replicas of a shard.
 func ForReplica(m Message) bool {
 	switch m.(type) {
-	case *Raft, *Rejoin, *RejoinAnswer, *ChunkWanted, *Chunk, *PiecesWanted, *Piece:
+	case *Raft, *Rejoin, *RejoinAnswer, *ChunkWanted, *Chunk, *PiecesWanted, *Piece, *CopiesQuery, *CopiesSeen, *CopiesMended:
 		return true
 	}
 	return false

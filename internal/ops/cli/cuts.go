@@ -66,10 +66,11 @@ func auditCommand() *cobra.Command {
 that shards agree on every outcome, and that replicas agree.
 
 It reads the live state, which has a tally of each sealed segment. With --full, every replica also
-reads all its segments and computes their hashes again, which proves that no sealed row was changed.
+reads all its segments and computes their hashes again, which proves that no sealed row was changed,
+and every copy in the archive is read.
 
 Payments go on meanwhile: each server reads its part of one consistent picture, slowly.
-The exit code is 1 if anything differs, and 4 if nothing does but a server could not be read.`,
+The exit code is 1 if anything differs, and 4 if nothing does but a server or a copy in the archive could not be read.`,
 		Example: "  tollgate audit\n  tollgate audit --full",
 		Args:    cobra.NoArgs,
 	}, func(r *run, c *cut.Cut) error {
@@ -81,6 +82,8 @@ The exit code is 1 if anything differs, and 4 if nothing does but a server could
 		switch err := r.print(report, func(w io.Writer) { _, _ = io.WriteString(w, report.String()) }); {
 		case len(report.Differences) > 0:
 			return exit{exitFailed, errors.New("the audit found differences: see docs/deployment.md for what to do")}
+		case len(report.Archive) > 0:
+			return exit{exitUnknown, errors.New("the archive has bad copies, which the servers replace if they can: see tollgate status, and audit again")}
 		case err != nil || report.Passed():
 			return err
 		}

@@ -20,6 +20,8 @@ const (
 	// maxExplained bounds the pairs of shards whose disagreement is looked into,
 	// since each takes a few more passes over both.
 	maxExplained = 4
+	// maxBadCopies is how many of a shard's copies in one place may fail before the rest are left unread.
+	maxBadCopies = 20
 	// maxHoldsSent keeps a request to one coordinator within the door's limit.
 	maxHoldsSent = 16 * cutpart.MaxHolds
 )
@@ -54,7 +56,8 @@ type shard struct {
 // which has a shard.Tally of each segment.
 func (c *Cut) Audit(ctx context.Context) *AuditReport { return c.audit(ctx, false) }
 
-// AuditFully also has every replica read every segment, and so proves that no sealed row was changed.
+// AuditFully also has every replica read every segment that it keeps, and reads every copy in the archive,
+// and so proves that no sealed row was changed.
 func (c *Cut) AuditFully(ctx context.Context) *AuditReport { return c.audit(ctx, true) }
 
 func (c *Cut) audit(ctx context.Context, full bool) *AuditReport {
@@ -76,21 +79,24 @@ func (c *Cut) audit(ctx context.Context, full bool) *AuditReport {
 	}
 	slices.Sort(a.report.Differences)
 	slices.Sort(a.report.Unchecked)
+	slices.Sort(a.report.Archive)
 	return &a.report
 }
 
-// checkSegments has each replica check its own copy of each segment.
+// checkSegments has each replica check its own copy of each segment, and one of them each of the archive's.
 func (a *auditor) checkSegments(s *shard) bool {
-	replicas := a.Topology.Replicas(s.id)
+	replicas, bad := a.Topology.Replicas(s.id), map[string]int{}
 	for number := uint64(1); number <= s.sums.Segments; number++ {
 		a.progress(s.id, "checking segment %d of %d", number, s.sums.Segments)
 		answered := make([]domain.ServerID, len(replicas))
+		places := make([][]string, len(replicas))
 		var group sync.WaitGroup
 		for i, id := range replicas {
 			group.Go(func() {
 				check, err := a.Server(id).CheckSegment(a.ctx, &pb.CheckSegmentRequest{Cut: a.Number, Segment: number})
 				if a.answered(id, err) {
 					answered[i] = id
+					places[i] = check.Places
 				}
 				if check.GetFinding() != "" {
 					a.differ("shard %d: server %d: %s", s.id, id, check.Finding)
@@ -100,8 +106,35 @@ func (a *auditor) checkSegments(s *shard) bool {
 		group.Wait()
 		// The audit cannot pass now, so one line is enough for a server that fails.
 		replicas = slices.DeleteFunc(answered, func(id domain.ServerID) bool { return id == 0 })
+		for _, place := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(places...)))) {
+			if bad[place] == maxBadCopies {
+				continue
+			}
+			if finding := a.checkCopy(replicas, number, place); finding != "" {
+				bad[place]++
+				if bad[place] == maxBadCopies {
+					finding += "; its later copies were not read"
+				}
+				a.mu.Lock()
+				a.report.Archive = append(a.report.Archive, fmt.Sprintf("shard %d: place %s: segment %d: %s", s.id, place, number, finding))
+				a.mu.Unlock()
+			}
+		}
 	}
 	return true
+}
+
+// checkCopy returns what is wrong with a segment's copy in a place. The replicas take turns, and stand in for one that cannot read it.
+func (a *auditor) checkCopy(replicas []domain.ServerID, number uint64, place string) (finding string) {
+	for i := range replicas {
+		id := replicas[(number+uint64(i))%uint64(len(replicas))]
+		check, err := a.Server(id).CheckSegment(a.ctx, &pb.CheckSegmentRequest{Cut: a.Number, Segment: number, Place: place})
+		if err == nil {
+			return check.Finding
+		}
+		finding = fmt.Sprintf("no replica can read it; server %d: %v", id, plain(err))
+	}
+	return finding
 }
 
 // lookCloser sums the sealed rows themselves if the tallies do not add up, since a tally cannot say where.

@@ -102,16 +102,23 @@ func (c *Cut) chunks(ctx context.Context, shard domain.ShardID) func() ([]byte, 
 	}
 }
 
-// fetchSegment returns a sound copy of a segment's file, from any replica that has one.
+// fetchSegment returns a sound copy of a segment's file, from any replica or place of the archive that has one.
 func (c *Cut) fetchSegment(ctx context.Context, shard domain.ShardID, g *machine.Segment) ([]byte, error) {
 	for round := 1; ; round++ {
 		var failures []error
 		for _, id := range c.Topology.Replicas(shard) {
-			content, err := c.readSegment(ctx, id, g)
+			content, places, err := c.readSegment(ctx, id, "", g)
 			if err == nil {
 				return content, nil
 			}
 			failures = append(failures, fmt.Errorf("server %d: %w", id, err))
+			for _, place := range places {
+				content, _, err := c.readSegment(ctx, id, place, g)
+				if err == nil {
+					return content, nil
+				}
+				failures = append(failures, fmt.Errorf("server %d, from place %s: %w", id, place, err))
+			}
 		}
 		if round == segmentRounds || ctx.Err() != nil {
 			return nil, fmt.Errorf("no replica of shard %d can give segment %d:\n%w", shard, g.Number, errors.Join(failures...))
@@ -120,15 +127,17 @@ func (c *Cut) fetchSegment(ctx context.Context, shard domain.ShardID, g *machine
 	}
 }
 
-func (c *Cut) readSegment(ctx context.Context, from domain.ServerID, g *machine.Segment) (content []byte, _ error) {
+// readSegment also returns the places that have a copy, if the server has said, even when it fails.
+func (c *Cut) readSegment(ctx context.Context, from domain.ServerID, place string, g *machine.Segment) (content []byte, places []string, _ error) {
 	for {
-		piece, err := c.Server(from).ReadSegment(ctx, &pb.ReadSegmentRequest{Cut: c.Number, Segment: g.Number, Offset: uint64(len(content))})
+		piece, err := c.Server(from).ReadSegment(ctx, &pb.ReadSegmentRequest{Cut: c.Number, Segment: g.Number, Offset: uint64(len(content)), Place: place})
 		if err != nil {
-			return nil, plain(err)
+			return nil, places, plain(err)
 		}
 		content = append(content, piece.Content...)
+		places = piece.Places
 		if piece.Last {
-			return content, backup.CheckSegment(g, content)
+			return content, places, backup.CheckSegment(g, content)
 		}
 	}
 }

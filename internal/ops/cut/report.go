@@ -27,6 +27,8 @@ type AuditReport struct {
 
 	Differences []string `json:"differences"`
 	Unchecked   []string `json:"unchecked"`
+	// Archive lists its copies that are damaged or could not be read. That is no fault of the books.
+	Archive []string `json:"archive,omitempty"`
 }
 
 // A Chain is how far a shard's sealed history went. Its hash stands for every row in it.
@@ -81,7 +83,7 @@ func addDecimal(total *big.Int, text string) {
 }
 
 // Passed reports whether everything was checked and nothing differs.
-func (r *AuditReport) Passed() bool { return len(r.Differences)+len(r.Unchecked) == 0 }
+func (r *AuditReport) Passed() bool { return len(r.Differences)+len(r.Unchecked)+len(r.Archive) == 0 }
 
 func (r *AuditReport) String() string {
 	var b strings.Builder
@@ -104,6 +106,9 @@ func (r *AuditReport) String() string {
 	}
 	for _, unchecked := range r.Unchecked {
 		fmt.Fprintln(&b, "not checked:", unchecked)
+	}
+	for _, bad := range r.Archive {
+		fmt.Fprintln(&b, "BAD COPY in the archive:", bad)
 	}
 	if r.Passed() {
 		b.WriteString("Money is conserved, balances match their postings, shards agree on every outcome, and replicas agree.\n")

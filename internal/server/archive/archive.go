@@ -73,7 +73,7 @@ const whole = -1
 //	s3://bucket/prefix?region=eu-west-1
 //	s3://bucket?endpoint=https://store.example:9000&credentials=/etc/tollgate/store
 //
-// A folder must exist already, so that a disk which is not mounted is not taken for an empty one. The credentials
+// A folder must exist already. That does not show that its disk is mounted, which package history checks. The credentials
 // are a file in the form of ~/.aws/credentials. By default they come from AWS's usual variables, file or role.
 func Open(address string) (*Place, error) {
 	u := &url.URL{Scheme: "file", Path: address}

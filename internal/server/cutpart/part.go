@@ -32,6 +32,8 @@ type Part struct {
 	// Disk may have the rows of the last few sealed segments. Lender has the others.
 	Disk   rows.RangeDisk
 	Lender history.Lender
+	// Sources tell this replica's files from the archive's copies. They may be nil if nothing is archived.
+	Sources *history.Sources
 	// Pause is called before each read of a file, which fails if it does.
 	Pause func() error
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
+	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -62,7 +64,11 @@ func (p Part) readSegment(g *shard.Segment, read func(sealedRows) error) error {
 		postings, payments := history.RowsOf(p.Disk, shard.RowsBetween(shard.SegmentOn(p.Disk, g.Number-1), *g))
 		return read(sealedRows{postings: postings, payments: payments})
 	}
-	return p.Lender.Read(g, func(lent *segment.Segment) error {
+	return p.readFile(p.Lender, g, read)
+}
+
+func (p Part) readFile(from history.Lender, g *shard.Segment, read func(sealedRows) error) error {
+	return from.Read(g, func(lent *segment.Segment) error {
 		content := lent.Bytes()
 		file, err := segment.Open(pacedFile{content, p.Pause}, content.Size())
 		if err != nil {
@@ -84,14 +90,29 @@ func (f pacedFile) ReadAt(into []byte, offset int64) (int, error) {
 	return f.ReaderAt.ReadAt(into, offset)
 }
 
-// CheckSegment computes a segment's hash and tally from this replica's copy, and compares them with the chain's.
+// places returns those of the archive that have a copy of a segment. One that a request names must be among them.
+func (p Part) places(number uint64, named string) (places []string, err error) {
+	if p.Sources != nil {
+		places, err = p.Sources.Places(number)
+	}
+	if err == nil && named != "" && !slices.Contains(places, named) {
+		err = domain.Refuse(domain.NotFound, "this replica knows of no copy of segment %d in place %q", number, named)
+	}
+	return places, err
+}
+
+// CheckSegment computes a segment's hash and tally from one copy, and compares them with the chain's.
 func (p Part) CheckSegment(in *pb.CheckSegmentRequest) (*pb.SegmentCheck, error) {
 	g, err := p.sealed(in.Segment)
 	if err != nil {
 		return nil, err
 	}
+	places, err := p.places(g.Number, in.Place)
+	if err != nil {
+		return nil, err
+	}
 	var tally shard.Tally
-	err = p.readSegment(g, func(r sealedRows) error {
+	check := func(r sealedRows) error {
 		postings, payments := history.Tallied(&tally, r.postings, r.payments)
 		if r.file != nil {
 			return r.file.VerifyWith(postings, payments)
@@ -101,16 +122,30 @@ func (p Part) CheckSegment(in *pb.CheckSegmentRequest) (*pb.SegmentCheck, error)
 			return fmt.Errorf("segment %d: %w: its rows have the hash %s, and the chain has %x", g.Number, segment.ErrDamaged, summary.Hash, g.Hash)
 		}
 		return err
-	})
+	}
+	if in.Place != "" {
+		err = p.readFile(p.Sources.In(in.Place), g, check)
+	} else {
+		if p.Sources != nil {
+			p.Lender = p.Sources.Here()
+		}
+		err = p.readSegment(g, check)
+	}
+	out := &pb.SegmentCheck{Places: places}
 	switch {
 	case errors.Is(err, segment.ErrDamaged):
-		return &pb.SegmentCheck{Finding: err.Error()}, nil
+		out.Finding = err.Error()
+	case errors.Is(err, fs.ErrNotExist) && in.Place == "": // it may have been dropped, and only just
+		out.Places, _ = p.places(g.Number, "")
+		if len(out.Places) == 0 {
+			return nil, err
+		}
 	case err != nil:
 		return nil, err
 	case tally != g.Tally:
-		return &pb.SegmentCheck{Finding: fmt.Sprintf("segment %d: its rows have the tally %+v, and the chain has %+v", g.Number, tally, g.Tally)}, nil
+		out.Finding = fmt.Sprintf("segment %d: its rows have the tally %+v, and the chain has %+v", g.Number, tally, g.Tally)
 	}
-	return new(pb.SegmentCheck), nil
+	return out, nil
 }
 
 // ReadSegment returns a piece of a segment's file.
@@ -119,14 +154,28 @@ func (p Part) ReadSegment(in *pb.ReadSegmentRequest) (piece *pb.SegmentPiece, _ 
 	if err != nil {
 		return nil, err
 	}
-	err = p.Lender.Read(g, func(file *segment.Segment) error {
+	places, err := p.places(g.Number, in.Place)
+	if err != nil {
+		return nil, err
+	}
+	read := func(file *segment.Segment) error {
 		content := file.Bytes()
 		offset := min(in.Offset, uint64(content.Size()))
 		left := uint64(content.Size()) - offset
-		piece = &pb.SegmentPiece{Content: make([]byte, min(left, pieceSize)), Last: left <= pieceSize}
+		piece = &pb.SegmentPiece{Content: make([]byte, min(left, pieceSize)), Last: left <= pieceSize, Places: places}
 		_, err := io.ReadFull(io.NewSectionReader(content, int64(offset), int64(left)), piece.Content)
 		return err
-	})
+	}
+	if in.Place != "" {
+		err = p.Sources.In(in.Place).Read(g, read)
+		return piece, err
+	}
+	err = p.Lender.Read(g, read)
+	for i := 0; err != nil && i < len(places); i++ {
+		if p.Sources.In(places[i]).Read(g, read) == nil {
+			err = nil
+		}
+	}
 	return piece, err
 }
 

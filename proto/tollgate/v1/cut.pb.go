@@ -1161,9 +1161,11 @@ func (x *CutItem) GetText() string {
 }
 
 type CheckSegmentRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cut           uint64                 `protobuf:"varint,1,opt,name=cut,proto3" json:"cut,omitempty"`
-	Segment       uint64                 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cut     uint64                 `protobuf:"varint,1,opt,name=cut,proto3" json:"cut,omitempty"`
+	Segment uint64                 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	// The place of the archive whose copy is to be checked. Without one, it is the replica's own, if it has kept that.
+	Place         string `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1212,10 +1214,19 @@ func (x *CheckSegmentRequest) GetSegment() uint64 {
 	return 0
 }
 
+func (x *CheckSegmentRequest) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
 type SegmentCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// What is wrong with this replica's copy, if anything.
-	Finding       string `protobuf:"bytes,1,opt,name=finding,proto3" json:"finding,omitempty"`
+	// What is wrong with that copy, if anything.
+	Finding string `protobuf:"bytes,1,opt,name=finding,proto3" json:"finding,omitempty"`
+	// The places of the archive that have a copy.
+	Places        []string `protobuf:"bytes,2,rep,name=places,proto3" json:"places,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1257,12 +1268,21 @@ func (x *SegmentCheck) GetFinding() string {
 	return ""
 }
 
+func (x *SegmentCheck) GetPlaces() []string {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
 type ReadSegmentRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cut     uint64                 `protobuf:"varint,1,opt,name=cut,proto3" json:"cut,omitempty"`
 	Segment uint64                 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
 	// Replicas' files may differ, so take all of one from the same replica.
-	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The place of the archive to read. Without one, it is the replica's own file, or else any place.
+	Place         string `protobuf:"bytes,4,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1318,10 +1338,19 @@ func (x *ReadSegmentRequest) GetOffset() uint64 {
 	return 0
 }
 
+func (x *ReadSegmentRequest) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
 type SegmentPiece struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
-	Last          bool                   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Content []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Last    bool                   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// The places of the archive that have a copy.
+	Places        []string `protobuf:"bytes,3,rep,name=places,proto3" json:"places,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1368,6 +1397,13 @@ func (x *SegmentPiece) GetLast() bool {
 		return x.Last
 	}
 	return false
+}
+
+func (x *SegmentPiece) GetPlaces() []string {
+	if x != nil {
+		return x.Places
+	}
+	return nil
 }
 
 var File_tollgate_v1_cut_proto protoreflect.FileDescriptor
@@ -1453,19 +1489,23 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\x05items\x18\x03 \x03(\v2\x14.tollgate.v1.CutItemR\x05items\"1\n" +
 	"\aCutItem\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"A\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"W\n" +
 	"\x13CheckSegmentRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x18\n" +
-	"\asegment\x18\x02 \x01(\x04R\asegment\"(\n" +
+	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x14\n" +
+	"\x05place\x18\x03 \x01(\tR\x05place\"@\n" +
 	"\fSegmentCheck\x12\x18\n" +
-	"\afinding\x18\x01 \x01(\tR\afinding\"X\n" +
+	"\afinding\x18\x01 \x01(\tR\afinding\x12\x16\n" +
+	"\x06places\x18\x02 \x03(\tR\x06places\"n\n" +
 	"\x12ReadSegmentRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"<\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x14\n" +
+	"\x05place\x18\x04 \x01(\tR\x05place\"T\n" +
 	"\fSegmentPiece\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\bR\x04last*`\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\x12\x16\n" +
+	"\x06places\x18\x03 \x03(\tR\x06places*`\n" +
 	"\aCutList\x12\x18\n" +
 	"\x14CUT_LIST_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCUT_LIST_ROWS\x10\x01\x12\x11\n" +

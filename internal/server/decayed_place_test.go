@@ -1,0 +1,75 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+)
+
+// One bit decays in one of the archive's two places. The other place is whole.
+func TestABackupGetsPastOneDecayedPlace(t *testing.T) {
+	t.Parallel()
+	east, north := clusterfile.Place{Name: "east", Address: t.TempDir()}, clusterfile.Place{Name: "north", Address: t.TempDir()}
+	a := startArchived(t, 30, east, north)
+	awaitDrop := func() {
+		localtest.Eventually(t, func(context.Context) error {
+			a.payUntil("segments are dropped", hasDropped(1))
+			for _, id := range a.Servers() {
+				if kept, _ := filepath.Glob(filepath.Join(a.DataDir(id), history.Folder, "00000001-*")); len(kept) > 0 {
+					return errors.New("a replica still has the first segment")
+				}
+			}
+			return nil
+		})
+	}
+	awaitDrop()
+	objects := decayFirstSegment(t, east)
+
+	tollgate := func(args ...string) (string, error) {
+		output, err := exec.Command(a.Binary, append(args, "--cluster", a.Dir)...).CombinedOutput()
+		return string(output), err
+	}
+	if output, err := tollgate("backup", filepath.Join(t.TempDir(), "backup")); err != nil {
+		t.Fatalf("the backup failed, although place north has a sound copy: %v\n%s", err, output)
+	}
+	localtest.Eventually(t, func(context.Context) error {
+		output, err := tollgate("audit", "--full")
+		if strings.Contains(output, "DIFFERS") {
+			t.Fatalf("the audit blames the replicas:\n%s", output)
+		}
+		return err
+	})
+	if mended, _ := filepath.Glob(filepath.Join(east.Address, "*", "shard-0", "00000001-*")); len(mended) == len(objects) {
+		t.Error("a full audit has passed, and east has only its bad copy")
+	}
+
+	// With no sound copy left, nothing can mend them before the audit comes.
+	awaitDrop()
+	decayFirstSegment(t, east)
+	decayFirstSegment(t, north)
+	output, err := tollgate("audit", "--full")
+	if err == nil || strings.Contains(output, "DIFFERS") || !strings.Contains(output, "place east: segment 1:") && !strings.Contains(output, "place north: segment 1:") {
+		t.Errorf("the audit should blame the archive: %v\n%s", err, output)
+	}
+}
+
+func decayFirstSegment(t *testing.T, place clusterfile.Place) (objects []string) {
+	objects, err := filepath.Glob(filepath.Join(place.Address, "*", "shard-0", "00000001-*"))
+	check(t, err)
+	for _, object := range objects {
+		content, err := os.ReadFile(object)
+		check(t, err)
+		content[10]++
+		check(t, os.Chmod(object, 0o600))
+		check(t, os.WriteFile(object, content, 0o600))
+	}
+	return objects
+}
