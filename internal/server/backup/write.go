@@ -7,11 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,11 +59,14 @@ func Begin(dir string, m *Manifest) (_ *Writer, err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
+	if err := syncParents(dir); err != nil {
+		return nil, err
+	}
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
 	}
-	if len(entries) > 0 && !exists(dir, lockFile) && !exists(dir, manifestFile) {
+	if ours := func(e fs.DirEntry) bool { return e.Name() == lockFile || e.Name() == manifestFile }; len(entries) > 0 && !slices.ContainsFunc(entries, ours) {
 		return nil, fmt.Errorf("%s is not empty, and holds no backup: name a new folder, or that of an earlier backup", dir)
 	}
 	w.lock, err = vfs.Default.Lock(filepath.Join(dir, lockFile))
@@ -74,9 +79,26 @@ func Begin(dir string, m *Manifest) (_ *Writer, err error) {
 	return w, nil
 }
 
+// syncParents makes a folder's own name durable. Any of those above it may be new, or left by an attempt that was cut short.
+// One that cannot be read or written was not made by a backup.
+func syncParents(dir string) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		err := syncDir(filepath.Dir(dir))
+		if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+	}
+	return nil
+}
+
+// exists is false only if the file is known to be absent.
 func exists(dir, name string) bool {
 	_, err := os.Stat(filepath.Join(dir, name))
-	return err == nil
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 func (w *Writer) readEarlier() (err error) {
@@ -133,20 +155,36 @@ func (w *Writer) WriteRows(id domain.ShardID, next func() (chunk []byte, last bo
 
 // Keep takes one of those segments from the earlier backup, and reports whether that has it.
 func (w *Writer) Keep(id domain.ShardID, g *shard.Segment) bool {
+	kept, _ := w.keep(id, g) // WriteSegment looks again
+	return kept
+}
+
+// keep returns an error if it cannot tell.
+func (w *Writer) keep(id domain.ShardID, g *shard.Segment) (bool, error) {
 	if w.earlier == nil || uint64(len(w.earlier.History[id])) < g.Number {
-		return false
+		return false, nil
 	}
 	kept := w.earlier.History[id][g.Number-1]
+	if kept.Name != history.Name(g.Number, g.Hash) {
+		return false, nil
+	}
 	info, err := os.Stat(w.manifest.segmentPath(w.dir, id, kept.Name))
-	if err != nil || info.Size() != kept.Bytes || kept.Name != history.Name(g.Number, g.Hash) {
-		return false
+	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() != kept.Bytes {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
 	}
 	w.manifest.History[id][g.Number-1] = kept
-	return true
+	return true, nil
 }
 
 // WriteSegment takes the file of one of those segments, which CheckSegment has passed.
+// It writes over one of the earlier backup's only if that is known to be lost already.
 func (w *Writer) WriteSegment(id domain.ShardID, g *shard.Segment, content []byte) error {
+	if kept, err := w.keep(id, g); kept || err != nil {
+		return err
+	}
 	name := history.Name(g.Number, g.Hash)
 	file, err := w.create(w.manifest.segmentPath(w.dir, id, name), func(to io.Writer) error {
 		_, err := to.Write(content)
