@@ -42,9 +42,10 @@ type labelOnDisk struct {
 	Checksum uint32 `json:"checksum"`
 }
 
+// checksum is different in each layout, so that a changed digit of the version can be told from another release's work.
 func (l Label) checksum() uint32 {
 	text, _ := json.Marshal(l)
-	return crc32.Checksum(text, castagnoli)
+	return crc32.Update(Layout-2, castagnoli, text)
 }
 
 func (s *Store) writeLabel() {
@@ -74,6 +75,8 @@ func (s *Store) checkLabel() error {
 		return fmt.Errorf("%w: %s: %w", errDamaged, labelFile, err)
 	case found.Version == 0, found.Version == Layout && found.Checksum != found.checksum():
 		return fmt.Errorf("%w: %s has a bad checksum", errDamaged, labelFile)
+	case found.Version != Layout && found.Version < 10 && found.Checksum == found.checksum() && found.Label.String() == s.Label.String():
+		return fmt.Errorf("%w: %s was written in layout %d, and says %d", errDamaged, labelFile, Layout, found.Version)
 	case found.Version != Layout:
 		return fmt.Errorf("%s has folder layout %d and this release reads layout %d: run the release that wrote it", s.Dir, found.Version, Layout)
 	case found.Label.String() != s.Label.String():

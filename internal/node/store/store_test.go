@@ -160,6 +160,9 @@ func TestDamageIsSetAside(t *testing.T) {
 		"a bit of the label": func(fs *vfs.MemFS) {
 			rewrite(t, fs, "/data/label.json", func(b []byte) []byte { return bytes.Replace(b, []byte(`"shards"`), []byte(`"sharts"`), 1) })
 		},
+		"a bit of the layout": func(fs *vfs.MemFS) {
+			rewrite(t, fs, "/data/label.json", func(b []byte) []byte { b[len(`{"version":`)] ^= 1; return b })
+		},
 		"no label": func(fs *vfs.MemFS) { check(t, fs.Remove("/data/label.json")) },
 		"no rows":  func(fs *vfs.MemFS) { check(t, fs.RemoveAll("/data/state")) },
 		"found late": func(fs *vfs.MemFS) {
