@@ -73,6 +73,8 @@ type archiver struct {
 	avoid     atomic.Pointer[string]     // the place that last failed a read, which is tried last
 	shortRoom atomic.Bool
 
+	absences absences
+
 	doubts   doubts
 	scrubAt  atomic.Int64
 	scrubbed uint64                // belongs to the tidying

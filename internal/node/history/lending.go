@@ -133,6 +133,8 @@ type farRead struct {
 	badHere   map[uint64]bool
 	badCopies map[shard.Copy]bool
 	learnt    bool // of one more, in this attempt
+	// advanced means that a repeat of the call will have less to read.
+	advanced bool
 }
 
 type farSegment struct {
@@ -146,7 +148,7 @@ func (h *History) answerFar(r *read) (call.Answer, error) {
 	f := &farRead{History: h, read: r, ctx: ctx, open: map[uint64]*farSegment{}, badHere: map[uint64]bool{}, badCopies: map[shard.Copy]bool{}}
 	for {
 		f.learnt = false
-		answer, err := h.answerWith(r, f.lend)
+		answer, err := h.answerWith(r, resuming{f.lend, f})
 		if err == nil {
 			h.archiver.reads.Add(1)
 		}
@@ -210,7 +212,9 @@ func (f *farRead) openFar(g *shard.Segment) (*farSegment, error) {
 func (f *farRead) blame(number uint64, c shard.Copy, err error) {
 	f.badCopies[c] = true
 	f.learnt = true
-	f.noteBadCopy(number, c, err)
+	if !f.advanced || !errors.Is(err, context.DeadlineExceeded) { // otherwise it was the search that was long
+		f.noteBadCopy(number, c, err)
+	}
 }
 
 // hurried returns a past.Reader's Hurried.

@@ -179,7 +179,7 @@ func (h *History) answer(r *read) (call.Answer, error) {
 	return h.answerWith(r, h.lendNear(r))
 }
 
-func (h *History) answerWith(r *read, segments Lender) (answer call.Answer, err error) {
+func (h *History) answerWith(r *read, segments past.Segments) (answer call.Answer, err error) {
 	defer store.Recover(&err)
 	view := r.state.rows.Current()
 	defer view.Close()
