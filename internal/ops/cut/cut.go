@@ -32,7 +32,12 @@ type Cut struct {
 	Progress func(shard domain.ShardID, state string)
 
 	conns []*grpc.ClientConn
+	// letGo ends the holding of the cut, and waits for that.
+	letGo func()
 }
+
+// holdEvery is well within the time for which a replica keeps a cut that another reader has released.
+const holdEvery = 2 * time.Second
 
 // Take takes a cut through any of the servers, trying until ctx ends.
 func Take(ctx context.Context, servers []string, operator *tls.Config) (*Cut, error) {
@@ -78,7 +83,32 @@ func open(taken *pb.Cut, operator *tls.Config) (*Cut, error) {
 		shardOf = append(shardOf, domain.ShardID(server.Shard))
 	}
 	c.Topology = domain.NewTopology(shardOf)
+	c.hold()
 	return c, nil
+}
+
+// hold reads nothing from each replica, again and again, until the cut is closed. Otherwise those
+// that are not being read let the cut go, and cannot stand in when the one that is being read fails.
+func (c *Cut) hold() {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	c.letGo = func() {
+		cancel()
+		group.Wait()
+	}
+	for _, conn := range c.conns {
+		group.Go(func() {
+			for {
+				select {
+				case <-ctx.Done():
+					return
+				case <-time.After(holdEvery):
+				}
+				// No table begins with this byte. A server that fails shows that when it is needed.
+				_, _ = pb.NewOperatorClient(conn).ReadCut(ctx, &pb.ReadCutRequest{Cut: c.Number, After: []byte{0xff}})
+			}
+		})
+	}
 }
 
 // dial pings, since reading a cut has no deadline that would notice a frozen server.
@@ -95,6 +125,9 @@ func (c *Cut) progress(shard domain.ShardID, format string, args ...any) {
 
 // Close releases the cut, which keeps every replica from giving back the space of old rows, and closes the lines.
 func (c *Cut) Close() {
+	if c.letGo != nil {
+		c.letGo()
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	var group sync.WaitGroup
