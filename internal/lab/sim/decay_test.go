@@ -12,6 +12,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment/segmenttest"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -176,5 +177,32 @@ func TestAForgedCopyIsNotBelieved(t *testing.T) {
 	}
 	if answer, ok := s.once(s.alice, s.servers[0], &call.Status{ID: s.oldest}).(*domain.Payment); ok {
 		t.Fatalf("the answer is %+v", answer)
+	}
+}
+
+// Alone, the replica cannot apply its log again. Were it to lead, its snapshot would list segments that nobody has.
+func TestAPowerCutDoesNotBringBackRowsThatNeedADroppedFile(t *testing.T) {
+	shape := calm(1, 3)
+	shape.limits.Window = time.Second
+	shape.limits.SegmentRows = 60
+	shape.archives = true
+	s := &saga{story: newStory(t, shape)}
+	s.place("west").down = true
+	alone := s.leaderOf(0)
+	for s.collected(alone) == 0 {
+		s.payOnce(alone)
+	}
+	s.runFor(3 * time.Second)
+	alone.post(func(n *node.Node) { n.Replica.Store.State.Flush() })
+	s.runFor(time.Second)
+	s.place("west").down = false
+	s.awaitDropping()
+	for _, server := range s.servers {
+		server.powerOff()
+	}
+	alone.start()
+	s.runFor(3 * time.Second)
+	if rows := alone.node().Replica.Store.State; shard.CatalogueOf(rows).Archived < s.collected(alone) {
+		t.Errorf("it has dropped %d segments, and its rows say that %d are archived", s.collected(alone), shard.CatalogueOf(rows).Archived)
 	}
 }

@@ -252,9 +252,8 @@ func (h *History) startTidying(k *shard.Catalogue) {
 	if h.Archive == nil || k.Archived == 0 || now < a.tidiedAt+tidyEvery || a.tidying.Load() {
 		return
 	}
-	// The rows on the disk say where the copies are, and they lag the log.
 	a.tidiedAt = now
-	through := min(shard.CatalogueOf(s.rows).Archived, s.collected.Load())
+	through := min(s.archivedForGood(), s.collected.Load())
 	pressing := through != a.tidiedTo || a.misread.Load() != nil || a.shortRoom.Load() || a.tidyFailure.Load() != nil ||
 		int64(now) >= a.scrubAt.Load() || h.dueDoubt() != 0
 	if !pressing && now < a.idleUntil {
@@ -273,6 +272,23 @@ func (h *History) startTidying(k *shard.Catalogue) {
 			t.checkNext()
 		}
 	})
+}
+
+// archivedForGood returns the last segment that a crash would leave archived in the rows, and starts a flush if there are later ones.
+//
+// Invariant (termination): no file is dropped until then. Otherwise: the power fails, and the rows go back to before the segment was
+// archived; the followers need this replica's snapshot, which lists the file; and without them the entry is never applied again.
+func (s *state) archivedForGood() uint64 {
+	if s.saved.archived == s.durablyArchived {
+		s.saved.archived = shard.CatalogueOf(s.rows).Archived
+		s.saved.index = s.rows.Applied().Index
+	}
+	if s.rows.Durable() >= s.saved.index {
+		s.durablyArchived = s.saved.archived
+	} else if s.saved.archived > s.durablyArchived && !s.rows.Saving() {
+		s.rows.Flush()
+	}
+	return s.durablyArchived
 }
 
 // drop removes the files that are archived and beyond what is to be kept, and what is left of attempts to copy them.

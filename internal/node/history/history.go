@@ -60,6 +60,10 @@ type state struct {
 	rows *store.State
 	sealer
 
+	// The rows had so many segments archived by an index, and so many by their last flush. Both belong to the replica's goroutine.
+	saved           struct{ archived, index uint64 }
+	durablyArchived uint64
+
 	mu     sync.Mutex
 	sealed []shard.Segment // only appended to
 }
