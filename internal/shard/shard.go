@@ -142,6 +142,7 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 	s.Coordinator = commit.LoadCoordinator(&s.Env, s.dirty)
 	s.Participant = commit.LoadParticipant(&s.Env, s.dirty, s.Ledger)
 	s.Leases = lease.Load(s.dirty, &s.Now, &s.Limits, s.Confinements, s.Ledger, s.Participant)
+	s.Leases.IsRevoked = s.IsRevoked
 	s.Participant.Leases = s.Leases
 	rows.Load(disk, rows.Revoked, func(t *domain.TerminalID) { s.revoked[*t] = true })
 	return s

@@ -26,6 +26,8 @@ const (
 	DefaultLease       = 10 * time.Second
 	// NoMaxHold is the maximum hold that stands for no limit. It is the longest that the API can express.
 	NoMaxHold = math.MaxUint32 * time.Millisecond
+	// NoWaitLimit is the same for a wait in a queue.
+	NoWaitLimit = NoMaxHold
 )
 
 // Limits are the bounds that a cluster chooses.

@@ -123,6 +123,9 @@ func (t *Table) Permit(r domain.Resource, caller domain.TerminalID) *domain.Prob
 
 func (t *Table) permit(p *pool, caller domain.TerminalID) *domain.Problem {
 	r, member := p.resource, caller.Member()
+	if t.IsRevoked(caller) { // since it queued
+		return domain.Refuse(domain.Revoked, "%s has been revoked: ask an operator to enrol a new terminal", caller)
+	}
 	if r.Account != 0 && !t.accounts.Permits(r.Account, member) {
 		return domain.NotYourAccount(r.Account, member)
 	}

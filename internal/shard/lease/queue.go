@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxWait bounds a wait limit, so that no sum of times can overflow.
-	maxWait = 365 * 24 * time.Hour
+	// endlessWait is the timer of a wait with no limit. Every waiter needs a timer, and no sum of times may overflow.
+	endlessWait = 100 * 365 * 24 * time.Hour
 	// retryAfter is the hint that comes with a refusal for want of room.
 	retryAfter = 250 * time.Millisecond
 )
@@ -57,7 +57,10 @@ func (t *Table) Acquire(k Key, serial domain.Serial, ttl, waitLimit time.Duratio
 		t.grant(c)
 	} else {
 		p.enqueue(c)
-		t.timers.Set(c, t.now.Lease.Add(min(waitLimit, maxWait)))
+		if waitLimit >= domain.NoWaitLimit {
+			waitLimit = endlessWait
+		}
+		t.timers.Set(c, t.now.Lease.Add(waitLimit))
 		t.dirty.Touch(c)
 	}
 	return t.Standing(k, t.now.Lease)

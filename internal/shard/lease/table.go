@@ -74,6 +74,8 @@ type Table struct {
 	byTerminal quota.Tally[domain.TerminalID]
 	byMember   quota.Tally[domain.MemberID]
 
+	// IsRevoked must be set before anything is granted.
+	IsRevoked func(domain.TerminalID) bool
 	// Moved lists the waiters that have left their queues, granted or not. The
 	// shard empties it before each entry.
 	Moved []Key

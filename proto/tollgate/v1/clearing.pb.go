@@ -1673,6 +1673,7 @@ type AcquireRequest struct {
 	// The lease's length. Zero means 10 s. Cut to the cluster's cap.
 	TtlMs uint32 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// How long to stay in the queue. Zero is a try: granted now, or refused as busy.
+	// 2^32-1 means no limit.
 	WaitLimitMs uint32 `protobuf:"varint,4,opt,name=wait_limit_ms,json=waitLimitMs,proto3" json:"wait_limit_ms,omitempty"`
 	// Numbers this attempt, from 1 to about 2^62. Give each a higher serial than the
 	// last: the time in microseconds will do. Once an acquisition has ended, its

@@ -881,6 +881,7 @@ export type AcquireRequest = Message<"tollgate.v1.AcquireRequest"> & {
 
   /**
    * How long to stay in the queue. Zero is a try: granted now, or refused as busy.
+   * 2^32-1 means no limit.
    *
    * @generated from field: uint32 wait_limit_ms = 4;
    */
