@@ -121,6 +121,9 @@ func (l *Leader) cost(c call.Call) int {
 	if r, ok := c.Request.(*call.Feed); ok {
 		return l.feedCost(c.Caller.Member(), r)
 	}
+	if r, ok := c.Request.(*call.DeletePool); ok {
+		return admission.Cost(r) + l.shard.Leases.FilledSlots(r.Resource)
+	}
 	if _, ok := c.Request.(*call.Survey); ok {
 		leases, _ := l.shard.Leases.Count()
 		return admission.Cost(c.Request) + leases/surveyedPerCost

@@ -21,16 +21,28 @@ type declaration struct {
 	Settings
 	declared bool // if not, there is no row, and the resource is a lock for its owner
 	version  domain.Revision
-	// Invariant: no higher slot has a value. Deletion looks no further.
-	lastFilled uint32
+	// Invariant: it has every slot that has a value, except the first, which needs no declaration. Deletion looks at no other.
+	filled slotSet
 }
+
+// cells returns those that may have values.
+func (d *declaration) cells() []domain.Cell {
+	cells := []domain.Cell{0, domain.CellOf(0)}
+	for slot := range d.filled.all() {
+		cells = append(cells, domain.CellOf(slot))
+	}
+	return cells
+}
+
+// FilledSlots returns how many slots' values the deletion of a resource would read, besides the first's.
+func (t *Table) FilledSlots(r domain.Resource) int { return t.pool(r).filled.count() }
 
 func (d *declaration) Fields(c *codec.Coder) {
 	codec.Uint(c, &d.version)
 	codec.Uint(c, &d.Slots)
 	codec.Uints(c, &d.SharedWith)
 	codec.Int(c, &d.MaxHold)
-	codec.Uint(c, &d.lastFilled)
+	codec.Uints(c, (*[]uint64)(&d.filled))
 }
 
 func declarationKey(r domain.Resource) []byte { return r.AppendKey(rows.Pools.Key()) }
@@ -54,7 +66,7 @@ func (t *Table) version(p *pool) domain.Revision {
 	if p.declared {
 		return p.version
 	}
-	return t.ownerRow(p.resource).undeclared
+	return t.memberRow(t.owner(p.resource)).undeclared
 }
 
 func versionConflict(r domain.Resource, present, named domain.Revision) *domain.Problem {
@@ -71,8 +83,8 @@ func (t *Table) Declare(r domain.Resource, replaces domain.Revision, s Settings)
 	case present != replaces:
 		return versionConflict(r, present, replaces)
 	}
-	d := declaration{Settings: s, declared: true, version: replaces + 1, lastFilled: p.lastFilled}
-	if problem := t.resize(r, p.size(r), d.size(r)); problem != nil {
+	d := declaration{Settings: s, declared: true, version: replaces + 1, filled: p.filled}
+	if problem := t.resize(footprint{t.owner(r), p.size(r)}, footprint{t.owner(r), d.size(r)}); problem != nil {
 		return problem
 	}
 	t.dirty.Put(declarationKey(r), &d)
@@ -94,22 +106,21 @@ func (t *Table) Delete(r domain.Resource, replaces domain.Revision) *domain.Prob
 		return domain.Refuse(domain.Busy, "%s is leased: stop those who use it, or share it with nobody, and let their leases end", r)
 	}
 
-	owner := t.ownerRow(r)
+	owner := t.memberRow(t.owner(r))
 	if next := replaces + 1; int32(next-owner.undeclared) > 0 { // which stays right when versions wrap around
 		owner.undeclared = next
 	}
-	remove := func(key []byte, size int) {
-		if size > 0 {
+	t.dirty.Put(memberKey(t.owner(r)), &owner)
+	remove := func(key []byte, was footprint) {
+		if was.size > 0 {
 			t.dirty.Delete(key)
-			t.Written -= size
-			owner.rows -= quotaRows(r, size)
+			t.count(was, -1)
 		}
 	}
-	remove(declarationKey(r), p.size(r))
-	for cell := range domain.CellOf(p.lastFilled) + 1 {
-		remove(valueKey(r, cell), valueSize(r, t.Get(r, cell)))
+	remove(declarationKey(r), footprint{t.owner(r), p.size(r)})
+	for _, cell := range p.cells() {
+		remove(valueKey(r, cell), t.valueRow(r, cell).footprint(r))
 	}
-	t.dirty.Put(t.ownerKey(r), &owner)
 	return nil
 }
 

@@ -2,7 +2,6 @@ package lease
 
 import (
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -46,10 +45,7 @@ func (p *pool) checkSlots() error {
 		}
 		holders[c.slot] = c
 	}
-	taken := 0
-	for _, word := range p.taken {
-		taken += bits.OnesCount64(word)
-	}
+	taken := p.taken.count()
 	switch {
 	case len(p.leases) == 0:
 		return fmt.Errorf("%s counts as leased, and has no lease", p.resource)

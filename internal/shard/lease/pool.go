@@ -25,7 +25,7 @@ type pool struct {
 	// Invariant (fairness): leases are in order of arrival, which is also the order
 	// of their tokens, and each arrived before everyone who waits.
 	leases []*claim
-	taken  []uint64
+	taken  slotSet
 
 	// Invariant (fairness): if anyone waits, no slot is free.
 	// Otherwise: A waits, B releases, C arrives and overtakes A.
@@ -95,9 +95,7 @@ func (p *pool) wanted(c *claim) bool {
 	return len(p.waiters) > 0 && indexOf(p.leases, c) < len(p.waiters)+len(p.leases)-int(p.Slots)
 }
 
-func (p *pool) isTaken(slot uint32) bool {
-	return int(slot/64) < len(p.taken) && p.taken[slot/64]&(1<<(slot%64)) != 0
-}
+func (p *pool) isTaken(slot uint32) bool { return p.taken.has(slot) }
 
 func (p *pool) lowestFreeSlot() uint32 {
 	for i, word := range p.taken {

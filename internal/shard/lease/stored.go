@@ -6,11 +6,13 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// What outlasts a resource's leases is kept on disk: its declaration and its values. This file counts them against their owner.
+// What outlasts a resource's leases is kept on disk: its declaration and its values. This file counts them against its
+// owner. An account's values count against the member that wrote them instead: a bank that is a delegate of a million
+// accounts would otherwise have a million owners' room, and could use each owner's up.
 
 // An OwnerRow is all that a member's deleted resources leave behind, however many they were.
 type OwnerRow struct {
-	rows int // the declarations and values that it keeps under names
+	rows int // the declarations and values that count against it
 	// undeclared is the version of each of its resources that has no declaration.
 	// Invariant: it is above every version that a deleted one had. Otherwise: a pool is
 	// declared over version 0, and deleted; a copy of that call arrives, and the pool is back.
@@ -22,41 +24,48 @@ func (o *OwnerRow) Fields(c *codec.Coder) {
 	codec.Uint(c, &o.undeclared)
 }
 
-func (t *Table) ownerKey(r domain.Resource) []byte {
-	owner := r.Owner
-	if account := t.accounts.Account(r.Account); account != nil {
-		owner = account.Owner
-	}
-	return rows.StoredFor.Key(uint64(owner))
+func memberKey(member domain.MemberID) []byte { return rows.StoredFor.Key(uint64(member)) }
+
+func (t *Table) memberRow(member domain.MemberID) (o OwnerRow) {
+	t.dirty.Get(memberKey(member), &o)
+	return o
 }
 
-func (t *Table) ownerRow(r domain.Resource) (o OwnerRow) {
-	t.dirty.Get(t.ownerKey(r), &o)
-	return o
+func (t *Table) owner(r domain.Resource) domain.MemberID {
+	if account := t.accounts.Account(r.Account); account != nil {
+		return account.Owner
+	}
+	return r.Owner
 }
 
 // RowSize returns about what a resource's row takes on disk, with so many bytes of contents.
 func RowSize(r domain.Resource, contents int) int { return 64 + len(r.Name) + contents }
 
-// quotaRows returns what a row counts against its owner, given its size, which is zero if there is no row.
-// Names cost nothing to invent, while only operators can open accounts.
-func quotaRows(r domain.Resource, size int) int {
-	if size == 0 || r.Account != 0 {
-		return 0
-	}
-	return 1
+// A footprint is whom a row counts against, and its size, which is zero if there is no row.
+type footprint struct {
+	member domain.MemberID
+	size   int
 }
 
-// resize counts a row's change of size. It refuses a new row that its owner has no room for.
-func (t *Table) resize(r domain.Resource, from, to int) *domain.Problem {
-	if more := quotaRows(r, to) - quotaRows(r, from); more != 0 {
-		owner := t.ownerRow(r)
-		if more > 0 && owner.rows >= t.limits.StoredPerMember {
-			return domain.Refuse(domain.Quota, "member %d keeps %d pools and values on this shard: delete some, or ask an operator to raise stored_per_member", r.Owner, owner.rows)
-		}
-		owner.rows += more
-		t.dirty.Put(t.ownerKey(r), &owner)
+// resize counts a row's change. It refuses one that gives a member a row that it has no room for.
+func (t *Table) resize(from, to footprint) *domain.Problem {
+	if from.size > 0 && to.size > 0 && from.member == to.member {
+		t.Written += to.size - from.size
+		return nil
 	}
-	t.Written += to - from
+	if kept := t.memberRow(to.member).rows; to.size > 0 && kept >= t.limits.StoredPerMember {
+		return domain.Refuse(domain.Quota, "member %d keeps %d pools and values on this shard: delete some, or ask an operator to raise stored_per_member", to.member, kept)
+	}
+	t.count(from, -1)
+	t.count(to, +1)
 	return nil
+}
+
+func (t *Table) count(f footprint, sign int) {
+	if f.size > 0 {
+		row := t.memberRow(f.member)
+		row.rows += sign
+		t.dirty.Put(memberKey(f.member), &row)
+		t.Written += sign * f.size
+	}
 }

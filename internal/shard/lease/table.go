@@ -147,13 +147,10 @@ func (t *Table) forget(c *claim) {
 // seat gives a granted claim its slot, until unseat.
 func (t *Table) seat(c *claim) {
 	p := c.pool
-	for int(c.slot/64) >= len(p.taken) {
-		p.taken = append(p.taken, 0)
-	}
 	if p.isTaken(c.slot) || t.leases[c.token] != nil {
 		panic(fmt.Sprintf("lease: %s has another lease's slot or token", c))
 	}
-	p.taken[c.slot/64] |= 1 << (c.slot % 64)
+	p.taken.add(c.slot)
 	p.leases = append(p.leases, c)
 	t.leases[c.token] = c
 }

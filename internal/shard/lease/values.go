@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -22,19 +23,34 @@ func valueKey(r domain.Resource, cell domain.Cell) []byte {
 
 func exists(v *domain.Value) bool { return v.Version != 0 && !v.Deleted }
 
-// valueSize is for deposits. Tombstones are free, since there are at most two for each lease.
-func valueSize(r domain.Resource, v *domain.Value) int {
-	if !exists(v) {
-		return 0
+// A ValueRow is a value, and the member that it counts against.
+type ValueRow struct {
+	value  domain.Value
+	member domain.MemberID
+}
+
+func (v *ValueRow) Fields(c *codec.Coder) {
+	v.value.Fields(c)
+	codec.Uint(c, &v.member)
+}
+
+// footprint leaves tombstones free, since there are at most two for each lease.
+func (v *ValueRow) footprint(r domain.Resource) footprint {
+	if !exists(&v.value) {
+		return footprint{}
 	}
-	return RowSize(r, len(v.Data))
+	return footprint{v.member, RowSize(r, len(v.value.Data))}
+}
+
+func (t *Table) valueRow(r domain.Resource, cell domain.Cell) *ValueRow {
+	row := new(ValueRow)
+	t.dirty.Get(valueKey(r, cell), row)
+	return row
 }
 
 // Get returns one of a resource's values.
 func (t *Table) Get(r domain.Resource, cell domain.Cell) *domain.Value {
-	v := new(domain.Value)
-	t.dirty.Get(valueKey(r, cell), v)
-	return v
+	return &t.valueRow(r, cell).value
 }
 
 // Put writes the next version of one of a resource's values, under a lease.
@@ -46,23 +62,28 @@ func (t *Table) Put(r domain.Resource, cell domain.Cell, writer domain.TerminalI
 	if cell != 0 && cell != domain.CellOf(c.slot) {
 		return domain.Refuse(domain.NotHolder, "token %d on %s is for slot %d: only a slot's holder may write its value", v.Token, r, c.slot)
 	}
-	old := t.Get(r, cell)
+	before := t.valueRow(r, cell)
+	old := &before.value
 	switch {
 	case old.Version == v.Version && old.Token == v.Token && old.Deleted == v.Deleted && bytes.Equal(old.Data, v.Data):
 		return nil // a retry
 	case old.Version+1 != v.Version:
 		return domain.Refuse(domain.VersionConflict, "%s is at version %d: read it, and write version %d", r, old.Version, old.Version+1).At(old.Version)
 	}
-	if problem := t.resize(r, valueSize(r, old), valueSize(r, &v)); problem != nil {
+	row := &ValueRow{v, r.Owner}
+	if r.Account != 0 {
+		row.member = writer.Member()
+	}
+	if problem := t.resize(before.footprint(r), row.footprint(r)); problem != nil {
 		return problem
 	}
-	t.dirty.Put(valueKey(r, cell), &v)
+	t.dirty.Put(valueKey(r, cell), row)
 	if v.Deleted {
 		c.sweeps = true
 		t.dirty.Touch(c)
 	}
-	if p := c.pool; cell != 0 && c.slot > p.lastFilled { // only a declared pool has a second slot
-		p.lastFilled = c.slot
+	if p := c.pool; cell > domain.CellOf(0) && !p.filled.has(c.slot) { // only a declared pool has a second slot
+		p.filled.add(c.slot)
 		t.dirty.Put(declarationKey(r), &p.declaration)
 	}
 	return nil
