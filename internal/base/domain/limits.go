@@ -67,7 +67,7 @@ type ShardLimits struct {
 	// MaxHold is how long renewals can keep a lease while others wait, unless its resource is declared with another.
 	MaxHold time.Duration `yaml:"max_hold"`
 
-	// These are shared out between members: each may hold as many as remain free.
+	// These are shared out between members: each may hold as many as remain free, and always its equal part of a quarter.
 	OpenPayments        int `yaml:"open_payments"`
 	Authorisations      int `yaml:"authorisations"` // which are not among the open payments
 	InvitationsPerVoter int `yaml:"invitations_per_voter"`

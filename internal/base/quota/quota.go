@@ -32,9 +32,20 @@ func (t *Tally[K]) Total() int { return t.total }
 func (t *Tally[K]) Equal(other *Tally[K]) bool { return maps.Equal(t.by, other.by) }
 
 // Admits reports whether key may have one more of a shared capacity.
-func (t *Tally[K]) Admits(key K, capacity int) bool { return Admits(t.Of(key), t.total, capacity) }
+func (t *Tally[K]) Admits(key K, capacity int) bool {
+	return AdmitsAmong(t.Of(key), len(t.by), t.total, capacity)
+}
 
 // Admits is the rule for sharing: nobody takes more once it has as many as
-// remain free. One hoarder stops at a half, two at a third each, and so on, so
-// there is room for a newcomer without knowing in advance who will come.
+// remain free. One hoarder stops at a half, and two that come together at a third each.
 func Admits(mine, total, capacity int) bool { return mine < capacity-total }
+
+// leastParted is the least capacity of which parts are guaranteed. A smaller one is kept to exactly.
+const leastParted = 16
+
+// AdmitsAmong is Admits, given how many hold any. Hoarders that come one after another and keep what they take would
+// get a half, a quarter, and at last everything. So each may always have an equal part of a quarter of the capacity,
+// and a newcomer always gets in. The total can then pass the capacity, but it takes hundreds of hoarders to double it.
+func AdmitsAmong(mine, holders, total, capacity int) bool {
+	return Admits(mine, total, capacity) || capacity >= leastParted && mine*holders < capacity/4
+}

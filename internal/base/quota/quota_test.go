@@ -57,3 +57,19 @@ func TestHoardersLeaveRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestHoardersThatComeInTurnEachGetAPart(t *testing.T) {
+	const capacity, hoarders = 32_768, 100
+	var tally Tally[int]
+	for key := range hoarders {
+		for tally.Admits(key, capacity) {
+			tally.Add(key, 1)
+		}
+		if part := capacity / 4 / (key + 1); tally.Of(key) < part {
+			t.Fatalf("hoarder %d got %d, and its part is %d", key, tally.Of(key), part)
+		}
+	}
+	if tally.Total() > 2*capacity {
+		t.Errorf("%d hoarders took %d of %d", hoarders, tally.Total(), capacity)
+	}
+}

@@ -107,7 +107,7 @@ func (q *Queue[T]) AddRead(item T, operator domain.TerminalID, cost int, now tim
 }
 
 func (q *Queue[T]) add(m *lanes[T], class call.Class, next queued[T]) bool {
-	if class != call.Finishing && !quota.Admits(m.lane[class].len(), q.length, capacity) {
+	if class != call.Finishing && !quota.AdmitsAmong(m.lane[class].len(), q.turns.len(), q.length, capacity) {
 		return false
 	}
 	if m.length == 0 {

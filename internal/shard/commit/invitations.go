@@ -25,8 +25,9 @@ func pairOf(voter domain.TerminalID, proposer domain.MemberID) pair {
 }
 
 type invitationList struct {
-	newest *invitation
-	count  int
+	newest  *invitation
+	count   int
+	members int // that have proposed any of them
 }
 
 type invitation struct {
@@ -35,7 +36,8 @@ type invitation struct {
 }
 
 func (v *invitations) admits(voter domain.TerminalID, proposer domain.MemberID, capacity int) bool {
-	return quota.Admits(v.byPair.Of(pairOf(voter, proposer)), v.byVoter[voter].count, capacity)
+	list := v.byVoter[voter]
+	return quota.AdmitsAmong(v.byPair.Of(pairOf(voter, proposer)), list.members, list.count, capacity)
 }
 
 func (v *invitations) add(p *Payment) {
@@ -52,7 +54,10 @@ func (v *invitations) add(p *Payment) {
 		if list.newest != nil {
 			list.newest.newer = added
 		}
-		v.byVoter[voter] = invitationList{added, list.count + 1}
+		if v.byPair.Of(pairOf(voter, p.ID.Member())) == 0 {
+			list.members++
+		}
+		v.byVoter[voter] = invitationList{added, list.count + 1, list.members}
 		v.byPair.Add(pairOf(voter, p.ID.Member()), 1)
 	}
 }
@@ -73,6 +78,9 @@ func (v *invitations) answered(p *Payment, voter domain.TerminalID) {
 	}
 	*gone = invitation{}
 	list.count--
+	if v.byPair.Of(pairOf(voter, p.ID.Member())) == 1 {
+		list.members--
+	}
 	if list.count == 0 {
 		delete(v.byVoter, voter)
 	} else {
