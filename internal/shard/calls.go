@@ -184,7 +184,7 @@ func (s *Shard) setDelegates(caller domain.TerminalID, r *call.SetDelegates) (*d
 	switch old := s.Ledger.Account(r.Account); {
 	case old.Owner != caller.Member() && !caller.Operator():
 		return nil, domain.Refuse(domain.NotPermitted, "delegates cannot name delegates: ask member %d, who owns account %d", old.Owner, r.Account)
-	case old.DelegatesVersion == r.Replaces+1 && slices.Equal(old.Delegates, r.Delegates):
+	case old.DelegatesVersion == r.Replaces.Next() && slices.Equal(old.Delegates, r.Delegates):
 		return old, nil // a retry
 	case old.DelegatesVersion != r.Replaces:
 		return nil, domain.Refuse(domain.VersionConflict, "account %d's delegates are at version %d, not %d: read the account, and name the version that you replace",

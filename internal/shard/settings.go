@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -31,6 +32,9 @@ func (s *Shard) setBudget(r *call.SetBudget) *domain.Problem {
 	case present.Version >= next.Version:
 		return s.overtaken("the budget", uint64(present.Version))
 	}
+	if problem := s.checkCeiling(r.Replaces); problem != nil {
+		return problem
+	}
 	s.Budgets.Put(next)
 	s.dirty.Put(rows.Budgets.Key(uint64(r.For)), &next)
 	return nil
@@ -56,9 +60,26 @@ func (s *Shard) setInviters(caller domain.TerminalID, r *call.SetInviters) (*dom
 	case present.Version >= next.Version:
 		return nil, s.overtaken("your list of inviters", uint64(present.Version))
 	}
+	if problem := s.checkCeiling(r.Replaces); problem != nil {
+		return nil, problem
+	}
 	s.inviters[caller] = next
 	s.dirty.Put(rows.Inviters.Key(uint64(caller)), &next)
 	return &next, nil
+}
+
+// checkCeiling keeps a version within versionHeadroom of the id clock's seconds, which no call can move. Otherwise: a
+// thief names the last version but one, and the setting can never be changed again. Now the next change waits a second.
+func (s *Shard) checkCeiling(replaces domain.Revision) *domain.Problem {
+	const soon = 60 // seconds, which allows for shards whose clocks differ
+	milliseconds := uint64(s.IDClock - domain.IDTimeAt(s.IDClock.Generation(), 0))
+	switch ceiling := milliseconds/1000 + versionHeadroom; {
+	case uint64(replaces) <= ceiling:
+		return nil
+	case uint64(replaces) <= ceiling+soon:
+		return domain.Refuse(domain.Unavailable, "version %d cannot be replaced yet on shard %d: ask again", replaces, s.Self).After(time.Second)
+	}
+	return domain.Refuse(domain.Malformed, "no setting can be at version %d yet: name the version that you read", replaces)
 }
 
 func (s *Shard) overtaken(setting string, present uint64) *domain.Problem {

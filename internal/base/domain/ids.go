@@ -30,6 +30,9 @@ type (
 	Revision uint32
 )
 
+// Next returns the revision after r. It wraps round to 1, since 0 means that there has been no change.
+func (r Revision) Next() Revision { return max(r+1, 1) }
+
 // A TerminalID is a member and a number within it, so that knowing who spoke
 // is enough to know for whom. Zero is nobody.
 type TerminalID uint64

@@ -122,7 +122,7 @@ func (l *Ledger) SetDelegates(id domain.AccountID, delegates []domain.MemberID) 
 	}
 	l.delegates.release(a.delegates)
 	a.delegates = l.delegates.retain(delegates)
-	a.delegatesVersion++
+	a.delegatesVersion = a.delegatesVersion.Next()
 	l.noteChanged(l.placeOf(id))
 }
 
