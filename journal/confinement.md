@@ -29,7 +29,7 @@ A yes that was given before the confinement stands. Checking again at the commit
 - A shard takes any version above its own. A thief with a free terminal could name the highest that there is, and nobody could ever confine that member's terminals again.
   Versions have 64 bits, and may not run far ahead of the id clock, which no call can move.
 
-**What it costs.** A confinement is kept in memory on every shard, even when lifted, because its version must go on refusing late calls. Members share 400,000, and operators can add more.
+**What it costs.** A confinement is kept in memory on every shard. Members share 400,000, and operators can add more. Those that are lifted, or of revoked terminals, [no longer count](bugs/confinement-room-never-freed.md).
 A cluster that has none pays for a few look-ups in an empty map. On a busy machine, five runs each in turn of `BenchmarkPayment` gave a replica's work for a payment as
 11.5 µs before (median; 11.3 to 16.8) and 11.4 µs after (10.0 to 12.0). With a limit on each of 100,000 proposers, `BenchmarkConfinedPayment` gave 13.7 µs (13.1 to 15.1).
 I guessed that the number of look-ups was the cause, but cutting them to three gained nothing that I could measure.

@@ -151,6 +151,7 @@ func (s *Shard) revoke(terminal domain.TerminalID) {
 	if s.revoked[terminal] {
 		return
 	}
+	s.freeRoomOf(terminal)
 	s.revoked[terminal] = true
 	s.NewlyRevoked = append(s.NewlyRevoked, terminal)
 	s.dirty.Put(rows.Revoked.Key(uint64(terminal)), &terminal)

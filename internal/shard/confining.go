@@ -1,7 +1,11 @@
 package shard
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -12,23 +16,77 @@ import (
 // Otherwise: a thief names the highest version there is, and the confinement can never be changed again.
 const versionHeadroom = 1 << 20
 
+// maxLifted bounds the lifted confinements that are kept for one member. Beyond it they are all forgotten.
+const maxLifted = 1024
+
+// A ForgottenVersion is the version of each of a member's terminals that has no confinement.
+// Invariant (late calls): it is no lower than any that a forgotten confinement had. Otherwise: a terminal is
+// confined; that is lifted and forgotten; a copy of the first call arrives, and the terminal is confined again.
+type ForgottenVersion uint64
+
+func (v *ForgottenVersion) Fields(c *codec.Coder) { codec.Uint(c, v) }
+
+func forgottenKey(member domain.MemberID) []byte { return rows.Globals.Key('y', uint64(member)) }
+
+// loadConfinements follows the loading of the revocations.
 func (s *Shard) loadConfinements(disk rows.Disk) {
 	s.Confinements = domain.Confinements{}
+	s.lifted = map[domain.MemberID]map[domain.TerminalID]bool{}
 	rows.Load(disk, rows.Confinements, s.putConfinement)
 }
 
+// takesRoom reports whether a confinement counts against its member. One of a revoked terminal does not, so an
+// operator can free what a thief took, and tills that are replaced leave nothing. Only operators can add to those.
+func (s *Shard) takesRoom(c *domain.Confinement) bool {
+	return c != nil && !c.None() && !s.revoked[c.Terminal]
+}
+
+func (s *Shard) freeRoomOf(terminal domain.TerminalID) {
+	if s.takesRoom(s.Confinements[terminal]) {
+		s.confinedBy.Add(terminal.Member(), -1)
+	}
+}
+
 func (s *Shard) putConfinement(c *domain.Confinement) {
-	if s.Confinements[c.Terminal] == nil {
-		s.confinedBy.Add(c.Terminal.Member(), 1)
+	member := c.Terminal.Member()
+	s.freeRoomOf(c.Terminal)
+	if s.takesRoom(c) {
+		s.confinedBy.Add(member, 1)
 	}
 	s.Confinements[c.Terminal] = c
+	delete(s.lifted[member], c.Terminal)
+	if c.None() && c.Terminal.Number() != 0 {
+		if s.lifted[member] == nil {
+			s.lifted[member] = map[domain.TerminalID]bool{}
+		}
+		s.lifted[member][c.Terminal] = true
+	}
+}
+
+func (s *Shard) forgottenVersion(member domain.MemberID) (v ForgottenVersion) {
+	s.dirty.Get(forgottenKey(member), &v)
+	return v
+}
+
+func (s *Shard) forgetLifted(member domain.MemberID) {
+	highest := s.forgottenVersion(member)
+	for _, terminal := range slices.Sorted(maps.Keys(s.lifted[member])) {
+		highest = max(highest, ForgottenVersion(s.Confinements[terminal].Version))
+		delete(s.Confinements, terminal)
+		s.dirty.Delete(rows.Confinements.Key(uint64(terminal)))
+	}
+	delete(s.lifted, member)
+	s.dirty.Put(forgottenKey(member), &highest)
 }
 
 func (s *Shard) confinement(terminal domain.TerminalID) *domain.Confinement {
 	if c := s.Confinements[terminal]; c != nil {
 		return c
 	}
-	return &domain.Confinement{Terminal: terminal}
+	if terminal.Number() == 0 { // a member's own is never forgotten
+		return &domain.Confinement{Terminal: terminal}
+	}
+	return &domain.Confinement{Terminal: terminal, Version: uint64(s.forgottenVersion(terminal.Member()))}
 }
 
 func (s *Shard) setConfinement(caller domain.TerminalID, r *call.SetConfinement) (*domain.Confinement, *domain.Problem) {
@@ -41,8 +99,11 @@ func (s *Shard) setConfinement(caller domain.TerminalID, r *call.SetConfinement)
 		return present, nil // a retry
 	case present.Version >= next.Version:
 		return nil, s.overtaken("the confinement", present.Version)
-	case present.Version == 0 && !caller.Operator() && !s.confinedBy.Admits(caller.Member(), s.Limits.Confinements):
-		return nil, domain.Refuse(domain.TooLarge, "member %d has its share of confinements: ask an operator to confine %s", caller.Member(), r.Terminal)
+	case s.takesRoom(next) && !s.takesRoom(present) && !caller.Operator() && !s.confinedBy.Admits(caller.Member(), s.Limits.Confinements):
+		return nil, domain.Refuse(domain.TooLarge, "member %d has its share of confinements: lift some, or ask an operator to confine %s", caller.Member(), r.Terminal)
+	}
+	if len(s.lifted[r.Terminal.Member()]) >= maxLifted {
+		s.forgetLifted(r.Terminal.Member())
 	}
 	s.putConfinement(next)
 	s.dirty.Put(rows.Confinements.Key(uint64(r.Terminal)), next)

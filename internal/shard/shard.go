@@ -99,8 +99,9 @@ type Shard struct {
 
 	closings         closings
 	closedBy         closedBy
-	confinedBy       quota.Tally[domain.MemberID]
-	leaderHadApplied uint64 // how many entries, when it made the one that is being applied
+	confinedBy       quota.Tally[domain.MemberID]                   // counts the confinements that take room
+	lifted           map[domain.MemberID]map[domain.TerminalID]bool // the terminals whose confinements forbid nothing
+	leaderHadApplied uint64                                         // how many entries, when it made the one that is being applied
 
 	// Scratch space.
 	arrived  []commit.Message
@@ -133,6 +134,7 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 	s.tellCoordinator()
 	s.acts.load(s.dirty)
 	s.loadSettings(disk)
+	rows.Load(disk, rows.Revoked, func(t *domain.TerminalID) { s.revoked[*t] = true })
 	s.loadConfinements(disk)
 	s.closings.load(s.dirty, topology.Shards())
 	s.closedBy = make(closedBy, topology.Shards())
@@ -144,7 +146,6 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 	s.Leases = lease.Load(s.dirty, &s.Now, &s.Limits, s.Confinements, s.Ledger, s.Participant)
 	s.Leases.IsRevoked = s.IsRevoked
 	s.Participant.Leases = s.Leases
-	rows.Load(disk, rows.Revoked, func(t *domain.TerminalID) { s.revoked[*t] = true })
 	return s
 }
 

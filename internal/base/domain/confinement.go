@@ -36,7 +36,7 @@ func (r *Restrictions) MayUse(account AccountID) bool {
 }
 
 // A Confinement is one terminal's restrictions or, if the terminal's number is 0, a whole member's suspension.
-// One that has been lifted is kept, because its version must go on refusing late calls.
+// One that has been lifted keeps a version, which must go on refusing late calls.
 type Confinement struct {
 	Terminal TerminalID
 	Restrictions

@@ -73,7 +73,7 @@ type ShardLimits struct {
 	InvitationsPerVoter int `yaml:"invitations_per_voter"`
 	Claims              int `yaml:"claims"` // leases and waiters together
 	WaitersPerResource  int `yaml:"waiters_per_resource"`
-	Confinements        int `yaml:"confinements"` // terminals that have ever been confined
+	Confinements        int `yaml:"confinements"` // terminals that are confined, and not revoked
 
 	ClaimsPerTerminal int `yaml:"claims_per_terminal"`
 	ClaimsPerGateway  int `yaml:"claims_per_gateway"`

@@ -46,6 +46,8 @@ func MergeConfinements(answers []call.Answer) call.Answer {
 			silent = append(silent, uint32(shard))
 		case merged == nil:
 			merged = &mergedConfinement{Confinement: *other}
+		case other.None() && merged.None(): // shards may have forgotten lifted confinements at different times
+			merged.Version = max(merged.Version, other.Version)
 		case other.Version > merged.Version:
 			merged = &mergedConfinement{Confinement: *other, partial: true}
 		case other.Version < merged.Version || !other.Equal(&merged.Restrictions):
