@@ -9,13 +9,18 @@ import (
 	"os/signal"
 	"strconv"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/printable"
 	"github.com/tollgate-clearing/tollgate/internal/ops/cli"
+	"github.com/tollgate-clearing/tollgate/internal/server/logqueue"
 )
+
+// flushLogWithin is how long a server that has stopped waits for its log, which may be on the disk that failed.
+const flushLogWithin = 5 * time.Second
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -27,6 +32,11 @@ func main() {
 	stop()
 	if err != nil {
 		fmt.Fprintln(root.ErrOrStderr(), "tollgate:", err)
+	}
+	if log, ok := root.ErrOrStderr().(*logqueue.Writer); ok {
+		log.Flush(flushLogWithin)
+	}
+	if err != nil {
 		os.Exit(cli.ExitCode(err))
 	}
 }

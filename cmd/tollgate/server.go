@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/internal/server"
+	"github.com/tollgate-clearing/tollgate/internal/server/logqueue"
 )
 
 func formatCommand() *cobra.Command {
@@ -45,9 +46,12 @@ Ctrl-C it hands its leadership and its terminals to others before it stops.`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options := &slog.HandlerOptions{Level: level}
-			o.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+			log := logqueue.New(cmd.ErrOrStderr())
+			log.Dropped = func(lines int) { o.Log.Warn("the log stalled, and lines were dropped", "lines", lines) }
+			cmd.Root().SetErr(log) // for the last words too, which main flushes
+			o.Log = slog.New(slog.NewTextHandler(log, options))
 			if asJSON {
-				o.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+				o.Log = slog.New(slog.NewJSONHandler(log, options))
 			}
 			return server.Run(cmd.Context(), o)
 		},
