@@ -268,6 +268,7 @@ func (l *Leader) Propose() *shard.Entry {
 	*r = l.next
 	l.next = round{entry: shard.Entry{Cut: l.next.entry.Cut}}
 	l.urgent = false
+	l.deferBatches(r)
 	now := l.now()
 	if now < l.stamped { // such an entry would stop every replica
 		panic(fmt.Sprintf("leader: lease time ran back from %d to %d", l.stamped, now))

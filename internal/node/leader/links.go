@@ -12,8 +12,11 @@ import (
 
 const (
 	// window bounds a link's messages that are sent and not acknowledged, and so
-	// what the receiver can have queued.
-	window = 4096
+	// what the receiver can have queued. windowBytes bounds their size, but for the last one.
+	window, windowBytes = 4096, 1 << 20
+	// entryBytes bounds the messages of one entry likewise. Otherwise: every link sends
+	// a new leader its whole window; that makes one entry; no follower takes it in time, or at all.
+	entryBytes = 512 << 10
 	// resendAfter is how long a link may make no progress before it starts again
 	// from the last acknowledgement.
 	resendAfter = 400 * time.Millisecond
@@ -28,11 +31,12 @@ type linkState struct {
 	// forgotten, only on the other shard's word that it has applied what was really sent.
 	sent, acked, ackLogged uint64
 	movedAt                domain.LeaseTime
+	sentBytes              int // of the messages after acked, through sent
 
 	// Incoming. Invariant (atomicity): told <= applied <= logged, where applied is the shard's.
 	// Otherwise: we acknowledge a message that is only logged, the sender forgets it,
 	// and an election here loses the entry.
-	logged uint64 // is in an entry, applied or not
+	logged uint64 // is in an entry, applied or not, or waits for the next few
 	told   uint64 // has been acknowledged
 	retell bool
 
@@ -86,6 +90,9 @@ func (l *Leader) receiveLink(from domain.ShardID, m *peer.Link) {
 func (l *Leader) acknowledge(from domain.ShardID, through uint64) {
 	k := &l.links[from]
 	before := k.acked
+	for n := before + 1; n <= min(through, k.sent); n++ {
+		k.sentBytes -= l.shard.Ends.Size(from, n)
+	}
 	k.acked = through
 	k.sent = max(k.sent, through)
 	k.movedAt = l.now()
@@ -94,6 +101,34 @@ func (l *Leader) acknowledge(from domain.ShardID, through uint64) {
 		l.Tally.Messages++
 		if p.Delivered(l.acknowledged) {
 			l.delivered(p)
+		}
+	}
+}
+
+// rewind has the unacknowledged messages sent again.
+func (k *linkState) rewind() {
+	k.sent = k.acked
+	k.sentBytes = 0
+}
+
+// deferBatches moves the messages that a round has no room for to the next, which has none yet. They keep their order.
+func (l *Leader) deferBatches(r *round) {
+	size := 0
+	for i, b := range r.entry.Batches {
+		for n, message := range b.Messages {
+			if size < entryBytes {
+				size += len(message)
+				continue
+			}
+			rest := link.Batch{From: b.From, First: b.First + uint64(n), Messages: b.Messages[n:]}
+			l.next.entry.Batches = append([]link.Batch{rest}, r.entry.Batches[i+1:]...)
+			l.next.batchArrivals = slices.Clone(r.batchArrivals[i:])
+			l.urgent = true
+			r.entry.Batches[i].Messages = b.Messages[:n]
+			kept := i + min(n, 1)
+			r.entry.Batches = r.entry.Batches[:kept]
+			r.batchArrivals = r.batchArrivals[:kept]
+			return
 		}
 	}
 }
@@ -129,14 +164,19 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 		l.checkCursors(to)
 		if leader != k.peer {
 			k.peer = leader
-			k.sent = k.acked
+			k.rewind()
 			k.retell = true
 		} else if k.sent > k.acked && now.Sub(k.movedAt) > resendAfter && l.Network.Alive(leader.Server) {
-			k.sent = k.acked
+			k.rewind()
 		}
 
 		m := peer.Link{Cut: l.shard.Cut, Applied: l.shard.Ends.Applied(to), First: k.sent + 1}
-		if last := min(l.shard.Ends.Last(to), k.acked+window); last > k.sent {
+		last := k.sent
+		for end := min(l.shard.Ends.Last(to), k.acked+window); last < end && k.sentBytes < windowBytes; {
+			last++
+			k.sentBytes += l.shard.Ends.Size(to, last)
+		}
+		if last > k.sent {
 			if k.sent == k.acked {
 				k.movedAt = now
 			}

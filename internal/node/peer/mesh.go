@@ -82,6 +82,7 @@ type Delivery struct {
 	From     domain.ServerID
 	Messages []Message
 	At       time.Duration // when it arrived
+	Size     int           // of the packet, which its messages keep in memory
 	// Lost means that something sent before these, or by an earlier boot, may not have arrived.
 	Lost bool
 	// NewLeader means that the sender has just become known as its shard's leader.
@@ -253,7 +254,7 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		p.reach.store(h.Reach)
 	}
 	p.alive.Store(int64(now + silence))
-	d := Delivery{From: h.From, At: now, Lost: lost, NewLeader: m.noteLeader(h)}
+	d := Delivery{From: h.From, At: now, Size: len(packet), Lost: lost, NewLeader: m.noteLeader(h)}
 	for len(c.Buffer()) > 0 {
 		d.Messages = append(d.Messages, nil)
 		Messages.Fields(c, &d.Messages[len(d.Messages)-1])

@@ -195,6 +195,12 @@ func (l *Ends) Unacknowledged(to domain.ShardID, first, last uint64) [][]byte {
 	return bodies
 }
 
+// Size returns the length of a message to a shard that is not yet forgotten.
+func (l *Ends) Size(to domain.ShardID, number uint64) int {
+	e := &l.ends[to]
+	return len(e.outbox[number-e.trimmed-1].body)
+}
+
 // Stalled returns for how long a shard has taken no message, or zero unless it has stopped or is far behind.
 func (l *Ends) Stalled(to domain.ShardID, now domain.LeaseTime) time.Duration {
 	if outbox := l.ends[to].outbox; len(outbox) > 0 && now.Sub(outbox[0].queued) > stallAfter {
