@@ -224,6 +224,8 @@ func (n *Node) Guard(f func()) (err error) {
 }
 
 func (n *Node) work() time.Duration {
+	n.Mesh.BeginRound()
+	defer n.Mesh.EndRound()
 	n.resting.Store(false)
 	n.receiveAll(n.inbox.take())
 	n.mustApply("the cluster", n.Mesh.Version())
@@ -301,6 +303,8 @@ func (n network) Lateness(id domain.ServerID) int         { return n.Mesh.Latene
 func (n network) Fitness(id domain.ServerID) peer.Fitness { return n.Mesh.Fitness(id) }
 func (n network) NoteSync(took time.Duration)             { n.Mesh.NoteSync(took) }
 func (n network) Hurry(to domain.ServerID)                { n.Mesh.Hurry(to) }
+
+func (n network) Slowness(id domain.ServerID) (time.Duration, bool) { return n.Mesh.Slowness(id) }
 
 func (n network) Flush() {
 	if n.leader != nil {

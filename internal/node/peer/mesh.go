@@ -55,6 +55,7 @@ type Header struct {
 	ShortOfRoom  bool          // the sender's disk is nearly full
 	Fitness      Fitness
 	Reach        string // a bit for each server that the sender reaches directly
+	BusyMillis   uint32 // the sender's longest recent round of work
 }
 
 func (h *Header) Fields(c *codec.Coder) {
@@ -74,6 +75,7 @@ func (h *Header) Fields(c *codec.Coder) {
 	c.Bool(&h.ShortOfRoom)
 	h.Fitness.Fields(c)
 	c.String(&h.Reach)
+	codec.Uint(c, &h.BusyMillis)
 }
 
 // A Delivery is a packet's contents. Between two servers, messages arrive in
@@ -127,6 +129,7 @@ type Mesh struct {
 	leaders []atomic.Pointer[Leader] // by shard; Server is 0 once it has stepped down
 	credit  credit
 	sync    atomic.Int64 // how long the disk takes, smoothed
+	rounds  rounds
 
 	// These belong to Tick. It has been called on time ever since awakeSince.
 	tickedAt, awakeSince time.Duration
@@ -145,6 +148,7 @@ type path struct {
 	darkReplicas atomic.Uint32 // likewise
 	fitness      sharedFitness // likewise
 	reach        reach         // likewise
+	busyMillis   atomic.Uint32 // likewise
 	lateness     atomic.Int32
 
 	pacing  sync.Mutex
@@ -194,7 +198,8 @@ func (m *Mesh) header(to domain.ServerID, now time.Duration) []byte {
 	p, own := m.path(to), m.path(m.self)
 	h := Header{Version: p.body.Version, Newest: m.Release.Newest, From: m.self, To: to, Boot: m.boot, Number: p.sent,
 		Leads: m.leads.Load(), DarkReplicas: own.darkReplicas.Load(), Hears: counts(&p.heard, now), Time: m.idClock.read(now),
-		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self), Reach: own.reach.load(), Echo: now < p.lateUntil && now >= p.foundLateUntil}
+		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self), Reach: own.reach.load(), BusyMillis: own.busyMillis.Load(),
+		Echo: now < p.lateUntil && now >= p.foundLateUntil}
 	p.receipt.take(&h, now)
 	p.head.Reset(p.head.Buffer()[:0])
 	h.Fields(&p.head)
@@ -252,6 +257,7 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		p.darkReplicas.Store(h.DarkReplicas)
 		p.fitness.store(h.Fitness)
 		p.reach.store(h.Reach)
+		p.busyMillis.Store(h.BusyMillis)
 	}
 	p.alive.Store(int64(now + silence))
 	d := Delivery{From: h.From, At: now, Size: len(packet), Lost: lost, NewLeader: m.noteLeader(h)}

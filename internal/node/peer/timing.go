@@ -53,7 +53,8 @@ func (r *receipt) due(now time.Duration) bool { return r.dueAt != 0 && now >= r.
 
 // timing is how promptly a path's packets are acknowledged.
 type timing struct {
-	roundTrip time.Duration // smoothed
+	roundTrip     time.Duration // smoothed
+	lastRoundTrip time.Duration
 	// waiting is set while a packet with messages is unacknowledged. The oldest left at waitingSince.
 	waiting        bool
 	waitingSince   time.Duration
@@ -65,6 +66,7 @@ func (t *timing) patience() time.Duration { return leastPatience + 2*t.roundTrip
 
 // observe bounds each sample, so that patience follows a slower network, but not one dark spell.
 func (t *timing) observe(roundTrip time.Duration) {
+	t.lastRoundTrip = max(roundTrip, 0)
 	t.roundTrip += (min(max(roundTrip, 0), t.patience()) - t.roundTrip) / 8
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -17,9 +18,12 @@ const (
 	tick           = 50 * time.Millisecond
 	heartbeatEvery = 2 * tick
 	// electionTimeout is how long a follower stands by a silent leader, and how often
-	// a leader checks that a majority still answers.
+	// a leader checks that a majority still answers. While the majority is slow, timeout makes it longer.
 	electionTimeout = 8 * tick
-	turn            = 3 * tick
+	maxTimeout      = 15 * time.Second
+	// libraryTicks is the library's own timeout, which is reached only by runOutTimeout.
+	libraryTicks = int(maxTimeout/tick) + 1
+	turn         = 3 * tick
 	// A leader that lasts less than briefTerm makes followers wait another electionTimeout for the next, up to maxBriefTerms.
 	// Otherwise: the machines are short of processor time; each new leader stands still while it takes in the backlog; so it is replaced.
 	briefTerm, maxBriefTerms = 3 * time.Second, 4
@@ -27,7 +31,10 @@ const (
 
 type elections struct {
 	tickAt        time.Duration
-	campaignAt    time.Duration
+	campaignAt    time.Duration // unless the majority is slow
+	place         int           // in the turns, when campaignAt was set
+	ledAt         time.Duration // when it last heard from its leader
+	unchecked     time.Duration // the ticks since it last checked, as leader, that a majority answers
 	lastLeader    domain.ServerID
 	lastTerm      uint64 // in which lastLeader was followed
 	termBegan     time.Duration
@@ -46,6 +53,31 @@ func (r *Replica) startElections() {
 	r.postponeCampaign()
 	if n == 1 {
 		r.elections.campaignAt = 0
+	}
+}
+
+// timeout returns the election timeout that the quickest majority of the living replicas can keep. An answer
+// may wait for a round of the asker's work and two of the other's. One slow replica of three changes nothing, so a slow leader is still replaced soon.
+// Otherwise: most syncs take longer than the timeout; every leader and candidate gives up before its answers come; nothing is ever decided.
+func (r *Replica) timeout() time.Duration {
+	var living []time.Duration
+	for _, id := range r.Replicas {
+		if slowness, alive := r.Network.Slowness(id); alive {
+			living = append(living, slowness)
+		}
+	}
+	last := len(r.Replicas) / 2 // of a majority
+	if len(living) <= last {
+		return electionTimeout
+	}
+	slices.Sort(living)
+	return min(max(3*living[last]+heartbeatEvery, electionTimeout), maxTimeout)
+}
+
+// runOutTimeout makes the library's election timeout pass. This is the one way to do that without campaigning.
+func (r *Replica) runOutTimeout() {
+	for range libraryTicks {
+		r.raft.TickQuiesced()
 	}
 }
 
@@ -99,7 +131,8 @@ func (r *Replica) doubtLeader(request *raftpb.Message) {
 
 func (r *Replica) postponeCampaign() {
 	e := &r.elections
-	wait := electionTimeout + tick + time.Duration(r.place())*turn + time.Duration(r.Rand.Int64N(int64(tick)))
+	e.place = r.place()
+	wait := electionTimeout + tick + time.Duration(e.place)*turn + time.Duration(r.Rand.Int64N(int64(tick)))
 	if r.Clock.Now()-e.termBegan < briefTerm {
 		wait += time.Duration(e.briefTerms) * electionTimeout
 	}
@@ -129,6 +162,7 @@ func (r *Replica) noteForElections(m *raftpb.Message) {
 			r.elections.lastLeader = domain.ServerID(m.GetFrom())
 			r.noteTerm(r.raft.BasicStatus().GetTerm())
 			r.elections.attempts = 0
+			r.elections.ledAt = r.Clock.Now()
 			r.postponeCampaign()
 		}
 	case raftpb.MsgTimeoutNow:
@@ -146,8 +180,14 @@ func (r *Replica) tickElections(now time.Duration) {
 	e, status := &r.elections, r.raft.BasicStatus()
 	missed := (now - e.tickAt) / tick
 	e.tickAt += (missed + 1) * tick
+	timeout := r.timeout()
 	if status.RaftState == raft.StateLeader {
 		// One tick however many were missed: followers must have time to answer.
+		e.unchecked += tick
+		if e.unchecked >= timeout {
+			e.unchecked = 0
+			r.runOutTimeout()
+		}
 		r.raft.Tick()
 		e.lastLeader = r.Self
 		r.noteTerm(status.GetTerm())
@@ -155,12 +195,13 @@ func (r *Replica) tickElections(now time.Duration) {
 		r.postponeCampaign()
 		return
 	}
-	for range min(missed+1, electionTimeout/tick) {
-		// This is the one way to let the election timeout pass without campaigning.
-		r.raft.TickQuiesced()
+	e.unchecked = 0
+	if now-e.ledAt >= timeout {
+		r.runOutTimeout()
 	}
+	extra := timeout - electionTimeout // and each turn is longer by a third of that, which is about one answer
 	switch {
-	case now < e.campaignAt:
+	case now < e.campaignAt+extra+time.Duration(e.place)*extra/3:
 	case !r.caughtUp():
 		_ = r.raft.ForgetLeader() // as campaigning would, so that it says what it waits for and can be vouched for
 	default:
@@ -173,5 +214,5 @@ func (r *Replica) tickElections(now time.Duration) {
 }
 
 func (r *Replica) answers(id domain.ServerID) bool {
-	return r.others[id] != nil && r.Clock.Now()-r.others[id].heardAt < electionTimeout
+	return r.others[id] != nil && r.Clock.Now()-r.others[id].heardAt < r.timeout()
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // A leader proposes nothing while it hands over, and Raft gives an attempt a whole
-// electionTimeout. So a leader tries only a replica that says it is willing. Since that
+// election timeout. So a leader tries only a replica that says it is willing. Since that
 // may be out of date or untrue, it also lets the shard work between two attempts.
 const (
 	// The first rest is minRest, and each is restGrowth times the last.
@@ -19,6 +19,8 @@ const (
 	maxRest    = 32 * time.Second
 	// settleFor is how long a leader stays before it gives way to a fitter one. The doors have only just told it everything.
 	settleFor = time.Second
+	// A handover takes several of the majority's syncs. From this election timeout on, that is too long a stop to make for speed.
+	tooSlowToHandOver = 2 * time.Second
 	// nearlyThere is how many entries the next leader may lack. Proposals stop while it catches up.
 	nearlyThere = 100
 )
@@ -82,6 +84,7 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 	}
 	*h = handovers{term: status.GetTerm(), ledSince: h.ledSince, rest: min(max(minRest, restGrowth*h.rest), maxRest)}
 	r.raft.TransferLeader(uint64(best))
+	r.elections.unchecked = 0
 	return nil
 }
 
@@ -111,7 +114,7 @@ func (r *Replica) tickHandovers() {
 	case h.worked < h.rest:
 	case r.elections.draining:
 		_ = r.HandOver(0) // if none is willing now, the next tick looks again
-	case r.leading != 0 && r.Clock.Now()-h.ledSince >= settleFor:
+	case r.leading != 0 && r.Clock.Now()-h.ledSince >= settleFor && r.timeout() < tooSlowToHandOver:
 		r.handOverIfUnfit()
 	}
 }

@@ -54,6 +54,7 @@ type Network interface {
 	Flush()
 	Lateness(domain.ServerID) int
 	Fitness(domain.ServerID) peer.Fitness
+	Slowness(domain.ServerID) (slowness time.Duration, alive bool)
 	NoteSync(took time.Duration)
 }
 
@@ -133,7 +134,7 @@ func (r *Replica) startRaft() {
 		ID:                        uint64(r.Self),
 		Storage:                   storage{r.Store.Log, r},
 		Applied:                   r.applied.Index,
-		ElectionTick:              int(electionTimeout / tick),
+		ElectionTick:              libraryTicks,
 		HeartbeatTick:             int(heartbeatEvery / tick),
 		PreVote:                   true,
 		CheckQuorum:               true,
