@@ -52,6 +52,8 @@ func (p *Payment) CheckRepeat(terms *domain.Terms) *domain.Problem {
 // CheckVote refuses a vote that is not a party's, or not for these terms, or that an authorisation does not allow.
 func (p *Payment) CheckVote(voter domain.TerminalID, v *call.Vote) *domain.Problem {
 	switch seat := p.seat(voter, v.Digest); {
+	case len(p.Terms.Legs) == 0 && voter.Member() == p.ID.Member():
+		// The id was cancelled or expired before any terms arrived. The vote is no news, and just learns that.
 	case seat == 0:
 		return domain.Refuse(domain.NotPermitted, "%s is not a voter on payment %s: vote only when invited", voter, p.ID)
 	case v.Digest != p.digest && (seat != proposerBit || v.Digest != domain.Digest{}):
