@@ -35,6 +35,7 @@ type Config struct {
 	// Overruled is told why a yes from Vote has become a no. By default that goes to slog.
 	Overruled func(Invitation, error)
 	// Outcome, if set, is told how each payment that Vote answered has ended, or that it is Authorised.
+	// That is neither committed nor aborted, and no second call follows it: ask with Status.
 	Outcome func(Invitation, Payment)
 	// Listen has invitations and outcomes pushed here even though Vote is not set.
 	// Of a terminal's streams that listen, the newest at each server gets them.

@@ -14,7 +14,7 @@ type Consent struct {
 	Debits []Debit
 	// Fences are the leases that the payment may rely on, as [Lease.Fence] gives them.
 	Fences []Fence
-	// CaptureWithin is the longest for which an authorisation may hold one of the debits. A yes to one cannot be taken back.
+	// CaptureWithin is the longest for which an authorisation may bind the signer of its debit, or a further voter. A yes to one cannot be taken back.
 	CaptureWithin time.Duration
 }
 
@@ -44,6 +44,9 @@ func (c Consent) Check(self Terminal, terms Terms) error {
 		if terms.CaptureWithin > c.CaptureWithin {
 			return refusal(NotPermitted, "a yes would let account %d's money be held for %v, and no consent allows so long", leg.Account, terms.CaptureWithin)
 		}
+	}
+	if terms.CaptureWithin > c.CaptureWithin && slices.Contains(terms.Voters, self) {
+		return refusal(NotPermitted, "a yes would be binding for %v, and no consent allows so long", terms.CaptureWithin)
 	}
 	for _, fence := range terms.Fences {
 		if own(fence.Holder) && !c.coversFence(self, fence) {

@@ -129,3 +129,43 @@ func TestAYesByHandIsNotSentUnlessItsConsentCoversTheDebit(t *testing.T) {
 		f.next("vote").state(client.Pending)
 	})
 }
+
+func TestAFurtherVoterMustConsentToTheTimeOfAnAuthorisation(t *testing.T) {
+	voter, payee := client.Terminal{Member: 5, Number: 1}, chargeID.Proposer
+	held := charge
+	held.Voters = []client.Terminal{voter}
+	held.CaptureWithin = time.Hour
+	if err := (client.Consent{}).Check(voter, held); !errors.Is(err, client.NotPermitted) {
+		t.Errorf("with no consent: %v", err)
+	}
+	if err := errors.Join(client.Consent{CaptureWithin: time.Hour}.Check(voter, held), client.Consent{}.Check(payee, held)); err != nil {
+		t.Error(err)
+	}
+}
+
+// A restore lets a proposer give an id other terms.
+func TestAVoteAndItsOutcomeAreForOneDigest(t *testing.T) {
+	withFake(t, func(f *fake) {
+		told := make(chan string, 10)
+		f.config.Vote = func(context.Context, client.Invitation) (bool, error) { return true, nil }
+		f.config.Overruled = func(client.Invitation, error) {}
+		f.config.Outcome = func(i client.Invitation, p client.Payment) { told <- string(i.Digest) + " " + p.State.String() }
+		f.dial()
+		f.invite()
+		f.next("vote").state(client.Pending)
+		following := f.next("status")
+
+		f.newest().send(&pb.ServerBatch{Invitations: []*pb.Invitation{{Id: id.Proto(), Terms: charge.Proto(), Digest: []byte("other"), RemainingMs: 10_000}}})
+		vote := f.next("vote")
+		f.equal([]any{vote.GetVote().Yes, string(vote.GetVote().Digest)}, "[false other]")
+		vote.state(client.Aborted)
+		f.equal(<-told, "other aborted")
+
+		// Had other terms committed, the first invitation must not be told that it has.
+		following.state(client.Committed)
+		f.next("status").reply(&pb.Response{Body: &pb.Response_Payment{Payment: &pb.Payment{
+			Id: id.Proto(), State: pb.State_STATE_COMMITTED, Detail: &pb.PaymentDetail{Terms: charge.Proto(), Digest: []byte("other")}}}})
+		f.quietFor(time.Second)
+		f.equal(len(told), 0)
+	})
+}

@@ -47,8 +47,10 @@ func ExampleClient_Pay() {
 		log.Println("nothing happened:", err)
 	case p.Committed():
 		log.Println("paid")
-	default:
+	case p.State == client.Aborted:
 		log.Println("aborted:", p.Reason)
+	default:
+		log.Println("authorised, and may yet commit") // only if the terms have CaptureWithin
 	}
 }
 

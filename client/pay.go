@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -92,7 +93,7 @@ func (c *Client) Sign(ctx context.Context, id PaymentID, digest []byte, consent 
 	return c.payment(ctx, voteRequest(id, digest, true, false))
 }
 
-// checkYes reads a payment's terms, which never change, and holds them to a consent.
+// checkYes reads a payment's terms, and holds them to a consent.
 func (c *Client) checkYes(ctx context.Context, id PaymentID, digest []byte, consent Consent) error {
 	self := c.Self()
 	if len(digest) == 0 {
@@ -141,7 +142,24 @@ func (c *Client) decide(ctx context.Context, id PaymentID, request *pb.Request) 
 	if err := c.run(ctx, call); err != nil {
 		return Payment{ID: id}, err
 	}
-	return paymentFrom(call.response.GetPayment()), nil
+	p := paymentFrom(call.response.GetPayment())
+	digest := request.GetVote().GetDigest()
+	if len(digest) > 0 && p.State != Aborted && call.attempt.Request.GetStatus() != nil {
+		if err := c.checkDigest(ctx, id, digest); err != nil {
+			return Payment{ID: id}, afterEffect(err)
+		}
+	}
+	return p, nil
+}
+
+// checkDigest is for a voter that has learnt an outcome by asking about the id alone.
+// If a restore came between, that may be the outcome of other terms than it voted on.
+func (c *Client) checkDigest(ctx context.Context, id PaymentID, digest []byte) error {
+	p, err := c.Explain(ctx, id)
+	if err == nil && p.Detail != nil && !bytes.Equal(p.Detail.Digest, digest) {
+		return refusal(WrongDigest, "a restore lost payment %s, and its id now has other terms: ask the operator whether the first committed", id)
+	}
+	return err
 }
 
 func (c *Client) payment(ctx context.Context, request *pb.Request) (Payment, error) {

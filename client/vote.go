@@ -17,8 +17,15 @@ const voteMemory = 10 * time.Second
 // cluster bounds how many are open. Finished ones are forgotten as new ones come.
 type voteStates struct {
 	mu       sync.Mutex
-	of       map[PaymentID]voteState
+	of       map[voteKey]voteState
 	finished []finishedVote // oldest first
+}
+
+// A voteKey names what a vote is about. An id alone does not: a restore can lose a payment,
+// and its proposer can then give the same id other terms.
+type voteKey struct {
+	id     PaymentID
+	digest string
 }
 
 type voteState uint8
@@ -30,47 +37,47 @@ const (
 )
 
 type finishedVote struct {
-	id PaymentID
-	at time.Time
+	key voteKey
+	at  time.Time
 }
 
 // take returns a vote's state. If it has none, take returns zero and sets it to thinking.
-func (vs *voteStates) take(id PaymentID, now time.Time) voteState {
+func (vs *voteStates) take(key voteKey, now time.Time) voteState {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
 	for len(vs.finished) > 0 && now.Sub(vs.finished[0].at) > voteMemory {
-		delete(vs.of, vs.finished[0].id)
+		delete(vs.of, vs.finished[0].key)
 		vs.finished = vs.finished[1:]
 	}
 	if vs.of == nil {
-		vs.of = map[PaymentID]voteState{}
+		vs.of = map[voteKey]voteState{}
 	}
-	b, known := vs.of[id]
+	b, known := vs.of[key]
 	if !known {
-		vs.of[id] = thinking
+		vs.of[key] = thinking
 	}
 	return b
 }
 
-func (vs *voteStates) mark(id PaymentID, yes bool) {
+func (vs *voteStates) mark(key voteKey, yes bool) {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
-	vs.of[id] = votedNo
+	vs.of[key] = votedNo
 	if yes {
-		vs.of[id] = votedYes
+		vs.of[key] = votedYes
 	}
 }
 
-func (vs *voteStates) abandon(id PaymentID) {
+func (vs *voteStates) abandon(key voteKey) {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
-	delete(vs.of, id)
+	delete(vs.of, key)
 }
 
-func (vs *voteStates) finish(id PaymentID) {
+func (vs *voteStates) finish(key voteKey) {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
-	vs.finished = append(vs.finished, finishedVote{id, time.Now()})
+	vs.finished = append(vs.finished, finishedVote{key, time.Now()})
 }
 
 // invited never asks the handler twice, for it might answer differently, and a
@@ -80,33 +87,34 @@ func (c *Client) invited(m *pb.Invitation) {
 		return
 	}
 	id, now := idFrom(m.Id), time.Now()
-	switch b := c.voteStates.take(id, now); b {
+	key := voteKey{id, string(m.Digest)}
+	switch b := c.voteStates.take(key, now); b {
 	case thinking:
 	case votedYes, votedNo:
 		vote := voteRequest(id, m.Digest, b == votedYes, false)
 		go func() { _, _ = c.Do(c.ctx, vote) }() // if the vote is lost, the invitation comes again or the payment times out
 	default:
 		deadline := now.Add(time.Duration(m.RemainingMs) * time.Millisecond)
-		go c.participate(Invitation{ID: id, Terms: termsFrom(m.Terms), Digest: m.Digest, Deadline: deadline}, m.Terms)
+		go c.participate(key, Invitation{ID: id, Terms: termsFrom(m.Terms), Digest: []byte(key.digest), Deadline: deadline}, m.Terms)
 	}
 }
 
-func (c *Client) participate(invitation Invitation, terms *pb.Terms) {
-	id := invitation.ID
+func (c *Client) participate(key voteKey, invitation Invitation, terms *pb.Terms) {
 	ctx, cancel := context.WithDeadline(c.ctx, invitation.Deadline)
 	yes, err := c.chooseVote(ctx, invitation, terms)
 	cancel()
 	if err != nil {
-		c.voteStates.abandon(id)
+		c.voteStates.abandon(key)
 		return
 	}
-	c.voteStates.mark(id, yes)
-	defer c.voteStates.finish(id)
+	c.voteStates.mark(key, yes)
+	defer c.voteStates.finish(key)
 
 	// A late vote is still sent: its answer is how the voter learns the outcome.
+	vote := voteRequest(key.id, []byte(key.digest), yes, true)
 	if c.cfg.Outcome == nil {
-		_, _ = c.Do(c.ctx, voteRequest(id, invitation.Digest, yes, true)) // if the vote is lost, the invitation comes again or the payment times out
-	} else if p, err := c.decide(c.ctx, id, voteRequest(id, invitation.Digest, yes, true)); err == nil {
+		_, _ = c.Do(c.ctx, vote) // if the vote is lost, the invitation comes again or the payment times out
+	} else if p, err := c.decide(c.ctx, key.id, vote); err == nil {
 		c.cfg.Outcome(invitation, p)
 	}
 }

@@ -44,8 +44,8 @@ func main() {
 		Servers: strings.Split(*servers, ","),
 		TLS:     tls,
 		Vote:    office.prepare,
-		Outcome: func(_ client.Invitation, p client.Payment) {
-			if err := office.finish(ctx, p); err != nil {
+		Outcome: func(i client.Invitation, p client.Payment) {
+			if err := office.finish(ctx, saleOf(i.ID, i.Digest), p.State); err != nil {
 				log.Print(err) // recovery will try again
 			}
 		},
@@ -69,16 +69,20 @@ func main() {
 // A pending payment needs nothing. If its vote was lost in a crash, the
 // invitation comes again.
 func resolveDoubts(ctx context.Context, c *client.Client, office boxOffice) error {
-	ids, err := office.inDoubt(ctx)
-	for _, id := range ids {
+	sales, err := office.inDoubt(ctx)
+	for _, s := range sales {
 		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-		p, err := c.Status(ctx, id)
-		if err == nil && p.Decided() {
-			err = office.finish(ctx, p)
+		p, err := c.Explain(ctx, s.id)
+		switch {
+		case err != nil:
+		case saleOf(s.id, p.Detail.Digest) != s: // the id has other terms since a restore, so these can never commit
+			err = office.finish(ctx, s, client.Aborted)
+		default:
+			err = office.finish(ctx, s, p.State)
 		}
 		cancel()
 		if err != nil {
-			log.Printf("%s is still in doubt: %v", id, err)
+			log.Printf("%s is still in doubt: %v", s.id, err)
 		}
 	}
 	return err

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"strings"
 
@@ -21,12 +22,27 @@ type boxOffice struct {
 
 const prefix = "tollgate "
 
-// quotedName is safe to put in SQL, which takes no parameter there: an id has
-// only digits, letters, dots and colons.
-func quotedName(id client.PaymentID) string { return "'" + prefix + id.String() + "'" }
+// A sale is for one payment with one set of terms. The id alone will not do: if a restore of
+// the cluster loses a payment, its buyer can propose the same id at another price.
+type sale struct {
+	id     client.PaymentID
+	digest string // in hexadecimal
+}
+
+func saleOf(id client.PaymentID, digest []byte) sale { return sale{id, hex.EncodeToString(digest)} }
+
+func (s sale) name() string { return prefix + s.id.String() + " " + s.digest }
+
+// quotedName is safe to put in SQL, which takes no parameter there: a name has
+// only digits, letters, spaces, dots and colons.
+func (s sale) quotedName() string { return "'" + s.name() + "'" }
 
 // prepare says yes only once the sale can no longer fail, even across a crash.
 func (o boxOffice) prepare(ctx context.Context, i client.Invitation) (bool, error) {
+	if i.Terms.CaptureWithin != 0 {
+		return false, nil // an authorisation would let the buyer lock the seat for weeks
+	}
+	s := saleOf(i.ID, i.Digest)
 	var offered int64
 	for _, leg := range i.Terms.Legs {
 		if leg.Account == o.account {
@@ -44,7 +60,8 @@ func (o boxOffice) prepare(ctx context.Context, i client.Invitation) (bool, erro
 	var before bool
 	err = conn.QueryRow(ctx, `
 		SELECT EXISTS (SELECT FROM pg_prepared_xacts WHERE gid = $1)
-		    OR EXISTS (SELECT FROM seats WHERE payment = $2)`, prefix+i.ID.String(), i.ID.String()).Scan(&before)
+		    OR EXISTS (SELECT FROM seats WHERE payment = $2 AND name = $3 AND price = $4)`,
+		s.name(), i.ID.String(), i.Terms.Memo, offered).Scan(&before)
 	if err != nil || before {
 		return before, err
 	}
@@ -64,17 +81,22 @@ func (o boxOffice) prepare(ctx context.Context, i client.Invitation) (bool, erro
 		_, err = conn.Exec(ctx, "ROLLBACK")
 		return false, err
 	}
-	_, err = conn.Exec(ctx, "PREPARE TRANSACTION "+quotedName(i.ID))
+	_, err = conn.Exec(ctx, "PREPARE TRANSACTION "+s.quotedName())
 	return err == nil, err
 }
 
 // finish gives a prepared transaction its payment's outcome. It may be repeated.
-func (o boxOffice) finish(ctx context.Context, p client.Payment) error {
-	verb := "ROLLBACK"
-	if p.Committed() {
+func (o boxOffice) finish(ctx context.Context, s sale, state client.State) error {
+	var verb string
+	switch state {
+	case client.Committed:
 		verb = "COMMIT"
+	case client.Aborted:
+		verb = "ROLLBACK"
+	default:
+		return nil // a payment that is pending or authorised can still go either way
 	}
-	_, err := o.db.Exec(ctx, verb+" PREPARED "+quotedName(p.ID))
+	_, err := o.db.Exec(ctx, verb+" PREPARED "+s.quotedName())
 	const undefinedObject = "42704"
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == undefinedObject {
 		return nil // finished already, or the vote was no
@@ -82,14 +104,16 @@ func (o boxOffice) finish(ctx context.Context, p client.Payment) error {
 	return err
 }
 
-// inDoubt returns the payments whose transactions are prepared and not finished.
-func (o boxOffice) inDoubt(ctx context.Context) ([]client.PaymentID, error) {
+// inDoubt returns the sales whose transactions are prepared and not finished.
+func (o boxOffice) inDoubt(ctx context.Context) ([]sale, error) {
 	rows, _ := o.db.Query(ctx, "SELECT gid FROM pg_prepared_xacts WHERE database = current_database() AND starts_with(gid, $1)", prefix)
-	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (client.PaymentID, error) {
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (sale, error) {
 		var name string
 		if err := row.Scan(&name); err != nil {
-			return client.PaymentID{}, err
+			return sale{}, err
 		}
-		return client.ParsePaymentID(strings.TrimPrefix(name, prefix))
+		text, digest, _ := strings.Cut(strings.TrimPrefix(name, prefix), " ")
+		id, err := client.ParsePaymentID(text)
+		return sale{id, digest}, err
 	})
 }

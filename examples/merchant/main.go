@@ -104,7 +104,9 @@ func main() {
 		if err := book.markPaid(ctx, *order); err != nil {
 			log.Printf("reconciling will mark it so: %v", err)
 		}
-	default:
+	case p.State == client.Aborted:
 		log.Fatalf("%s is not paid: %v", *order, p.Reason)
+	default: // only an authorisation ends so, and these terms make none
+		log.Fatalf("keep the goods: %s is %v, and may yet be paid", *order, p.State)
 	}
 }

@@ -33,6 +33,7 @@ func TestTypeScriptClient(t *testing.T) {
 	}
 	run("npm", "run", "build")
 	run("node", "--test-reporter=spec", "dist/test/scripts.test.js")
+	run("node", "--test-reporter=spec", "dist/test/offline.test.js")
 
 	limits := domain.DefaultLimits()
 	limits.Shard.Window = 15 * time.Second // so that an id can expire

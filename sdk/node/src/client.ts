@@ -59,7 +59,7 @@ export interface Config {
    * from your own records, and never from the invitation: anyone may invite you, as often as they like.
    */
   consent?(invitation: Invitation, signal: AbortSignal): Consent | Promise<Consent>;
-  /** Told how each payment that `vote` answered has ended, or that it is AUTHORISED. */
+  /** Told how each payment that `vote` answered has ended, or that it is AUTHORISED. That is neither committed nor aborted, and no second call follows it. */
   outcome?(invitation: Invitation, payment: Payment): void | Promise<void>;
   /** Told what the handlers throw, and why a yes has become a no. By default that becomes a process warning. */
   error?(error: unknown): void;
@@ -411,8 +411,9 @@ export class Client {
   // The handler is never asked twice, for a terminal that votes both ways is recorded as a liar.
   // A repeat needs no answer of its own: the first vote is sent until it is logged.
   async #participate(invitation: Invitation): Promise<void> {
-    const { id, digest } = invitation;
-    const voteKey = formatId(id!);
+    const [id, digest] = [clone(PaymentIdSchema, invitation.id!), Buffer.from(invitation.digest)]; // the application may change its own copies
+    // An id alone does not name the terms: a restore can lose a payment, and its proposer can then give the same id others.
+    const voteKey = `${formatId(id)} ${digest.toString("hex")}`;
     if (this.#votes.has(voteKey)) return;
     this.#votes.add(voteKey);
     let yes: boolean | undefined;

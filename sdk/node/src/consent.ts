@@ -1,5 +1,6 @@
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { TollgateError } from "./errors.js";
-import { Code } from "./gen/tollgate/v1/types_pb.js";
+import { Code, type Terms, TermsSchema } from "./gen/tollgate/v1/types_pb.js";
 import type { ResourceInit, TermsInit } from "./ids.js";
 
 /**
@@ -11,7 +12,7 @@ export interface Consent {
   debits?: { account: bigint; currency: string; atMost: bigint }[];
   /** The leases that the payment may rely on, as `lease.fence` gives them. */
   fences?: { resource: ResourceInit; token: bigint }[];
-  /** The longest for which an authorisation may hold one of the debits. A yes to one cannot be taken back. */
+  /** The longest for which an authorisation may bind the signer of its debit, or a further voter. A yes to one cannot be taken back. */
   captureWithinMs?: number;
 }
 
@@ -27,18 +28,31 @@ interface Party {
  * caller wrote the terms. If part of them came from someone else, such as a customer's account and
  * terminal, call this first. A debit with no signer counts as `self`'s.
  */
-export function checkConsent({ debits = [], fences = [], captureWithinMs = 0 }: Consent, self: Party, terms: TermsInit): TollgateError | undefined {
-  const own = (party?: Party) => !party?.member || (party.member === self.member && party.number === self.number);
+export function checkConsent(consent: Consent, self: Party, terms: TermsInit): TollgateError | undefined {
+  // Only what a server will read is checked. Values from JSON may have any type, and protobuf's writer takes "2" for 2.
+  let sent: Terms;
+  try {
+    sent = fromBinary(TermsSchema, toBinary(TermsSchema, create(TermsSchema, terms)));
+  } catch (error) {
+    return new TollgateError(Code.MALFORMED, false, `the terms cannot be sent: ${error}`);
+  }
+  return checkSent(consent, self, sent);
+}
+
+function checkSent({ debits = [], fences = [], captureWithinMs = 0 }: Consent, self: Party, terms: Terms): TollgateError | undefined {
+  const isSelf = (party: Party) => party.member === Number(self.member) && party.number === Number(self.number);
+  const own = (party?: Party) => !party?.member || isSelf(party);
+  const heldMs = terms.captureWithinMs;
   const nameOf = ({ account, owner, name }: ResourceInit = {}) => (account ? `account:${account}` : `${owner || self.member}/${name}`);
   const refusal = (what: string) => new TollgateError(Code.NOT_PERMITTED, false, `a yes would ${what}, and no consent names that`);
 
-  for (const { account, amount = 0n, currency, signer } of terms.legs ?? []) {
+  for (const { account, amount, currency, signer } of terms.legs) {
     const covered = debits.some((debit) => debit.account === account && debit.currency === currency && -amount <= debit.atMost);
     if (amount < 0n && own(signer) && !covered) return refusal(`sign a debit of account ${account} (${-amount} of ${currency}'s smallest unit)`);
-    const heldMs = terms.captureWithinMs ?? 0;
     if (amount < 0n && own(signer) && heldMs > captureWithinMs) return refusal(`let account ${account}'s money be held for ${heldMs} ms`);
   }
-  for (const { resource, token, holder } of terms.fences ?? []) {
+  if (heldMs > captureWithinMs && terms.voters.some(isSelf)) return refusal(`be binding for ${heldMs} ms`);
+  for (const { resource, token, holder } of terms.fences) {
     const covered = fences.some((fence) => fence.token === token && nameOf(fence.resource) === nameOf(resource));
     if (own(holder) && !covered) return refusal(`lend token ${token} on ${JSON.stringify(nameOf(resource))}`);
   }

@@ -22,6 +22,7 @@ export interface Answer {
 class Job extends Call {
   readonly #encoded: Uint8Array;
   result: Response["body"] = { case: undefined }; // the latest
+  askedStatus = false; // in place of the request
   finish!: () => void;
 
   constructor(readonly request?: RequestBody) {
@@ -103,7 +104,18 @@ export class Session {
   async decide(body: RequestBody, signal?: AbortSignal): Promise<Payment> {
     const job = new Job(body);
     job.follows = true;
-    return (await this.#run(job, signal)).body.value as Payment;
+    const payment = (await this.#run(job, signal)).body.value as Payment;
+    const digest = body?.case === "vote" ? body.value.digest : undefined;
+    if (digest?.length && payment.state !== State.ABORTED && job.askedStatus) await this.#checkDigest(payment, digest, signal);
+    return payment;
+  }
+
+  /** Is for a voter that has learnt an outcome by asking about the id alone. If a restore came between, that may be the outcome of other terms. */
+  async #checkDigest({ id }: Payment, digest: Uint8Array, signal?: AbortSignal): Promise<void> {
+    const { body } = await this.call({ case: "status", value: { id, detail: true } }, signal);
+    const { detail } = body.value as Payment;
+    if (!detail || Buffer.from(detail.digest).equals(digest)) return;
+    throw new TollgateError(Code.WRONG_DIGEST, true, "a restore lost the payment, and its id now has other terms: ask the operator whether the first committed");
   }
 
   async #run(job: Job, signal?: AbortSignal): Promise<Answer> {
@@ -173,6 +185,7 @@ export class Session {
   }
 
   #send(s: Stream, tag: number, job: Job): void {
+    job.askedStatus = job.pending;
     if (job.request) this.#connections.get(s)!.send(tag, job.message);
     else queueMicrotask(() => this.#core.answered(performance.now(), s, tag, {}));
   }

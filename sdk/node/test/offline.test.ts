@@ -1,0 +1,74 @@
+// These tests need no cluster. Where there is a server, the test plays it.
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setImmediate as turn } from "node:timers/promises";
+import { create, fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
+import { Connection } from "../src/connection.js";
+import { type ServerBatch, ServerBatchSchema } from "../src/gen/tollgate/v1/clearing_pb.js";
+import { checkConsent, Client, Code, type Config, RequestSchema, State, transfer } from "../src/index.js";
+
+const self = { member: 2, number: 1 };
+
+/** Connects a client to a server that the test plays. */
+async function play(t: TestContext, config: Partial<Config> = {}) {
+  const sent = t.mock.method(Connection.prototype, "send", () => {}).mock;
+  const hellos = t.mock.method(Connection.prototype, "hello", function (this: Connection) {
+    this.close(); // its socket
+  }).mock;
+  const connecting = Client.connect({ servers: ["127.0.0.1:1"], credentials: {} as Config["credentials"], ...config });
+  const { received } = hellos.calls[0].this as { received(batch: ServerBatch): void };
+  const say = async (batch: MessageInitShape<typeof ServerBatchSchema>) => {
+    received(create(ServerBatchSchema, batch));
+    await turn();
+  };
+  await say({ welcome: { you: self, server: 1 } });
+  const client = await connecting;
+  t.after(() => client.close());
+  let taken = 0;
+  const next = async () => {
+    while (sent.calls.length === taken) await turn(undefined, { signal: t.signal });
+    const [tag, bytes] = sent.calls[taken].arguments as unknown as [number, Uint8Array];
+    taken++;
+    return { tag: BigInt(tag), body: fromBinary(RequestSchema, bytes).body };
+  };
+  return { client, say, next };
+}
+
+test("checkConsent sees the terms as a server will", () => {
+  const { legs } = transfer(4n, 2n, 500n, "EUR");
+  for (const text of ['{"member": 2, "number": 1}', '{"member": "2", "number": "1"}', '{"member": "0"}', '{"member": "0x2", "number": " 1"}']) {
+    const party = JSON.parse(text);
+    assert.equal(checkConsent({}, self, { legs: [{ ...legs[0], signer: party }, legs[1]] })?.code, Code.NOT_PERMITTED, text);
+    assert.equal(checkConsent({}, self, { fences: [{ resource: { name: "job" }, token: 1n, holder: party }] })?.code, Code.NOT_PERMITTED, text);
+  }
+  assert.equal(checkConsent({}, self, { legs: [{ ...legs[0], signer: JSON.parse('{"member": "x"}') }] })?.code, Code.MALFORMED);
+  assert.equal(checkConsent({}, self, { legs: [{ ...legs[0], signer: JSON.parse('{"member": "3", "number": "1"}') }] }), undefined);
+});
+
+test("a further voter must consent to the time of an authorisation", () => {
+  const terms = { voters: [self], captureWithinMs: 1000 };
+  assert.equal(checkConsent({}, self, terms)?.code, Code.NOT_PERMITTED);
+  assert.equal(checkConsent({ captureWithinMs: 1000 }, self, terms), undefined);
+  assert.equal(checkConsent({}, { member: 3, number: 1 }, terms), undefined);
+});
+
+test("a vote and its outcome are for one digest", { timeout: 30_000 }, async (t) => {
+  const told: number[] = [];
+  const { say, next } = await play(t, { vote: () => true, outcome: ({ digest }) => void told.push(digest[0]), error() {} });
+  const id = { proposer: { member: 1, number: 1 }, key: new Uint8Array(16) };
+  const answer = (tag: bigint, state: State, digest?: Uint8Array) =>
+    say({ responses: [{ tag, body: { case: "payment", value: { id, state, detail: digest && { digest } } } }] });
+  await say({ invitations: [{ id, terms: {}, digest: Uint8Array.of(1), remainingMs: 10_000 }] });
+  await answer((await next()).tag, State.PENDING);
+  const following = await next();
+
+  await say({ invitations: [{ id, terms: transfer(2n, 1n, 5n, "EUR"), digest: Uint8Array.of(2), remainingMs: 10_000 }] });
+  const vote = await next();
+  assert.ok(vote.body.case === "vote" && !vote.body.value.yes && vote.body.value.digest[0] === 2);
+  await answer(vote.tag, State.ABORTED);
+
+  // Had other terms committed, the first invitation must not be told that it has.
+  await answer(following.tag, State.COMMITTED);
+  await answer((await next()).tag, State.COMMITTED, Uint8Array.of(2));
+  assert.deepEqual(told, [2]);
+});
