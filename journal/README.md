@@ -64,6 +64,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Which overload rules earn their place](overload-rules.md) | A test for each that stays; a mark cuts only a window that is mostly idle | Marking a share of calls; more entries in flight |
 | [A hot leader](hot-leader.md) | Short keys, fewer allocations, and reading ahead | A profile-guided build; overlapping replication with applying |
 | [Floods](floods.md) | A credit for each member at each door, charged on reading and refunded on serving | A plain rate; a smaller total |
+| [A door's memory](door-memory.md) | One account by member, fed by following HTTP/2's frames | A counting buffer pool; smaller windows; deadlines alone |
 | [Making an overload cheaper](overload-costs.md) | Fewer and larger reads and writes | Other priorities for polls and fenced payments |
 | [Compaction](late-compaction.md) | Leaving it as it is | Putting it off |
 | [Measuring goodput](measuring-overload.md) | A share of the best 2 s of two rising loads | One rising load; a steady one |

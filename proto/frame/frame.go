@@ -88,11 +88,21 @@ func (r *Reader) Next() (Kind, []byte, error) {
 		n, err := io.ReadFull(r.From, b[len(b):min(cap(b), size)])
 		*r.buffer = b[:len(b)+n]
 		if err != nil {
+			r.shrink()
 			return 0, nil, r.truncated(err)
 		}
 	}
 	r.got = 0
 	return Kind(r.header[0]), *r.buffer, nil
+}
+
+// shrink gives back a buffer that an earlier frame made long, so that one which waits keeps little more than is Held.
+func (r *Reader) shrink() {
+	if cap(*r.buffer) > 2*r.size()+minGrowth {
+		part := slices.Clone(*r.buffer)
+		buffers.Put(r.buffer)
+		r.buffer = &part
+	}
 }
 
 func (r *Reader) size() int { return int(binary.BigEndian.Uint32(r.header[:]) & MaxSize) }

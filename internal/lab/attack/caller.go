@@ -71,6 +71,8 @@ type caller struct {
 	gateway bool
 	tls     *tls.Config
 	sent    *atomic.Int64
+	// sharedBy is how many attacks it makes at once, if more than one.
+	sharedBy int
 }
 
 // sized returns the first value, or for a gateway the second.
@@ -154,7 +156,7 @@ func toEach(addresses []string, do func(address string)) {
 // mostStreams returns as many streams at each door as a door allows, if this machine has the files.
 func (c *caller) mostStreams() int {
 	each := float64(c.Files) / float64(len(c.Doors)*(8*(len(c.Certificates)-1)+64))
-	return max(1, int(min(each, 1)*float64(c.sized(8, 64))))
+	return max(1, int(min(each, 1)*float64(c.sized(8, 64)))/max(c.sharedBy, 1))
 }
 
 func framed(batch *pb.ClientBatch) []byte {

@@ -58,6 +58,14 @@ var All = []Attack{
 	{"reads", reads, 0},
 	{"unread", unread, 0},
 	{"half-frames", halfFrames, 0},
+	{"unread-calls", unreadCalls, 0},
+	{"half-messages", halfMessages, 0},
+	{"health", healthWatches, 0},
+	{"abandon", abandon, 0},
+	{"idle-calls", idleCalls, 0},
+	{"control", controlFrames, 0},
+	{"slow-reader", slowReader, 0},
+	{"memory", allMemory, 0},
 	{"garbage", garbage, 0},
 	{"json", plainJSON, 0},
 	{"handshakes", handshakes, 0},
@@ -257,14 +265,20 @@ func reads(c *caller) {
 	})
 }
 
-// unread asks for a large value on all the streams that it may have, and reads nothing.
-func unread(c *caller) {
+// largeValue returns a lock that has the largest value.
+func (c *caller) largeValue() *pb.Resource {
 	lock := c.newLock()
 	c.converse(func(ask asker) {
 		for _, lease := range c.claim(ask, 1, func() *pb.Resource { return lock }) {
 			ask(put(lock, lease.token, 1, 4096))
 		}
 	})
+	return lock
+}
+
+// unread asks for a large value on all the streams that it may have, and reads nothing.
+func unread(c *caller) {
+	lock := c.largeValue()
 	c.atEveryDoor(c.mostStreams(), &pb.Hello{}, func(conn *tls.Conn) {
 		c.pour(conn, func() *pb.Request { return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Resource: lock}}} })
 	})

@@ -1,8 +1,10 @@
 package door
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
+	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -40,7 +42,19 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	}
 	c := &conn{Conn: secure, under: s, role: who.Role, pass: trust.PassOf(state), expires: state.PeerCertificates[0].NotAfter.Sub(d.started)}
 	forgetCertificates(state)
-	d.connect(who, c)
+	var json *jsonConn
+	switch state.NegotiatedProtocol {
+	case frame.Protocol:
+	case "h2":
+		c.http2 = newHTTP2(c)
+		c.onDrop = c.http2.endAll
+	default:
+		json = &jsonConn{conn: c}
+		json.alive, c.onDrop = context.WithCancel(context.Background())
+	}
+	if others := d.connect(who, c); c.http2 != nil && others >= freeConnections {
+		c.hold(http2Bytes)
+	}
 	// Asked after the connection is filed, so that a revocation is either seen here or evicts it.
 	if d.Backend.Revoked(who.Terminal) {
 		d.port.Note(c.RemoteAddr(), &identity.Refusal{Reason: identity.Revoked, Err: fmt.Errorf("%s has been revoked", who)})
@@ -51,9 +65,9 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	case frame.Protocol:
 		d.serveFrames(c)
 	case "h2":
-		d.grpcConns.Give(c)
+		d.grpcConns.Give(c.http2)
 	default:
-		d.httpConns.Give(c)
+		d.httpConns.Give(json)
 	}
 }
 
@@ -71,6 +85,8 @@ type metered struct {
 	debt   time.Duration  // for the last read
 	halted bool           // reads return ErrWouldBlock until repay is called
 	closed atomic.Bool
+	// pausedUntil is when the door last went back to reading. Till then the caller's silence was not its own doing.
+	pausedUntil atomic.Int64
 }
 
 func (s *metered) Read(b []byte) (int, error) {
@@ -90,11 +106,19 @@ func (s *metered) Read(b []byte) (int, error) {
 // repay waits until the connection may be read again, or is closed. A caller's debt
 // can grow with each new connection, and their memory must not be kept for so long.
 func (s *metered) repay() {
-	for ; s.debt > 0 && !s.closed.Load(); s.debt -= time.Second {
-		time.Sleep(min(s.debt, time.Second))
+	if s.debt > 0 || s.caller.inDebt.Load() {
+		s.pausedUntil.Store(math.MaxInt64)
+		defer func() { s.pausedUntil.Store(int64(s.door.now())) }()
+	}
+	longest := time.Second
+	if s.queue == nil { // gRPC frees nothing of a closed connection until its reader wakes
+		longest /= 10
+	}
+	for ; s.debt > 0 && !s.closed.Load(); s.debt -= longest {
+		time.Sleep(min(s.debt, longest))
 	}
 	// Refunds may end the wait for credit at any time, so it is looked at again, ever less often.
-	for nap := time.Millisecond; !s.closed.Load(); nap = min(2*nap, time.Second) {
+	for nap := time.Millisecond; !s.closed.Load(); nap = min(2*nap, longest) {
 		wait := s.door.creditWait(s.caller)
 		if wait == 0 {
 			break
@@ -128,6 +152,11 @@ type conn struct {
 	role    identity.Role
 	pass    identity.Pass
 	expires time.Duration // with its certificate, or sooner if that is revoked; guarded by the caller's lock
+
+	held         atomic.Int64 // bytes, in the door's holdings
+	awaitedSince atomic.Int64 // when the last bytes of an unfinished frame came, or zero
+	http2        *http2Conn   // if it carries gRPC
+	onDrop       func()       // may be nil
 }
 
 func (c *conn) caller() *caller { return c.under.caller }
@@ -137,6 +166,10 @@ func (c *conn) drop() {
 	_ = c.under.Close() // only a socket
 	if c.caller().disconnect(c) {
 		c.under.door.counts.connections.Add(-1)
+		c.recount()
+		if c.onDrop != nil {
+			c.onDrop()
+		}
 	}
 }
 

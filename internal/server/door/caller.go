@@ -27,6 +27,8 @@ const (
 	readCost = 256
 	// refusalCost is how many requests are charged for what does no work: a ping, or a request that ignored the window.
 	refusalCost = 8
+	// plainCost is the credit that a call over gRPC or JSON takes, if no leader is asked and so no budget pays for it.
+	plainCost = 4
 	// arrivalCost is how many are charged for beginning to listen, which every leader must be told.
 	arrivalCost = 500
 	// Decoding a request is free up to freeDecoding. Beyond that a caller may have one part in decodingShare of a thread.
@@ -174,8 +176,8 @@ func (c *caller) restrict(conn *conn, expires time.Duration) {
 	conn.expires = expires
 }
 
-// connect files a connection under its caller.
-func (d *Door) connect(who identity.Identity, newest *conn) {
+// connect files a connection under its caller, and returns how many others that has.
+func (d *Door) connect(who identity.Identity, newest *conn) (others int) {
 	d.counts.connections.Add(1)
 	d.mu.Lock()
 	c := d.callers[who.Terminal]
@@ -185,6 +187,7 @@ func (d *Door) connect(who identity.Identity, newest *conn) {
 	}
 	newest.under.caller = c
 	c.mu.Lock()
+	others = len(c.conns)
 	c.conns = append(c.conns, newest)
 	// The oldest goes, not the newest: it may be dead, and would lock its terminal out for minutes.
 	surplus := slices.Clone(c.conns[:max(len(c.conns)-c.limits.Connections, 0)])
@@ -195,6 +198,7 @@ func (d *Door) connect(who identity.Identity, newest *conn) {
 		d.counts.connectionsDropped.Add(1)
 		old.drop()
 	}
+	return others
 }
 
 // disconnect reports whether the connection was still filed.
@@ -258,7 +262,7 @@ func (c *caller) sweep(now time.Duration, trust *identity.Trust) (doomed []*conn
 		}
 	}
 	for _, conn := range c.conns {
-		if now > conn.expires || !trust.Honours(conn.pass) {
+		if now > conn.expires || !trust.Honours(conn.pass) || conn.stalled(now) && !slices.Contains(doomed, conn) {
 			doomed = append(doomed, conn)
 		}
 	}

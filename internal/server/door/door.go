@@ -67,8 +67,8 @@ type Door struct {
 	longBatches *netpoll.Turns
 	entrances   sync.Map // to those, by member
 
-	unfinished unfinished
-	members    sync.Map // of *member, by id; only operators can add members
+	holdings holdings
+	members  sync.Map // of *member, by id; only operators can add members
 
 	grpc      *grpc.Server
 	http      *http.Server
@@ -100,7 +100,7 @@ func New(config Config) *Door {
 		httpConns: accept.NewHandover(),
 		callers:   make(map[domain.TerminalID]*caller),
 	}
-	d.unfinished.byMember = map[domain.MemberID]*holding{}
+	d.holdings.byMember = map[domain.MemberID]*holding{}
 	d.longBatches = netpoll.NewTurns(max(1, netpoll.Threads()/4))
 	d.stopping, d.beginStop = context.WithCancel(context.Background())
 	d.sender = sender{pace: config.Pace, work: make(chan *outbox), stop: d.stopping.Done()}
@@ -261,7 +261,7 @@ func (d *Door) sweep() {
 		now, trust := d.now(), d.Keys.Trust()
 		for _, c := range d.allCallers() {
 			for _, conn := range c.sweep(now, trust) {
-				d.Log.Info("closing a connection that does not read, or whose credentials no longer hold", "terminal", c.id)
+				d.Log.Info("closing a connection that makes no progress, or whose credentials no longer hold", "terminal", c.id)
 				d.counts.connectionsDropped.Add(1)
 				conn.drop()
 			}

@@ -8,6 +8,13 @@ type encoder struct {
 	framed []byte // the batch, behind its frame's header
 }
 
+// shrink lets go of long buffers, which nobody would count while their writer waits for a terminal.
+func (e *encoder) shrink() {
+	if cap(e.Bytes()) > grain {
+		*e = encoder{}
+	}
+}
+
 func (e *encoder) batch(m *mail) {
 	e.Reset()
 	if m.welcome != nil {

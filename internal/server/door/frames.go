@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -60,19 +61,18 @@ func (d *Door) serveFrames(c *conn) {
 
 // Read is for f.in. It first accounts for what that holds already.
 func (f *frames) Read(b []byte) (int, error) {
-	f.hold(f.in.Held() / maxInline * maxInline)
-	return f.conn.Conn.Read(b)
+	f.hold(f.in.Held())
+	n, err := f.conn.Conn.Read(b)
+	if n > 0 {
+		f.conn.awaitedSince.Store(0)
+	}
+	return n, err
 }
 
 func (f *frames) hold(bytes int) {
-	if bytes == f.held {
-		return
-	}
-	f.held = bytes
-	d := f.conn.under.door
-	for _, conn := range d.unfinished.hold(f.conn, bytes) {
-		d.counts.connectionsDropped.Add(1)
-		conn.drop()
+	if bytes != f.held {
+		f.conn.hold(bytes - f.held)
+		f.held = bytes
 	}
 }
 
@@ -108,8 +108,12 @@ func (f *frames) takeBatches() (rest func()) {
 	for rest == nil {
 		f.kind, f.message, f.err = f.in.Next()
 		if f.err == netpoll.ErrWouldBlock {
+			if f.held > 0 {
+				f.conn.awaitedSince.CompareAndSwap(0, int64(f.conn.under.door.now()))
+			}
 			return nil
 		} else if len(f.message) > maxInline {
+			f.hold(f.in.Held())
 			return f.stepAside
 		}
 		rest = f.step()
@@ -131,13 +135,9 @@ func (f *frames) step() (rest func()) {
 	return nil
 }
 
-// stepAside takes a long batch. Members take turns at that, on a few threads. Otherwise
-// hundreds of callers would each be ready to run ahead of the poller and the replica.
+// stepAside takes a long batch.
 func (f *frames) stepAside() {
-	d := f.conn.under.door
-	entrance, _ := d.entrances.LoadOrStore(f.conn.caller().id.Member(), d.longBatches.NewEntrance())
-	turn := netpoll.Turn{Of: entrance.(*netpoll.Turns)}
-	turn.Take()
+	turn := f.conn.turnFor(len(f.message))
 	rest := f.step()
 	turn.Give()
 	if rest != nil {
@@ -145,7 +145,29 @@ func (f *frames) stepAside() {
 	}
 }
 
+// turnFor waits, if a message is long, for its member's turn to decode one, on one of a few threads. Otherwise hundreds
+// of callers would each be ready to run ahead of the poller and the replica, each with fifty times its message in memory.
+func (c *conn) turnFor(bytes int) (turn netpoll.Turn) {
+	if d := c.under.door; bytes > maxInline {
+		entrance, _ := d.entrances.LoadOrStore(c.caller().id.Member(), d.longBatches.NewEntrance())
+		turn.Of = entrance.(*netpoll.Turns)
+		turn.Take()
+	}
+	return turn
+}
+
+// decodeInTurn is for gRPC and JSON. A closed connection's message is no longer counted, so it must not wait for long.
+func (c *conn) decodeInTurn(data []byte, decode func([]byte) *domain.Problem) *domain.Problem {
+	turn := c.turnFor(len(data))
+	defer turn.Give()
+	if c.under.closed.Load() {
+		return domain.Refuse(domain.Unavailable, "the connection has closed: connect again")
+	}
+	return decode(data)
+}
+
 func (f *frames) end(why error) {
+	f.conn.awaitedSince.Store(0)
 	f.session.end()
 	f.session, f.message = nil, nil
 	f.in = frame.Reader{}
@@ -177,6 +199,9 @@ func (f *frames) receive(decode func([]byte) *domain.Problem) error {
 		}
 		return err
 	}
+	if len(message) > maxInline && f.conn.under.closed.Load() { // it is no longer counted
+		return net.ErrClosed
+	}
 	if kind != frame.Batch {
 		return domain.Refuse(domain.Malformed, "a frame of kind %d: send only batches, of kind %d", kind, frame.Batch)
 	}
@@ -193,8 +218,14 @@ func (f *frames) send(e *encoder) error {
 }
 
 func (f *frames) mayBlock() bool           { return f.conn.under.queue.Backlog() > 0 }
-func (f *frames) catchUp()                 { f.conn.under.queue.Wait() }
 func (f *frames) Context() context.Context { return context.Background() }
+
+func (f *frames) catchUp() {
+	backlog := f.conn.under.queue.Backlog()
+	f.conn.hold(backlog)
+	f.conn.under.queue.Wait()
+	f.conn.hold(-backlog)
+}
 
 // refuse says why the stream ends, and gives the terminal a moment to hang up.
 // Closing with its bytes unread would reset the connection, and might lose the reason.

@@ -12,8 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/encoding"
-	protocodec "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/experimental"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
@@ -31,13 +30,18 @@ const (
 	maxMessage = 1 << 20
 	// maxOpenCalls bounds one caller's plain calls. More than that belong on a stream.
 	maxOpenCalls = 2048
+	// maxLibraryMessage bounds a request to health or reflection, which may keep it.
+	maxLibraryMessage = 1 << 10
 )
 
 func (d *Door) newGRPC() *grpc.Server {
 	server := grpc.NewServer(
 		grpc.Creds(greeted{insecure.NewCredentials()}),
-		grpc.ForceServerCodecV2(doorCodec{encoding.GetCodecV2(protocodec.Name)}),
+		grpc.ForceServerCodecV2(rawCodec{}),
 		grpc.UnknownServiceHandler(d.admitted(grpc.StreamDesc{Handler: unknownCall})),
+		grpc.InTapHandle(d.beginStream),
+		// The pool's buffers are up to 32 times what is put in them, which the holdings would miss.
+		experimental.BufferPool(mem.NopBufferPool{}),
 		grpc.ConnectionTimeout(accept.Timeout),
 		grpc.MaxRecvMsgSize(maxMessage),
 		grpc.MaxConcurrentStreams(maxOpenCalls),
@@ -108,21 +112,73 @@ func unknownCall(any, grpc.ServerStream) error {
 // is registered through it. An interceptor would not do: gRPC skips a stream's for plain calls.
 func (d *Door) admitted(call grpc.StreamDesc) grpc.StreamHandler {
 	return func(impl any, stream grpc.ServerStream) error {
-		c := connOf(stream.Context()).caller()
-		if p := d.checkRevoked(c); p != nil {
-			return statusOf(p)
-		}
-		done, p := c.open(call.ClientStreams)
+		v := &visit{conn: connOf(stream.Context())}
+		vacate, p := d.admit(v.conn, call.ClientStreams)
 		if p != nil {
-			d.counts.overQuota.Add(1)
+			d.settle(v, true)
 			return statusOf(p)
 		}
-		defer done()
-		if !call.ClientStreams {
-			stream = gatedStream{stream, c.receiving}
-		}
-		return call.Handler(impl, stream)
+		counted := &countedStream{ServerStream: stream, ctx: context.WithValue(stream.Context(), visitKey{}, v),
+			held: streamOf(stream.Context()), plain: !call.ClientStreams}
+		defer counted.held.serve(vacate)()
+		err := call.Handler(impl, counted)
+		d.settle(v, err != nil && !call.ClientStreams && !call.ServerStreams)
+		return err
 	}
+}
+
+// A countedStream tells the holdings of its messages. It receives only parcels.
+type countedStream struct {
+	grpc.ServerStream
+	ctx   context.Context
+	held  *http2Stream
+	plain bool // it has one request, which is held to the end
+}
+
+func (s *countedStream) Context() context.Context { return s.ctx }
+
+func (s *countedStream) RecvMsg(m any) error {
+	var message raw
+	if err := s.receive(&message); err != nil {
+		return err
+	}
+	p := m.(*parcel)
+	p.problem = s.held.conn.decodeInTurn(message, p.decode)
+	if !s.plain {
+		s.held.release(len(message))
+	}
+	return nil
+}
+
+// receive has a plain call take its turn to be read, so that a caller's long messages do not all arrive at once.
+func (s *countedStream) receive(message *raw) error {
+	if turns := s.held.conn.caller().receiving; s.plain {
+		select {
+		case turns <- struct{}{}:
+			defer func() { <-turns }()
+		case <-s.ctx.Done():
+			return status.FromContextError(s.ctx.Err()).Err()
+		}
+	}
+	s.held.beginReceiving(s.plain)
+	defer s.held.endReceiving()
+	return s.ServerStream.RecvMsg(message)
+}
+
+// SendMsg gives gRPC one message at a time, since thousands of short ones would take far more than their bytes.
+func (s *countedStream) SendMsg(m any) (err error) {
+	message, ok := m.(raw)
+	if !ok {
+		message, err = proto.Marshal(m.(proto.Message))
+	}
+	if err != nil {
+		return status.Errorf(codes.Internal, "encoding the answer: %v", err)
+	}
+	if err := s.held.catchUp(s.ctx); err != nil {
+		return err
+	}
+	s.held.queue(len(message))
+	return s.ServerStream.SendMsg(message)
 }
 
 // charged makes a caller pay for a handler's answers as if it had sent those bytes itself.
@@ -135,28 +191,32 @@ type chargedStream struct {
 	door *Door
 }
 
+func (s chargedStream) RecvMsg(m any) error {
+	s.door.chargeCredit(connOf(s.Context()).caller(), 1, s.door.now())
+	request := parcel{decode: func(data []byte) *domain.Problem {
+		if len(data) > maxLibraryMessage {
+			return domain.Refuse(domain.TooLarge, "a request of %d bytes: send at most %d", len(data), maxLibraryMessage)
+		}
+		if proto.Unmarshal(data, m.(proto.Message)) != nil {
+			return wire.Undecodable("request")
+		}
+		// gRPC's health server would keep each name that is watched for ever.
+		if probe, ok := m.(*healthpb.HealthCheckRequest); ok && probe.Service != "" {
+			return domain.Refuse(domain.NotFound, "only the whole server has a health: leave the service's name empty")
+		}
+		return nil
+	}}
+	return asStatus(request.receive(s.ServerStream))
+}
+
 func (s chargedStream) SendMsg(m any) error {
-	debt := connOf(s.Context()).caller().chargeBytes(proto.Size(m.(proto.Message)), s.door.now())
-	if !sleep(s.Context(), debt) {
+	c, size := connOf(s.Context()), proto.Size(m.(proto.Message))
+	c.hold(size)
+	defer c.hold(-size)
+	if !sleep(s.Context(), c.caller().chargeBytes(size, s.door.now())) {
 		return status.FromContextError(s.Context().Err()).Err()
 	}
 	return s.ServerStream.SendMsg(m)
-}
-
-// A gatedStream takes its turn to be read, which bounds what half-sent messages can hold.
-type gatedStream struct {
-	grpc.ServerStream
-	turns chan struct{}
-}
-
-func (s gatedStream) RecvMsg(m any) error {
-	select {
-	case s.turns <- struct{}{}:
-		defer func() { <-s.turns }()
-		return s.ServerStream.RecvMsg(m)
-	case <-s.Context().Done():
-		return status.FromContextError(s.Context().Err()).Err()
-	}
 }
 
 func (d *Door) servePlain(m method) grpc.StreamHandler {
@@ -195,7 +255,7 @@ func (d *Door) serveStream(_ any, stream grpc.ServerStream) error {
 	}
 }
 
-// A grpcCarrier's send waits for room in the stream's window, so any may block.
+// A grpcCarrier's batches wait for room in the stream's window, so any may block.
 type grpcCarrier struct {
 	grpc.ServerStream
 	in parcel
@@ -206,9 +266,12 @@ func (g *grpcCarrier) receive(decode func([]byte) *domain.Problem) error {
 	return g.in.receive(g.ServerStream)
 }
 
-func (g *grpcCarrier) send(e *encoder) error { return g.SendMsg(e) }
+func (g *grpcCarrier) send(e *encoder) error { return g.SendMsg(raw(slices.Clone(e.Bytes()))) }
 func (g *grpcCarrier) mayBlock() bool        { return true }
-func (g *grpcCarrier) catchUp()              {}
+
+func (g *grpcCarrier) catchUp() {
+	_ = streamOf(g.Context()).catchUp(g.Context()) // the next send fails too
+}
 
 // greeted tells gRPC of the handshake that the door has already made.
 type greeted struct {
@@ -216,7 +279,7 @@ type greeted struct {
 }
 
 func (greeted) ServerHandshake(c net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return c, c.(*conn), nil
+	return c, c.(*http2Conn).conn, nil
 }
 
 func (*conn) AuthType() string { return "tls" }
@@ -233,25 +296,20 @@ type parcel struct {
 	problem *domain.Problem
 }
 
-// doorCodec adds parcels and encoders to the protobuf codec.
-type doorCodec struct{ encoding.CodecV2 }
+// raw is a message's bytes. gRPC is given nothing else, so nothing is decoded before a plain call has all arrived.
+type raw []byte
 
-func (c doorCodec) Unmarshal(data mem.BufferSlice, v any) error {
-	p, ok := v.(*parcel)
-	if !ok {
-		return c.CodecV2.Unmarshal(data, v)
-	}
-	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
-	defer whole.Free()
-	p.problem = p.decode(whole.ReadOnlyData())
+type rawCodec struct{}
+
+func (rawCodec) Name() string { return "proto" }
+
+func (rawCodec) Unmarshal(data mem.BufferSlice, v any) error {
+	*v.(*raw) = data.Materialize()
 	return nil
 }
 
-func (c doorCodec) Marshal(v any) (mem.BufferSlice, error) {
-	if e, ok := v.(*encoder); ok {
-		return mem.BufferSlice{mem.Copy(e.Bytes(), mem.DefaultBufferPool())}, nil
-	}
-	return c.CodecV2.Marshal(v)
+func (rawCodec) Marshal(v any) (mem.BufferSlice, error) {
+	return mem.BufferSlice{mem.SliceBuffer(v.(raw))}, nil
 }
 
 func (p *parcel) receive(stream grpc.ServerStream) error {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -23,27 +24,64 @@ import (
 // httpTimeout is how long a caller has to send a request, and to read its answer.
 const httpTimeout = 10 * time.Second
 
+// headBytes is the most that net/http reads of a request's headers.
+const headBytes = 12 << 10
+
+// A jsonConn holds what has been read of its present request.
+type jsonConn struct {
+	*conn
+	// alive ends when the connection is dropped. net/http stops watching one once it has a byte of the next request.
+	alive context.Context
+
+	mu   sync.Mutex
+	read int // since the last answer
+}
+
+// requestBytes is the most memory that so much of a request takes. Five bytes make a header.
+func requestBytes(read int) int { return 2*read + min(read, headBytes)*fieldBytes/8 }
+
+func (j *jsonConn) Read(b []byte) (int, error) {
+	n, err := j.conn.Read(b)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.hold(requestBytes(j.read+n) - requestBytes(j.read))
+	j.read += n
+	return n, err
+}
+
+// answered charges for a request, and waits until the caller's debts are paid, since the next requests may have been read already.
+func (j *jsonConn) answered() {
+	j.mu.Lock()
+	j.hold(-requestBytes(j.read))
+	j.read = 0
+	j.mu.Unlock()
+	j.under.debt = j.caller().chargeRequests(1, j.under.door.now())
+	j.under.repay()
+}
+
 type connKey struct{}
 
 // newHTTP serves each plain call at its gRPC path, with JSON in place of protobuf.
 func (d *Door) newHTTP() *http.Server {
-	mux := http.NewServeMux()
+	methods := map[string]method{}
 	for _, service := range services {
 		for m := range methodsOf(service) {
 			if !m.IsStreamingClient() {
-				mux.HandleFunc(fmt.Sprintf("POST /%s/%s", service.FullName(), m.Name()), func(w http.ResponseWriter, r *http.Request) {
-					out, p := d.serveJSON(m, w, r)
-					writeJSON(w, out, p)
-				})
+				methods[fmt.Sprintf("/%s/%s", service.FullName(), m.Name())] = m
 			}
 		}
 	}
-	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
-		writeJSON(w, nil, domain.Refuse(domain.NotFound, "there is no such call: POST to a path like /tollgate.v1.Clearing/Pay"))
-	})
 	return &http.Server{
-		Handler:           d.unlessRevoked(mux),
-		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		Handler:                      http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { d.serveHTTP(methods, w, r) }),
+		DisableGeneralOptionsHandler: true,
+		ConnContext: func(_ context.Context, c net.Conn) context.Context {
+			return context.WithValue(c.(*jsonConn).alive, connKey{}, c)
+		},
+		ConnState: func(c net.Conn, state http.ConnState) {
+			if state == http.StateIdle {
+				c.(*jsonConn).answered()
+			}
+		},
 		ReadHeaderTimeout: httpTimeout,
 		IdleTimeout:       probeAfter,
 		MaxHeaderBytes:    8 << 10,
@@ -51,39 +89,51 @@ func (d *Door) newHTTP() *http.Server {
 	}
 }
 
-func callerOf(r *http.Request) *caller { return r.Context().Value(connKey{}).(*conn).caller() }
-
-func (d *Door) unlessRevoked(next http.Handler) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if p := d.checkRevoked(callerOf(r)); p != nil {
-			writeJSON(w, nil, p)
-			return
+// serveHTTP answers every request, whatever its path, so none escapes revocation and the limits.
+func (d *Door) serveHTTP(methods map[string]method, w http.ResponseWriter, r *http.Request) {
+	from := r.Context().Value(connKey{}).(*jsonConn).conn
+	v := &visit{conn: from}
+	// net/http reads what remains of a body before it answers.
+	http.NewResponseController(w).SetReadDeadline(time.Now().Add(httpTimeout))
+	var out proto.Message
+	vacate, p := d.admit(from, false)
+	if p == nil {
+		defer vacate()
+		if m, ok := methods[r.URL.Path]; ok && r.Method == http.MethodPost {
+			out, p = d.serveJSON(context.WithValue(r.Context(), visitKey{}, v), from, m, w, r)
+		} else {
+			p = domain.Refuse(domain.NotFound, "there is no such call: POST to a path like /tollgate.v1.Clearing/Pay")
 		}
-		next.ServeHTTP(w, r)
 	}
+	d.settle(v, p != nil)
+	writeJSON(w, from, out, p)
 }
 
-func (d *Door) serveJSON(m method, w http.ResponseWriter, r *http.Request) (proto.Message, *domain.Problem) {
+func (d *Door) serveJSON(ctx context.Context, from *conn, m method, w http.ResponseWriter, r *http.Request) (proto.Message, *domain.Problem) {
 	// A browser that holds a certificate would present it for any page's request.
 	if r.Header.Get("Origin") != "" {
 		return nil, domain.Refuse(domain.NotPermitted, "web pages may not call the door: call it from a program, with no Origin header")
 	}
-	control := http.NewResponseController(w)
-	control.SetReadDeadline(time.Now().Add(httpTimeout))
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxMessage))
 	if _, large := errors.AsType[*http.MaxBytesError](err); large {
 		return nil, domain.Refuse(domain.TooLarge, "the body is over 1 MiB: split the request")
 	}
-	c, in := callerOf(r), m.input.New().Interface()
-	if began := d.now(); err == nil && len(body) > 0 {
-		err = readJSON(body, in)
-		c.chargeDecoding(len(body), 1, began, d.now())
+	in := m.input.New().Interface()
+	p := from.decodeInTurn(body, func(body []byte) *domain.Problem {
+		if began := d.now(); err == nil && len(body) > 0 {
+			err = readJSON(body, in)
+			from.caller().chargeDecoding(len(body), 1, began, d.now())
+		}
+		if err != nil {
+			return domain.Refuse(domain.Malformed, "the body is not a %s (%.200v): write it as protobuf's JSON", m.Input().Name(), err)
+		}
+		return nil
+	})
+	if p != nil {
+		return nil, p
 	}
-	if err != nil {
-		return nil, domain.Refuse(domain.Malformed, "the body is not a %s (%.200v): write it as protobuf's JSON", m.Input().Name(), err)
-	}
-	control.SetReadDeadline(time.Time{})
-	return d.plain(r.Context(), r.Context().Value(connKey{}).(*conn), m, in)
+	http.NewResponseController(w).SetReadDeadline(time.Time{})
+	return d.plain(ctx, from, m, in)
 }
 
 func readJSON(body []byte, in proto.Message) (err error) {
@@ -108,7 +158,7 @@ var httpStatus = map[codes.Code]int{
 	codes.FailedPrecondition: http.StatusConflict,
 }
 
-func writeJSON(w http.ResponseWriter, out proto.Message, p *domain.Problem) {
+func writeJSON(w http.ResponseWriter, to *conn, out proto.Message, p *domain.Problem) {
 	code := http.StatusOK
 	if p != nil {
 		out = wire.ProblemOut(p)
@@ -122,6 +172,8 @@ func writeJSON(w http.ResponseWriter, out proto.Message, p *domain.Problem) {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
+	to.hold(2 * len(body)) // and the message that it was made of
+	defer to.hold(-2 * len(body))
 	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(httpTimeout))
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(code)

@@ -23,6 +23,7 @@ func (d *Door) Connections() int { return int(d.counts.connections.Load()) }
 func (d *Door) declareMetrics(r *metrics.Registry) {
 	c := &d.counts
 	r.Func("connections", "Connections of terminals and operators that are open at this door.", c.connections.Load)
+	r.Func("held_bytes", "Memory that callers hold at this door, in unfinished messages, open calls and unsent answers.", d.holdings.bytes)
 	r.Func("sessions", "Streams that terminals have open at this door.", c.sessions.Load)
 	r.Func("standbys", "Streams that wait here to take over if their terminal's own server falls silent.", c.standbys.Load)
 	r.Func("checks_total", "Standby streams that were told to ping their terminal's own server, which had heard nothing since an invitation.", c.checks.Load)
@@ -34,7 +35,7 @@ func (d *Door) declareMetrics(r *metrics.Registry) {
 	r.Func("unavailable_total", "Requests that were admitted and then answered as unavailable, as when their shard has no leader.", c.unavailable.Load)
 	r.Func("invitations_total", "Invitations to vote that were queued for terminals that listen here.", c.invitations.Load)
 	r.Func("notices_dropped_total", "Invitations and outcomes that were dropped because too many were waiting for their terminal to read.", c.dropped.Load)
-	r.Func("connections_dropped_total", "Connections that this door closed: they did not read, their certificate was no longer good, or there were too many.", c.connectionsDropped.Load)
+	r.Func("connections_dropped_total", "Connections that this door closed: they made no progress, held too much memory, their certificate was no longer good, or there were too many.", c.connectionsDropped.Load)
 	r.Func("handshakes_failed_total", "Connections to this door that were refused before they were admitted as a terminal's or an operator's.", d.port.Refused)
 	r.Func("handshakes_resumed_total", "Connections to this door that came with a good session ticket, and so were spared most of a handshake.", c.resumed.Load)
 	r.Func("parked_total", "Requests that had to wait at this door, because their terminal sent more than its window.", c.parked.Load)

@@ -21,6 +21,7 @@ const (
 type response struct {
 	tag    uint64
 	weight int
+	bytes  int // that its connection holds for it
 	answer call.Answer
 	more   bool // another follows, with the outcome
 }
@@ -56,6 +57,7 @@ type outbox struct {
 	last     time.Duration // when the last one was
 	told     int32         // the window, as the terminal last heard
 	unsent   int           // the weight of responses
+	held     int           // bytes of mail, as its connection was told
 	expected int           // responses that have yet to come
 	closed   bool
 }
@@ -112,18 +114,41 @@ func (o *outbox) expect(responses int) {
 }
 
 func (o *outbox) respond(r response) {
+	r.bytes = answerBytes(r.answer)
 	o.mu.Lock()
 	o.expected--
-	o.unsent += r.weight
-	o.responses = append(o.responses, r)
+	if !o.closed {
+		o.hold(r.bytes)
+		o.unsent += r.weight
+		o.responses = append(o.responses, r)
+	}
 	o.unlockAndSend()
+}
+
+func (o *outbox) hold(change int) {
+	o.held += change
+	o.session.conn.hold(change)
+}
+
+// shut discards the mail. The lock is held.
+func (o *outbox) shut() {
+	o.closed = true
+	o.mail = mail{}
+	o.unsent = 0
+	o.hold(-o.held)
+}
+
+// takesNotices is false well before the connection would be closed, since strangers must not be able to cause that.
+func (o *outbox) takesNotices() bool {
+	return !o.closed && !o.session.conn.crowded()
 }
 
 func (o *outbox) invite(i *domain.Invitation) bool {
 	o.mu.Lock()
 	defer o.unlockAndSend()
-	room := o.invited.admit(i.ID.Member(), len(o.invitations), o.session.conn.caller().backlog())
+	room := o.takesNotices() && o.invited.admit(i.ID.Member(), len(o.invitations), o.session.conn.caller().backlog())
 	if room {
+		o.hold(termsBytes(&i.Terms))
 		o.invitations = append(o.invitations, i)
 	}
 	return room
@@ -132,8 +157,9 @@ func (o *outbox) invite(i *domain.Invitation) bool {
 func (o *outbox) notify(p *domain.Payment) bool {
 	o.mu.Lock()
 	defer o.unlockAndSend()
-	room := o.noticed.admit(p.ID.Member(), len(o.outcomes), o.session.conn.caller().backlog())
+	room := o.takesNotices() && o.noticed.admit(p.ID.Member(), len(o.outcomes), o.session.conn.caller().backlog())
 	if room {
+		o.hold(smallBytes)
 		o.outcomes = append(o.outcomes, p)
 	}
 	return room
@@ -162,7 +188,7 @@ func (o *outbox) close() {
 	for o.writing || o.expected > 0 && !o.closed && !broken {
 		o.changed.Wait()
 	}
-	o.closed = true
+	o.shut()
 }
 
 func (o *outbox) stuck(now time.Duration) bool {
@@ -184,7 +210,7 @@ func (o *outbox) write(w *scratch) {
 	clear(m.outcomes)
 	if err != nil {
 		o.mu.Lock()
-		o.closed = true
+		o.shut()
 		o.mu.Unlock()
 	}
 }
@@ -233,9 +259,10 @@ func (o *outbox) take(m *mail) bool {
 	m.check = o.check
 	o.check = false
 
-	n, weight := 0, 0
+	n, weight, bytes := 0, 0, 0
 	for ; n < len(o.responses) && weight < maxSent; n++ {
 		weight += o.responses[n].weight
+		bytes += o.responses[n].bytes
 	}
 	o.unsent -= weight
 	move(&m.responses, &o.responses, n)
@@ -243,10 +270,13 @@ func (o *outbox) take(m *mail) bool {
 	move(&m.outcomes, &o.outcomes, maxSent)
 	for _, i := range m.invitations {
 		o.invited.release(i.ID.Member())
+		bytes += termsBytes(&i.Terms)
 	}
 	for _, p := range m.outcomes {
 		o.noticed.release(p.ID.Member())
+		bytes += smallBytes
 	}
+	o.hold(-bytes)
 	o.due = o.takeOver || len(o.responses)+len(o.invitations)+len(o.outcomes) > 0
 	return true
 }

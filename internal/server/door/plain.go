@@ -13,6 +13,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -48,6 +49,44 @@ func methodsOf(service protoreflect.ServiceDescriptor) iter.Seq[method] {
 				return
 			}
 		}
+	}
+}
+
+// A visit is one call over gRPC or JSON, from its headers to its answer.
+type visit struct {
+	conn      *conn
+	submitted bool // so its request has been counted and charged, as one on a stream is
+}
+
+type visitKey struct{}
+
+// admit counts a call among its caller's open ones, until the returned function is called.
+func (d *Door) admit(from *conn, stream bool) (func(), *domain.Problem) {
+	c := from.caller()
+	if p := d.checkRevoked(c); p != nil {
+		return nil, p
+	}
+	if from.crowded() {
+		d.counts.overQuota.Add(1)
+		return nil, domain.Refuse(domain.Quota, "your member's open calls and unread answers fill its part of this server: let some end first").After(admission.RetryAfter)
+	}
+	vacate, p := c.open(stream)
+	if p != nil {
+		d.counts.overQuota.Add(1)
+	}
+	return vacate, p
+}
+
+// settle charges for a call that asked no leader. The debt slows the connection's reads.
+func (d *Door) settle(v *visit, refused bool) {
+	if v.submitted {
+		return
+	}
+	c, now := v.conn.caller(), d.now()
+	d.chargeCredit(c, plainCost, now)
+	if refused {
+		c.chargeRequests(refusalCost, now)
+		d.addRefusal(c)
 	}
 }
 
@@ -87,6 +126,7 @@ func (d *Door) forward(ctx context.Context, c *caller, in proto.Message) (proto.
 	}
 	reply := make(chan call.Answer, 1)
 	r := &request{door: d, caller: c, call: k, reply: reply}
+	ctx.Value(visitKey{}).(*visit).submitted = true
 	r.submit(d.now())
 	d.Backend.Flush()
 	answer := <-reply

@@ -16,9 +16,12 @@ type refusals struct {
 
 // countRefusal counts an answer against its caller, if it is a refusal that is no fault of the cluster's.
 func (d *Door) countRefusal(c *caller, answer call.Answer) {
-	if p, ok := answer.(*domain.Problem); !ok || p.Reason == domain.Unavailable {
-		return
+	if p, ok := answer.(*domain.Problem); ok && p.Reason != domain.Unavailable {
+		d.addRefusal(c)
 	}
+}
+
+func (d *Door) addRefusal(c *caller) {
 	d.refusals.mu.Lock()
 	defer d.refusals.mu.Unlock()
 	d.refusals.meter.Age(d.now())

@@ -73,6 +73,10 @@ func (r *request) submit(now time.Duration) {
 		r.finish(d.stopped())
 		return
 	}
+	if p := checkLong(c, r.call); p != nil {
+		r.finish(p)
+		return
+	}
 	r.window = c.windowFor(r.call)
 
 	c.mu.Lock()
@@ -90,6 +94,14 @@ func (r *request) submit(now time.Duration) {
 		d.counts.overQuota.Add(1)
 		r.refuse(domain.Quota, "too many of your requests are in flight at this server: keep within the window")
 	}
+}
+
+// checkLong refuses a payment with overlong lists before it can be parked, since two bytes of a message make a leg.
+func checkLong(c *caller, r call.Request) *domain.Problem {
+	if pay, ok := r.(*call.Pay); ok && termsBytes(&pay.Terms) > maxInline/2 {
+		return pay.Check(c.id)
+	}
+	return nil
 }
 
 func (d *Door) stopped() *domain.Problem {

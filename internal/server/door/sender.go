@@ -129,6 +129,7 @@ func (s *sender) runWriter(o *outbox) {
 		o.catchUp() // with the batch that made it a writer's
 		for more := true; more; more = o.again() {
 			o.write(w)
+			w.encoder.shrink()
 			o.catchUp()
 		}
 	}
