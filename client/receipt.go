@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/pem"
@@ -41,7 +42,7 @@ type Proof struct {
 	// Cluster and Server say who signed.
 	Cluster string `json:"cluster"`
 	Server  uint32 `json:"server"`
-	// RetiredAuthority means that the server's authority has been replaced since. That is routine, unless its key was stolen.
+	// RetiredAuthority means that the server's authority has been replaced since. It had certified the server by then.
 	RetiredAuthority bool `json:"retired_authority,omitempty"`
 }
 
@@ -85,6 +86,10 @@ func (r Receipt) verify(t trust) (Proof, error) {
 	if !ok {
 		return Proof{}, errors.New("its signer is not a server")
 	}
+	// Whoever has stolen an authority's key can certify servers for ever, with any dates.
+	if retired && !slices.Contains(t.signers, fmt.Sprintf("%x", sha256.Sum256(signer.Raw))) {
+		return Proof{}, errors.New("its signer's authority has been retired, and is not known to have certified it, so ask the cluster for a new receipt")
+	}
 	if slices.Contains(t.revoked, signer.URIs[0].String()) {
 		return Proof{}, fmt.Errorf("the key of server %d has been revoked, so ask the cluster for a new receipt", server)
 	}
@@ -118,6 +123,7 @@ func serverNamed(cert *x509.Certificate) (server uint32, ok bool) {
 type trust struct {
 	current, retired []*x509.Certificate
 	revoked          []string // servers' URIs
+	signers          []string // the fingerprints of the servers' certificates that the retired authorities issued
 }
 
 func parseTrust(text []byte) (t trust, _ error) {
@@ -125,6 +131,8 @@ func parseTrust(text []byte) (t trust, _ error) {
 		line = strings.TrimSpace(line)
 		if uri, ok := strings.CutPrefix(line, "# revoked server: "); ok {
 			t.revoked = append(t.revoked, uri)
+		} else if fingerprint, ok := strings.CutPrefix(line, "# retired signer: "); ok {
+			t.signers = append(t.signers, fingerprint)
 		} else if encoded, ok := strings.CutPrefix(line, "# retired authority: "); ok {
 			der, decodeErr := base64.StdEncoding.DecodeString(encoded)
 			authority, parseErr := x509.ParseCertificate(der)

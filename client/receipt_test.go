@@ -142,3 +142,25 @@ func TestAReceiptOutlivesItsCertificateAndItsAuthority(t *testing.T) {
 		}
 	})
 }
+
+func TestARetiredAuthorityVouchesOnlyForTheServersThatItHadCertified(t *testing.T) {
+	const label = "Tollgate receipt 1\x00"
+	dir, statement := t.TempDir(), statementAt(time.Now(), time.Now(), pb.State_STATE_COMMITTED)
+	first := must(identity.NewAuthority("ours"))
+	genuine := signAs(must(first.Issue(identity.Server(1))), label, statement)
+	if err := first.Save(dir); err != nil {
+		t.Fatal(err)
+	}
+	forged := signAs(must(must(identity.LoadAuthority(dir)).Issue(identity.Server(1))), label, statement)
+
+	own := must(identity.LoadAuthority(dir))
+	for name, next := range map[string]*identity.Authority{"rotated": must(must(own.Successor()).Retire()), "replaced": must(own.Replacement("new"))} {
+		ca := caOf(t, must(next.Revoke(7)))
+		if _, err := genuine.Verify(ca); err != nil {
+			t.Errorf("%s: a genuine receipt got %v", name, err)
+		}
+		if _, err := forged.Verify(ca); !errors.Is(err, client.ErrBadReceipt) {
+			t.Errorf("%s: a thief's receipt got %v", name, err)
+		}
+	}
+}

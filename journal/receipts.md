@@ -34,12 +34,10 @@ The key also signs handshakes, so what is signed begins with a label that they c
 
 ## Years later
 
-The checker reads no clock. It requires the receipt's own dates to lie within the certificate's, and it accepts the retired authorities that [`ca.pem` keeps](authorities.md).
+The checker reads no clock. It requires the receipt's own dates to lie within the certificate's, and it accepts the retired authorities that [`ca.pem` keeps](authorities.md), but only for the certificates that it lists, since [a thief may have the key](bugs/stolen-authority-forges-receipts.md).
 Without a timestamp from someone else, nothing shows that a receipt was signed before a key was stolen. So a revoked server's receipts are all refused, and that is bearable only because a new one can be had at any time.
 
 ## What is left
-
-`ca.pem` does not say why an authority was retired. If it was stolen, those who check receipts must be given a copy without it.
 
 The terms alone would not do for a statement. After a partial capture they are not what moved, and a checker that read them would believe in a larger payment than was made.
 So the statement also lists the legs as they were posted, and the command line shows only those.

@@ -95,6 +95,6 @@ func writeProof(w io.Writer, proof client.Proof) {
 	}
 	fmt.Fprintf(w, "  signed\t%s, by server %d of cluster %s\n", timestamp(proof.Signed), proof.Server, proof.Cluster)
 	if proof.RetiredAuthority {
-		fmt.Fprintln(w, "  authority\tretired since, which is routine unless its key was stolen")
+		fmt.Fprintln(w, "  authority\tretired since, and had certified this server by then")
 	}
 }

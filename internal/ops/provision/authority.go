@@ -56,6 +56,9 @@ func (f *Folder) Retire() error {
 				holder.Identity, holder.Issuer, dir)
 		}
 	}
+	if err := f.Authority.NoteSigners(f.AuthorityDir()); err != nil {
+		return err
+	}
 	next, err := f.Authority.Retire()
 	if err != nil {
 		return err

@@ -241,6 +241,9 @@ func (f *Folder) known(id domain.ServerID) error {
 
 func (f *Folder) issue(id identity.Identity, dir string, hosts ...string) error {
 	credentials, err := f.Authority.Issue(id, hosts...)
+	if err == nil && id.Role == identity.RoleServer {
+		err = f.Authority.NoteSigners(f.AuthorityDir())
+	}
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,8 @@ type Authority struct {
 	trust     *Trust
 	issuedFor lineage
 	key       *ecdsa.PrivateKey // of trust.Newest
-	follower  *follower         // nil but after Following
+	signers   *signers
+	follower  *follower // nil but after Following
 }
 
 // NewAuthority makes the authority of a new cluster.
@@ -43,7 +44,7 @@ func NewAuthority(cluster string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Authority{Validity: DefaultValidity, issuedFor: lineage{cluster: cluster}, key: key}.with([]*x509.Certificate{cert}, nil, nil)
+	return Authority{Validity: DefaultValidity, issuedFor: lineage{cluster: cluster}, key: key, signers: newSigners()}.with([]*x509.Certificate{cert}, nil, nil)
 }
 
 // Cluster returns the id of the cluster for which the authority was made.
@@ -100,6 +101,9 @@ func (a *Authority) Certify(id Identity, key *ecdsa.PublicKey, hosts ...string) 
 	leaf, err := x509.ParseCertificate(der)
 	if err != nil {
 		return nil, err
+	}
+	if id.Role == RoleServer {
+		a.signers.add(NumberOf(own), der)
 	}
 	c := &Credentials{Identity: id, Expires: leaf.NotAfter, trust: a.trust, issuedFor: a.issuedFor, issuer: NumberOf(own),
 		pair: tls.Certificate{Certificate: [][]byte{der}, Leaf: leaf}}

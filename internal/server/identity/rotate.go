@@ -42,7 +42,11 @@ func (a *Authority) succeededBy(key *ecdsa.PrivateKey, cert *x509.Certificate) (
 }
 
 func (a Authority) with(authorities, retired []*x509.Certificate, revoked []string) (_ *Authority, err error) {
+	old := a.trust
 	a.trust, err = newTrust(authorities, retired, revoked)
+	if err == nil && old != nil {
+		a.trust.Signers = old.Signers
+	}
 	return &a, err
 }
 
@@ -93,7 +97,11 @@ func (a *Authority) SignedSuccessor(dir string, text []byte) (*Authority, error)
 // Retire returns the same authority, trusting none before it.
 func (a *Authority) Retire() (*Authority, error) {
 	last := len(a.trust.Authorities) - 1
-	return a.with(a.trust.Authorities[last:], slices.Concat(a.trust.Retired, a.trust.Authorities[:last]), a.trust.Revoked)
+	next, err := a.with(a.trust.Authorities[last:], slices.Concat(a.trust.Retired, a.trust.Authorities[:last]), a.trust.Revoked)
+	if err == nil {
+		a.vouchFor(next, NumberOf(a.trust.Newest()))
+	}
+	return next, err
 }
 
 // Revoke returns the same authority, refusing every certificate that a server has been given so far.
@@ -108,7 +116,11 @@ func (a *Authority) Replacement(cluster string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return next.with(next.trust.Authorities, slices.Concat(a.trust.Retired, a.trust.Authorities), a.trust.Revoked)
+	next, err = next.with(next.trust.Authorities, slices.Concat(a.trust.Retired, a.trust.Authorities), a.trust.Revoked)
+	if err == nil {
+		a.vouchFor(next, a.nextNumber())
+	}
+	return next, err
 }
 
 func authoritySubject(cluster string, number int) pkix.Name {
@@ -148,7 +160,11 @@ func LoadAuthority(dir string) (*Authority, error) {
 	if !key.PublicKey.Equal(trust.Newest().PublicKey) {
 		return nil, fmt.Errorf("%s: the authority's key does not match its certificate: restore the folder from your copy", dir)
 	}
-	return &Authority{Validity: DefaultValidity, trust: trust, issuedFor: lineage{cluster: trust.cluster}, key: key}, nil
+	signers := newSigners()
+	if _, err := signers.read(dir); err != nil {
+		return nil, fmt.Errorf("read the authority in %s: %w", dir, err)
+	}
+	return &Authority{Validity: DefaultValidity, trust: trust, issuedFor: lineage{cluster: trust.cluster}, key: key, signers: signers}, nil
 }
 
 // Save writes the authority's secret key and its Trust, and destroys the keys of those before it.
@@ -159,6 +175,9 @@ func (a *Authority) Save(dir string) error {
 	}
 	newest := NumberOf(a.trust.Newest())
 	if err := writeKey(keyPath(dir, newest), a.key); err != nil {
+		return err
+	}
+	if err := a.NoteSigners(dir); err != nil {
 		return err
 	}
 	if err := a.trust.Save(dir); err != nil {

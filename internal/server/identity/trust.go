@@ -18,10 +18,11 @@ import (
 )
 
 // These begin lines of AuthorityFile. They are outside its PEM blocks, so that no TLS library takes
-// a retired authority for a trusted one. The clients read the second.
+// a retired authority for a trusted one. The clients read them too.
 const (
 	retiredLine = "# retired authority: "
 	revokedLine = "# revoked server: "
+	signerLine  = "# retired signer: "
 )
 
 // authorityName begins the common name of each authority. Its cluster and its number follow.
@@ -39,6 +40,8 @@ type Trust struct {
 	Retired []*x509.Certificate
 	// Revoked are the URIs of servers' certificates that no longer pass.
 	Revoked []string
+	// Signers are the SHA-256 fingerprints of the servers' certificates that the retired authorities issued in their time.
+	Signers []string
 
 	cluster string // for which the authorities were made
 	pool    *x509.CertPool
@@ -100,11 +103,13 @@ func LoadTrust(dir string) (*Trust, error) {
 // ParseTrust reads the text of an AuthorityFile.
 func ParseTrust(text []byte) (*Trust, error) {
 	var retired []*x509.Certificate
-	var revoked []string
+	var revoked, signers []string
 	for line := range strings.Lines(string(text)) {
 		line = strings.TrimSpace(line)
 		if uri, ok := strings.CutPrefix(line, revokedLine); ok {
 			revoked = append(revoked, uri)
+		} else if fingerprint, ok := strings.CutPrefix(line, signerLine); ok {
+			signers = append(signers, fingerprint)
 		} else if encoded, ok := strings.CutPrefix(line, retiredLine); ok {
 			der, decodeErr := base64.StdEncoding.DecodeString(encoded)
 			authority, parseErr := x509.ParseCertificate(der)
@@ -118,7 +123,11 @@ func ParseTrust(text []byte) (*Trust, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newTrust(authorities, retired, revoked)
+	t, err := newTrust(authorities, retired, revoked)
+	if err == nil {
+		t.Signers = signers
+	}
+	return t, err
 }
 
 func parseCertificates(text []byte) (all []*x509.Certificate, _ error) {
@@ -140,6 +149,9 @@ func (t *Trust) Save(dir string) error {
 	}
 	for _, authority := range t.Retired {
 		fmt.Fprintln(&text, retiredLine+base64.StdEncoding.EncodeToString(authority.Raw))
+	}
+	for _, fingerprint := range t.Signers {
+		fmt.Fprintln(&text, signerLine+fingerprint)
 	}
 	for _, authority := range t.Authorities {
 		text.Write(EncodeCertificates(authority.Raw))

@@ -1,4 +1,4 @@
-import { verify, X509Certificate } from "node:crypto";
+import { createHash, verify, X509Certificate } from "node:crypto";
 import { fromBinary, fromJsonString, toJsonString } from "@bufbuild/protobuf";
 import { type Receipt, ReceiptSchema, ReceiptStatementSchema } from "./gen/tollgate/v1/clearing_pb.js";
 import { type Leg, type Payment, State } from "./gen/tollgate/v1/types_pb.js";
@@ -20,7 +20,7 @@ export interface Proof {
   signed: Date;
   cluster: string;
   server: number;
-  /** The server's authority has been replaced since. That is routine, unless its key was stolen. */
+  /** The server's authority has been replaced since. It had certified the server by then. */
   retiredAuthority: boolean;
 }
 
@@ -43,7 +43,7 @@ export function parseReceipt(json: string): Receipt {
  * no clock, so a receipt outlives its server's certificate. Use the newest ca.pem, since only that lists every revoked server.
  */
 export function verifyReceipt(receipt: Receipt, ca: string | Buffer): Proof {
-  const { current, retired, revoked } = parseTrust(String(ca));
+  const { current, retired, revoked, signers } = parseTrust(String(ca));
   const signer = orBad("it has no certificate", () => new X509Certificate(receipt.certificate));
   const issued = (authority: X509Certificate) => authority.ca && signer.verify(authority.publicKey);
   const retiredAuthority = retired.some(issued);
@@ -55,6 +55,10 @@ export function verifyReceipt(receipt: Receipt, ca: string | Buffer): Proof {
   const named = uris.length === 1 && /^URI:(tollgate:\/\/([^/]+)\/server\/0\/(\d+)(\?.*)?)$/.exec(uris[0]);
   if (!named) throw new BadReceipt("its signer is not a server");
   const [, uri, cluster, server] = named;
+  // Whoever has stolen an authority's key can certify servers for ever, with any dates.
+  if (retiredAuthority && !signers.includes(createHash("sha256").update(signer.raw).digest("hex"))) {
+    throw new BadReceipt("its signer's authority has been retired, and is not known to have certified it, so ask the cluster for a new receipt");
+  }
   if (revoked.includes(uri)) throw new BadReceipt(`the key of server ${server} has been revoked, so ask the cluster for a new receipt`);
 
   const mismatch = "its signature does not match its statement";
@@ -80,6 +84,7 @@ function parseTrust(text: string) {
     current: blocks.map((block) => new X509Certificate(block)),
     retired: following("# retired authority: ").map((encoded) => new X509Certificate(Buffer.from(encoded, "base64"))),
     revoked: following("# revoked server: "),
+    signers: following("# retired signer: "),
   };
 }
 

@@ -580,5 +580,7 @@ test("no call is lost while a server is revoked and a company's authority takes 
   await paying;
   await connect(t, "1.2");
   assert.ok(verifyReceipt(receipt, caNow()).retiredAuthority);
+  // So would a receipt look whose signer a thief had certified with the retired key.
+  assert.throws(() => verifyReceipt(receipt, String(caNow()).replace(/^# retired signer: .*$/gm, "")), /not known to have certified/);
   assert.ok(!verifyReceipt(await client.receipt(sale.id!), caNow()).retiredAuthority);
 });
