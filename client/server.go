@@ -107,6 +107,14 @@ func (s *Server) Vouch(ctx context.Context) error {
 	})
 }
 
+// AcceptLoss lets the server's shard go on although most of its disks are empty or old.
+// Confirmed payments that only those disks had are lost for good.
+func (s *Server) AcceptLoss(ctx context.Context) error {
+	return s.act(ctx, func(server pb.OperatorClient, version uint64) (*pb.Done, error) {
+		return server.Vouch(ctx, &pb.VouchRequest{StateVersion: version, AcceptLoss: true})
+	})
+}
+
 // HandOver asks a leader to pass leadership to another server of its shard, or
 // to the most up to date if to is 0.
 func (s *Server) HandOver(ctx context.Context, to uint32) error {

@@ -22,6 +22,7 @@ library panics if that happens under the same leader, and says nothing under a n
   A replica that sees a higher number for itself now rejoins above it.
 - "Rejoining" must be on disk before the first answer is given, or that answer's fsync writes a sync marker which the old disk has then reached.
 - The simulator found that a replica killed just after rejoining never looked at its recovery point again, and that one below its recovery point never forgot a dead leader, so it ignored an operator who forced it to rejoin.
+- "The others cannot know that the entry did not matter", of a recovery point whose only holder loses its disk. They can, if a disk counts as lost until it has caught up: [blackout-and-one-disk](bugs/blackout-and-one-disk.md).
+- One vouch served both for "this is the true disk" and for "go on without the others": [vouch-forgets](bugs/vouch-forgets.md).
 
-**What is left.** A recovery point can be an entry that was never committed and whose only holder then loses its disk. The shard then waits for an operator after losing one disk and rebooting
-another machine. The others cannot know that the entry did not matter. A virtual machine restored with its memory, sync marker and all, cannot be detected.
+**What is left.** A virtual machine restored with its memory, sync marker and all, is not detected.

@@ -30,6 +30,12 @@ promise(NobodyIsShutOut);       /* running replicas do not ignore each other for
 #ifndef HOLDS
 #define HOLDS true      /* which messages the network can hold back, one at a time */
 #endif
+#ifndef COPIES
+#define COPIES true     /* whether replica 0 can come back on an old copy of its disk */
+#endif
+#ifndef VOUCHES
+#define VOUCHES false   /* whether an operator vouches, truthfully, for disks */
+#endif
 
 #define MAJORITY (N / 2 + 1)
 
@@ -49,7 +55,7 @@ typedef Disk {
 	byte number[N];     /* every replica's incarnation, its own included */
 	byte nonce[N];      /* the attempt that each number came from */
 	bool rejoining;
-	bool lost           /* known to have forgotten, and still rejoining */
+	bool lost           /* known to have forgotten, and not yet at its recovery point */
 }
 
 typedef Memory {
@@ -87,8 +93,10 @@ byte restarts;
 /* What really happened. Only the checks and the faults read these. */
 byte elected;           /* the terms that have had a leader */
 byte applied;           /* the longest log that anyone has applied */
-byte forgot;            /* the replicas that lost data and have not rejoined yet */
+byte forgot;            /* the replicas that lost data and have not caught up yet */
 bool unnoticed;         /* replica 0 is one of them, and cannot tell */
+byte witnesses;         /* the replicas that have heard from replica 0 since its disk was copied */
+bool rolledBack;        /* replica 0 went back to that copy with its memory, and has not found out */
 
 /* Replica r is handling message m, or talking to peer. All zero between turns. */
 byte r, peer, i, n;
@@ -112,6 +120,11 @@ inline address(what) {
 	when(what != Ask, m.toNumber = D.number[peer]; m.term = D.term)
 }
 
+inline forgetAnswers() {
+	M.answered = 0; M.saidLost = 0; M.bestTerm = 0; M.bestEnd = 0;
+	EACH(i) { M.bestNumber[i] = 0 }
+}
+
 /* ---- Raft ---- */
 
 inline apply(index) {
@@ -127,6 +140,17 @@ inline stepDown() {
 
 inline propose() {
 	when(LENGTH(D.log) < ENTRIES, D.log = D.log | D.term << 2 * LENGTH(D.log))
+}
+
+inline checkRecoveryPoint() {
+	if
+	:: END(D.log) >= D.recoveryPoint ->
+		D.recoveryPoint = 0; D.lost = false;
+		forgetAnswers();
+		forgot = forgot & ~(BIT(r) & ~rolledBack);
+		when(r == 0 && !rolledBack, unnoticed = false)
+	:: else
+	fi
 }
 
 inline onCampaign() {
@@ -155,7 +179,7 @@ inline onVote() {
 inline onAppend() {
 	stepDown();
 	when(!EXTENDS(D.log, m.value), D.log = m.value);
-	when(END(D.log) >= D.recoveryPoint, D.recoveryPoint = 0);
+	checkRecoveryPoint();
 	send(Ack, LENGTH(m.value))
 }
 
@@ -181,15 +205,11 @@ inline onHeartbeat() {
 
 /* ---- Rejoining ---- */
 
-inline forgetAnswers() {
-	M.answered = 0; M.saidLost = 0; M.bestTerm = 0; M.bestEnd = 0;
-	EACH(i) { M.bestNumber[i] = 0 }
-}
-
 inline startRejoining(above) {
 	stepDown();
 	forgetAnswers();
 	D.rejoining = true;
+	when(r == 0, rolledBack = false);
 	D.number[r] = above + 1;
 	D.nonce[r] = restarts       /* stands for a random number */
 }
@@ -208,12 +228,10 @@ inline onAsk() {
 	when(m.fromNumber > D.number[peer], acceptNumber(m.nonce));
 	m.toNumber = m.fromNumber; m.fromNumber = 0; m.from = r; m.to = peer;
 	if
-	:: m.toNumber == D.number[peer] && m.nonce == D.nonce[peer] ->
-		m.kind = Answer; m.term = D.term; m.lost = D.lost;
-#ifdef ANSWER_WITHOUT_RECOVERY_POINT
-		m.value = END(D.log);
-#else
-		m.value = MAX(END(D.log), D.recoveryPoint);
+	:: m.toNumber == D.number[peer] && (m.nonce == D.nonce[peer] || !disk[peer].rejoining && m.nonce == disk[peer].nonce[peer]) ->
+		m.kind = Answer; m.term = D.term; m.value = END(D.log); m.lost = D.lost;
+#ifdef LOST_ONLY_WHILE_REJOINING
+		m.lost = D.lost && D.rejoining;
 #endif
 		EACH(i) { m.number[i] = D.number[i] };
 #ifdef ANSWER_WITH_OLD_NUMBER
@@ -224,10 +242,15 @@ inline onAsk() {
 	fi
 }
 
-#define FOR_THIS_ATTEMPT (D.rejoining && m.toNumber == D.number[r] && m.nonce == D.nonce[r])
+/* A replica that waits at a recovery point goes on asking, since the log that had it may be lost. */
+#define ASKS (D.rejoining || D.recoveryPoint != 0)
+#define FOR_THIS_ATTEMPT (ASKS && m.toNumber == D.number[r] && m.nonce == D.nonce[r])
 
 #ifdef ASK_A_MAJORITY
 #define HEARD_ENOUGH (SIZE(M.answered) >= MAJORITY)
+#elif defined(ASK_ONE_THAT_AGREES)
+#define HEARD_ENOUGH (SIZE(M.answered) == N - 1 || !D.lost && !disk[peer].rejoining && \
+	disk[peer].term == D.term && disk[peer].vote == D.vote && disk[peer].log == D.log)
 #else
 #define HEARD_ENOUGH (SIZE(M.answered) == N - 1)
 #endif
@@ -247,10 +270,14 @@ inline finishRejoining() {
 	EACH(i) {
 		when(i != r && M.bestNumber[i] > D.number[i], D.number[i] = M.bestNumber[i]; D.nonce[i] = 0)
 	};
-	D.rejoining = false; D.lost = false;
-	forgetAnswers();
-	forgot = forgot & ~BIT(r);
-	when(r == 0, unnoticed = false)
+	D.rejoining = false
+}
+
+/* The operator's word stands in for the sync marker, and for nothing else. */
+inline vouch() {
+	D.vote = BIT(r);
+	D.rejoining = false;
+	forgetAnswers()
 }
 
 inline onAnswer() {
@@ -262,7 +289,13 @@ inline onAnswer() {
 		M.bestEnd = MAX(M.bestEnd, m.value);
 		EACH(i) { M.bestNumber[i] = MAX(M.bestNumber[i], m.number[i]) };
 		if
-		:: HEARD_ENOUGH && !MAJORITY_LOST -> finishRejoining()
+		:: HEARD_ENOUGH && !MAJORITY_LOST ->
+			if
+			:: D.rejoining -> finishRejoining()
+			:: else        -> D.recoveryPoint = MIN(D.recoveryPoint, M.bestEnd)
+			fi;
+			forgetAnswers();
+			checkRecoveryPoint()
 		:: else
 		fi
 	:: else
@@ -271,7 +304,7 @@ inline onAnswer() {
 }
 
 inline onRefusal() {
-	when(FOR_THIS_ATTEMPT, startRejoining(m.value));
+	when(D.rejoining && FOR_THIS_ATTEMPT, startRejoining(m.value));
 	dropMessage()
 }
 
@@ -280,6 +313,13 @@ inline onRefusal() {
  * from a dead attempt arrives after a later attempt finished with less.
  */
 inline onRaftMessage() {
+#ifdef ROLL_BACK_MEMORY
+	/* Messages count their sender's syncs, and those that it has seen of the receiver. */
+	when(rolledBack && r == 0 && HAS(witnesses, peer), D.lost = true; unnoticed = false; startRejoining(D.number[r]));
+	when(rolledBack && peer == 0 && HAS(witnesses, r), m.term = 0);
+	when(!rolledBack && peer == 0 && len(oldCopy) > 0, witnesses = witnesses | BIT(r));
+#endif
+	when(VOUCHES && !D.rejoining && m.fromNumber > D.number[peer], acceptNumber(0));
 #ifndef STAY_OUTNUMBERED
 	when(!D.rejoining && m.toNumber > D.number[r], startRejoining(m.toNumber));
 #endif
@@ -322,10 +362,24 @@ inline wipe() {
 
 /*
  * The one assumption: while a replica has forgotten without knowing it, only a
- * minority has forgotten. Losses that their replicas know of are unlimited.
+ * minority has forgotten and not caught up. Losses that their replicas know of are unlimited.
  */
 #define STILL_A_MINORITY (SIZE(forgot | BIT(r)) < MAJORITY)
 
+#ifdef ROLL_BACK_MEMORY
+#define ALL_HAVE_HEARD (SIZE(witnesses) == N - 1)
+/* The machine goes back with its sync marker, so the replica does not rejoin. ROLL_BACK_MEMORY says when it may. */
+inline restart() {
+	restarts++;
+	if
+	:: r == 0 && len(oldCopy) > 0 && ROLL_BACK_MEMORY ->
+		oldCopy ? D;
+		stepDown();
+		rolledBack = true; unnoticed = true; forgot = BIT(r)
+	:: else
+	fi
+}
+#else
 inline restart() {
 	restarts++;
 	if
@@ -347,6 +401,7 @@ inline restart() {
 	startRejoining(D.number[r])
 #endif
 }
+#endif
 
 active proctype shard() {
 	do
@@ -360,9 +415,10 @@ active proctype shard() {
 		:: r != peer && M.votes != 0        -> send(Campaign, END(D.log))
 		:: r != peer && M.leader            -> send(Append, D.log)
 		:: r != peer && M.leader            -> send(Heartbeat, MIN(M.match[peer], M.commit))
-		:: r != peer && D.rejoining         -> send(Ask, 0); m.nonce = D.nonce[r]
+		:: r != peer && ASKS                -> send(Ask, 0); m.nonce = D.nonce[r]
+		:: r == peer && VOUCHES && D.rejoining && !HAS(forgot, r) -> vouch()
 		:: r == peer && r < VICTIMS && restarts < RESTARTS -> restart()
-		:: r + peer == 0 && restarts < RESTARTS && len(oldCopy) == 0 -> oldCopy ! D
+		:: r + peer == 0 && COPIES && restarts < RESTARTS && len(oldCopy) == 0 -> oldCopy ! D
 		:: r + peer == 0 && len(held) > 0   -> held ? m
 		:: else
 		fi;

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -84,6 +85,26 @@ tollgate: ... (unavailable): ...
 [exit ...]
 $ tollgate vouch 2
 vouched for server 2
+$ tollgate account open 7 --owner 1 --currency EUR
+account 7 is open
+`)
+}
+
+func TestAcceptingALossIsASeparateAct(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	noError(t, c.WaitReady(t.Context()))
+	noError(t, errors.Join(c.WipeDisk(2), c.WipeDisk(3), c.Restart(2, 3)))
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
+$ eventually 'tollgate status | grep "^server 1: .*LOSE FOR GOOD.*tollgate vouch 1 --accept-loss"'
+$ tollgate vouch 1
+tollgate: ...cannot help: most of this shard's disks are empty or old...
+[exit ...]
+$ tollgate vouch 2 --accept-loss
+tollgate: ...disk is empty...
+[exit ...]
+$ eventually 'tollgate vouch 1 --accept-loss'
+$ eventually 'tollgate acts | grep "vouch.*accept_loss=true"'
 $ tollgate account open 7 --owner 1 --currency EUR
 account 7 is open
 `)

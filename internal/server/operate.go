@@ -47,7 +47,7 @@ func (s *server) ConfirmOperator(ctx context.Context, operator domain.TerminalID
 	case node.Revoked:
 		return domain.Refuse(domain.Revoked, "%s has been revoked for good: use another operator's credentials", operator)
 	case node.TooFew:
-		return domain.Refuse(domain.Unavailable, "server %d cannot tell whether %s has been revoked: most replicas of some shard must be up and within its reach, on empty folders if need be",
+		return domain.Refuse(domain.Unavailable, "server %d cannot tell whether %s has been revoked: most replicas of some shard must be up and within its reach",
 			s.self.ID, operator)
 	}
 	return ctx.Err()
@@ -109,6 +109,9 @@ func (s *server) admit(act call.ServerAct) *domain.Problem {
 func (s *server) carryOut(act call.ServerAct) (handing bool, _ *domain.Problem) {
 	switch act := act.(type) {
 	case *call.Vouch:
+		if act.AcceptLoss {
+			return false, s.node.Replica.AcceptLoss()
+		}
 		return false, s.node.Replica.Vouch()
 	case *call.HandOver:
 		if act.Successor == s.self.ID {

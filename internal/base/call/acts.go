@@ -75,8 +75,11 @@ type (
 		OnServer
 		Successor domain.ServerID // or 0 for the most up to date
 	}
-	// Vouch says that a server's disk is the true one.
-	Vouch struct{ OnServer }
+	// Vouch says that a server's disk is the true one or, with AcceptLoss, that its shard may go on without its lost disks.
+	Vouch struct {
+		OnServer
+		AcceptLoss bool
+	}
 )
 
 func (a *Act) Fields(c *codec.Coder) {
@@ -111,4 +114,9 @@ func (r *Drain) Fields(c *codec.Coder) {
 func (r *HandOver) Fields(c *codec.Coder) {
 	r.OnServer.Fields(c)
 	codec.Uint(c, &r.Successor)
+}
+
+func (r *Vouch) Fields(c *codec.Coder) {
+	r.OnServer.Fields(c)
+	c.Bool(&r.AcceptLoss)
 }

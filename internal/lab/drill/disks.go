@@ -138,7 +138,7 @@ func (r *run) rebootOneOfTwo(shard domain.ShardID) {
 }
 
 // loseTwoDisks wipes a majority. It must not start the shard afresh, nor go on
-// until an operator vouches for the disk that is left.
+// until an operator accepts that something may be lost.
 func (r *run) loseTwoDisks(shard domain.ShardID) {
 	cluster := r.cluster
 	payment := r.commitOn(shard)

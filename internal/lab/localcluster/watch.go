@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -56,11 +57,13 @@ func (c *Cluster) Drain(ctx context.Context, id domain.ServerID, on bool) error 
 	return err
 }
 
-// Vouch vouches for a server's disk, in one attempt.
+// Vouch runs the vouch that a server's status names, in one attempt. So it accepts
+// a loss if, and only if, the server has warned of one and named that as the last resort.
 func (c *Cluster) Vouch(ctx context.Context, id domain.ServerID) error {
 	state, err := c.Describe(ctx, id)
 	if err == nil {
-		_, err = c.Operate(id).Vouch(ctx, &pb.VouchRequest{StateVersion: state.StateVersion})
+		warned := strings.Contains(strings.Join(state.HealthProblems, "\n"), "--accept-loss")
+		_, err = c.Operate(id).Vouch(ctx, &pb.VouchRequest{StateVersion: state.StateVersion, AcceptLoss: warned})
 	}
 	return err
 }

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -31,7 +29,7 @@ func (w *world) allTakePart() bool {
 }
 
 func (w *world) awaitRecovery() {
-	if w.poll(recoverWithin, w.allTakePart) || w.vouchIfStuck() && w.poll(recoverWithin, w.allTakePart) {
+	if w.poll(recoverWithin, w.allTakePart) {
 		return
 	}
 	for _, s := range w.servers {
@@ -43,24 +41,6 @@ func (w *world) awaitRecovery() {
 		}
 	}
 	w.fail("progress", "the faults are over, and a shard has no leader")
-}
-
-// vouchIfStuck is the operator, for the one stall that the design allows. A
-// replica that rebooted waits for an entry that was never committed, and the only
-// disk that had it is lost. The replica cannot know that it was not committed.
-func (w *world) vouchIfStuck() (vouched bool) {
-	for _, s := range w.servers {
-		var recoveryPoint domain.Position
-		_, _ = fmt.Sscanf(strings.Join(s.status().HealthProblems, ""), "it waits for a leader that has entry %d of term %d", &recoveryPoint.Index, &recoveryPoint.Term) // with no match, it stays zero
-		lostOne := slices.ContainsFunc(w.replicasOf(s.shard), func(r *server) bool { return r.forgot })
-		oneHasIt := slices.ContainsFunc(w.replicasOf(s.shard), func(r *server) bool { return !r.logEnd.Behind(recoveryPoint) })
-		if lostOne && !oneHasIt && !s.forgot {
-			s.post(func(n *node.Node) { _ = n.Replica.Vouch() }) // it may refuse, as it may refuse an operator
-			w.counts["vouched for"]++
-			vouched = true
-		}
-	}
-	return vouched
 }
 
 // finish stops the terminals for good, and checks that the cluster finishes their work, leaks nothing and still clears payments.

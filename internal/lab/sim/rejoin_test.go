@@ -240,9 +240,8 @@ func TestACrashAtEveryStepOfASnapshot(t *testing.T) {
 }
 
 // All reboot, and wait for entries that only A has. A is elected, and loses its
-// disk before it has passed them on. The others once went on believing in A, so
-// they reported no problem and ignored the operator.
-func TestReplicasThatWaitForALostLeaderCanBeVouchedFor(t *testing.T) {
+// disk before it has passed them on. They were never confirmed, so the others go on without them.
+func TestReplicasThatWaitForALostLeaderGoOn(t *testing.T) {
 	s := newStory(t, calm(1, 3))
 	a, others := s.cast(0)
 	heal := s.isolateWithTail(a)
@@ -252,17 +251,45 @@ func TestReplicasThatWaitForALostLeaderCanBeVouchedFor(t *testing.T) {
 	}
 	heal()
 	s.within(5*time.Second, "both have heard from A", func() bool { return others[0].status().Leader == a.id && others[1].status().Leader == a.id })
-	s.restartOn(a, nil)
+	a.powerOff()
 	s.runFor(3 * time.Second)
-
 	for _, server := range others {
-		if !s.says(server, "tollgate vouch") {
+		if !s.says(server, fmt.Sprintf("to hear from servers [%d]", a.id)) {
 			t.Fatalf("%v is %+v", server, server.status())
 		}
-		server.post(func(n *node.Node) { n.Replica.Vouch() })
 	}
+	s.restartOn(a, nil)
 	s.within(5*time.Second, "every replica takes part", s.allTakePart)
 	s.end()
+}
+
+// A and B commit while C is cut off. B forgets, and rejoins, but has not caught up when A loses its disk.
+// That is two disks, even if B went back with a reboot and does not know it.
+func TestARecoveryPointIsNotLoweredPastAConfirmedEntry(t *testing.T) {
+	for _, wipe := range []bool{false, true} {
+		s := newStory(t, calm(1, 3))
+		a, followers := s.cast(0)
+		b, c := followers[0], followers[1]
+		old := b.disk.image()
+		if wipe {
+			old = nil
+		}
+		heal := s.network.isolate(c)
+		pay := s.transfer(s.alice, s.account(0, 0), s.account(0, 1))
+		s.expect("committed", s.once(s.alice, a, pay))
+		s.restartOn(b, old)
+		s.runFor(time.Second) // B hears from A, and takes no entries until it has heard from C too
+		a.powerOff()
+		s.runFor(time.Second)
+		heal()
+		s.within(time.Second, "B has rejoined", func() bool { return !rejoins(b)() })
+		s.restartOn(a, nil)
+
+		s.staysLeaderless(0)
+		if !s.says(c, "confirmed payments may be missing") {
+			t.Errorf("C is %+v", c.status())
+		}
+	}
 }
 
 // A leader offers a snapshot, is deposed, and installs one itself. The request

@@ -46,9 +46,10 @@ type (
 		Accepted     bool
 		Term         uint64
 		LogEnd       domain.Position
-		Incarnations []uint64 // of each replica
-		Lost         bool     // the answerer knows that it has forgotten things itself
-		Vouched      bool     // an operator says that the answerer's disk is the true one
+		Replicated   domain.Position // is known to have been on a majority
+		Incarnations []uint64        // of each replica
+		Lost         bool            // the answerer knows that it has forgotten things itself
+		LossAccepted bool            // an operator lets these incarnations go on from the best of their logs
 	}
 	// ChunkWanted asks for a burst of the rows of a snapshot that follow a key.
 	ChunkWanted struct {
@@ -261,9 +262,10 @@ func (m *RejoinAnswer) Fields(c *codec.Coder) {
 	c.Bool(&m.Accepted)
 	codec.Uint(c, &m.Term)
 	m.LogEnd.Fields(c)
+	m.Replicated.Fields(c)
 	codec.Uints(c, &m.Incarnations)
 	c.Bool(&m.Lost)
-	c.Bool(&m.Vouched)
+	c.Bool(&m.LossAccepted)
 }
 
 func (m *ChunkWanted) Fields(c *codec.Coder) {

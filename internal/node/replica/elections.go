@@ -162,7 +162,7 @@ func (r *Replica) tickElections(now time.Duration) {
 	switch {
 	case now < e.campaignAt:
 	case !r.caughtUp():
-		_ = r.raft.ForgetLeader() // as campaigning would, so that it says what it waits for and can be vouched for
+		_ = r.raft.ForgetLeader() // as campaigning would, so that it says what it waits for, and asks the others again
 	default:
 		if status.RaftState == raft.StateCandidate {
 			e.attempts++

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -20,7 +19,10 @@ import (
 // which the sync marker does, or act as if it had, which this file does.
 // spec/rejoin.pml is the model.
 
-const askEvery = 100 * time.Millisecond
+const (
+	askEvery      = 100 * time.Millisecond
+	keepAskingFor = 2 * time.Second
+)
 
 // memory is saved with every sync of the log.
 type memory struct {
@@ -29,12 +31,15 @@ type memory struct {
 	Known []peer.Incarnation
 	// Rejoining is set until every other replica has accepted this incarnation.
 	Rejoining bool
-	// Lost means that the disk is known to have forgotten, not just unproven.
+	// Lost means that the disk is known to have forgotten, not just unproven. It lasts until the replica has caught up.
 	Lost bool
 	// Invariant (durability): every entry that an earlier incarnation helped to
 	// replicate is in any log that is not behind RecoveryPoint. Until its own is one, this
 	// replica neither campaigns nor votes for a log behind it.
 	RecoveryPoint domain.Position
+	// Replicated is as much of the way to RecoveryPoint as is known to have been on a majority.
+	// The rest may be a tail that was never confirmed, and may be lost with one disk.
+	Replicated domain.Position
 }
 
 func (m *memory) Fields(c *codec.Coder) {
@@ -42,12 +47,17 @@ func (m *memory) Fields(c *codec.Coder) {
 	c.Bool(&m.Rejoining)
 	c.Bool(&m.Lost)
 	m.RecoveryPoint.Fields(c)
+	m.Replicated.Fields(c)
 }
 
+// rejoining is what a replica learns from the others while it has no leader.
 type rejoining struct {
-	answers map[domain.ServerID]*peer.RejoinAnswer
+	answers map[domain.ServerID]*peer.RejoinAnswer // the latest from each, to this incarnation
 	askAt   time.Duration
-	vouched bool // until this shard next has a leader
+	// askUntil keeps a replica asking while it is asked, so that it too can tell an operator what is wrong.
+	askUntil time.Duration
+	// lossAccepted lasts until the shard has a leader, or any replica has a new incarnation, which may be a further loss.
+	lossAccepted bool
 }
 
 func (r *Replica) incarnation() *peer.Incarnation { return &r.memory.Known[r.rank(r.Self)] }
@@ -78,22 +88,53 @@ func (r *Replica) checkDisk() bool {
 	return false
 }
 
-func (r *Replica) beginRejoining(number uint64) {
+func (r *Replica) stopRaft() {
 	r.follow()
 	r.dropSnapshots()
 	r.applyAll() // Raft will start again from what is applied
 	r.raft = nil
+}
+
+func (r *Replica) beginRejoining(number uint64) {
+	r.stopRaft()
 	r.memory.Rejoining = true
 	*r.incarnation() = peer.Incarnation{Number: number, Nonce: r.Rand.Uint64() | 1}
 	r.remember()
-	r.rejoining.answers = map[domain.ServerID]*peer.RejoinAnswer{}
-	r.rejoining.askAt = 0
+	r.rejoining = rejoining{}
 }
 
+func (r *Replica) hasLeader() bool { return r.raft != nil && r.raft.BasicStatus().Lead != raft.None }
+
+// keepRejoining asks the others what they have. A replica that has rejoined goes on asking
+// while it waits at its recovery point, since the one log that reached it may since have been lost.
 func (r *Replica) keepRejoining(now time.Duration) {
-	if r.mayFinish() {
-		r.finishRejoining()
-	} else if now >= r.rejoining.askAt {
+	if r.hasLeader() {
+		r.rejoining = rejoining{}
+		return
+	}
+	if r.Sound() && now >= r.rejoining.askUntil {
+		r.rejoining.answers = nil
+		return
+	}
+	// It needs answers from all the others, not from a majority: the one that
+	// was not asked could be a candidate that holds this replica's forgotten vote.
+	if found := r.weighReports(); len(r.silent()) == 0 && !found.mayLack {
+		if found.lossAccepted { // what it was told of the commit index may never be reached now
+			r.announced = 0
+			r.readiness.next = commitAnswer{}
+		}
+		if r.raft == nil {
+			r.finishRejoining(found)
+			return
+		}
+		if found.best.Behind(r.memory.RecoveryPoint) {
+			r.Log.Warn("no log reaches the recovery point any more; lowering it", "from", r.memory.RecoveryPoint, "to", found.best)
+			r.setRecoveryPoint(found)
+			r.remember()
+			r.checkRecoveryPoint()
+		}
+	}
+	if now >= r.rejoining.askAt {
 		r.rejoining.askAt = now + askEvery
 		for _, id := range r.Replicas {
 			if id != r.Self {
@@ -103,34 +144,97 @@ func (r *Replica) keepRejoining(now time.Duration) {
 	}
 }
 
-// mayFinish needs answers from all the others, not from a majority: the one
-// that was not asked could be a candidate that holds this replica's forgotten
-// vote. And if a majority knows that it has forgotten, a confirmed entry may be
-// nowhere, so the shard refuses rather than forgets.
-func (r *Replica) mayFinish() bool {
-	lost, vouched := 0, false
-	if r.memory.Lost {
-		lost++
-	}
-	for _, answer := range r.rejoining.answers {
-		if answer.Lost {
-			lost++
-		}
-		vouched = vouched || answer.Vouched
-	}
-	return len(r.rejoining.answers) == len(r.others) && (lost <= len(r.Replicas)/2 || vouched)
+// silent lists the other replicas that have not answered.
+func (r *Replica) silent() []domain.ServerID {
+	return slices.DeleteFunc(slices.Clone(r.Replicas), func(id domain.ServerID) bool {
+		return id == r.Self || r.rejoining.answers[id] != nil
+	})
 }
 
-func (r *Replica) finishRejoining() {
+// report is what this replica tells one that asks.
+func (r *Replica) report() *peer.RejoinAnswer {
 	log := r.Store.Log
+	report := &peer.RejoinAnswer{Term: log.Head.Term, LogEnd: log.End(), Replicated: later(r.applied, r.memory.Replicated),
+		Lost: r.memory.Lost, LossAccepted: r.rejoining.lossAccepted}
+	for _, known := range r.memory.Known {
+		report.Incarnations = append(report.Incarnations, known.Number)
+	}
+	return report
+}
+
+// reports has this replica's own and the answers, by rank. A silent replica's is nil.
+func (r *Replica) reports() []*peer.RejoinAnswer {
+	reports := make([]*peer.RejoinAnswer, len(r.Replicas))
+	for i, id := range r.Replicas {
+		reports[i] = r.rejoining.answers[id]
+	}
+	reports[r.rank(r.Self)] = r.report()
+	return reports
+}
+
+// knowsOfAll reports whether one report's maker had heard of the incarnations that made the others.
+func knowsOfAll(one *peer.RejoinAnswer, reports []*peer.RejoinAnswer) bool {
+	for i, report := range reports {
+		if report != nil && report.Incarnations[i] > one.Incarnations[i] {
+			return false
+		}
+	}
+	return true
+}
+
+// A finding is what the reports come to.
+type finding struct {
+	best, replicated domain.Position // the furthest of each
+	// mayLack means that a confirmed entry may be in no log, so the shard refuses rather than forgets.
+	mayLack      bool
+	lossAccepted bool
+}
+
+// weighReports relies on this: a confirmed entry was on a majority, and each of those still has it or is lost.
+func (r *Replica) weighReports() (found finding) {
+	reports := r.reports()
+	lost := 0
+	accepted := false
+	for _, report := range reports {
+		if report == nil {
+			continue
+		}
+		found.best = later(found.best, report.LogEnd)
+		found.replicated = later(found.replicated, report.Replicated)
+		if report.Lost {
+			lost++
+		}
+		accepted = accepted || report.LossAccepted && knowsOfAll(report, reports)
+	}
+	if accepted {
+		return finding{best: found.best, lossAccepted: true}
+	}
+	// The second shows up an old disk that came with a reboot, and so does not know that it is lost.
+	found.mayLack = lost > len(r.Replicas)/2 || found.best.Behind(found.replicated)
+	return found
+}
+
+func later(p, q domain.Position) domain.Position {
+	if p.Behind(q) {
+		return q
+	}
+	return p
+}
+
+func (r *Replica) setRecoveryPoint(found finding) {
+	r.memory.RecoveryPoint = found.best
+	r.memory.Replicated = found.replicated
+}
+
+func (r *Replica) finishRejoining(found finding) {
+	log := r.Store.Log
+	r.setRecoveryPoint(found)
 	for _, answer := range r.rejoining.answers {
 		log.Head.Term = max(log.Head.Term, answer.Term)
-		if r.memory.RecoveryPoint.Behind(answer.LogEnd) {
-			r.memory.RecoveryPoint = answer.LogEnd
-		}
 		for i, number := range answer.Incarnations {
 			if known := &r.memory.Known[i]; number > known.Number && r.Replicas[i] != r.Self {
 				*known = peer.Incarnation{Number: number}
+				r.rejoining.lossAccepted = false
 			}
 		}
 	}
@@ -139,19 +243,26 @@ func (r *Replica) finishRejoining() {
 
 func (r *Replica) resume() {
 	r.Store.Log.Vote = uint64(r.Self) // it may have voted in this term, so it gives no vote now
-	r.memory.Rejoining, r.memory.Lost = false, false
+	r.memory.Rejoining = false
+	r.rejoining.answers = nil
 	r.remember()
 	r.Log.Info("rejoined", "incarnation", r.incarnation().Number, "term", r.Store.Log.Head.Term, "recovery_point", r.memory.RecoveryPoint)
 	r.startRaft()
 }
 
 func (r *Replica) receiveAnswer(from domain.ServerID, m *peer.RejoinAnswer) {
-	switch {
-	case !r.memory.Rejoining || m.Incarnation != *r.incarnation():
-	case m.Accepted:
+	if m.Incarnation != *r.incarnation() || len(m.Incarnations) != len(r.Replicas) {
+		return
+	}
+	switch number := m.Incarnations[r.rank(r.Self)]; {
+	case m.Accepted, !r.memory.Rejoining && number == m.Number: // it may have the number at second hand, without the nonce
+		if r.rejoining.answers == nil {
+			r.rejoining.answers = map[domain.ServerID]*peer.RejoinAnswer{}
+		}
 		r.rejoining.answers[from] = m
 	default: // an incarnation that this disk does not remember had the number
-		r.beginRejoining(m.Incarnations[r.rank(r.Self)] + 1)
+		r.drain()
+		r.beginRejoining(number + 1)
 	}
 }
 
@@ -161,16 +272,11 @@ func (r *Replica) receiveRejoin(from domain.ServerID, m *peer.Rejoin) {
 	if m.Number > r.numberOf(from) {
 		r.accept(from, m.Incarnation)
 	}
-	log := r.Store.Log
-	answer := &peer.RejoinAnswer{Incarnation: m.Incarnation, Accepted: r.memory.Known[r.rank(from)] == m.Incarnation,
-		Term: log.Head.Term, LogEnd: log.End(), Lost: r.memory.Lost, Vouched: r.rejoining.vouched}
-	if answer.LogEnd.Behind(r.memory.RecoveryPoint) {
-		answer.LogEnd = r.memory.RecoveryPoint
-	}
-	for _, known := range r.memory.Known {
-		answer.Incarnations = append(answer.Incarnations, known.Number)
-	}
+	answer := r.report()
+	answer.Incarnation = m.Incarnation
+	answer.Accepted = r.memory.Known[r.rank(from)] == m.Incarnation
 	r.Network.Send(from, answer)
+	r.rejoining.askUntil = r.Clock.Now() + keepAskingFor
 }
 
 // drain leaves Raft nothing unsaved or unsent. So an answer covers all that this
@@ -185,6 +291,7 @@ func (r *Replica) drain() {
 func (r *Replica) accept(id domain.ServerID, incarnation peer.Incarnation) {
 	r.drain()
 	r.memory.Known[r.rank(id)] = incarnation
+	r.rejoining.lossAccepted = false
 	r.remember()
 	r.stopSending(id)
 	if r.raft != nil && r.raft.BasicStatus().RaftState == raft.StateLeader {
@@ -236,51 +343,7 @@ func (r *Replica) mayConsider(m *raftpb.Message) bool {
 
 func (r *Replica) checkRecoveryPoint() {
 	if !r.caughtUp() && !r.Store.Log.End().Behind(r.memory.RecoveryPoint) {
-		r.memory.RecoveryPoint = domain.Position{}
+		r.memory = memory{Known: r.memory.Known}
 		r.remember()
 	}
-	if r.rejoining.vouched && r.raft.BasicStatus().Lead != raft.None {
-		r.rejoining.vouched = false
-	}
-}
-
-// Vouch takes an operator's word that this disk has everything that was ever
-// confirmed. If that is untrue, confirmed payments can be lost.
-func (r *Replica) Vouch() *domain.Problem {
-	switch {
-	case r.Store.Log.End().Index == 0:
-		return domain.Refuse(domain.NotPermitted, "server %d's disk is empty: vouch for a replica that has the data, or restore a backup", r.Self)
-	case r.raft != nil && r.raft.BasicStatus().Lead != raft.None:
-		return nil
-	}
-	r.Log.Warn("an operator has vouched for this disk")
-	r.drain()
-	r.memory.RecoveryPoint = domain.Position{}
-	r.rejoining.vouched = true
-	if r.raft == nil {
-		r.resume()
-	} else {
-		r.remember()
-	}
-	return nil
-}
-
-// waitingFor says why the replica takes no full part, and what an operator can do.
-func (r *Replica) waitingFor() string {
-	silent := slices.DeleteFunc(slices.Clone(r.Replicas), func(id domain.ServerID) bool {
-		return id == r.Self || r.rejoining.answers[id] != nil
-	})
-	vouch := fmt.Sprintf("if this disk is certainly the true one, run: tollgate vouch %d", r.Self)
-	switch {
-	case r.raft == nil && len(silent) > 0 && r.memory.Lost:
-		return fmt.Sprintf("its disk is empty or old, and it must hear from servers %v before it can catch up: start them, on empty folders if need be", silent)
-	case r.raft == nil && len(silent) > 0:
-		return fmt.Sprintf("it cannot prove that its disk is current, and waits to hear from servers %v: start them or, %s", silent, vouch)
-	case r.raft == nil:
-		return "most of this shard's disks are empty or old, so confirmed payments may be missing: bring the true disks back, " +
-			"vouch for a replica that has everything, or restore a backup. A new cluster needs tollgate format first"
-	case !r.caughtUp() && r.raft.BasicStatus().Lead == raft.None:
-		return fmt.Sprintf("it waits for a leader that has entry %d of term %d: start the other replicas or, %s", r.memory.RecoveryPoint.Index, r.memory.RecoveryPoint.Term, vouch)
-	}
-	return ""
 }

@@ -256,9 +256,7 @@ func (r *Replica) Propose(entry []byte) {
 func (r *Replica) Work() time.Duration {
 	r.Store.Check()
 	now := r.Clock.Now()
-	if r.raft == nil {
-		r.keepRejoining(now)
-	}
+	r.keepRejoining(now)
 	if r.raft == nil {
 		return tick
 	}

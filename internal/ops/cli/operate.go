@@ -103,21 +103,34 @@ func drainCommand() *cobra.Command {
 }
 
 func vouchCommand() *cobra.Command {
-	return onServer(&cobra.Command{
+	var acceptLoss bool
+	cmd := onServer(&cobra.Command{
 		Use:   "vouch SERVER",
 		Short: "Tell a replica that waits to rejoin that its disk is the true one",
-		Long: `After a reboot, a replica waits to hear from all the others of its shard, because it
+		Long: `After a reboot, a replica waits to hear from the others of its shard, because it
 cannot tell its disk from an old copy. If one of them is gone, vouch for it.
 
-Vouch only for the very disk that the server last ran on. Vouching for a restored,
-copied or replaced disk can lose payments that were confirmed.`,
+Vouch only if the disk has not been restored, copied or replaced since the server last
+took part in its shard. Otherwise payments that were confirmed can be lost.
+
+A true vouch loses nothing, so it does not restart a shard that has lost most of its
+disks. --accept-loss does, from the best log that is left. Confirmed payments that only
+the lost disks had are then gone for good, and the shard may disagree with the others.`,
 		Example: "  tollgate vouch 4",
 	}, func(r *run, server *client.Server) error {
+		if acceptLoss {
+			if err := server.AcceptLoss(r.ctx); err != nil {
+				return err
+			}
+			return r.say(object{"loss_accepted": true}, "server %s's shard goes on with what is left: run tollgate audit", r.args[0])
+		}
 		if err := server.Vouch(r.ctx); err != nil {
 			return err
 		}
 		return r.say(object{"vouched": true}, "vouched for server %s", r.args[0])
 	})
+	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "let the shard go on without its lost disks, and lose whatever only they had")
+	return cmd
 }
 
 func revokeCommand() *cobra.Command {

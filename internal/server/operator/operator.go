@@ -89,7 +89,7 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 		state, err := o.Backend.Describe(ctx)
 		return state, problemOf(err)
 	case *pb.VouchRequest:
-		return done, problemOf(o.Backend.Operate(ctx, c.ID(), &call.Vouch{OnServer: call.OnServer{Version: in.StateVersion}}))
+		return done, problemOf(o.Backend.Operate(ctx, c.ID(), &call.Vouch{OnServer: call.OnServer{Version: in.StateVersion}, AcceptLoss: in.AcceptLoss}))
 	case *pb.HandOverRequest:
 		if in.To > uint32(o.Topology.Servers()) {
 			return nil, domain.Refuse(domain.Malformed, "there is no server %d: they are numbered from 1 to %d", in.To, o.Topology.Servers())

@@ -1931,8 +1931,11 @@ func (x *Bucket) GetCount() uint64 {
 }
 
 type VouchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StateVersion  uint64                 `protobuf:"varint,1,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	StateVersion uint64                 `protobuf:"varint,1,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	// Instead, let a shard that has lost most of its disks go on from the best log
+	// that is left. Confirmed payments that only those disks had are lost for good.
+	AcceptLoss    bool `protobuf:"varint,2,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1972,6 +1975,13 @@ func (x *VouchRequest) GetStateVersion() uint64 {
 		return x.StateVersion
 	}
 	return 0
+}
+
+func (x *VouchRequest) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
+	}
+	return false
 }
 
 type HandOverRequest struct {
@@ -2236,9 +2246,11 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x06Bucket\x12\x1f\n" +
 	"\vupper_bound\x18\x01 \x01(\x01R\n" +
 	"upperBound\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"3\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"T\n" +
 	"\fVouchRequest\x12#\n" +
-	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\"F\n" +
+	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12\x1f\n" +
+	"\vaccept_loss\x18\x02 \x01(\bR\n" +
+	"acceptLoss\"F\n" +
 	"\x0fHandOverRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\rR\x02to\x12#\n" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\"G\n" +

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node"
+	"github.com/tollgate-clearing/tollgate/internal/node/replica"
+)
+
+// obeys has an operator act on a replica, and reports whether it agreed.
+func (s *story) obeys(server *server, act func(*replica.Replica) *domain.Problem) (agreed bool) {
+	done := false
+	server.post(func(n *node.Node) {
+		agreed = act(n.Replica) == nil
+		done = true
+	})
+	s.within(time.Second, "the operator is answered", func() bool { return done })
+	return agreed
+}
+
+func (s *story) staysLeaderless(shard domain.ShardID) {
+	s.t.Helper()
+	s.throughout(5*time.Second, "the shard has no leader", func() bool {
+		for _, server := range s.replicasOf(shard) {
+			if server.status().Leader != 0 {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// C misses a payment while it reboots. Its disk is the true one, and the two that had the payment are emptied.
+func TestATrueVouchLosesNothing(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	a, followers := s.cast(0)
+	b, c := followers[0], followers[1]
+	c.powerOff()
+	pay := s.transfer(s.alice, s.account(0, 0), s.account(0, 1))
+	s.expect("committed", s.once(s.alice, a, pay))
+	a.powerOff()
+	kept := a.disk.image()
+	s.restartOn(b, nil)
+	c.start()
+	s.runFor(time.Second)
+	if s.obeys(c, (*replica.Replica).AcceptLoss) {
+		t.Fatal("a loss was accepted before all the replicas were heard")
+	}
+	if !s.obeys(c, (*replica.Replica).Vouch) {
+		t.Fatal("the vouch was refused")
+	}
+	s.restartOn(a, nil)
+	s.staysLeaderless(0)
+	if s.obeys(c, (*replica.Replica).Vouch) || !s.says(c, "LOSE FOR GOOD") {
+		t.Fatalf("C does not warn of the loss: %+v", c.status())
+	}
+
+	s.restartOn(a, kept)
+	s.expect("committed", s.alice.await(&call.Status{ID: pay.ID}))
+	s.end()
+}
+
+func TestADiskThatIsKnownToBeOldCannotBeVouchedFor(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	a, followers := s.cast(0)
+	b := followers[0]
+	old := b.disk.image()
+	s.expect("committed", s.clear(a))
+	a.kill()
+	b.kill()
+	b.swapDisk(old)
+	b.start()
+	s.runFor(time.Second)
+	if s.obeys(b, (*replica.Replica).Vouch) {
+		t.Fatal("the vouch was taken")
+	}
+	a.start()
+	s.end()
+}
+
+// The survivor has every payment, but has missed elections that the other shard heard of.
+func TestOtherShardsFollowAShardThatAcceptedALoss(t *testing.T) {
+	s := newStory(t, calm(2, 3))
+	leader, followers := s.cast(1)
+	survivor, other := followers[0], followers[1]
+	s.expect("committed", s.clear(s.leaderOf(0)))
+	s.runFor(2 * time.Second)
+	survivor.kill()
+	for range 2 {
+		s.handTo(leader, other)
+		s.handTo(other, leader)
+	}
+	other.powerOff()
+	s.restartOn(leader, nil)
+	s.restartOn(other, nil)
+	survivor.start()
+	s.staysLeaderless(1)
+
+	truth := s.oracle.truths[1]
+	truth.log = truth.log[:survivor.logEnd.Index] // the loss, which is of the elections' empty entries
+	if !s.obeys(survivor, (*replica.Replica).AcceptLoss) {
+		t.Fatalf("the loss was not accepted: %+v", survivor.status())
+	}
+	s.within(5*time.Second, "every replica takes part", s.allTakePart)
+	s.expect("committed", s.clear(s.leaderOf(0)))
+}
+
+// An operator accepts the loss of three disks of five. A fourth goes before the others have heard of that.
+func TestAnAcceptedLossDoesNotCoverALaterOne(t *testing.T) {
+	s := newStory(t, calm(1, 5))
+	for _, server := range s.servers {
+		server.kill()
+	}
+	survivor, fourth := s.servers[0], s.servers[1]
+	survivor.start()
+	fourth.start()
+	for _, server := range s.servers[2:] {
+		s.restartOn(server, nil)
+	}
+	s.staysLeaderless(0)
+	heal := s.network.isolate(s.servers[2:]...)
+	s.runFor(100 * time.Millisecond)
+	if !s.obeys(survivor, (*replica.Replica).AcceptLoss) {
+		t.Fatalf("the loss was not accepted: %+v", survivor.status())
+	}
+	s.restartOn(fourth, nil)
+	s.runFor(time.Second)
+	heal()
+	s.staysLeaderless(0)
+}
