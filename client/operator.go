@@ -91,9 +91,9 @@ func (c *Client) Upgrade(ctx context.Context, version uint32) error {
 }
 
 // Activate gives the cluster a new generation of fencing tokens. It is for the command tollgate activate,
-// which keeps a record of generations: one that is given twice issues its tokens twice.
-func (c *Client) Activate(ctx context.Context, generation uint32) error {
-	_, err := operate(ctx, c, pb.OperatorClient.Activate, &pb.ActivateRequest{Generation: generation})
+// which keeps a record of generations and signs a warrant for each. Without that, the call is refused.
+func (c *Client) Activate(ctx context.Context, generation uint32, warrant ...byte) error {
+	_, err := operate(ctx, c, pb.OperatorClient.Activate, &pb.ActivateRequest{Generation: generation, Warrant: warrant})
 	return err
 }
 

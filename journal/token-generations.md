@@ -27,6 +27,8 @@ Anything that a server reads from its bundle or the backup is the same the secon
 A restore leaves it none. `tollgate activate` creates a file for the next generation in the cluster's folder, syncs it, and only then sends that generation to every shard.
 It never sends one from an earlier run, even one that failed, since it cannot know whether the servers were restored in between. A crash can waste a generation, and cannot use one twice.
 
+The call carries a warrant that the folder's authority has signed. At first it did not, and any operator who ran servers could take the last generation behind the folder's back.
+
 `init --restore` needs `--replaces`, the folder of the last cluster. Operators already keep that folder safe, because it has the authority's key.
 The new folder goes on after the old one's last generation, and the old one gets a file that names its successor. A folder with that file is refused, so clusters form
 one chain, whichever backups they start from. A folder of an unrelated cluster, or one older than the backup's, is refused too.

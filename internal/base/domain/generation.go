@@ -14,6 +14,8 @@ const (
 	// MaxGeneration keeps every token below 2^53, so that a program that reads JSON
 	// numbers as floating point, as JavaScript does, never confuses two tokens.
 	MaxGeneration Generation = 899
+	// LastSpareGeneration is the last that may be skipped to, or taken without need. Each restore needs a later one than its backup's.
+	LastSpareGeneration = MaxGeneration - 100
 )
 
 // Floor returns the number just below the generation's first token.

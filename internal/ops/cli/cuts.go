@@ -109,6 +109,9 @@ To start a new cluster from it, use tollgate init --restore. To rehearse that, u
 		if err != nil {
 			return err
 		}
+		if m.Generation > domain.LastSpareGeneration {
+			r.note("the cluster is at generation %d of %d, and each restore needs a later one", m.Generation, domain.MaxGeneration)
+		}
 		return r.say(m, "Backup %s is in %s: %d shards, %.1f MB.", m.ID, r.args[0], len(m.Shards), float64(m.Bytes())/1e6)
 	})
 	cmd.Flags().StringSliceVar(&recipients, "encrypt-to", nil, "public `keys` of age, any of whose secret keys can then decrypt the backup")

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
@@ -50,7 +52,11 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 	if err != nil {
 		return 0, err
 	}
-	return generation, c.Activate(ctx, uint32(generation))
+	warrant, err := f.Authority.Warrant(codec.Append(nil, &call.Activate{Generation: generation}))
+	if err != nil {
+		return 0, err
+	}
+	return generation, c.Activate(ctx, uint32(generation), warrant...)
 }
 
 // takeGeneration returns a generation that it has never returned before, and never will again.
@@ -65,6 +71,9 @@ func (f *Folder) takeGeneration(note string) (domain.Generation, error) {
 	next := max(taken+1, f.Config.FirstGeneration())
 	if next > domain.MaxGeneration {
 		return 0, fmt.Errorf("generation %d would issue tokens too large for JSON: the last is %d", next, domain.MaxGeneration)
+	}
+	if next > domain.LastSpareGeneration && note != endsGap {
+		return 0, fmt.Errorf("the generations after %d are kept for restores, and this cluster does not await an activation", domain.LastSpareGeneration)
 	}
 	dir := filepath.Join(f.Dir, generationsDir)
 	if err := os.MkdirAll(dir, 0o700); err != nil {

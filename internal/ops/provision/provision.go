@@ -7,6 +7,7 @@
 //	servers/N/       server N's bundle: the cluster file and its credentials
 //	terminals/M.N/   the credentials of whoever was enrolled, without the key if that was by a signing request
 //	generations/N    present once generation N has been taken, to activate the cluster
+//	PENDING          present until the folder that this one replaces has been marked
 //	REPLACED         present once a restored cluster has taken this one's place
 //
 // The folder stays with the operator. Only a bundle goes to a server.
@@ -98,6 +99,9 @@ func Open(dir string) (*Folder, error) {
 	}
 	config, err := clusterfile.LoadAsWritten(filepath.Join(dir, clusterfile.FileName))
 	if err != nil {
+		return nil, err
+	}
+	if err := takeOver(dir, config); err != nil {
 		return nil, err
 	}
 	authority, err := identity.LoadAuthority(authorityDir(dir))

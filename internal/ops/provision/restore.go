@@ -20,6 +20,11 @@ import (
 // B is lost, C replaces A too, and C issues B's tokens again.
 const replacedFile = "REPLACED"
 
+// pendingFile, in a new folder, names the folder that it is to replace. It goes once that one has been marked.
+//
+// Invariant (durability): wherever a restore stops, exactly one of the two folders can be opened.
+const pendingFile = "PENDING"
+
 // A Restore says how a new cluster starts from a backup. A backup cannot know what
 // has been restored since it was taken, so exactly one of Replaces, Generation and Rehearsal must be set.
 type Restore struct {
@@ -67,13 +72,72 @@ func InitFromBackup(dir string, config *clusterfile.Config, r Restore) (*Folder,
 		return nil, err
 	}
 	config.Restore.Authority = authority.Cluster()
-	// The mark comes first, so that no crash leaves a new cluster beside an unmarked old one.
-	if r.Replaces != "" {
-		if err := markReplaced(r.Replaces, dir, config); err != nil {
-			return nil, err
+	if old == nil {
+		return fill(dir, config, authority)
+	}
+	return replace(old, dir, config, authority)
+}
+
+// replace fills a new folder, and only then marks the old one. That mark is the one step at which the new takes over.
+func replace(old *Folder, dir string, config *clusterfile.Config, authority *identity.Authority) (*Folder, error) {
+	oldDir, err := filepath.Abs(old.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if err := createOnce(filepath.Join(dir, pendingFile), oldDir); err != nil {
+		return nil, err
+	}
+	f, err := fill(dir, config, authority)
+	if err == nil {
+		err = syncFolders(dir)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s is as it was, so delete %s and try again", err, old.Dir, dir)
+	}
+	if err := markReplaced(oldDir, dir, config); err != nil {
+		return nil, err
+	}
+	return f, takeOver(dir, config)
+}
+
+// syncFolders makes a folder and all those in it durable. Their files are already.
+func syncFolders(dir string) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	folders := []string{filepath.Dir(dir)}
+	for _, name := range []string{"", "servers", "terminals"} {
+		if _, err := os.Stat(filepath.Join(dir, name)); !errors.Is(err, fs.ErrNotExist) {
+			folders = append(folders, filepath.Join(dir, name))
 		}
 	}
-	return fill(dir, config, authority)
+	return each(folders, syncDir)
+}
+
+// takeOver refuses a folder that was to replace another and never did. It finishes one that was cut short just after that.
+func takeOver(dir string, config *clusterfile.Config) error {
+	oldDir, err := os.ReadFile(filepath.Join(dir, pendingFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	successor, err := os.ReadFile(filepath.Join(string(oldDir), replacedFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if !strings.HasPrefix(string(successor), "cluster "+config.ID+",") {
+		return fmt.Errorf("the restore into %s was cut short, and %s does not name it as its successor: restore again, into a new folder", dir, oldDir)
+	}
+	if err := syncDir(string(oldDir)); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(filepath.Join(dir, pendingFile)), syncDir(dir))
 }
 
 func (r Restore) authority(old *Folder, cluster string) (*identity.Authority, error) {
@@ -121,6 +185,9 @@ func (r Restore) generation(m *backup.Manifest) (domain.Generation, *Folder, err
 	case r.Rehearsal || replaces == given:
 		return 0, nil, errors.New("the new cluster's fencing tokens must be above all earlier ones, and a backup cannot know those: " +
 			"give either --replaces with the folder of the cluster that ran last or, only if that is lost, " + backup.GenerationAdvice)
+	case r.Generation > max(domain.LastSpareGeneration, m.Generation+10) && r.Generation <= domain.MaxGeneration:
+		return 0, nil, fmt.Errorf("generation %d would leave too few for later restores, since the last is %d: the backup is of generation %d, so give a number nearer to that",
+			r.Generation, domain.MaxGeneration, m.Generation)
 	case given:
 		return r.Generation, nil, nil
 	}
@@ -154,7 +221,14 @@ func markReplaced(oldDir, newDir string, config *clusterfile.Config) error {
 		return err
 	}
 	successor := fmt.Sprintf("cluster %s, of generation %d, in %s\n", config.ID, config.FirstGeneration(), newDir)
-	if err := createOnce(filepath.Join(oldDir, replacedFile), successor); err != nil {
+	// The mark gets its name only when it is whole, since an empty one would name no successor.
+	draft := filepath.Join(oldDir, "."+replacedFile+"-"+config.ID)
+	defer func() { _ = os.Remove(draft) }() // tidying up
+	err = createOnce(draft, successor)
+	if err == nil {
+		err = os.Link(draft, filepath.Join(oldDir, replacedFile))
+	}
+	if err != nil {
 		return fmt.Errorf("mark the old cluster as replaced: %w", err)
 	}
 	return nil

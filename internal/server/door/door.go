@@ -41,7 +41,9 @@ type Config struct {
 	Limits domain.Limits
 	Pace   time.Duration // between two batches to a busy session
 	Keys   Keys
-	Gate   *accept.Gate
+	// Warranted is identity.Keeper's. If it is nil, no warrant is good.
+	Warranted func(warrant []byte) (statement []byte, ok bool)
+	Gate      *accept.Gate
 	// Poller reads the connections that carry frames. It must run until Stop has returned.
 	Poller  *netpoll.Poller
 	Backend Backend

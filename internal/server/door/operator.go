@@ -14,7 +14,7 @@ import (
 
 // operate serves the Operator service, to a caller that is known to be one.
 func (d *Door) operate(ctx context.Context, c *caller, in proto.Message) (proto.Message, *domain.Problem) {
-	service := operator.Service{Topology: d.Topology, Limits: &d.Limits, Backend: d.Backend, Log: d.Log}
+	service := operator.Service{Topology: d.Topology, Limits: &d.Limits, Warranted: d.Warranted, Backend: d.Backend, Log: d.Log}
 	return service.Serve(ctx, operatorCaller{d, c}, in)
 }
 

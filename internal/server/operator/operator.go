@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
@@ -45,6 +46,8 @@ type Service struct {
 	Limits   *domain.Limits // of the cluster file
 	Backend  Backend
 	Log      *slog.Logger
+	// Warranted returns what the cluster's folder has signed. It may be nil.
+	Warranted func(warrant []byte) (statement []byte, ok bool)
 }
 
 // Serve answers any of the service's requests.
@@ -67,9 +70,7 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 			return &call.Upgrade{OnShard: s, Version: version.Number(in.Version)}
 		})
 	case *pb.ActivateRequest:
-		return done, changeAll(c, func(s call.OnShard) call.Request {
-			return &call.Activate{OnShard: s, Generation: domain.Generation(in.Generation)}
-		})
+		return done, o.activate(c, in)
 	case *pb.CloseGapRequest:
 		return done, changeAll(c, func(s call.OnShard) call.Request { return &call.CloseGap{OnShard: s} })
 	case *pb.GetBudgetsRequest:
@@ -115,6 +116,27 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 		return readCut(ctx, o, c, o.Backend.ReleaseCut, in)
 	}
 	return c.Forward(ctx, in)
+}
+
+// activate needs the folder's warrant.
+//
+// Invariant (durability, exclusion): no shard reaches a generation that the cluster's folder has not recorded.
+// Otherwise one call takes the last generation, and leaves none for a restore.
+func (o *Service) activate(c Caller, in *pb.ActivateRequest) *domain.Problem {
+	var warranted call.Activate
+	var statement []byte
+	signed := false
+	if o.Warranted != nil {
+		statement, signed = o.Warranted(in.Warrant)
+	}
+	if !signed || codec.Decode(statement, &warranted) != nil || uint32(warranted.Generation) != in.Generation {
+		return domain.Refuse(domain.NotPermitted, "generation %d has no warrant from an authority that this server trusts: run tollgate activate, with the cluster's own folder", in.Generation)
+	}
+	return changeAll(c, func(s call.OnShard) call.Request {
+		one := warranted
+		one.OnShard = s
+		return &one
+	})
 }
 
 // openAccounts asks every shard first, so that a conflict on one changes none.

@@ -1328,7 +1328,9 @@ func (x *Cost) GetInvitations() float64 {
 type ActivateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 899. It is a fencing token's digits before the last 13.
-	Generation    uint32 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint32 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The authority's word that the cluster's folder has recorded this generation.
+	Warrant       []byte `protobuf:"bytes,2,opt,name=warrant,proto3" json:"warrant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1368,6 +1370,13 @@ func (x *ActivateRequest) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *ActivateRequest) GetWarrant() []byte {
+	if x != nil {
+		return x.Warrant
+	}
+	return nil
 }
 
 type DescribeRequest struct {
@@ -2174,11 +2183,12 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\arefused\x18\x04 \x01(\x01R\arefused\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18\x05 \x01(\x01R\tkeptBytes\x12 \n" +
-	"\vinvitations\x18\x06 \x01(\x01R\vinvitations\"1\n" +
+	"\vinvitations\x18\x06 \x01(\x01R\vinvitations\"K\n" +
 	"\x0fActivateRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
-	"generation\"\x11\n" +
+	"generation\x12\x18\n" +
+	"\awarrant\x18\x02 \x01(\fR\awarrant\"\x11\n" +
 	"\x0fDescribeRequest\"{\n" +
 	"\bVersions\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x16\n" +
