@@ -30,7 +30,7 @@ To reproduce it: `failover --rate 1500` on two cores, with one server paused for
 | Inviting at every place (16 seeds) | 1 | 2, which waited for a shard and not for a voter |
 
 In that last run the next site stopped while a restarted replica was still applying its log, in steps of about 1 s. It had been reported as a follower,
-and its shard needed it for a majority. That is not fixed.
+and its shard needed it for a majority. Since `ff6a58a`, such a replica says that it is catching up.
 
 Pausing one server after another throughout the restart still fails a few, before and after (0 to 21 a run). Most of those had been
 invited, and their votes were shed or came late: the small drill's vote timeout is 3 s.
