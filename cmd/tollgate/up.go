@@ -22,6 +22,7 @@ func upCommand() *cobra.Command {
 		Long: `Run a cluster on this machine until Ctrl-C, each server a process of its own.
 
 The first run makes the cluster's folder. Later runs restart from it, with all its data.
+If the first is cut short, the next finishes its work.
 
 With --restore alone it is a rehearsal, which grants no leases. With --replaces
 or --generation too, the restored cluster is activated.`,
@@ -38,9 +39,12 @@ or --generation too, the restored cluster is activated.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options.Dir = *dir
 		for _, flag := range []string{"shards", "replicas", "port", "restore", "replaces", "generation", "authority", "new-authority"} {
-			if cmd.Flags().Changed(flag) && provision.Exists(*dir) {
+			if cmd.Flags().Changed(flag) && provision.Exists(*dir) && !localcluster.Unfinished(*dir) {
 				return fmt.Errorf("%s holds a cluster already: leave out --%s to restart it, or name another --dir", *dir, flag)
 			}
+		}
+		if provision.Exists(*dir) && localcluster.Unfinished(*dir) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The first run in %s was cut short. This one finishes it, with the size and the generation that it chose.\n", *dir)
 		}
 		restore := &options.Restore
 		restore.Rehearsal = restore.Backup != "" && restore.Replaces == "" && restore.Generation == 0

@@ -86,11 +86,15 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	restarting := c.options.Dir != "" && provision.Exists(c.options.Dir)
-	if restarting {
-		err = c.reopen()
-	} else {
+	first := true
+	switch {
+	case c.options.Dir == "":
 		err = c.create()
+	case !provision.Exists(c.options.Dir):
+		err = c.createLasting()
+	default:
+		first, err = c.resumeFirstRun()
+		err = errors.Join(err, c.reopen())
 	}
 	if err != nil {
 		return err
@@ -113,7 +117,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if !restarting {
+	if first {
 		if err := each(c.Servers(), c.format); err != nil {
 			return err
 		}
@@ -124,10 +128,15 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.WaitReady(ctx); err != nil {
 		return err
 	}
-	if !restarting && c.Config.Restore != nil && !c.Config.Rehearsal() {
-		_, err = c.Activate(ctx, identity.Operator(1).Terminal)
+	if !first {
+		return nil
 	}
-	return err
+	if c.Config.Restore != nil && !c.Config.Rehearsal() {
+		if _, err := c.Activate(ctx, identity.Operator(1).Terminal); err != nil {
+			return err
+		}
+	}
+	return c.endFirstRun()
 }
 
 func (c *Cluster) create() error {

@@ -69,6 +69,9 @@ func (c *Cluster) with(id domain.ServerID, do func(*server)) {
 }
 
 func (c *Cluster) format(id domain.ServerID) error {
+	if _, err := os.Stat(filepath.Join(c.DataDir(id), "label.json")); err == nil {
+		return nil // a first start that was cut short got so far
+	}
 	args := []string{"format", "--bundle", c.Bundle(id)}
 	if c.options.Restore.Backup != "" {
 		args = []string{"restore", "--bundle", c.Bundle(id), "--from", c.options.Restore.Backup, "--key", c.options.BackupKey}

@@ -7,6 +7,7 @@
 //	servers/N/       server N's bundle: the cluster file and its credentials
 //	terminals/M.N/   the credentials of whoever was enrolled, without the key if that was by a signing request
 //	generations/N    present once generation N has been taken, to activate the cluster
+//	FIRST-RUN        present until `tollgate up` has filled and activated the servers
 //	PENDING          present until the folder that this one replaces has been marked
 //	REPLACED         present once a restored cluster has taken this one's place
 //
@@ -20,6 +21,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
@@ -38,6 +40,9 @@ type Folder struct {
 	Config    *clusterfile.Config
 	Authority *identity.Authority
 }
+
+// FirstRunFile is for `tollgate up`, and may be in a folder before Init fills it.
+const FirstRunFile = "FIRST-RUN"
 
 // Exists reports whether dir holds a cluster.
 func Exists(dir string) bool {
@@ -86,7 +91,7 @@ func checkEmpty(dir string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if len(entries) > 0 {
+	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != FirstRunFile }) {
 		return fmt.Errorf("%s is not empty: name a new folder", dir)
 	}
 	return nil
