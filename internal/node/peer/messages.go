@@ -49,6 +49,7 @@ type (
 		Replicated   domain.Position // is known to have been on a majority
 		Incarnations []uint64        // of each replica
 		Lost         bool            // the answerer knows that it has forgotten things itself
+		New          bool            // its log is as a format or a restore left it, and is not known to be an old copy
 		LossAccepted bool            // an operator lets these incarnations go on from the best of their logs
 	}
 	// ChunkWanted asks for a burst of the rows of a snapshot that follow a key.
@@ -265,6 +266,7 @@ func (m *RejoinAnswer) Fields(c *codec.Coder) {
 	m.Replicated.Fields(c)
 	codec.Uints(c, &m.Incarnations)
 	c.Bool(&m.Lost)
+	c.Bool(&m.New)
 	c.Bool(&m.LossAccepted)
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -33,6 +35,8 @@ type memory struct {
 	Rejoining bool
 	// Lost means that the disk is known to have forgotten, not just unproven. It lasts until the replica has caught up.
 	Lost bool
+	// Reformatted means that it is lost only in that a format or a restore has replaced an earlier life.
+	Reformatted bool
 	// Invariant (durability): every entry that an earlier incarnation helped to
 	// replicate is in any log that is not behind RecoveryPoint. Until its own is one, this
 	// replica neither campaigns nor votes for a log behind it.
@@ -46,6 +50,7 @@ func (m *memory) Fields(c *codec.Coder) {
 	codec.Slice(c, &m.Known)
 	c.Bool(&m.Rejoining)
 	c.Bool(&m.Lost)
+	c.Bool(&m.Reformatted)
 	m.RecoveryPoint.Fields(c)
 	m.Replicated.Fields(c)
 }
@@ -81,8 +86,14 @@ func (r *Replica) checkDisk() bool {
 	if marked && seen.Nonce == r.incarnation().Nonce && seen.Serial <= log.Serial && !r.memory.Rejoining {
 		return true
 	}
-	r.memory.Lost = r.memory.Lost || log.End().Index == 0 || seen.Serial > log.Serial
+	if seen.TookPart > log.Serial {
+		r.memory.Lost = true
+		r.memory.Reformatted = log.End() == store.Origin && log.Format != seen.Format
+	}
+	r.memory.Lost = r.memory.Lost || log.End().Index == 0
+	r.tookPart = seen.TookPart
 	log.Serial = max(log.Serial, seen.Serial)
+	log.Format = cmp.Or(log.Format, seen.Format) // so that a copy of the folder that an empty one replaced is no new format
 	r.Log.Info("rejoining", "has_sync_marker", marked, "lost", r.memory.Lost)
 	r.beginRejoining(r.incarnation().Number + 1)
 	return false
@@ -156,6 +167,7 @@ func (r *Replica) report() *peer.RejoinAnswer {
 	log := r.Store.Log
 	report := &peer.RejoinAnswer{Term: log.Head.Term, LogEnd: log.End(), Replicated: later(r.applied, r.memory.Replicated),
 		Lost: r.memory.Lost, LossAccepted: r.rejoining.lossAccepted}
+	report.New = log.End() == store.Origin && (!r.memory.Lost || r.memory.Reformatted)
 	for _, known := range r.memory.Known {
 		report.Incarnations = append(report.Incarnations, known.Number)
 	}
@@ -195,6 +207,7 @@ func (r *Replica) weighReports() (found finding) {
 	reports := r.reports()
 	lost := 0
 	accepted := false
+	allNew := true
 	for _, report := range reports {
 		if report == nil {
 			continue
@@ -204,13 +217,16 @@ func (r *Replica) weighReports() (found finding) {
 		if report.Lost {
 			lost++
 		}
+		allNew = allNew && report.New
 		accepted = accepted || report.LossAccepted && knowsOfAll(report, reports)
 	}
 	if accepted {
 		return finding{best: found.best, lossAccepted: true}
 	}
+	// If every replica has been formatted or restored anew, this is a new shard. If only some have, it was a mistake.
+	mostLost := lost > len(r.Replicas)/2 && !allNew
 	// The second shows up an old disk that came with a reboot, and so does not know that it is lost.
-	found.mayLack = lost > len(r.Replicas)/2 || found.best.Behind(found.replicated)
+	found.mayLack = mostLost || found.best.Behind(found.replicated)
 	return found
 }
 

@@ -86,6 +86,7 @@ type Replica struct {
 	applied   domain.Position
 	announced uint64 // the highest commit index that a leader has sent
 	leading   uint64 // the term that the machine was told to Lead, or 0
+	tookPart  uint64 // for the sync marker
 
 	unapplied unapplied
 	memory    memory

@@ -24,6 +24,8 @@ type Head struct {
 	// Serial counts syncs. The sync marker compares it.
 	Serial     uint64
 	Term, Vote uint64
+	// Format is a random number that Format gave this log. It is 0 in a folder that began empty.
+	Format uint64
 	// Rejoin is the replica's own record of incarnations.
 	Rejoin []byte
 }
@@ -59,6 +61,7 @@ func (l *Log) Fields(c *codec.Coder) {
 	codec.Uint(c, &l.Serial)
 	codec.Uint(c, &l.Head.Term)
 	codec.Uint(c, &l.Vote)
+	codec.Uint(c, &l.Format)
 	c.Bytes(&l.Rejoin)
 	l.start.Fields(c)
 	l.end.Fields(c)

@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"sync/atomic"
 	"syscall"
 
@@ -100,6 +101,7 @@ func Format(o Options, fill func(rows.Writer) error) (err error) {
 	s.State.Save(Origin, func(rows.Writer) {})
 	s.State.settle()
 	s.check("flush the rows", s.State.db.Flush())
+	s.Log.Format = rand.Uint64() | 1<<63 // always of one length, so that a simulation repeats
 	s.Log.Reset(Origin)
 	s.writeLabel()
 	return nil
