@@ -25,4 +25,5 @@ library panics if that happens under the same leader, and says nothing under a n
 - "The others cannot know that the entry did not matter", of a recovery point whose only holder loses its disk. They can, if a disk counts as lost until it has caught up: [blackout-and-one-disk](bugs/blackout-and-one-disk.md).
 - One vouch served both for "this is the true disk" and for "go on without the others": [vouch-forgets](bugs/vouch-forgets.md).
 
-**What is left.** A virtual machine restored with its memory, sync marker and all, is not detected.
+**What is left.** A virtual machine restored with its memory, sync marker and all, is detected [only by a peer that has heard from it since](bugs/machine-restored-with-its-memory.md).
+Of three replicas, [one that reboots while another is down waits](bugs/reboot-while-another-is-down.md). The model shows that neither can be mended.

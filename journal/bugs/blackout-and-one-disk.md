@@ -14,5 +14,5 @@ Answers also say how much is known to have been replicated, and the point never 
 **Test.** `TestReplicasThatWaitForALostLeaderGoOn`, `TestARecoveryPointIsNotLoweredPastAConfirmedEntry`, and the seeds. `LOST_ONLY_WHILE_REJOINING` in the model.
 
 **Cost.** A position more in the answer and in the log's head, so the folder's layout is 3. A replica with no leader asks its peers ten times a second while any of them waits.
-One case with *two* bad disks of three used to wait, and now forgets: one comes back as an old copy with a reboot, so does not know it; the only other holder of an entry has restarted, so does not know that it
-was replicated; and that disk is lost before the first has caught up. What is left of that is, byte for byte, what is left of this bug's case, so no rule can go on in one and wait in the other.
+One case with *two* bad disks of three used to wait, and now forgets. One comes back, with a reboot, as a copy that lacks only its very last syncs, which [no peer has recorded](machine-restored-with-its-memory.md).
+The only other holder of those entries has restarted, so does not know that they were replicated, and loses its disk before the first has caught up. The survivors cannot tell that from this bug's case.

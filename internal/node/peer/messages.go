@@ -33,6 +33,8 @@ type (
 	// Raft carries one of the library's messages between two incarnations.
 	Raft struct {
 		From, To uint64 // incarnation numbers, as the sender knows them
+		// Serial counts the sender's syncs, and Heard is the highest such count that it has had from the receiver.
+		Serial, Heard uint64
 		// Willing says that the sender would take leadership if it were handed it.
 		Willing bool
 		Wall    domain.WallTime // the sender's clock
@@ -44,6 +46,7 @@ type (
 	RejoinAnswer struct {
 		Incarnation  // that was asked for
 		Accepted     bool
+		Heard        uint64 // as in Raft
 		Term         uint64
 		LogEnd       domain.Position
 		Replicated   domain.Position // is known to have been on a majority
@@ -231,6 +234,8 @@ type (
 func (m *Raft) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.To)
+	codec.Uint(c, &m.Serial)
+	codec.Uint(c, &m.Heard)
 	c.Bool(&m.Willing)
 	codec.Int(c, &m.Wall)
 	var body []byte
@@ -261,6 +266,7 @@ func (i *Incarnation) Fields(c *codec.Coder) {
 func (m *RejoinAnswer) Fields(c *codec.Coder) {
 	m.Incarnation.Fields(c)
 	c.Bool(&m.Accepted)
+	codec.Uint(c, &m.Heard)
 	codec.Uint(c, &m.Term)
 	m.LogEnd.Fields(c)
 	m.Replicated.Fields(c)

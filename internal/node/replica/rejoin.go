@@ -31,6 +31,10 @@ type memory struct {
 	// Known is the newest incarnation of each replica, this one included. Raft
 	// messages from or to any other are dropped.
 	Known []peer.Incarnation
+	// Heard is the highest serial that each replica's Raft messages have named.
+	Heard []uint64
+	// Serial is the log's when it began to rejoin. If another has heard a higher one, the disk is old.
+	Serial uint64
 	// Rejoining is set until every other replica has accepted this incarnation.
 	Rejoining bool
 	// Lost means that the disk is known to have forgotten, not just unproven. It lasts until the replica has caught up.
@@ -48,6 +52,8 @@ type memory struct {
 
 func (m *memory) Fields(c *codec.Coder) {
 	codec.Slice(c, &m.Known)
+	codec.Uints(c, &m.Heard)
+	codec.Uint(c, &m.Serial)
 	c.Bool(&m.Rejoining)
 	c.Bool(&m.Lost)
 	c.Bool(&m.Reformatted)
@@ -69,16 +75,16 @@ func (r *Replica) incarnation() *peer.Incarnation { return &r.memory.Known[r.ran
 
 func (r *Replica) numberOf(id domain.ServerID) uint64 { return r.memory.Known[r.rank(id)].Number }
 
-func (r *Replica) remember() {
-	r.Store.Log.Rejoin = rows.Encode(version.First, &r.memory)
-	r.sync(nil)
-}
+func (r *Replica) remember() { r.sync(nil) }
+
+func (m *memory) encode() []byte { return rows.Encode(version.First, m) }
 
 // checkDisk reports whether the sync marker proves that the disk has forgotten nothing, so that
 // the replica may carry on as the same incarnation. If it does not, checkDisk begins a rejoin.
 func (r *Replica) checkDisk() bool {
 	log := r.Store.Log
 	r.memory.Known = make([]peer.Incarnation, len(r.Replicas))
+	r.memory.Heard = make([]uint64, len(r.Replicas))
 	if len(log.Rejoin) > 0 {
 		rows.Decode([]byte("rejoin"), log.Rejoin, &r.memory)
 	}
@@ -108,6 +114,9 @@ func (r *Replica) stopRaft() {
 
 func (r *Replica) beginRejoining(number uint64) {
 	r.stopRaft()
+	if !r.memory.Rejoining {
+		r.memory.Serial = r.Store.Log.Serial
+	}
 	r.memory.Rejoining = true
 	*r.incarnation() = peer.Incarnation{Number: number, Nonce: r.Rand.Uint64() | 1}
 	r.remember()
@@ -270,6 +279,10 @@ func (r *Replica) receiveAnswer(from domain.ServerID, m *peer.RejoinAnswer) {
 	if m.Incarnation != *r.incarnation() || len(m.Incarnations) != len(r.Replicas) {
 		return
 	}
+	if r.memory.Rejoining && m.Heard > r.memory.Serial {
+		r.noteOldDisk(from, m.Heard)
+		r.remember()
+	}
 	switch number := m.Incarnations[r.rank(r.Self)]; {
 	case m.Accepted, !r.memory.Rejoining && number == m.Number: // it may have the number at second hand, without the nonce
 		if r.rejoining.answers == nil {
@@ -290,6 +303,7 @@ func (r *Replica) receiveRejoin(from domain.ServerID, m *peer.Rejoin) {
 	}
 	answer := r.report()
 	answer.Incarnation = m.Incarnation
+	answer.Heard = r.memory.Heard[r.rank(from)]
 	answer.Accepted = r.memory.Known[r.rank(from)] == m.Incarnation
 	r.Network.Send(from, answer)
 	r.rejoining.askUntil = r.Clock.Now() + keepAskingFor
@@ -341,6 +355,34 @@ func (r *Replica) current(from domain.ServerID, m *peer.Raft) bool {
 	return m.From == r.numberOf(from)
 }
 
+// unbroken reports whether neither end of a message is seen to have gone back in time. A machine that
+// is restored with its memory has a sync marker that agrees with its old disk, so only its peers can tell.
+func (r *Replica) unbroken(from domain.ServerID, m *peer.Raft) bool {
+	heard := &r.memory.Heard[r.rank(from)]
+	switch {
+	case m.Heard > r.Store.Log.Serial:
+		r.drain()
+		r.noteOldDisk(from, m.Heard)
+		r.beginRejoining(r.incarnation().Number + 1)
+		return false
+	case m.Serial < *heard: // or the message is merely late. This one promises nothing, and its envelope tells.
+		r.send([]*raftpb.Message{{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(r.Self)), To: new(uint64(from)), Term: new(r.Store.Log.Head.Term)}})
+		return false
+	}
+	*heard = m.Serial
+	return true
+}
+
+// noteOldDisk takes another replica's proof that this one once made more syncs than it remembers.
+func (r *Replica) noteOldDisk(from domain.ServerID, heard uint64) {
+	if !r.memory.Lost {
+		r.Log.Warn("another replica has heard from a later state of this disk", "from", from)
+	}
+	r.memory.Lost = true
+	r.memory.Serial = heard
+	r.Store.Log.Serial = max(r.Store.Log.Serial, heard)
+}
+
 func (r *Replica) caughtUp() bool { return r.memory.RecoveryPoint == domain.Position{} }
 
 // Sound reports whether the replica has every entry that it ever helped to replicate.
@@ -359,7 +401,7 @@ func (r *Replica) mayConsider(m *raftpb.Message) bool {
 
 func (r *Replica) checkRecoveryPoint() {
 	if !r.caughtUp() && !r.Store.Log.End().Behind(r.memory.RecoveryPoint) {
-		r.memory = memory{Known: r.memory.Known}
+		r.memory = memory{Known: r.memory.Known, Heard: r.memory.Heard}
 		r.remember()
 	}
 }

@@ -198,7 +198,7 @@ func (r *Replica) Receive(from domain.ServerID, message peer.Message) bool {
 
 func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	m := envelope.Message
-	if !r.current(from, envelope) || !r.mayConsider(m) {
+	if !r.current(from, envelope) || !r.unbroken(from, envelope) || !r.mayConsider(m) {
 		return
 	}
 	o := r.others[from]
@@ -337,6 +337,7 @@ func (r *Replica) step() {
 // that depends on them is sent before both are done.
 func (r *Replica) sync(entries []*raftpb.Entry) {
 	began := r.Clock.Now()
+	r.Store.Log.Rejoin = r.memory.encode()
 	r.Store.Log.Append(entries)
 	r.writeSyncMarker()
 	r.Network.NoteSync(r.Clock.Now() - began)
@@ -353,7 +354,7 @@ func (r *Replica) send(messages []*raftpb.Message) {
 		case m.GetType() == raftpb.MsgVoteResp && !m.GetReject():
 			r.postponeCampaign()
 		}
-		r.Network.Send(to, &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to),
+		r.Network.Send(to, &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to), Serial: r.Store.Log.Serial, Heard: r.memory.Heard[r.rank(to)],
 			Willing: r.willing(), Wall: r.Clock.Wall(), Message: m})
 	}
 	for _, o := range r.others {

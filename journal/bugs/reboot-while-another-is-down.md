@@ -1,0 +1,15 @@
+# Of three replicas, one that reboots while another is down waits
+
+**Kind:** hang, broken promise. **State:** open; no safe fix exists.
+
+**How it showed.** A is down. B reboots, on its true disk. B and C are a majority, and decide nothing until A is back or an operator vouches for B.
+
+**Cause.** Two promises meet: a minority may come back on an old disk, and a majority makes progress. Take two runs. In one, A dies and B reboots. In the other, A and B first commit a payment that C does not hear of;
+then A is cut off, and B reboots on a copy of its disk from before. Only one disk has failed there, so the payment must survive. B's disk, C's disk and C's memory are the same in both runs, and so is all that they can
+tell each other. Whatever lets them go on in the first loses the payment in the second.
+
+**Fix.** None. It would take evidence that outlasts a reboot and cannot be copied back, such as a hardware counter. `tollgate vouch` is an operator giving that evidence.
+
+**Test.** `TestAShardGoesOnWhenOneRebootsWhileAnotherIsDown` is expected to fail. `TestAMajorityThatForgotRefuses` is the second run.
+
+**Tried and dropped.** Going on only in the best case, when the one peer that answers has not restarted and has the very same term, vote and log. The model loses an entry: `ASK_ONE_THAT_AGREES`.
