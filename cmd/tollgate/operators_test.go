@@ -167,6 +167,27 @@ $ tollgate acts | awk '/vouch|drain/ { print $2, $3, $5 }' | sort
 `)
 }
 
+func TestAnActIsRecordedThoughItsServerStopsFirst(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	noError(t, c.WaitReady(t.Context()))
+	c.Kill(1, 2, 3)
+	noError(t, errors.Join(c.DropSyncMarker(2), c.Restart(2, 3)))
+	stateOf(t, c, 2, rejoining)
+	line := serverLine(t, c, 2, 1)
+	localtest.Eventually(t, func(ctx context.Context) error { return line.Drain(ctx, true) })
+	if line.HandOver(t.Context(), 0) == nil {
+		t.Fatal("a server that does not lead has handed over")
+	}
+	c.Kill(2)
+	noError(t, c.Restart(1, 2))
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
+$ eventually 'tollgate acts | grep drain'
+$ tollgate acts | awk '/hand|drain/ { print $2, $3, $5 }'
+0.1 drain server=2
+`)
+}
+
 func TestARevokedOperatorCannotReadACutFromAServerThatMissedIt(t *testing.T) {
 	t.Parallel()
 	c, ctx := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3, Partitionable: true}), t.Context()

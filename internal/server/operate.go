@@ -70,8 +70,12 @@ func (s *server) Operate(ctx context.Context, operator domain.TerminalID, act ca
 		if o.problem != nil {
 			return o
 		}
+		act.Where().Server = s.self.ID
+		act.Where().DoneAt = s.node.Clock.Wall()
+		s.keepUnrecorded(operator, act)
 		o.handing, o.problem = s.carryOut(act)
 		if o.problem != nil {
+			s.dropUnrecorded(act)
 			return o
 		}
 		s.acts++
@@ -100,7 +104,7 @@ func (s *server) admit(act call.ServerAct) *domain.Problem {
 	case act.Where().Version != s.stateVersion(s.node.Replica.Status()):
 		return domain.Refuse(domain.VersionConflict, "server %d is not in the state that the call names: call Describe, and send its state_version", s.self.ID)
 	case s.unrecorded.Load() >= maxUnrecorded:
-		return domain.Refuse(domain.Overloaded, "%d acts on server %d wait to be recorded: give a shard a leader, or restart this server", maxUnrecorded, s.self.ID)
+		return domain.Refuse(domain.Overloaded, "%d acts on server %d wait to be recorded: give a shard a leader", maxUnrecorded, s.self.ID)
 	}
 	return nil
 }
@@ -126,12 +130,10 @@ func (s *server) carryOut(act call.ServerAct) (handing bool, _ *domain.Problem) 
 }
 
 // record offers an act to each shard in turn, this server's first, until one has
-// it. It closes tried after the first attempt. Until then, only the log line tells of the act.
+// it. It closes tried after the first attempt.
 func (s *server) record(operator domain.TerminalID, act call.ServerAct, tried chan<- struct{}) {
 	defer s.unrecorded.Add(-1)
 	where := act.Where()
-	where.Server = s.self.ID
-	where.DoneAt = s.node.Clock.Wall()
 	kind, details := call.Describe(act)
 	s.Log.Info("an operator has acted", "operator", operator, "act", kind, "details", details)
 
@@ -145,6 +147,7 @@ func (s *server) record(operator domain.TerminalID, act call.ServerAct, tried ch
 			close(tried)
 		}
 		if recorded {
+			s.dropUnrecorded(act)
 			return
 		}
 		time.Sleep(askAgainAfter)

@@ -102,6 +102,7 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 	if err := s.serve(running); err != nil {
 		return errors.Join(err, s.node.Close())
 	}
+	s.resumeRecording()
 	stopped := make(chan error, 1)
 	go func() { stopped <- s.runReplica(running) }()
 	go s.tickDoor(running)
