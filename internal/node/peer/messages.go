@@ -34,6 +34,8 @@ type (
 	// Raft carries one of the library's messages between two incarnations.
 	Raft struct {
 		From, To uint64 // incarnation numbers, as the sender knows them
+		// Serial counts the sender's syncs, and Heard is the highest such count that it has had from the receiver.
+		Serial, Heard uint64
 		// Willing says that the sender would take leadership if it were handed it.
 		Willing bool
 		Wall    domain.WallTime // the sender's clock
@@ -45,11 +47,13 @@ type (
 	RejoinAnswer struct {
 		Incarnation  // that was asked for
 		Accepted     bool
+		Heard        uint64 // as in Raft
 		Term         uint64
 		LogEnd       domain.Position
 		Replicated   domain.Position // is known to have been on a majority
 		Incarnations []uint64        // of each replica
 		Lost         bool            // the answerer knows that it has forgotten things itself
+		New          bool            // its log is as a format or a restore left it, and is not known to be an old copy
 		LossAccepted bool            // an operator lets these incarnations go on from the best of their logs
 	}
 	// ChunkWanted asks for a burst of the rows of a snapshot that follow a key.
@@ -231,6 +235,8 @@ type (
 func (m *Raft) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.To)
+	codec.Uint(c, &m.Serial)
+	codec.Uint(c, &m.Heard)
 	c.Bool(&m.Willing)
 	codec.Int(c, &m.Wall)
 	var body []byte
@@ -261,11 +267,13 @@ func (i *Incarnation) Fields(c *codec.Coder) {
 func (m *RejoinAnswer) Fields(c *codec.Coder) {
 	m.Incarnation.Fields(c)
 	c.Bool(&m.Accepted)
+	codec.Uint(c, &m.Heard)
 	codec.Uint(c, &m.Term)
 	m.LogEnd.Fields(c)
 	m.Replicated.Fields(c)
 	codec.Uints(c, &m.Incarnations)
 	c.Bool(&m.Lost)
+	c.Bool(&m.New)
 	c.Bool(&m.LossAccepted)
 }
 
