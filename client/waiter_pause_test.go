@@ -46,7 +46,8 @@ func pausedLeaderKeepsWaiters(t *testing.T, replicas, frozen int) {
 		group.Go(func() {
 			defer once()
 			lease, err := waiter.Acquire(t.Context(), lock, client.LeaseOptions{Queued: func(int) { once() }})
-			if errs[i] = err; err == nil {
+			errs[i] = err
+			if err == nil {
 				_ = lease.Release(t.Context())
 			}
 		})
@@ -75,7 +76,8 @@ func pausedLeaderKeepsWaiters(t *testing.T, replicas, frozen int) {
 	lost := 0
 	for _, e := range errs {
 		if e != nil {
-			lost, err = lost+1, e
+			lost++
+			err = e
 		}
 	}
 	if lost > 0 {
