@@ -105,9 +105,19 @@ func (c *Client) CloseGap(ctx context.Context) error {
 
 // Survey reads up to limit entries, at most 200, of each of a shard's lists. It is for operators.
 func (c *Client) Survey(ctx context.Context, shard, limit uint32) (Survey, error) {
-	s, err := operate(ctx, c, pb.OperatorClient.Survey, &pb.SurveyRequest{Shard: shard, Limit: limit})
+	return c.survey(ctx, &pb.SurveyRequest{Shard: shard, Limit: limit})
+}
+
+// SurveyAuthorisedBy is Survey, with only those open payments that a terminal has authorised and that can be
+// captured now, newest first. Revoking the terminal does not end them.
+func (c *Client) SurveyAuthorisedBy(ctx context.Context, shard, limit uint32, terminal Terminal) (Survey, error) {
+	return c.survey(ctx, &pb.SurveyRequest{Shard: shard, Limit: limit, AuthorisedBy: terminal.Proto()})
+}
+
+func (c *Client) survey(ctx context.Context, request *pb.SurveyRequest) (Survey, error) {
+	s, err := operate(ctx, c, pb.OperatorClient.Survey, request)
 	return Survey{
-		Shard:            shard,
+		Shard:            request.Shard,
 		AwaitsActivation: s.GetAwaitsActivation(),
 		OpenPayments:     each(s.GetOpenPayments(), paymentFrom),
 		Contended:        each(s.GetContended(), resourceStateFrom),

@@ -66,7 +66,11 @@ func (s *Shard) Read(c call.Call) Result {
 	case *call.Survey:
 		survey := &domain.Survey{Contended: s.Leases.Contended(r.Limit), Evidence: s.Coordinator.Evidence(r.Limit)}
 		survey.AwaitsActivation = s.Catalogue.AwaitsActivation
-		for _, p := range s.Coordinator.Urgent(r.Limit) {
+		open := s.Coordinator.Urgent(r.Limit)
+		if r.AuthorisedBy != 0 {
+			open = s.Coordinator.AuthorisedBy(r.AuthorisedBy, r.Limit)
+		}
+		for _, p := range open {
 			survey.Open = append(survey.Open, domain.Payment{ID: p.ID, Outcome: p.Outcome, Detail: p.Detail(s.Ends.Trimmed)})
 		}
 		return Result{Answer: survey}

@@ -40,6 +40,8 @@ type (
 	Survey struct {
 		OnShard
 		Limit int
+		// AuthorisedBy, unless it is zero, narrows the open payments to the authorisations that it has agreed to.
+		AuthorisedBy domain.TerminalID
 	}
 	// Upgrade raises the cluster's version, if every server has it. It goes to
 	// every shard, and is answered with a *domain.Done.
@@ -163,6 +165,7 @@ func (r *EndLease) Fields(c *codec.Coder) {
 func (r *Survey) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Int(c, &r.Limit)
+	r.AuthorisedBy.Fields(c)
 }
 
 func (r *LastCut) Fields(c *codec.Coder) { codec.Uint(c, &r.To) }

@@ -107,7 +107,7 @@ const (
 	postingsPerCost = 8
 	// maxCounted bounds the postings that a leader looks at to see how many a feed will return.
 	maxCounted = 1024
-	// surveyedPerCost is how many leases cost a survey as much as a small payment. It looks at the resource of each.
+	// surveyedPerCost is how many leases or open payments a survey looks at for the cost of a small payment.
 	surveyedPerCost = 16
 	// operatorReadRate is what all operators' reads may cost a leader in a second.
 	operatorReadRate = 50_000
@@ -124,9 +124,12 @@ func (l *Leader) cost(c call.Call) int {
 	if r, ok := c.Request.(*call.DeletePool); ok {
 		return admission.Cost(r) + l.shard.Leases.FilledSlots(r.Resource)
 	}
-	if _, ok := c.Request.(*call.Survey); ok {
-		leases, _ := l.shard.Leases.Count()
-		return admission.Cost(c.Request) + leases/surveyedPerCost
+	if r, ok := c.Request.(*call.Survey); ok {
+		surveyed, _ := l.shard.Leases.Count()
+		if r.AuthorisedBy != 0 {
+			surveyed += l.shard.Coordinator.Open()
+		}
+		return admission.Cost(r) + surveyed/surveyedPerCost
 	}
 	if r, ok := c.Request.(*call.Pay); ok && crowded(r) {
 		return (admission.Cost(r) + admission.InvitationsCost(&r.Terms)) * l.linkPrice(&r.Terms)

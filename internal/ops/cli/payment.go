@@ -125,14 +125,15 @@ An account of which it is only a delegate must be named. The exit code is 1 if t
 }
 
 func pendingCommand() *cobra.Command {
-	return connected(&cobra.Command{
+	var by client.Terminal
+	cmd := connected(&cobra.Command{
 		Use:     "pending",
 		Short:   "List undecided payments, oldest first (for operators)",
 		Long:    "List undecided payments, oldest first: on each shard, the 200 nearest their deadlines.",
-		Example: "  tollgate payment pending",
+		Example: "  tollgate payment pending\n  tollgate payment pending --authorised-by 7.1",
 		Args:    cobra.NoArgs,
 	}, func(r *run) error {
-		survey, incomplete := r.surveyAll()
+		survey, incomplete := r.surveyAuthorisedBy(by)
 		payments := survey.OpenPayments
 		slices.SortFunc(payments, func(a, b client.Payment) int { return a.Detail.Proposed.Compare(b.Detail.Proposed) })
 		return errors.Join(incomplete, r.print(object{"payments": orEmpty(payments)}, func(w io.Writer) {
@@ -142,6 +143,9 @@ func pendingCommand() *cobra.Command {
 			}
 		}))
 	})
+	cmd.Flags().TextVar(&by, "authorised-by", by, "list only what this `terminal` has authorised and can be captured now: the newest 200 on each shard")
+	cmd.Flags().Lookup("authorised-by").DefValue = ""
+	return cmd
 }
 
 func newIDCommand() *cobra.Command {

@@ -235,7 +235,10 @@ func forecast(seconds int64) string {
 }
 
 // surveyAll joins the surveys of the shards that answer, and names those that do not.
-func (r *run) surveyAll() (all client.Survey, _ error) {
+func (r *run) surveyAll() (client.Survey, error) { return r.surveyAuthorisedBy(client.Terminal{}) }
+
+// surveyAuthorisedBy is surveyAll, narrowed to a terminal's authorisations unless that is zero.
+func (r *run) surveyAuthorisedBy(terminal client.Terminal) (all client.Survey, _ error) {
 	status, err := r.clusterStatus()
 	if err != nil {
 		return all, err
@@ -248,7 +251,7 @@ func (r *run) surveyAll() (all client.Survey, _ error) {
 	surveys, errs := make([]client.Survey, status.Shards), make([]error, status.Shards)
 	var group sync.WaitGroup
 	for shard := range status.Shards {
-		group.Go(func() { surveys[shard], errs[shard] = r.Survey(ctx, uint32(shard), 200) })
+		group.Go(func() { surveys[shard], errs[shard] = r.SurveyAuthorisedBy(ctx, uint32(shard), 200, terminal) })
 	}
 	group.Wait()
 	for shard, s := range surveys {

@@ -162,7 +162,7 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 		return &call.ClosePeriod{Period: domain.Period(m.Period)}, nil
 	case *pb.SurveyRequest:
 		on, p := shardIn(t, m.Shard)
-		return &call.Survey{OnShard: on, Limit: int(m.Limit)}, p
+		return &call.Survey{OnShard: on, Limit: int(m.Limit), AuthorisedBy: TerminalIn(m.AuthorisedBy)}, p
 	case *pb.ListActsRequest:
 		on, p := shardIn(t, m.Shard)
 		acts := &call.ListActs{OnShard: on, After: m.After}

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/quota"
@@ -33,6 +34,19 @@ func (r *rooms) equal(other *rooms) bool {
 
 // Authorisations returns how many of the open payments are authorisations.
 func (c *Coordinator) Authorisations() int { return c.rooms.authorisations.Total() }
+
+// AuthorisedBy returns the newest authorisations that a terminal has agreed to. It leaves out those whose payee's
+// member is suspended, so that a thief cannot hide one accomplice behind another. It looks at every open payment.
+func (c *Coordinator) AuthorisedBy(terminal domain.TerminalID, limit int) []*Payment {
+	var found []*Payment
+	for p := range c.open.all() {
+		if p.State == domain.Authorised && p.bit(terminal) != 0 && !c.Confinements.Suspended(domain.Terminal(p.ID.Member(), 0)) {
+			found = append(found, p)
+		}
+	}
+	slices.SortFunc(found, func(a, b *Payment) int { return cmp.Compare(b.Arrival, a.Arrival) })
+	return found[:min(limit, len(found))]
+}
 
 // authorise binds everyone but the payee, and starts the time that it has to capture.
 func (c *Coordinator) authorise(p *Payment) {

@@ -375,7 +375,10 @@ type SurveyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// How many of each list to return; at most 200.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, open_payments has only the authorisations that this terminal has agreed
+	// to and that can be captured now, newest first. A revocation does not end those.
+	AuthorisedBy  *Terminal `protobuf:"bytes,3,opt,name=authorised_by,json=authorisedBy,proto3" json:"authorised_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +425,13 @@ func (x *SurveyRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *SurveyRequest) GetAuthorisedBy() *Terminal {
+	if x != nil {
+		return x.AuthorisedBy
+	}
+	return nil
 }
 
 type ShardSurvey struct {
@@ -2140,10 +2150,11 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\bterminal\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bterminal\"Z\n" +
 	"\x0fEndLeaseRequest\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\";\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"w\n" +
 	"\rSurveyRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xf8\x01\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12:\n" +
+	"\rauthorised_by\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\fauthorisedBy\"\xf8\x01\n" +
 	"\vShardSurvey\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\ropen_payments\x18\x02 \x03(\v2\x14.tollgate.v1.PaymentR\fopenPayments\x128\n" +
@@ -2392,84 +2403,85 @@ var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
 	37, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
 	38, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
-	39, // 3: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
-	40, // 4: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
-	9,  // 5: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
-	37, // 6: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
-	41, // 7: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
-	12, // 8: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
-	37, // 9: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
-	33, // 10: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
-	17, // 11: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
-	14, // 12: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
-	14, // 13: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
-	14, // 14: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
-	21, // 15: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
-	21, // 16: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
-	34, // 17: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
-	24, // 18: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
-	35, // 19: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
-	27, // 20: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
-	26, // 21: tollgate.v1.ServerState.keys:type_name -> tollgate.v1.Keys
-	37, // 22: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
-	41, // 23: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
-	36, // 24: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
-	37, // 25: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
-	29, // 26: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
-	28, // 27: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
-	2,  // 28: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
-	5,  // 29: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
-	6,  // 30: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
-	7,  // 31: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
-	10, // 32: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
-	42, // 33: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
-	13, // 34: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
-	22, // 35: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
-	3,  // 36: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
-	4,  // 37: tollgate.v1.Operator.ClosePeriod:input_type -> tollgate.v1.ClosePeriodRequest
-	15, // 38: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
-	18, // 39: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
-	23, // 40: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	19, // 41: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
-	30, // 42: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	31, // 43: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	32, // 44: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	43, // 45: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	44, // 46: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
-	45, // 47: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	46, // 48: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
-	47, // 49: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
-	48, // 50: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
-	49, // 51: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
-	0,  // 52: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
-	0,  // 53: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	50, // 54: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	8,  // 55: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	11, // 56: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	51, // 57: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	0,  // 58: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
-	0,  // 59: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
-	0,  // 60: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
-	0,  // 61: tollgate.v1.Operator.ClosePeriod:output_type -> tollgate.v1.Done
-	16, // 62: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
-	0,  // 63: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
-	25, // 64: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	20, // 65: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
-	0,  // 66: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 67: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 68: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	52, // 69: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	53, // 70: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
-	54, // 71: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	55, // 72: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
-	56, // 73: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
-	57, // 74: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
-	0,  // 75: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
-	52, // [52:76] is the sub-list for method output_type
-	28, // [28:52] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	37, // 3: tollgate.v1.SurveyRequest.authorised_by:type_name -> tollgate.v1.Terminal
+	39, // 4: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
+	40, // 5: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
+	9,  // 6: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
+	37, // 7: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
+	41, // 8: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
+	12, // 9: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
+	37, // 10: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
+	33, // 11: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
+	17, // 12: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
+	14, // 13: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
+	14, // 14: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
+	14, // 15: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
+	21, // 16: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
+	21, // 17: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
+	34, // 18: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
+	24, // 19: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
+	35, // 20: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
+	27, // 21: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
+	26, // 22: tollgate.v1.ServerState.keys:type_name -> tollgate.v1.Keys
+	37, // 23: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
+	41, // 24: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
+	36, // 25: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
+	37, // 26: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
+	29, // 27: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
+	28, // 28: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
+	2,  // 29: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
+	5,  // 30: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
+	6,  // 31: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
+	7,  // 32: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
+	10, // 33: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
+	42, // 34: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	13, // 35: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
+	22, // 36: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
+	3,  // 37: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
+	4,  // 38: tollgate.v1.Operator.ClosePeriod:input_type -> tollgate.v1.ClosePeriodRequest
+	15, // 39: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
+	18, // 40: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
+	23, // 41: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	19, // 42: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
+	30, // 43: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	31, // 44: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	32, // 45: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	43, // 46: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	44, // 47: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
+	45, // 48: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	46, // 49: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
+	47, // 50: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
+	48, // 51: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
+	49, // 52: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
+	0,  // 53: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
+	0,  // 54: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	50, // 55: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	8,  // 56: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	11, // 57: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	51, // 58: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	0,  // 59: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
+	0,  // 60: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
+	0,  // 61: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
+	0,  // 62: tollgate.v1.Operator.ClosePeriod:output_type -> tollgate.v1.Done
+	16, // 63: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
+	0,  // 64: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
+	25, // 65: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	20, // 66: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
+	0,  // 67: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 68: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 69: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	52, // 70: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	53, // 71: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
+	54, // 72: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	55, // 73: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
+	56, // 74: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
+	57, // 75: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
+	0,  // 76: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
+	53, // [53:77] is the sub-list for method output_type
+	29, // [29:53] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_operator_proto_init() }
