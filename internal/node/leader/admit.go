@@ -18,6 +18,9 @@ func (l *Leader) enqueue(a *ask, class call.Class) { l.enqueueFor(a.call.Caller.
 func (l *Leader) enqueueFor(member domain.MemberID, a *ask, class call.Class) {
 	a.guest = member != a.call.Caller.Member()
 	cost, now := l.cost(a.call), l.Clock.Now()
+	if vote, ok := a.call.Request.(*call.Vote); ok && !a.read {
+		cost *= l.votePrice(vote)
+	}
 	a.cost = int32(cost)
 	var queued bool
 	switch {
@@ -137,6 +140,14 @@ func (l *Leader) cost(c call.Call) int {
 		return admission.Cost(r) * l.linkPrice(&r.Terms)
 	}
 	return admission.Cost(c.Request)
+}
+
+// votePrice is the price of the links down which a vote may send prepares or a decision.
+func (l *Leader) votePrice(vote *call.Vote) int {
+	if p := l.shard.Coordinator.FindOpen(vote.ID); p != nil {
+		return l.linkPrice(&p.Terms)
+	}
+	return 1
 }
 
 // feedCost charges a member that keeps up for the postings that it will get, and any other for a full page.

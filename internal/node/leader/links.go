@@ -259,11 +259,17 @@ func (l *Leader) HealthProblems() (problems []string) {
 func (l *Leader) linkPrice(t *domain.Terms) int {
 	const unsentPerStep, highest = window / 8, 16
 	price := uint64(1)
-	for _, leg := range t.Legs {
-		if to := l.shard.Topology.ShardOfAccount(leg.Account); to != l.shard.Self {
+	needs := func(to domain.ShardID) {
+		if to != l.shard.Self {
 			unacknowledged := l.shard.Ends.Last(to) - l.links[to].acked
 			price = max(price, 1+(max(unacknowledged, window)-window)/unsentPerStep)
 		}
+	}
+	for _, leg := range t.Legs {
+		needs(l.shard.Topology.ShardOfAccount(leg.Account))
+	}
+	for _, fence := range t.Fences {
+		needs(l.shard.Topology.ShardOfResource(fence.Resource))
 	}
 	return int(min(price, highest))
 }

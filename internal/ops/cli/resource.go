@@ -146,7 +146,7 @@ func maxHoldCommand() *cobra.Command {
 		Use:   "max-hold RESOURCE DURATION|forever|default",
 		Short: "Set how long a holder may keep a resource while others wait",
 		Long: `Set how long a holder may keep a resource while others wait. Only its owner or an operator may.
-A holder that dies still loses its lease after its --ttl.`,
+It stops renewals, and never cuts short the --ttl of a grant. A holder that dies still loses its lease after its --ttl.`,
 		Example: `  tollgate max-hold end-of-day 4h
   tollgate max-hold scheduler forever`,
 		Args: cobra.ExactArgs(2),

@@ -51,6 +51,8 @@ func (p *pool) checkSlots() error {
 		return fmt.Errorf("%s counts as leased, and has no lease", p.resource)
 	case taken != len(p.leases):
 		return fmt.Errorf("%s has %d slots taken by %d leases", p.resource, taken, len(p.leases))
+	case !slices.Equal(p.draining, slices.DeleteFunc(slices.Clone(p.leases), func(c *claim) bool { return !c.draining })):
+		return fmt.Errorf("%s lists %v as draining, among %v", p.resource, p.draining, p.leases)
 	case len(p.waiters) > 0 && p.hasRoom():
 		return fmt.Errorf("%s waits while only %d of %d slots are taken", p.waiters[0], taken, p.Slots)
 	}

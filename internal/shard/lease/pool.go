@@ -24,8 +24,9 @@ type pool struct {
 	// slots, and grants none until it has fewer.
 	// Invariant (fairness): leases are in order of arrival, which is also the order
 	// of their tokens, and each arrived before everyone who waits.
-	leases []*claim
-	taken  slotSet
+	leases   []*claim
+	taken    slotSet
+	draining []*claim // those of the leases that are, in the same order
 
 	// Invariant (fairness): if anyone waits, no slot is free.
 	// Otherwise: A waits, B releases, C arrives and overtakes A.
@@ -90,9 +91,22 @@ func (c *claim) Fields(d *codec.Coder) {
 func (p *pool) hasRoom() bool { return len(p.leases) < int(p.Slots) }
 
 // wanted reports whether a lease must end for those who wait to be served: one for
-// each waiter, and any by which the pool has shrunk. The oldest go first.
+// each waiter, and any by which the pool has shrunk. The oldest go first. One that
+// is draining is not counted on, since it lasts for as long as another shard is down.
 func (p *pool) wanted(c *claim) bool {
-	return len(p.waiters) > 0 && indexOf(p.leases, c) < len(p.waiters)+len(p.leases)-int(p.Slots)
+	if len(p.waiters) == 0 {
+		return false
+	}
+	needed := len(p.waiters) + len(p.leases) - int(p.Slots)
+	olderAndDraining, _ := slices.BinarySearchFunc(p.draining, c, byArrival)
+	return indexOf(p.leases, c)-olderAndDraining < needed
+}
+
+func byArrival(a, b *claim) int { return cmp.Compare(a.Arrival, b.Arrival) }
+
+func (p *pool) noteDraining(c *claim) {
+	i, _ := slices.BinarySearchFunc(p.draining, c, byArrival)
+	p.draining = slices.Insert(p.draining, i, c)
 }
 
 func (p *pool) isTaken(slot uint32) bool { return p.taken.has(slot) }
@@ -118,7 +132,7 @@ func (p *pool) dequeue(c *claim) {
 
 // indexOf finds c among claims that are in order of arrival.
 func indexOf(claims []*claim, c *claim) int {
-	i, found := slices.BinarySearchFunc(claims, c, func(a, b *claim) int { return cmp.Compare(a.Arrival, b.Arrival) })
+	i, found := slices.BinarySearchFunc(claims, c, byArrival)
 	if !found {
 		panic(fmt.Sprintf("lease: %s is not in its place among %d", c, len(claims)))
 	}

@@ -170,6 +170,9 @@ func (t *Table) end(c *claim) {
 		t.leaveQueue(c)
 		t.forget(c)
 	case t.payments.Pinned(c.token):
+		if !c.draining { // its ticket can be withdrawn again
+			c.pool.noteDraining(c)
+		}
 		c.draining = true
 		t.timers.Stop(c)
 		t.dirty.Touch(c)

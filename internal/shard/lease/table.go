@@ -109,7 +109,9 @@ func Load(dirty *rows.DirtySet, now *domain.Stamp, limits *domain.ShardLimits, c
 		} else {
 			t.seat(c)
 		}
-		if !c.draining {
+		if c.draining {
+			c.pool.noteDraining(c)
+		} else {
 			t.timers.Set(c, c.Due)
 		}
 	})
@@ -162,5 +164,8 @@ func (t *Table) unseat(c *claim) {
 	p := c.pool
 	p.taken[c.slot/64] &^= 1 << (c.slot % 64)
 	p.leases = without(p.leases, c)
+	if c.draining {
+		p.draining = without(p.draining, c)
+	}
 	delete(t.leases, c.token)
 }

@@ -1,0 +1,35 @@
+package shard_test
+
+import (
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
+)
+
+// suspendedTillTriesToKill has a suspended till cancel and propose ids that its office has yet to pay with.
+func suspendedTillTriesToKill(t *testing.T, restored bool) {
+	c, office, till := shardtest.New(t, 1), domain.Terminal(1, 1), domain.Terminal(1, 2)
+	c.Open(1, shardtest.Euros(1, 100))
+	c.Open(2, shardtest.Euros(2, 0))
+	c.Call(call.Call{Caller: office, Request: &call.SetConfinement{Terminal: till, Restrictions: domain.Restrictions{Suspended: true}}})
+	if restored {
+		disks := c.Rows()
+		shard.RestoreHistory(disks[0], disks[0], 1, nil)
+		c = shardtest.Load(t, disks)
+	}
+	c.Call(call.Call{Caller: till, Request: &call.Cancel{ID: shardtest.Transfer(till, 1, 1, 2, 5).Request.(*call.Pay).ID}})
+	c.Call(shardtest.Transfer(till, 2, 1, 2, 5))
+	for n := range uint64(2) {
+		answer := c.Call(shardtest.Transfer(office, 1+n, 1, 2, 5))
+		if p, ok := answer.(*domain.Payment); !ok || p.State != domain.Committed {
+			t.Errorf("the office's payment %d is answered %+v", 1+n, answer)
+		}
+	}
+}
+
+func TestASuspendedTillCannotKillItsMembersLostPayments(t *testing.T) {
+	suspendedTillTriesToKill(t, true)
+}
