@@ -21,8 +21,7 @@ import (
 const (
 	// lastWait is how long a plain call waits for shards, once no voter is awaited.
 	lastWait = 500 * time.Millisecond
-	// askGap keeps a plain call from spinning if its requests are not held. A
-	// caller can see to that: two calls that await one ticket displace each other.
+	// askGap keeps a plain call from spinning if its requests are not held.
 	askGap = 250 * time.Millisecond
 )
 
@@ -139,34 +138,17 @@ func (d *Door) forward(ctx context.Context, c *caller, in proto.Message) (proto.
 	return wire.AnswerOut(answer), nil
 }
 
-// keepWaiting asks again while only voters or a queue are awaited. The call has
-// been admitted, and asks about twice a second, so it is not admitted again.
+// keepWaiting asks again while only voters are awaited. The call has been admitted, and asks about twice a second, so
+// it is not admitted again. An Await is never repeated: a leader takes each as a sign that the waiter is alive.
 func (d *Door) keepWaiting(ctx context.Context, c *caller, first call.Request, answer call.Answer) call.Answer {
-	switch a := answer.(type) {
-	case *domain.Standing:
-		return d.awaitGrant(ctx, c, first.(*call.Await), a)
-	case *domain.Payment:
+	if payment, ok := answer.(*domain.Payment); ok {
 		status, _ := first.(*call.Status)
-		answer = d.awaitOutcome(ctx, c, a, status != nil && status.Detail)
+		answer = d.awaitOutcome(ctx, c, payment, status != nil && status.Detail)
 		if p, ok := answer.(*domain.Problem); ok && status == nil {
 			return p.InDoubt() // the first attempt had effect
 		}
 	}
 	return answer
-}
-
-func (d *Door) awaitGrant(ctx context.Context, c *caller, await *call.Await, standing *domain.Standing) call.Answer {
-	for standing.Lease == nil && d.stopping.Err() == nil && ctx.Err() == nil {
-		asked, again := d.now(), *await
-		answer := <-d.ask(c, &again)
-		next, ok := answer.(*domain.Standing)
-		if !ok || next.Lease != nil {
-			return answer
-		}
-		standing = next
-		sleep(ctx, askGap-(d.now()-asked))
-	}
-	return standing
 }
 
 func (d *Door) awaitOutcome(ctx context.Context, c *caller, payment *domain.Payment, detail bool) call.Answer {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
@@ -57,22 +56,19 @@ func TestPlainPayWaitsOnlyForVoters(t *testing.T) {
 	}
 }
 
-func TestPlainAwaitWaitsForTheGrant(t *testing.T) {
-	r, position, began := newRig(t), uint32(4), time.Now()
+// If the door asked again, it would keep a dead waiter's place, and could spin outside the quotas.
+func TestAPlainAwaitIsAskedOnce(t *testing.T) {
+	r := newRig(t)
+	var asked atomic.Int64
 	r.backend.answerWith(func(call.Call) call.Answer {
-		position--
-		if position > 0 {
-			return &domain.Standing{Position: position}
+		if asked.Add(1) == 1 {
+			return &domain.Standing{Position: 3}
 		}
 		return &domain.Standing{Lease: &domain.Lease{Token: 7}}
 	})
 	got := must(r.clearing(alice).Await(t.Context(), &pb.AwaitRequest{Resource: &pb.Resource{Account: 1}, Ticket: 1, Wait: true}))
-	if got.Lease.GetToken() != 7 {
-		t.Errorf("got {%v}", got)
-	}
-	// Its further requests are outside the quotas, so they must be few even if none is held.
-	if took := time.Since(began); took < time.Second/2 {
-		t.Errorf("it asked four times in %v", took)
+	if got.Position != 3 || asked.Load() != 1 {
+		t.Errorf("got {%v}, after the door had asked %d times", got, asked.Load())
 	}
 }
 

@@ -59,7 +59,8 @@ const (
 //
 // On the stream every request is answered within 2 s: `wait` holds one for
 // about a second, and the client asks again. A plain call with `wait` asks
-// again by itself, for as long as only voters or a queue are being waited for.
+// again by itself, for as long as only voters are being waited for. An Await
+// is never repeated for its caller, whose asking shows that it is alive.
 // A plain call that has no result fails with a status whose detail is a Problem.
 type ClearingClient interface {
 	// Connect carries a terminal's requests, invitations and outcomes in batches.
@@ -441,7 +442,8 @@ func (c *clearingClient) CheckToken(ctx context.Context, in *CheckTokenRequest, 
 //
 // On the stream every request is answered within 2 s: `wait` holds one for
 // about a second, and the client asks again. A plain call with `wait` asks
-// again by itself, for as long as only voters or a queue are being waited for.
+// again by itself, for as long as only voters are being waited for. An Await
+// is never repeated for its caller, whose asking shows that it is alive.
 // A plain call that has no result fails with a status whose detail is a Problem.
 type ClearingServer interface {
 	// Connect carries a terminal's requests, invitations and outcomes in batches.

@@ -1928,7 +1928,8 @@ export const InvitationSchema: GenMessage<Invitation> = /*@__PURE__*/
  *
  * On the stream every request is answered within 2 s: `wait` holds one for
  * about a second, and the client asks again. A plain call with `wait` asks
- * again by itself, for as long as only voters or a queue are being waited for.
+ * again by itself, for as long as only voters are being waited for. An Await
+ * is never repeated for its caller, whose asking shows that it is alive.
  * A plain call that has no result fails with a status whose detail is a Problem.
  *
  * @generated from service tollgate.v1.Clearing
