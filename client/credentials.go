@@ -42,6 +42,8 @@ func LoadCredentials(folder string) (*tls.Config, error) {
 		MinVersion:         tls.VersionTLS13,
 		VerifyConnection:   f.refuseRevoked,
 		ClientSessionCache: f,
+		// TLS does not ask a client this. It lets a keyring find the revocations, even if the cache has been replaced.
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return &tls.Config{ClientSessionCache: f}, nil },
 	}, nil
 }
 
@@ -76,7 +78,7 @@ func readEdition(folder string, last *edition) (*edition, error) {
 	return e, nil
 }
 
-// A credentialsFolder travels in a tls.Config as its session cache, the one field that
+// A credentialsFolder travels in a tls.Config as its session cache, a field that
 // can hold a value of ours and change nothing. As a cache it keeps nothing.
 type credentialsFolder struct {
 	path  string
@@ -158,7 +160,25 @@ func (k *keyring) settings() *tls.Config {
 	if k.folder != nil || settings.ClientSessionCache == nil {
 		settings.ClientSessionCache = k.ticket
 	}
+	settings.ClientSessionCache = clientcore.SafeTickets{ClientSessionCache: settings.ClientSessionCache, Withdrawals: withdrawalsKnownTo(k.given)}
 	return settings
+}
+
+// withdrawalsKnownTo counts the revoked servers and retired authorities in ca.pem, if the settings are from LoadCredentials.
+func withdrawalsKnownTo(settings *tls.Config) int {
+	if settings.GetConfigForClient == nil {
+		return 0
+	}
+	carrier, _ := settings.GetConfigForClient(new(tls.ClientHelloInfo)) // ours does not fail
+	if carrier == nil {
+		return 0
+	}
+	folder, ok := carrier.ClientSessionCache.(*credentialsFolder)
+	if !ok {
+		return 0
+	}
+	authorities := folder.read().files[0]
+	return strings.Count(authorities, "# revoked server: ") + strings.Count(authorities, "# retired authority: ")
 }
 
 // GRPCCredentials is credentials.NewTLS for a channel of your own to a server. If the

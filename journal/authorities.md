@@ -31,7 +31,7 @@ A revoked server knows the [ticket keys](handshakes.md), and so could go on posi
 - A handshake could open with an old key and end with a ticket under a new one. So each handshake keeps to the keys that it began with.
 - A connection from a forged ticket could simply stay open. So all that came with tickets are closed, which costs a full handshake each.
 
-`TestNoTicketOutlivesAWithdrawal` tries all four.
+`TestNoTicketOutlivesAWithdrawal` tries all four. We missed a fifth, in which the thief poses to a terminal: [a client that has heard must not use a ticket from a server that has not](bugs/revoked-server-resumes-session.md).
 
 ## Clients
 

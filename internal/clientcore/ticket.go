@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"crypto/tls"
+	"fmt"
 	"sync/atomic"
 )
 
@@ -23,4 +24,34 @@ func (t *Ticket) Put(_ string, session *tls.ClientSessionState) {
 	if session != nil {
 		t.newest.Store(session)
 	}
+}
+
+const ticketLabel = "tollgate %d\n"
+
+// TicketLabel begins each ticket that a door gives. It says how many revoked servers and retired authorities the
+// door knew of when the ticket's key was made. Any others may have that key.
+func TicketLabel(withdrawals int) []byte { return fmt.Appendf(nil, ticketLabel, withdrawals) }
+
+// SafeTickets offers a session only if its key was made after all the withdrawals that the client knows of.
+// A server that resumes shows no certificate. So otherwise: the client learns of a revocation; a server that
+// has not gives it a ticket; the thief has that ticket's key, and poses as that server.
+type SafeTickets struct {
+	tls.ClientSessionCache
+	Withdrawals int
+}
+
+// Get implements tls.ClientSessionCache.
+func (s SafeTickets) Get(key string) (*tls.ClientSessionState, bool) {
+	session, ok := s.ClientSessionCache.Get(key)
+	if !ok || session == nil {
+		return nil, false
+	}
+	known := 0
+	if ticket, _, err := session.ResumptionState(); err == nil {
+		_, _ = fmt.Sscanf(string(ticket), ticketLabel, &known) // one without a label knows of none
+	}
+	if known < s.Withdrawals {
+		return nil, false
+	}
+	return session, true
 }

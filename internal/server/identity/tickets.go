@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/clientcore"
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 )
 
@@ -204,17 +205,19 @@ func (t *Tickets) DoorTLS() *tls.Config {
 	config.SessionTicketsDisabled = false
 	ring := t.ring.Load()
 	off := t.off() || ring.withdrawals != int64(t.Trust().withdrawals()) // until Rotate
+	label := clientcore.TicketLabel(int(ring.withdrawals))
 	config.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
 		if off || checkResumer(state) != nil {
 			return noTicket, nil
 		}
-		return ring.crypt.EncryptTicket(state, session)
+		ticket, err := ring.crypt.EncryptTicket(state, session)
+		return slices.Concat(label, ticket), err
 	}
 	config.UnwrapSession = func(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
 		if off {
 			return nil, nil
 		}
-		return ring.crypt.DecryptTicket(ticket, state)
+		return ring.crypt.DecryptTicket(bytes.TrimPrefix(ticket, label), state)
 	}
 	verify := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {

@@ -2,7 +2,7 @@ import { checkServerIdentity, connect, type TLSSocket } from "node:tls";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import type { RequestBody } from "./core/call.js";
-import { type Credentials, revokedAmong } from "./credentials.js";
+import { type Credentials, revokedAmong, withdrawalsIn } from "./credentials.js";
 import { TollgateError } from "./errors.js";
 import { ClientBatchSchema, RequestSchema, type ServerBatch, ServerBatchSchema } from "./gen/tollgate/v1/clearing_pb.js";
 import { Code, type Problem, ProblemSchema } from "./gen/tollgate/v1/types_pb.js";
@@ -55,6 +55,11 @@ function checkServer(met: Met, credentials: Credentials, found: (generation: num
   };
 }
 
+/** Returns how many revoked servers and retired authorities a door knew of when it made a ticket's key. */
+function withdrawalsBefore(ticket: Buffer | undefined): number {
+  return Number(/^tollgate (\d+)\n/.exec(ticket?.toString("latin1") ?? "")?.[1] ?? 0);
+}
+
 /** Carries batches to and from one server, as frames over TLS. It decides nothing. */
 export class Connection {
   readonly #socket: TLSSocket;
@@ -78,7 +83,9 @@ export class Connection {
     const trust = { ca: credentials.ca, cert: credentials.cert, key: credentials.key, allowPartialTrustChain: true };
     this.#socket = connect({ host, port, ...trust, servername: "tollgate", minVersion: "TLSv1.3", ALPNProtocols: ["tollgate/1"], checkServerIdentity, session: met.session });
     this.#socket.on("session", (session) => {
-      if (generation === met.generation && credentials === met.credentials) met.session = session;
+      // A server that resumes shows no certificate, so a ticket must not be under a key that a revoked server may have.
+      const safe = withdrawalsBefore(this.#socket.getTLSTicket()) >= withdrawalsIn(credentials);
+      if (safe && generation === met.generation && credentials === met.credentials) met.session = session;
     });
     this.#socket.setNoDelay();
     const dialLimit = setTimeout(() => this.#end(this.#explain("no answer")), dialLimitMs).unref();

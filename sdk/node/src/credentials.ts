@@ -44,3 +44,8 @@ export function revokedAmong(names: string, { ca }: Credentials): string | undef
   const uris = names.split(", ").flatMap((name) => (name.startsWith("URI:") ? [name.slice("URI:".length)] : []));
   return uris.find((uri) => lines.includes(`# revoked server: ${uri}`));
 }
+
+/** Counts the revoked servers and the retired authorities in the authorities' file. */
+export function withdrawalsIn({ ca }: Credentials): number {
+  return String(ca).match(/# (revoked server|retired authority): /g)?.length ?? 0;
+}

@@ -13,7 +13,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
 import { promisify } from "node:util";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { Connection } from "../src/connection.js";
+import { Connection, type Met } from "../src/connection.js";
 import { Client, Code, type Config, type Consent, formatId, loadCredentials, parseId, type Payment, RequestSchema, sameId, State, type TermsInit, transfer } from "../src/index.js";
 import { formatReceipt, parseReceipt, type Receipt, ReceiptStatementSchema, verifyReceipt } from "../src/index.js";
 
@@ -170,6 +170,26 @@ test("a client's second connection resumes its first one's session", async (t) =
     await awaitStandby(t, client);
     client.close();
   }
+});
+
+/** Reports whether a connection keeps its session, if its ca.pem begins with those lines. */
+async function keepsSession(lines = ""): Promise<boolean> {
+  const loaded = loadCredentials(join(cluster.dir, "terminals", "1.1"));
+  const met: Met = { generation: 0, credentials: { ...loaded, ca: Buffer.concat([Buffer.from(lines), loaded.ca]) } };
+  let connection!: Connection;
+  await new Promise((welcomed, ended) => {
+    connection = new Connection(cluster.servers[1], met.credentials, met, welcomed, ended);
+    connection.hello({ listen: false });
+  });
+  connection.close();
+  return met.session !== undefined; // the ticket comes before the welcome
+}
+
+const unheardRevocation = "# revoked server: tollgate://elsewhere/server/0/99\n";
+
+test("a client keeps no session from a server that has not heard of a revocation", async () => {
+  assert.ok(await keepsSession());
+  assert.ok(!(await keepsSession(unheardRevocation)));
 });
 
 test("a follower is given each new posting, and a statement has a range", async (t) => {
@@ -579,6 +599,8 @@ test("no call is lost while a server is revoked and a company's authority takes 
   stop = true;
   await paying;
   await connect(t, "1.2");
+  while (!(await keepsSession())) await sleep(100); // once the server has made new keys
+  assert.ok(!(await keepsSession(unheardRevocation)));
   assert.ok(verifyReceipt(receipt, caNow()).retiredAuthority);
   // So would a receipt look whose signer a thief had certified with the retired key.
   assert.throws(() => verifyReceipt(receipt, String(caNow()).replace(/^# retired signer: .*$/gm, "")), /not known to have certified/);
