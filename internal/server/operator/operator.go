@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -78,6 +79,9 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 	case *pb.SetBudgetRequest:
 		return done, changeAll(c, func(s call.OnShard) call.Request { return wire.SetBudgetIn(s, in) })
 	case *pb.TopRequest:
+		if err := o.Backend.ConfirmOperator(ctx, c.ID()); err != nil {
+			return nil, problemOf(err)
+		}
 		costs, err := o.Backend.Top(ctx, int(min(cmp.Or(in.Limit, domain.MaxPage), domain.MaxPage)))
 		return costs, problemOf(err)
 	case *pb.SurveyRequest:
@@ -87,8 +91,7 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 		}
 		return out, p
 	case *pb.DescribeRequest:
-		state, err := o.Backend.Describe(ctx)
-		return state, problemOf(err)
+		return o.describe(ctx, c)
 	case *pb.VouchRequest:
 		return done, problemOf(o.Backend.Operate(ctx, c.ID(), &call.Vouch{OnServer: call.OnServer{Version: in.StateVersion}, AcceptLoss: in.AcceptLoss}))
 	case *pb.HandOverRequest:
@@ -137,6 +140,23 @@ func (o *Service) activate(c Caller, in *pb.ActivateRequest) *domain.Problem {
 		one.OnShard = s
 		return &one
 	})
+}
+
+// confirmWithin is how long a description waits for the cluster to confirm its operator.
+const confirmWithin = 200 * time.Millisecond
+
+// describe has to work when nothing else does. So an operator who cannot be confirmed gets it without the slow payments, whose ids name accounts.
+func (o *Service) describe(ctx context.Context, c Caller) (proto.Message, *domain.Problem) {
+	state, err := o.Backend.Describe(ctx)
+	if err != nil || len(state.SlowPayments) == 0 {
+		return state, problemOf(err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmWithin)
+	defer cancel()
+	if o.Backend.ConfirmOperator(ctx, c.ID()) != nil {
+		state.SlowPayments = nil
+	}
+	return state, nil
 }
 
 // openAccounts asks every shard first, so that a conflict on one changes none.
