@@ -16,7 +16,7 @@ A receipt is therefore made on request, and not kept. It is the answer to a `Sta
 - A sealed or archived payment is read as any other is.
 - It goes to exactly those who may read the payment, payees among them.
 
-The leader charges 16 for it, where a status costs 1, so members take turns and budgets apply. The door signs on another goroutine, one at a time, so that receipts for many shards cannot take more than one core.
+The leader charges 16 for it, where a status costs 1, so members take turns and budgets apply. The door signs on another goroutine, one at a time and each member in turn, so that receipts for many shards cannot take more than one core.
 A request that has not had its turn in time is refused as overloaded.
 
 ## Who signs

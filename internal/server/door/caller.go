@@ -46,6 +46,7 @@ type member struct {
 	share    netpoll.Share // of the poller
 	pressure admission.Pressure
 	account  admission.Account
+	signing  chan struct{} // is full while one of its receipts is signed, or waits to be
 }
 
 // A caller is one identity, over all its connections to this door. It outlives
@@ -81,7 +82,7 @@ type caller struct {
 
 func (d *Door) newCaller(who identity.Identity) *caller {
 	c := &caller{id: who.Terminal, gateway: who.Role == identity.RoleGateway, limits: d.Limits.Gateway, receiving: make(chan struct{}, maxReceiving)}
-	shared, _ := d.members.LoadOrStore(c.id.Member(), new(member))
+	shared, _ := d.members.LoadOrStore(c.id.Member(), &member{signing: make(chan struct{}, 1)})
 	c.member = shared.(*member)
 	c.debtor.Account = &c.member.account
 	if who.Role == identity.RoleTerminal {

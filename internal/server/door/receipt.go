@@ -29,11 +29,14 @@ func (r *request) sign(p *domain.Payment) call.Answer {
 	}
 	late := time.NewTimer(signWithin - (d.now() - r.arrived))
 	defer late.Stop()
-	select {
-	case d.signing <- struct{}{}:
-		defer func() { <-d.signing }()
-	case <-late.C:
-		return domain.Refuse(domain.Overloaded, "server %d has too many receipts to sign: ask again", d.Server).After(admission.RetryAfter)
+	// Only one receipt of each member queues for the door's turn, so members take turns.
+	for _, turn := range []chan struct{}{r.caller.member.signing, d.signing} {
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+		case <-late.C:
+			return domain.Refuse(domain.Overloaded, "server %d has too many receipts to sign: ask again", d.Server).After(admission.RetryAfter)
+		}
 	}
 
 	now, receipt := time.Now(), new(pb.Receipt)

@@ -1,7 +1,9 @@
 package door
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -63,6 +65,30 @@ func TestSigningIsChargedAndHoldsUpOnlyOtherReceipts(t *testing.T) {
 	if err := <-first; err != nil {
 		t.Error(err)
 	}
+}
+
+func TestMembersTakeTurnsAtSigning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keys := stuckKeys{must(must(identity.NewAuthority("test")).Issue(identity.Server(1))).Keeper(), make(chan struct{}, 100), make(chan struct{})}
+		d := &Door{Config: Config{Keys: keys, Limits: domain.DefaultLimits()}, started: time.Now(), signing: make(chan struct{}, 1)}
+		signed := make(chan identity.Identity, 100)
+		for _, who := range append(slices.Repeat([]identity.Identity{alice}, 50), bob) {
+			go func() {
+				(&request{door: d, caller: d.newCaller(who)}).sign(committedWithDetail(paymentID(who, 1)))
+				signed <- who
+			}()
+			synctest.Wait()
+		}
+		defer close(keys.letGo)
+		for ahead := 0; ; ahead++ {
+			keys.letGo <- struct{}{}
+			if <-signed == bob {
+				break
+			} else if ahead == 1 {
+				t.Fatal("a member waits for more than one of another's receipts")
+			}
+		}
+	})
 }
 
 func BenchmarkSignReceipt(b *testing.B) {
