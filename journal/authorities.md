@@ -15,6 +15,7 @@ A company could not bring the cluster under its own authority, and every termina
 | **One public file, `ca.pem`** | Chosen. Servers and terminals already have it, one rename replaces it, and no call can change it. Its cost is that the operator must copy it. |
 
 Revoked servers and retired authorities are comments in that file. A PEM block of another type would be tidier, but a library that ignores the type would then trust a retired authority.
+The authority signs them, so that [a server with an old file can learn them from another](bugs/old-disk-brings-back-old-trust.md), which cannot invent any.
 The file only grows, so a running server can refuse a stale copy without a clock. A revoked server keeps its number, and its next certificate has another URI.
 
 ## A company's authority

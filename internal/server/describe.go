@@ -52,7 +52,7 @@ func (s *server) Measure(ctx context.Context) (*pb.ServerState, metrics.View, er
 func (s *server) declareMetrics(r *metrics.Registry) {
 	s.disk.declareMetrics(r)
 	r.Func("trust_version", "The version of the ca.pem that this server uses. It rises with every rotation, retirement and revocation of a server.",
-		func() int64 { return int64(s.keeper.Trust().Version()) })
+		func() int64 { return int64(s.keeper.OnDisk().Version()) })
 	r.Func("peer_bytes_sent_total", "Bytes that this server has sent to other servers, before encryption.", s.transport.BytesSent.Load)
 	r.Func("peer_packets_sent_total", "Packets that this server has sent to other servers. Each is a batch of messages.", s.transport.PacketsSent.Load)
 	r.Func("peer_copies_total", "Packets that this server has also sent through a relay, because their path was late.", func() int64 { return s.node.Mesh.Copies.Load() })

@@ -12,7 +12,7 @@ import (
 const maxNamedBehind = 20
 
 func (s *server) describeKeys() *pb.Keys {
-	own, trust, behind := s.keeper.Current(), s.keeper.Trust(), s.door.Behind()
+	own, trust, behind := s.keeper.Current(), s.keeper.OnDisk(), s.door.Behind()
 	keys := &pb.Keys{TrustVersion: uint32(trust.Version()), Issuer: uint32(own.Issuer()), ExpiresUs: own.Expires.UnixMicro(), BehindCount: uint32(len(behind))}
 	for _, authority := range trust.Authorities {
 		keys.Trusted = append(keys.Trusted, uint32(identity.NumberOf(authority)))

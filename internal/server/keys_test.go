@@ -153,3 +153,25 @@ func TestAnIdleClientTakesUpRenewedFilesAndIsNoLongerBehind(t *testing.T) {
 	check(t, err)
 	awaitBehind(1)
 }
+
+func TestAServerThatStartsWithAnOldFileLearnsOfARevocation(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	folder, err := provision.Open(c.Dir)
+	check(t, err)
+	revoked, err := folder.Authority.Revoke(1)
+	check(t, err)
+	c.Kill(3)
+	check(t, revoked.Trust().Save(c.Bundle(2)))
+	refusesTheThief := func(id domain.ServerID) {
+		awaitThat(t, fmt.Sprint("server ", id, " refuses the thief"), func(ctx context.Context) bool {
+			return c.States(ctx, id)[0].GetMetrics()[failures("peer", identity.Revoked)] > 0
+		})
+	}
+	refusesTheThief(2)
+	check(t, c.Restart(3))
+	refusesTheThief(3)
+	awaitThat(t, "it reports its own file, which is still to be replaced", func(ctx context.Context) bool {
+		return c.States(ctx, 3)[0].GetKeys().GetTrustVersion() == 1
+	})
+}

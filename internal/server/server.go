@@ -52,6 +52,8 @@ type server struct {
 	gate      *accept.Gate
 	tickets   *identity.Tickets
 	registry  *metrics.Registry
+	// informed is closed once the other servers have been asked whom they no longer trust. Until then no peer or terminal is admitted.
+	informed chan struct{}
 
 	poller *netpoll.Poller // is the door's side
 	flush  *netpoll.Task
@@ -84,7 +86,7 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 		return err
 	}
 	defer syncMarker.Close()
-	s := &server{bundle: b, registry: metrics.NewRegistry(), posted: make(chan func(), maxPosted)}
+	s := &server{bundle: b, registry: metrics.NewRegistry(), posted: make(chan func(), maxPosted), informed: make(chan struct{})}
 	s.notifier, err = netpoll.NewNotifier()
 	if err != nil {
 		return err
@@ -142,6 +144,7 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 			if err != nil {
 				return 0, err
 			}
+			<-s.informed
 			return who.Server, s.keeper.Trust().CheckStanding(state.PeerCertificates[0])
 		},
 	})
@@ -183,7 +186,10 @@ func (s *server) serve(ctx context.Context) error {
 	}
 	go s.poller.Run(ctx, s.door.Hold, s.door.Release)
 	go s.transport.Run(ctx, listeners[0], s.node.Receive)
-	go func() { _ = s.door.Serve(listeners[1]) }()                            // returns only when we close its listener
+	go func() {
+		<-s.informed
+		_ = s.door.Serve(listeners[1]) // returns only when we close its listener
+	}()
 	go func() { _ = monitor.Serve(ctx, listeners[2], s.gate, s, s.keeper) }() // returns only when we close its listener
 	return nil
 }

@@ -16,11 +16,15 @@ const (
 	ticketsFile = "ticket-keys"
 	// swapEvery is the mean time after which a server that missed a new key has it.
 	swapEvery = 10 * time.Minute
+	// informWithin is how long a server that starts waits to hear from the others whom they no longer trust.
+	informWithin = 300 * time.Millisecond
 )
 
 // shareTickets keeps the keys of session tickets fresh, and the same at every server.
 // Nothing is tried again before its time: a server that is down now calls the others when it starts.
 func (s *server) shareTickets(ctx context.Context) {
+	open := sync.OnceFunc(func() { close(s.informed) })
+	time.AfterFunc(informWithin, open)
 	for ctx.Err() == nil {
 		trust := s.keeper.Trust()
 		if err := s.tickets.Rotate(); err != nil {
@@ -33,6 +37,7 @@ func (s *server) shareTickets(ctx context.Context) {
 			}
 		}
 		calls.Wait()
+		open()
 		s.awaitNextSwap(ctx, trust)
 	}
 }
@@ -49,7 +54,9 @@ func (s *server) awaitNextSwap(ctx context.Context, shared *identity.Trust) {
 }
 
 func (s *server) swapTickets(server *tls.Conn) {
-	if err := s.tickets.Swap(server, server.ConnectionState().PeerCertificates[0]); err != nil {
+	if err := s.keeper.SwapTrust(server); err != nil {
+		s.Log.Info("could not compare ca.pem with another server's", "error", err)
+	} else if err := s.tickets.Swap(server, server.ConnectionState().PeerCertificates[0]); err != nil {
 		s.Log.Info("could not swap the keys of session tickets", "error", err)
 	}
 }

@@ -21,9 +21,11 @@ type Keeper struct {
 
 	mu      sync.Mutex
 	current *Credentials
-	checked time.Time
-	files   [3]string // as they were last read
-	refused error     // why those were not taken up, if they were not
+	// informed is current with the withdrawals that other servers have shown, or nil if its file has them all.
+	informed *Credentials
+	checked  time.Time
+	files    [3]string // as they were last read
+	refused  error     // why those were not taken up, if they were not
 }
 
 // Keep reads a server's credentials from its bundle.
@@ -63,7 +65,7 @@ func (k *Keeper) Current() *Credentials {
 		k.checked = time.Now()
 		k.reload()
 	}
-	return k.current
+	return k.inUse()
 }
 
 // Trust returns whom the server trusts now.
@@ -100,7 +102,12 @@ func (k *Keeper) reload() {
 	if err != nil {
 		return
 	}
+	learnt := k.inUse().trust
 	k.current = c
+	k.informed = nil
+	if learnt.withdrawsFrom(c.trust) {
+		k.overlay(learnt)
+	}
 	slog.Info("took up new credentials", "expires", c.Expires, "authority", c.Issuer(), "trust_version", c.trust.Version())
 }
 

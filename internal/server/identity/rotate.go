@@ -33,21 +33,21 @@ func (a *Authority) Successor() (*Authority, error) {
 	return a.succeededBy(key, cert)
 }
 
-func (a *Authority) succeededBy(key *ecdsa.PrivateKey, cert *x509.Certificate) (*Authority, error) {
-	next, err := a.with(append(slices.Clone(a.trust.Authorities), cert), a.trust.Retired, a.trust.Revoked)
-	if err == nil {
-		next.key = key
-	}
-	return next, err
+func (a Authority) succeededBy(key *ecdsa.PrivateKey, cert *x509.Certificate) (*Authority, error) {
+	a.key = key
+	return a.with(append(slices.Clone(a.trust.Authorities), cert), a.trust.Retired, a.trust.Revoked)
 }
 
-func (a Authority) with(authorities, retired []*x509.Certificate, revoked []string) (_ *Authority, err error) {
-	old := a.trust
-	a.trust, err = newTrust(authorities, retired, revoked)
-	if err == nil && old != nil {
-		a.trust.Signers = old.Signers
+func (a Authority) with(authorities, retired []*x509.Certificate, revoked []string) (*Authority, error) {
+	trust, err := newTrust(authorities, retired, revoked)
+	if err != nil {
+		return nil, err
 	}
-	return &a, err
+	if a.trust != nil {
+		trust.Signers = a.trust.Signers
+	}
+	a.trust = trust
+	return &a, trust.sign(a.key)
 }
 
 // RequestSuccessor returns a signing request for the next authority, for a company's own authority

@@ -1,12 +1,14 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/binary"
 	"encoding/pem"
 	"errors"
 	"io"
@@ -296,4 +298,32 @@ func TestEachFailureHasItsReason(t *testing.T) {
 
 func leafOf(c *Credentials) *x509.Certificate {
 	return must(x509.ParseCertificate(c.pair.Certificate[0]))
+}
+
+func TestOnlyTheAuthoritysWithdrawalsAreLearnt(t *testing.T) {
+	ca := must(NewAuthority("c1"))
+	server, thief := bundleOf(t, ca, Server(1)), must(ca.Issue(Server(2)))
+	shown := func(trust *Trust) bool {
+		text := trust.text()
+		ok(t, server.SwapTrust(struct {
+			io.Reader
+			io.Writer
+		}{bytes.NewReader(append(binary.BigEndian.AppendUint32(nil, uint32(len(text))), text...)), io.Discard}))
+		return server.Trust().withdrawals() > 0
+	}
+	revoked := must(ca.Revoke(2))
+	altered := *revoked.trust
+	altered.Revoked = []string{ca.uriOf(Server(3)).String()}
+	if shown(&altered) || shown(must(must(ca.Successor()).Revoke(3)).trust) || shown(must(must(NewAuthority("c1")).Revoke(3)).trust) {
+		t.Fatal("it took up what its authority had not signed")
+	}
+	shown(revoked.trust)
+	shown(ca.trust)
+	server.install(must(ca.Issue(Server(1)))) // with the old file again
+	refusedAs(t, "the thief", server.PeerTLS(), thief.ClientTLS(), Revoked)
+
+	server.install(must(ca.Successor()).trust)
+	if server.Refused() != nil || server.Trust().withdrawals() != 0 {
+		t.Error("what a stolen authority may have signed outlasts its rotation")
+	}
 }

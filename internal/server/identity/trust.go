@@ -18,11 +18,12 @@ import (
 )
 
 // These begin lines of AuthorityFile. They are outside its PEM blocks, so that no TLS library takes
-// a retired authority for a trusted one. The clients read them too.
+// a retired authority for a trusted one. The clients read all but the last.
 const (
-	retiredLine = "# retired authority: "
-	revokedLine = "# revoked server: "
-	signerLine  = "# retired signer: "
+	retiredLine   = "# retired authority: "
+	revokedLine   = "# revoked server: "
+	signerLine    = "# retired signer: "
+	signatureLine = "# signed: "
 )
 
 // authorityName begins the common name of each authority. Its cluster and its number follow.
@@ -33,7 +34,7 @@ const authorityName = "Tollgate authority "
 type Trust struct {
 	// Authorities are those whose certificates pass, oldest first. There are two during a rotation.
 	//
-	// Invariant: each key was made by this package, and has signed nothing but this cluster's certificates.
+	// Invariant: each key was made by this package, and has signed nothing but this cluster's certificates and this file.
 	// So a company's own authority is never here, only the one that it signed for us.
 	Authorities []*x509.Certificate
 	// Retired authorities admit nobody. They are kept to check what was signed in their time.
@@ -43,8 +44,9 @@ type Trust struct {
 	// Signers are the SHA-256 fingerprints of the servers' certificates that the retired authorities issued in their time.
 	Signers []string
 
-	cluster string // for which the authorities were made
-	pool    *x509.CertPool
+	signature []byte // by the newest authority, if there are withdrawals
+	cluster   string // for which the authorities were made
+	pool      *x509.CertPool
 }
 
 func newTrust(authorities, retired []*x509.Certificate, revoked []string) (*Trust, error) {
@@ -104,12 +106,15 @@ func LoadTrust(dir string) (*Trust, error) {
 func ParseTrust(text []byte) (*Trust, error) {
 	var retired []*x509.Certificate
 	var revoked, signers []string
+	var signature []byte
 	for line := range strings.Lines(string(text)) {
 		line = strings.TrimSpace(line)
 		if uri, ok := strings.CutPrefix(line, revokedLine); ok {
 			revoked = append(revoked, uri)
 		} else if fingerprint, ok := strings.CutPrefix(line, signerLine); ok {
 			signers = append(signers, fingerprint)
+		} else if encoded, ok := strings.CutPrefix(line, signatureLine); ok {
+			signature, _ = base64.StdEncoding.DecodeString(encoded) // a bad one convinces no other server
 		} else if encoded, ok := strings.CutPrefix(line, retiredLine); ok {
 			der, decodeErr := base64.StdEncoding.DecodeString(encoded)
 			authority, parseErr := x509.ParseCertificate(der)
@@ -126,6 +131,7 @@ func ParseTrust(text []byte) (*Trust, error) {
 	t, err := newTrust(authorities, retired, revoked)
 	if err == nil {
 		t.Signers = signers
+		t.signature = signature
 	}
 	return t, err
 }
@@ -143,6 +149,10 @@ func parseCertificates(text []byte) (all []*x509.Certificate, _ error) {
 
 // Save writes the AuthorityFile in a folder. The certificates come last, so a file that is cut short has lost no revocation.
 func (t *Trust) Save(dir string) error {
+	return atomicfile.Write(filepath.Join(dir, AuthorityFile), t.text(), 0o644)
+}
+
+func (t *Trust) text() []byte {
 	var text bytes.Buffer
 	for _, uri := range t.Revoked {
 		fmt.Fprintln(&text, revokedLine+uri)
@@ -153,10 +163,13 @@ func (t *Trust) Save(dir string) error {
 	for _, fingerprint := range t.Signers {
 		fmt.Fprintln(&text, signerLine+fingerprint)
 	}
+	if t.signature != nil {
+		fmt.Fprintln(&text, signatureLine+base64.StdEncoding.EncodeToString(t.signature))
+	}
 	for _, authority := range t.Authorities {
 		text.Write(EncodeCertificates(authority.Raw))
 	}
-	return atomicfile.Write(filepath.Join(dir, AuthorityFile), text.Bytes(), 0o644)
+	return text.Bytes()
 }
 
 // Newest returns the authority that issues.

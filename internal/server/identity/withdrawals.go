@@ -1,0 +1,106 @@
+package identity
+
+import (
+	"crypto/ecdsa"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+)
+
+// A server's AuthorityFile may be old: nobody copied the new one, or its disk was put back. So servers show each
+// other theirs. The authority signs it, since otherwise the thief of one server's key could revoke all the others.
+
+const (
+	// trustLabel begins what is signed. The key's other signatures are of what begins with the byte 0x30.
+	trustLabel = "Tollgate trust 1\x00"
+	// maxShown bounds the text that another server shows. It has room for thousands of revocations.
+	maxShown = 1 << 20
+)
+
+// signedPart leaves out what servers do not need.
+func (t *Trust) signedPart() *Trust {
+	return &Trust{Authorities: t.Authorities, Retired: t.Retired, Revoked: t.Revoked}
+}
+
+func (t *Trust) digest() []byte {
+	digest := sha256.Sum256(append([]byte(trustLabel), t.signedPart().text()...))
+	return digest[:]
+}
+
+func (t *Trust) sign(key *ecdsa.PrivateKey) (err error) {
+	if t.withdrawals() > 0 {
+		t.signature, err = ecdsa.SignASN1(rand.Reader, key, t.digest())
+	}
+	return err
+}
+
+// withdrawsFrom reports whether t is old with more withdrawals, and no other change, by the word of old's own authority.
+// So it can only shut callers out. And what a thief of that authority signs stops counting once a rotation begins.
+func (t *Trust) withdrawsFrom(old *Trust) bool {
+	key, ok := old.Newest().PublicKey.(*ecdsa.PublicKey)
+	known := func(authority *x509.Certificate) bool { return slices.ContainsFunc(old.Authorities, authority.Equal) }
+	return ok && t.withdrawals() > old.withdrawals() && t.follows(old) && all(t.Authorities, known) && t.Newest().Equal(old.Newest()) &&
+		ecdsa.VerifyASN1(key, t.digest(), t.signature)
+}
+
+// SwapTrust shows whom this server trusts to another, which is calling SwapTrust too, and takes up any withdrawals that it lacks.
+func (k *Keeper) SwapTrust(server io.ReadWriter) error {
+	trust := k.Trust()
+	shown := trust.signedPart()
+	shown.signature = trust.signature
+	text := shown.text()
+	if _, err := server.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(text))), text...)); err != nil {
+		return err
+	}
+	var size uint32
+	if err := binary.Read(server, binary.BigEndian, &size); err != nil {
+		return err
+	}
+	if size > maxShown {
+		return fmt.Errorf("its %s has %d bytes", AuthorityFile, size)
+	}
+	text = make([]byte, size)
+	if _, err := io.ReadFull(server, text); err != nil {
+		return err
+	}
+	theirs, err := ParseTrust(text)
+	if err == nil {
+		k.learn(theirs)
+	}
+	return err
+}
+
+func (k *Keeper) learn(theirs *Trust) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if theirs.withdrawsFrom(k.inUse().trust) {
+		k.overlay(theirs)
+		slog.Warn("another server has a newer ca.pem, whose withdrawals now hold here: copy it to this bundle", "trust_version", theirs.Version())
+	}
+}
+
+func (k *Keeper) overlay(trust *Trust) {
+	informed := *k.current
+	informed.trust = trust
+	k.informed = &informed
+}
+
+func (k *Keeper) inUse() *Credentials {
+	if k.informed != nil {
+		return k.informed
+	}
+	return k.current
+}
+
+// OnDisk returns the trust in the server's own file, without what it has learnt from others.
+func (k *Keeper) OnDisk() *Trust {
+	k.Current()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.current.trust
+}
