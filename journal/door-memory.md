@@ -15,4 +15,7 @@ between TLS and gRPC. That one place gives the bytes, the true end of each call,
 | Deadlines alone | The attacker begins again |
 | Counting every connection | A member with thousands of honest terminals at a door would lose some. Operators decide how many are enrolled |
 
+**What we guessed wrong.** That closing a connection frees its memory. Long messages that queued to be decoded stayed in the queue, uncounted, and ten members took 1.8 GB that way.
+Now whatever waits for a turn gives up with its connection. In `TestTenMembersCannotTakeAGibibyte`, with up to 4,640 connections at one door, the server's peak was 484 MiB with that attack and 621 MiB with all at once (one run).
+
 **Weak points.** The sizes of a call, a header and a frame are estimates of two libraries' insides, and may drift as those change. The kernel's socket buffers are not counted.

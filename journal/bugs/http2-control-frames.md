@@ -9,7 +9,7 @@ Lead L25.
 **Cause.** gRPC deals with them itself, and they paid only for their few bytes.
 
 **Fix.** Each call and each message earns a connection four frames that do no work, and one more for each 4 KiB. Any others cost 8 requests and 1 credit each,
-and later settings cost that for each byte. Short data frames and headers that begin no call count too.
+and later settings cost that for each byte. Headers that begin no call count too, and a short frame of a message costs 1 request.
 
 **Test.** `TestWhatAsksNoLeaderIsChargedAsRequests`, and the drill's `control`.
 

@@ -4,7 +4,7 @@
 
 Lead L24, its second half.
 
-**How it showed.** By reading. The test then had 2,048 answers to `Inspect` wait on one stream, each with 1,000 holders and 1,000 waiters.
+**How it showed.** By reading. The test then had 600 answers to `Inspect` wait on one stream, each with 1,000 holders, and nothing counted their bytes.
 
 **Cause.** An outbox stopped its stream from being read, but took the answers to all that was in flight already, whatever their size. Taking one batch in 10 s kept the stream alive.
 

@@ -64,6 +64,7 @@ var All = []Attack{
 	{"abandon", abandon, 0},
 	{"idle-calls", idleCalls, 0},
 	{"control", controlFrames, 0},
+	{"dear-calls", dearCalls, 0},
 	{"slow-reader", slowReader, 0},
 	{"memory", allMemory, 0},
 	{"garbage", garbage, 0},

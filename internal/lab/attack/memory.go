@@ -6,7 +6,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -102,6 +104,31 @@ func halfMessages(c *caller) {
 	})
 }
 
+// dearCalls sends the plain calls that take longest to decode, so that they queue for that, over gRPC or as JSON.
+func dearCalls(c *caller) {
+	if c.number%2 == 0 {
+		c.fill(streamWindow, func(g *rawGRPC) bool { return g.call(pb.Clearing_Pay_FullMethodName, dearMessage(), true) })
+		return
+	}
+	repeat(c.ctx, c.mostStreams()*len(c.Doors), func() int {
+		c.dial(pick(c.Doors), "http/1.1", func(conn *tls.Conn) {
+			go discard(conn)
+			for c.send(conn, dearJSON(), 1) {
+			}
+		})
+		return 0
+	})
+}
+
+var dearMessage = sync.OnceValue(func() []byte {
+	return prefixed(&pb.PayRequest{Terms: &pb.Terms{Legs: slices.Repeat([]*pb.Leg{{}}, streamWindow/2-100)}})
+})
+
+var dearJSON = sync.OnceValue(func() []byte {
+	body := `{"terms": {"legs": [{}` + strings.Repeat(",{}", maxFrame/3-100) + "]}}"
+	return fmt.Appendf(nil, "POST /tollgate.v1.Clearing/Pay HTTP/1.1\r\nHost: tollgate\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+})
+
 // healthWatches watches the server, and services with names as long as a window, no two alike.
 func healthWatches(c *caller) {
 	long := strings.Repeat("x", streamWindow-100)
@@ -168,7 +195,7 @@ func slowReader(c *caller) {
 
 // allMemory makes all the attacks on a door's memory at once. They share the connections that a caller may have.
 func allMemory(c *caller) {
-	attacks := []func(*caller){unread, halfFrames, unreadCalls, halfMessages, healthWatches, slowReader, abandon, idleCalls, controlFrames}
+	attacks := []func(*caller){unread, halfFrames, unreadCalls, halfMessages, healthWatches, slowReader, abandon, idleCalls, controlFrames, dearCalls}
 	sharing := *c
 	sharing.sharedBy = len(attacks)
 	var parts []func()
@@ -176,8 +203,8 @@ func allMemory(c *caller) {
 		parts = append(parts, func() { attack(&sharing) })
 	}
 	if !c.gateway { // it has too few connections for them all, so its member's terminals take three each
-		first := 3 * (int(c.number) % 3)
-		parts = parts[first : first+3]
+		first := 3 * int(c.number) % len(parts)
+		parts = slices.Concat(parts, parts)[first : first+3]
 		sharing.sharedBy = 3
 	}
 	together(parts...)

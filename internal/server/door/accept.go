@@ -42,15 +42,9 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	}
 	c := &conn{Conn: secure, under: s, role: who.Role, pass: trust.PassOf(state), expires: state.PeerCertificates[0].NotAfter.Sub(d.started)}
 	forgetCertificates(state)
-	var json *jsonConn
-	switch state.NegotiatedProtocol {
-	case frame.Protocol:
-	case "h2":
+	c.alive, c.kill = context.WithCancel(context.Background())
+	if state.NegotiatedProtocol == "h2" {
 		c.http2 = newHTTP2(c)
-		c.onDrop = c.http2.endAll
-	default:
-		json = &jsonConn{conn: c}
-		json.alive, c.onDrop = context.WithCancel(context.Background())
 	}
 	if others := d.connect(who, c); c.http2 != nil && others >= freeConnections {
 		c.hold(http2Bytes)
@@ -67,7 +61,7 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	case "h2":
 		d.grpcConns.Give(c.http2)
 	default:
-		d.httpConns.Give(json)
+		d.httpConns.Give(&jsonConn{conn: c})
 	}
 }
 
@@ -156,7 +150,9 @@ type conn struct {
 	held         atomic.Int64 // bytes, in the door's holdings
 	awaitedSince atomic.Int64 // when the last bytes of an unfinished frame came, or zero
 	http2        *http2Conn   // if it carries gRPC
-	onDrop       func()       // may be nil
+
+	alive context.Context // until it is dropped
+	kill  context.CancelFunc
 }
 
 func (c *conn) caller() *caller { return c.under.caller }
@@ -167,8 +163,9 @@ func (c *conn) drop() {
 	if c.caller().disconnect(c) {
 		c.under.door.counts.connections.Add(-1)
 		c.recount()
-		if c.onDrop != nil {
-			c.onDrop()
+		c.kill()
+		if c.http2 != nil {
+			c.http2.endAll()
 		}
 	}
 }

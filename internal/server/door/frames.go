@@ -151,12 +151,12 @@ func (c *conn) turnFor(bytes int) (turn netpoll.Turn) {
 	if d := c.under.door; bytes > maxInline {
 		entrance, _ := d.entrances.LoadOrStore(c.caller().id.Member(), d.longBatches.NewEntrance())
 		turn.Of = entrance.(*netpoll.Turns)
-		turn.Take()
+		turn.TakeUnless(c.alive.Done()) // a closed connection's message is no longer counted, so it must not be kept
 	}
 	return turn
 }
 
-// decodeInTurn is for gRPC and JSON. A closed connection's message is no longer counted, so it must not wait for long.
+// decodeInTurn is for gRPC and JSON.
 func (c *conn) decodeInTurn(data []byte, decode func([]byte) *domain.Problem) *domain.Problem {
 	turn := c.turnFor(len(data))
 	defer turn.Give()
@@ -199,7 +199,7 @@ func (f *frames) receive(decode func([]byte) *domain.Problem) error {
 		}
 		return err
 	}
-	if len(message) > maxInline && f.conn.under.closed.Load() { // it is no longer counted
+	if len(message) > maxInline && f.conn.under.closed.Load() { // it may have had no turn
 		return net.ErrClosed
 	}
 	if kind != frame.Batch {

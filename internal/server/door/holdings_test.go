@@ -23,6 +23,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire/wiretest"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -201,15 +202,12 @@ func TestTheHeaviestMemberPaysWhenTheDoorIsFull(t *testing.T) {
 
 func TestSlowlyReadAnswersAreCountedByTheirSize(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
-		state := &domain.ResourceState{Holders: make([]domain.Lease, 1000), Waiters: make([]domain.TerminalID, 1000)}
-		s := r.connect(identity.Gateway(alice.Terminal), false)
-		inspect := wiretest.Parse(new(pb.Request), `inspect {resource {name: "a"}}`)
+		holder := domain.Lease{Resource: domain.Resource{Name: strings.Repeat("x", 100)}}
+		state := &domain.ResourceState{Holders: slices.Repeat([]domain.Lease{holder}, 1000)}
 		r.backend.answerWith(func(call.Call) call.Answer { return state })
-		s.send(slices.Repeat([]*pb.Request{inspect}, 1024)...)
-		s.send(slices.Repeat([]*pb.Request{inspect}, 1024)...)
-		r.eventually("the answers are counted", func() bool {
-			return r.metric("held_bytes") > maxUnfinished/4 || r.metric("connections_dropped_total") > 0
-		})
+		s := r.connect(identity.Gateway(alice.Terminal), false)
+		s.send(slices.Repeat([]*pb.Request{wiretest.Parse(new(pb.Request), `inspect {resource {name: "a"}}`)}, 600)...)
+		r.eventually("the answers are counted", func() bool { return r.metric("held_bytes") > maxUnfinished/4 })
 	})
 }
 
@@ -228,6 +226,31 @@ func TestAJSONWaitIsCountedAndEndsWithItsConnection(t *testing.T) {
 	r.eventually("net/http stops watching", func() bool { return r.heldBy(alice) > held })
 	r.door.caller(alice.Terminal).hangUp()
 	r.eventually("the call ends", func() bool { return r.openCalls(alice) == 0 })
+}
+
+func TestALongMessageWaitsForItsTurnOnlyWhileItsConnectionLasts(t *testing.T) {
+	long := pay(1)
+	long.Terms.Memo = strings.Repeat("x", 2*maxInline)
+	for name, send := range map[string]func(*rig){
+		"frames": func(r *rig) {
+			c := r.dialFrames(alice)
+			c.Write(documentedHello)
+			c.Send(&pb.ClientBatch{Requests: []*pb.Request{{Body: &pb.Request_Pay{Pay: long}}}})
+		},
+		"grpc": func(r *rig) { r.dialWindowless(alice).begin(pb.Clearing_Pay_FullMethodName, withPrefix(long), true) },
+		"json": func(r *rig) {
+			fmt.Fprintf(r.dialAs(alice, "http/1.1"), "POST /tollgate.v1.Clearing/Pay HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", len(long.Terms.Memo), long.Terms.Memo)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, turns := newRig(t), netpoll.NewTurns(0)
+			r.door.entrances.Store(alice.Terminal.Member(), turns)
+			send(r)
+			r.eventually("it waits", turns.Busy)
+			r.door.caller(alice.Terminal).hangUp()
+			r.eventually("it gives up", func() bool { return !turns.Busy() })
+		})
+	}
 }
 
 func TestOnlyTheWholeServersHealthCanBeWatched(t *testing.T) {

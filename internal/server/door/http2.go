@@ -122,10 +122,14 @@ func (h *http2Conn) arrives(f header) {
 	}
 	h.mu.Unlock()
 
-	if cost > 0 {
-		d.chargeCredit(c, cost, now)
-		h.under.debt = c.chargeRequests(cost*refusalCost, now)
+	if cost == 0 {
+		return
 	}
+	d.chargeCredit(c, cost, now)
+	if s == nil || f.data == 0 { // a burst of short messages is honest, and earns its frames only later
+		cost *= refusalCost
+	}
+	h.under.debt = c.chargeRequests(cost, now)
 }
 
 // Write counts bytes as gone before they are, so a caller that has seen a call end finds its place free.

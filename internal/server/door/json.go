@@ -30,8 +30,6 @@ const headBytes = 12 << 10
 // A jsonConn holds what has been read of its present request.
 type jsonConn struct {
 	*conn
-	// alive ends when the connection is dropped. net/http stops watching one once it has a byte of the next request.
-	alive context.Context
 
 	mu   sync.Mutex
 	read int // since the last answer
@@ -74,6 +72,7 @@ func (d *Door) newHTTP() *http.Server {
 	return &http.Server{
 		Handler:                      http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { d.serveHTTP(methods, w, r) }),
 		DisableGeneralOptionsHandler: true,
+		// net/http stops watching a connection once it has a byte of the next request, so requests end with ours.
 		ConnContext: func(_ context.Context, c net.Conn) context.Context {
 			return context.WithValue(c.(*jsonConn).alive, connKey{}, c)
 		},

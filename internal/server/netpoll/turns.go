@@ -46,12 +46,24 @@ type Turn struct {
 }
 
 // Take waits for a turn.
-func (t *Turn) Take() {
+func (t *Turn) Take() { t.TakeUnless(nil) }
+
+// TakeUnless waits for a turn, or gives up when done is closed.
+func (t *Turn) TakeUnless(done <-chan struct{}) {
 	if !t.begun {
-		t.Of.entrance <- struct{}{}
-		defer func() { <-t.Of.entrance }()
+		select {
+		case t.Of.entrance <- struct{}{}:
+			defer func() { <-t.Of.entrance }()
+		case <-done:
+			return
+		}
 	}
-	used := <-t.Of.free
+	var used time.Duration
+	select {
+	case used = <-t.Of.free:
+	case <-done:
+		return
+	}
 	if used >= timeSlice {
 		used = 0
 		runtime.Gosched()
