@@ -15,6 +15,7 @@ A company could not bring the cluster under its own authority, and every termina
 | **One public file, `ca.pem`** | Chosen. Servers and terminals already have it, one rename replaces it, and no call can change it. Its cost is that the operator must copy it. |
 
 Revoked servers and retired authorities are comments in that file. A PEM block of another type would be tidier, but a library that ignores the type would then trust a retired authority.
+The authority signs them, so that [a server with an old file can learn them from another](bugs/old-disk-brings-back-old-trust.md), which cannot invent any.
 The file only grows, so a running server can refuse a stale copy without a clock. A revoked server keeps its number, and its next certificate has another URI.
 
 ## A company's authority
@@ -31,7 +32,7 @@ A revoked server knows the [ticket keys](handshakes.md), and so could go on posi
 - A handshake could open with an old key and end with a ticket under a new one. So each handshake keeps to the keys that it began with.
 - A connection from a forged ticket could simply stay open. So all that came with tickets are closed, which costs a full handshake each.
 
-`TestNoTicketOutlivesAWithdrawal` tries all four.
+`TestNoTicketOutlivesAWithdrawal` tries all four. We missed a fifth, in which the thief poses to a terminal: [a client that has heard must not use a ticket from a server that has not](bugs/revoked-server-resumes-session.md).
 
 ## Clients
 
