@@ -114,3 +114,42 @@ func TestPagesMissNoPostingAndRepeatNone(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersTakeTurnsAtExpiring(t *testing.T) {
+	voter := domain.Terminal(3, 1)
+	c := crowded(t, func(n uint64) call.Call { return shardtest.Transfer(payer, n, 1, 2, 1, voter) })
+	last := shardtest.Transfer(domain.Terminal(2, 1), 1, 2, 1, 1, voter)
+	c.Call(last)
+	if urgent := c.Shard(0).Coordinator.Urgent(crowd + 2); len(urgent) != crowd+1 || urgent[crowd].ID.Member() != 2 {
+		t.Fatalf("%d are urgent, or the last to arrive is not the last of them", len(urgent))
+	}
+	c.Advance(domain.DefaultVoteTimeout)
+	coordinator := c.Shard(0).Coordinator
+	if p := coordinator.Find(last.Request.(*call.Pay).ID); p.Reason != domain.TimedOut || coordinator.Open() == 0 {
+		t.Errorf("after one entry, another member's payment is %+v, and %d are open", p.Outcome, coordinator.Open())
+	}
+}
+
+func TestAPaymentTakesAPlaceForEachOtherShard(t *testing.T) {
+	admitted := func(otherShards domain.ShardID) int {
+		c := shardtest.New(t, 5)
+		limits := domain.DefaultLimits().Shard
+		limits.OpenPayments = 160
+		c.SetLimits(limits)
+		from := c.Account(0, 1)
+		c.Open(from, shardtest.Euros(1, crowd))
+		for n := range uint64(limits.OpenPayments) {
+			k := shardtest.Transfer(payer, n, from, c.Account(1, 1), 4, domain.Terminal(2, 1))
+			terms := &k.Request.(*call.Pay).Terms
+			terms.Legs = terms.Legs[:1]
+			for i := range domain.ShardID(4) {
+				terms.Legs = append(terms.Legs, domain.Leg{Account: c.Account(1+i%otherShards, int(i)+1), Amount: 1, Currency: terms.Legs[0].Currency})
+			}
+			c.Call(k)
+		}
+		return c.Shard(0).Coordinator.Open()
+	}
+	if narrow, wide := admitted(1), admitted(4); wide == 0 || wide != (narrow+3)/4 {
+		t.Errorf("a member may have %d payments open to one other shard, and %d to four", narrow, wide)
+	}
+}

@@ -66,6 +66,7 @@ type ShardLimits struct {
 	MaxHold time.Duration `yaml:"max_hold"`
 
 	// These are shared out between members: each may hold as many as remain free.
+	// At its coordinator, a payment counts towards OpenPayments or Authorisations once for each other shard that it involves, and at least once.
 	OpenPayments        int `yaml:"open_payments"`
 	Authorisations      int `yaml:"authorisations"` // which are not among the open payments
 	InvitationsPerVoter int `yaml:"invitations_per_voter"`

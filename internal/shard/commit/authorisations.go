@@ -2,6 +2,7 @@ package commit
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/quota"
@@ -32,7 +33,26 @@ func (r *rooms) equal(other *rooms) bool {
 }
 
 // Authorisations returns how many of the open payments are authorisations.
-func (c *Coordinator) Authorisations() int { return c.rooms.authorisations.Total() }
+func (c *Coordinator) Authorisations() int { return c.authorisations }
+
+// places returns how much of its room a payment takes: one for each other shard that its abort may have
+// to tell, and at least one. So the rooms bound the work that can fall due at one moment.
+func (c *Coordinator) places(p *Payment) (places int32) {
+	for i, shard := range p.shards {
+		if shard != c.Self && !slices.Contains(p.shards[:i], shard) {
+			places++
+		}
+	}
+	return max(places, 1)
+}
+
+// count notes that a payment has opened, given 1, or has been settled, given -1.
+func (c *Coordinator) count(p *Payment, change int32) {
+	c.rooms.of(p.Terms.Authorisation()).Add(p.ID.Member(), change*c.places(p))
+	if p.Terms.Authorisation() {
+		c.authorisations += int(change)
+	}
+}
 
 // authorise binds everyone but the payee, and starts the time that it has to capture.
 func (c *Coordinator) authorise(p *Payment) {

@@ -35,12 +35,13 @@ type Coordinator struct {
 
 	// Bounded by Limits.OpenPayments and Limits.Authorisations, shared out by proposing member. When a
 	// member has its share, its proposals are refused.
-	open  index[*Payment]
-	rooms rooms
+	open           index[*Payment]
+	rooms          rooms // which count each payment's places
+	authorisations int   // that are open
 
 	// Invariant (termination): an open payment either is undecided and in deadlines,
 	// or is decided and in owed for each shard that has not acknowledged that.
-	deadlines timers.Queue[*Payment]
+	deadlines schedule
 	owed      [][]owed // by shard, in order of number
 
 	invited  invitations
@@ -79,7 +80,7 @@ func (c *Coordinator) Checkpoint(w rows.Writer) { c.dirty.Write(w, coordinatorKe
 
 func (c *Coordinator) track(p *Payment) {
 	c.open.add(p)
-	c.rooms.of(p.Terms.Authorisation()).Add(p.ID.Member(), 1)
+	c.count(p, 1)
 	if p.Final() {
 		c.noteOwed(p)
 	} else {

@@ -1,9 +1,7 @@
 package commit
 
 import (
-	"cmp"
 	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -29,15 +27,7 @@ func (c *Coordinator) Overdue(p *Payment, now domain.LeaseTime) time.Duration {
 // Expire aborts at most limit overdue payments, so that a great many falling
 // due together do not stall the live ones.
 func (c *Coordinator) Expire(limit int) {
-	due := c.batch[:0]
-	for len(due) < limit {
-		p, ok := c.deadlines.First()
-		if !ok || p.Due > c.clock {
-			break
-		}
-		c.deadlines.Stop(p)
-		due = append(due, p)
-	}
+	due := c.deadlines.takeDue(c.batch[:0], c.clock, limit)
 	c.forEach(due, c.expireIfDue)
 }
 
@@ -67,13 +57,12 @@ func (c *Coordinator) NextDue() (domain.LeaseTime, bool) {
 // Urgent returns up to limit undecided payments, nearest deadline first.
 func (c *Coordinator) Urgent(limit int) []*Payment {
 	var urgent []*Payment
-	for p := range c.deadlines.All() {
-		// The top of the heap holds nearly all of the earliest, and spares the leader a long sort.
+	for p, ok := c.deadlines.First(); ok && len(urgent) < limit; p, ok = c.deadlines.First() {
+		c.deadlines.Stop(p)
 		urgent = append(urgent, p)
-		if len(urgent) == 16*limit {
-			break
-		}
 	}
-	slices.SortFunc(urgent, func(a, b *Payment) int { return cmp.Or(cmp.Compare(a.Due, b.Due), cmp.Compare(a.Arrival, b.Arrival)) })
-	return urgent[:min(limit, len(urgent))]
+	for _, p := range urgent { // which leaves the order as it was
+		c.deadlines.Set(p, p.Due)
+	}
+	return urgent
 }

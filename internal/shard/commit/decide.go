@@ -114,7 +114,7 @@ func (c *Coordinator) settle(p *Payment) {
 	}
 	p.Settled = c.Now.Wall
 	c.open.remove(p.ID)
-	c.rooms.of(p.Terms.Authorisation()).Add(p.ID.Member(), -1)
+	c.count(p, -1)
 	c.dirty.Drop(p)
 	c.saveSettled(p)
 }

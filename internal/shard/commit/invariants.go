@@ -44,7 +44,7 @@ func (c *Coordinator) CheckInvariants(inOutbox func(to domain.ShardID, number ui
 				return fmt.Errorf("payment %s will not hear when shard %d acknowledges message %d", p.ID, sent.to, sent.number)
 			}
 		}
-		counted.of(p.Terms.Authorisation()).Add(p.ID.Member(), 1)
+		counted.of(p.Terms.Authorisation()).Add(p.ID.Member(), c.places(p))
 		for _, voter := range p.parties[1:] {
 			if !p.Final() && p.Yes&p.bit(voter) == 0 {
 				invited.Add(pairOf(voter, p.ID.Member()), 1)

@@ -1,0 +1,99 @@
+package commit
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/timers"
+)
+
+// A schedule has the deadlines of the undecided payments, by proposing member, so that members can take turns at expiring.
+type schedule struct {
+	// Invariant (termination): a member is in both exactly while it has a deadline, and its timer is a copy of its earliest.
+	byMember map[domain.MemberID]*memberSchedule
+	members  timers.Queue[*memberSchedule]
+}
+
+type memberSchedule struct {
+	timers.Timer
+	id       domain.MemberID
+	payments timers.Queue[*Payment]
+}
+
+// Set starts a payment's timer, or moves it.
+func (s *schedule) Set(p *Payment, due domain.LeaseTime) {
+	m := s.byMember[p.ID.Member()]
+	if m == nil {
+		if s.byMember == nil {
+			s.byMember = map[domain.MemberID]*memberSchedule{}
+		}
+		m = &memberSchedule{id: p.ID.Member()}
+		s.byMember[m.id] = m
+	}
+	m.payments.Set(p, due)
+	s.file(m)
+}
+
+// Stop stops a payment's timer if it runs.
+func (s *schedule) Stop(p *Payment) {
+	if m := s.byMember[p.ID.Member()]; m != nil {
+		m.payments.Stop(p)
+		s.file(m)
+	}
+}
+
+// file gives a member the place of its earliest deadline.
+func (s *schedule) file(m *memberSchedule) {
+	if first, ok := m.payments.First(); ok {
+		m.Arrival = first.Arrival
+		s.members.Set(m, first.Due)
+	} else {
+		s.members.Stop(m)
+		delete(s.byMember, m.id)
+	}
+}
+
+// First returns the payment with the earliest deadline.
+func (s *schedule) First() (*Payment, bool) {
+	if m, ok := s.members.First(); ok {
+		return m.payments.First()
+	}
+	return nil, false
+}
+
+// All visits every payment, in no fixed order.
+func (s *schedule) All() iter.Seq[*Payment] {
+	return func(yield func(*Payment) bool) {
+		for m := range s.members.All() {
+			for p := range m.payments.All() {
+				if !yield(p) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// takeDue stops up to limit timers that are due, one from each member in turn, and appends their payments to an empty list, earliest first.
+// Otherwise: one member saves up half a million for one moment, and everyone's next timeout waits behind them all.
+func (s *schedule) takeDue(due []*Payment, now domain.LeaseTime, limit int) []*Payment {
+	var turns []*memberSchedule
+	for m, ok := s.members.First(); ok && m.Due <= now && len(turns) < limit; m, ok = s.members.First() {
+		s.members.Stop(m)
+		turns = append(turns, m)
+	}
+	for i := 0; i < len(turns); i++ { // one that has more joins the end again
+		m := turns[i]
+		if p, ok := m.payments.First(); ok && p.Due <= now && len(due) < limit {
+			m.payments.Stop(p)
+			due = append(due, p)
+			turns = append(turns, m)
+		} else {
+			s.file(m)
+		}
+	}
+	slices.SortFunc(due, func(a, b *Payment) int { return cmp.Or(cmp.Compare(a.Due, b.Due), cmp.Compare(a.Arrival, b.Arrival)) })
+	return due
+}
