@@ -15,7 +15,7 @@ None of these options was timed. They lost on the argument.
 | Every shard keeps a list of all closed accounts | It grows for ever, on every server |
 | **Tell every shard, and wait for its answer on the same link as its credits** | Chosen |
 
-The account's shard stops preparing credits and sends `Closing` down each link. The receiver aborts its undecided payments that count on the account, and answers `Cleared`.
+The account's shard stops preparing credits and sends `Closing` down each link. The receiver aborts its undecided payments that count on the account, [a slice in each entry](bugs/closing-stalls-other-shards.md), and then answers `Cleared`.
 A link keeps its order, so every credit that it had committed arrives before that answer. Closed then means: closing, every answer in, and balance, held and incoming all zero.
 That is worked out when the account is read, so the payment that empties it has nothing extra to do.
 

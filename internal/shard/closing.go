@@ -12,7 +12,7 @@ import (
 // such a credit cannot be refused. So an account is closed in steps:
 //
 //  1. Its shard stops preparing credits to it, and sends Closing to every other shard.
-//  2. Each of those aborts its undecided payments that count on the account, stops counting on it, and answers Cleared.
+//  2. Each of those stops counting on the account, aborts its undecided payments that do, a slice in each entry, and then answers Cleared.
 //  3. Links keep their order. So when the last Cleared has come, so has every credit that was committed unprepared.
 //
 // The account is closed when it is empty too. No shard keeps a list of other shards' closed accounts.
@@ -92,20 +92,16 @@ func (s *Shard) noteClosing(m *commit.Closing) {
 	s.NewlyClosing = append(s.NewlyClosing, m)
 }
 
-// answerClosings follows an entry's messages. It answers all of their closings together, since it looks at every open payment.
+// answerClosings follows an entry's messages. It answers all the closings that wait together, since that takes a look at every open payment.
 func (s *Shard) answerClosings() {
-	if len(s.NewlyClosing) == 0 {
-		return
-	}
-	s.closings.lastHeardIn = s.Progress.Entries + 1
-	accounts := map[domain.AccountID]bool{}
 	for _, m := range s.NewlyClosing {
-		accounts[m.Account] = true
+		s.closings.lastHeardIn = s.Progress.Entries + 1
+		s.Coordinator.NoteClosing(m.Account)
 	}
-	s.Coordinator.AbortCertain(accounts)
+	cleared := s.Coordinator.AbortCertain(expirySlice)
 	s.drainLocal()
-	for _, m := range s.NewlyClosing {
-		s.Links.Send(s.Topology.ShardOfAccount(m.Account), &commit.Cleared{Account: m.Account})
+	for _, account := range cleared {
+		s.Links.Send(s.Topology.ShardOfAccount(account), &commit.Cleared{Account: account})
 	}
 }
 

@@ -153,3 +153,38 @@ func TestAPaymentTakesAPlaceForEachOtherShard(t *testing.T) {
 		t.Errorf("a member may have %d payments open to one other shard, and %d to four", narrow, wide)
 	}
 }
+
+func TestAClosingAbortsItsPaymentsInSlices(t *testing.T) {
+	c := shardtest.New(t, 2)
+	c.KnowsAccounts = true
+	from, merchant, voter := c.Account(0, 1), c.Account(1, 1), domain.Terminal(3, 1)
+	c.Open(from, shardtest.Euros(1, crowd))
+	c.Open(merchant, shardtest.Euros(2, 0))
+	nth := func(n uint64) call.Call {
+		k := shardtest.Transfer(payer, n, from, merchant, 1, voter)
+		k.Request.(*call.Pay).Certain = 1 << 1
+		return k
+	}
+	makeAll(c, nth)
+	c.Call(call.Call{Caller: shardtest.Operator, Request: &call.SetControls{OnAccount: call.OnAccount{Account: merchant},
+		Controls: domain.Controls{Closing: true}, Replaces: c.Shard(1).Ledger.Account(merchant).ControlsVersion}})
+	closed := func() bool {
+		c.Deliver(shardtest.Link{From: 0, To: 1})
+		return c.Shard(1).Ledger.Account(merchant).Closed
+	}
+
+	c.Deliver(shardtest.Link{From: 1, To: 0})
+	if due, _ := c.Shard(0).NextDue(); c.Shard(0).Coordinator.Open() != crowd-1024 || due > c.Now.Lease || closed() {
+		t.Fatalf("one entry left %d payments, due at %d, and the account is closed: %v", c.Shard(0).Coordinator.Open(), due, closed())
+	}
+	last := nth(crowd - 1).Request.(*call.Pay)
+	last.Check(payer)
+	p := c.Call(call.Call{Caller: voter, Request: &call.Vote{ID: last.ID, Digest: last.Terms.Digest(last.ID), Yes: true}}).(*domain.Payment)
+	if p.Reason != domain.AccountClosed || closed() {
+		t.Fatalf("a yes ahead of its slice gave %+v, and the account is closed: %v", p.Outcome, closed())
+	}
+	c.Advance(0)
+	if _, timing := c.Shard(0).NextDue(); c.Shard(0).Coordinator.Open() != 0 || timing || !closed() {
+		t.Errorf("a third entry left %d payments, and the account is closed: %v", c.Shard(0).Coordinator.Open(), closed())
+	}
+}

@@ -1,9 +1,6 @@
 package commit
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
@@ -53,26 +50,4 @@ func (s *Participant) checkSigner(p *part, leg domain.Leg) domain.Code {
 		return domain.Suspended
 	}
 	return code
-}
-
-// AbortCertain aborts the undecided payments that would credit any of some closing accounts without a prepare.
-func (c *Coordinator) AbortCertain(closing map[domain.AccountID]bool) {
-	countsOn := func(p *Payment) domain.AccountID {
-		for i, leg := range p.Terms.Legs {
-			if p.certain.has(i) && closing[leg.Account] {
-				return leg.Account
-			}
-		}
-		return 0
-	}
-	var found []*Payment
-	for p := range c.open.all() {
-		if p.certain != 0 && !p.Final() && countsOn(p) != 0 {
-			found = append(found, p)
-		}
-	}
-	slices.SortFunc(found, func(a, b *Payment) int { return cmp.Compare(a.Arrival, b.Arrival) })
-	for _, p := range found {
-		c.abort(p, domain.Outcome{Reason: domain.AccountClosed, Account: countsOn(p)})
-	}
 }

@@ -44,6 +44,7 @@ type Coordinator struct {
 	deadlines schedule
 	owed      [][]owed // by shard, in order of number
 
+	clearing clearing
 	invited  invitations
 	evidence evidence
 	settled  settled
@@ -62,6 +63,7 @@ var coordinatorKey = rows.Globals.Key('o')
 func (c *Coordinator) Fields(d *codec.Coder) {
 	codec.Int(d, &c.clock)
 	codec.Uint(d, &c.arrivals)
+	codec.Slice(d, &c.clearing.unanswered)
 }
 
 // LoadCoordinator returns the coordinator that is on disk.
@@ -69,6 +71,7 @@ func LoadCoordinator(env *Env, dirty *rows.DirtySet) *Coordinator {
 	c := &Coordinator{Env: env, dirty: dirty,
 		owed: make([][]owed, env.Topology.Shards()), settled: settled{dirty: dirty, seed: maphash.MakeSeed()}}
 	dirty.Get(coordinatorKey, c)
+	c.clearing.load()
 	c.evidence.load(dirty)
 	rows.Load(dirty.Disk(), rows.Open, func(p *Payment) { c.track(p.derive(c.Topology)) })
 	c.sortOwed()
@@ -346,6 +349,8 @@ func (c *Coordinator) advance(p *Payment) {
 	// Otherwise a thief could leave payments open, for an accomplice to finish after the revocation.
 	if i := slices.IndexFunc(p.parties, c.IsRevoked); i >= 0 {
 		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.parties[i]})
+	} else if closing := c.clearing.countsOn(p); closing != 0 { // AbortCertain has yet to reach it
+		c.abort(p, domain.Outcome{Reason: domain.AccountClosed, Account: closing})
 	} else if c.Version == version.Trial && p.Terms.Memo == TrialMemo {
 		c.abort(p, domain.Outcome{Reason: domain.NotPermitted})
 	} else if p.Terms.Authorisation() {

@@ -46,8 +46,11 @@ func (c *Coordinator) expireIfDue(p *Payment) {
 	c.abort(p, why)
 }
 
-// NextDue returns the lease time of the nearest deadline, if there is one.
+// NextDue returns the lease time of the nearest deadline, if there is one. Payments that a closing has doomed are due now.
 func (c *Coordinator) NextDue() (domain.LeaseTime, bool) {
+	if len(c.clearing.unanswered) > 0 {
+		return c.Now.Lease, true
+	}
 	if p, ok := c.deadlines.First(); ok {
 		return c.Now.Lease.Add(p.Due.Sub(c.clock)), true
 	}
