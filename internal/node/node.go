@@ -224,8 +224,8 @@ func (n *Node) Guard(f func()) (err error) {
 }
 
 func (n *Node) work() time.Duration {
-	n.Mesh.BeginRound()
-	defer n.Mesh.EndRound()
+	n.Mesh.Working.Start()
+	defer n.Mesh.Working.Stop()
 	n.resting.Store(false)
 	n.receiveAll(n.inbox.take())
 	n.mustApply("the cluster", n.Mesh.Version())
@@ -305,6 +305,9 @@ func (n network) NoteSync(took time.Duration)             { n.Mesh.NoteSync(took
 func (n network) Hurry(to domain.ServerID)                { n.Mesh.Hurry(to) }
 
 func (n network) Slowness(id domain.ServerID) (time.Duration, bool) { return n.Mesh.Slowness(id) }
+
+func (n network) ApplyTime(id domain.ServerID) time.Duration { return n.Mesh.ApplyTime(id) }
+func (n network) Applying() *peer.Stopwatch                  { return &n.Mesh.Applying }
 
 func (n network) Flush() {
 	if n.leader != nil {

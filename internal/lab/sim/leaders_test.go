@@ -148,3 +148,33 @@ func TestElectionsEndThoughEachNewLeaderStandsStillForASecond(t *testing.T) {
 		t.Errorf("there were %d leaders", leaders)
 	}
 }
+
+// Closing a period passes over every account in one entry. A successor would have to apply it too, so an election gains nothing.
+func TestAHeavyEntryDeposesNobodyUnlessItsLeaderIsStuckInIt(t *testing.T) {
+	for _, stuck := range []bool{false, true} {
+		s := newStory(t, calm(1, 3))
+		first, followers := s.cast(0)
+		s.keepBusy(followers[0])
+		heavy, term := s.oracle.truths[0].last()+10, first.status().Term
+		for _, server := range s.servers {
+			server.heavyEntry = func(index uint64) time.Duration {
+				switch {
+				case index != heavy:
+					return 0
+				case stuck && server == first:
+					return time.Minute
+				}
+				return 600 * time.Millisecond
+			}
+		}
+		if stuck {
+			s.awaitSuccessor(4*time.Second, first)
+			continue
+		}
+		s.runFor(4 * time.Second)
+		if leader := s.leaderOf(0); leader != first || leader.status().Term != term {
+			t.Errorf("%v led in term %d, and now %v does", first, term, leader)
+		}
+		s.expect("committed", s.clear(first))
+	}
+}

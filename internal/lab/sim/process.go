@@ -82,6 +82,10 @@ func (p *process) config() node.Config {
 			if !p.dead {
 				w.oracle.applying(p.server, at, entry)
 			}
+			if !p.dead && p.heavyEntry != nil {
+				p.inDisk = true // so that no message cuts it short
+				p.sleep(p.heavyEntry(at.Index))
+			}
 		}}
 }
 

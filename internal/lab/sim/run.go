@@ -131,6 +131,9 @@ func (w *world) play() {
 		undo()
 		w.awaitRecovery()
 	}
+	if w.replicas > 1 && w.chance(0.25) {
+		l.crawl()
+	}
 	if len(w.holding.held) > 0 {
 		l.stopped = true
 		w.deliverHeld(pick(w, 0, 0, 0, 0, 0, 0, 0, 3*time.Minute))

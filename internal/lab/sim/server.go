@@ -29,6 +29,8 @@ type server struct {
 	syncMarker  []byte
 	skew        time.Duration // of its wall clock
 	clockJumped bool
+	// heavyEntry, if set, says how long the replica takes to apply an entry.
+	heavyEntry func(index uint64) time.Duration
 
 	// What is wrong with the disk.
 	slowness  time.Duration // added to each sync

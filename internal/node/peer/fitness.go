@@ -56,7 +56,11 @@ func (m *Mesh) Fitness(id domain.ServerID) Fitness {
 }
 
 // NoteSync takes the time that this server's disk took. Only one goroutine may call it.
-func (m *Mesh) NoteSync(took time.Duration) { m.sync.Add((int64(took) - m.sync.Load()) / 4) }
+func (m *Mesh) NoteSync(took time.Duration) {
+	m.sync.Add((int64(took) - m.sync.Load()) / 4)
+	m.lastSync.Store(int64(took))
+	m.syncedAt.Store(int64(m.clock.Now()))
+}
 
 // measureFitness reorders the paths' round trips.
 func (m *Mesh) measureFitness(roundTrips []time.Duration, elapsed time.Duration) {

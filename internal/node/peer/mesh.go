@@ -56,6 +56,7 @@ type Header struct {
 	Fitness      Fitness
 	Reach        string // a bit for each server that the sender reaches directly
 	BusyMillis   uint32 // the sender's longest recent round of work
+	ApplyMillis  uint32 // and its longest recent spell of applying entries
 }
 
 func (h *Header) Fields(c *codec.Coder) {
@@ -76,6 +77,7 @@ func (h *Header) Fields(c *codec.Coder) {
 	h.Fitness.Fields(c)
 	c.String(&h.Reach)
 	codec.Uint(c, &h.BusyMillis)
+	codec.Uint(c, &h.ApplyMillis)
 }
 
 // A Delivery is a packet's contents. Between two servers, messages arrive in
@@ -113,6 +115,8 @@ type Mesh struct {
 
 	// Copies counts the packets that were sent a second way.
 	Copies atomic.Int64
+	// Working times the replica's rounds of work, and Applying the part of each in which it applies entries.
+	Working, Applying Stopwatch
 
 	self     domain.ServerID
 	boot     uint32
@@ -129,7 +133,8 @@ type Mesh struct {
 	leaders []atomic.Pointer[Leader] // by shard; Server is 0 once it has stepped down
 	credit  credit
 	sync    atomic.Int64 // how long the disk takes, smoothed
-	rounds  rounds
+	// Its last sync took lastSync, and ended at syncedAt.
+	lastSync, syncedAt atomic.Int64
 
 	// These belong to Tick. It has been called on time ever since awakeSince.
 	tickedAt, awakeSince time.Duration
@@ -149,6 +154,7 @@ type path struct {
 	fitness      sharedFitness // likewise
 	reach        reach         // likewise
 	busyMillis   atomic.Uint32 // likewise
+	applyMillis  atomic.Uint32 // likewise
 	lateness     atomic.Int32
 
 	pacing  sync.Mutex
@@ -183,6 +189,8 @@ func NewMesh(self domain.ServerID, boot uint32, topology *domain.Topology, clock
 		shard := (int(topology.ShardOfServer(self)) + i) % topology.Shards()
 		m.order = append(m.order, topology.Replicas(domain.ShardID(shard))...)
 	}
+	m.Working.clock = clock
+	m.Applying.clock = clock
 	m.tickedAt = clock.Now()
 	for i := range m.paths {
 		m.paths[i].fitness.store(Fitness{RoundTrip: untried})
@@ -198,7 +206,7 @@ func (m *Mesh) header(to domain.ServerID, now time.Duration) []byte {
 	p, own := m.path(to), m.path(m.self)
 	h := Header{Version: p.body.Version, Newest: m.Release.Newest, From: m.self, To: to, Boot: m.boot, Number: p.sent,
 		Leads: m.leads.Load(), DarkReplicas: own.darkReplicas.Load(), Hears: counts(&p.heard, now), Time: m.idClock.read(now),
-		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self), Reach: own.reach.load(), BusyMillis: own.busyMillis.Load(),
+		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self), Reach: own.reach.load(), BusyMillis: own.busyMillis.Load(), ApplyMillis: own.applyMillis.Load(),
 		Echo: now < p.lateUntil && now >= p.foundLateUntil}
 	p.receipt.take(&h, now)
 	p.head.Reset(p.head.Buffer()[:0])
@@ -258,6 +266,7 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		p.fitness.store(h.Fitness)
 		p.reach.store(h.Reach)
 		p.busyMillis.Store(h.BusyMillis)
+		p.applyMillis.Store(h.ApplyMillis)
 	}
 	p.alive.Store(int64(now + silence))
 	d := Delivery{From: h.From, At: now, Size: len(packet), Lost: lost, NewLeader: m.noteLeader(h)}

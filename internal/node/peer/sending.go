@@ -102,7 +102,8 @@ func (m *Mesh) Tick() {
 		m.awakeSince = now
 	}
 	m.measureReach(now)
-	m.path(m.self).busyMillis.Store(uint32(m.rounds.busy(now).Milliseconds()))
+	m.path(m.self).busyMillis.Store(uint32(m.busy(now).Milliseconds()))
+	m.path(m.self).applyMillis.Store(uint32(m.Applying.read(now).Milliseconds()))
 	m.delays = m.delays[:0]
 	for i := range m.paths {
 		m.tickPath(domain.ServerID(i+1), now)

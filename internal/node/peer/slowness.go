@@ -7,52 +7,67 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// A round of work is remembered for twice as long as it took, up to maxRemembered.
-const maxRemembered = 2 * time.Second
+const (
+	// A spell of work is remembered for twice as long as it took, up to maxRemembered.
+	maxRemembered = 2 * time.Second
+	// A sync is remembered until the next, or for syncRemembered. Otherwise: a slow shard loses its
+	// leader; so nobody syncs; so all seem quick, and hold an election that is too hasty for their disks.
+	syncRemembered = 15 * time.Second
+)
 
-// rounds times the replica's side, which reads no message until its round of work is over. The door's
-// side tells the other servers, so they learn of a slow sync while it is still under way.
-type rounds struct {
+// A Stopwatch times the spells in which the replica's side reads no message. The door's side
+// tells the other servers, so they learn of a long one while it is still under way.
+type Stopwatch struct {
+	clock    domain.Clock
 	mu       sync.Mutex
 	underWay bool
 	began    time.Duration
-	// longest is the longest round that is remembered, which it is until forgetAt.
-	longest, forgetAt time.Duration
+	longest  memory
 }
 
-// BeginRound says that the replica's side has begun a round of work.
-func (m *Mesh) BeginRound() {
-	r := &m.rounds
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.underWay = true
-	r.began = m.clock.Now()
+// A memory is a length of time that counts until some moment.
+type memory struct{ took, until time.Duration }
+
+func (m memory) at(now time.Duration) time.Duration {
+	if now < m.until {
+		return m.took
+	}
+	return 0
 }
 
-// EndRound says that it is over.
-func (m *Mesh) EndRound() {
-	r := &m.rounds
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.underWay = false
-	now := m.clock.Now()
-	if took := now - r.began; took >= r.longest || now >= r.forgetAt {
-		r.longest = took
-		r.forgetAt = now + min(2*took, maxRemembered)
+// Start begins a spell.
+func (s *Stopwatch) Start() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.underWay = true
+	s.began = s.clock.Now()
+}
+
+// Stop ends it.
+func (s *Stopwatch) Stop() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.underWay = false
+	now := s.clock.Now()
+	if took := now - s.began; took >= s.longest.at(now) {
+		s.longest = memory{took, now + min(2*took, maxRemembered)}
 	}
 }
 
-// busy returns the longest of the recent rounds and the one under way.
-func (r *rounds) busy(now time.Duration) (busy time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if now < r.forgetAt {
-		busy = r.longest
+// read returns the longest of the recent spells and the one under way.
+func (s *Stopwatch) read(now time.Duration) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.underWay {
+		return max(s.longest.at(now), now-s.began)
 	}
-	if r.underWay {
-		busy = max(busy, now-r.began)
-	}
-	return busy
+	return s.longest.at(now)
+}
+
+// busy returns how long this server's replica may take over its next round of work.
+func (m *Mesh) busy(now time.Duration) time.Duration {
+	lastSync := memory{time.Duration(m.lastSync.Load()), time.Duration(m.syncedAt.Load()) + syncRemembered}
+	return max(m.Working.read(now), lastSync.at(now))
 }
 
 // Slowness returns how long a replica may now take to answer this one: a round trip, and a round of its work.
@@ -60,9 +75,17 @@ func (r *rounds) busy(now time.Duration) (busy time.Duration) {
 func (m *Mesh) Slowness(id domain.ServerID) (slowness time.Duration, alive bool) {
 	p, now := m.path(id), m.clock.Now()
 	if id == m.self {
-		return m.rounds.busy(now), true
+		return m.busy(now), true
 	}
 	p.sending.Lock()
 	defer p.sending.Unlock()
 	return max(p.lastRoundTrip, p.waited(now, 0)) + time.Duration(p.busyMillis.Load())*time.Millisecond, counts(&p.alive, now)
+}
+
+// ApplyTime returns how long a server says that it has lately been applying entries without a break, or 0 if it is silent.
+func (m *Mesh) ApplyTime(id domain.ServerID) time.Duration {
+	if !m.Alive(id) {
+		return 0
+	}
+	return time.Duration(m.path(id).applyMillis.Load()) * time.Millisecond
 }

@@ -69,6 +69,8 @@ func (r *Replica) ScanUnapplied(visit func(data []byte)) {
 func (r *Replica) applyAll() { r.applyWhile(func(int) bool { return true }) }
 
 func (r *Replica) applyWhile(more func(done int) bool) {
+	r.Network.Applying().Start()
+	defer r.Network.Applying().Stop()
 	u, done := &r.unapplied, 0
 	for ; done < len(u.entries) && more(done); done++ {
 		e := u.entries[done]

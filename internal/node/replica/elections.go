@@ -18,9 +18,13 @@ const (
 	tick           = 50 * time.Millisecond
 	heartbeatEvery = 2 * tick
 	// electionTimeout is how long a follower stands by a silent leader, and how often
-	// a leader checks that a majority still answers. While the majority is slow, timeout makes it longer.
+	// a leader checks that a majority still answers. While the majority is slow, it is longer: see neededTimeout.
 	electionTimeout = 8 * tick
 	maxTimeout      = 15 * time.Second
+	// The timeout rises at once, and falls by this share at each tick. If it fell at once, all rivals would be due together.
+	timeoutFall = 20
+	// maxApplyWait is the longest that followers wait for a leader that is applying entries, which a successor would have to apply too.
+	maxApplyWait = 2 * time.Second
 	// libraryTicks is the library's own timeout, which is reached only by runOutTimeout.
 	libraryTicks = int(maxTimeout/tick) + 1
 	turn         = 3 * tick
@@ -31,6 +35,7 @@ const (
 
 type elections struct {
 	tickAt        time.Duration
+	timeout       time.Duration // as of the last tick
 	campaignAt    time.Duration // unless the majority is slow
 	place         int           // in the turns, when campaignAt was set
 	ledAt         time.Duration // when it last heard from its leader
@@ -50,16 +55,17 @@ func (r *Replica) startElections() {
 	n := len(r.Replicas)
 	r.elections.lastLeader = r.Replicas[(int(r.Store.Label.Shard)+n-1)%n]
 	r.elections.tickAt = r.Clock.Now()
+	r.elections.timeout = electionTimeout
 	r.postponeCampaign()
 	if n == 1 {
 		r.elections.campaignAt = 0
 	}
 }
 
-// timeout returns the election timeout that the quickest majority of the living replicas can keep. An answer
+// neededTimeout returns the election timeout that the quickest majority of the living replicas can keep. An answer
 // may wait for a round of the asker's work and two of the other's. One slow replica of three changes nothing, so a slow leader is still replaced soon.
 // Otherwise: most syncs take longer than the timeout; every leader and candidate gives up before its answers come; nothing is ever decided.
-func (r *Replica) timeout() time.Duration {
+func (r *Replica) neededTimeout() time.Duration {
 	var living []time.Duration
 	for _, id := range r.Replicas {
 		if slowness, alive := r.Network.Slowness(id); alive {
@@ -180,11 +186,11 @@ func (r *Replica) tickElections(now time.Duration) {
 	e, status := &r.elections, r.raft.BasicStatus()
 	missed := (now - e.tickAt) / tick
 	e.tickAt += (missed + 1) * tick
-	timeout := r.timeout()
+	e.timeout = max(r.neededTimeout(), e.timeout-e.timeout/timeoutFall)
 	if status.RaftState == raft.StateLeader {
 		// One tick however many were missed: followers must have time to answer.
 		e.unchecked += tick
-		if e.unchecked >= timeout {
+		if e.unchecked >= e.timeout {
 			e.unchecked = 0
 			r.runOutTimeout()
 		}
@@ -196,6 +202,10 @@ func (r *Replica) tickElections(now time.Duration) {
 		return
 	}
 	e.unchecked = 0
+	timeout := e.timeout
+	if applying := r.Network.ApplyTime(e.lastLeader); applying >= heartbeatEvery && status.Lead != raft.None {
+		timeout = max(timeout, min(electionTimeout+2*applying, maxApplyWait))
+	}
 	if now-e.ledAt >= timeout {
 		r.runOutTimeout()
 	}
@@ -214,5 +224,5 @@ func (r *Replica) tickElections(now time.Duration) {
 }
 
 func (r *Replica) answers(id domain.ServerID) bool {
-	return r.others[id] != nil && r.Clock.Now()-r.others[id].heardAt < r.timeout()
+	return r.others[id] != nil && r.Clock.Now()-r.others[id].heardAt < r.elections.timeout
 }

@@ -114,7 +114,7 @@ func (r *Replica) tickHandovers() {
 	case h.worked < h.rest:
 	case r.elections.draining:
 		_ = r.HandOver(0) // if none is willing now, the next tick looks again
-	case r.leading != 0 && r.Clock.Now()-h.ledSince >= settleFor && r.timeout() < tooSlowToHandOver:
+	case r.leading != 0 && r.Clock.Now()-h.ledSince >= settleFor && r.elections.timeout < tooSlowToHandOver:
 		r.handOverIfUnfit()
 	}
 }

@@ -55,6 +55,8 @@ type Network interface {
 	Lateness(domain.ServerID) int
 	Fitness(domain.ServerID) peer.Fitness
 	Slowness(domain.ServerID) (slowness time.Duration, alive bool)
+	ApplyTime(domain.ServerID) time.Duration
+	Applying() *peer.Stopwatch
 	NoteSync(took time.Duration)
 }
 
