@@ -149,6 +149,7 @@ type round struct {
 	after []func()
 
 	batchArrivals []time.Duration // on the Clock
+	appliedBefore time.Duration   // the pacer's applying, when it was proposed
 }
 
 // New returns the leader of a shard that has applied every entry of earlier terms.
@@ -227,7 +228,9 @@ func (l *Leader) Due() time.Duration {
 		return tickEvery
 	case l.handover && len(l.inFlight) <= 1:
 		return 0
-	case len(l.inFlight) < fullInFlight && (queued == 0 && l.queue.Backlog() >= l.entryCost() || timing && due <= l.shard.Now.Lease):
+	case len(l.inFlight) < fullInFlight && queued == 0 && l.queue.Backlog() >= l.entryCost():
+		return 0
+	case len(l.inFlight) < l.pace.overdueInFlight() && timing && due <= l.shard.Now.Lease:
 		return 0
 	case l.urgent || l.Network.Version() > l.version:
 		wanted = 0
@@ -278,6 +281,7 @@ func (l *Leader) Propose() *shard.Entry {
 	}
 	l.stamped = now
 	l.pace.spend(l.stamped)
+	r.appliedBefore = l.pace.applying
 	l.handover = false
 	r.entry.Stamp = domain.Stamp{Lease: l.stamped, Wall: l.wall(l.stamped)}
 	l.Network.RaiseIDTime(domain.IDTimeAt(l.shard.Leases.Generation(), r.entry.Wall))
@@ -348,6 +352,7 @@ func (l *Leader) Applied(results []shard.Result) {
 	l.inFlight[0] = nil
 	l.inFlight = l.inFlight[1:]
 	l.pace.observe(l.now().Sub(r.entry.Lease))
+	l.pace.noteApplied(r, l.now())
 	l.noteListening(l.now())
 	l.traceEntry(r, results)
 

@@ -14,6 +14,8 @@ const (
 	paceBurst  = 4
 	maxPace    = 20 * time.Millisecond
 	unpacedFor = 10 * time.Millisecond
+	// While payments are overdue, a leader has an entry in flight for each overdueEvery that it waits for disks and networks.
+	overdueEvery = 5 * time.Millisecond
 )
 
 // A pacer spaces a busy leader's entries.
@@ -21,6 +23,10 @@ type pacer struct {
 	least  time.Duration
 	round  time.Duration // the recent time from proposing an entry to applying it
 	bucket ratelimit.Bucket
+
+	applying      time.Duration    // all the time that this leader has spent applying entries
+	applyingSince domain.LeaseTime // or 0 between entries
+	waited        time.Duration    // the last round, without that
 }
 
 // every is the time between a busy leader's entries. It stretches when rounds
@@ -37,6 +43,18 @@ func (p *pacer) spend(now domain.LeaseTime) {
 }
 
 func (p *pacer) observe(round time.Duration) { p.round += (min(round, 2*maxPace) - p.round) / 16 }
+
+func (p *pacer) noteApplied(r *round, now domain.LeaseTime) {
+	if p.applyingSince != 0 {
+		p.applying += now.Sub(p.applyingSince)
+		p.applyingSince = 0
+	}
+	p.waited = now.Sub(r.entry.Lease) - (p.applying - r.appliedBefore)
+}
+
+// overdueInFlight is how many entries may be in flight for the sake of what is overdue. Each expires one slice, so
+// a fixed number would let slow rounds hold deadlines up. More would not help a leader that is busy applying them.
+func (p *pacer) overdueInFlight() int { return max(int(p.waited/overdueEvery), fullInFlight) }
 
 // Resting returns how long it is until the pace allows another entry. What
 // arrives in that time need not be looked at sooner.

@@ -53,7 +53,10 @@ func (t *tracer) find(p *commit.Payment) *milestones {
 func (l *Leader) NoteArrival(at time.Duration) { l.tracer.message = at }
 
 // NoteReplicated says that the oldest entry in flight is about to be applied.
-func (l *Leader) NoteReplicated() { l.tracer.entry.replicated = l.Clock.Now() }
+func (l *Leader) NoteReplicated() {
+	l.tracer.entry.replicated = l.Clock.Now()
+	l.pace.applyingSince = l.now()
+}
 
 // traceEntry must see an entry's results before any payment is delivered.
 func (l *Leader) traceEntry(r *round, results []shard.Result) {
