@@ -78,8 +78,11 @@ func (p *path) acknowledged(h *Header, now time.Duration) {
 	}
 	p.observe(now - k.packets[0].at - time.Duration(h.HeldMicros)*time.Microsecond)
 	k.forget(int(h.Got-k.packets[0].number) + 1)
-	k.relaysTried = 0
-	k.nextRelayAt = now + p.patience()
+	p.slow.Store(p.lastRoundTrip >= silence)
+	if !p.slow.Load() { // or else another relay may be quicker
+		k.relaysTried = 0
+		k.nextRelayAt = now + p.patience()
+	}
 	i := slices.IndexFunc(k.packets, func(p keptPacket) bool { return p.hasMessages })
 	p.waiting = i >= 0
 	if p.waiting {
@@ -97,10 +100,11 @@ func (m *Mesh) sendCopies(to domain.ServerID, now time.Duration) {
 	// If two leaders cannot reach each other but each reaches its followers, no election will
 	// help, and their holds would freeze. So a relay that is the only way has no budget.
 	broken := m.broken(to, now)
-	if len(k.packets) == 0 || !broken && now >= p.lateUntil {
+	poor := m.poor(to, now)
+	if len(k.packets) == 0 || !poor && now >= p.lateUntil {
 		return
 	}
-	if k.relay == 0 || now >= k.nextRelayAt && now-k.packets[0].at >= p.patience() && (p.waiting || broken) {
+	if k.relay == 0 || now >= k.nextRelayAt && now-k.packets[0].at >= min(p.patience(), silence) && (p.waiting || poor) {
 		if next := m.nextRelay(to, k.relay, now); next != k.relay {
 			k.relay, k.copied, k.copiedBytes = next, 0, 0
 		}
@@ -123,21 +127,21 @@ func (m *Mesh) sendCopies(to domain.ServerID, now time.Duration) {
 }
 
 // nextRelay returns a replica of either shard that answers promptly, or 0. Each has its turn. But if the path
-// is broken and some say that they reach the other side, only they do.
+// is broken or slow, and some say that they reach the other side, only they do.
 func (m *Mesh) nextRelay(to, last domain.ServerID, now time.Duration) domain.ServerID {
 	relays := slices.Clone(m.replicas)
 	if !slices.Contains(relays, to) {
 		relays = append(relays, m.topology.Replicas(m.topology.ShardOfServer(to))...)
 	}
 	usual, first := m.route(to, now), slices.Index(relays, last)+1
-	broken := m.broken(to, now)
+	poor := m.poor(to, now)
 	var untold domain.ServerID // the first that may know a way
 	for i := range relays {
 		id := relays[(first+i)%len(relays)]
-		prompt := id == to || counts(&m.path(id).good, now) && m.Lateness(id) == 0
+		usable := id == to || counts(&m.path(id).good, now) && m.Lateness(id) == 0
 		switch {
-		case id == m.self || id == usual || !prompt:
-		case !broken || m.Reaches(id, to):
+		case id == m.self || id == usual || !usable:
+		case !poor || m.carries(id, to, now):
 			return id
 		case untold == 0:
 			untold = id

@@ -145,6 +145,7 @@ type path struct {
 	// When packets last arrived: by any way, directly, and directly from a
 	// server that hears us too. Each holds the time until which that counts.
 	alive, heard, good atomic.Int64
+	slow               atomic.Bool // its last round trip took as long as a silence
 	queued             atomic.Bool // messages are in body
 	written            atomic.Bool // packets are with the wire
 
@@ -169,8 +170,9 @@ type path struct {
 	receipt receipt
 	timing
 
-	receiving sync.Mutex
-	boots     []bootCursor // the last few, since a late packet may come from an earlier one
+	receiving  sync.Mutex
+	overtaking overtaking
+	boots      []bootCursor // the last few, since a late packet may come from an earlier one
 }
 
 type bootCursor struct {
@@ -238,7 +240,8 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	p := m.path(h.From)
 	p.receiving.Lock()
 	defer p.receiving.Unlock()
-	if via == h.From {
+	overtaken := p.overtaking.note(&h, now)
+	if via == h.From && !overtaken {
 		m.heardDirectly(p, h.Hears, now)
 	}
 	fresh, lost, reborn := p.admit(h)
