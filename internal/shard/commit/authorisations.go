@@ -33,7 +33,26 @@ func (r *rooms) equal(other *rooms) bool {
 }
 
 // Authorisations returns how many of the open payments are authorisations.
-func (c *Coordinator) Authorisations() int { return c.rooms.authorisations.Total() }
+func (c *Coordinator) Authorisations() int { return c.authorisations }
+
+// places returns how much of its room a payment takes: one for each other shard that its abort may have
+// to tell, and at least one. So the rooms bound the work that can fall due at one moment.
+func (c *Coordinator) places(p *Payment) (places int32) {
+	for i, shard := range p.shards {
+		if shard != c.Self && !slices.Contains(p.shards[:i], shard) {
+			places++
+		}
+	}
+	return max(places, 1)
+}
+
+// count notes that a payment has opened, given 1, or has been settled, given -1.
+func (c *Coordinator) count(p *Payment, change int32) {
+	c.rooms.of(p.Terms.Authorisation()).Add(p.ID.Member(), change*c.places(p))
+	if p.Terms.Authorisation() {
+		c.authorisations += int(change)
+	}
+}
 
 // AuthorisedBy returns the newest authorisations that a terminal has agreed to. It leaves out those whose payee's
 // member is suspended, so that a thief cannot hide one accomplice behind another. It looks at every open payment.

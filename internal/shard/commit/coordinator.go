@@ -35,14 +35,16 @@ type Coordinator struct {
 
 	// Bounded by Limits.OpenPayments and Limits.Authorisations, shared out by proposing member. When a
 	// member has its share, its proposals are refused.
-	open  index[*Payment]
-	rooms rooms
+	open           index[*Payment]
+	rooms          rooms // which count each payment's places
+	authorisations int   // that are open
 
 	// Invariant (termination): an open payment either is undecided and in deadlines,
 	// or is decided and in owed for each shard that has not acknowledged that.
-	deadlines timers.Queue[*Payment]
+	deadlines schedule
 	owed      [][]owed // by shard, in order of number
 
+	clearing clearing
 	invited  invitations
 	evidence evidence
 	settled  settled
@@ -61,6 +63,7 @@ var coordinatorKey = rows.Globals.Key('o')
 func (c *Coordinator) Fields(d *codec.Coder) {
 	codec.Int(d, &c.clock)
 	codec.Uint(d, &c.arrivals)
+	codec.Slice(d, &c.clearing.unanswered)
 }
 
 // LoadCoordinator returns the coordinator that is on disk.
@@ -68,6 +71,7 @@ func LoadCoordinator(env *Env, dirty *rows.DirtySet) *Coordinator {
 	c := &Coordinator{Env: env, dirty: dirty,
 		owed: make([][]owed, env.Topology.Shards()), settled: settled{dirty: dirty, seed: maphash.MakeSeed()}}
 	dirty.Get(coordinatorKey, c)
+	c.clearing.load()
 	c.evidence.load(dirty)
 	rows.Load(dirty.Disk(), rows.Open, func(p *Payment) { c.track(p.derive(c.Topology)) })
 	c.sortOwed()
@@ -79,7 +83,7 @@ func (c *Coordinator) Checkpoint(w rows.Writer) { c.dirty.Write(w, coordinatorKe
 
 func (c *Coordinator) track(p *Payment) {
 	c.open.add(p)
-	c.rooms.of(p.Terms.Authorisation()).Add(p.ID.Member(), 1)
+	c.count(p, 1)
 	if p.Final() {
 		c.noteOwed(p)
 	} else {
@@ -345,6 +349,8 @@ func (c *Coordinator) advance(p *Payment) {
 	// Otherwise a thief could leave payments open, for an accomplice to finish after the revocation.
 	if i := slices.IndexFunc(p.parties, c.IsRevoked); i >= 0 {
 		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.parties[i]})
+	} else if closing := c.clearing.countsOn(p); closing != 0 { // AbortCertain has yet to reach it
+		c.abort(p, domain.Outcome{Reason: domain.AccountClosed, Account: closing})
 	} else if c.Version == version.Trial && p.Terms.Memo == TrialMemo {
 		c.abort(p, domain.Outcome{Reason: domain.NotPermitted})
 	} else if p.Terms.Authorisation() {
