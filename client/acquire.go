@@ -30,7 +30,8 @@ type LeaseOptions struct {
 // the wait: the lease lasts until it is released or lost.
 //
 // A waiter that the cluster has not heard from for 6 s loses its place. That is
-// reported as NotWaiting: acquire again to join the back of the queue.
+// reported as NotWaiting: acquire again to join the back of the queue. So is a lease
+// that ran out before word of it came, as one with a TTL of a second can in a fault.
 func (c *Client) Acquire(ctx context.Context, resource Resource, options LeaseOptions) (*Lease, error) {
 	ticket := 1 + rand.Uint64N(math.MaxUint64)
 	granted, serial, err := c.queue(ctx, resource, ticket, options)
@@ -38,7 +39,7 @@ func (c *Client) Acquire(ctx context.Context, resource Resource, options LeaseOp
 	case err == nil:
 		return c.hold(resource, granted, options), nil
 	case errors.Is(err, NotWaiting):
-		return nil, refusal(NotWaiting, "lost its place in the queue for %s, since the cluster did not hear from it in time: acquire again", resource)
+		return nil, refusal(NotWaiting, "lost its place in the queue for %s, or was granted a lease that ended before it heard of it: acquire again", resource)
 	case errors.Is(err, ErrUnknown):
 		c.withdraw(resource, ticket, serial)
 	}

@@ -43,7 +43,7 @@ type Config struct {
 	// NoStandby keeps a client that listens to one connection. By default it has a
 	// second, idle one in another site, where it carries on within a second of its
 	// server falling silent, and it pings while it waits for one. With NoStandby, an idle
-	// client takes 8 s to notice a server without power, and never notices one that is frozen.
+	// client takes 8 s to notice a server without power, and about 11 s to notice one that is frozen.
 	NoStandby bool
 
 	// First is the server to try first. By default it is a random one of Servers.
@@ -56,6 +56,7 @@ type Config struct {
 	Pace time.Duration
 	// Silence is how long a server that owes an answer may say nothing before it is
 	// taken for dead. It is pinged after three tenths of that. The default is 1 s.
+	// While servers have lately been slow, the client bears up to eight times as long.
 	Silence time.Duration
 	// KeepAlive is the time between an idle connection's TCP keepalives. The
 	// default is 5 s, and a negative value sends none. While there is a standby

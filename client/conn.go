@@ -53,6 +53,10 @@ func Connect(ctx context.Context, address string, cfg Config) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	if first.Leave {
+		stream.close()
+		return nil, leaving(address)
+	}
 	c.stream, c.welcome = stream, first.Welcome
 	owner.step(func(now clientcore.Time) { owner.core.Adopt(now, c.state, first.Welcome, signalsOf(first)) })
 	go c.read(first)
@@ -78,10 +82,10 @@ func (c *Conn) greet(ctx context.Context) (stream, *pb.ServerBatch, *Error) {
 		}
 	}
 	switch {
-	case err == nil && first.Welcome != nil && !first.Leave:
+	case err == nil && first.Welcome != nil:
 		return stream, first, nil
 	case err == nil:
-		err = refusal(Unavailable, "%s is stopping or draining", address)
+		err = leaving(address)
 	case ctx.Err() != nil:
 		err = refusal(Unavailable, "%s did not answer in time", address)
 	}
@@ -91,6 +95,10 @@ func (c *Conn) greet(ctx context.Context) (stream, *pb.ServerBatch, *Error) {
 	e := statusError(address, err)
 	e.Unknown = false // no request was sent
 	return nil, nil, e
+}
+
+func leaving(address string) *Error {
+	return refusal(Unavailable, "%s is stopping or draining", address)
 }
 
 func encodeHello(hello *pb.Hello) []byte {

@@ -32,6 +32,10 @@ func (c effects) Connect(s *clientcore.Stream, limit time.Duration) {
 			default:
 				conn.stream, conn.welcome, c.failure = stream, first.Welcome, nil
 				c.core.Opened(now, s, first.Welcome, signalsOf(first))
+				if first.Leave && c.core.Main() == nil {
+					c.failure = leaving(s.Address)
+				}
+				first.Leave = false
 				// A new goroutine, so that the stack that the handshake needed is freed.
 				c.later = append(c.later, func() { go conn.read(first) })
 			}
@@ -76,10 +80,10 @@ func (c effects) Done(state *clientcore.Call) {
 	c.later = append(c.later, func() { close(call.done) })
 }
 
-func (c effects) Ping(s *clientcore.Stream) { connOf(s).post(nil) }
+func (c effects) Ping(s *clientcore.Stream) { connOf(s).postAlone(nil) }
 
 func (c effects) Hello(s *clientcore.Stream) {
-	connOf(s).postHello(encodeHello(s.Hello(c.cfg.listens())))
+	connOf(s).postAlone(encodeHello(s.Hello(c.cfg.listens())))
 }
 
 func (c effects) KeepAlive(s *clientcore.Stream, times int) {

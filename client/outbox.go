@@ -35,7 +35,7 @@ func tagged(request []byte, tag uint64) []byte {
 	return append(b, request...)
 }
 
-// post queues an encoded batch, or a ping if it is empty. The caller holds the client's lock.
+// post queues an encoded batch. The caller holds the client's lock.
 func (c *Conn) post(encoded []byte) {
 	o := &c.outbox
 	if n := len(o.batches); n > 0 && o.batches[n-1].hasRoom(encoded) {
@@ -48,8 +48,8 @@ func (c *Conn) post(encoded []byte) {
 	c.startWriting()
 }
 
-// postHello keeps a hello in a batch of its own. Otherwise it would merge with another, or swallow a ping.
-func (c *Conn) postHello(encoded []byte) {
+// postAlone keeps a hello or a ping in a batch of its own. Two hellos would merge, and a ping is answered at once only if it stays empty.
+func (c *Conn) postAlone(encoded []byte) {
 	c.outbox.batches = append(c.outbox.batches, encodedBatch{encoded, maxBatchRequests})
 	c.startWriting()
 }

@@ -55,7 +55,7 @@ The load generator takes the same processor time, and 3% more memory. These runs
 ## What we got wrong
 
 - We expected the room that polite clients leave to stay free. A hostile gateway took it.
-- Pinging only while owed leaves an idle voter on a frozen server. It needs [a standby](standby.md), and [slow pings while it has none](idle-clients.md). So does a call that waits for a second response.
+- Pinging only while owed leaves an idle voter on a frozen server. It needs [a standby](standby.md), and [slow pings](idle-clients.md), since that can be lost too. So does a call that waits for a second response.
 - We thought that counting silence from the ping excused a slow client. It excused only one that was held up before the ping.
 - We thought that a library which others must trust could not give up gRPC. An idle client took 55 KiB and 7 goroutines with it, and 14 KiB and one with [plain frames](terminal-transport.md).
   Node uses frames too, since its gRPC cannot send TCP keepalives.

@@ -37,8 +37,11 @@ The Go client's keepalives are 10 s apart while it has a standby. One is sent on
 A listener that is waiting for a standby sends an idle probe after 3 to 5 s of quiet, and leaves its server if 3.5 s more pass in silence. The probe mostly replaces the keepalive that was due at 5 s.
 By arithmetic, 250,000 terminals could send 62,000 probes a second for up to a minute. That was not measured.
 
+Every other idle listener probes after 6 to 8 s, and probes its standby after 18 to 30 s. These take the place of the keepalives, and unlike them reach the server's process.
+
 ## What we got wrong
 
+- We let a listener with a standby, or with no hope of one, send no probe at all. It then [stayed for ever](bugs/idle-voter-stays-on-lost-servers.md) on a frozen server.
 - We twice blamed the saturated load machines for the failures after a loss of power. With larger ones, 22,651 payments still failed, fewer each second until about 20 s after the loss. That is the shape of a timer, not of a queue.
 - The first pings all came together in the middle of the recovery, and clients left servers that were merely slow. One run had looked fine, and it took an independent check and alternating runs to show the harm.
   The same commit also dropped [a pause between attempts to connect](reconnecting.md), and we did not separate the two causes.

@@ -22,6 +22,10 @@ type Kind struct {
 	Finishing bool
 	// Numbered requests need a new serial for each attempt.
 	Numbered bool
+	// Urgent requests keep a place in a queue or a lease, which the client loses if it is not heard within seconds.
+	Urgent bool
+	// Reads change nothing. Votes are about payments that anyone may have proposed.
+	Reads, Votes bool
 }
 
 // KindOf classifies a request. One that has a serial already keeps it.
@@ -33,8 +37,16 @@ func KindOf(r *pb.Request) Kind {
 		return Kind{Numbered: body.Acquire != nil && body.Acquire.Serial == 0}
 	case *pb.Request_Release:
 		return Kind{Finishing: true, Numbered: body.Release.GetTicket() != 0 && body.Release.Serial == 0}
-	case *pb.Request_Vote, *pb.Request_Cancel, *pb.Request_Await, *pb.Request_Renew:
+	case *pb.Request_Cancel:
 		return Kind{Finishing: true}
+	case *pb.Request_Vote:
+		return Kind{Finishing: true, Votes: true}
+	case *pb.Request_Await, *pb.Request_Renew:
+		return Kind{Finishing: true, Urgent: true}
+	case *pb.Request_Status, *pb.Request_GetAccount, *pb.Request_Statement, *pb.Request_Feed, *pb.Request_Inspect,
+		*pb.Request_Get, *pb.Request_CheckToken, *pb.Request_GetInviters, *pb.Request_ListAccounts,
+		*pb.Request_GetSettlement, *pb.Request_GetReceipt, *pb.Request_Watch, *pb.Request_GetConfinement:
+		return Kind{Reads: true}
 	}
 	return Kind{}
 }
@@ -89,6 +101,9 @@ const (
 func (c *Client) Start(now Time, call *Call) {
 	c.started++
 	call.number = c.started
+	if call.Urgent {
+		c.urgent++
+	}
 	call.bePatient(now)
 	c.attempt(now, call)
 	c.settle(now)
@@ -129,7 +144,7 @@ func (c *Client) attempt(now Time, call *Call) {
 	switch {
 	case c.closed || now >= call.until:
 		c.giveUp(now, call)
-	case c.hasRoom(call):
+	case c.hasRoom(call.rank()):
 		c.send(now, call)
 	default:
 		c.hold(now, call)
@@ -256,13 +271,16 @@ func (c *Client) giveUp(now Time, call *Call) {
 	case c.main == nil:
 		c.end(call, NoServer)
 	default:
-		c.patience = min(now-call.since, usualPatience)
+		c.held[call.rank()].patience = min(now-call.since, usualPatience)
 		c.end(call, HeldBack)
 	}
 }
 
 func (c *Client) end(call *Call, problem *pb.Problem) {
 	c.unqueue(call)
+	if call.Urgent && !call.once {
+		c.urgent--
+	}
 	call.state, call.Problem = ended, problem
 	c.out.Done(call)
 }

@@ -14,7 +14,6 @@
 package clientcore
 
 import (
-	"container/list"
 	"math"
 	"slices"
 	"time"
@@ -91,10 +90,14 @@ type Client struct {
 	maySwapAt Time
 
 	// Invariant: no call is held that the main stream has room for. Callers bound how many there are.
-	held   [ranks]list.List
+	held   [ranks]queue
 	timers timers // the calls that have something to do at a set time
 
-	patience time.Duration // of the held calls' callers
+	urgent int // how many such calls have not ended
+
+	// slowness, until slowUntil, takes the place of Config.Silence if it is longer.
+	slowness  time.Duration
+	slowUntil Time
 
 	started    uint64 // calls so far
 	lastSerial uint64
@@ -142,6 +145,9 @@ func (c *Client) Tick(now Time) {
 	if c.search != nil && c.search.at <= now {
 		c.tryServer(c.nextAddress())
 	}
+	if c.nextSecondTry() <= now {
+		c.trySecondServer()
+	}
 	if c.standbyAt <= now {
 		c.connectStandby()
 	}
@@ -153,8 +159,14 @@ func (c *Client) Tick(now Time) {
 
 // settle ends every event. It sends what there is now room for, and asks for the next Tick.
 func (c *Client) settle(now Time) {
+	if now >= c.slowUntil {
+		c.slowness = 0
+	}
 	c.release(now)
-	next := min(c.standbyAt, c.home.at)
+	if c.search != nil && c.search.stream != nil && c.urgent > 0 && c.search.secondAt == never {
+		c.search.secondAt = now + c.config.Silence
+	}
+	next := min(c.standbyAt, c.home.at, c.nextSecondTry())
 	if c.search != nil {
 		next = min(next, c.search.at)
 	}
@@ -180,10 +192,7 @@ func (c *Client) settle(now Time) {
 func (c *Client) Close(now Time) {
 	c.closed = true
 	c.dropStandby()
-	if c.search != nil && c.search.stream != nil {
-		c.closeStream(now, c.search.stream)
-	}
-	c.search = nil
+	c.endSearch(now, nil)
 	for len(c.retired) > 0 {
 		c.closeStream(now, c.retired[0])
 	}

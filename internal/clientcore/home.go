@@ -9,11 +9,14 @@ import "time"
 // rush is over and the new standbys are in, and it causes no rush of its own.
 const homeFrom, homeUntil = 90 * time.Second, 150 * time.Second
 
+// A client that has had to settle for a drained server tries any other instead, and sooner.
+const drainedFrom, drainedUntil = 10 * time.Second, 30 * time.Second
+
 type home struct {
 	server uint32
 	shards int // the most leaders that any welcome has named
 
-	// Invariant: a return is under way or planned only beside a main stream at another server.
+	// Invariant: a return is under way or planned only beside a main stream at another server, or a drained one.
 	stream *Stream
 	at     Time
 }
@@ -21,21 +24,24 @@ type home struct {
 // planReturn follows each change of the main stream, and each failure to return.
 func (c *Client) planReturn(now Time) {
 	h := &c.home
-	if h.server == 0 {
+	if h.server == 0 && !c.welcome.Draining {
 		h.server = c.welcome.Server
 	}
 	h.shards = max(h.shards, len(c.welcome.Leaders))
 	h.stream = nil
 	h.at = never
-	if c.welcome.Server != h.server {
+	if c.welcome.Draining {
+		h.at = now + c.between(drainedFrom, drainedUntil)
+	} else if c.welcome.Server != h.server {
 		h.at = now + c.between(homeFrom, homeUntil)
 	}
 }
 
 func (c *Client) connectHome() {
 	c.home.at = never
-	for _, address := range c.addresses(func(server uint32) bool { return server == c.home.server }) {
-		c.home.stream = &Stream{Address: address}
+	choices := c.addresses(func(server uint32) bool { return server == c.home.server || c.welcome.Draining })
+	if len(choices) > 0 {
+		c.home.stream = &Stream{Address: c.pick(choices)}
 		c.out.Connect(c.home.stream, queuedLimit)
 	}
 }

@@ -70,6 +70,8 @@ type player struct {
 	calls       map[string]*Call
 	attempts    map[string]attempt // each call's latest
 	text        strings.Builder
+	idling      bool
+	pinged      []*Stream // while idling, and not yet answered
 }
 
 type attempt struct {
@@ -170,8 +172,9 @@ func (p *player) play(words []string) {
 	case "connect":
 		p.client.Connect()
 	case "opened":
-		welcome := &pb.Welcome{Server: uint32(must(strconv.Atoi(subject[1:]))), Servers: servers, Leaders: o.numbers("leaders"), Standbys: o.numbers("standbys")}
-		p.client.Opened(p.now, p.streams[subject], welcome, Batch{Window: uint32(o.number("window"))})
+		welcome := &pb.Welcome{Server: uint32(must(strconv.Atoi(subject[1:]))), Servers: servers, Leaders: o.numbers("leaders"), Standbys: o.numbers("standbys"),
+			Draining: o.has("draining")}
+		p.client.Opened(p.now, p.streams[subject], welcome, Batch{Window: uint32(o.number("window")), Leave: o.has("leave")})
 	case "failed":
 		p.client.Failed(p.now, p.streams[subject], o.problem(), o.has("timed_out"))
 	case "heard":
@@ -197,8 +200,10 @@ func (p *player) play(words []string) {
 		p.client.Close(p.now)
 	case "stall":
 		p.now += millis(must(strconv.ParseUint(subject, 10, 64)))
-	case "wait":
+	case "wait", "idle":
+		p.idling = words[0] == "idle"
 		p.wait(p.now + millis(must(strconv.ParseUint(subject, 10, 64))))
+		p.idling = false
 	case "asleep":
 		p.say("asleep %v", p.wakeAt == never)
 	default:
@@ -210,6 +215,10 @@ func (p *player) wait(until Time) {
 	for p.wakeAt <= until {
 		p.now, p.wakeAt = max(p.now, p.wakeAt), never
 		p.client.Tick(p.now)
+		for _, s := range p.pinged {
+			p.client.Heard(p.now, s, Batch{})
+		}
+		p.pinged = nil
 	}
 	p.now = until
 }
@@ -252,10 +261,17 @@ func (p *player) Done(call *Call) {
 }
 
 func (p *player) Lost(s *Stream, call *Call)     { p.say("lost %s %s", call.Data, s.Address) }
-func (p *player) Ping(s *Stream)                 { p.say("ping %s", s.Address) }
 func (p *player) KeepAlive(s *Stream, times int) { p.say("keepalive %s times=%d", s.Address, times) }
 func (p *player) Close(s *Stream)                { p.say("close %s", s.Address) }
 func (p *player) Wake(at Time)                   { p.wakeAt = at }
+
+func (p *player) Ping(s *Stream) {
+	if p.idling {
+		p.pinged = append(p.pinged, s)
+	} else {
+		p.say("ping %s", s.Address)
+	}
+}
 
 func (p *player) Hello(s *Stream) {
 	switch {

@@ -18,6 +18,8 @@ const (
 	queuedLimit  = 3 * time.Second
 	// Each timeout adds half to the time allowed, up to maxLimit.
 	maxLimit = 16 * time.Second
+	// A drained server still serves. It is used once all the others have failed, or this many.
+	drainedAfter = 8
 )
 
 // DialLimit is the longest that a driver should wait for TCP to connect, unless Config.Silence is longer.
@@ -31,6 +33,50 @@ type search struct {
 	idle     bool    // no call has needed it yet
 	failures int
 	limit    time.Duration // for the next attempt
+
+	// While a call is urgent, other servers are tried beside a handshake that is slow, each for a short time.
+	// The slow one goes on, since all may be as slow. Otherwise a frozen server would hold a waiter for maxLimit.
+	second   *Stream
+	secondAt Time // never, until that is needed
+
+	// refusedBy has the addresses that were tried before any welcome, and whether each refused the client for good.
+	refusedBy map[string]bool
+	refusal   *pb.Problem // the last such
+}
+
+func (c *Client) newSearch() *search {
+	return &search{limit: max(c.config.Silence, min(c.silence(), queuedLimit)), secondAt: never}
+}
+
+// endSearch gives up every attempt but the one that has succeeded, if any.
+func (c *Client) endSearch(now Time, found *Stream) {
+	if c.search == nil {
+		return
+	}
+	for _, s := range []*Stream{c.search.stream, c.search.second} {
+		if s != nil && s != found {
+			c.closeStream(now, s)
+		}
+	}
+	c.search = nil
+}
+
+func (c *Client) secondLimit() time.Duration { return c.config.Silence * 3 / 2 }
+
+func (c *Client) nextSecondTry() Time {
+	if s := c.search; s != nil && c.urgent > 0 && s.stream != nil && s.second == nil && s.limit > c.secondLimit() {
+		return s.secondAt
+	}
+	return never
+}
+
+func (c *Client) trySecondServer() {
+	c.tried = c.nextAddress()
+	if c.tried == c.search.stream.Address {
+		c.tried = c.nextAddress()
+	}
+	c.search.second = &Stream{Address: c.tried}
+	c.out.Connect(c.search.second, c.secondLimit())
 }
 
 // Connect looks for a server now, if there is none, without waiting for a call to need one.
@@ -49,7 +95,9 @@ func (c *Client) Adopt(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 }
 
 func (c *Client) searchIdly(now Time) {
-	c.search = &search{at: now + c.between(0, idleSpread), idle: true, limit: c.config.Silence}
+	c.search = c.newSearch()
+	c.search.at = now + c.between(0, idleSpread)
+	c.search.idle = true
 }
 
 // needServer starts a search, or hurries one that was idle.
@@ -58,7 +106,7 @@ func (c *Client) needServer() {
 		return
 	}
 	if c.search == nil {
-		c.search = &search{limit: c.config.Silence}
+		c.search = c.newSearch()
 	}
 	c.search.idle = false
 	if c.search.stream == nil {
@@ -83,12 +131,7 @@ func (c *Client) nextAddress() string {
 			return c.pick(elsewhere)
 		}
 	}
-	all := slices.Clone(c.config.Servers)
-	for _, address := range c.welcome.GetServers() {
-		if !c.config.OnlyThese && !slices.Contains(all, address) {
-			all = append(all, address)
-		}
-	}
+	all := c.allAddresses()
 	last := slices.Index(all, c.tried)
 	if c.search.failures > 0 || len(all) == 1 {
 		return all[(last+1)%len(all)]
@@ -97,6 +140,16 @@ func (c *Client) nextAddress() string {
 		all = slices.Delete(all, last, last+1)
 	}
 	return c.pick(all)
+}
+
+// allAddresses returns those that were given, and then those that were learnt, each once.
+func (c *Client) allAddresses() (all []string) {
+	for i, address := range slices.Concat(c.config.Servers, c.welcome.GetServers()) {
+		if (i < len(c.config.Servers) || !c.config.OnlyThese) && !slices.Contains(all, address) {
+			all = append(all, address)
+		}
+	}
+	return all
 }
 
 // addresses returns those of the last welcome's servers that are wanted, and may be used.
@@ -113,12 +166,16 @@ func (c *Client) otherSites() []string {
 	return c.addresses(func(server uint32) bool { return slices.Contains(c.welcome.Standbys, server) })
 }
 
-// Opened takes a stream's first batch, which has a welcome and does not say leave.
+// Opened takes a stream's first batch, which has a welcome. If it says leave, the driver must not report that again.
 func (c *Client) Opened(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 	if s.closed {
 		return
 	}
-	s.welcome, s.window = welcome, first.Window
+	if first.Leave && !c.settlesFor(s, welcome) {
+		c.Failed(now, s, nil, false)
+		return
+	}
+	s.welcome, s.window = welcome, int(first.Window)
 	c.idClock.hear(now, first.Time)
 	switch {
 	case s == c.standby:
@@ -127,7 +184,7 @@ func (c *Client) Opened(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 		c.openedHome(now, s)
 	case c.welcome == nil && c.leaveLeader(now, s):
 	default:
-		c.search = nil
+		c.endSearch(now, s)
 		first := !c.used
 		c.use(now, s)
 		c.planStandby(now, first)
@@ -135,11 +192,24 @@ func (c *Client) Opened(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 	c.settle(now)
 }
 
+// settlesFor learns the addresses in a welcome that says leave, and reports whether to stay all the same.
+func (c *Client) settlesFor(s *Stream, welcome *pb.Welcome) bool {
+	if c.spare(s) {
+		return false
+	}
+	if !c.used {
+		c.welcome = welcome
+	}
+	return welcome.Draining && c.search.failures >= min(len(c.allAddresses())-1, drainedAfter)
+}
+
+func (c *Client) spare(s *Stream) bool { return s == c.standby || s == c.home.stream }
+
 // leaveLeader tries a follower if a listener's first server leads. Leaders carry the log and the
 // links, and followers have time to spare. Later on, any server that answers is good enough.
 func (c *Client) leaveLeader(now Time, s *Stream) bool {
 	leads := func(server uint32) bool { return slices.Contains(s.welcome.Leaders, server) }
-	if !c.config.Listens || s.Address == c.config.First || !leads(s.welcome.Server) {
+	if !c.config.Listens || s != c.search.stream || s.Address == c.config.First || !leads(s.welcome.Server) {
 		return false
 	}
 	c.welcome = s.welcome
@@ -164,23 +234,55 @@ func (c *Client) Failed(now Time, s *Stream, problem *pb.Problem, timedOut bool)
 	if s.closed {
 		return
 	}
-	spare := s == c.standby || s == c.home.stream
+	spare := c.spare(s)
 	c.closeStream(now, s)
 	switch {
 	case spare:
-	case c.barred(problem):
-		c.search = nil
+	case problem.GetCode() == pb.Code_CODE_REVOKED:
+		c.endSearch(now, nil)
 		c.endHeld(problem)
+	case c.barred(s.Address, problem):
+		c.endHeld(c.search.refusal)
+		c.endSearch(now, nil)
+	case s == c.search.second:
+		c.search.second = nil
+		c.search.failures++
+		c.search.secondAt = now + c.backoff(c.search.failures, maxPause)
+	case c.search.refusedBy[s.Address] && c.search.failures < len(c.config.Servers):
+		c.search.failures++ // with no pause, so that wrong credentials are soon reported
+		c.tryServer(c.nextAddress())
 	default:
 		c.searchOn(now, timedOut)
 	}
 	c.settle(now)
 }
 
-// barred reports whether trying on is pointless. Once one server has accepted the
-// client's credentials, another's refusal of them is taken for that server's fault.
-func (c *Client) barred(problem *pb.Problem) bool {
-	return problem != nil && (problem.Code == pb.Code_CODE_REVOKED || c.welcome == nil && !Passing(problem.Code))
+// barred notes a failure, and reports whether trying on is pointless. One server's refusal proves nothing,
+// since its own certificate may be at fault. So every address must have been tried, and half must have refused.
+// Once one server has accepted the client's credentials, another's refusal of them is taken for that server's fault.
+func (c *Client) barred(address string, problem *pb.Problem) bool {
+	if c.welcome != nil {
+		return false
+	}
+	search := c.search
+	if search.refusedBy == nil {
+		search.refusedBy = map[string]bool{}
+	}
+	search.refusedBy[address] = problem != nil && !Passing(problem.Code)
+	if search.refusedBy[address] {
+		search.refusal = problem
+	}
+	all, refusals := c.allAddresses(), 0
+	for _, address := range all {
+		refused, tried := search.refusedBy[address]
+		if !tried {
+			return false
+		}
+		if refused {
+			refusals++
+		}
+	}
+	return 2*refusals >= len(all)
 }
 
 func (c *Client) searchOn(now Time, timedOut bool) {

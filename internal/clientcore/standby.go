@@ -15,6 +15,8 @@ const (
 	// A swap sends every open call again. Otherwise: two doors are overloaded; their clients
 	// swap to and fro as fast as they can ping; so the doors are overloaded.
 	swapEvery = 3 * time.Second
+	// A standby that takes over a step to answer a ping must be this many times faster than the main stream.
+	swapMargin = 4
 	// While there is a standby, keepalives are this many times further apart. Those of the main stream
 	// must still come within a vote's usual timeout: if every server loses power, no standby speaks.
 	calmMain, calmStandby = 2, 6
@@ -49,6 +51,7 @@ func (c *Client) openedStandby(now Time) {
 		return
 	}
 	c.main.expect(now)
+	c.standby.heard(now)
 	c.pair()
 }
 
@@ -62,9 +65,22 @@ func (c *Client) pair() {
 	c.out.KeepAlive(c.standby, calmStandby)
 }
 
+// planSwap follows the standby's answer to a ping, while the main stream's is still awaited.
+func (c *Client) planSwap(now Time) {
+	c.main.swapAt = now
+	if took := now - c.standby.pingedAt; took > c.config.Silence/steps {
+		c.main.swapAt = c.main.pingedAt + swapMargin*took
+	}
+}
+
+func (c *Client) swapIsDue(now Time) bool {
+	return c.hasStandby() && c.main.swapAt != 0 && now >= max(c.main.swapAt, c.maySwapAt)
+}
+
 // swap makes the standby the main stream, and the main stream the standby, which is closed unless it speaks soon.
 func (c *Client) swap(now Time) {
 	old := c.main
+	old.swapAt = 0
 	c.dropReturn()
 	c.standby, c.main = old, c.standby
 	c.use(now, c.main)
@@ -95,6 +111,7 @@ func (c *Client) lostStandby(now Time) {
 		c.main.StandbyAt = 0
 		c.out.Hello(c.main)
 	}
+	c.main.swapAt = 0
 	c.standbyFailed = c.standby.welcome == nil
 	c.standby = nil
 	c.planStandby(now, false)

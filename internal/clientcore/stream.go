@@ -25,7 +25,9 @@ type Stream struct {
 	answeredTo uint64
 	following  map[uint64]*Call // by tag; only the main stream has any
 	// inWindow counts the open attempts that are not finishing. A window of 0 is no limit.
-	inWindow, window uint32
+	inWindow, window int
+	// Of those, so many ask for the outcomes of the terminal's own calls, and of its votes.
+	awaitingOwn, awaitingVotes int
 
 	watch
 
@@ -48,9 +50,7 @@ func (s *Stream) Call(tag uint64) (call *Call, first bool) {
 
 func (s *Stream) add(now Time, call *Call) (tag uint64) {
 	s.expect(now)
-	if call.rank() != finishing {
-		s.inWindow++
-	}
+	s.count(call, 1)
 	s.open = append(s.open, call)
 	return s.answeredTo + uint64(len(s.open))
 }
@@ -69,9 +69,7 @@ func (s *Stream) take(tag uint64) *Call {
 		delete(s.following, tag)
 		return call
 	}
-	if call.rank() != finishing {
-		s.inWindow--
-	}
+	s.count(call, -1)
 	s.open[tag-s.answeredTo-1] = nil
 	oldest := slices.IndexFunc(s.open, func(call *Call) bool { return call != nil })
 	if oldest < 0 {
@@ -95,15 +93,21 @@ type Batch struct {
 // Heard takes each batch after a stream's first, even an empty one.
 func (c *Client) Heard(now Time, s *Stream, b Batch) {
 	asked := s.steps > 0
+	if asked {
+		c.noteSlowness(now, s, lateMargin*(now-s.pingedAt))
+	}
+	if asked && s == c.standby && c.main.steps > 1 {
+		c.planSwap(now)
+	}
 	s.heard(now)
 	c.idClock.hear(now, b.Time)
 	if b.Window != 0 {
-		s.window = b.Window
+		s.window = int(b.Window)
 	}
 	switch {
 	case s == c.standby && b.Leave:
 		c.closeStream(now, s)
-	case s == c.standby && (b.TakeOver || asked && c.main.steps > 1 && now >= c.maySwapAt):
+	case s == c.standby && (b.TakeOver || c.swapIsDue(now)):
 		c.swap(now)
 	case s == c.standby && b.Check && c.main.steps == 0:
 		c.ping(now, c.main)
@@ -124,6 +128,7 @@ func (c *Client) Broken(now Time, s *Stream) {
 
 // A server that says only its own "unavailable" may be cut off from the others, so the
 // client moves. If a shard is down, moving cures nothing, so each further move waits twice as long.
+// That is not so while a call is urgent: the shard may come back at any moment, and soon drops a waiter that it does not hear.
 const (
 	firstDoubt   = 1500 * time.Millisecond
 	maxDoublings = 4
@@ -144,7 +149,7 @@ func (c *Client) judge(now Time, s *Stream, call *Call, problem *pb.Problem) {
 			since = max(call.since, s.usefulAt)
 		}
 		s.doubtedAt = min(s.doubtedAt, since)
-		if now-s.doubtedAt >= firstDoubt<<min(c.moves, maxDoublings) {
+		if doubt := now - s.doubtedAt; doubt >= firstDoubt<<min(c.moves, maxDoublings) || doubt >= firstDoubt && c.urgent > 0 {
 			c.moves++
 			c.retire(now)
 		}

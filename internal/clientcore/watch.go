@@ -6,14 +6,47 @@ const (
 	// Silence is counted in steps of a tenth of Config.Silence. A server that owes an answer is
 	// pinged after stepsToPing, and left after stepsToLeave more.
 	stepsToPing, stepsToLeave = 3, 7
+	steps                     = stepsToPing + stepsToLeave
 	// With a standby, a wrong guess costs little. So the first two steps are half as long, and the second pings the standby.
 	// A server that owes nothing, but may have something to push, is pinged after a random time between
 	// these. Its steps are idleStep times as long, since after an outage it may well be slow.
 	idleFrom, idleUntil = 3 * time.Second, 5 * time.Second
 	idleStep            = 5
+	// One that has a standby, or can have none, is pinged calmMore later. A standby is pinged calmStandby times as seldom.
+	calmMore = 3 * time.Second
 	// AnswerLimit is how long one attempt may wait. Servers promise an answer in 2 s.
 	AnswerLimit = 4 * time.Second
 )
+
+// A client that leaves a slow server makes work for the others: a handshake, an arrival at every leader, and every call
+// again. If they are slow too, that keeps them so. So for slowFor after a sign of slowness it bears more silence, in longer steps after the ping:
+// twice what it last left a server for, or lateMargin times what a ping took, up to maxStretch times Config.Silence.
+// While a call is urgent, it bears at most urgentStretch times.
+const (
+	slowFor                   = 10 * time.Second
+	lateMargin                = 8
+	maxStretch, urgentStretch = 8, 2
+)
+
+// silence returns how long a server that owes an answer may now say nothing.
+func (c *Client) silence() time.Duration {
+	return min(max(c.config.Silence, c.slowness), c.longestSilence())
+}
+
+func (c *Client) longestSilence() time.Duration {
+	if c.urgent > 0 {
+		return urgentStretch * c.config.Silence
+	}
+	return maxStretch * c.config.Silence
+}
+
+// noteSlowness heeds only a stream with a window. Without a window, nothing bounds what piles up unread on a slow stream, and only closing it discards that.
+func (c *Client) noteSlowness(now Time, s *Stream, silence time.Duration) {
+	if silence > c.config.Silence && s.window != 0 {
+		c.slowness = max(c.slowness, silence)
+		c.slowUntil = now + slowFor
+	}
+}
 
 // A watch notices a server that is frozen, or dead without having said so.
 type watch struct {
@@ -24,11 +57,13 @@ type watch struct {
 	// steps counts the looks at a ping that is unanswered, with the one that sent it. Each look
 	// is one step, however late it comes. So a client that is frozen or short of processor time
 	// has several chances to read its socket before it blames its server.
-	steps    int
-	lookedAt Time
+	steps              int
+	pingedAt, lookedAt Time
+	// swapAt, unless it is zero, is when the standby will have proved faster than this stream.
+	swapAt Time
 }
 
-func (w *watch) heard(now Time) { w.quietSince, w.unproven, w.steps = now, false, 0 }
+func (w *watch) heard(now Time) { *w = watch{quietSince: now, idleAfter: w.idleAfter} }
 
 func (s *Stream) owes() bool { return len(s.open) > 0 || s.unproven }
 
@@ -45,26 +80,34 @@ func (c *Client) Suspicious() bool { return c.main != nil && c.main.steps > 0 }
 
 // nextLook returns when a stream next needs watching.
 func (c *Client) nextLook(s *Stream) Time {
-	step := c.config.Silence / (stepsToPing + stepsToLeave)
+	step := c.config.Silence / steps
+	paired := s == c.main && c.hasStandby()
 	switch {
 	case s == c.standby && s.steps > 0:
 		return s.lookedAt + c.main.idleAfter/idleStep // at random, since a third of all standbys may be lost together
+	case s == c.standby && c.hasStandby():
+		return s.quietSince + calmStandby*c.main.idleAfter
 	case s == c.standby:
 		return never
-	case s == c.main && c.hasStandby() && s.steps < 2:
+	case !s.owes():
+	case paired && s.steps < 2:
 		step /= 2
+	case paired && c.standby.steps > 0: // two servers are more often slow together than dead together
+		step = c.longestSilence() / steps
+	case s.steps > 0:
+		step = c.silence() / steps
 	}
 	switch {
 	case s.owes() && s.steps > 0:
 		return s.lookedAt + step
 	case s.owes():
 		return s.quietSince + stepsToPing*step
-	case c.hasStandby(): // its server will say if this one falls silent
-		return never
-	case c.standby == nil && c.standbyAt == never && len(s.following) == 0:
+	case !c.config.Listens && len(s.following) == 0:
 		return never
 	case s.steps > 0:
 		return s.lookedAt + idleStep*step
+	case paired, c.standby == nil && c.standbyAt == never && len(s.following) == 0:
+		return s.quietSince + s.idleAfter + calmMore // the standby's server should tell of a fault, but may be lost itself
 	}
 	return s.quietSince + s.idleAfter
 }
@@ -78,12 +121,20 @@ func (c *Client) watch(now Time, s *Stream) {
 	if s.closed || now < c.nextLook(s) {
 		return
 	}
+	if s == c.main && c.swapIsDue(now) {
+		c.swap(now)
+		return
+	}
 	if s.steps == stepsToLeave {
+		if s == c.main {
+			c.noteSlowness(now, s, 2*c.silence())
+		}
 		c.closeStream(now, s)
 		return
 	}
 	if s.steps == 0 {
 		c.out.Ping(s)
+		s.pingedAt = now
 	}
 	s.steps++
 	s.lookedAt = now
@@ -96,4 +147,5 @@ func (c *Client) watch(now Time, s *Stream) {
 func (c *Client) ping(now Time, s *Stream) {
 	c.out.Ping(s)
 	s.unproven, s.steps, s.lookedAt = true, 1, now
+	s.pingedAt = now
 }

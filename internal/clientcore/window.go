@@ -2,46 +2,90 @@ package clientcore
 
 import (
 	"container/heap"
+	"container/list"
 	"time"
 
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// While the oldest fresh call has been held for over half of its caller's patience, the newest goes first.
+// While the oldest fresh call, or read, has been held for over half of its caller's patience, the newest goes first.
 // Otherwise, in a long overload, every call is sent just as its caller gives up.
 // A caller's patience is taken to be this, unless the last to give up had less.
 const usualPatience = time.Second
 
 // Held calls are sent in order of rank.
 const (
-	finishing = iota // outside the window, and so held only between servers
-	inDoubt          // it may be under way, and finishing goes before starting
-	fresh
+	finishing  = iota // outside the window, and so held only between servers
+	inDoubt           // it may be under way, and finishing goes before starting
+	awaitsOwn         // it asks for the outcome of a payment that is pending
+	fresh             // it starts work
+	reading           // otherwise: a payment is held; its caller polls; the polls go first; so it is held for ever
+	awaitsVote        // awaitsOwn for a vote: a stranger can make any number of these
 	ranks
 )
 
+// A rank that has been passed over this often goes next, so none can starve another.
+const maxPassedOver = 8
+
+// A queue has the held calls of one rank, oldest first.
+type queue struct {
+	list.List
+	patience   time.Duration // of their callers
+	passedOver int           // since one was last sent
+}
+
 func (call *Call) rank() int {
 	switch {
-	case call.Finishing && !call.Pending: // asking for a status is new work, whatever came before
+	case call.Pending && call.Votes: // asking for a status is new work, whatever came before
+		return awaitsVote
+	case call.Pending:
+		return awaitsOwn
+	case call.Finishing:
 		return finishing
+	case call.Reads:
+		return reading
 	case call.Unknown:
 		return inDoubt
 	}
 	return fresh
 }
 
-func (c *Client) hasRoom(call *Call) bool {
-	s := c.main
-	return s != nil && (call.rank() == finishing || s.window == 0 || s.inWindow < s.window)
+// hasRoom keeps the calls that ask for outcomes to a part of the window, since a door holds each for a second.
+func (c *Client) hasRoom(rank int) bool {
+	switch s := c.main; {
+	case s == nil:
+		return false
+	case rank == finishing || s.window == 0:
+		return true
+	case rank == awaitsOwn && s.awaitingOwn >= max(s.window/2, 1), rank == awaitsVote && s.awaitingVotes >= max(s.window/4, 1):
+		return false
+	default:
+		return s.inWindow < s.window
+	}
+}
+
+// count adds an attempt to the stream's counts, or takes it away.
+func (s *Stream) count(call *Call, n int) {
+	switch call.rank() {
+	case finishing:
+		return
+	case awaitsOwn:
+		s.awaitingOwn += n
+	case awaitsVote:
+		s.awaitingVotes += n
+	}
+	s.inWindow += n
 }
 
 func (c *Client) hold(now Time, call *Call) {
 	c.unqueue(call)
-	if c.held[fresh].Len() == 0 {
-		c.patience = usualPatience
+	q := &c.held[call.rank()]
+	if q.Len() == 0 {
+		q.patience = usualPatience
+		q.passedOver = 0
 	}
 	call.state, call.since = held, now
-	call.queued = c.held[call.rank()].PushBack(call)
+	call.queued = q.PushBack(call)
 	if call.until != never {
 		call.due = call.until
 		heap.Push(&c.timers, call)
@@ -50,23 +94,41 @@ func (c *Client) hold(now Time, call *Call) {
 
 // release sends the held calls that there is room for, or looks for a server for them.
 func (c *Client) release(now Time) {
-	for rank := range c.held {
-		queue := &c.held[rank]
-		for queue.Len() > 0 {
-			if c.main == nil {
-				c.needServer()
-				return
-			}
-			call := queue.Front().Value.(*Call)
-			if rank == fresh && now-call.since > c.patience/2 {
-				call = queue.Back().Value.(*Call)
-			}
-			if !c.hasRoom(call) {
-				return
-			}
-			c.attempt(now, call)
+	for rank := c.takeTurn(); rank < ranks; rank = c.takeTurn() {
+		q := &c.held[rank]
+		call := q.Front().Value.(*Call)
+		if (rank == fresh || rank == reading) && now-call.since > q.patience/2 {
+			call = q.Back().Value.(*Call)
+		}
+		c.attempt(now, call)
+	}
+	for rank := 0; rank < ranks && c.main == nil; rank++ {
+		if c.held[rank].Len() > 0 {
+			c.needServer()
 		}
 	}
+}
+
+// takeTurn returns the rank whose call goes next, or ranks if none can.
+func (c *Client) takeTurn() int {
+	next := ranks
+	for rank := range c.held {
+		q := &c.held[rank]
+		if q.Len() == 0 || !c.hasRoom(rank) {
+			continue
+		}
+		if rank == finishing {
+			return rank
+		}
+		if next == ranks || q.passedOver >= maxPassedOver && q.passedOver >= c.held[next].passedOver {
+			next = rank
+		}
+		q.passedOver++
+	}
+	if next < ranks {
+		c.held[next].passedOver = 0
+	}
+	return next
 }
 
 func (c *Client) endHeld(problem *pb.Problem) {

@@ -207,10 +207,15 @@ func (s *server) runReplica(ctx context.Context) error {
 	return nil
 }
 
+// A door that stays cut off sends its listeners away this often, since more may have come.
+// It is long enough for the servers to find each other after a blackout.
+const sendListenersAwayEvery = 5 * time.Second
+
 func (s *server) tickDoor(ctx context.Context) {
 	wasIsolated := false
 	detector := peer.NewFailureDetector(s.node.Mesh)
 	last := time.Now()
+	sendAwayAt := last.Add(sendListenersAwayEvery)
 	for ticks := time.Tick(node.DoorTick); ctx.Err() == nil; <-ticks {
 		s.notePause("door", time.Since(last)-node.DoorTick)
 		last = time.Now()
@@ -222,13 +227,19 @@ func (s *server) tickDoor(ctx context.Context) {
 			s.door.TakeOver(silent)
 		}
 		// A voter that only listens would never learn that this server is cut off.
-		// It is told once, so that it may come back if the others are no better.
+		// It may come back if the others are no better, and is then told again only now and then.
 		isolated := s.node.Router.Isolated()
 		if isolated && !wasIsolated {
 			s.Log.Warn("no leader is within reach; sending terminals elsewhere")
 			s.door.SendAway(answeredWithin, s.node.Router.Isolated)
 		}
 		wasIsolated = isolated
+		if !s.node.Router.CutOff(s.door.Server) {
+			sendAwayAt = last.Add(sendListenersAwayEvery)
+		} else if last.After(sendAwayAt) {
+			sendAwayAt = last.Add(sendListenersAwayEvery)
+			s.door.SendListenersAway()
+		}
 	}
 }
 

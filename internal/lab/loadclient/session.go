@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,6 +60,10 @@ func (s *session) connect(ctx context.Context, limit time.Duration) {
 	default:
 		s.stream, s.cancel = stream, nil
 		l.core.Opened(now, s.state, readWelcome(find(first, serverWelcome).bytes), s.readBatch(first))
+		if s.readBatch(first).Leave {
+			l.failure = fmt.Errorf("%s: it is stopping or draining", s.state.Address)
+			first = appendNumber(slices.Clip(first), serverLeave, 0) // the core has heard that
+		}
 		go s.read(first) // a new goroutine, without the stack that the handshake needed
 	}
 }
@@ -76,8 +81,8 @@ func (s *session) greet(ctx context.Context) (stream, []byte, error) {
 	first, err := stream.receive()
 	if !stop() {
 		err = ctx.Err()
-	} else if err == nil && (find(first, serverWelcome).bytes == nil || s.readBatch(first).Leave) {
-		err = errors.New("it is stopping or draining")
+	} else if err == nil && find(first, serverWelcome).bytes == nil {
+		err = errors.New("it sent no welcome")
 	}
 	if err != nil {
 		stream.close()

@@ -164,6 +164,25 @@ func (r *Router) Isolated() bool {
 		!slices.ContainsFunc(r.shards, func(s shardState) bool { return now-s.ledAt < isolatedAfter })
 }
 
+// CutOff reports whether no shard's leader is within reach, and no majority of the servers either.
+// Unlike Isolated it holds with one shard too, and for a server that has never had a leader.
+func (r *Router) CutOff(self domain.ServerID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for shard := range r.shards {
+		if r.led(domain.ShardID(shard)) {
+			return false
+		}
+	}
+	reached := 0
+	for i := range r.topology.Servers() {
+		if id := domain.ServerID(i + 1); id == self || r.mesh.Alive(id) {
+			reached++
+		}
+	}
+	return 2*reached <= r.topology.Servers()
+}
+
 // Receive takes a leader's message, and reports whether it was one for a door.
 func (r *Router) Receive(from domain.ServerID, message peer.Message) bool {
 	switch m := message.(type) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/quota"
 	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
@@ -65,8 +66,8 @@ type caller struct {
 	sessions  []*session // oldest first
 	listeners []*session // those that listen, oldest first
 	streams   int
-	calls     int // plain calls that are open
-	watches   int // outcomes that it waits for; beyond backlog, it must ask again for them
+	calls     int                          // plain calls that are open
+	watches   quota.Tally[domain.MemberID] // outcomes that it waits for, by proposer; beyond a share, it must ask again for them
 	budget    ratelimit.Bucket
 	invited   invited
 
@@ -102,24 +103,25 @@ func (c *caller) start(now time.Duration) {
 	c.window.Store(int32(c.newWork.Size()))
 }
 
-// backlog bounds what others can make a caller have: its finishing calls, its watches,
+// backlog bounds what others can make a caller have: its finishing calls, its watches of one member's payments,
 // and each list of its unsent invitations and outcomes.
 func (c *caller) backlog() int { return max(4096, 4*c.limits.InFlight) }
 
-func (c *caller) addWatch() bool {
+// addWatch shares out twice the backlog, so that one member's open payments leave room for the others'.
+func (c *caller) addWatch(proposer domain.MemberID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.watches >= c.backlog() {
+	if !c.watches.Admits(proposer, 2*c.backlog()) {
 		return false
 	}
-	c.watches++
+	c.watches.Add(proposer, 1)
 	return true
 }
 
-func (c *caller) dropWatch() {
+func (c *caller) dropWatch(proposer domain.MemberID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.watches--
+	c.watches.Add(proposer, -1)
 }
 
 // charge returns how long the caller's connections must wait before they are read again.
@@ -271,7 +273,7 @@ func (d *Door) forgetIdle(now time.Duration) {
 	maps.DeleteFunc(d.callers, func(_ domain.TerminalID, c *caller) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return len(c.conns)+c.streams+c.calls+c.watches+c.newWork.Held()+c.finishing.Held()+c.awaits.Held() == 0 && c.budget.Used(now) == 0
+		return len(c.conns)+c.streams+c.calls+c.watches.Total()+c.newWork.Held()+c.finishing.Held()+c.awaits.Held() == 0 && c.budget.Used(now) == 0
 	})
 }
 

@@ -189,6 +189,20 @@ func (d *Door) SayLeave() {
 	}
 }
 
+// SendListenersAway is SayLeave for those that only wait to be told something: listeners and standbys.
+func (d *Door) SendListenersAway() {
+	for _, c := range d.allCallers() {
+		c.mu.Lock()
+		waiting := slices.DeleteFunc(slices.Clone(c.sessions), func(s *session) bool {
+			return !s.paired.Load() && !slices.Contains(c.listeners, s)
+		})
+		c.mu.Unlock()
+		for _, s := range waiting {
+			s.out.post(func(m *mail) { m.leave = true })
+		}
+	}
+}
+
 // SendAway is SayLeave for a door that is cut off. A terminal with two streams has swapped them already, and will want
 // this one as its standby if the fault is brief. So it is told only if the door is still cut off after a grace.
 func (d *Door) SendAway(grace time.Duration, stillCutOff func() bool) {

@@ -169,7 +169,7 @@ func (r *request) finish(answer call.Answer) {
 	if r.session == nil {
 		r.reply <- answer
 	} else {
-		watch := r.watchable(answer) && r.caller.addWatch()
+		watch := r.watchable(answer) && r.caller.addWatch(answer.(*domain.Payment).ID.Member())
 		r.session.out.respond(response{tag: r.tag, weight: weightOf(r.call), answer: answer, more: watch})
 		if watch {
 			r.session.watch(r.tag, answer.(*domain.Payment))
@@ -200,7 +200,7 @@ func (s *session) watch(tag uint64, pending *domain.Payment) {
 	d, c := s.door, s.conn.caller()
 	alive := weak.Make(s) // a stream that has ended must not be kept until then
 	d.Backend.Watch(c.id, pending.ID, func(outcome *domain.Payment) {
-		c.dropWatch()
+		c.dropWatch(pending.ID.Member())
 		if outcome == nil { // it must go on asking for itself
 			outcome = pending
 		}

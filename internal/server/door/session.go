@@ -126,6 +126,7 @@ func (s *session) end() {
 
 func (d *Door) welcome(id domain.TerminalID) *pb.Welcome {
 	w := &pb.Welcome{You: wire.TerminalOut(id), Server: uint32(d.Server), Servers: d.Addresses()}
+	w.Draining = d.draining.Load() && d.stopping.Err() == nil
 	if d.Leaders != nil {
 		w.Leaders = d.Leaders()
 	}

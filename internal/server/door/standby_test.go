@@ -232,3 +232,12 @@ func TestADoorThatStaysCutOffSendsAwayATerminalThatHasLostItsStandby(t *testing.
 	})
 	r.eventually("alice departs", func() bool { return r.backend.saw("arrive", "depart") })
 }
+
+func TestADoorSendsAwayEveryListenerAndNoOtherStream(t *testing.T) {
+	r := newRig(t)
+	listener, standby, caller := r.connect(alice, true), r.standBy(bob, 2), r.connect(bob, false)
+	r.door.SendListenersAway()
+	if !listener.ping().Leave || !standby.ping().Leave || caller.ping().Leave {
+		t.Error("want only the listener and the standby told to leave")
+	}
+}

@@ -3451,7 +3451,10 @@ type Welcome struct {
 	Leaders []uint32 `protobuf:"varint,4,rep,packed,name=leaders,proto3" json:"leaders,omitempty"`
 	// The servers at which a listener here may keep a standby: those in other
 	// sites or, if there is only one site, all the others.
-	Standbys      []uint32 `protobuf:"varint,5,rep,packed,name=standbys,proto3" json:"standbys,omitempty"`
+	Standbys []uint32 `protobuf:"varint,5,rep,packed,name=standbys,proto3" json:"standbys,omitempty"`
+	// The server is drained, and is not stopping. This batch says leave, but a
+	// terminal that finds no other server may stay, and is served.
+	Draining      bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3519,6 +3522,13 @@ func (x *Welcome) GetStandbys() []uint32 {
 		return x.Standbys
 	}
 	return nil
+}
+
+func (x *Welcome) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
 }
 
 type Response struct {
@@ -4134,13 +4144,14 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\ttake_over\x18\x06 \x01(\bR\btakeOver\x12\x16\n" +
 	"\x06window\x18\a \x01(\rR\x06window\x12\x12\n" +
 	"\x04time\x18\b \x01(\x04R\x04time\x12\x14\n" +
-	"\x05check\x18\t \x01(\bR\x05check\"\x9a\x01\n" +
+	"\x05check\x18\t \x01(\bR\x05check\"\xb6\x01\n" +
 	"\aWelcome\x12'\n" +
 	"\x03you\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\x03you\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x18\n" +
 	"\aleaders\x18\x04 \x03(\rR\aleaders\x12\x1a\n" +
-	"\bstandbys\x18\x05 \x03(\rR\bstandbys\"\x9a\x06\n" +
+	"\bstandbys\x18\x05 \x03(\rR\bstandbys\x12\x1a\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\"\x9a\x06\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\aproblem\x18\x02 \x01(\v2\x14.tollgate.v1.ProblemH\x00R\aproblem\x120\n" +

@@ -340,6 +340,7 @@ export class Client {
   /**
    * Takes a lease on a resource, or on one slot of a pool, waiting its turn. A waiter that the cluster has not
    * heard from for 6 s loses its place. That is reported as NOT_WAITING: acquire again to join the back of the queue.
+   * So is a lease that ran out before word of it came, as one with a TTL of a second can in a fault.
    */
   acquire(resource: ResourceInit, options: LeaseOptions = {}): Promise<Lease> {
     return acquire(this.#session, resource, options);

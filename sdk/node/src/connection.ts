@@ -92,10 +92,7 @@ export class Connection {
   }
 
   hello(hello: { listen: boolean; standbyFor?: number; standbyAt?: number }): void {
-    // It has a batch to itself. Otherwise it would merge with another hello, or swallow a ping.
-    this.#flush();
-    this.#post(toBinary(ClientBatchSchema, create(ClientBatchSchema, { hello })));
-    this.#flush();
+    this.#postAlone(toBinary(ClientBatchSchema, create(ClientBatchSchema, { hello })));
   }
 
   send(tag: number, request: Uint8Array): void {
@@ -104,7 +101,7 @@ export class Connection {
   }
 
   ping(): void {
-    this.#post(new Uint8Array());
+    this.#postAlone(new Uint8Array());
   }
 
   keepAlive(times: number): void {
@@ -115,6 +112,13 @@ export class Connection {
   close(): void {
     this.#closed = true;
     this.#socket.destroy();
+  }
+
+  // Two hellos would merge, and a ping is answered at once only if it stays empty.
+  #postAlone(encoded: Uint8Array): void {
+    this.#flush();
+    this.#post(encoded);
+    this.#flush();
   }
 
   // Encoded batches are joined by joining their bytes. All that is sent in one turn of the event loop goes together.

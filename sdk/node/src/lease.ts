@@ -3,7 +3,7 @@ import { TollgateError } from "./errors.js";
 import type { Standing, Value } from "./gen/tollgate/v1/clearing_pb.js";
 import { Code, type Lease as Grant } from "./gen/tollgate/v1/types_pb.js";
 import type { ResourceInit } from "./ids.js";
-import type { Session } from "./session.js";
+import type { Answer, Session } from "./session.js";
 
 export interface LeaseOptions {
   /** How long the lease outlasts a holder that dies. The default is 10 s. */
@@ -15,6 +15,8 @@ export interface LeaseOptions {
   /** Told the caller's place in the queue, from 1, whenever the cluster reports it. */
   queued?(position: number): void;
 }
+
+type Sent = Pick<Answer, "sent" | "sentWall">;
 
 const trustedShare = 0.99; // allows for a clock that runs 1% slower than the leader's
 const timerSlackMs = 5;
@@ -40,7 +42,7 @@ export class Lease {
     readonly resource: ResourceInit,
     private readonly ttlMs: number | undefined,
     grant: Grant,
-    sent: number,
+    sent: Sent,
   ) {
     this.token = grant.token;
     this.slot = grant.slot;
@@ -91,10 +93,14 @@ export class Lease {
   }
 
   // It counts from when the answered attempt was sent: the cluster cannot have stamped it before that.
-  #extend(grant: Grant, sent: number): void {
-    this.#expiry = Math.max(this.#expiry, sent + (Number(grant.validForUs) / 1000) * trustedShare - timerSlackMs);
-    const left = this.#expiry - performance.now();
-    this.#wallExpiry = Date.now() + left;
+  // That goes for both clocks, since the machine may have been suspended before the answer was read.
+  #extend(grant: Grant, { sent, sentWall }: Sent): void {
+    const trusted = (Number(grant.validForUs) / 1000) * trustedShare - timerSlackMs;
+    if (sent + trusted > this.#expiry) {
+      this.#expiry = sent + trusted;
+      this.#wallExpiry = sentWall + trusted;
+    }
+    const left = Math.min(this.#expiry - performance.now(), this.#wallExpiry - Date.now());
     this.#timers.forEach(clearTimeout);
     this.#timers = [setTimeout(() => this.#runOut(), Math.max(left, 0))];
     if (left / 3 >= minRenewalGapMs) this.#timers.push(setTimeout(() => this.#renew(), left / 3));
@@ -102,7 +108,7 @@ export class Lease {
 
   async #renew(): Promise<void> {
     try {
-      const { body, sent } = await this.session.call({ case: "renew", value: { ...this.fence, ttlMs: this.ttlMs } }, this.signal);
+      const { body, ...sent } = await this.session.call({ case: "renew", value: { ...this.fence, ttlMs: this.ttlMs } }, this.signal);
       if (!this.signal.aborted) this.#extend(body.value as Grant, sent);
     } catch (error) {
       // After any other failure, what was granted still holds until it runs out.
@@ -133,7 +139,7 @@ export async function acquire(session: Session, resource: ResourceInit, options:
     serial = answer.serial;
     for (;;) {
       const standing = answer.body.value as Standing;
-      if (standing.lease) return new Lease(session, resource, ttlMs, standing.lease, answer.sent);
+      if (standing.lease) return new Lease(session, resource, ttlMs, standing.lease, answer);
       position = standing.position;
       options.queued?.(position);
       answer = await session.call({ case: "await", value: { resource, ticket, wait: true } }, signal);
@@ -141,7 +147,7 @@ export async function acquire(session: Session, resource: ResourceInit, options:
   } catch (error) {
     if (!(error instanceof TollgateError)) throw error;
     if (error.code === Code.NOT_WAITING) {
-      throw new TollgateError(Code.NOT_WAITING, false, "lost its place in the queue, since the cluster did not hear from it in time: acquire again");
+      throw new TollgateError(Code.NOT_WAITING, false, "lost its place in the queue, or was granted a lease that ended before it heard of it: acquire again");
     }
     if (position === 0 && !error.unknown) throw error;
     // A serial of zero stands for a new one, which also refuses any other attempt that the terminal

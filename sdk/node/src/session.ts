@@ -11,17 +11,19 @@ import { Code, type Payment, type Problem, ProblemSchema, State } from "./gen/to
 
 const renewalCheckMs = 2000;
 
-/** A result, with the serial of its attempt and the time by performance.now() at which that was sent. */
+/** A result, with the serial of its attempt and when that was sent, by performance.now() and by Date.now(). */
 export interface Answer {
   body: Response["body"];
   serial: bigint;
   sent: number;
+  sentWall: number;
 }
 
 /** A call, with its request and its caller. One without a request only waits for a server. */
 class Job extends Call {
   readonly #encoded: Uint8Array;
   result: Response["body"] = { case: undefined }; // the latest
+  sentWall = 0; // of the latest attempt
   askedStatus = false; // in place of the request
   finish!: () => void;
 
@@ -128,7 +130,7 @@ export class Session {
     });
     signal?.removeEventListener("abort", cancel);
     if (job.problem) throw this.#explain(job, job.problem);
-    return { body: job.result, serial: job.serial, sent: job.since };
+    return { body: job.result, serial: job.serial, sent: job.since, sentWall: job.sentWall };
   }
 
   #explain(job: Job, problem: Problem): TollgateError {
@@ -185,6 +187,7 @@ export class Session {
   }
 
   #send(s: Stream, tag: number, job: Job): void {
+    job.sentWall = Date.now();
     job.askedStatus = job.pending;
     if (job.request) this.#connections.get(s)!.send(tag, job.message);
     else queueMicrotask(() => this.#core.answered(performance.now(), s, tag, {}));
@@ -193,10 +196,10 @@ export class Session {
   #receive(s: Stream, batch: ServerBatch): void {
     const now = performance.now();
     if (s.welcome) this.#core.heard(now, s, { ...batch, invited: batch.invitations.length > 0 });
-    else if (!batch.welcome || batch.leave) return this.#failed(s, unavailable(`${s.address} is stopping or draining`));
+    else if (!batch.welcome) return this.#failed(s, unavailable(`${s.address} sent no welcome`));
     else {
       this.#endOpening(s);
-      this.#failure = undefined;
+      this.#failure = batch.leave ? `${s.address} is stopping or draining` : undefined;
       this.#core.opened(now, s, batch.welcome, batch);
     }
     for (const { tag, body, more } of batch.responses) {

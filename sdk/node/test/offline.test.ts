@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
+import { TLSSocket } from "node:tls";
 import { create, fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
 import { Connection } from "../src/connection.js";
 import { type ServerBatch, ServerBatchSchema } from "../src/gen/tollgate/v1/clearing_pb.js";
@@ -71,4 +72,25 @@ test("a vote and its outcome are for one digest", { timeout: 30_000 }, async (t)
   await answer(following.tag, State.COMMITTED);
   await answer((await next()).tag, State.COMMITTED, Uint8Array.of(2));
   assert.deepEqual(told, [2]);
+});
+
+test("a ping has a batch to itself", (t) => {
+  const credentials = {} as Config["credentials"];
+  const connection = new Connection("127.0.0.1:1", credentials, { generation: 0, credentials }, () => {}, () => {});
+  t.after(() => connection.close());
+  const { mock } = t.mock.method(TLSSocket.prototype, "write", () => true);
+  connection.send(1, Uint8Array.of(1));
+  connection.ping();
+  connection.send(2, Uint8Array.of(2));
+  assert.deepEqual(mock.calls[1].arguments[0], Buffer.alloc(4));
+});
+
+test("a lease counts the time for which its machine was suspended before the grant was read", { timeout: 30_000 }, async (t) => {
+  const { client, say, next } = await play(t);
+  const acquiring = client.acquire({ name: "job" });
+  const { tag } = await next();
+  const later = Date.now() + 3600_000;
+  t.mock.method(Date, "now", () => later); // the monotonic clock stands still meanwhile
+  await say({ responses: [{ tag, body: { case: "standing", value: { lease: { token: 1n, validForUs: 60_000_000n } } } }] });
+  assert.ok((await acquiring).signal.aborted);
 });

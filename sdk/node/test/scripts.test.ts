@@ -46,6 +46,7 @@ class Player implements Effects {
   #now = 0;
   #wakeAt = Infinity;
   #random = 0;
+  #pinged?: Stream[]; // while idling: those not yet answered
 
   constructor(
     o: Options,
@@ -66,8 +67,8 @@ class Player implements Effects {
       case "connect":
         return core.connect();
       case "opened": {
-        const welcome = { server: Number(subject.slice(1)), servers: ["s1", "s2", "s3", "s4"], leaders: numbers(o.leaders), standbys: numbers(o.standbys) };
-        return core.opened(now, stream, create(WelcomeSchema, welcome), { window });
+        const welcome = { server: Number(subject.slice(1)), servers: ["s1", "s2", "s3", "s4"], leaders: numbers(o.leaders), standbys: numbers(o.standbys), draining: "draining" in o };
+        return core.opened(now, stream, create(WelcomeSchema, welcome), { window, leave: "leave" in o });
       }
       case "failed":
         return core.failed(now, stream, problemOf(o), "timed_out" in o);
@@ -91,6 +92,11 @@ class Player implements Effects {
         return;
       case "wait":
         return this.#wait(now + Number(subject));
+      case "idle":
+        this.#pinged = [];
+        this.#wait(now + Number(subject));
+        this.#pinged = undefined;
+        return;
       case "asleep":
         return this.#say(`asleep ${this.#wakeAt === Infinity}`);
     }
@@ -112,6 +118,7 @@ class Player implements Effects {
       this.#now = Math.max(this.#now, this.#wakeAt);
       this.#wakeAt = Infinity;
       this.#core.tick(this.#now);
+      for (const s of this.#pinged?.splice(0) ?? []) this.#core.heard(this.#now, s, {});
     }
     this.#now = until;
   }
@@ -136,7 +143,7 @@ class Player implements Effects {
   }
 
   lost = (s: Stream, call: Call) => this.#say(`lost ${this.#names.get(call)} ${s.address}`);
-  ping = (s: Stream) => this.#say(`ping ${s.address}`);
+  ping = (s: Stream) => (this.#pinged ? this.#pinged.push(s) : this.#say(`ping ${s.address}`));
   hello = (s: Stream) => this.#say(`hello ${s.address} ${s.standbyFor ? `standby_for=${s.standbyFor}` : s.standbyAt ? `listen standby_at=${s.standbyAt}` : "listen"}`);
   keepAlive = (s: Stream, times: number) => this.#say(`keepalive ${s.address} times=${times}`);
   close = (s: Stream) => this.#say(`close ${s.address}`);

@@ -22,8 +22,20 @@ export enum Rank {
   Finishing,
   /** It may be under way, and finishing goes before starting. */
   InDoubt,
+  /** It asks for the outcome of a payment that is pending. */
+  AwaitsOwn,
+  /** It starts work. */
   Fresh,
+  /** Otherwise: a payment is held; its caller polls; the polls go first; so it is held for ever. */
+  Reading,
+  /** AwaitsOwn for a vote: a stranger can make any number of these. */
+  AwaitsVote,
 }
+
+const reads = new Set([
+  "status", "getAccount", "statement", "feed", "inspect", "get", "checkToken", "getInviters",
+  "listAccounts", "getSettlement", "getReceipt", "watch", "getConfinement",
+]);
 
 /** A request that has yet to get a lasting answer. */
 export class Call {
@@ -31,6 +43,12 @@ export class Call {
   finishing: boolean;
   /** It needs a new serial for each attempt. A request that has a serial already keeps it. */
   readonly numbered: boolean;
+  /** It keeps a place in a queue or a lease, which the client loses if it is not heard within seconds. */
+  readonly urgent: boolean;
+  /** It changes nothing. */
+  readonly reads: boolean;
+  /** It is about a payment that anyone may have proposed. */
+  readonly votes: boolean;
   /** It goes on after "pending", until the payment's outcome. */
   follows = false;
   /** It ends if an attempt cannot be sent within this time, which starts again when a pending payment must be asked about. */
@@ -65,10 +83,15 @@ export class Call {
     const fenced = body?.case === "pay" && !!body.value.terms?.fences?.length;
     this.finishing = fenced || ["vote", "cancel", "await", "renew", "release"].includes(body?.case ?? "");
     this.numbered = (body?.case === "acquire" || (body?.case === "release" && !!body.value.ticket)) && !body.value.serial;
+    this.urgent = body?.case === "await" || body?.case === "renew";
+    this.reads = reads.has(body?.case ?? "");
+    this.votes = body?.case === "vote";
   }
 
   get rank(): Rank {
-    if (this.finishing && !this.pending) return Rank.Finishing; // asking for a status is new work, whatever came before
+    if (this.pending) return this.votes ? Rank.AwaitsVote : Rank.AwaitsOwn; // asking for a status is new work, whatever came before
+    if (this.finishing) return Rank.Finishing;
+    if (this.reads) return Rank.Reading;
     return this.unknown ? Rank.InDoubt : Rank.Fresh;
   }
 }

@@ -62,29 +62,58 @@ interface Search {
   idle: boolean; // no call has needed it yet
   failures: number;
   limit: number; // for the next attempt
+
+  // While a call is urgent, other servers are tried beside a handshake that is slow, each for a short time.
+  // The slow one goes on, since all may be as slow. Otherwise a frozen server would hold a waiter for maxLimit.
+  second?: Stream;
+  secondAt: number; // never, until that is needed
+
+  refusedBy: Map<string, boolean>; // the addresses that were tried before any welcome, and whether each refused the client for good
+  refusal?: Problem; // the last such
+}
+
+/** The held calls of one rank, oldest first. */
+class Held extends Queue {
+  patience = usualPatience; // of their callers
+  passedOver = 0; // since one was last sent
 }
 
 // Pauses stay short, because they add to an outage, and a waiter that is silent for long loses its place.
 const firstPause = 10;
 const maxPause = 500;
-// While the oldest fresh call has been held for over half of its caller's patience, the newest goes first.
+// While the oldest fresh call, or read, has been held for over half of its caller's patience, the newest goes first.
 // Otherwise, in a long overload, every call is sent just as its caller gives up.
 // A caller's patience is taken to be this, unless the last to give up had less.
 const usualPatience = 1000;
+// A rank that has been passed over this often goes next, so none can starve another.
+const maxPassedOver = 8;
 
 // A server that owes an answer is pinged after some steps of silence, and left after some more.
 // With a standby, a wrong guess costs little. So the first two steps are half as long, and the second pings the standby.
-const step = 100;
+const usualSilence = 1000;
 const stepsToPing = 3;
 const stepsToLeave = 7;
+const steps = stepsToPing + stepsToLeave;
+const step = usualSilence / steps;
 // One that owes nothing, but may have something to push, is pinged after a random
 // time between these. Its steps are longer, since after an outage it may well be slow.
 const [idleFrom, idleUntil] = [3000, 5000];
 const idleStep = 500;
+// One that has a standby, or can have none, is pinged this much later. A standby is pinged calmStandby times as seldom.
+const calmMore = 3000;
 const answerLimit = 4000; // servers promise an answer in 2 s
+
+// A client that leaves a slow server makes work for the others: a handshake, an arrival at every leader, and every call
+// again. If they are slow too, that keeps them so. So for slowFor after a sign of slowness it bears more silence, in longer steps after the ping:
+// twice what it last left a server for, or lateMargin times what a ping took, up to maxStretch times the usual.
+// While a call is urgent, it bears at most urgentStretch times.
+const slowFor = 10_000;
+const lateMargin = 8;
+const [maxStretch, urgentStretch] = [8, 2];
 
 // A server that says only its own "unavailable" may be cut off from the others, so the client
 // moves. If a shard is down, moving cures nothing, so each further move waits twice as long.
+// That is not so while a call is urgent: the shard may come back at any moment, and soon drops a waiter that it does not hear.
 const firstDoubt = 1500;
 const maxDoublings = 4;
 
@@ -94,17 +123,23 @@ const idleSpread = 200;
 // same second. So those with nothing to send pause for longer, and all allow a handshake more time, as after a timeout.
 const freeFailures = 3;
 const maxIdlePause = 2000;
-const [firstLimit, queuedLimit, maxLimit] = [1000, 3000, 16_000];
+const [secondLimit, queuedLimit, maxLimit] = [1500, 3000, 16_000];
+// A drained server still serves. It is used once all the others have failed, or this many.
+const drainedAfter = 8;
 
 // The first standby is opened at once. Any other comes between these times after a loss, which may have hit a third of all terminals.
 const [standbyFrom, standbyUntil] = [10_000, 30_000];
 // A swap sends every open call again, so the clients of two overloaded doors must not swap to and fro as fast as they can ping.
 const swapEvery = 3000;
+// A standby that takes over a step to answer a ping must be this many times faster than the main stream.
+const swapMargin = 4;
 // While there is a standby, keepalives are this many times further apart.
 const [calmMain, calmStandby] = [2, 6];
 
 // A client tries to go home between these times after it moved, and after each failure. By then the rush is over, and it causes no other.
 const [homeFrom, homeUntil] = [90_000, 150_000];
+// A client that has had to settle for a drained server tries any other instead, and sooner.
+const [drainedFrom, drainedUntil] = [10_000, 30_000];
 
 /** One terminal's state. */
 export class Core {
@@ -128,14 +163,16 @@ export class Core {
 
   #home = 0; // the first server that it used
   #shards = 0; // the most leaders that any welcome has named
-  // Invariant: a return is under way or planned only beside a main stream at another server.
+  // Invariant: a return is under way or planned only beside a main stream at another server, or a drained one.
   #returning?: Stream;
   #returnAt = Infinity;
 
   // Invariant: no call is held that the main stream has room for. Callers bound how many there are.
-  readonly #held = [new Queue("turn"), new Queue("turn"), new Queue("turn")]; // by rank
+  readonly #held = Array.from({ length: Rank.AwaitsVote + 1 }, () => new Held("turn")); // by rank
   readonly #timers = new Queue("due"); // the calls that have something to do at a set time
-  #patience = usualPatience; // of the held calls' callers
+  #urgent = 0; // how many such calls have not ended
+  #slowness = 0; // until slowUntil, it takes the place of usualSilence if it is longer
+  #slowUntil = 0;
   #count = 0; // of starts and holds
   #lastSerial = 0n;
 
@@ -161,6 +198,7 @@ export class Core {
     this.#release(now);
     while (this.#timers.first && this.#timers.first.due <= now) this.#attempt(now, this.#timers.first);
     if (this.#search && this.#search.at <= now) this.#tryServer(this.#nextAddress());
+    if (this.#nextSecondTry <= now) this.#trySecondServer(this.#search!);
     if (this.#standbyAt <= now) this.#connectStandby();
     if (this.#returnAt <= now) this.#connectHome();
     this.#settle(now);
@@ -170,8 +208,7 @@ export class Core {
   close(now: number): void {
     this.#closed = true;
     this.#dropStandby();
-    if (this.#search?.stream) this.#closeStream(now, this.#search.stream);
-    this.#search = undefined;
+    this.#endSearch(now);
     for (const s of this.#retired) this.#closeStream(now, s);
     if (this.#main) this.#closeStream(now, this.#main);
     this.#endHeld(noServer);
@@ -180,8 +217,10 @@ export class Core {
 
   /** Ends every event. It sends what there is now room for, and asks for the next tick. */
   #settle(now: number): void {
+    if (now >= this.#slowUntil) this.#slowness = 0;
     this.#release(now);
-    let next = Math.min(this.#standbyAt, this.#returnAt, this.#search?.at ?? Infinity, this.#timers.first?.due ?? Infinity);
+    if (this.#search?.stream && this.#urgent > 0 && this.#search.secondAt === Infinity) this.#search.secondAt = now + usualSilence;
+    let next = Math.min(this.#standbyAt, this.#returnAt, this.#nextSecondTry, this.#search?.at ?? Infinity, this.#timers.first?.due ?? Infinity);
     if (this.#main) next = Math.min(next, this.#nextLook(this.#main));
     if (this.#standby) next = Math.min(next, this.#nextLook(this.#standby));
     for (const s of this.#retired) next = Math.min(next, this.#nextLook(s));
@@ -209,6 +248,7 @@ export class Core {
   start(now: number, call: Call): void {
     this.#count++;
     call.number = this.#count;
+    if (call.urgent) this.#urgent++;
     call.until = now + call.patience;
     this.#attempt(now, call);
     this.#settle(now);
@@ -236,7 +276,7 @@ export class Core {
         return this.#end(call, call.problem);
       case "held":
         if (!this.#main) return this.#end(call, noServer);
-        this.#patience = Math.min(now - call.since, usualPatience);
+        this.#held[call.rank].patience = Math.min(now - call.since, usualPatience);
         return this.#end(call, heldBack);
     }
   }
@@ -257,7 +297,7 @@ export class Core {
 
   #attempt(now: number, call: Call): void {
     if (this.#closed || now >= call.until) this.cancel(now, call);
-    else if (this.#main?.hasRoom(call)) this.#send(now, this.#main, call);
+    else if (this.#main?.hasRoom(call.rank)) this.#send(now, this.#main, call);
     else this.#hold(now, call);
   }
 
@@ -325,6 +365,7 @@ export class Core {
 
   #end(call: Call, problem?: Problem): void {
     this.#unqueue(call);
+    if (call.urgent && !call.once) this.#urgent--;
     call.state = "ended";
     call.problem = problem;
     this.out.done(call);
@@ -339,27 +380,41 @@ export class Core {
 
   #hold(now: number, call: Call): void {
     this.#unqueue(call);
-    if (!this.#held[Rank.Fresh].first) this.#patience = usualPatience;
+    const queue = this.#held[call.rank];
+    if (!queue.first) {
+      queue.patience = usualPatience;
+      queue.passedOver = 0;
+    }
     this.#count++;
     call.state = "held";
     call.since = now;
     call.turn = this.#count;
     call.due = call.until;
-    this.#held[call.rank].add(call);
+    queue.add(call);
     if (call.due < Infinity) this.#timers.add(call);
   }
 
   /** Sends the held calls that there is room for, or looks for a server for them. */
   #release(now: number): void {
-    for (const queue of this.#held) {
-      while (queue.first) {
-        if (!this.#main) return this.connect();
-        const newestFirst = queue.first.rank === Rank.Fresh && now - queue.first.since > this.#patience / 2;
-        const call = newestFirst ? queue.last! : queue.first;
-        if (!this.#main.hasRoom(call)) return;
-        this.#attempt(now, call);
-      }
+    for (let queue = this.#takeTurn(); queue; queue = this.#takeTurn()) {
+      const oldest = queue.first!;
+      const newestFirst = (oldest.rank === Rank.Fresh || oldest.rank === Rank.Reading) && now - oldest.since > queue.patience / 2;
+      this.#attempt(now, newestFirst ? queue.last! : oldest);
     }
+    if (this.#held.some((queue) => queue.first)) this.connect();
+  }
+
+  /** The rank whose call goes next, if any can. */
+  #takeTurn(): Held | undefined {
+    let next: Held | undefined;
+    for (const [rank, queue] of this.#held.entries()) {
+      if (!queue.first || !this.#main?.hasRoom(rank)) continue;
+      if (rank === Rank.Finishing) return queue;
+      if (!next || (queue.passedOver >= maxPassedOver && queue.passedOver >= next.passedOver)) next = queue;
+      queue.passedOver++;
+    }
+    if (next) next.passedOver = 0;
+    return next;
   }
 
   #endHeld(problem: Problem): void {
@@ -370,14 +425,41 @@ export class Core {
 
   // Rule 3: ping a server that owes an answer, and leave it if it stays silent or the standby answers first.
 
+  /** How long a server that owes an answer may now say nothing. */
+  get #silence(): number {
+    return Math.min(Math.max(usualSilence, this.#slowness), this.#longestSilence);
+  }
+
+  get #longestSilence(): number {
+    return (this.#urgent > 0 ? urgentStretch : maxStretch) * usualSilence;
+  }
+
+  /** Heeds only a stream with a window. Without a window, nothing bounds what piles up unread on a slow stream, and only closing it discards that. */
+  #noteSlowness(now: number, s: Stream, silence: number): void {
+    if (silence <= usualSilence || s.window === 0) return;
+    this.#slowness = Math.max(this.#slowness, silence);
+    this.#slowUntil = now + slowFor;
+  }
+
   /** When a stream next needs watching. */
   #nextLook(s: Stream): number {
-    if (s === this.#standby) return s.steps > 0 ? s.lookedAt + this.#main!.idleAfter / 5 : Infinity; // at random, since many may be lost together
-    const each = s === this.#main && this.#standby?.welcome && s.steps < 2 ? step / 2 : step;
-    if (s.owes) return s.steps > 0 ? s.lookedAt + each : s.quietSince + stepsToPing * each;
-    if (this.#standby?.welcome) return Infinity; // its server will say if this one falls silent
-    if (!this.#standby && this.#standbyAt === Infinity && s.following.size === 0) return Infinity;
-    return s.steps > 0 ? s.lookedAt + idleStep : s.quietSince + s.idleAfter;
+    if (s === this.#standby) {
+      if (s.steps > 0) return s.lookedAt + this.#main!.idleAfter / 5; // at random, since many may be lost together
+      return s.welcome ? s.quietSince + calmStandby * this.#main!.idleAfter : Infinity;
+    }
+    const paired = s === this.#main && !!this.#standby?.welcome;
+    if (s.owes) {
+      let each = step;
+      if (paired && s.steps < 2) each /= 2;
+      // Two servers are more often slow together than dead together.
+      else if (paired && this.#standby!.steps > 0) each = this.#longestSilence / steps;
+      else if (s.steps > 0) each = this.#silence / steps;
+      return s.steps > 0 ? s.lookedAt + each : s.quietSince + stepsToPing * each;
+    }
+    if (!this.settings.listens && s.following.size === 0) return Infinity;
+    if (s.steps > 0) return s.lookedAt + idleStep;
+    const calm = paired || (!this.#standby && this.#standbyAt === Infinity && s.following.size === 0);
+    return s.quietSince + s.idleAfter + (calm ? calmMore : 0); // the standby's server should tell of a fault, but may be lost itself
   }
 
   #watch(now: number, s: Stream): void {
@@ -388,8 +470,15 @@ export class Core {
     }
     this.#closeIfDrained(now, s);
     if (s.closed || now < this.#nextLook(s)) return;
-    if (s.steps === stepsToLeave) return this.#closeStream(now, s);
-    if (s.steps === 0) this.out.ping(s);
+    if (s === this.#main && this.#swapIsDue(now)) return this.#swap(now, s, this.#standby!);
+    if (s.steps === stepsToLeave) {
+      if (s === this.#main) this.#noteSlowness(now, s, 2 * this.#silence);
+      return this.#closeStream(now, s);
+    }
+    if (s.steps === 0) {
+      this.out.ping(s);
+      s.pingedAt = now;
+    }
     s.steps++;
     s.lookedAt = now;
     if (s === this.#main && s.steps === 2 && this.#standby?.welcome && this.#standby.steps === 0) this.#ping(now, this.#standby);
@@ -400,6 +489,7 @@ export class Core {
     this.out.ping(s);
     s.unproven = true;
     s.steps = 1;
+    s.pingedAt = now;
     s.lookedAt = now;
   }
 
@@ -408,11 +498,13 @@ export class Core {
   /** Takes each batch after a stream's first, even an empty one. */
   heard(now: number, s: Stream, { window, time, leave, takeOver, check, invited }: Batch): void {
     const asked = s.steps > 0;
+    if (asked) this.#noteSlowness(now, s, lateMargin * (now - s.pingedAt));
+    if (asked && s === this.#standby && this.#main!.steps > 1) this.#planSwap(now, this.#main!, s);
     s.heard(now);
     if (time) this.#idClock = { time, at: now };
     if (window) s.window = window;
     if (s === this.#standby && leave) this.#closeStream(now, s);
-    else if (s === this.#standby && (takeOver || (asked && this.#main!.steps > 1 && now >= this.#maySwapAt))) this.#swap(now, this.#main!, s);
+    else if (s === this.#standby && (takeOver || this.#swapIsDue(now))) this.#swap(now, this.#main!, s);
     else if (s === this.#standby && check && this.#main!.steps === 0) this.#ping(now, this.#main!);
     else if (s === this.#main && leave) {
       this.#retire(now, s);
@@ -436,7 +528,7 @@ export class Core {
       // A place in a queue, a lease or a vote is running out, and has been since it was sent.
       const since = call.rank === Rank.Finishing ? Math.max(call.since, s.usefulAt) : now;
       s.doubtedAt = Math.min(s.doubtedAt, since);
-      if (now - s.doubtedAt < firstDoubt << Math.min(this.#moves, maxDoublings)) return;
+      if (now - s.doubtedAt < firstDoubt << (this.#urgent > 0 ? 0 : Math.min(this.#moves, maxDoublings))) return;
       this.#moves++;
       this.#retire(now, s);
     } else if (!passing(problem?.code) || problem?.fromShard) {
@@ -455,7 +547,7 @@ export class Core {
     if (this.#standby?.welcome) return this.#promoteStandby(now, this.#standby);
     this.#dropStandby();
     if (!this.settings.listens || this.#closed) return;
-    this.#search = { at: now + this.#between(0, idleSpread), idle: true, failures: 0, limit: firstLimit };
+    this.#search = { ...this.#newSearch(), at: now + this.#between(0, idleSpread), idle: true };
   }
 
   #closeIfDrained(now: number, s: Stream): void {
@@ -478,14 +570,15 @@ export class Core {
   /** Starts a search if there is no server, or hurries one that was idle. */
   connect(): void {
     if (this.#main || this.#closed || this.#search?.idle === false) return;
-    this.#search ??= { at: 0, idle: false, failures: 0, limit: firstLimit };
+    this.#search ??= this.#newSearch();
     this.#search.idle = false;
     if (!this.#search.stream) this.#tryServer(this.#nextAddress());
   }
 
-  /** Takes a stream's first batch, which has a welcome and does not say leave. */
-  opened(now: number, s: Stream, welcome: Welcome, { window = 0, time }: Batch): void {
+  /** Takes a stream's first batch, which has a welcome. */
+  opened(now: number, s: Stream, welcome: Welcome, { window = 0, time, leave }: Batch): void {
     if (s.closed) return;
+    if (leave && !this.#settlesFor(s, welcome)) return this.failed(now, s, undefined, false);
     s.welcome = welcome;
     s.window = window;
     if (time) this.#idClock = { time, at: now };
@@ -498,10 +591,45 @@ export class Core {
   /** Says that a stream could not be opened, and why if that is known. */
   failed(now: number, s: Stream, problem: Problem | undefined, timedOut: boolean): void {
     if (s.closed) return;
-    const spare = s === this.#standby || s === this.#returning;
+    const spare = this.#spare(s);
     this.#closeStream(now, s);
-    if (!spare) this.#searchOn(now, problem, timedOut);
+    if (!spare) this.#attemptFailed(now, s, problem, timedOut);
     this.#settle(now);
+  }
+
+  /** Learns the addresses in a welcome that says leave, and says whether to stay all the same. */
+  #settlesFor(s: Stream, welcome: Welcome): boolean {
+    if (this.#spare(s)) return false;
+    if (!this.#used) this.welcome = welcome;
+    return welcome.draining && this.#search!.failures >= Math.min(this.#allAddresses().length - 1, drainedAfter);
+  }
+
+  #spare(s: Stream): boolean {
+    return s === this.#standby || s === this.#returning;
+  }
+
+  #newSearch(): Search {
+    return { at: 0, idle: false, failures: 0, limit: Math.min(this.#silence, queuedLimit), secondAt: Infinity, refusedBy: new Map() };
+  }
+
+  /** Gives up every attempt but the one that has succeeded, if any. */
+  #endSearch(now: number, found?: Stream): void {
+    for (const s of [this.#search?.stream, this.#search?.second]) {
+      if (s && s !== found) this.#closeStream(now, s);
+    }
+    this.#search = undefined;
+  }
+
+  get #nextSecondTry(): number {
+    const search = this.#search;
+    return search?.stream && this.#urgent > 0 && !search.second && search.limit > secondLimit ? search.secondAt : Infinity;
+  }
+
+  #trySecondServer(search: Search): void {
+    this.#tried = this.#nextAddress();
+    if (this.#tried === search.stream!.address) this.#tried = this.#nextAddress();
+    search.second = new Stream(this.#tried);
+    this.out.connect(search.second, secondLimit);
   }
 
   #tryServer(address: string): void {
@@ -514,13 +642,19 @@ export class Core {
 
   /** Starts at a random server, in another site if it can, since whatever was wrong may be wrong with the whole site. Then takes them in turn. */
   #nextAddress(): string {
-    const { first, servers, onlyThese } = this.settings;
+    const { first } = this.settings;
     const starting = this.#search!.failures === 0;
     if (starting && first && !this.#tried) return first;
     if (starting && this.#otherSites().length > 0) return this.#pick(this.#otherSites());
-    const all = [...new Set([...servers, ...(onlyThese ? [] : (this.welcome?.servers ?? []))])];
+    const all = this.#allAddresses();
     if (starting && all.length > 1) return this.#pick(all.filter((address) => address !== this.#tried));
     return all[(all.indexOf(this.#tried) + 1) % all.length];
+  }
+
+  /** Those that were given, and then those that were learnt, each once. */
+  #allAddresses(): string[] {
+    const { servers, onlyThese } = this.settings;
+    return [...new Set([...servers, ...(onlyThese ? [] : (this.welcome?.servers ?? []))])];
   }
 
   /** Those of the last welcome's servers that are wanted, and may be used. */
@@ -535,14 +669,14 @@ export class Core {
 
   /** Tries a follower if a listener's first server leads, since followers have time to spare. Later on, any server that answers is good enough. */
   #found(now: number, s: Stream, welcome: Welcome): void {
-    const choosy = !this.welcome && this.settings.listens && s.address !== this.settings.first;
+    const choosy = !this.welcome && this.settings.listens && s === this.#search!.stream && s.address !== this.settings.first;
     this.welcome = welcome;
     const followers = this.#addresses((server) => !welcome.leaders.includes(server));
     if (choosy && welcome.leaders.includes(welcome.server) && followers.length > 0) {
       this.#closeStream(now, s);
       return this.#tryServer(this.#pick(followers));
     }
-    this.#search = undefined;
+    this.#endSearch(now, s);
     const first = !this.#used;
     this.#use(now, s);
     this.#planStandby(now, first);
@@ -558,12 +692,38 @@ export class Core {
     this.#planReturn(now);
   }
 
-  #searchOn(now: number, problem: Problem | undefined, timedOut: boolean): void {
-    // Once one server has accepted the client's credentials, another's refusal of them is taken for that server's fault.
-    if (problem && (problem.code === Code.REVOKED || (!this.welcome && !passing(problem.code)))) {
-      this.#search = undefined;
-      return this.#endHeld(problem);
+  #attemptFailed(now: number, s: Stream, problem: Problem | undefined, timedOut: boolean): void {
+    const search = this.#search!;
+    if (problem?.code === Code.REVOKED || this.#barred(search, s.address, problem)) {
+      this.#endSearch(now);
+      this.#endHeld(problem?.code === Code.REVOKED ? problem : search.refusal!);
+    } else if (s === search.second) {
+      search.second = undefined;
+      search.failures++;
+      search.secondAt = now + this.#backoff(search.failures, maxPause);
+    } else if (search.refusedBy.get(s.address) && search.failures < this.settings.servers.length) {
+      search.failures++; // with no pause, so that wrong credentials are soon reported
+      this.#tryServer(this.#nextAddress());
+    } else {
+      this.#searchOn(now, timedOut);
     }
+  }
+
+  /**
+   * Notes a failure, and says whether trying on is pointless. One server's refusal proves nothing,
+   * since its own certificate may be at fault. So every address must have been tried, and half must have refused.
+   * Once one server has accepted the client's credentials, another's refusal of them is taken for that server's fault.
+   */
+  #barred(search: Search, address: string, problem?: Problem): boolean {
+    if (this.welcome) return false;
+    const refused = !!problem && !passing(problem.code);
+    search.refusedBy.set(address, refused);
+    if (refused) search.refusal = problem;
+    const all = this.#allAddresses();
+    return all.every((each) => search.refusedBy.has(each)) && 2 * all.filter((each) => search.refusedBy.get(each)).length >= all.length;
+  }
+
+  #searchOn(now: number, timedOut: boolean): void {
     const search = this.#search!;
     search.stream = undefined;
     search.at = now;
@@ -579,19 +739,20 @@ export class Core {
 
   /** Follows each change of the main stream, and each failure to return. */
   #planReturn(now: number): void {
-    const { server, leaders } = this.welcome!;
-    this.#home ||= server;
+    const { server, leaders, draining } = this.welcome!;
+    if (!draining) this.#home ||= server;
     this.#shards = Math.max(this.#shards, leaders.length);
     this.#returning = undefined;
-    this.#returnAt = server === this.#home ? Infinity : now + this.#between(homeFrom, homeUntil);
+    if (draining) this.#returnAt = now + this.#between(drainedFrom, drainedUntil);
+    else this.#returnAt = server === this.#home ? Infinity : now + this.#between(homeFrom, homeUntil);
   }
 
   #connectHome(): void {
     this.#returnAt = Infinity;
-    for (const address of this.#addresses((server) => server === this.#home)) {
-      this.#returning = new Stream(address);
-      this.out.connect(this.#returning, queuedLimit);
-    }
+    const choices = this.#addresses((server) => server === this.#home || this.welcome!.draining);
+    if (choices.length === 0) return;
+    this.#returning = new Stream(this.#pick(choices));
+    this.out.connect(this.#returning, queuedLimit);
   }
 
   /** Costs no call a wait: the new stream is open before the old one stops taking calls, and the old one answers what it has. */
@@ -639,6 +800,7 @@ export class Core {
   #openedStandby(now: number, s: Stream): void {
     if (!s.welcome!.standbys.includes(this.welcome!.server)) return this.#closeStream(now, s); // it does not watch that server
     this.#main!.expect(now);
+    s.heard(now);
     this.#pair(this.#main!, s);
   }
 
@@ -651,9 +813,20 @@ export class Core {
     this.out.keepAlive(standby, calmStandby);
   }
 
+  /** Follows the standby's answer to a ping, while the main stream's is still awaited. */
+  #planSwap(now: number, main: Stream, standby: Stream): void {
+    const took = now - standby.pingedAt;
+    main.swapAt = took > step ? main.pingedAt + swapMargin * took : now;
+  }
+
+  #swapIsDue(now: number): boolean {
+    return !!this.#standby?.welcome && now >= Math.max(this.#main!.swapAt, this.#maySwapAt);
+  }
+
   /** Makes the standby the main stream, and the main stream the standby, which is closed unless it speaks soon. */
   #swap(now: number, old: Stream, s: Stream): void {
     this.#dropReturn();
+    old.swapAt = Infinity;
     this.#standby = old;
     this.#use(now, s);
     this.#maySwapAt = now + swapEvery;
@@ -684,6 +857,7 @@ export class Core {
       this.#main!.standbyAt = 0;
       this.out.hello(this.#main!);
     }
+    this.#main!.swapAt = Infinity;
     this.#standbyFailed = !s.welcome;
     this.#standby = undefined;
     this.#planStandby(now, false);

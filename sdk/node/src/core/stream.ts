@@ -14,6 +14,8 @@ export class Stream {
   /** Zero is no limit. */
   window = 0;
   #inWindow = 0; // the open attempts that are not finishing
+  #awaitingOwn = 0; // those of them that ask for the outcomes of the terminal's own calls
+  #awaitingVotes = 0; // and of its votes
   #lastTag = 0;
 
   /** When it last spoke, or came to owe an answer if that is later. */
@@ -27,7 +29,10 @@ export class Stream {
    * comes. So a client whose event loop was blocked has several chances to read its socket before it blames its server.
    */
   steps = 0;
+  pingedAt = 0;
   lookedAt = 0;
+  /** When the standby will have proved faster than this stream. */
+  swapAt = Infinity;
 
   /** When it last gave a useful answer. */
   usefulAt = 0;
@@ -50,14 +55,24 @@ export class Stream {
     return { listen: listens && !this.standbyFor, standbyFor: this.standbyFor, standbyAt: this.standbyAt };
   }
 
-  hasRoom(call: Call): boolean {
-    return call.rank === Rank.Finishing || this.window === 0 || this.#inWindow < this.window;
+  /** Keeps the calls that ask for outcomes to a part of the window, since a door holds each for a second. */
+  hasRoom(rank: Rank): boolean {
+    if (rank === Rank.Finishing || this.window === 0) return true;
+    if (rank === Rank.AwaitsOwn && this.#awaitingOwn >= Math.max(this.window >> 1, 1)) return false;
+    if (rank === Rank.AwaitsVote && this.#awaitingVotes >= Math.max(this.window >> 2, 1)) return false;
+    return this.#inWindow < this.window;
+  }
+
+  #count({ rank }: Call, n: number): void {
+    if (rank !== Rank.Finishing) this.#inWindow += n;
+    if (rank === Rank.AwaitsOwn) this.#awaitingOwn += n;
+    if (rank === Rank.AwaitsVote) this.#awaitingVotes += n;
   }
 
   /** Opens an attempt, and returns its tag. */
   add(now: number, call: Call): number {
     this.expect(now);
-    if (call.rank !== Rank.Finishing) this.#inWindow++;
+    this.#count(call, 1);
     this.#lastTag++;
     this.open.set(this.#lastTag, call);
     return this.#lastTag;
@@ -71,7 +86,7 @@ export class Stream {
   /** Forgets a tag, and returns its call. */
   take(tag: number): Call | undefined {
     const call = this.call(tag);
-    if (this.open.has(tag) && call!.rank !== Rank.Finishing) this.#inWindow--;
+    if (this.open.has(tag)) this.#count(call!, -1);
     this.open.delete(tag);
     this.following.delete(tag);
     return call;
@@ -81,6 +96,7 @@ export class Stream {
     this.quietSince = now;
     this.unproven = false;
     this.steps = 0;
+    this.swapAt = Infinity;
   }
 
   /** Is called just before there is a new reason to hear from the server. */
