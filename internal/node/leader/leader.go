@@ -122,18 +122,19 @@ type Leader struct {
 	warming  []call.Call        // likewise
 
 	// Invariant (termination): between calls of the Leader's methods, every ask in
-	// onPayment, onLease or onHolders has its timer in held, so it is answered even if nothing happens.
+	// onPayment, onLease, onHolders or onClosing has its timer in held, so it is answered even if nothing happens.
 	held      timers.Queue[*ask]
 	arrivals  uint64
 	onPayment map[*commit.Payment]*ask               // held asks, chained; a settled payment is never waited for
 	watched   map[domain.PaymentID][]domain.ServerID // open payments, and the doors that wait for their outcomes
 	onLease   map[lease.Key]*ask
 	onHolders map[domain.Resource][]*ask // each has been through the queue, so budgets bound them
+	onClosing map[domain.AccountID][]heldClosing
 
-	// When each waiter was last heard from. Invariant (fairness): a waiter is dropped
-	// only after a whole grace period of silence under this leader.
-	waiters      map[lease.Key]domain.LeaseTime
-	sweptAt      domain.LeaseTime
+	// When each waiter was last heard from, on silence's clock. Invariant (fairness): a waiter is
+	// dropped only after a whole grace period in which this leader could have heard it.
+	waiters      map[lease.Key]time.Duration
+	silence      silenceClock
 	unpacedUntil domain.LeaseTime // see queueMoving
 }
 
@@ -155,8 +156,10 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l := &Leader{Config: cfg, shard: s, term: term,
 		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
 		claims: map[fingerprint]bool{}, watched: map[domain.PaymentID][]domain.ServerID{}, onPayment: map[*commit.Payment]*ask{},
-		onLease: map[lease.Key]*ask{}, onHolders: map[domain.Resource][]*ask{}, waiters: map[lease.Key]domain.LeaseTime{}}
+		onLease: map[lease.Key]*ask{}, onHolders: map[domain.Resource][]*ask{}, onClosing: map[domain.AccountID][]heldClosing{},
+		waiters: map[lease.Key]time.Duration{}, silence: silenceClock{appliedAt: s.Now.Lease}}
 	l.queue = admission.NewQueue[*ask](budgets{s, &l.Limits})
+	l.queue.ReadRate = operatorReadRate
 	if cfg.Deposits != nil {
 		l.queue.Ledger = cfg.Deposits.ledger
 	}
@@ -172,7 +175,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l.presence.init(s.Topology.Servers())
 	l.initLinks()
 	for waiter := range s.Leases.Waiters() {
-		l.waiters[waiter] = s.Now.Lease
+		l.waiters[waiter] = 0
 	}
 	return l
 }
@@ -268,6 +271,7 @@ func (l *Leader) Propose() *shard.Entry {
 	*r = l.next
 	l.next = round{entry: shard.Entry{Cut: l.next.entry.Cut}}
 	l.urgent = false
+	l.deferBatches(r)
 	now := l.now()
 	if now < l.stamped { // such an entry would stop every replica
 		panic(fmt.Sprintf("leader: lease time ran back from %d to %d", l.stamped, now))
@@ -344,6 +348,7 @@ func (l *Leader) Applied(results []shard.Result) {
 	l.inFlight[0] = nil
 	l.inFlight = l.inFlight[1:]
 	l.pace.observe(l.now().Sub(r.entry.Lease))
+	l.noteListening(l.now())
 	l.traceEntry(r, results)
 
 	// Calls about payments are held first, so that a party whose call decided
@@ -353,6 +358,9 @@ func (l *Leader) Applied(results []shard.Result) {
 	}
 	for _, m := range l.shard.NewlyClosing {
 		l.forget(m)
+	}
+	for _, account := range l.shard.NewlyCleared {
+		l.confirmClosings(account)
 	}
 	for _, p := range l.shard.Coordinator.Proposed {
 		l.inviteAll(p)

@@ -54,6 +54,8 @@ type Header struct {
 	Time         domain.IDTime // the sender's id clock, or 0
 	ShortOfRoom  bool          // the sender's disk is nearly full
 	Fitness      Fitness
+	Reach        string // a bit for each server that the sender reaches directly
+	BusyMillis   uint32 // the sender's longest recent round of work
 }
 
 func (h *Header) Fields(c *codec.Coder) {
@@ -72,6 +74,8 @@ func (h *Header) Fields(c *codec.Coder) {
 	codec.Uint(c, &h.Time)
 	c.Bool(&h.ShortOfRoom)
 	h.Fitness.Fields(c)
+	c.String(&h.Reach)
+	codec.Uint(c, &h.BusyMillis)
 }
 
 // A Delivery is a packet's contents. Between two servers, messages arrive in
@@ -80,6 +84,7 @@ type Delivery struct {
 	From     domain.ServerID
 	Messages []Message
 	At       time.Duration // when it arrived
+	Size     int           // of the packet, which its messages keep in memory
 	// Lost means that something sent before these, or by an earlier boot, may not have arrived.
 	Lost bool
 	// NewLeader means that the sender has just become known as its shard's leader.
@@ -124,6 +129,7 @@ type Mesh struct {
 	leaders []atomic.Pointer[Leader] // by shard; Server is 0 once it has stepped down
 	credit  credit
 	sync    atomic.Int64 // how long the disk takes, smoothed
+	rounds  rounds
 
 	// These belong to Tick. It has been called on time ever since awakeSince.
 	tickedAt, awakeSince time.Duration
@@ -141,6 +147,8 @@ type path struct {
 	shortOfRoom  atomic.Bool   // as it last said
 	darkReplicas atomic.Uint32 // likewise
 	fitness      sharedFitness // likewise
+	reach        reach         // likewise
+	busyMillis   atomic.Uint32 // likewise
 	lateness     atomic.Int32
 
 	pacing  sync.Mutex
@@ -190,7 +198,8 @@ func (m *Mesh) header(to domain.ServerID, now time.Duration) []byte {
 	p, own := m.path(to), m.path(m.self)
 	h := Header{Version: p.body.Version, Newest: m.Release.Newest, From: m.self, To: to, Boot: m.boot, Number: p.sent,
 		Leads: m.leads.Load(), DarkReplicas: own.darkReplicas.Load(), Hears: counts(&p.heard, now), Time: m.idClock.read(now),
-		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self), Echo: now < p.lateUntil && now >= p.foundLateUntil}
+		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self), Reach: own.reach.load(), BusyMillis: own.busyMillis.Load(),
+		Echo: now < p.lateUntil && now >= p.foundLateUntil}
 	p.receipt.take(&h, now)
 	p.head.Reset(p.head.Buffer()[:0])
 	h.Fields(&p.head)
@@ -213,7 +222,7 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		return fmt.Errorf("a packet from server %d has header %+v: %w", via, h, codec.ErrMalformed)
 	}
 	if h.To != m.self {
-		m.write(h.To, nil, packet)
+		m.write(m.onward(via, &h, now), nil, packet)
 		deliver(Delivery{From: h.From, Relayed: true})
 		return nil
 	}
@@ -247,9 +256,11 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		p.shortOfRoom.Store(h.ShortOfRoom)
 		p.darkReplicas.Store(h.DarkReplicas)
 		p.fitness.store(h.Fitness)
+		p.reach.store(h.Reach)
+		p.busyMillis.Store(h.BusyMillis)
 	}
 	p.alive.Store(int64(now + silence))
-	d := Delivery{From: h.From, At: now, Lost: lost, NewLeader: m.noteLeader(h)}
+	d := Delivery{From: h.From, At: now, Size: len(packet), Lost: lost, NewLeader: m.noteLeader(h)}
 	for len(c.Buffer()) > 0 {
 		d.Messages = append(d.Messages, nil)
 		Messages.Fields(c, &d.Messages[len(d.Messages)-1])

@@ -41,7 +41,9 @@ type Config struct {
 	Limits domain.Limits
 	Pace   time.Duration // between two batches to a busy session
 	Keys   Keys
-	Gate   *accept.Gate
+	// Warranted is identity.Keeper's. If it is nil, no warrant is good.
+	Warranted func(warrant []byte) (statement []byte, ok bool)
+	Gate      *accept.Gate
 	// Poller reads the connections that carry frames. It must run until Stop has returned.
 	Poller  *netpoll.Poller
 	Backend Backend
@@ -67,8 +69,8 @@ type Door struct {
 	longBatches *netpoll.Turns
 	entrances   sync.Map // to those, by member
 
-	unfinished unfinished
-	members    sync.Map // of *member, by id; only operators can add members
+	holdings holdings
+	members  sync.Map // of *member, by id; only operators can add members
 
 	grpc      *grpc.Server
 	http      *http.Server
@@ -100,7 +102,7 @@ func New(config Config) *Door {
 		httpConns: accept.NewHandover(),
 		callers:   make(map[domain.TerminalID]*caller),
 	}
-	d.unfinished.byMember = map[domain.MemberID]*holding{}
+	d.holdings.byMember = map[domain.MemberID]*holding{}
 	d.longBatches = netpoll.NewTurns(max(1, netpoll.Threads()/4))
 	d.stopping, d.beginStop = context.WithCancel(context.Background())
 	d.sender = sender{pace: config.Pace, work: make(chan *outbox), stop: d.stopping.Done()}
@@ -275,7 +277,7 @@ func (d *Door) sweep() {
 		now, trust := d.now(), d.Keys.Trust()
 		for _, c := range d.allCallers() {
 			for _, conn := range c.sweep(now, trust) {
-				d.Log.Info("closing a connection that does not read, or whose credentials no longer hold", "terminal", c.id)
+				d.Log.Info("closing a connection that makes no progress, or whose credentials no longer hold", "terminal", c.id)
 				d.counts.connectionsDropped.Add(1)
 				conn.drop()
 			}
