@@ -25,7 +25,7 @@ ahead and come back, a floor that never falls is above every new id for a month.
 So ids have a clock of their own, which never falls and is not a date. The floor is that clock's value one window of *lease time* ago. The planted bug
 `floor-follows-the-clock` is the simpler rule, and expires a young id.
 
-The clock travels in every packet, and in every batch to a client, for 8 bytes. That needs no rule about when to refresh it, and a call can never reach
+The clock travels in every packet, and in every batch to a client, for 8 bytes. An idle client gets no batch, so a door sends one whenever the clock leaps. A call can never reach
 its leader before its time does. It rounds down: with offsets in whole milliseconds, two servers could push each other ahead with each packet.
 
 **A wrong guess.** We thought that loading the saved clock at a start was enough. A scripted run moved the wall clocks ahead and back, and then cut all power. The saved

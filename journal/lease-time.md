@@ -18,4 +18,4 @@ those entries. The leader holds their calls and remembers when it last heard fro
 required that only of grants, for a leader suspended with its clock. The history checker's author pointed out that "still queued" is a read too.
 
 **Vote deadlines** must not run slow, or an election would use up the 5 s in which a payment has to be decided. The first plan was two queues, one on each clock. One is
-enough: with each entry the deadline clock moves by whichever clock moved more. It can fire early after a jump, and aborting early is safe.
+enough: the deadline clock is lease time, plus the time between leaders as [the wall clocks](wall-clocks.md) measure it.

@@ -12,10 +12,22 @@ against an early abort. It now has two (`clock_rules.go`).
 | The median of the replicas' clocks, in every entry | A shard of one replica still aborts on a jump, and so does one whose median moves when a replica returns |
 | **The median, and only across a change of leader** | Chosen |
 
-Raft messages carry their sender's wall clock. A replica that the leader has never heard counts as agreeing with the last stamp in the log, so with two
-clocks left the one nearer to the log wins. The leader uses its own clock whenever that is within 250 ms of the median, because the others' readings arrive
+Raft messages carry their sender's wall clock. The leader uses its own clock whenever that is within 250 ms of the median, because the others' readings arrive
 after varying delays, and stamps made from them would wobble backwards.
+
+**A wrong guess.** We took each reading as of when it was read, and had a replica that was not heard agree with the log. Both made stamps lag without anyone knowing,
+and the next leader counted the lag as time without a leader, against every payment. So a leader now keeps bounds, and the log says when they are far apart:
+
+- A follower's message echoes its leader's uptime, so each reading has an earliest and a latest. It counts only in its term, and for 2 s.
+- The time is at least what a majority's clocks have reached, and at most what a majority's have not passed. A clock that is behind the log is known to be wrong, so of two that are heard, the other is believed.
+- A stamp is the lower bound, or the last stamp counted on if that is later. The distance to the upper bound is logged as the entry's *doubt*, until it has once been under 250 ms.
+- When stamps leap within the doubt, the deadline clock follows. Payments whose time began after the gap have their deadlines, and the dates of those, moved on by as much.
+- Stamps that fall back by under a second must make that up before a gap counts. Otherwise two clocks that nearly agree would gain at each change of leader.
+
+A suspension looks like a step of the wall clocks, which must not count. So the leader compares `CLOCK_BOOTTIME` with its monotonic clock, and logs the difference.
 
 The measure of late decisions used the wall clock too, and had a rule of its own to discount jumps. It now reads the deadline clock, and that rule is gone.
 
 **What remains.** A shard with one replica has one clock, and believes it after a restart.
+While one replica of three is down and the other two clocks disagree, the log cannot tell a second gap from the rest of the first. It takes the reading that voids nothing, so a payment that began between the two may get the second as extra time.
+A pause that a hypervisor hides from both of a machine's clocks is taken for a step, unless there is an election.

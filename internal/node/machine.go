@@ -19,7 +19,7 @@ func (n machine) Load(disk rows.HaltingDisk) {
 	n.Shard = shard.Load(n.Topology.ShardOfServer(n.Self), n.Topology, disk)
 	n.deposits = leader.NewDeposits(n.Shard, &n.Limits)
 	n.Mesh.Raise(n.Shard.Version)
-	n.Mesh.RaiseIDTime(n.Shard.Catalogue.IDClock)
+	n.recallIDTime(n.Shard.Catalogue.IDClock, n.Shard.Now.Wall)
 	n.History.Load()
 	for _, terminal := range n.Shard.Revoked() {
 		n.revoke(terminal)
@@ -42,7 +42,7 @@ func (n machine) Apply(data []byte) {
 	}
 	diverged := n.Shard.Diverged
 	results := n.Shard.Apply(entry)
-	n.Mesh.RaiseIDTime(entry.IDClock) // after a restart, the log may be all that remembers it
+	n.recallIDTime(entry.IDClock, entry.Wall) // after a restart, the log may be all that remembers it
 	n.stall.waiting = false
 	if n.Shard.Diverged != diverged {
 		n.Log.Error(n.divergence())
@@ -94,7 +94,7 @@ func (n machine) Checkpoint(w rows.Writer) { n.Shard.Checkpoint(w) }
 func (n machine) Pending() int             { return n.Shard.Pending() }
 
 func (n machine) Lead(term uint64) {
-	n.leader = leader.New(leader.Config{Clock: n.Clock, OtherClocks: n.Replica.OtherClocks, Network: n.Mesh,
+	n.leader = leader.New(leader.Config{Clock: n.Clock, Suspended: n.Suspended, OtherClocks: n.Replica.OtherClocks, OtherClocksAtMost: n.Replica.OtherClocksAtMost, Network: n.Mesh,
 		Newest: n.Release.Newest, Limits: n.Limits, Pace: n.Pace, Threads: n.Threads, Tally: &n.tally, Deposits: n.deposits, Trace: n.Trace, Log: n.Log}, n.Shard, term)
 	n.Mesh.Lead(term)
 }

@@ -67,8 +67,12 @@ type Config struct {
 	LogBytes int64
 	// EnoughPending is how many changed rows call for an early checkpoint, if not the usual number.
 	EnoughPending int
+	// Suspended, if set, says for how long the machine has been suspended, which the Clock leaves out.
+	Suspended func() time.Duration
 	// Trace, if set, is told where payments' waits go.
 	Trace *trace.Recorder
+	// Proposing, if set, is shown each log entry that this node makes, as soon as it is stamped.
+	Proposing func(*shard.Entry)
 	// Observe, if set, is shown each log entry just before it is applied.
 	Observe func(at domain.Position, entry []byte)
 }
@@ -83,6 +87,7 @@ type Node struct {
 	revoked   sync.Map
 	inquiries sync.Map // of *Inquiry, by nonce
 	inbox     inbox
+	recalled  atomic.Pointer[loggedIDTime]
 	// While resting is set, Work is due soon anyway, and a leader's messages do not wake it.
 	resting atomic.Bool
 	cuts    cuts
@@ -120,7 +125,8 @@ func Open(cfg Config) (*Node, error) {
 		machine{n}.Load(s.State)
 		n.Replica = replica.Start(replica.Config{Self: n.Self, Replicas: n.Topology.Replicas(n.Topology.ShardOfServer(n.Self)),
 			Store: s, SyncMarker: n.SyncMarker, Machine: machine{n}, History: n.History, Network: network{n},
-			Clock: n.Clock, Rand: n.Rand, Log: n.Log, KeepEntries: n.KeepEntries, LogBytes: n.LogBytes, EnoughPending: n.EnoughPending, Observe: n.Observe})
+			Clock: n.Clock, Suspended: n.Suspended, Rand: n.Rand, Log: n.Log, KeepEntries: n.KeepEntries, LogBytes: n.LogBytes, EnoughPending: n.EnoughPending, Observe: n.Observe})
+		n.recallLastIDTime()
 	})
 	if err != nil {
 		return nil, err
@@ -188,14 +194,6 @@ func (n *Node) AskToCheck(terminal domain.TerminalID, door domain.ServerID) {
 	n.Mesh.Send(door, &peer.Check{Terminal: terminal})
 }
 
-// IDTime returns the time for a door to hand out. A server that has heard of none can only guess, and a wrong guess costs an id.
-func (n *Node) IDTime() domain.IDTime {
-	if heard := n.Mesh.IDTime(); heard != 0 {
-		return heard
-	}
-	return domain.IDTimeAt(0, n.Clock.Wall())
-}
-
 // NoteShortOfRoom says whether the disk is nearly full. Any goroutine may call it.
 func (n *Node) NoteShortOfRoom(short bool) {
 	n.Mesh.SetShortOfRoom(short)
@@ -233,6 +231,9 @@ func (n *Node) work() time.Duration {
 		entry := n.leader.Propose()
 		if entry == nil {
 			break
+		}
+		if n.Proposing != nil {
+			n.Proposing(entry)
 		}
 		n.encoded = codec.Append(n.encoded[:0], entry)
 		n.Replica.Propose(slices.Clone(n.encoded))

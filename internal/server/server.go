@@ -165,7 +165,7 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 	disk.Failed = func(err error) { exit(explainStop(err)) }
 	s.node, err = node.Open(node.Config{Self: s.self.ID, Release: s.Release, Topology: s.topology, Limits: limits,
 		Pace: s.current().Pace, Threads: netpoll.Threads(), SharePackets: s.current().SharePackets,
-		Store: disk, SyncMarker: replica.SyncMarker{File: syncMarker, Boot: bootID()}, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
+		Store: disk, SyncMarker: replica.SyncMarker{File: syncMarker, Boot: bootID()}, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()}, Suspended: watchSuspensions(),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries, LogBytes: s.current().LogBytes(),
 		Archive: archive, Keep: keep, Trace: newRecorder(s.registry), Wake: s.notifier.Notify})
 	return err
@@ -256,3 +256,17 @@ type clock struct{ started time.Time }
 
 func (c clock) Now() time.Duration  { return time.Since(c.started) }
 func (clock) Wall() domain.WallTime { return domain.WallTime(time.Now().UnixNano()) }
+
+// watchSuspensions returns a function, for one goroutine, that says for how long the machine has been suspended since.
+// The clocks are read in such an order that a pause between two readings can only make that seem shorter.
+func watchSuspensions() func() time.Duration {
+	started := time.Now()
+	then, known := sinceBoot()
+	var suspended time.Duration
+	return func() time.Duration {
+		if now, ok := sinceBoot(); ok && known {
+			suspended = max(suspended, (now - then - time.Since(started)).Truncate(time.Millisecond))
+		}
+		return suspended
+	}
+}

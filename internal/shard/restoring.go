@@ -58,5 +58,6 @@ func (s *Shard) closeGap() *domain.Problem {
 		return domain.Refuse(domain.Busy, "shard %d has not been activated since it was restored: run tollgate activate first", s.Self)
 	}
 	s.Catalogue.FloorWaits = false
+	s.markIfDue()
 	return nil
 }

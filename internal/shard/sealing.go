@@ -237,13 +237,28 @@ func (s *Shard) advanceHistory(e *Entry) {
 		k.marks = k.marks[1:]
 		k.Floor = max(k.Floor, k.passed.clock)
 	}
-	if !k.FloorWaits && (len(k.marks) == 0 || e.Lease.Sub(k.marks[len(k.marks)-1].at) >= window/marksPerWindow) {
-		k.marks = append(k.marks, mark{e.Lease, k.IDClock, k.started, s.Ledger.Recent().Count, s.acts.count[call.ByMembers]})
-	}
+	s.markIfDue()
 	if k.Sealed.Number == k.Begun.Number {
 		s.beginSegmentIfDue(window)
 	}
 	s.tellCoordinator()
+}
+
+// NextMark returns the lease time from which an entry makes a mark, unless the floor waits.
+// The floor rises only to marks, so even an idle leader must log one then.
+func (s *Shard) NextMark() (_ domain.LeaseTime, due bool) {
+	k := &s.Catalogue
+	if len(k.marks) == 0 {
+		return s.Now.Lease, !k.FloorWaits
+	}
+	return k.marks[len(k.marks)-1].at.Add(s.Limits.Window / marksPerWindow), !k.FloorWaits
+}
+
+func (s *Shard) markIfDue() {
+	k := &s.Catalogue
+	if at, due := s.NextMark(); due && s.Now.Lease >= at {
+		k.marks = append(k.marks, mark{s.Now.Lease, k.IDClock, k.started, s.Ledger.Recent().Count, s.acts.count[call.ByMembers]})
+	}
 }
 
 func (s *Shard) beginSegmentIfDue(window time.Duration) {

@@ -36,6 +36,10 @@ type Entry struct {
 	domain.Stamp
 	// NewLeader is set on the first entry of each leader.
 	NewLeader bool
+	// Suspended is for how long the leader's machine has been since its last entry, which lease time leaves out.
+	Suspended time.Duration
+	// Doubt is how much later than its stamp it may be, while the leader cannot tell how long the shard was without one.
+	Doubt time.Duration
 	// IDClock is the highest time that a door may have handed out, as far as the leader knows.
 	IDClock  domain.IDTime
 	Seal     *Sealing
@@ -55,6 +59,8 @@ func (e *Entry) Fields(c *codec.Coder) {
 	e.Leader.Fields(c)
 	e.Stamp.Fields(c)
 	c.Bool(&e.NewLeader)
+	codec.Int(c, &e.Suspended)
+	codec.Int(c, &e.Doubt)
 	codec.Uint(c, &e.IDClock)
 	codec.Optional(c, &e.Seal)
 	codec.Optional(c, &e.Archival)
@@ -191,7 +197,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	s.Coordinator.Authorised = reset(s.Coordinator.Authorised)
 	s.Coordinator.Decided = reset(s.Coordinator.Decided)
 
-	s.Coordinator.Advance(e.Stamp, e.NewLeader)
+	s.Coordinator.Advance(e.Stamp, e.NewLeader, e.Suspended, e.Doubt)
 	s.Now = e.Stamp
 	s.Cut = max(s.Cut, e.Cut)
 	if e.Limits != nil {

@@ -159,6 +159,9 @@ type Stamp struct {
 	Wall  WallTime
 }
 
+// LongestGap is the most that counts of one time without a leader, so that no clock can overflow.
+const LongestGap = 366 * 24 * time.Hour
+
 // A Clock is a server's sense of time, or a simulator's.
 type Clock interface {
 	// Now is monotonic, and counts from when the process started.

@@ -1,32 +1,158 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
-// checkClocks checks that no single wall clock moves a stamp ahead, or cuts short the time for a vote or a capture.
-func (o *oracle) checkClocks(t *truth, entry *shard.Entry) {
-	w := o.world
-	wrong := 0
-	for _, s := range w.replicasOf(t.Self) {
-		if s.clockJumped {
-			wrong++
+// The rules of time go by the world's clock, as of when each entry was stamped, and each has two sides.
+
+const (
+	// clocksAgreeWithin is how far a leader's stamps may be out although it is in no doubt.
+	clocksAgreeWithin = 250 * time.Millisecond
+	// lateWithin is how far the deadline clock may fall behind the world's at each election, although no leader is in doubt.
+	lateWithin = 2 * clocksAgreeWithin
+)
+
+type stampKey struct {
+	shard domain.ShardID
+	domain.Stamp
+}
+
+// A stamping is how things stood when an entry was stamped.
+type stamping struct {
+	at time.Duration
+	// wrong counts the replicas whose clocks had ever jumped.
+	wrong int
+}
+
+// A clockTruth is what the oracle knows of a shard's time.
+type clockTruth struct {
+	stamping                  // of the last entry
+	ledSince domain.LeaseTime // the present leader's first entry
+	doubt    time.Duration    // in the last entry
+	// excused is how much time the shard may have failed to count so far, because leaders could not tell whether it had passed.
+	excused time.Duration
+	// idClocks has the id clock in each entry that is less than a window old, and windowAgo that in the one before.
+	idClocks  []loggedIDClock
+	windowAgo domain.IDTime
+}
+
+type loggedIDClock struct {
+	clock domain.IDTime
+	at    time.Duration
+}
+
+// A timing is when a payment's time began to run, and how much its shard had been excused by then.
+type timing struct{ from, excused time.Duration }
+
+func (o *oracle) proposing(s *server, entry *shard.Entry) {
+	now := stamping{at: o.world.now}
+	for _, r := range o.world.replicasOf(s.shard) {
+		if r.clockJumped || r.skew != 0 {
+			now.wrong++
 		}
 	}
-	if ahead := time.Duration(entry.Wall) - epoch - w.now; wrong <= w.replicas/2 && ahead > 0 {
-		w.fail("clocks", "most of shard %d's clocks are right, and an entry is stamped %v ahead", t.Self, ahead)
-	}
+	o.stamped[stampKey{s.shard, entry.Stamp}] = now
+}
+
+// checkClocks follows each entry.
+func (o *oracle) checkClocks(t *truth, entry *shard.Entry) {
+	c := &t.clocks
+	now := o.stamped[stampKey{t.Self, entry.Stamp}]
+	now.wrong = max(now.wrong, c.wrong)
 	if entry.NewLeader {
-		t.ledSince = entry.Lease
+		c.ledSince = entry.Lease
+		c.excused += lateWithin + min(c.doubt, now.at-c.at) // after one gap that is in doubt, the next cannot be told from it
+	}
+	c.stamping = now
+	c.doubt = entry.Doubt
+	o.checkStamp(t, entry)
+	o.checkDeadlines(t)
+	o.checkFloor(t)
+}
+
+func (o *oracle) mostClocksAreRight(t *truth) bool { return t.clocks.wrong <= o.world.replicas/2 }
+
+func (o *oracle) checkStamp(t *truth, entry *shard.Entry) {
+	w := o.world
+	switch ahead := time.Duration(entry.Wall) - epoch - t.clocks.at; {
+	case !o.mostClocksAreRight(t):
+	case ahead > 0:
+		w.fail("clocks", "most of shard %d's clocks are right, and an entry is stamped %v ahead", t.Self, ahead)
+	case -ahead > entry.Doubt+clocksAgreeWithin:
+		w.fail("clocks", "most of shard %d's clocks are right, and an entry is stamped %v behind, with a doubt of %v", t.Self, -ahead, entry.Doubt)
+	}
+}
+
+// checkDeadlines fails a payment that times out before its time is up, or goes on after that.
+func (o *oracle) checkDeadlines(t *truth) {
+	w, c := o.world, &t.clocks
+	overdue := func(p *payment, allowed time.Duration) time.Duration { return c.at - p.timing.from - allowed }
+	goesOn := func(p *payment, allowed time.Duration) {
+		late := overdue(p, allowed)
+		if o.mostClocksAreRight(t) && late > lateWithin+c.doubt+c.excused-p.timing.excused {
+			w.fail("clocks", "%v went on %v after its deadline", p.id, late)
+		}
+	}
+	for _, logged := range t.Coordinator.Proposed {
+		o.payments.payment(logged.ID).timing = timing{c.at, c.excused}
+	}
+	for _, logged := range t.Coordinator.Authorised {
+		p := o.payments.payment(logged.ID)
+		goesOn(p, p.terms.VoteTimeout)
+		p.timing = timing{c.at, c.excused}
 	}
 	for _, logged := range t.Coordinator.Decided {
 		p := o.payments.payment(logged.ID)
-		oneLeader := p.timedFrom > t.ledSince
-		if logged.Reason == domain.TimedOut && oneLeader && entry.Lease < p.deadline {
-			w.fail("clocks", "%v timed out %v early", p.id, p.deadline.Sub(entry.Lease))
+		allowed := p.terms.VoteTimeout
+		if p.authorised {
+			allowed = p.terms.CaptureWithin
 		}
+		if logged.State == domain.Committed {
+			goesOn(p, allowed)
+		} else if logged.Reason == domain.TimedOut {
+			o.checkTimeout(t, logged, -overdue(p, allowed))
+		}
+	}
+}
+
+func (o *oracle) checkTimeout(t *truth, logged *commit.Payment, early time.Duration) {
+	// Under one leader no clock can make it early at all. Across leaders, only most of them can.
+	oneLeader := o.payments.payment(logged.ID).timedFrom > t.clocks.ledSince
+	if oneLeader && early > 0 || o.mostClocksAreRight(t) && early > clocksAgreeWithin {
+		o.world.fail("clocks", "%v timed out %v early", logged.ID, early)
+	}
+}
+
+// checkFloor fails a floor that passes a time less than a window after the id clock did.
+func (o *oracle) checkFloor(t *truth) {
+	c := &t.clocks
+	c.idClocks = append(c.idClocks, loggedIDClock{t.IDClock, c.at})
+	for len(c.idClocks) > 0 && c.at-c.idClocks[0].at >= t.Limits.Window {
+		c.windowAgo = c.idClocks[0].clock
+		c.idClocks = c.idClocks[1:]
+	}
+	if t.Floor > c.windowAgo {
+		o.world.fail("clocks", "shard %d's floor is %d, and its id clock was %d a window ago", t.Self, t.Floor, c.windowAgo)
+	}
+}
+
+// awaitFloors checks that the floors of a cluster with nothing to do still pass the present, in little more than a window.
+func (w *world) awaitFloors() {
+	if !w.seals() {
+		return
+	}
+	var present []domain.IDTime
+	for _, t := range w.oracle.truths {
+		present = append(present, t.IDClock)
+	}
+	lags := func(t *truth) bool { return !t.Catalogue.FloorWaits && t.Floor <= present[t.Self] }
+	if within := w.limits.Window*5/4 + time.Second; !w.poll(within, func() bool { return !slices.ContainsFunc(w.oracle.truths, lags) }) {
+		w.fail("clocks", "the cluster has been idle for %v, and a floor has not passed the id clocks of before, %v", within, present)
 	}
 }

@@ -1,8 +1,13 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 func TestNoSingleClockAbortsOpenPayments(t *testing.T) {
@@ -37,5 +42,185 @@ func TestNoSingleClockAbortsOpenPayments(t *testing.T) {
 			s.runFor(2 * time.Second)
 			s.expect("committed", s.once(s.bob, followers[1], vote))
 		})
+	}
+}
+
+// pending starts a payment that waits for bob, and returns his vote.
+func (s *story) pending(door *server, timeout time.Duration) *call.Vote {
+	s.t.Helper()
+	pay := s.transfer(s.alice, s.account(0, 1), s.account(0, 2))
+	vote := needing(pay, s.bob)
+	pay.Terms.VoteTimeout = timeout
+	vote.Digest = pay.Terms.Digest(pay.ID)
+	s.expect("pending", s.once(s.alice, door, pay))
+	return vote
+}
+
+// expectDeadline fails unless a payment is open until shortly before a moment, and has timed out shortly after.
+func (s *story) expectDeadline(id domain.PaymentID, at time.Duration) {
+	s.t.Helper()
+	const near = 400 * time.Millisecond
+	p := s.oracle.payments.payment(id)
+	s.throughout(at-near-s.now, "the payment is open", func() bool { return p.outcome.State == 0 })
+	s.within(2*near, "it has timed out", func() bool { return p.outcome.Reason == domain.TimedOut })
+}
+
+// outage kills every server, and some time later starts some.
+func (s *story) outage(d time.Duration, back ...*server) {
+	s.t.Helper()
+	for _, server := range s.servers {
+		server.kill()
+	}
+	s.runFor(d)
+	for _, server := range back {
+		server.start()
+	}
+	s.within(5*time.Second, "there is a leader", func() bool { return s.leaderOf(0) != nil })
+}
+
+func TestLateReadingsOfClocksMoveNoDeadline(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	began, vote := s.now, s.pending(s.servers[0], time.Minute)
+	for range 3 {
+		// The followers' answers wait for a paused leader, which stamps an entry from them. They store it, and elect another.
+		leader, followers := s.cast(0)
+		s.within(time.Second, "an entry is on its way", func() bool { return leader.status().LastIndex > leader.status().AppliedIndex })
+		resumeLeader := leader.process.pause(false)
+		s.runFor(20 * time.Millisecond)
+		resumeFirst, resumeSecond := followers[0].process.pause(false), followers[1].process.pause(false)
+		s.runFor(4 * time.Second)
+		resumeLeader()
+		s.runFor(120 * time.Millisecond)
+		resumeLeader = leader.process.pause(false)
+		resumeFirst()
+		resumeSecond()
+		s.within(5*time.Second, "another leads", func() bool { return followers[0].status().Role == "leader" || followers[1].status().Role == "leader" })
+		resumeLeader()
+		s.runFor(4 * time.Second)
+	}
+	s.expectDeadline(vote.ID, began+time.Minute)
+}
+
+func TestAClockThatIsALittleAheadGainsNothingByLeadingOften(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	first, followers := s.cast(0)
+	first.skew = -200 * time.Millisecond // so the other is ahead of it, and no stamp is ahead of the world
+	began, vote := s.now, s.pending(first, time.Minute)
+	for range 10 {
+		s.handTo(first, followers[0])
+		s.handTo(followers[0], first)
+	}
+	s.expectDeadline(vote.ID, began+time.Minute)
+}
+
+// Two replicas come back from an outage, and the third later.
+func TestOneWrongClockMovesNoDeadlineAcrossAnOutage(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, -10 * time.Second, 10 * time.Second, time.Hour} {
+		for wrong := range 2 {
+			for _, restarts := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%v at server %d, restarts %v", skew, wrong+1, restarts), func(t *testing.T) {
+					s := newStory(t, calm(1, 3))
+					oldBegan, old := s.now, s.pending(s.servers[0], 40*time.Second)
+					s.servers[wrong].skew = skew
+					s.outage(20*time.Second, s.servers[:2]...)
+					youngBegan, young := s.now, s.pending(s.leaderOf(0), 30*time.Second)
+					if restarts {
+						s.servers[wrong].kill()
+						s.servers[wrong].skew = 0
+						s.servers[wrong].start()
+					} else if skew != -time.Hour { // which the log shows to be wrong
+						s.servers[2].start()
+					}
+					s.expectDeadline(old.ID, oldBegan+40*time.Second)
+					s.runFor(youngBegan + 29*time.Second - s.now)
+					s.expect("committed", s.once(s.bob, s.leaderOf(0), young))
+				})
+			}
+		}
+	}
+}
+
+func TestADeadReplicasClockIsForgotten(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	leader, followers := s.cast(0)
+	vote := s.pending(leader, time.Minute)
+	followers[0].skew = time.Hour
+	s.runFor(time.Second)
+	followers[0].kill()
+	followers[0].skew = 0
+	s.runFor(5 * time.Second)
+	followers[1].skew = time.Hour
+	s.runFor(time.Second)
+	s.expect("committed", s.once(s.bob, leader, vote))
+}
+
+func TestASuspensionCountsTowardsDeadlines(t *testing.T) {
+	for _, replicas := range []int{1, 3} {
+		s := newStory(t, calm(1, replicas))
+		began, vote := s.now, s.pending(s.servers[0], 30*time.Second)
+		var resume []func()
+		for _, server := range s.servers {
+			resume = append(resume, server.process.pause(true))
+		}
+		s.runFor(20 * time.Second)
+		for _, wake := range resume {
+			wake()
+		}
+		s.expectDeadline(vote.ID, began+30*time.Second)
+	}
+}
+
+func TestTheFloorOfAQuietShardRises(t *testing.T) {
+	s := ageing(t, 1)
+	young, old := s.small(), s.small()
+	young.ID.Time = s.idTime()
+	s.runFor(shortWindow * 9 / 10)
+	s.expect("committed", s.once(s.alice, s.servers[0], young))
+	s.runFor(shortWindow)
+	old.ID.Time = s.idTime()
+	s.runFor(shortWindow * 5 / 4)
+	s.expectReason(domain.Expired, s.alice.await(old))
+}
+
+// A door may be asked before any log has been applied again, or any leader elected.
+func TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart(t *testing.T) {
+	for _, jump := range []time.Duration{0, time.Hour} {
+		s := newStory(t, calm(1, 3))
+		for _, skew := range []time.Duration{jump, 0} {
+			for _, server := range s.servers {
+				server.skew = skew
+				server.clockJumped = true
+			}
+			s.runFor(time.Second)
+			s.expect("committed", s.clear(s.servers[0]))
+		}
+		s.runFor(70 * time.Second)
+		before, at := s.servers[0].node().IDTime(), s.now
+		for _, server := range s.servers {
+			server.kill()
+		}
+		s.runFor(2 * time.Minute)
+		for _, server := range s.servers {
+			server.start()
+		}
+		right := func() bool {
+			return !slices.ContainsFunc(s.servers, func(door *server) bool {
+				n, want := door.node(), before.Add(s.now-at)
+				return n != nil && (n.IDTime() < want.Add(-time.Second) || n.IDTime() > want.Add(time.Second))
+			})
+		}
+		s.throughout(5*time.Second, "every door has the time", right)
+	}
+}
+
+func TestADoorsWrongGuessGoesNoFurther(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	s.servers[0].skew = time.Hour
+	s.outage(time.Second, s.servers...)
+	s.runFor(time.Second)
+	for _, door := range s.servers {
+		if got := door.node().IDTime(); got > s.idTime().Add(time.Second) {
+			t.Errorf("%v has the time %d, and it is %d", door, got, s.idTime())
+		}
 	}
 }

@@ -22,7 +22,7 @@ func (s *story) small() *call.Pay {
 	return s.transfer(s.alice, s.account(0, 1), s.account(s.shards-1, 2))
 }
 
-// busyUntil makes payments, since only entries move the floor.
+// busyUntil makes payments, so that there is something to seal.
 func (s *story) busyUntil(what string, done func() bool) {
 	s.t.Helper()
 	for end := s.now + 10*shortWindow; !done(); s.runFor(50 * time.Millisecond) {

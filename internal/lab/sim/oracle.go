@@ -29,16 +29,20 @@ type oracle struct {
 	history  historyRules
 	controls controlRules
 	periods  periodRules
+	// stamped has every entry that a leader has made.
+	stamped map[stampKey]stamping
 }
 
 // A truth is one shard's log and state.
 type truth struct {
 	*shard.Shard
-	rows     summedRows
-	log      []logged // from the origin
-	cuts     map[uint64]cutPart
-	leaders  map[uint64]domain.ServerID // by term
-	ledSince domain.LeaseTime           // the present leader's first entry
+	rows    summedRows
+	log     []logged // from the origin
+	cuts    map[uint64]cutPart
+	leaders map[uint64]domain.ServerID // by term
+	// lastNews is the index of the last entry but those in which an idle leader logs only the time, as it does for ever.
+	lastNews uint64
+	clocks   clockTruth
 }
 
 type logged struct {
@@ -49,7 +53,7 @@ type logged struct {
 }
 
 func newOracle(w *world) *oracle {
-	o := &oracle{world: w}
+	o := &oracle{world: w, stamped: map[stampKey]stamping{}}
 	o.payments = newPaymentRules(o)
 	o.leases = newLeaseRules(o)
 	o.late = newLateRules(o)
@@ -126,8 +130,12 @@ func (o *oracle) applying(s *server, at domain.Position, data []byte) {
 		if lacking := slices.DeleteFunc(slices.Clone(o.world.replicasOf(s.shard)), func(r *server) bool { return r.hasSynced(at) }); len(lacking) > o.world.replicas/2 {
 			o.world.fail("durability", "%v applies entry %d, which %v have not synced", s, at.Index, lacking)
 		}
+		before := t.lastNews
+		t.lastNews = at.Index
 		if len(data) > 0 {
-			o.apply(t, data)
+			if idle := o.apply(t, data); idle {
+				t.lastNews = before
+			}
 		}
 		t.log = append(t.log, logged{at.Term, data, t.rows.sum, o.world.now})
 	case t.at(at.Index).term != at.Term || !bytes.Equal(t.at(at.Index).entry, data):
@@ -136,7 +144,8 @@ func (o *oracle) applying(s *server, at domain.Position, data []byte) {
 	}
 }
 
-func (o *oracle) apply(t *truth, data []byte) {
+// apply reports whether the entry was an idle leader's, with nothing but the time.
+func (o *oracle) apply(t *truth, data []byte) (idle bool) {
 	var entry shard.Entry
 	must(codec.Decode(data, &entry))
 	if entry.Cut > t.Cut {
@@ -145,6 +154,9 @@ func (o *oracle) apply(t *truth, data []byte) {
 	if t.Version != 0 && entry.Version > t.Version {
 		o.world.counts["shards upgraded"]++
 	}
+	_, timing := t.NextDue()
+	idle = !timing && !entry.NewLeader && entry.Version == t.Version && entry.Cut == t.Cut && entry.Seal == nil && entry.Archival == nil &&
+		len(entry.Acks)+len(entry.Batches)+len(entry.Silent)+len(entry.Calls) == 0
 	results := t.Apply(&entry)
 	o.history.checkpoint(t)
 	o.world.counts["entries"]++
@@ -157,6 +169,7 @@ func (o *oracle) apply(t *truth, data []byte) {
 	if err := t.CheckInvariants(); err != nil {
 		o.world.fail("invariants", "shard %d: %v", t.Self, err)
 	}
+	return idle
 }
 
 // checkRows compares a replica's rows, and those of the cut that it keeps, with the truth at the same index.

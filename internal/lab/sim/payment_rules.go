@@ -33,6 +33,7 @@ type payment struct {
 	terms      domain.Terms
 	digest     domain.Digest
 	timedFrom  domain.LeaseTime // when its deadline was set
+	timing     timing           // likewise, by the world's clock
 	deadline   domain.LeaseTime
 	outcome    domain.Outcome // zero until it is decided
 	legs       []domain.Leg   // to be posted, once it is decided

@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 const (
@@ -44,6 +45,7 @@ type process struct {
 	metError      bool // from its disk
 
 	startedAt      time.Duration // by which its monotonic clock lags the world's
+	suspended      time.Duration // in all
 	clockResumedAt time.Duration // when it was last woken from a suspension
 	paused         bool
 	pauses         int
@@ -76,8 +78,9 @@ func (p *process) config() node.Config {
 	limits.Shard = w.limits
 	return node.Config{Self: p.id, Release: p.release, Topology: w.topology, Limits: limits, Pace: w.pace, SharePackets: w.sharePackets, Store: disk, KeepEntries: w.keepEntries,
 		LogBytes: int64(w.keepEntries) * logBytesPerEntry, EnoughPending: w.enoughPending, SyncMarker: p.openSyncMarker(), Wire: p, Terminals: p, Clock: p, Wake: p.wake, Log: log,
-		Archive: p.archive(), Keep: w.keep,
-		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+		Suspended: func() time.Duration { return p.suspended }, Archive: p.archive(), Keep: w.keep,
+		Rand:      rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+		Proposing: func(entry *shard.Entry) { w.oracle.proposing(p.server, entry) },
 		Observe: func(at domain.Position, entry []byte) {
 			if !p.dead {
 				w.oracle.applying(p.server, at, entry)
@@ -235,6 +238,7 @@ func (p *process) pause(stopClock bool) (resume func()) {
 	return func() {
 		if stopClock {
 			p.startedAt += p.world.now - since
+			p.suspended += p.world.now - since
 			p.clockResumedAt = p.world.now
 		}
 		missed := p.missed

@@ -55,6 +55,7 @@ func (l *load) finish() {
 	l.awaitQuiet()
 	payments.checkBooks(append(l.oracle.controls.finish(), l.accounts...))
 	l.oracle.periods.finish()
+	l.awaitFloors()
 	l.awaitCollection()
 	unchecked := len(l.servers)
 	for _, s := range l.servers {
@@ -106,7 +107,7 @@ func (l *load) leftOver() string {
 		}
 	}
 	for _, s := range l.servers {
-		if last := l.oracle.truths[s.shard].last(); s.status().AppliedIndex != last {
+		if last := l.oracle.truths[s.shard].lastNews; s.status().AppliedIndex < last {
 			return fmt.Sprintf("%v has not reached entry %d: %+v", s, last, s.status())
 		}
 	}

@@ -5,9 +5,12 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // obeys has an operator act on a replica, and reports whether it agreed.
@@ -81,6 +84,28 @@ func TestADiskThatIsKnownToBeOldCannotBeVouchedFor(t *testing.T) {
 	s.end()
 }
 
+// loseEntriesAfter takes the oracle's shard back to an index. What is lost may have had nothing but elections and the time.
+func (s *story) loseEntriesAfter(id domain.ShardID, index uint64) {
+	t := s.oracle.truths[id]
+	t.rows = summedRows{Memory: rows.Memory{}}
+	t.Shard = shard.Load(id, s.topology, &t.rows)
+	for i, logged := range t.log {
+		var entry shard.Entry
+		if len(logged.entry) == 0 {
+			continue
+		}
+		must(codec.Decode(logged.entry, &entry))
+		if uint64(i) < index {
+			t.Apply(&entry)
+		} else if len(entry.Calls)+len(entry.Batches)+len(entry.Acks) > 0 {
+			s.t.Fatalf("more than the time would be lost: %+v", entry)
+		}
+	}
+	t.Checkpoint(&t.rows)
+	t.log = t.log[:index]
+	t.lastNews = min(t.lastNews, t.last())
+}
+
 // The survivor has every payment, but has missed elections that the other shard heard of.
 func TestOtherShardsFollowAShardThatAcceptedALoss(t *testing.T) {
 	s := newStory(t, calm(2, 3))
@@ -99,8 +124,7 @@ func TestOtherShardsFollowAShardThatAcceptedALoss(t *testing.T) {
 	survivor.start()
 	s.staysLeaderless(1)
 
-	truth := s.oracle.truths[1]
-	truth.log = truth.log[:survivor.logEnd.Index] // the loss, which is of the elections' empty entries
+	s.loseEntriesAfter(1, survivor.logEnd.Index)
 	if !s.obeys(survivor, (*replica.Replica).AcceptLoss) {
 		t.Fatalf("the loss was not accepted: %+v", survivor.status())
 	}

@@ -29,6 +29,8 @@ const (
 	// tickEvery is the longest between entries while a timer runs, and so the
 	// most lease time that a leader takes with it when it dies.
 	tickEvery = 100 * time.Millisecond
+	// idleTickEvery is the same while none runs. It is how much older an id may grow for each election.
+	idleTickEvery = 10 * time.Second
 	// maxInFlight bounds the entries that are proposed and not yet applied.
 	// Beyond it, work gathers in the queue.
 	maxInFlight = 16
@@ -56,10 +58,13 @@ type Network interface {
 // Config is what outlasts a term.
 type Config struct {
 	Clock domain.Clock
-	// OtherClocks appends the wall clocks of the other replicas that have been heard.
-	OtherClocks func([]domain.WallTime) []domain.WallTime
-	Network     Network
-	Limits      domain.Limits
+	// Suspended, if set, says for how long the machine has been suspended, which the Clock leaves out.
+	Suspended func() time.Duration
+	// OtherClocks appends the least that the wall clocks of the other replicas can show, for those
+	// that have been heard. OtherClocksAtMost appends the most. If it is nil, the first are exact.
+	OtherClocks, OtherClocksAtMost func([]domain.WallTime) []domain.WallTime
+	Network                        Network
+	Limits                         domain.Limits
 	// Newest is the release's newest version, at which a new cluster starts.
 	Newest   version.Number
 	Pace     time.Duration // the least between entries, when busy
@@ -118,8 +123,8 @@ type Leader struct {
 	presence presence
 	known    knowledge
 	tracer   tracer
-	clocks   [5]domain.WallTime // scratch space
-	warming  []call.Call        // likewise
+	calendar calendar
+	warming  []call.Call // scratch space
 
 	// Invariant (termination): between calls of the Leader's methods, every ask in
 	// onPayment, onLease, onHolders or onClosing has its timer in held, so it is answered even if nothing happens.
@@ -164,6 +169,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 		l.queue.Ledger = cfg.Deposits.ledger
 	}
 	l.meter = admission.NewMeter(cfg.Clock.Now())
+	l.calendar = calendar{at: s.Now, idClock: s.Catalogue.IDClock}
 	l.next.entry = shard.Entry{NewLeader: true, Cut: s.Cut}
 	if s.Limits != cfg.Limits.Shard {
 		l.next.entry.Limits = &l.Limits.Shard
@@ -236,8 +242,22 @@ func (l *Leader) Due() time.Duration {
 		wanted = min(due, l.stamped.Add(tickEvery)).Sub(now)
 	case l.acksToLog():
 		wanted = l.stamped.Add(tickEvery).Sub(now)
+	default:
+		wanted = min(wanted, l.idleUntil().Sub(now))
 	}
 	return max(min(wanted, queued), l.pace.wait(now), 0)
+}
+
+// idleUntil returns when a leader that has nothing else to log must log the time, so that the floor goes on rising.
+func (l *Leader) idleUntil() domain.LeaseTime {
+	if l.next.entry.NewLeader { // after a restart, the id clock waits for this
+		return l.stamped.Add(tickEvery)
+	}
+	until := l.stamped.Add(idleTickEvery)
+	if mark, due := l.shard.NextMark(); due {
+		until = min(until, max(mark, l.stamped.Add(tickEvery)))
+	}
+	return until
 }
 
 // Seal logs the hash that this replica has found for a segment, unless one has been logged.
@@ -279,9 +299,8 @@ func (l *Leader) Propose() *shard.Entry {
 	l.stamped = now
 	l.pace.spend(l.stamped)
 	l.handover = false
-	r.entry.Stamp = domain.Stamp{Lease: l.stamped, Wall: l.wall(l.stamped)}
-	l.Network.RaiseIDTime(domain.IDTimeAt(l.shard.Leases.Generation(), r.entry.Wall))
-	r.entry.IDClock = l.Network.IDTime()
+	r.entry.Lease = l.stamped
+	l.date(&r.entry)
 	r.entry.Acks = l.takeAcks()
 	l.queue.Take(l.Clock.Now(), l.entryCost(), func(a *ask, verdict admission.Verdict) { l.take(r, a, verdict) })
 	l.queueReinvitations()

@@ -1,30 +1,94 @@
 package leader
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
-// closeEnough is how far a leader's wall clock may be from the median and still be used.
-// The others' readings come late by varying times, so stamps made from them would wobble.
+// closeEnough is how far clocks may differ and still agree. A leader whose own clock agrees uses
+// that, since the others' readings come late by varying times, and stamps made from them would wobble.
 const closeEnough = 250 * time.Millisecond
 
-// wall returns the wall time for a stamp: the median of the replicas' clocks, so that
-// one wrong clock moves no deadline. A replica that has not been heard counts as agreeing
-// with the log. So of two clocks, the one that is nearer to the log wins.
-func (l *Leader) wall(now domain.LeaseTime) domain.WallTime {
+const margin = domain.WallTime(closeEnough)
+
+// A calendar is what a leader goes by to date its next entry. journal/wall-clocks.md has the design.
+type calendar struct {
+	// As of the last entry: the best estimate of the time, how long the machine had been suspended, and how much later it may have been.
+	at               domain.Stamp
+	suspended, doubt time.Duration
+	idClock          domain.IDTime
+
+	least, most [5]domain.WallTime // scratch space
+}
+
+// date gives an entry, which has its lease time, the rest of its times.
+func (l *Leader) date(e *shard.Entry) {
+	c := &l.calendar
+	suspended := l.suspended()
+	if !e.NewLeader { // the wall clocks measure all the time before that entry
+		e.Suspended = suspended - c.suspended
+	}
 	own := l.Clock.Wall()
-	clocks := l.OtherClocks(append(l.clocks[:0], own))
-	byLog := l.shard.Now.Wall + domain.WallTime(now.Sub(l.shard.Now.Lease))
-	for len(clocks) < len(l.shard.Topology.Replicas(l.shard.Self)) {
-		clocks = append(clocks, byLog)
+	counted := c.at.Wall + domain.WallTime(e.Lease.Sub(c.at.Lease)+e.Suspended)
+	estimate, latest := l.estimate(own, counted)
+	e.Wall = estimate
+	if time.Duration(own-estimate).Abs() <= closeEnough {
+		e.Wall = own
 	}
-	slices.Sort(clocks)
-	median := clocks[len(clocks)/2]
-	if time.Duration(own-median).Abs() <= closeEnough {
-		return own
+	// Only time without a leader is in doubt. Once that has been measured, counting on is exact.
+	if (e.NewLeader || c.doubt > 0) && latest > e.Wall+margin {
+		e.Doubt = time.Duration(min(latest, e.Wall+domain.WallTime(domain.LongestGap)) - e.Wall)
 	}
-	return median
+	idTime := domain.IDTimeAt(l.shard.Leases.Generation(), e.Wall)
+	if e.NewLeader || e.Suspended > 0 || c.doubt > 0 {
+		// No server may have counted this time. If a jump has left the id clock ahead of the date, nothing else would make it up.
+		idTime = max(idTime, c.idClock.Add(min(max(time.Duration(estimate-c.at.Wall), 0), domain.LongestGap)))
+	}
+	l.Network.RaiseIDTime(idTime)
+	e.IDClock = l.Network.IDTime()
+	c.idClock = e.IDClock
+	c.at = domain.Stamp{Lease: e.Lease, Wall: estimate}
+	c.suspended = suspended
+	c.doubt = e.Doubt
+}
+
+func (l *Leader) suspended() time.Duration {
+	if l.Suspended == nil {
+		return 0
+	}
+	return l.Suspended()
+}
+
+// estimate returns the earliest and the latest that it can be, if most of the replicas' clocks are right.
+// It takes the leader's own clock, and the time that counting on from the last entry gives.
+func (l *Leader) estimate(own, counted domain.WallTime) (earliest, latest domain.WallTime) {
+	c, replicas := &l.calendar, len(l.shard.Topology.Replicas(l.shard.Self))
+	least := l.OtherClocks(append(c.least[:0], own))
+	most := append(c.most[:0], least...)
+	if l.OtherClocksAtMost != nil {
+		most = l.OtherClocksAtMost(append(most[:0], own))
+	}
+	slices.Sort(least)
+	slices.Sort(most)
+	heard, majority := min(len(least), len(most)), replicas/2+1
+	if heard < majority {
+		return counted, math.MaxInt64
+	}
+	latest = most[majority-1]
+
+	// The time is at least what a majority has reached. But a clock that is behind the log is wrong, and leaves room
+	// for one wrong clock less. So of two that disagree the earlier is believed, unless it is earlier than the log.
+	behind, _ := slices.BinarySearch(most, counted-2*margin) // the log itself may be ahead by one margin
+	believed := heard - majority + min(behind, replicas-heard)
+	switch {
+	case counted > latest+margin: // the clocks have been set back
+		return least[believed], latest
+	case counted > most[believed] && counted <= most[believed]+margin: // the leader's monotonic clock gains
+		return most[believed], latest
+	}
+	return max(least[believed], counted), latest // a reading may be late
 }

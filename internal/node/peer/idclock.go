@@ -9,7 +9,12 @@ import (
 
 // An idClock counts on, by the monotonic clock, from the highest time that this server has heard. Every packet
 // carries it. So a call never reaches a leader before the time that its door handed out does.
-type idClock struct{ last atomic.Pointer[reading] }
+type idClock struct {
+	last atomic.Pointer[reading]
+	// current is set once it has been raised by a leader, or by a server whose own is current. Until
+	// then it has only what disks remember, which lacks the time since, and may even be below the floor.
+	current atomic.Bool
+}
 
 type reading struct {
 	time domain.IDTime
@@ -35,5 +40,17 @@ func (c *idClock) raise(to domain.IDTime, now time.Duration) {
 // IDTime returns the id clock, or 0 if this server has yet to hear of it.
 func (m *Mesh) IDTime() domain.IDTime { return m.idClock.read(m.clock.Now()) }
 
-// RaiseIDTime moves the id clock on to a time, unless it is there already.
-func (m *Mesh) RaiseIDTime(to domain.IDTime) { m.idClock.raise(to, m.clock.Now()) }
+// IDTimeIsCurrent reports whether IDTime, if it is called afterwards, is more than what disks remember.
+func (m *Mesh) IDTimeIsCurrent() bool { return m.idClock.current.Load() }
+
+// RecallIDTime moves the id clock on to a time that it once showed, unless it is there already.
+func (m *Mesh) RecallIDTime(to domain.IDTime) { m.idClock.raise(to, m.clock.Now()) }
+
+// RaiseIDTime does the same with a leader's word on the present.
+func (m *Mesh) RaiseIDTime(to domain.IDTime) {
+	m.RecallIDTime(to)
+	if !m.IDTimeIsCurrent() {
+		m.idClock.current.Store(true)
+		m.tellAll()
+	}
+}

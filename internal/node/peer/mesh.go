@@ -52,6 +52,7 @@ type Header struct {
 	Echo         bool          // any copy of this is sent only because one has come from To
 	Hears        bool          // packets from To have lately reached From directly
 	Time         domain.IDTime // the sender's id clock, or 0
+	Current      bool          // Time is more than what disks remember
 	ShortOfRoom  bool          // the sender's disk is nearly full
 	Fitness      Fitness
 	Reach        string // a bit for each server that the sender reaches directly
@@ -72,6 +73,7 @@ func (h *Header) Fields(c *codec.Coder) {
 	c.Bool(&h.Echo)
 	c.Bool(&h.Hears)
 	codec.Uint(c, &h.Time)
+	c.Bool(&h.Current)
 	c.Bool(&h.ShortOfRoom)
 	h.Fitness.Fields(c)
 	c.String(&h.Reach)
@@ -197,7 +199,7 @@ func (m *Mesh) path(id domain.ServerID) *path { return &m.paths[id-1] }
 func (m *Mesh) header(to domain.ServerID, now time.Duration) []byte {
 	p, own := m.path(to), m.path(m.self)
 	h := Header{Version: p.body.Version, Newest: m.Release.Newest, From: m.self, To: to, Boot: m.boot, Number: p.sent,
-		Leads: m.leads.Load(), DarkReplicas: own.darkReplicas.Load(), Hears: counts(&p.heard, now), Time: m.idClock.read(now),
+		Leads: m.leads.Load(), DarkReplicas: own.darkReplicas.Load(), Hears: counts(&p.heard, now), Current: m.IDTimeIsCurrent(), Time: m.idClock.read(now),
 		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self), Reach: own.reach.load(), BusyMillis: own.busyMillis.Load(),
 		Echo: now < p.lateUntil && now >= p.foundLateUntil}
 	p.receipt.take(&h, now)
@@ -251,6 +253,9 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	}
 	p.sending.Unlock()
 	m.idClock.raise(h.Time, now)
+	if h.Current && !m.IDTimeIsCurrent() {
+		m.idClock.current.Store(true)
+	}
 	p.newest.Store(uint32(h.Newest))
 	if h.From != m.self {
 		p.shortOfRoom.Store(h.ShortOfRoom)

@@ -36,7 +36,9 @@ type (
 		// Willing says that the sender would take leadership if it were handed it.
 		Willing bool
 		Wall    domain.WallTime // the sender's clock
-		Message *raftpb.Message
+		// Uptime is the sender's, and YourUptime the least that the receiver's can be as this is sent, or 0.
+		Uptime, YourUptime time.Duration
+		Message            *raftpb.Message
 	}
 	// Rejoin asks a replica to stop listening to the sender's earlier incarnations.
 	Rejoin struct{ Incarnation }
@@ -232,6 +234,8 @@ func (m *Raft) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.To)
 	c.Bool(&m.Willing)
 	codec.Int(c, &m.Wall)
+	codec.Int(c, &m.Uptime)
+	codec.Int(c, &m.YourUptime)
 	var body []byte
 	if !c.Reading() {
 		body, _ = proto.Marshal(m.Message) // fails only on bad UTF-8, and there are no strings

@@ -66,6 +66,17 @@ func (r *Replica) ScanUnapplied(visit func(data []byte)) {
 	}
 }
 
+// LastUnapplied returns the last of those that is not empty, or nil.
+func (r *Replica) LastUnapplied() []byte {
+	log := r.Store.Log
+	for index := log.End().Index; index > r.applied.Index; index-- {
+		if entries, err := log.Entries(index, index+1, 0); err == nil && len(entries[0].Data) > 0 {
+			return entries[0].Data
+		}
+	}
+	return nil
+}
+
 func (r *Replica) applyAll() { r.applyWhile(func(int) bool { return true }) }
 
 func (r *Replica) applyWhile(more func(done int) bool) {

@@ -76,6 +76,8 @@ type Config struct {
 	LogBytes int64
 	// EnoughPending is how many changed rows call for an early checkpoint, if not the usual number.
 	EnoughPending int
+	// Suspended, if set, says for how long the machine has been suspended, which the Clock leaves out.
+	Suspended func() time.Duration
 	// Observe, if set, is shown each entry just before it is applied.
 	Observe func(at domain.Position, entry []byte)
 }
@@ -102,7 +104,7 @@ type Replica struct {
 // other is soft state about another replica.
 type other struct {
 	heardAt time.Duration
-	wall    domain.WallTime // its clock at heardAt, or zero
+	clocks  reading
 	willing bool
 	// probed is set when it has answered a heartbeat, after which even an empty append matters.
 	probed bool
@@ -202,7 +204,7 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	}
 	o := r.others[from]
 	o.heardAt = r.Clock.Now()
-	o.wall = envelope.Wall
+	r.noteClocks(o, envelope)
 	r.noteWilling(from, envelope.Willing)
 	switch m.GetType() {
 	case raftpb.MsgHeartbeatResp:
@@ -218,18 +220,6 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	}
 	_ = r.raft.Step(m) // an error means that it ignored the message
 	r.noteForElections(m)
-}
-
-// OtherClocks appends what the other replicas' wall clocks show now, going by what each
-// last said, however long ago. It leaves out those that it has never heard.
-func (r *Replica) OtherClocks(clocks []domain.WallTime) []domain.WallTime {
-	now := r.Clock.Now()
-	for _, id := range r.Replicas {
-		if o := r.others[id]; o != nil && o.wall != 0 {
-			clocks = append(clocks, o.wall+domain.WallTime(now-o.heardAt))
-		}
-	}
-	return clocks
 }
 
 // CanPropose reports whether Propose will append.
@@ -352,8 +342,8 @@ func (r *Replica) send(messages []*raftpb.Message) {
 		case m.GetType() == raftpb.MsgVoteResp && !m.GetReject():
 			r.postponeCampaign()
 		}
-		r.Network.Send(to, &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to),
-			Willing: r.willing(), Wall: r.Clock.Wall(), Message: m})
+		r.Network.Send(to, r.withClocks(r.others[to], &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to),
+			Willing: r.willing(), Message: m}))
 	}
 	for _, o := range r.others {
 		o.probed = false

@@ -122,6 +122,7 @@ func (d *Door) Serve(l net.Listener) error {
 	go func() { _ = d.grpc.Serve(d.grpcConns) }() // returns only when we close its listener
 	go func() { _ = d.http.Serve(d.httpConns) }() // returns only when we close its listener
 	go d.sweep()
+	go d.watchIDTime()
 	return d.port.Serve(d.stopping, l, d.greet)
 }
 

@@ -29,8 +29,9 @@ type Coordinator struct {
 	*Env
 	dirty *rows.DirtySet
 
-	// Vote deadlines run on this clock. It is lease time, plus the time between leaders.
+	// Vote deadlines run on this clock. It is lease time, plus the time between leaders and that for which they were suspended.
 	clock    domain.LeaseTime
+	gaps     gaps
 	arrivals uint64
 
 	// Bounded by Limits.OpenPayments and Limits.Authorisations, shared out by proposing member. When a
@@ -60,6 +61,7 @@ var coordinatorKey = rows.Globals.Key('o')
 
 func (c *Coordinator) Fields(d *codec.Coder) {
 	codec.Int(d, &c.clock)
+	c.gaps.Fields(d)
 	codec.Uint(d, &c.arrivals)
 }
 

@@ -9,18 +9,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// Advance moves the deadline clock. The shard calls it before it changes Now.
-// Lease time leaves out the time between leaders, so a new leader's first entry goes
-// by the wall clock. That counts for at most a day beyond the last deadline, so that
-// the clock cannot overflow.
-func (c *Coordinator) Advance(to domain.Stamp, newLeader bool) {
-	passed := to.Lease.Sub(c.Now.Lease)
-	if newLeader {
-		passed = max(passed, min(time.Duration(to.Wall-c.Now.Wall), max(c.Limits.MaxVoteTimeout, domain.MaxCaptureWithin)+24*time.Hour))
-	}
-	c.clock = c.clock.Add(passed)
-}
-
 // Overdue returns how long before a lease time a payment's deadline passed.
 func (c *Coordinator) Overdue(p *Payment, now domain.LeaseTime) time.Duration {
 	return c.clock.Sub(p.Due) + now.Sub(c.Now.Lease)

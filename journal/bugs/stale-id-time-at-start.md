@@ -1,0 +1,13 @@
+# A door that had just started handed out an old id time
+
+**Kind:** wrong answer. **State:** fixed.
+
+**How it showed.** Lead L10. After a full restart with a window of 6 s, 14 young ids were `expired`.
+
+**Cause.** Until a leader was elected and the log applied again, doors handed out the id clock of the saved rows, which could be below the floor. Clients take the last time that they hear.
+
+**Fix.** Packets say whether their id clock comes from a leader, or only from disks. Until it does, a door guesses, from the last entry in its log and its own date. No other server hears the guess.
+
+**Test.** `TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart` and `TestADoorsWrongGuessGoesNoFurther`.
+
+**Cost.** One byte in each packet.

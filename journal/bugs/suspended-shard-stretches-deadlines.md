@@ -1,0 +1,13 @@
+# A suspended shard added the suspension to every deadline
+
+**Kind:** broken promise. **State:** fixed.
+
+**How it showed.** All three replicas were suspended for 20 s, and woke with the same leader. An authorisation was captured 13 s after its deadline.
+
+**Cause.** The monotonic clock stood still, and wall time counted only across an election.
+
+**Fix.** The leader compares `CLOCK_BOOTTIME` with its monotonic clock, and logs the difference. It counts for deadlines and the id clock, but not for leases, which may run slow. A pause that a hypervisor hides from both clocks cannot be told from a step of the wall clocks, and nor can any on a system other than Linux.
+
+**Test.** `TestASuspensionCountsTowardsDeadlines`.
+
+**Cost.** A system call for each entry and each Raft message, and a number in each entry.
