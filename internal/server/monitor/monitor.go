@@ -46,7 +46,7 @@ func Serve(ctx context.Context, l net.Listener, gate *accept.Gate, subject Subje
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", m.metricsPage())
 	mux.HandleFunc("GET /healthz", m.probe(func(*pb.ServerState) string { return "" }))
-	mux.HandleFunc("GET /readyz", m.probe(whyNotReady))
+	mux.HandleFunc("GET /readyz", m.probe(m.whyNotReady))
 	mux.HandleFunc("/debug/pprof/", m.operatorsOnly(pprof.Index))
 	mux.HandleFunc("/debug/pprof/profile", m.operatorsOnly(pprof.Profile))
 	mux.HandleFunc("/debug/pprof/trace", m.operatorsOnly(pprof.Trace))
@@ -103,9 +103,11 @@ func (m *monitor) probe(whyNot func(*pb.ServerState) string) http.HandlerFunc {
 	}
 }
 
-// whyNotReady is empty if the replica is up to date with its shard, as its role says, and the door wants terminals.
-func whyNotReady(s *pb.ServerState) string {
+// whyNotReady is empty if the replica is up to date with its shard, as its role says, and the door wants terminals and can take them.
+func (m *monitor) whyNotReady(s *pb.ServerState) string {
 	switch {
+	case time.Now().After(m.keeper.Current().Expires):
+		return "its certificate has expired"
 	case s.Metrics["draining"] != 0:
 		return "draining"
 	case s.Role != "leader" && s.Role != "follower":

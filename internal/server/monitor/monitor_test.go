@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 	"testing/synctest"
 
 	"google.golang.org/protobuf/proto"
@@ -115,6 +116,16 @@ func TestReadiness(t *testing.T) {
 		if code, _ := get("http://"+address+"/healthz", identity.Identity{}); code != 200 {
 			t.Errorf("healthz gave %d when %q", code, want)
 		}
+	}
+}
+
+func TestAServerWhoseCertificateHasExpiredIsNotReady(t *testing.T) {
+	l, expired := must(net.Listen("tcp", "127.0.0.1:0")), must(identity.NewAuthority("test"))
+	expired.Validity = -time.Second
+	gate := accept.NewGate(netpoll.MaxFiles, slog.New(slog.DiscardHandler))
+	go Serve(t.Context(), l, gate, fixed{&pb.ServerState{Role: "follower", Leader: 2}}, must(expired.Issue(identity.Server(1))).Keeper())
+	if code, body := get("http://"+l.Addr().String()+"/readyz", identity.Identity{}); code != 503 || body != "its certificate has expired\n" {
+		t.Errorf("readyz gave %d %q", code, body)
 	}
 }
 
