@@ -36,14 +36,26 @@ func (r *request) sign(p *domain.Payment) call.Answer {
 		return domain.Refuse(domain.Overloaded, "server %d has too many receipts to sign: ask again", d.Server).After(admission.RetryAfter)
 	}
 
-	now, receipt := time.Now(), new(pb.Receipt)
-	var err error
-	receipt.Statement, err = wire.ReceiptStatement(p, now)
-	if err == nil {
-		receipt.Signature, receipt.Certificate, err = d.Keys.SignReceipt(receipt.Statement, now, time.Unix(0, int64(p.Detail.Decided)))
+	now := time.Now()
+	receipt, err := d.signReceipt(p, now)
+	if signed := domain.WallTime(now.UnixNano()); err != nil && p.Detail.Decided > signed {
+		// Clocks were ahead when it was decided, by more than the certificate lasts. But it was decided by now.
+		redated, detail := *p, *p.Detail
+		redated.Detail = &detail
+		detail.Decided = signed
+		receipt, err = d.signReceipt(&redated, now)
 	}
 	if err != nil {
 		return domain.Refuse(domain.Unavailable, "server %d cannot sign, since %v: ask another", d.Server, err)
 	}
 	return &wire.Receipt{Signed: receipt}
+}
+
+func (d *Door) signReceipt(p *domain.Payment, now time.Time) (*pb.Receipt, error) {
+	statement, err := wire.ReceiptStatement(p, now)
+	if err != nil {
+		return nil, err
+	}
+	signature, certificate, err := d.Keys.SignReceipt(statement, now, time.Unix(0, int64(p.Detail.Decided)))
+	return &pb.Receipt{Statement: statement, Signature: signature, Certificate: certificate}, err
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -71,6 +72,30 @@ func BenchmarkSignReceipt(b *testing.B) {
 	for b.Loop() {
 		if _, _, err := keeper.SignReceipt(must(wire.ReceiptStatement(p, now)), now, now); err != nil {
 			b.Fatal(err)
+		}
+	}
+}
+
+func TestADecisionThatIsDatedBeyondTheCertificateIsDatedAtTheSigning(t *testing.T) {
+	r := newRig(t)
+	for ahead, redated := range map[time.Duration]bool{time.Hour: false, 2 * identity.DefaultValidity: true} {
+		decided := time.Now().Add(ahead)
+		r.backend.answerWith(func(c call.Call) call.Answer {
+			p := committedWithDetail(c.Request.(*call.Status).ID)
+			p.Detail.Decided = domain.WallTime(decided.UnixNano())
+			return p
+		})
+		receipt, err := r.clearing(alice).GetReceipt(t.Context(), wiretest.Parse(new(pb.GetReceiptRequest), wiretest.GoodID))
+		var statement pb.ReceiptStatement
+		if err != nil || proto.Unmarshal(receipt.Statement, &statement) != nil {
+			t.Fatalf("a decision that is dated %v ahead has no receipt: %v", ahead, err)
+		}
+		want := decided.UnixMicro()
+		if redated {
+			want = statement.SignedAtUs
+		}
+		if got := statement.Payment.Detail.DecidedAtUs; got != want {
+			t.Errorf("a decision that is dated %v ahead has the date %d, want %d", ahead, got, want)
 		}
 	}
 }
