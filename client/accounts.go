@@ -108,8 +108,8 @@ func (c *Client) Statement(ctx context.Context, account uint64, cursor string, l
 // StatementBetween is Statement for the postings that are dated at or after from, and before until. A zero time
 // leaves that end open. Give the same times for every page. The first pages may be empty, and say More.
 //
-// If a server's clock has been set back, the statement is still an unbroken run of postings, so its balances add up:
-// it begins at the last that is dated before until, and stops when it meets one that is dated before from.
+// If a server's clock has been set back, the statement still has exactly the postings whose dates are in the
+// range, in the reverse of the order in which they were made. So a posting's balance may not follow from the next one's.
 func (c *Client) StatementBetween(ctx context.Context, account uint64, from, until time.Time, cursor string, limit uint32) (Page, error) {
 	return c.page(ctx, &pb.Request{Body: &pb.Request_Statement{
 		Statement: &pb.StatementRequest{Account: account, Cursor: cursor, Limit: limit, FromUs: dateBound(from), UntilUs: dateBound(until)}}})
