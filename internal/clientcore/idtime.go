@@ -3,14 +3,17 @@ package clientcore
 // An idClock tells the time for payments' ids. It counts on from the last time that a server
 // sent, by the monotonic clock, so the terminal's wall clock plays no part. It takes the last
 // time and not the highest: otherwise one server's wrong guess would spoil every later id.
+//
+// A server that has restarted guesses from its own date, until it hears from a leader. Counting on is better than that.
 type idClock struct {
 	heard uint64 // 0 until a server has sent one
 	at    Time
+	sure  bool // what was heard was no guess
 }
 
-func (c *idClock) hear(now Time, time uint64) {
-	if time != 0 {
-		c.heard, c.at = time, now
+func (c *idClock) hear(now Time, b Batch) {
+	if b.Time != 0 && !(b.TimeIsGuess && c.sure) {
+		*c = idClock{b.Time, now, !b.TimeIsGuess}
 	}
 }
 

@@ -1,6 +1,9 @@
 package clientcore
 
 import (
+	"fmt"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,4 +31,22 @@ func TestIDTimeCountsOnFromTheLastThatWasHeard(t *testing.T) {
 	want(4*time.Second, 53_000, "after a batch with no time")
 	c.Heard(5*time.Second, s, Batch{Time: 9_000})
 	want(6*time.Second, 10_000, "after a lower time")
+}
+
+func TestAGuessIsTakenOnlyForWantOfBetter(t *testing.T) {
+	c, s := New(Config{Random: func() float64 { return 0 }}, sleepless{}), new(Stream)
+	for line := range strings.Lines(string(must(os.ReadFile("testdata/guesses.times")))) {
+		var event, kind string
+		var at, sent, want uint64
+		must(fmt.Sscan(line, &event, &at, &sent, &kind, &want))
+		now, batch := Time(at)*time.Millisecond, Batch{Time: sent, TimeIsGuess: kind == "guess"}
+		if event == "opened" {
+			c.Opened(now, s, new(pb.Welcome), batch)
+		} else {
+			c.Heard(now, s, batch)
+		}
+		if got := c.IDTime(now); got != want {
+			t.Errorf("the time is %d after %s", got, line)
+		}
+	}
 }

@@ -43,7 +43,7 @@ func (c *Client) Connect() {
 // Adopt makes a stream that the driver has opened the main stream of a new Client.
 func (c *Client) Adopt(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 	s.welcome = welcome
-	c.idClock.hear(now, first.Time)
+	c.idClock.hear(now, first)
 	c.use(now, s)
 	c.planStandby(now, true)
 }
@@ -119,7 +119,7 @@ func (c *Client) Opened(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 		return
 	}
 	s.welcome, s.window = welcome, first.Window
-	c.idClock.hear(now, first.Time)
+	c.idClock.hear(now, first)
 	switch {
 	case s == c.standby:
 		c.openedStandby(now)

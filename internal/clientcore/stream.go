@@ -88,6 +88,7 @@ func (s *Stream) take(tag uint64) *Call {
 type Batch struct {
 	Window                 uint32
 	Time                   uint64
+	TimeIsGuess            bool
 	Leave, TakeOver, Check bool
 	Invited                bool // it has an invitation
 }
@@ -96,7 +97,7 @@ type Batch struct {
 func (c *Client) Heard(now Time, s *Stream, b Batch) {
 	asked := s.steps > 0
 	s.heard(now)
-	c.idClock.hear(now, b.Time)
+	c.idClock.hear(now, b)
 	if b.Window != 0 {
 		s.window = b.Window
 	}

@@ -15,6 +15,7 @@ import (
 func (s *server) Submit(c call.Call, done router.Done) { s.node.Router.Submit(c, done) }
 func (s *server) Arrive(t domain.TerminalID)           { s.node.Router.SetPresent(t, true) }
 func (s *server) Depart(t domain.TerminalID)           { s.node.Router.SetPresent(t, false) }
+func (s *server) knowsIDTime() bool                    { return s.node.Mesh.IDTimeIsCurrent() }
 func (s *server) IDTime() domain.IDTime                { return s.node.IDTime() }
 func (s *server) Revoked(t domain.TerminalID) bool     { return s.node.Revoked(t) }
 

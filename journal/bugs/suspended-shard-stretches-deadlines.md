@@ -8,6 +8,6 @@
 
 **Fix.** The leader compares `CLOCK_BOOTTIME` with its monotonic clock, and logs the difference. It counts for deadlines and the id clock, but not for leases, which may run slow. A pause that a hypervisor hides from both clocks cannot be told from a step of the wall clocks, and nor can any on a system other than Linux.
 
-**Test.** `TestASuspensionCountsTowardsDeadlines`.
+**Test.** `TestASuspensionCountsTowardsDeadlines`, and `TestASuspendedShardKeepsItsDeadlines` on real processes.
 
 **Cost.** A system call for each entry and each Raft message, and a number in each entry.

@@ -165,6 +165,8 @@ func (s *session) readBatch(batch []byte) (b clientcore.Batch) {
 			b.Invited = true
 		case field == serverTime:
 			b.Time = v.number
+		case field == serverTimeIsGuess:
+			b.TimeIsGuess = v.number != 0
 		case field == serverWindow && !s.line.config.Impolite:
 			b.Window = uint32(v.number)
 		}

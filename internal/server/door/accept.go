@@ -40,7 +40,7 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	if state.DidResume {
 		d.counts.resumed.Add(1)
 	}
-	c := &conn{Conn: secure, under: s, role: who.Role, pass: trust.PassOf(state), expires: state.PeerCertificates[0].NotAfter.Sub(d.started)}
+	c := &conn{Conn: secure, under: s, role: who.Role, pass: trust.PassOf(state), notAfter: state.PeerCertificates[0].NotAfter.Unix()}
 	forgetCertificates(state)
 	var json *jsonConn
 	switch state.NegotiatedProtocol {
@@ -149,9 +149,10 @@ type conn struct {
 	net.Conn
 	under *metered
 	// role is not kept with the caller, since two certificates may give one number different roles.
-	role    identity.Role
-	pass    identity.Pass
-	expires time.Duration // with its certificate, or sooner if that is revoked; guarded by the caller's lock
+	role     identity.Role
+	pass     identity.Pass
+	notAfter int64         // the date on which its certificate ends, in seconds
+	expires  time.Duration // on the door's clock, if it is revoked, and otherwise 0; guarded by the caller's lock
 
 	held         atomic.Int64 // bytes, in the door's holdings
 	awaitedSince atomic.Int64 // when the last bytes of an unfinished frame came, or zero
@@ -160,6 +161,11 @@ type conn struct {
 }
 
 func (c *conn) caller() *caller { return c.under.caller }
+
+// expired takes the door's clock. The caller's lock is held.
+func (c *conn) expired(now time.Duration) bool {
+	return c.expires != 0 && now > c.expires || c.under.door.dateAt(now).Unix() > c.notAfter
+}
 
 // drop closes the connection without a word, so it cannot block.
 func (c *conn) drop() {

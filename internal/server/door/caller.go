@@ -262,7 +262,7 @@ func (c *caller) sweep(now time.Duration, trust *identity.Trust) (doomed []*conn
 		}
 	}
 	for _, conn := range c.conns {
-		if now > conn.expires || !trust.Honours(conn.pass) || conn.stalled(now) && !slices.Contains(doomed, conn) {
+		if conn.expired(now) || !trust.Honours(conn.pass) || conn.stalled(now) && !slices.Contains(doomed, conn) {
 			doomed = append(doomed, conn)
 		}
 	}

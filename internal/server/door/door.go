@@ -34,6 +34,10 @@ type Config struct {
 	Topology  *domain.Topology
 	Addresses func() []string // of every door
 	Leaders   func() []uint32 // may be nil
+	// KnowsIDTime, if set, reports whether the Backend's IDTime is from now on more than a guess.
+	KnowsIDTime func() bool
+	// Date is the wall clock. It is time.Now if nil.
+	Date func() time.Time
 	// Standbys are the servers at which this door's listeners may keep a standby.
 	Standbys []domain.ServerID
 	// Files is how many the process may open, or zero for any number.
@@ -115,6 +119,15 @@ func New(config Config) *Door {
 
 // now is the door's monotonic clock.
 func (d *Door) now() time.Duration { return time.Since(d.started) }
+
+// dateAt returns the date at a time on that clock. It goes by the wall clock as it is now, which may have been set since the start.
+func (d *Door) dateAt(at time.Duration) time.Time {
+	date := time.Now
+	if d.Date != nil {
+		date = d.Date
+	}
+	return date().Add(at - d.now())
+}
 
 // Serve admits connections until Stop, and then returns nil. Call it once,
 // with a TCP listener.

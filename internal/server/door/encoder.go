@@ -30,4 +30,5 @@ func (e *encoder) batch(m *mail) {
 		e.Outcome(p)
 	}
 	e.Signals(m.leave, m.takeOver, m.check, uint32(m.window), m.time)
+	e.TimeIsGuess(m.guess)
 }

@@ -3,6 +3,7 @@ package door
 import (
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -294,6 +295,21 @@ func TestExpiredCertificateLosesItsConnection(t *testing.T) {
 	c := r.door.caller(alice.Terminal)
 	if early, late := c.sweep(identity.DefaultValidity-time.Hour, r.door.Keys.Trust()), c.sweep(identity.DefaultValidity+time.Hour, r.door.Keys.Trust()); len(early) != 0 || len(late) != 1 {
 		t.Errorf("%d connections are dropped before the expiry, and %d after", len(early), len(late))
+	}
+}
+
+func TestACertificateExpiresByTheDateAsItIsNow(t *testing.T) {
+	var off atomic.Int64
+	r := newRig(t, func(c *Config) { c.Date = func() time.Time { return time.Now().Add(time.Duration(off.Load())) } })
+	r.connect(alice, false)
+	for _, step := range []struct {
+		off     time.Duration
+		dropped int
+	}{{identity.DefaultValidity + time.Hour, 1}, {0, 0}} {
+		off.Store(int64(step.off))
+		if doomed := r.door.caller(alice.Terminal).sweep(r.door.now(), r.door.Keys.Trust()); len(doomed) != step.dropped {
+			t.Errorf("with the clock set %v ahead, %d connections are dropped", step.off, len(doomed))
+		}
 	}
 }
 

@@ -1,6 +1,10 @@
 package door
 
-import "time"
+import (
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
 
 const (
 	lookAtIDTimeEvery = 100 * time.Millisecond
@@ -8,22 +12,27 @@ const (
 	mostIDTimeLag = 500 * time.Millisecond
 )
 
-// watchIDTime sends every stream a batch, and so the time, whenever the id clock has leapt, or has fallen from a guess.
+func (d *Door) idTime() (_ domain.IDTime, guess bool) {
+	guess = d.KnowsIDTime != nil && !d.KnowsIDTime()
+	return d.Backend.IDTime(), guess
+}
+
+// watchIDTime sends every stream a batch, and so the time, whenever the id clock has leapt or fallen, or is no longer a guess.
 // Otherwise: a terminal connects, and is idle; the clock leaps; a window later the floor follows; so the terminal's next id has expired.
 func (d *Door) watchIDTime() {
-	last := d.Backend.IDTime()
+	last, guessed := d.idTime()
 	// least is the least by which the id clock has led the door's own since everyone was told, in milliseconds.
 	least := int64(last) - d.now().Milliseconds()
 	for sleep(d.stopping, lookAtIDTimeEvery) {
 		// A pause between these readings must not look like a leap.
 		before := d.now()
-		idTime := d.Backend.IDTime()
+		idTime, guess := d.idTime()
 		low, high := int64(idTime)-d.now().Milliseconds(), int64(idTime)-before.Milliseconds()
-		if idTime < last || idTime > last && low-least > mostIDTimeLag.Milliseconds() {
+		if guess != guessed || idTime < last || idTime > last && low-least > mostIDTimeLag.Milliseconds() {
 			least = high
 			d.tellIDTime()
 		}
-		last = idTime
+		last, guessed = idTime, guess
 		least = min(least, high)
 	}
 }

@@ -21,20 +21,26 @@ func (b *settableTime) IDTime() domain.IDTime {
 func TestAnIdleStreamIsToldWhenTheIDClockLeaps(t *testing.T) {
 	backend := new(settableTime)
 	backend.time.Store(1000)
+	var knows atomic.Bool
 	r := newRig(t, func(c *Config) {
 		backend.Backend = c.Backend
 		c.Backend = backend
+		c.KnowsIDTime = knows.Load
 	})
 	for backend.looks.Load() < 2 {
 		time.Sleep(time.Millisecond)
 	}
 	streams := []stream{r.standBy(alice, 0), r.standBy(bob, 2)}
-	for _, to := range []uint64{100_000_000, 2000} { // the second corrects a guess
-		backend.time.Store(to)
+	for _, step := range []struct {
+		to    uint64
+		guess bool
+	}{{100_000_000, true}, {2000, true}, {2000, false}} {
+		backend.time.Store(step.to)
+		knows.Store(!step.guess)
 		for _, s := range streams {
 			giveUp := time.AfterFunc(time.Minute, func() { _ = s.CloseSend() })
-			if batch, err := s.Recv(); batch.GetTime() != to {
-				t.Fatalf("the id clock went to %d, and a stream got %v, with error %v", to, batch, err)
+			if batch, err := s.Recv(); batch.GetTime() != step.to || batch.GetTimeIsGuess() != step.guess {
+				t.Fatalf("the id clock went to %+v, and a stream got %v, with error %v", step, batch, err)
 			}
 			giveUp.Stop()
 		}

@@ -34,6 +34,7 @@ type mail struct {
 	check     bool
 	window    int32 // if it has changed
 	time      domain.IDTime
+	guess     bool // the time is one
 	responses []response
 	// Strangers cause these, so each is bounded and shared out by proposing
 	// member. What finds no room is dropped, which can only delay or abort its payment.
@@ -249,7 +250,7 @@ func (o *outbox) take(m *mail) bool {
 	if window := o.session.conn.caller().window.Load(); window != o.told {
 		m.window, o.told = window, window
 	}
-	m.time = o.session.door.Backend.IDTime()
+	m.time, m.guess = o.session.door.idTime()
 	m.welcome = o.welcome
 	m.leave = o.leave
 	o.welcome = nil

@@ -63,6 +63,9 @@ func (e *Encoder) Signals(leave, takeOver, check bool, window uint32, now domain
 	e.flag(9, check)
 }
 
+// TimeIsGuess sets that flag.
+func (e *Encoder) TimeIsGuess(guess bool) { e.flag(10, guess) }
+
 func (e *Encoder) problem(field byte, p *domain.Problem) {
 	defer e.end(e.begin(field))
 	e.uint(1, uint64(fateOut(p)))

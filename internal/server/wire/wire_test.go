@@ -94,9 +94,10 @@ func TestEncodingMatchesTheGeneratedCode(t *testing.T) {
 	id := domain.PaymentID{Maker: alice, Anchor: 1, Key: [16]byte{77}}
 	aborted := &domain.Payment{ID: id, Outcome: domain.Outcome{State: domain.Aborted, Reason: domain.Declined, Culprit: bob, Account: 1 << 40}}
 	var e Encoder
-	want := &pb.ServerBatch{Welcome: &pb.Welcome{Server: 3}, Leave: true, TakeOver: true, Check: true, Window: 300}
+	want := &pb.ServerBatch{Welcome: &pb.Welcome{Server: 3}, Leave: true, TakeOver: true, Check: true, Window: 300, TimeIsGuess: true}
 	e.Welcome(want.Welcome)
 	e.Signals(want.Leave, want.TakeOver, want.Check, want.Window, domain.IDTime(want.Time))
+	e.TimeIsGuess(want.TimeIsGuess)
 	for _, p := range []*domain.Payment{aborted, {ID: id, Outcome: domain.Outcome{State: domain.Committed}}} {
 		e.Outcome(p)
 		want.Outcomes = append(want.Outcomes, paymentOut(p))

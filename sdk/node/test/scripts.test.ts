@@ -181,3 +181,15 @@ test("an id's time counts on from the last that was heard", () => {
   core.heard(5000, s, { time: 9000n });
   assert.equal(core.idTime(6000), 10_000n, "after a lower time");
 });
+
+test("a guess is taken only for want of better", () => {
+  const core = new Core({ servers: ["s1"], listens: false, standby: false, epoch: 0n, random: () => 0 }, new Player({ servers: "s1" }, []));
+  const s = new Stream("s1");
+  for (const line of readFileSync(new URL("guesses.times", folder), "utf8").trim().split("\n")) {
+    const [event, at, sent, kind, want] = line.split(" ");
+    const batch = { time: BigInt(sent), timeIsGuess: kind === "guess" };
+    if (event === "opened") core.opened(Number(at), s, create(WelcomeSchema), batch);
+    else core.heard(Number(at), s, batch);
+    assert.equal(core.idTime(Number(at)), BigInt(want), line);
+  }
+});

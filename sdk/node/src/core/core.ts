@@ -48,6 +48,7 @@ export interface Settings {
 export interface Batch {
   window?: number;
   time?: bigint;
+  timeIsGuess?: boolean;
   leave?: boolean;
   takeOver?: boolean;
   check?: boolean;
@@ -140,7 +141,7 @@ export class Core {
   #lastSerial = 0n;
 
   // The last time that a server sent, and not the highest: otherwise one server's wrong guess would spoil every later id.
-  #idClock?: { time: bigint; at: number };
+  #idClock?: { time: bigint; at: number; sure: boolean };
 
   constructor(
     private readonly settings: Settings,
@@ -150,6 +151,11 @@ export class Core {
   /** The time for a new payment's id, or 0 if no server has sent one. */
   idTime(now: number): bigint {
     return this.#idClock ? this.#idClock.time + BigInt(Math.floor(now - this.#idClock.at)) : 0n;
+  }
+
+  /** A server that has restarted guesses from its own date, until it hears from a leader. Counting on is better than that. */
+  #hearTime(now: number, time?: bigint, guess = false): void {
+    if (time && !(guess && this.#idClock?.sure)) this.#idClock = { time, at: now, sure: !guess };
   }
 
   /** Does whatever is due. */
@@ -406,10 +412,10 @@ export class Core {
   // Rule 4: move when told to, or when a server says only its own "unavailable".
 
   /** Takes each batch after a stream's first, even an empty one. */
-  heard(now: number, s: Stream, { window, time, leave, takeOver, check, invited }: Batch): void {
+  heard(now: number, s: Stream, { window, time, timeIsGuess, leave, takeOver, check, invited }: Batch): void {
     const asked = s.steps > 0;
     s.heard(now);
-    if (time) this.#idClock = { time, at: now };
+    this.#hearTime(now, time, timeIsGuess);
     if (window) s.window = window;
     if (s === this.#standby && leave) this.#closeStream(now, s);
     else if (s === this.#standby && (takeOver || (asked && this.#main!.steps > 1 && now >= this.#maySwapAt))) this.#swap(now, this.#main!, s);
@@ -484,11 +490,11 @@ export class Core {
   }
 
   /** Takes a stream's first batch, which has a welcome and does not say leave. */
-  opened(now: number, s: Stream, welcome: Welcome, { window = 0, time }: Batch): void {
+  opened(now: number, s: Stream, welcome: Welcome, { window = 0, time, timeIsGuess }: Batch): void {
     if (s.closed) return;
     s.welcome = welcome;
     s.window = window;
-    if (time) this.#idClock = { time, at: now };
+    this.#hearTime(now, time, timeIsGuess);
     if (s === this.#standby) this.#openedStandby(now, s);
     else if (s === this.#returning) this.#openedHome(now, s);
     else this.#found(now, s, welcome);
