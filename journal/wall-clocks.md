@@ -22,6 +22,7 @@ and the next leader counted the lag as time without a leader, against every paym
 - The time is at least what a majority's clocks have reached, and at most what a majority's have not passed. A clock that is behind the log is known to be wrong, so of two that are heard, the other is believed.
 - A stamp is the lower bound, or the last stamp counted on if that is later. The distance to the upper bound is logged as the entry's *doubt*, until it has once been under 250 ms.
 - When stamps leap within the doubt, the deadline clock follows. Payments whose time began after the gap have their deadlines, and the dates of those, moved on by as much.
+- A doubt between just two clocks says so. The next leader's bounds then often show which was right, or that they still differ by as much, so its own gap counts against every payment.
 - Stamps that fall back by under a second must make that up before a gap counts. Otherwise two clocks that nearly agree would gain at each change of leader.
 
 A suspension looks like a step of the wall clocks, which must not count. So the leader compares `CLOCK_BOOTTIME` with its monotonic clock, and logs the difference.
@@ -29,5 +30,6 @@ A suspension looks like a step of the wall clocks, which must not count. So the 
 The measure of late decisions used the wall clock too, and had a rule of its own to discount jumps. It now reads the deadline clock, and that rule is gone.
 
 **What remains.** A shard with one replica has one clock, and believes it after a restart.
-While one replica of three is down and the other two clocks disagree, the log cannot tell a second gap from the rest of the first. It takes the reading that voids nothing, so a payment that began between the two may get the second as extra time.
+While no more than a bare majority is up and its clocks disagree, nobody can tell which is right, so deadlines go by the earliest. If there is a second gap meanwhile, and it is longer than the clocks are apart
+or the shard has five replicas, it may not be told from the rest of the first. The log takes the reading that voids nothing, so a payment that began between the two may get extra time.
 A pause that a hypervisor hides from both of a machine's clocks is taken for a step, unless there is an election.

@@ -38,8 +38,7 @@ type Entry struct {
 	NewLeader bool
 	// Suspended is for how long the leader's machine has been since its last entry, which lease time leaves out.
 	Suspended time.Duration
-	// Doubt is how much later than its stamp it may be, while the leader cannot tell how long the shard was without one.
-	Doubt time.Duration
+	Doubt     commit.Doubt
 	// IDClock is the highest time that a door may have handed out, as far as the leader knows.
 	IDClock  domain.IDTime
 	Seal     *Sealing
@@ -60,7 +59,7 @@ func (e *Entry) Fields(c *codec.Coder) {
 	e.Stamp.Fields(c)
 	c.Bool(&e.NewLeader)
 	codec.Int(c, &e.Suspended)
-	codec.Int(c, &e.Doubt)
+	e.Doubt.Fields(c)
 	codec.Uint(c, &e.IDClock)
 	codec.Optional(c, &e.Seal)
 	codec.Optional(c, &e.Archival)

@@ -12,4 +12,4 @@
 
 **Tried and dropped.** On paper: keeping each follower's highest recent offset. A link that is slow from the start of a term has no good reading to keep.
 
-**Cost.** Two more numbers in each Raft message, two in each entry, and three in the coordinator's row.
+**Cost.** Two more numbers in each Raft message, three in each entry, and four in the coordinator's row.

@@ -67,10 +67,10 @@ func (o *oracle) checkClocks(t *truth, entry *shard.Entry) {
 	now.wrong = max(now.wrong, c.wrong)
 	if entry.NewLeader {
 		c.ledSince = entry.Lease
-		c.excused += lateWithin + min(c.doubt, now.at-c.at) // after one gap that is in doubt, the next cannot be told from it
+		c.excused += lateWithin + min(c.doubt, now.at-c.at) // after one gap that is in doubt, the next may not be told from it
 	}
 	c.stamping = now
-	c.doubt = entry.Doubt
+	c.doubt = entry.Doubt.Most
 	o.checkStamp(t, entry)
 	o.checkDeadlines(t)
 	o.checkFloor(t)
@@ -84,8 +84,8 @@ func (o *oracle) checkStamp(t *truth, entry *shard.Entry) {
 	case !o.mostClocksAreRight(t):
 	case ahead > 0:
 		w.fail("clocks", "most of shard %d's clocks are right, and an entry is stamped %v ahead", t.Self, ahead)
-	case -ahead > entry.Doubt+clocksAgreeWithin:
-		w.fail("clocks", "most of shard %d's clocks are right, and an entry is stamped %v behind, with a doubt of %v", t.Self, -ahead, entry.Doubt)
+	case -ahead > entry.Doubt.Most+clocksAgreeWithin:
+		w.fail("clocks", "most of shard %d's clocks are right, and an entry is stamped %v behind, with a doubt of %v", t.Self, -ahead, entry.Doubt.Most)
 	}
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -140,6 +141,26 @@ func TestOneWrongClockMovesNoDeadlineAcrossAnOutage(t *testing.T) {
 	}
 }
 
+// A payment begins between two outages, while one replica is down and the others' clocks disagree.
+func TestOneWrongClockMovesNoDeadlineAcrossASecondOutage(t *testing.T) {
+	for _, skew := range []time.Duration{-30 * time.Second, time.Hour} {
+		for _, back := range [][]int{{0, 1}, {1, 2}, {0, 2}, {0, 1, 2}} {
+			t.Run(fmt.Sprint(skew, back), func(t *testing.T) {
+				s := newStory(t, calm(1, 3))
+				s.servers[0].skew = skew
+				s.outage(40*time.Second, s.servers[:2]...)
+				began, vote := s.now, s.pending(s.leaderOf(0), 30*time.Second)
+				var again []*server
+				for _, i := range back {
+					again = append(again, s.servers[i])
+				}
+				s.outage(10*time.Second, again...)
+				s.expectDeadline(vote.ID, began+30*time.Second)
+			})
+		}
+	}
+}
+
 func TestADeadReplicasClockIsForgotten(t *testing.T) {
 	s := newStory(t, calm(1, 3))
 	leader, followers := s.cast(0)
@@ -222,5 +243,47 @@ func TestADoorsWrongGuessGoesNoFurther(t *testing.T) {
 		if got := door.node().IDTime(); got > s.idTime().Add(time.Second) {
 			t.Errorf("%v has the time %d, and it is %d", door, got, s.idTime())
 		}
+	}
+}
+
+// Seeds have outages that are short beside their deadlines. Here they are long, and the oracle judges each deadline.
+func TestDeadlinesHoldThroughLongOutagesAndAWanderingClock(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newStory(t, calm(1, 3+2*int(seed%4/3)))
+			s.rand = rand.New(rand.NewPCG(seed, 0))
+			wrong := pick(s.world, s.servers...)
+			wrong.clockJumped = true
+			for range 12 {
+				if s.chance(0.4) {
+					wrong.skew = pick(s.world, 0, -time.Hour, -20*time.Second, -5*time.Second, -time.Second, time.Second, 5*time.Second, time.Hour)
+				}
+				for _, from := range s.servers {
+					s.network.path(from, pick(s.world, s.servers...)).delay = pick(s.world, 0, 0, s.between(0, 150*time.Millisecond))
+				}
+				down := pick(s.world, append(slices.Clone(s.servers), nil)...)
+				for _, server := range s.servers {
+					server.kill()
+				}
+				s.runFor(pick(s.world, 0, 2*time.Second, 8*time.Second, 25*time.Second))
+				for _, server := range except(s.servers, down) {
+					server.start()
+				}
+				s.runFor(s.between(time.Second, 3*time.Second))
+				for _, door := range except(s.servers, down) {
+					pay := s.transfer(s.alice, s.account(0, 1), s.account(0, 2))
+					vote := needing(pay, s.bob)
+					pay.ID.Time = door.node().IDTime()
+					pay.Terms.VoteTimeout = s.between(time.Second, time.Minute)
+					vote.ID, vote.Digest = pay.ID, pay.Terms.Digest(pay.ID)
+					s.alice.send(door, pay, ignore)
+					s.after(pay.Terms.VoteTimeout+s.between(0, 5*time.Second), func() { s.bob.insist(vote, 100, ignore) })
+				}
+				s.runFor(s.between(0, 3*time.Second))
+			}
+			if s.counts["aborted: timed_out"] == 0 {
+				t.Errorf("no deadline was tried: %v", s.counts)
+			}
+		})
 	}
 }

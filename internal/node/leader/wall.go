@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
 // closeEnough is how far clocks may differ and still agree. A leader whose own clock agrees uses
@@ -34,14 +35,17 @@ func (l *Leader) date(e *shard.Entry) {
 	}
 	own := l.Clock.Wall()
 	counted := c.at.Wall + domain.WallTime(e.Lease.Sub(c.at.Lease)+e.Suspended)
-	estimate, latest := l.estimate(own, counted)
+	estimate, latest, blur := l.estimate(own, counted)
 	e.Wall = estimate
 	if time.Duration(own-estimate).Abs() <= closeEnough {
 		e.Wall = own
 	}
 	// Only time without a leader is in doubt. Once that has been measured, counting on is exact.
 	if (e.NewLeader || c.doubt > 0) && latest > e.Wall+margin {
-		e.Doubt = time.Duration(min(latest, e.Wall+domain.WallTime(domain.LongestGap)) - e.Wall)
+		e.Doubt = commit.Doubt{Most: domain.LongestGap}
+		if latest < e.Wall+domain.WallTime(domain.LongestGap) {
+			e.Doubt = commit.Doubt{Most: time.Duration(latest - e.Wall), Blur: blur}
+		}
 	}
 	idTime := domain.IDTimeAt(l.shard.Leases.Generation(), e.Wall)
 	if e.NewLeader || e.Suspended > 0 || c.doubt > 0 {
@@ -53,7 +57,7 @@ func (l *Leader) date(e *shard.Entry) {
 	c.idClock = e.IDClock
 	c.at = domain.Stamp{Lease: e.Lease, Wall: estimate}
 	c.suspended = suspended
-	c.doubt = e.Doubt
+	c.doubt = e.Doubt.Most
 }
 
 func (l *Leader) suspended() time.Duration {
@@ -64,8 +68,8 @@ func (l *Leader) suspended() time.Duration {
 }
 
 // estimate returns the earliest and the latest that it can be, if most of the replicas' clocks are right.
-// It takes the leader's own clock, and the time that counting on from the last entry gives.
-func (l *Leader) estimate(own, counted domain.WallTime) (earliest, latest domain.WallTime) {
+// It takes the leader's own clock, and the time that counting on from the last entry gives. blur is as in a commit.Doubt.
+func (l *Leader) estimate(own, counted domain.WallTime) (earliest, latest domain.WallTime, blur time.Duration) {
 	c, replicas := &l.calendar, len(l.shard.Topology.Replicas(l.shard.Self))
 	least := l.OtherClocks(append(c.least[:0], own))
 	most := append(c.most[:0], least...)
@@ -76,9 +80,12 @@ func (l *Leader) estimate(own, counted domain.WallTime) (earliest, latest domain
 	slices.Sort(most)
 	heard, majority := min(len(least), len(most)), replicas/2+1
 	if heard < majority {
-		return counted, math.MaxInt64
+		return counted, math.MaxInt64, 0
 	}
 	latest = most[majority-1]
+	if heard == 2 {
+		blur = time.Duration(max(most[0]-least[0], most[1]-least[1], 1))
+	}
 
 	// The time is at least what a majority has reached. But a clock that is behind the log is wrong, and leaves room
 	// for one wrong clock less. So of two that disagree the earlier is believed, unless it is earlier than the log.
@@ -86,9 +93,9 @@ func (l *Leader) estimate(own, counted domain.WallTime) (earliest, latest domain
 	believed := heard - majority + min(behind, replicas-heard)
 	switch {
 	case counted > latest+margin: // the clocks have been set back
-		return least[believed], latest
+		return least[believed], latest, blur
 	case counted > most[believed] && counted <= most[believed]+margin: // the leader's monotonic clock gains
-		return most[believed], latest
+		return most[believed], latest, blur
 	}
-	return max(least[believed], counted), latest // a reading may be late
+	return max(least[believed], counted), latest, blur // a reading may be late
 }

@@ -14,20 +14,46 @@ const (
 	leastLag = 100 * time.Millisecond
 )
 
+// A Doubt is how much later than its stamp it may be, while a leader cannot tell how long the shard was without one.
+type Doubt struct {
+	Most time.Duration
+	// Blur, unless it is zero, says that only two clocks were read, and how exactly. So the truth is within that of none, or of Most.
+	Blur time.Duration
+}
+
+func (d *Doubt) Fields(c *codec.Coder) {
+	codec.Int(c, &d.Most)
+	codec.Int(c, &d.Blur)
+}
+
+// madeUp returns how much of a leap, to a stamp that has the next doubt, may be this lag being made up, and not time that has passed since.
+func (d Doubt) madeUp(leap time.Duration, next Doubt) time.Duration {
+	// If the earlier clock was right, there was next to no lag. If the later was, the stamps lagged by at least this.
+	least := d.Most - d.Blur - maxWobble
+	switch {
+	case d.Blur == 0:
+	case leap+next.Most < least: // they still would, and they do not
+		return min(leap, d.Most, d.Blur)
+	case leap < least && next.Blur != 0: // they still do, so the later clock is still the right one
+		return min(leap, d.Most, max(d.Blur, d.Most-next.Most+next.Blur))
+	}
+	return min(leap, d.Most)
+}
+
 // gaps is what the deadline clock keeps in order to count the time between leaders once, and only once.
 type gaps struct {
 	// gained is how far stamps have wobbled back. When they make that up, no time has passed. Otherwise: one
 	// replica's clock is a little ahead; each time that it takes over, every deadline comes that much closer.
 	gained time.Duration
-	// Invariant (termination): at most doubt has passed without being counted, all of it
+	// Invariant (termination): at most doubt.Most has passed without being counted, all of it
 	// before the deadline clock showed doubtedAt. It is counted as soon as the stamps show it.
-	doubt     time.Duration
+	doubt     Doubt
 	doubtedAt domain.LeaseTime
 }
 
 func (g *gaps) Fields(c *codec.Coder) {
 	codec.Int(c, &g.gained)
-	codec.Int(c, &g.doubt)
+	g.doubt.Fields(c)
 	codec.Int(c, &g.doubtedAt)
 }
 
@@ -36,30 +62,27 @@ func (g *gaps) Fields(c *codec.Coder) {
 // Lease time leaves out the time between leaders, so a new leader's first entry goes by the wall clock. If that
 // leader is in doubt, it stamps the earliest that the time can be, and the rest is counted when later stamps
 // show it. At any other time, a leap of the stamps means that clocks have been set, and does not count.
-func (c *Coordinator) Advance(to domain.Stamp, newLeader bool, suspended, doubt time.Duration) {
+func (c *Coordinator) Advance(to domain.Stamp, newLeader bool, suspended time.Duration, doubt Doubt) {
 	g := &c.gaps
 	passed := to.Lease.Sub(c.Now.Lease) + suspended
 	leap := g.steady(min(time.Duration(to.Wall-c.Now.Wall), domain.LongestGap) - passed)
+	lag := g.doubt.madeUp(leap, doubt)
 	if !newLeader {
-		leap = min(leap, g.doubt)
-		if leap < leastLag {
-			leap = 0
+		lag = min(leap, g.doubt.Most)
+		if lag < leastLag {
+			lag = 0
 		}
+		leap = lag
+		doubt.Most = min(doubt.Most, g.doubt.Most-lag)
 	}
 	c.clock = c.clock.Add(passed + leap)
-
-	lag := min(leap, g.doubt)
 	if lag > 0 {
 		c.postpone(g.doubtedAt, lag)
 	}
-	if g.doubt == 0 && newLeader {
+	if g.doubt.Most == 0 && doubt.Most > 0 {
 		g.doubtedAt = c.clock
 	}
-	if newLeader {
-		g.doubt = doubt
-	} else {
-		g.doubt = min(g.doubt-lag, doubt)
-	}
+	g.doubt = doubt
 }
 
 // steady takes how far the stamps have moved against lease time, and returns how much of that is a leap ahead.
