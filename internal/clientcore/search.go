@@ -89,7 +89,7 @@ func (c *Client) Connect() {
 // Adopt makes a stream that the driver has opened the main stream of a new Client.
 func (c *Client) Adopt(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 	s.welcome = welcome
-	c.idClock.hear(now, first.Time)
+	c.idClock.hear(now, first)
 	c.use(now, s)
 	c.planStandby(now, true)
 }
@@ -176,7 +176,7 @@ func (c *Client) Opened(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 		return
 	}
 	s.welcome, s.window = welcome, int(first.Window)
-	c.idClock.hear(now, first.Time)
+	c.idClock.hear(now, first)
 	switch {
 	case s == c.standby:
 		c.openedStandby(now)

@@ -86,6 +86,7 @@ func (s *Stream) take(tag uint64) *Call {
 type Batch struct {
 	Window                 uint32
 	Time                   uint64
+	TimeIsGuess            bool
 	Leave, TakeOver, Check bool
 	Invited                bool // it has an invitation
 }
@@ -100,7 +101,7 @@ func (c *Client) Heard(now Time, s *Stream, b Batch) {
 		c.planSwap(now)
 	}
 	s.heard(now)
-	c.idClock.hear(now, b.Time)
+	c.idClock.hear(now, b)
 	if b.Window != 0 {
 		s.window = int(b.Window)
 	}

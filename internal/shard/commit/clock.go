@@ -1,0 +1,115 @@
+package commit
+
+import (
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+const (
+	// maxWobble is the most by which stamps move against lease time because clocks that agree are not quite equal.
+	maxWobble = time.Second
+	// leastLag is the least by which a leader corrects its stamps. Less is the noise of reading two clocks.
+	leastLag = 100 * time.Millisecond
+)
+
+// A Doubt is how much later than its stamp it may be, while a leader cannot tell how long the shard was without one.
+type Doubt struct {
+	Most time.Duration
+	// Blur, unless it is zero, says that only two clocks were read, and how exactly. So the truth is within that of none, or of Most.
+	Blur time.Duration
+}
+
+func (d *Doubt) Fields(c *codec.Coder) {
+	codec.Int(c, &d.Most)
+	codec.Int(c, &d.Blur)
+}
+
+// madeUp returns how much of a leap, to a stamp that has the next doubt, may be this lag being made up, and not time that has passed since.
+func (d Doubt) madeUp(leap time.Duration, next Doubt) time.Duration {
+	// If the earlier clock was right, there was next to no lag. If the later was, the stamps lagged by at least this.
+	least := d.Most - d.Blur - maxWobble
+	switch {
+	case d.Blur == 0:
+	case leap+next.Most < least: // they still would, and they do not
+		return min(leap, d.Most, d.Blur)
+	case leap < least && next.Blur != 0: // they still do, so the later clock is still the right one
+		return min(leap, d.Most, max(d.Blur, d.Most-next.Most+next.Blur))
+	}
+	return min(leap, d.Most)
+}
+
+// gaps is what the deadline clock keeps in order to count the time between leaders once, and only once.
+type gaps struct {
+	// gained is how far stamps have wobbled back. When they make that up, no time has passed. Otherwise: one
+	// replica's clock is a little ahead; each time that it takes over, every deadline comes that much closer.
+	gained time.Duration
+	// Invariant (termination): at most doubt.Most has passed without being counted, all of it
+	// before the deadline clock showed doubtedAt. It is counted as soon as the stamps show it.
+	doubt     Doubt
+	doubtedAt domain.LeaseTime
+}
+
+func (g *gaps) Fields(c *codec.Coder) {
+	codec.Int(c, &g.gained)
+	g.doubt.Fields(c)
+	codec.Int(c, &g.doubtedAt)
+}
+
+// Advance moves the deadline clock. The shard calls it before it changes Now.
+//
+// Lease time leaves out the time between leaders, so a new leader's first entry goes by the wall clock. If that
+// leader is in doubt, it stamps the earliest that the time can be, and the rest is counted when later stamps
+// show it. At any other time, a leap of the stamps means that clocks have been set, and does not count.
+func (c *Coordinator) Advance(to domain.Stamp, newLeader bool, suspended time.Duration, doubt Doubt) {
+	g := &c.gaps
+	passed := to.Lease.Sub(c.Now.Lease) + suspended
+	leap := g.steady(min(time.Duration(to.Wall-c.Now.Wall), domain.LongestGap) - passed)
+	lag := g.doubt.madeUp(leap, doubt)
+	if !newLeader {
+		lag = min(leap, g.doubt.Most)
+		if lag < leastLag {
+			lag = 0
+		}
+		leap = lag
+		doubt.Most = min(doubt.Most, g.doubt.Most-lag)
+	}
+	c.clock = c.clock.Add(passed + leap)
+	if lag > 0 {
+		c.postpone(g.doubtedAt, lag)
+	}
+	if g.doubt.Most == 0 && doubt.Most > 0 {
+		g.doubtedAt = c.clock
+	}
+	g.doubt = doubt
+}
+
+// steady takes how far the stamps have moved against lease time, and returns how much of that is a leap ahead.
+func (g *gaps) steady(moved time.Duration) time.Duration {
+	if moved < -maxWobble {
+		return 0
+	}
+	leap := max(moved-g.gained, 0)
+	g.gained = min(max(g.gained-moved, 0), maxWobble)
+	return leap
+}
+
+// postpone gives a lag of the stamps back to the payments whose time began to run since some moment, and so during it.
+func (c *Coordinator) postpone(since domain.LeaseTime, lag time.Duration) {
+	var younger []*Payment
+	for p := range c.deadlines.All() {
+		allowed := p.Terms.VoteTimeout
+		if p.State == domain.Authorised {
+			allowed = p.Terms.CaptureWithin
+		}
+		if p.Due >= since.Add(allowed) {
+			younger = append(younger, p)
+		}
+	}
+	for _, p := range younger {
+		p.Deadline += domain.WallTime(lag)
+		c.deadlines.Set(p, p.Due.Add(lag))
+		c.dirty.Touch(p)
+	}
+}
