@@ -29,6 +29,7 @@ type Settlement struct {
 	Positions []Position `json:"positions"`
 	// Restored means that the cluster was restored from a backup in this period. It then takes the
 	// place of any with this number or a higher one that the cluster had settled since the backup.
+	// More than one period can be marked: docs/api.md says how to take the difference.
 	Restored bool `json:"restored,omitempty"`
 
 	feedCursor string

@@ -36,7 +36,7 @@ So a member's check reads only that period. Positions stay in the live state for
 ## Restores
 
 A restore loses the periods that were closed after its backup, and members then make their lost payments again. If those fell into several ordinary periods, they would be settled twice, and nothing would show it.
-So no period closes until the floor has passed the gap, and the one that has them all is marked. The cluster cannot know what the lost periods said, so taking the difference is left to the operator.
+So no period closes until every shard has said that its floor has passed the gap, and the one that has them all is marked. The cluster cannot know what the lost periods said, so taking the difference is left to the operator.
 
 ## What we guessed wrong
 

@@ -24,7 +24,7 @@ Anything that a server reads from its bundle or the backup is the same the secon
 | Take it from the operator's folder, and give it to the running cluster | Restoring again needs another. **Chosen.** |
 
 **The choice.** A shard has a *generation*, 0 if it started empty, and issues only tokens between generation × 10^13 and the next multiple.
-A restore leaves it none. `tollgate activate` creates a file for the next generation in the cluster's folder, syncs it, and only then sends that generation to every shard.
+A restore leaves it none, and it serves nothing until it has one. `tollgate activate` creates a file for the next generation in the cluster's folder, syncs it, and only then sends that generation to every shard.
 It never sends one from an earlier run, even one that failed, since it cannot know whether the servers were restored in between. A crash can waste a generation, and cannot use one twice.
 
 The call carries a warrant that the folder's authority has signed. At first it did not, and any operator who ran servers could take the last generation behind the folder's back.

@@ -172,18 +172,25 @@ func retireCommand() *cobra.Command {
 
 func revokeServerCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "revoke-server SERVER",
-		Short:   "Shut out every certificate that a server has had, and give it a new one",
+		Use:   "revoke-server SERVER",
+		Short: "Shut out every certificate that a server has had, and give it a new one",
+		Long: `Shut out every certificate that a server has had, which voids the receipts that it signed, and give it a new one.
+After a restore, the servers of that number in the clusters that were replaced are revoked too, unless --cluster-id names one.`,
 		Example: "  tollgate authority revoke-server 7",
 		Args:    cobra.ExactArgs(1),
 	}
+	clusters := cmd.Flags().StringSlice("cluster-id", nil, "revoke it only in the cluster with this `id`: the folder's own, or one that it replaced")
 	return inFolder(cmd, func(folder *provision.Folder, args []string) error {
 		id, err := parseServerID(args[0])
 		if err != nil {
 			return err
 		}
-		if err := folder.RevokeServer(id); err != nil {
+		if err := folder.RevokeServer(id, *clusters...); err != nil {
 			return err
+		}
+		if len(*clusters) > 0 && !slices.Contains(*clusters, folder.Config.ID) {
+			fmt.Fprintf(cmd.OutOrStdout(), "The replaced server %d is revoked. Back the folder up, and copy ca.pem to every server and terminal.\n", id)
+			return nil
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), `Server %d's certificates so far are revoked. Back the folder up. Next:
   1. Copy ca.pem to every other server, and to every terminal. Until then each still trusts the old key.

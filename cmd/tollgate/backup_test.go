@@ -3,7 +3,9 @@ package main
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
@@ -11,7 +13,9 @@ import (
 
 func TestAuditBackupAndRestore(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3})
+	limits := domain.DefaultLimits()
+	limits.Shard.MaxLease = 5 * time.Second // which each lock after a restore must wait out
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3, Limits: &limits})
 	localtest.Enrol(t, c, "1.1")
 	backup := filepath.Join(t.TempDir(), "backup")
 	next := filepath.Join(t.TempDir(), "new")
@@ -73,7 +77,7 @@ $ tollgate restore --bundle "$NEW/servers/1" --from "$BACKUP"
 tollgate: ... already holds a replica: ...
 [exit 1]
 `)
-	restored := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 1, Restore: provision.Restore{Backup: backup, Replaces: next}})
+	restored := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 1, Limits: &limits, Restore: provision.Restore{Backup: backup, Replaces: next}})
 	localtest.Enrol(t, restored, "1.1")
 	sh = newShell(t, "TOLLGATE_CLUSTER="+restored.Dir, "BACKUP="+backup)
 	sh.play(`

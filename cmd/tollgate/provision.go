@@ -225,6 +225,7 @@ same key and role. To renew only one, or to give it a new key, enrol it again.`,
 			count, err := folder.RenewTerminals()
 			if err == nil {
 				fmt.Fprintf(cmd.OutOrStdout(), "Renewed %d. Send each its ca.pem and cert.pem; running clients take them up.\n", count)
+				err = folder.CheckListed()
 			}
 			return err
 		}

@@ -39,9 +39,10 @@ func sayGeneration(out io.Writer, config *clusterfile.Config) {
 		if config.AuthorityID() == config.ID {
 			fmt.Fprint(out, "It has a new authority, so every terminal must be enrolled again.\n\n")
 		} else {
-			fmt.Fprint(out, "It has the old authority, so terminals keep their credentials. So does anyone who was\n"+
-				"revoked after the backup: revoke them again before you let terminals in.\n\n")
+			fmt.Fprint(out, "It has the old authority, so terminals keep their credentials. They are kept out until tollgate\n"+
+				"activate has repeated the revocations since the backup: see its --revoked.\n\n")
 		}
+		fmt.Fprint(out, "An old server's key can still sign receipts. If one may be in other hands, run tollgate authority revoke-server.\n\n")
 	}
 }
 
@@ -55,7 +56,7 @@ func restoreCommand() *cobra.Command {
 once on each server. It needs the backup's manifest and that server's shard's files.
 
 Whatever happened after the backup was taken is lost, and every lease ends. When
-every shard is up, run tollgate activate: until then the cluster grants no leases.`,
+every shard is up, run tollgate activate: until then the cluster serves nothing.`,
 		Example: "  tollgate restore --bundle /etc/tollgate --from /backups/monday",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -77,10 +78,16 @@ every shard is up, run tollgate activate: until then the cluster grants no lease
 func activateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "activate --dir DIR",
-		Short: "Let a restored cluster grant leases, with a new generation of fencing tokens",
-		Long: `A restored cluster grants no leases until it is activated. Activating takes the next generation
+		Short: "Let a restored cluster serve, with a new generation of fencing tokens",
+		Long: `A restored cluster serves nothing until it is activated. Activating takes the next generation
 from the cluster's folder, records that there, and then gives it to every shard. So no fencing
 token is issued twice, however often the servers are restored.
+
+It first revokes again everyone who is known to have been revoked. Each server lists them in
+revoked.txt in its data folder. Unless init found those files on this machine, name copies of all
+that survive with --revoked. Until you do, terminals that were enrolled before the restore are kept out.
+
+Leases are granted only once those from before the restore must have ended, which takes max_lease.
 
 Every shard must be up. If it fails, run it again, which takes another generation.
 Use the folder itself, and never an older copy of it.`,
@@ -89,6 +96,7 @@ Use the folder itself, and never an older copy of it.`,
 	}
 	dir := folderFlag(cmd)
 	as := cmd.Flags().String("as", "0.1", "an `operator` enrolled in the folder")
+	revoked := cmd.Flags().StringArray("revoked", nil, "a `file` that lists who had been revoked when the last cluster stopped, one to a line; may be repeated")
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to keep trying")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		operators, err := provision.ParseTerminals([]string{*as})
@@ -102,6 +110,12 @@ Use the folder itself, and never an older copy of it.`,
 		if err != nil {
 			return err
 		}
+		if len(*revoked) > 0 {
+			if err := folder.AddRevoked(*revoked...); err != nil {
+				return err
+			}
+		}
+		admits := folder.Admits()
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
 		generation, err := folder.Activate(ctx, operators[0])
@@ -110,6 +124,9 @@ Use the folder itself, and never an older copy of it.`,
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "The cluster is at generation %d, whose fencing tokens are above %d.\n"+
 			"Write that down, and back the folder up again.\n", generation, generation.Floor())
+		if !admits {
+			fmt.Fprintln(cmd.OutOrStdout(), "Terminals from before the restore are kept out, unless you have run this with --revoked since.")
+		}
 		return nil
 	}
 	return cmd

@@ -86,7 +86,9 @@ func (n *Node) Rates() []admission.Rate {
 // awaited says what a restored shard needs of an operator.
 func (n *Node) awaited() (problems []string) {
 	if n.Shard.Catalogue.AwaitsActivation {
-		problems = append(problems, "its shard was restored, and grants no leases: run tollgate activate, unless this is a rehearsal")
+		problems = append(problems, "its shard was restored, and serves nothing yet: run tollgate activate, unless this is a rehearsal, which only grants no leases")
+	} else if n.Shard.Catalogue.KeepsOut {
+		problems = append(problems, "its shard was restored, and keeps out those who were enrolled before that: run tollgate activate --revoked")
 	}
 	if n.Shard.Catalogue.FloorWaits {
 		problems = append(problems, "its shard was restored, and seals no history while members propose their lost payments again: when they have, run tollgate close-gap")

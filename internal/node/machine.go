@@ -21,9 +21,8 @@ func (n machine) Load(disk rows.HaltingDisk) {
 	n.Mesh.Raise(n.Shard.Version)
 	n.Mesh.RaiseIDTime(n.Shard.Catalogue.IDClock)
 	n.History.Load()
-	for _, terminal := range n.Shard.Revoked() {
-		n.revoke(terminal)
-	}
+	n.revoke(n.Shard.Revoked())
+	n.publishRecovery()
 }
 
 func (n machine) Apply(data []byte) {
@@ -34,7 +33,8 @@ func (n machine) Apply(data []byte) {
 	} else {
 		entry = n.decode(data)
 	}
-	if entry.Version > n.Shard.Version {
+	raises := entry.Version > n.Shard.Version // as the first entry of all does
+	if raises {
 		n.raise(entry.Version)
 	}
 	if entry.Cut > n.Shard.Cut {
@@ -47,9 +47,10 @@ func (n machine) Apply(data []byte) {
 	if n.Shard.Diverged != diverged {
 		n.Log.Error(n.divergence())
 	}
-	for _, terminal := range n.Shard.NewlyRevoked {
-		n.revoke(terminal)
+	if len(n.Shard.NewlyRevoked) > 0 || raises {
+		n.revoke(n.Shard.NewlyRevoked)
 	}
+	n.publishRecovery()
 	if n.leader != nil {
 		n.leader.Applied(results)
 		n.applied = true
@@ -85,9 +86,21 @@ func (n machine) raise(to version.Number) {
 	}
 }
 
-func (n machine) revoke(terminal domain.TerminalID) {
-	n.revoked.Store(terminal, true)
-	n.Terminals.Evict(terminal)
+func (n machine) revoke(terminals []domain.TerminalID) {
+	for _, terminal := range terminals {
+		n.revoked.Store(terminal, true)
+		n.Terminals.Evict(terminal)
+	}
+	if n.NoteRevoked != nil && n.Shard.Version != 0 { // an empty disk knows nothing
+		n.NoteRevoked(terminals)
+	}
+}
+
+// publishRecovery lets other goroutines read it. An empty disk knows of no restore, and so admits nobody from before one.
+func (n machine) publishRecovery() {
+	k := &n.Shard.Catalogue
+	n.life.Store(uint32(k.Lives.Current()))
+	n.admitsAll.Store(len(k.Lives) > 0 && !k.KeepsOut)
 }
 
 func (n machine) Checkpoint(w rows.Writer) { n.Shard.Checkpoint(w) }

@@ -59,6 +59,8 @@ type Config struct {
 	// Archive is nil if there is none. Keep says what a replica keeps of what is there.
 	Archive history.Archive
 	Keep    history.Keep
+	// NoteRevoked, if set, is told on the replica's side whom the shard has revoked, before any caller is. It may hear of one twice.
+	NoteRevoked func([]domain.TerminalID)
 	// Wake asks for Work to be called soon. It must not block.
 	Wake func()
 	// KeepEntries is how far behind a replica may fall and still catch up from the log.
@@ -81,6 +83,8 @@ type Node struct {
 	Mesh      *peer.Mesh
 	Router    *router.Router
 	revoked   sync.Map
+	life      atomic.Uint32
+	admitsAll atomic.Bool
 	inquiries sync.Map // of *Inquiry, by nonce
 	inbox     inbox
 	// While resting is set, Work is due soon anyway, and a leader's messages do not wake it.
@@ -202,6 +206,12 @@ func (n *Node) NoteShortOfRoom(short bool) {
 	n.History.NoteShortOfRoom(short)
 }
 
+// Life returns the generation that names its shard's present life. Any goroutine may call it.
+func (n *Node) Life() domain.Generation { return domain.Generation(n.life.Load()) }
+
+// KeepsOut reports whether this replica has yet to hear that the terminals of earlier clusters may come in. Any goroutine may call it.
+func (n *Node) KeepsOut() bool { return !n.admitsAll.Load() }
+
 // Revoked reports whether this replica has applied a revocation.
 func (n *Node) Revoked(terminal domain.TerminalID) bool {
 	_, revoked := n.revoked.Load(terminal)
@@ -239,7 +249,9 @@ func (n *Node) work() time.Duration {
 	written := n.History.Work(n.Shard)
 	if n.leader != nil {
 		n.leader.Seal(written)
-		n.leader.Archive(n.History.Upload(&n.Shard.Catalogue))
+		if !n.Shard.Catalogue.Dormant() { // its life has no name yet
+			n.leader.Archive(n.History.Upload(&n.Shard.Catalogue))
+		}
 	}
 	network{n}.Flush()
 	if n.leader != nil && n.Replica.CanPropose() {
@@ -280,7 +292,7 @@ func (n *Node) receive(from domain.ServerID, message peer.Message) {
 	case *peer.HistoryAsk:
 		n.History.Ask(from, m)
 	case *peer.PostingsQuery:
-		n.History.ReportPostings(from, m, n.Shard.Ledger.Recent())
+		n.History.ReportPostings(from, m, n.Shard)
 	case *peer.PiecesWanted:
 		n.History.SendPieces(from, m)
 	case *peer.Piece:

@@ -2,12 +2,14 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 	"github.com/tollgate-clearing/tollgate/internal/node/router"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 )
 
 // This is the server as its door sees it.
@@ -17,6 +19,27 @@ func (s *server) Arrive(t domain.TerminalID)           { s.node.Router.SetPresen
 func (s *server) Depart(t domain.TerminalID)           { s.node.Router.SetPresent(t, false) }
 func (s *server) IDTime() domain.IDTime                { return s.node.IDTime() }
 func (s *server) Revoked(t domain.TerminalID) bool     { return s.node.Revoked(t) }
+
+// keepsOut says why a restored cluster's door cannot let a caller in yet, or returns nil.
+func (s *server) keepsOut(who domain.TerminalID, enrolledIn domain.Generation) error {
+	switch first := s.current().FirstGeneration(); {
+	case enrolledIn < first && s.node.KeepsOut():
+		return fmt.Errorf("%s was enrolled before the restore, and may have been revoked since the backup: it must wait for tollgate activate --revoked", who)
+	case !who.Operator() && s.node.IDTime().Generation() < first:
+		return fmt.Errorf("this server has an empty disk and has heard no other, so it would give %s ids from before the restore", who)
+	}
+	return nil
+}
+
+// revokedLister returns what keeps the data folder's list of the revoked, for a restore to repeat.
+func (s *server) revokedLister() func([]domain.TerminalID) {
+	list := &backup.RevokedWriter{Dir: s.Data, Cluster: s.keeper.Cluster()}
+	return func(terminals []domain.TerminalID) {
+		if err := list.Add(terminals); err != nil {
+			s.Log.Error("could not list the revoked, so a restore must take them from other servers", "error", err)
+		}
+	}
+}
 
 func (s *server) AwaitPostings(member domain.MemberID, cursors []uint64, done func(more bool)) []domain.ShardID {
 	return s.node.Router.AwaitPostings(member, cursors, done)

@@ -85,12 +85,12 @@ func (b *bundle) storeOptions() store.Options {
 }
 
 // openArchive returns nil if there is none.
-func (b *bundle) openArchive() (history.Archive, error) {
+func (b *bundle) openArchive(life func() domain.Generation) (history.Archive, error) {
 	config := b.current()
 	if len(config.Archive.Places) == 0 {
 		return nil, nil
 	}
-	a := &archive.Segments{Cluster: config.ID, Shard: b.self.Shard, ByName: map[string]*archive.Place{}, Replicated: map[string]bool{}}
+	a := &archive.Segments{Cluster: config.ID, Shard: b.self.Shard, Life: life, ByName: map[string]*archive.Place{}, Replicated: map[string]bool{}}
 	for _, p := range config.Archive.Places {
 		place, err := archive.Open(p.Address)
 		if err != nil {

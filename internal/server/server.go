@@ -147,7 +147,7 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 	})
 	limits := s.current().Limits
 	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, Keys: s.tickets,
-		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders, Warranted: s.keeper.Warranted,
+		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders, Warranted: s.keeper.Warranted, KeepsOut: s.keepsOut,
 		Standbys: s.current().Standbys(s.self.ID), Files: files, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log, Registry: s.registry})
 	s.declareMetrics(s.registry)
 	s.flush = s.poller.Deferred(func() {
@@ -156,7 +156,7 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 		}
 	})
 
-	archive, err := s.openArchive()
+	archive, err := s.openArchive(func() domain.Generation { return s.node.Life() })
 	if err != nil {
 		return err
 	}
@@ -167,7 +167,7 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 		Pace: s.current().Pace, Threads: netpoll.Threads(), SharePackets: s.current().SharePackets,
 		Store: disk, SyncMarker: replica.SyncMarker{File: syncMarker, Boot: bootID()}, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries, LogBytes: s.current().LogBytes(),
-		Archive: archive, Keep: keep, Trace: newRecorder(s.registry), Wake: s.notifier.Notify})
+		NoteRevoked: s.revokedLister(), Archive: archive, Keep: keep, Trace: newRecorder(s.registry), Wake: s.notifier.Notify})
 	return err
 }
 

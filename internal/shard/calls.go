@@ -63,10 +63,10 @@ func (s *Shard) execute(c call.Call) Result {
 		result.Grew = s.Leases.Written - written
 		return result
 	}
-	before := s.dirty.Changes()
+	before, waited := s.dirty.Changes(), s.Catalogue.FloorWaits
 	result := s.carryOut(c)
 	s.Ledger.WriteChanged()
-	changedRows := s.dirty.Changes() != before
+	changedRows := s.dirty.Changes() != before || s.Catalogue.FloorWaits != waited // the dirty set does not count the catalogue
 	if _, refused := result.Answer.(*domain.Problem); changedRows || !refused {
 		s.acts.record(c, changedRows, s.Now.Wall)
 	}
@@ -95,6 +95,9 @@ func (s *Shard) carryOut(c call.Call) Result {
 		return payment(s.Coordinator.Cancel(c.Caller, r.ID))
 
 	case *call.Acquire:
+		if problem := s.checkLeasesFrom(r); problem != nil {
+			return Result{Answer: problem}
+		}
 		return answer(s.Leases.Acquire(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, r.Serial, r.TTL, r.WaitLimit, c.Gateway))
 	case *call.Renew:
 		return answer(s.Leases.Renew(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: c.Caller}, r.TTL))
@@ -131,7 +134,7 @@ func (s *Shard) carryOut(c call.Call) Result {
 		s.revoke(r.Terminal)
 		return Result{Answer: &domain.Done{}}
 	case *call.Activate:
-		return answer(&domain.Done{}, s.activate(r.Generation))
+		return answer(&domain.Done{}, s.activate(r))
 	case *call.ClosePeriod:
 		return answer(&domain.Done{}, s.closePeriod(r.Period))
 	case *call.CloseGap:

@@ -33,9 +33,9 @@ func (s *Shard) closePeriod(period domain.Period) *domain.Problem {
 		return domain.Refuse(domain.NotFound, "period %d has not begun: the open one is %d", period, open)
 	case s.Ledger.LastSettled() < open-1:
 		return domain.Refuse(domain.Busy, "period %d is not settled yet, since shard %d has not closed it: wait for that", open-1, slices.Index(s.closedBy, s.Ledger.LastSettled()))
-	case k.FloorWaits || slices.ContainsFunc(k.Gaps, func(g domain.Gap) bool { return g.To > k.Floor }):
+	case len(k.Gaps) > 0 && len(k.PastGap) < s.Topology.Shards():
 		// Otherwise: a payment is settled, lost, made again in a later period that is not marked, and settled twice.
-		return domain.Refuse(domain.Busy, "the payments that a restore lost can still be made again, and belong in period %d: run tollgate close-gap, and wait for one window", open)
+		return domain.Refuse(domain.Busy, "the payments that a restore lost can still be made again, and belong in period %d: run tollgate close-gap, and wait for one window with every shard up", open)
 	}
 	s.notePeriodClosed(&commit.PeriodClosed{By: s.Self, Period: period})
 	return nil
@@ -44,6 +44,7 @@ func (s *Shard) closePeriod(period domain.Period) *domain.Problem {
 func (s *Shard) notePeriodClosed(m *commit.PeriodClosed) {
 	s.closedBy[m.By] = m.Period
 	if m.Period == s.Ledger.OpenPeriod() {
+		s.noteOldCommits()
 		s.Ledger.ClosePeriod(s.Now.Wall)
 		s.closedBy[s.Self] = m.Period
 		for other := range domain.ShardID(s.Topology.Shards()) {

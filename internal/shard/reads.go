@@ -25,11 +25,14 @@ func (s *Shard) Read(c call.Call) Result {
 		if problem := s.mayRead(c.Caller, r.Account); problem != nil {
 			return Result{Answer: problem}
 		}
-		return Result{Answer: &call.InHistory{Through: s.Ledger.LastPosting(r.Account)}}
+		return answer(&call.InHistory{Through: s.Ledger.LastPosting(r.Account), Life: s.Catalogue.Lives.Current()}, s.checkCursor(r.Cursor))
 	case *call.Feed:
-		return Result{Answer: &call.InHistory{Through: s.Ledger.Recent().Count}}
+		return answer(&call.InHistory{Through: s.Ledger.Recent().Count, Life: s.Catalogue.Lives.Current()}, s.checkCursor(r.Cursor))
 	case *call.GetSettlement:
-		return Result{Answer: s.Ledger.Settlement(r.Period, r.Member, r.From)}
+		settlement, life := s.Ledger.Settlement(r.Period, r.Member, r.From), s.Catalogue.Lives.Current()
+		settlement.After = domain.CursorAt(life, settlement.After)
+		settlement.Through = domain.CursorAt(life, settlement.Through)
+		return Result{Answer: settlement}
 	case *call.OpenAccounts:
 		return answer(&domain.Done{}, s.openAccounts(r))
 

@@ -1,8 +1,14 @@
 package shard
 
 import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -15,21 +21,47 @@ type Recovery struct {
 	AwaitsActivation bool
 	// FloorWaits lasts until an operator closes the gap. Till then its ids can start their payments again.
 	FloorWaits bool
+
+	// First is the cluster's first generation. A Rehearsal is never activated, and serves all the same.
+	First     domain.Generation
+	Rehearsal bool
+	Lives     domain.Lives
+	// PastGap lists the shards whose floors are known to have left the last gap, which nothing undoes.
+	PastGap []domain.ShardID
+	// Invariant (exclusion): every lease of an earlier life has ended by LeasesFrom, and none is granted before.
+	LeasesFrom domain.LeaseTime
+	// KeepsOut lasts from a restore until the revocations since its backup have been repeated.
+	// Till then doors admit only those whom this cluster's own folder enrolled.
+	KeepsOut bool
 }
+
+// Dormant reports whether the shard serves nothing until it is activated.
+func (r *Recovery) Dormant() bool { return r.AwaitsActivation && !r.Rehearsal }
 
 func (r *Recovery) Fields(c *codec.Coder) {
 	codec.Slice(c, (*[]domain.Gap)(&r.Gaps))
 	c.Bool(&r.AwaitsActivation)
 	c.Bool(&r.FloorWaits)
+	codec.Uint(c, &r.First)
+	c.Bool(&r.Rehearsal)
+	codec.Slice(c, (*[]domain.Life)(&r.Lives))
+	codec.Uints(c, &r.PastGap)
+	codec.Int(c, &r.LeasesFrom)
+	c.Bool(&r.KeepsOut)
 }
 
 // RestoreHistory gives w the changes that a backup's catalogue needs, in a cluster that starts at a
 // generation and knows of some gaps. It reads only the globals.
-func RestoreHistory(backup rows.Disk, w rows.Writer, first domain.Generation, known domain.Gaps) {
+func RestoreHistory(backup rows.Disk, w rows.Writer, first domain.Generation, known domain.Gaps, rehearsal bool) {
 	k, start := CatalogueOf(backup), domain.IDTimeAt(first, 0)
 	k.Gaps = k.Gaps.With(known...).With(domain.Gap{From: k.Floor, To: start})
 	k.AwaitsActivation = true
 	k.FloorWaits = true
+	k.First = first
+	k.Rehearsal = rehearsal
+	k.Lives = append(k.Lives, domain.Life{Generation: first, After: ledger.PostingsOn(backup)})
+	k.PastGap = nil
+	k.KeepsOut = true
 	k.marks = nil
 	// So no new id is in the gap, and no lost one is refused for being ahead, even before the activation.
 	k.IDClock = max(k.IDClock, start)
@@ -42,14 +74,115 @@ func RestoreHistory(backup rows.Disk, w rows.Writer, first domain.Generation, kn
 	dirty.Write(w, catalogueKey, k)
 }
 
-// activate makes no gap on a cluster that has not been restored since it was last activated.
-func (s *Shard) activate(g domain.Generation) *domain.Problem {
-	problem := s.Leases.Activate(g)
-	if k := &s.Catalogue; problem == nil && k.AwaitsActivation {
-		k.Gaps = k.Gaps.Until(g)
-		k.AwaitsActivation = false
+// MaxLeaseOf returns the longest lease that the shard on a disk grants.
+func MaxLeaseOf(disk rows.Disk) time.Duration {
+	var s Shard
+	rows.NewDirtySet(disk).Get(shardKey, &s)
+	return s.Limits.MaxLease
+}
+
+// Withholds refuses nearly every call to a dormant shard. Its leader asks, before a call is queued.
+//
+// Until its activation a life leaves no trace in the cluster's folder, so the next life could not allow for the ids
+// that it committed, or the cursors that it gave out. Nor does it know who has been revoked since its backup.
+func (s *Shard) Withholds(c call.Call) *domain.Problem {
+	if !s.Catalogue.Dormant() {
+		return nil
+	}
+	switch c.Request.(type) {
+	case *call.Activate, *call.Survey, *call.GetBudgets, *call.CloseGap, call.ServerAct:
+		return nil
+	}
+	problem := domain.Refuse(domain.NotPermitted, "shard %d was restored, and serves nothing yet: an operator must run tollgate activate", s.Self)
+	if _, aboutPayment := call.PaymentOf(c.Request); aboutPayment {
+		return problem.InDoubt() // it may have committed before the restore
 	}
 	return problem
+}
+
+// activate makes no gap on a cluster that has not been restored since it was last activated.
+func (s *Shard) activate(r *call.Activate) *domain.Problem {
+	for _, terminal := range r.Revoked {
+		s.revoke(terminal)
+	}
+	if r.OnlyRevokes {
+		return nil
+	}
+	if problem := s.Leases.Activate(r.Generation); problem != nil {
+		return problem
+	}
+	k := &s.Catalogue
+	switch {
+	case k.AwaitsActivation:
+		k.Gaps = k.Gaps.Until(r.Generation)
+		k.AwaitsActivation = false
+		k.Lives[len(k.Lives)-1].Generation = r.Generation
+		k.LeasesFrom = s.Now.Lease.Add(r.LongestLease)
+	case r.AfterRestore && k.Lives.Current() < r.Generation:
+		// An earlier attempt reached this shard and missed another. All give the life the same name.
+		k.Lives = append(k.Lives, domain.Life{Generation: r.Generation, After: s.Ledger.Recent().Count})
+	}
+	k.KeepsOut = k.KeepsOut && !r.Admits
+	return nil
+}
+
+// checkLeasesFrom refuses to grant while a holder from before a restore may still be certain of its lease.
+func (s *Shard) checkLeasesFrom(r *call.Acquire) *domain.Problem {
+	if s.Now.Lease >= s.Catalogue.LeasesFrom || len(s.Catalogue.Lives) == 0 {
+		return nil
+	}
+	code, left := domain.Quota, s.Catalogue.LeasesFrom.Sub(s.Now.Lease) // clients wait, and ask again
+	if r.WaitLimit <= 0 {
+		code = domain.Busy
+	}
+	return domain.Refuse(code, "the cluster was restored, and a lease from before that may last for another %v: ask again then", left.Round(time.Millisecond)).After(min(left, time.Second))
+}
+
+// checkCursor refuses a cursor that would skip postings, or stand among others than its holder has read.
+func (s *Shard) checkCursor(cursor uint64) *domain.Problem {
+	switch lives := s.Catalogue.Lives; {
+	case lives.Honours(cursor):
+		return nil
+	case len(lives) == 0:
+		return domain.Refuse(domain.Malformed, "this is not a cursor of this cluster: send the last page's unchanged, or none to begin again")
+	}
+	return domain.Refuse(domain.Lost, "this cursor is from a time that a restore lost, whose postings' numbers have been given to others: "+
+		"go back to a cursor from before the backup, or to none, and discard what you have read since")
+}
+
+// announceGapPassed tells every shard, once, that no lost payment can start here any more.
+func (s *Shard) announceGapPassed() {
+	k := &s.Catalogue
+	if len(k.Gaps) == 0 || k.FloorWaits || k.Floor < k.Gaps[len(k.Gaps)-1].To || slices.Contains(k.PastGap, s.Self) {
+		return
+	}
+	k.PastGap = append(k.PastGap, s.Self)
+	for other := range domain.ShardID(s.Topology.Shards()) {
+		if other != s.Self {
+			s.Links.Send(other, &commit.GapPassed{By: s.Self, First: k.First})
+		}
+	}
+}
+
+// noteGapPassed ignores a message that was on its way in the backup, since that is about an earlier gap.
+func (s *Shard) noteGapPassed(m *commit.GapPassed) {
+	if k := &s.Catalogue; m.First == k.First && !slices.Contains(k.PastGap, m.By) {
+		k.PastGap = append(k.PastGap, m.By)
+	}
+}
+
+// noteOldCommits marks the open period if this entry has committed a payment from before a restore, which a lost period
+// may have had too. Once the gap is passed, only an authorisation that stayed open can do that.
+func (s *Shard) noteOldCommits() {
+	gaps := s.Catalogue.Gaps
+	if len(gaps) == 0 {
+		return
+	}
+	for _, p := range s.Coordinator.Decided {
+		if p.State == domain.Committed && p.ID.Time < gaps[len(gaps)-1].To {
+			s.Ledger.NoteRestore()
+		}
+	}
 }
 
 // closeGap lets the floor rise again, which it first does one window later.

@@ -29,6 +29,8 @@ const (
 	maxWindowsOpen = 24
 	// maxPostings bounds the memory that writing a segment takes. It is a whole number of blocks.
 	maxPostings = 4 << 20
+	// minStride is the fewest payments between two stops.
+	minStride = 4096
 )
 
 // A Segment is what the replicated state knows of one part of history.
@@ -108,9 +110,12 @@ type Catalogue struct {
 
 	marks   []mark // since the floor's, oldest first
 	passed  mark   // the floor's
-	begunBy mark   // the one that was the floor's when the last segment was begun
+	begunBy mark   // the one at which the last segment that was begun ends
 	started uint64 // how many ids have been proposed, or cancelled before that
 	dates   postingDates
+	// stops are where a segment may end if the floor passes too many payments in one step, as after a restore.
+	// There is one for every stride of the payments that are in no segment yet.
+	stops []mark
 }
 
 // A mark is how things stood at one moment. The floor rises to it one window of lease time later.
@@ -143,6 +148,7 @@ func (k *Catalogue) Fields(c *codec.Coder) {
 	k.begunBy.Fields(c)
 	codec.Uint(c, &k.started)
 	k.dates.Fields(c)
+	codec.Slice(c, &k.stops)
 }
 
 // CatalogueOf returns the catalogue of the shard that is on a disk.
@@ -240,23 +246,50 @@ func (s *Shard) advanceHistory(e *Entry) {
 	if !k.FloorWaits && (len(k.marks) == 0 || e.Lease.Sub(k.marks[len(k.marks)-1].at) >= window/marksPerWindow) {
 		k.marks = append(k.marks, mark{e.Lease, k.IDClock, k.started, s.Ledger.Recent().Count, s.acts.count[call.ByMembers]})
 	}
+	s.noteStop()
 	if k.Sealed.Number == k.Begun.Number {
 		s.beginSegmentIfDue(window)
 	}
 	s.tellCoordinator()
 }
 
+func (s *Shard) stride() uint64 { return max(uint64(s.Limits.SegmentRows), minStride) }
+
+func (s *Shard) noteStop() {
+	k, last := &s.Catalogue, s.Catalogue.begunBy
+	if len(k.stops) > 0 {
+		last = k.stops[len(k.stops)-1]
+	}
+	if k.started-last.payments >= s.stride() {
+		k.stops = append(k.stops, mark{at: s.Now.Lease, clock: k.IDClock, payments: k.started, postings: s.Ledger.Recent().Count, acts: s.acts.count[call.ByMembers]})
+	}
+}
+
+// segmentEnd returns where the next segment would end: at the floor, or at a stop if a whole stride is left after that.
+// A segment cannot be split later, and must fit in one upload and in a backup's memory.
+func (s *Shard) segmentEnd() (mark, domain.IDTime) {
+	k := &s.Catalogue
+	for _, stop := range k.stops {
+		if stop.payments >= k.begunBy.payments+s.stride() && stop.payments+s.stride() <= k.passed.payments {
+			return stop, max(k.Sealed.Below, min(stop.clock, k.Floor))
+		}
+	}
+	return k.passed, k.Floor
+}
+
 func (s *Shard) beginSegmentIfDue(window time.Duration) {
 	k := &s.Catalogue
-	postings := s.Ledger.Sealable(min(k.passed.postings, k.Sealed.Postings+maxPostings))
-	size := k.passed.payments - k.begunBy.payments + postings - k.Sealed.Postings + k.passed.acts - k.Sealed.Acts
-	overdue := k.passed.at.Sub(k.begunBy.at)/maxWindowsOpen >= window
+	end, below := s.segmentEnd()
+	postings := s.Ledger.Sealable(min(end.postings, k.Sealed.Postings+maxPostings))
+	size := end.payments - k.begunBy.payments + postings - k.Sealed.Postings + end.acts - k.Sealed.Acts
+	overdue := end.at.Sub(k.begunBy.at)/maxWindowsOpen >= window
 	if size == 0 || size < uint64(s.Limits.SegmentRows) && !overdue {
 		return
 	}
-	k.Begun = Segment{Number: k.Sealed.Number + 1, Below: k.Floor, Postings: postings, Acts: k.passed.acts, Begun: s.Now.Wall, Version: s.Version}
+	k.Begun = Segment{Number: k.Sealed.Number + 1, Below: below, Postings: postings, Acts: end.acts, Begun: s.Now.Wall, Version: s.Version}
 	k.Begun.PostedFrom, k.Begun.PostedBy = k.UnsealedDates()
-	k.begunBy = k.passed
+	k.begunBy = end
+	k.stops = slices.DeleteFunc(k.stops, func(m mark) bool { return m.payments <= end.payments })
 	s.Ledger.Seal(postings)
 }
 

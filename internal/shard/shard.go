@@ -199,6 +199,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	if s.Catalogue.AwaitsActivation {
 		s.Ledger.NoteRestore()
 	}
+	s.announceGapPassed()
 	// The silent go first, so that an expiry in this entry does not grant to one.
 	for _, waiter := range e.Silent {
 		s.Leases.Drop(waiter)
@@ -231,6 +232,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 		s.results = append(s.results, s.execute(c))
 		s.drainLocal()
 	}
+	s.noteOldCommits()
 	s.noteHistory()
 	s.advance(s.results)
 	return s.results
@@ -273,6 +275,8 @@ func (s *Shard) deliver(m commit.Message) {
 		s.NewlyCleared = append(s.NewlyCleared, m.Account)
 	case *commit.PeriodClosed:
 		s.notePeriodClosed(m)
+	case *commit.GapPassed:
+		s.noteGapPassed(m)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -47,11 +48,19 @@ type (
 		OnShard
 		Version version.Number
 	}
-	// Activate gives a shard a new generation, which a restored one needs before it grants
-	// leases. It goes to every shard, and is answered with a *domain.Done.
+	// Activate gives a shard a new generation, which a restored one needs before it serves.
+	// It goes to every shard, and is answered with a *domain.Done.
 	Activate struct {
 		OnShard
 		Generation domain.Generation
+		// AfterRestore says that some shard awaited it. LongestLease is the longest that an earlier life can have granted.
+		AfterRestore bool
+		LongestLease time.Duration
+		// Revoked are revoked first. A long list comes in several calls, which do nothing else and have OnlyRevokes.
+		Revoked     []domain.TerminalID
+		OnlyRevokes bool
+		// Admits lets in those whom the folders of earlier clusters enrolled.
+		Admits bool
 	}
 	// CloseGap ends the time in which a restored shard's members may propose their lost payments
 	// again. It goes to every shard, and is answered with a *domain.Done.
@@ -182,4 +191,9 @@ func (r *CloseGap) Fields(c *codec.Coder) { codec.Uint(c, &r.To) }
 func (r *Activate) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Uint(c, &r.Generation)
+	c.Bool(&r.AfterRestore)
+	codec.Int(c, &r.LongestLease)
+	codec.Slice(c, &r.Revoked)
+	c.Bool(&r.OnlyRevokes)
+	c.Bool(&r.Admits)
 }

@@ -55,7 +55,8 @@ func backupRestore(r *run) {
 	before := r.backUp(dir)
 	for _, shard := range r.shards() {
 		_ = leases[shard].Release(r.ctx) // if this fails, the lease runs out
-		pasts[shard].lastToken = r.leaseOn(p, shard).Token
+		leases[shard] = r.leaseOn(p, shard)
+		pasts[shard].lastToken = leases[shard].Token
 	}
 	r.finish()
 	r.cluster.Kill(r.cluster.Servers()...)
@@ -79,12 +80,27 @@ func backupRestore(r *run) {
 	credentials, err := r.cluster.Authority.Issue(identity.Gateway(domain.Terminal(ownMember, 1)))
 	r.must(err)
 	r.probe = &prober{Client: r.dial(client.Config{Servers: r.cluster.Config.Doors(), TLS: credentials.ClientTLS()}), accounts: p.accounts}
+	r.awaitOldLeases(leases, limits.Shard.MaxLease)
 	for _, shard := range r.shards() {
 		r.compareWithPast(shard, pasts[shard])
 		r.commitOn(shard)
 	}
 	r.audit(r.takeCut(), "restored and used")
 	r.must(r.cluster.Crashes())
+}
+
+// awaitOldLeases asks for what the lost cluster had leased on each shard, which must not be granted while its holder is still certain.
+func (r *run) awaitOldLeases(old []*client.Lease, longest time.Duration) {
+	ctx, cancel := context.WithTimeout(r.ctx, longest+patience)
+	defer cancel()
+	for _, held := range old {
+		lease, err := r.probe.Acquire(ctx, held.Resource, client.LeaseOptions{})
+		r.must(err)
+		if left := time.Until(held.Expiry()); left > 0 {
+			r.violate("%s was granted while the lost cluster's lease was certain for another %v", held.Resource, left)
+		}
+		r.must(lease.Release(ctx))
+	}
 }
 
 // backUp takes a backup under load, and returns the audit of the same cut.

@@ -60,14 +60,18 @@ func (h *History) Ask(door domain.ServerID, m *peer.HistoryAsk) {
 }
 
 // ReportPostings tells a door whose feeds have grown. It reads only memory.
-func (h *History) ReportPostings(door domain.ServerID, m *peer.PostingsQuery, recent ledger.Recent) {
-	report := &peer.PostingsReport{After: min(m.After, recent.Count), Through: recent.Count}
+func (h *History) ReportPostings(door domain.ServerID, m *peer.PostingsQuery, s *shard.Shard) {
+	recent, life := s.Ledger.Recent(), s.Catalogue.Lives.Current()
+	_, after := domain.SplitCursor(m.After)
+	report := &peer.PostingsReport{After: min(after, recent.Count), Through: recent.Count}
 	if report.After+1 < recent.First() || report.Through-report.After > maxReported {
 		report.After = report.Through
 	}
 	for number := report.After + 1; number <= report.Through; number++ {
 		report.Owners = append(report.Owners, recent.At(number).Owner)
 	}
+	report.After = domain.CursorAt(life, report.After)
+	report.Through = domain.CursorAt(life, report.Through)
 	slices.Sort(report.Owners)
 	report.Owners = slices.Compact(report.Owners)
 	h.Network.Send(door, report)

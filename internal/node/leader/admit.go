@@ -136,7 +136,8 @@ func (l *Leader) cost(c call.Call) int {
 // feedCost charges a member that keeps up for the postings that it will get, and any other for a full page.
 func (l *Leader) feedCost(member domain.MemberID, r *call.Feed) int {
 	recent := l.shard.Ledger.Recent()
-	cursor := min(r.Cursor, recent.Count)
+	_, after := domain.SplitCursor(r.Cursor)
+	cursor := min(after, recent.Count)
 	if cursor+1 < recent.First() || recent.Count-cursor > maxCounted {
 		return historyCost + r.Limit/postingsPerCost
 	}

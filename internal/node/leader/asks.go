@@ -44,6 +44,10 @@ func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 		l.reply(a, problem)
 		return
 	}
+	if problem := l.shard.Withholds(a.call); problem != nil {
+		l.reply(a, problem)
+		return
+	}
 	if l.shard.InHistory(a.call.Request) { // it can change nothing
 		a.read = true
 		l.enqueue(a, call.Other)

@@ -56,7 +56,8 @@ func (r *Router) AwaitPostings(member domain.MemberID, cursors []uint64, done fu
 	f.queryUntil = now + queryFor
 	for i, cursor := range cursors {
 		s := &r.shards[i]
-		if cursor < max(s.feeds.since, s.feeds.last[member]) || now-min(s.feeds.heardAt, s.ledAt) > trustFor {
+		foreign := !domain.SameLife(cursor, s.feeds.through) // only the shard can judge it
+		if foreign || cursor < max(s.feeds.since, s.feeds.last[member]) || now-min(s.feeds.heardAt, s.ledAt) > trustFor {
 			unread = append(unread, domain.ShardID(i))
 		} else {
 			cursors[i] = max(cursor, s.feeds.through)

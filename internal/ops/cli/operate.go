@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 )
 
 // onServer is like configured, for a command whose argument is a server's number or address.
@@ -136,6 +138,11 @@ func revokeCommand() *cobra.Command {
 		}
 		if err := r.Revoke(r.ctx, terminal); err != nil {
 			return err
+		}
+		if dir := r.chosen.Cluster; dir != "" {
+			if err := provision.NoteRevoked(dir, domain.Terminal(domain.MemberID(terminal.Member), terminal.Number)); err != nil {
+				r.note("the servers' lists have it, but the one in the cluster's folder does not: %v", err)
+			}
 		}
 		return r.say(object{"revoked": terminal}, "revoked %s", terminal)
 	})

@@ -92,7 +92,8 @@ func withCSV(cmd *cobra.Command, get func(*run) (client.Settlement, error)) *cob
 			return err
 		}
 		if s.Restored {
-			r.note("the cluster was restored in period %d, which takes the place of any that were settled after the backup: pay only the difference from those", s.Period)
+			r.note("period %d follows a restore, and may have payments that were settled before it: add up the periods from the first so marked through this one, "+
+				"and pay only the difference from all that you have paid for that first one and any after it", s.Period)
 		}
 		if *asCSV {
 			return unprinted(writeSettlementCSV(r.cmd.OutOrStdout(), s))

@@ -7,8 +7,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -26,8 +28,15 @@ const generationsDir = "generations"
 const endsGap = "This generation follows a restore.\n"
 
 // Activate gives the cluster a new generation, in the name of an operator who is enrolled in the folder.
-// A restored cluster grants no leases until then. If it fails it may be run again, and takes another.
+// A restored cluster serves nothing until then. If it fails it may be run again, and takes another.
 func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (domain.Generation, error) {
+	revoked, err := f.revoked()
+	if err != nil {
+		return 0, err
+	}
+	if slices.Contains(revoked, operator) {
+		return 0, fmt.Errorf("%s has been revoked: enrol another operator in %s, and name it with --as", operator, f.Dir)
+	}
 	credentials, err := client.LoadCredentials(f.TerminalDir(operator))
 	if err != nil {
 		return 0, err
@@ -52,11 +61,40 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 	if err != nil {
 		return 0, err
 	}
-	warrant, err := f.Authority.Warrant(codec.Append(nil, &call.Activate{Generation: generation}))
-	if err != nil {
+	// Every shard has every revocation before any serves.
+	var calls []*call.Activate
+	for some := range slices.Chunk(revoked, revokedPerCall) {
+		calls = append(calls, &call.Activate{Generation: generation, Revoked: some, OnlyRevokes: true})
+	}
+	calls = append(calls, &call.Activate{Generation: generation, AfterRestore: note == endsGap,
+		LongestLease: f.longestLease(generation > f.Config.FirstGeneration()), Admits: f.Admits()})
+	for _, r := range calls {
+		warrant, err := f.Authority.Warrant(codec.Append(nil, r))
+		if err != nil {
+			return 0, err
+		}
+		if err := c.Activate(ctx, uint32(generation), warrant...); err != nil {
+			return 0, err
+		}
+	}
+	if err := os.Remove(filepath.Join(f.Dir, admitsFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
-	return generation, c.Activate(ctx, uint32(generation), warrant...)
+	return generation, syncDir(f.Dir)
+}
+
+// revokedPerCall keeps a call well within a door's limit on one message.
+const revokedPerCall = 1024
+
+// longestLease returns the longest that the clusters before this one can have granted, and this one too if it may have served.
+func (f *Folder) longestLease(served bool) (longest time.Duration) {
+	if f.Config.Restore != nil {
+		longest = f.Config.Restore.LongestLease
+	}
+	if served {
+		longest = max(longest, f.Config.Limits.Shard.MaxLease)
+	}
+	return longest
 }
 
 // takeGeneration returns a generation that it has never returned before, and never will again.

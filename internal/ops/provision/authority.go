@@ -41,6 +41,9 @@ func (f *Folder) RequestAuthority() ([]byte, error) {
 
 // Retire ends a rotation. It refuses while anyone in the folder would be shut out.
 func (f *Folder) Retire() error {
+	if err := f.CheckListed(); err != nil {
+		return err
+	}
 	dirs, err := f.holders()
 	if err != nil {
 		return err
@@ -64,15 +67,30 @@ func (f *Folder) Retire() error {
 }
 
 // RevokeServer withdraws every certificate that a server has been given, and puts a new key and certificate in its bundle.
-func (f *Folder) RevokeServer(id domain.ServerID) error {
-	if err := f.known(id); err != nil {
+// It does so for the server of that number in the clusters that this one has replaced too, unless it is given the ids of some clusters.
+func (f *Folder) RevokeServer(id domain.ServerID, clusters ...string) (err error) {
+	all := []string{f.Config.ID}
+	if f.Config.Restore != nil {
+		all = append(all, f.Config.Restore.Replaced...)
+	}
+	if len(clusters) == 0 {
+		clusters = all
+	}
+	own := slices.Contains(clusters, f.Config.ID)
+	if err := f.known(id); err != nil && (own || id == 0) {
 		return err
 	}
-	next, err := f.Authority.Revoke(id)
-	if err != nil {
-		return err
+	next := f.Authority
+	for _, cluster := range clusters {
+		if !slices.Contains(all, cluster) {
+			return fmt.Errorf("this folder knows only of clusters %v: if %q came before it, add that to restore.replaced in the cluster file", all, cluster)
+		}
+		next, err = next.For(cluster, 0).Revoke(id)
+		if err != nil {
+			return err
+		}
 	}
-	if err := f.adopt(next); err != nil {
+	if err := f.adopt(next.For(f.Config.ID, f.Config.FirstGeneration())); err != nil || !own {
 		return err
 	}
 	return f.Renew(id)

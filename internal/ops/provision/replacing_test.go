@@ -73,3 +73,25 @@ func TestAWarrantIsGoodForOneStatementAndOneCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestARotationDoesNotEndWhileSomeOfTheEnrolledAreUnknown(t *testing.T) {
+	first := newTiny(t)
+	second := must(restoreTiny(t, Restore{Backup: first.backUp(t), Generation: 5, Authority: first.AuthorityDir()}))
+	third := must(restoreTiny(t, Restore{Backup: second.backUp(t), Replaces: second.Dir}))
+	if err := third.Retire(); err == nil || !strings.Contains(err.Error(), unlistedFile) {
+		t.Errorf("retiring gave error %v", err)
+	}
+}
+
+func TestAReplacedServerCanBeRevokedAlone(t *testing.T) {
+	first := newTiny(t)
+	from := first.backUp(t)
+	second := must(restoreTiny(t, Restore{Backup: from, Replaces: first.Dir}))
+	third := must(restoreTiny(t, Restore{Backup: from, Replaces: second.Dir}))
+	if err := third.RevokeServer(1, second.Config.ID); err != nil {
+		t.Fatal(err)
+	}
+	if revoked := must(Open(third.Dir)).Authority.Trust().Revoked; len(revoked) != 1 || !strings.Contains(revoked[0], second.Config.ID) {
+		t.Errorf("it revoked %v", revoked)
+	}
+}

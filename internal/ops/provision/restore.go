@@ -6,7 +6,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
@@ -72,10 +74,34 @@ func InitFromBackup(dir string, config *clusterfile.Config, r Restore) (*Folder,
 		return nil, err
 	}
 	config.Restore.Authority = authority.Cluster()
+	if !r.Rehearsal {
+		config.Restore.LongestLease, config.Restore.Replaced = predecessors(m, old, config)
+	}
 	if old == nil {
-		return fill(dir, config, authority)
+		f, err := fill(dir, config, authority)
+		if err != nil {
+			return nil, err
+		}
+		return f, f.inherit(nil)
 	}
 	return replace(old, dir, config, authority)
+}
+
+// predecessors returns the longest lease that the clusters before a new one can have granted, and their ids.
+func predecessors(m *backup.Manifest, old *Folder, config *clusterfile.Config) (longest time.Duration, ids []string) {
+	longest, ids = m.MaxLease, []string{m.Origin, m.Cluster}
+	if old == nil {
+		longest = max(longest, config.Limits.Shard.MaxLease)
+	} else {
+		taken, err := old.lastTaken("")
+		longest = max(longest, old.longestLease(old.Config.Restore == nil || taken > 0 || err != nil))
+		ids = append(ids, old.Config.ID)
+		if old.Config.Restore != nil {
+			ids = append(ids, old.Config.Restore.Replaced...)
+		}
+	}
+	slices.Sort(ids)
+	return longest, slices.DeleteFunc(slices.Compact(ids), func(id string) bool { return id == "" })
 }
 
 // replace fills a new folder, and only then marks the old one. That mark is the one step at which the new takes over.
@@ -91,6 +117,9 @@ func replace(old *Folder, dir string, config *clusterfile.Config, authority *ide
 		return nil, err
 	}
 	f, err := fill(dir, config, authority)
+	if err == nil {
+		err = f.inherit(old)
+	}
 	if err == nil {
 		err = syncFolders(dir)
 	}

@@ -20,6 +20,8 @@ import (
 type Segments struct {
 	Cluster string
 	Shard   domain.ShardID
+	// Life returns the generation that names the shard's present life. If it is nil, that is 0.
+	Life func() domain.Generation
 	// ByName has the places, and Replicated says which the operator has declared so.
 	ByName     map[string]*Place
 	Replicated map[string]bool
@@ -33,13 +35,19 @@ type Label struct {
 	Number  uint64
 	// All are in hexadecimal. Link is the start of the segment's Chain, and Previous that of the one before.
 	Hash, Link, Previous string
+	// Life tells apart the histories of a cluster that was restored more than once. A name leaves it out if it is 0.
+	Life domain.Generation
 }
 
 func (l Label) stem() string {
-	return fmt.Sprintf("%s/shard-%d/%08d-%s-%s-%s.seg", l.Cluster, l.Shard, l.Number, l.Hash, l.Link, l.Previous)
+	life := ""
+	if l.Life != 0 {
+		life = fmt.Sprint("-g", l.Life)
+	}
+	return fmt.Sprintf("%s/shard-%d/%08d-%s-%s-%s%s.seg", l.Cluster, l.Shard, l.Number, l.Hash, l.Link, l.Previous, life)
 }
 
-var labelPattern = regexp.MustCompile(`^([^/]+)/shard-(\d{1,4})/(\d{1,18})-([0-9a-f]{64})-([0-9a-f]{16})-([0-9a-f]{16})\.seg\.\w+$`)
+var labelPattern = regexp.MustCompile(`^([^/]+)/shard-(\d{1,4})/(\d{1,18})-([0-9a-f]{64})-([0-9a-f]{16})-([0-9a-f]{16})(?:-g(\d{1,3}))?\.seg\.\w+$`)
 
 // ParseLabel reports false for the name of any other object.
 func ParseLabel(name string) (Label, bool) {
@@ -50,7 +58,8 @@ func ParseLabel(name string) (Label, bool) {
 	// The pattern admits only numbers that fit.
 	home, _ := strconv.Atoi(m[2])
 	number, _ := strconv.ParseUint(m[3], 10, 64)
-	return Label{m[1], domain.ShardID(home), number, m[4], m[5], m[6]}, true
+	life, _ := strconv.Atoi("0" + m[7])
+	return Label{m[1], domain.ShardID(home), number, m[4], m[5], m[6], domain.Generation(life)}, true
 }
 
 func (s *Segments) Places() []string { return slices.Sorted(maps.Keys(s.ByName)) }
@@ -67,7 +76,10 @@ func (s *Segments) Readers() int {
 
 func (s *Segments) Put(ctx context.Context, place string, g, previous shard.Segment, file io.ReaderAt, size int64) (shard.Copy, error) {
 	p := s.ByName[place]
-	label := Label{s.Cluster, s.Shard, g.Number, hex.EncodeToString(g.Hash[:]), hex.EncodeToString(g.Chain[:8]), hex.EncodeToString(previous.Chain[:8])}
+	label := Label{s.Cluster, s.Shard, g.Number, hex.EncodeToString(g.Hash[:]), hex.EncodeToString(g.Chain[:8]), hex.EncodeToString(previous.Chain[:8]), 0}
+	if s.Life != nil {
+		label.Life = s.Life()
+	}
 	o, err := p.Put(ctx, FreshName(label.stem()), file, size)
 	if err == nil {
 		err = p.Verify(ctx, o)

@@ -34,6 +34,7 @@ func (c *Contents) segments() (sealed []shard.Segment) {
 func (m *Manifest) describe(shards []Contents) {
 	for _, c := range shards {
 		m.Generation = max(m.Generation, lease.GenerationOf(c.kept))
+		m.MaxLease = max(m.MaxLease, shard.MaxLeaseOf(c.kept))
 		k := shard.CatalogueOf(c.kept)
 		m.Floors = append(m.Floors, k.Floor)
 		m.Gaps = append(m.Gaps, k.Gaps)

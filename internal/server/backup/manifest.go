@@ -53,6 +53,7 @@ type Manifest struct {
 	// The cluster's place among those that replace one another.
 	Origin     string            `json:"origin"`
 	Generation domain.Generation `json:"generation"`
+	MaxLease   time.Duration     `json:"max_lease_ns,omitempty"`
 	// By shard: its floor, from which a restore's gap starts, and the gaps of earlier restores.
 	Floors []domain.IDTime `json:"floors"`
 	Gaps   []domain.Gaps   `json:"gaps"`

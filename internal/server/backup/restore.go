@@ -114,7 +114,7 @@ func (r restorer) fill(w rows.Writer, files *history.Files) error {
 	}
 	store.SetCollected(w, uint64(len(sealed)))
 	lease.Restore(leases, w)
-	shard.RestoreHistory(contents.kept, w, r.config.FirstGeneration(), r.config.Gaps(r.shard))
+	shard.RestoreHistory(contents.kept, w, r.config.FirstGeneration(), r.config.Gaps(r.shard), r.config.Rehearsal())
 	return nil
 }
 

@@ -52,6 +52,10 @@ type Restore struct {
 	Rehearsal bool `yaml:"rehearsal,omitempty"`
 	// Authority is the id of the earlier cluster whose authority it has kept, if it has.
 	Authority string `yaml:"authority,omitempty"`
+	// LongestLease is the longest that the clusters before it can have granted. It grants none for so long after its activation.
+	LongestLease time.Duration `yaml:"longest_lease,omitempty"`
+	// Replaced are the ids of the clusters before it, as far as they are known.
+	Replaced []string `yaml:"replaced,flow,omitempty"`
 	// Gaps are, by shard, those of this restore and of all before it. A backup cannot know of them all.
 	Gaps []domain.Gaps `yaml:"gaps,flow,omitempty"`
 }

@@ -35,6 +35,12 @@ func (d *Door) greet(stranger *accept.Stranger) {
 		stranger.Refuse(err)
 		return
 	}
+	if d.KeepsOut != nil {
+		if err := d.KeepsOut(who.Terminal, identity.EnrolledIn(state)); err != nil {
+			stranger.Refuse(&identity.Refusal{Reason: identity.Foreign, Err: err})
+			return
+		}
+	}
 	if state.DidResume {
 		d.counts.resumed.Add(1)
 	}

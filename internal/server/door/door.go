@@ -41,6 +41,8 @@ type Config struct {
 	Limits domain.Limits
 	Pace   time.Duration // between two batches to a busy session
 	Keys   Keys
+	// KeepsOut says why a caller must wait after a restore, given the first generation of the cluster that enrolled it. It may be nil.
+	KeepsOut func(domain.TerminalID, domain.Generation) error
 	// Warranted is identity.Keeper's. If it is nil, no warrant is good.
 	Warranted func(warrant []byte) (statement []byte, ok bool)
 	Gate      *accept.Gate

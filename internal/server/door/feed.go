@@ -28,6 +28,9 @@ func (d *Door) readFeed(c *caller, f *wire.Feed) (_ call.Answer, marked bool) {
 		}
 	}
 	answers, marked := d.askForParts(c, f, unread)
+	if p := f.Lost(answers); p != nil {
+		return p, marked
+	}
 	page, moved := f.Merge(answers)
 	if p := firstProblem(answers); p != nil && !moved {
 		return p, marked

@@ -77,6 +77,11 @@ func Of(state tls.ConnectionState) (Identity, error) {
 	return named(state.PeerCertificates[0])
 }
 
+// EnrolledIn returns the first generation of the cluster that enrolled the caller on a connection that Of has accepted.
+func EnrolledIn(state tls.ConnectionState) domain.Generation {
+	return lineageOf(state.PeerCertificates[0]).generation
+}
+
 // check keeps roles and numbers in step, so that member 0 always means an operator.
 func (id Identity) check() error {
 	switch id.Role {

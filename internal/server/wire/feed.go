@@ -127,6 +127,19 @@ func (f *Feed) Empty(more bool) call.Answer {
 	return &feedPage{page: &pb.PostingPage{Cursor: f.cursor(), More: more}}
 }
 
+// Lost returns a problem if a restore has made the cursor void on any shard, whatever the others have to give.
+func (f *Feed) Lost(answers []call.Answer) *domain.Problem {
+	for shard, answer := range answers {
+		if p, refused := answer.(*domain.Problem); refused && p.Reason == domain.Lost {
+			return p
+		}
+		if part, ok := answer.(*domain.Postings); ok && f.period != 0 && !domain.SameLife(part.Cursor, f.ends[shard]) {
+			return domain.Refuse(domain.Lost, "this cursor is of period %d as it was before a restore: ask for its settlement again", f.period)
+		}
+	}
+	return nil
+}
+
 // Merge makes one page of the shards' answers to their parts, and reports whether
 // any cursor moved. A shard's cursor moves only past postings that are in the page.
 func (f *Feed) Merge(answers []call.Answer) (_ call.Answer, moved bool) {

@@ -52,7 +52,7 @@ type Env struct {
 type Message interface{ codec.Value }
 
 // Messages codes any message.
-var Messages = codec.NewUnion[Message](&Prepare{}, &Decision{}, &Settled{}, &Prepared{}, &PrepareRejected{}, &Closing{}, &Cleared{}, &PeriodClosed{})
+var Messages = codec.NewUnion[Message](&Prepare{}, &Decision{}, &Settled{}, &Prepared{}, &PrepareRejected{}, &Closing{}, &Cleared{}, &PeriodClosed{}, &GapPassed{})
 
 // From coordinator to participant.
 type (
@@ -112,6 +112,17 @@ type (
 type PeriodClosed struct {
 	By     domain.ShardID
 	Period domain.Period
+}
+
+// GapPassed goes from each restored shard to every other, when its floor has left the gap. First is their cluster's first generation.
+type GapPassed struct {
+	By    domain.ShardID
+	First domain.Generation
+}
+
+func (m *GapPassed) Fields(c *codec.Coder) {
+	codec.Uint(c, &m.By)
+	codec.Uint(c, &m.First)
 }
 
 func (m *PeriodClosed) Fields(c *codec.Coder) {

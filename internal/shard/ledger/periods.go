@@ -22,7 +22,7 @@ type periods struct {
 	closed []closedPeriod
 	// begunAfter is how many postings there were when the open period began.
 	begunAfter uint64
-	// restoredIn is the period that was open at the last restore.
+	// restoredIn is the last period that was marked.
 	restoredIn domain.Period
 }
 
@@ -68,7 +68,7 @@ func (l *Ledger) OpenPeriod() domain.Period {
 // LastSettled returns the last period whose figures are final here, or zero.
 func (l *Ledger) LastSettled() domain.Period { return l.periods.settled }
 
-// NoteRestore marks every period that is not yet settled.
+// NoteRestore marks the open period. One that was closed here before the backup has lost none of this shard's payments.
 func (l *Ledger) NoteRestore() { l.periods.restoredIn = l.OpenPeriod() }
 
 // ClosePeriod closes the open period, and opens the next. It passes over every account.
@@ -90,7 +90,8 @@ func (l *Ledger) ClosePeriod(at domain.WallTime) {
 		}
 		totals[i].Net = totals[i].Net.Plus(gained)
 	}
-	l.periods.closed = append(l.periods.closed, closedPeriod{domain.PeriodSummary{Closed: at, After: l.periods.begunAfter}, totals})
+	summary := domain.PeriodSummary{Closed: at, After: l.periods.begunAfter, Restored: l.periods.restoredIn == l.OpenPeriod()}
+	l.periods.closed = append(l.periods.closed, closedPeriod{summary, totals})
 	l.periods.begunAfter = l.postings.count
 }
 
@@ -120,7 +121,6 @@ func (l *Ledger) SettlePeriod() {
 
 	row := SettledPeriod{PeriodSummary: closed.PeriodSummary}
 	row.Through = l.postings.count
-	row.Restored = l.periods.settled <= l.periods.restoredIn
 	for rest := domain.Netted(totals); len(rest) > 0; {
 		size := min(positionsPerPage, len(rest))
 		for size < len(rest) && rest[size].Member == rest[size-1].Member {

@@ -73,6 +73,13 @@ func (p *postings) Fields(c *codec.Coder) {
 	codec.Int(c, &p.latest)
 }
 
+// PostingsOn returns how many postings the ledger on a disk has made. It reads only the globals.
+func PostingsOn(disk rows.Disk) uint64 {
+	var p postings
+	rows.NewDirtySet(disk).Get(postingsKey, &p)
+	return p.count
+}
+
 func (p *postings) load(dirty *rows.DirtySet) {
 	p.dirty = dirty
 	dirty.Get(postingsKey, p)

@@ -57,9 +57,9 @@ func (r *Reader) Answer(c call.Call, h *call.InHistory) (call.Answer, error) {
 	r.Sealed = r.Sealed[:r.catalogue.Sealed.Number]
 	switch request := c.Request.(type) {
 	case *call.Statement:
-		return r.statement(request, h.Through)
+		return r.statement(request, h.Through, h.Life)
 	case *call.Feed:
-		return r.feed(c.Caller.Member(), request, h.Through)
+		return r.feed(c.Caller.Member(), request, h.Through, h.Life)
 	case *call.ListActs:
 		return r.acts(request.After, h.Acts)
 	}

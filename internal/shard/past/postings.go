@@ -63,8 +63,9 @@ func (f *feed) room() int                        { return f.limit - len(f.Postin
 func (f *feed) wants(owner domain.MemberID) bool { return f.owner == 0 || f.owner == owner }
 
 // feed reads from the segments, then the rows, and then memory.
-func (r *Reader) feed(owner domain.MemberID, request *call.Feed, through uint64) (call.Answer, error) {
-	f := &feed{Postings: domain.Postings{Shard: r.Shard, Cursor: request.Cursor}, owner: owner, limit: request.Limit}
+func (r *Reader) feed(owner domain.MemberID, request *call.Feed, through uint64, life domain.Generation) (call.Answer, error) {
+	_, after := domain.SplitCursor(request.Cursor)
+	f := &feed{Postings: domain.Postings{Shard: r.Shard, Cursor: after}, owner: owner, limit: request.Limit}
 	segments, spans := 0, 0
 	for f.Cursor < through && f.room() > 0 && segments < maxSegments && spans < max(minSpans, f.limit) {
 		var err error
@@ -83,6 +84,7 @@ func (r *Reader) feed(owner domain.MemberID, request *call.Feed, through uint64)
 		}
 	}
 	f.More = f.Cursor < through
+	f.Cursor = domain.CursorAt(life, f.Cursor)
 	return &f.Postings, nil
 }
 

@@ -37,10 +37,11 @@ func (s *statement) mayWant(earliest, latest domain.WallTime) bool {
 	return earliest < s.until && latest >= s.from
 }
 
-func (r *Reader) statement(request *call.Statement, last uint64) (call.Answer, error) {
+func (r *Reader) statement(request *call.Statement, last uint64, life domain.Generation) (call.Answer, error) {
 	s := &statement{account: request.Account, from: cmp.Or(request.From, math.MinInt64), until: cmp.Or(request.Until, math.MaxInt64)}
 	s.Shard = r.Shard
-	s.Cursor = cmp.Or(request.Cursor, last)
+	_, from := domain.SplitCursor(request.Cursor)
+	s.Cursor = cmp.Or(from, last)
 	if s.Cursor > last {
 		return notItsCursor(request.Account), nil
 	}
@@ -66,6 +67,9 @@ func (r *Reader) statement(request *call.Statement, last uint64) (call.Answer, e
 		s.pass(posting)
 	}
 	s.More = s.Cursor != 0
+	if s.More {
+		s.Cursor = domain.CursorAt(life, s.Cursor)
+	}
 	if request.Reference != "" {
 		s.Postings.Postings = slices.DeleteFunc(s.Postings.Postings, func(p domain.Posting) bool {
 			return p.Remittance.Purpose().Reference != request.Reference

@@ -71,7 +71,7 @@ type OperatorClient interface {
 	// server is up, on a release whose newest version that is.
 	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*Done, error)
 	// Activate gives the cluster a new generation of fencing tokens. A restored
-	// cluster grants no leases until then. Only `tollgate activate` has the warrant
+	// cluster serves nothing until then. Only `tollgate activate` has the warrant
 	// that it needs, so no generation is given twice or behind the folder's back.
 	Activate(ctx context.Context, in *ActivateRequest, opts ...grpc.CallOption) (*Done, error)
 	// CloseGap ends the wait after a restore. One window later, the ids that the
@@ -387,7 +387,7 @@ type OperatorServer interface {
 	// server is up, on a release whose newest version that is.
 	Upgrade(context.Context, *UpgradeRequest) (*Done, error)
 	// Activate gives the cluster a new generation of fencing tokens. A restored
-	// cluster grants no leases until then. Only `tollgate activate` has the warrant
+	// cluster serves nothing until then. Only `tollgate activate` has the warrant
 	// that it needs, so no generation is given twice or behind the folder's back.
 	Activate(context.Context, *ActivateRequest) (*Done, error)
 	// CloseGap ends the wait after a restore. One window later, the ids that the

@@ -1,0 +1,52 @@
+package domain
+
+import (
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+)
+
+// A Life is a shard's history from one restore to the next. The same servers may be restored from the same
+// backup twice, so only the generation of the activation that follows tells two lives apart. The first life's is 0.
+type Life struct {
+	Generation Generation
+	// After is how many postings it inherited. A life that was lost gave the later numbers to other postings.
+	After uint64
+}
+
+func (l *Life) Fields(c *codec.Coder) {
+	codec.Uint(c, &l.Generation)
+	codec.Uint(c, &l.After)
+}
+
+// Lives are those that led to a shard, oldest first, without the first.
+type Lives []Life
+
+// Current returns the generation that names the present life.
+func (lives Lives) Current() Generation {
+	if len(lives) == 0 {
+		return 0
+	}
+	return lives[len(lives)-1].Generation
+}
+
+// Honours reports whether a cursor stands at the same place in the present life as in the one that gave it out.
+func (lives Lives) Honours(cursor uint64) bool {
+	life, posting := SplitCursor(cursor)
+	next := slices.IndexFunc(lives, func(l Life) bool { return l.Generation == life }) + 1
+	return life == lives.Current() || (life == 0 || next > 0) && posting <= lives[next].After
+}
+
+// cursorShift leaves room for a thousand years of a shard's postings at peak.
+const cursorShift = 48
+
+// CursorAt returns a cursor of a feed or a statement: a posting's number, and above it the life that gives it out.
+func CursorAt(life Generation, posting uint64) uint64 { return uint64(life)<<cursorShift | posting }
+
+// SplitCursor undoes CursorAt.
+func SplitCursor(cursor uint64) (life Generation, posting uint64) {
+	return Generation(cursor >> cursorShift), cursor % (1 << cursorShift)
+}
+
+// SameLife reports whether one life gave out two cursors.
+func SameLife(a, b uint64) bool { return a>>cursorShift == b>>cursorShift }

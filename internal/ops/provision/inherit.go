@@ -1,0 +1,173 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+)
+
+// This is what a restored cluster's folder takes over besides the authority: who is enrolled, and who is revoked.
+
+const (
+	// admitsFile says that the folder's list of the revoked is up to date, so the next activation may let the terminals of
+	// earlier clusters in. That activation removes it, since the life that it begins may revoke more and then be lost.
+	admitsFile = "ADMITS"
+	// unlistedFile says that the authority has enrolled terminals that the folder does not have.
+	unlistedFile = "UNLISTED"
+)
+
+func (f *Folder) has(name string) bool {
+	_, err := os.Stat(filepath.Join(f.Dir, name))
+	return err == nil
+}
+
+func (f *Folder) mark(name string) error {
+	return atomicfile.Write(filepath.Join(f.Dir, name), nil, 0o644)
+}
+
+// keptAuthority reports whether credentials of an earlier cluster pass in this one.
+func (f *Folder) keptAuthority() bool { return f.Config.AuthorityID() != f.Config.ID }
+
+// Admits reports whether the next activation lets in everyone who has credentials.
+func (f *Folder) Admits() bool { return !f.keptAuthority() || f.has(admitsFile) }
+
+// CheckListed fails if some terminals are enrolled that the folder does not know of.
+func (f *Folder) CheckListed() error {
+	if !f.has(unlistedFile) {
+		return nil
+	}
+	return fmt.Errorf("the cluster was restored without the last one's folder, so those who were enrolled there are not renewed, and a rotation would shut them out: "+
+		"copy their folders into %s or enrol them again, and then delete %s", filepath.Join(f.Dir, "terminals"), filepath.Join(f.Dir, unlistedFile))
+}
+
+// inherit takes over from a folder, which is nil if it is lost.
+func (f *Folder) inherit(old *Folder) error {
+	if f.keptAuthority() && (old == nil || old.has(unlistedFile)) {
+		if err := f.mark(unlistedFile); err != nil {
+			return err
+		}
+	}
+	if old == nil {
+		return nil
+	}
+	if err := f.inheritRevoked(old); err != nil || !f.keptAuthority() {
+		return err
+	}
+	dirs, err := old.enrolled()
+	if err != nil {
+		return err
+	}
+	dirs = slices.DeleteFunc(dirs, func(dir string) bool { return dir == old.OperatorDir() })
+	return each(dirs, func(dir string) error { return copyFiles(dir, filepath.Join(f.Dir, "terminals", filepath.Base(dir))) })
+}
+
+func copyFiles(from, to string) error {
+	entries, err := os.ReadDir(from)
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.MakeFolder(to); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		path := filepath.Join(from, entry.Name())
+		info, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		if !info.Mode().IsRegular() {
+			continue
+		}
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		if err := atomicfile.Write(filepath.Join(to, entry.Name()), text, info.Mode().Perm()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inheritRevoked joins the old folder's list with those of the old servers whose data folders are on this machine.
+// Every shard has every revocation, so the result is taken for whole if a majority of some shard's are here.
+func (f *Folder) inheritRevoked(old *Folder) error {
+	revoked, err := old.revoked()
+	if err != nil {
+		return err
+	}
+	taken, err := old.lastTaken("")
+	if err != nil {
+		return err
+	}
+	whole := taken == 0 && old.has(admitsFile) // it never served, and so revoked nobody
+	lists := map[domain.ShardID]int{}
+	for _, s := range old.Config.Servers {
+		list, err := backup.ReadRevoked(filepath.Join(old.dataDir(s), backup.RevokedFile))
+		if err != nil || list.Cluster != old.Config.ID {
+			continue // its disk is lost, or elsewhere
+		}
+		revoked = append(revoked, list.Terminals...)
+		lists[s.Shard]++
+		whole = whole || lists[s.Shard] > len(old.Config.Topology().Replicas(s.Shard))/2
+	}
+	if err := f.noteRevoked(revoked); err != nil || !whole {
+		return err
+	}
+	return f.mark(admitsFile)
+}
+
+func (f *Folder) dataDir(s clusterfile.Server) string {
+	if filepath.IsAbs(s.Data) {
+		return s.Data
+	}
+	return filepath.Join(f.Bundle(s.ID), s.Data)
+}
+
+// AddRevoked adds some files' lists to the folder's. It takes the operator's word that no revocation is now missing.
+func (f *Folder) AddRevoked(paths ...string) error {
+	for _, path := range paths {
+		list, err := backup.ReadRevoked(path)
+		if err != nil {
+			return err
+		}
+		ours := list.Cluster == "" || list.Cluster == f.Config.ID || f.Config.Restore != nil && slices.Contains(f.Config.Restore.Replaced, list.Cluster)
+		if !ours {
+			return fmt.Errorf("%s is of cluster %s, which this one is not known to follow: if it does, delete the file's first line", path, list.Cluster)
+		}
+		if err := f.noteRevoked(list.Terminals); err != nil {
+			return err
+		}
+	}
+	return f.mark(admitsFile)
+}
+
+// NoteRevoked adds a terminal that the cluster has revoked to the list in its folder, which outlives its disks.
+func NoteRevoked(dir string, terminal domain.TerminalID) error {
+	config, err := clusterfile.LoadAsWritten(filepath.Join(dir, clusterfile.FileName))
+	if err != nil {
+		return err
+	}
+	return (&Folder{Dir: dir, Config: config}).noteRevoked([]domain.TerminalID{terminal})
+}
+
+func (f *Folder) noteRevoked(terminals []domain.TerminalID) error {
+	list := backup.RevokedWriter{Dir: f.Dir, Cluster: f.Config.ID}
+	return list.Add(terminals)
+}
+
+func (f *Folder) revoked() ([]domain.TerminalID, error) {
+	list, err := backup.ReadRevoked(filepath.Join(f.Dir, backup.RevokedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return list.Terminals, err
+}

@@ -1,0 +1,108 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
+)
+
+// RevokedFile, in a data folder or a cluster's folder, lists who has been revoked, one to a line, as in 12.3.
+// A backup lacks the revocations that came after it, and a restore takes them from these files.
+const RevokedFile = "revoked.txt"
+
+// revokedHeading marks a list that a program adds to. Its last line, if it has no end, was cut short by a crash.
+const revokedHeading = "# Revoked in Tollgate cluster "
+
+// A RevokedList is such a file.
+type RevokedList struct {
+	// Cluster is empty if a person wrote the list.
+	Cluster   string
+	Terminals []domain.TerminalID
+}
+
+// ReadRevoked passes over empty lines and comments.
+func ReadRevoked(path string) (list RevokedList, _ error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return list, err
+	}
+	for whole := range strings.Lines(string(text)) {
+		line := strings.TrimSpace(whole)
+		if cluster, is := strings.CutPrefix(line, revokedHeading); is {
+			list.Cluster = cluster
+		}
+		if line == "" || line[0] == '#' || list.Cluster != "" && !strings.HasSuffix(whole, "\n") {
+			continue
+		}
+		left, right, _ := strings.Cut(line, ".")
+		member, memberErr := strconv.ParseUint(left, 10, 32)
+		number, numberErr := strconv.ParseUint(right, 10, 32)
+		if memberErr != nil || numberErr != nil || number == 0 {
+			return list, fmt.Errorf("%s: %.40q names no terminal: mend or delete that line", path, line)
+		}
+		list.Terminals = append(list.Terminals, domain.Terminal(domain.MemberID(member), uint32(number)))
+	}
+	return list, nil
+}
+
+// A RevokedWriter keeps the list in a folder. It never takes anyone out.
+type RevokedWriter struct {
+	Dir, Cluster string
+
+	listed map[domain.TerminalID]bool
+	// Unless it is whole, the file is written afresh: at first, and after an error.
+	whole bool
+	all   bytes.Buffer
+}
+
+// Add returns once the list is durable. After an error, the next call writes these too.
+func (w *RevokedWriter) Add(terminals []domain.TerminalID) (err error) {
+	path := filepath.Join(w.Dir, RevokedFile)
+	if w.listed == nil {
+		w.listed = map[domain.TerminalID]bool{}
+		fmt.Fprintln(&w.all, revokedHeading+w.Cluster)
+	}
+	written := w.all.Len()
+	w.note(terminals)
+	if w.whole {
+		err = appendTo(path, w.all.Bytes()[written:])
+	} else {
+		var earlier RevokedList
+		earlier, err = ReadRevoked(path)
+		w.note(earlier.Terminals)
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
+			err = atomicfile.Write(path, w.all.Bytes(), 0o600)
+		}
+	}
+	w.whole = err == nil
+	return err
+}
+
+func (w *RevokedWriter) note(terminals []domain.TerminalID) {
+	for _, terminal := range terminals {
+		if !w.listed[terminal] {
+			w.listed[terminal] = true
+			fmt.Fprintln(&w.all, terminal)
+		}
+	}
+}
+
+func appendTo(path string, text []byte) error {
+	if len(text) == 0 {
+		return nil
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(text)
+	return errors.Join(err, file.Sync(), file.Close())
+}

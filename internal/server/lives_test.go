@@ -1,0 +1,149 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+)
+
+// backedUpCluster returns a cluster with two accounts of member 1, and how to replace it from a backup that has them.
+func backedUpCluster(t *testing.T, limits *domain.Limits) (*localcluster.Cluster, provision.Restore) {
+	c := localtest.Start(t, localcluster.Options{Replicas: 1, Limits: limits})
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 1000})
+	r := provision.Restore{Backup: filepath.Join(t.TempDir(), "backup"), Replaces: c.Dir}
+	if output, err := exec.Command(c.Binary, "backup", r.Backup, "--cluster", c.Dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return c, r
+}
+
+// readsAccount returns nil if a cluster serves the holder of some credentials within a second.
+func readsAccount(ctx context.Context, c *localcluster.Cluster, dir string) error {
+	credentials, err := client.LoadCredentials(dir)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	terminal, err := client.Dial(ctx, client.Config{Servers: c.Config.Doors(), TLS: credentials})
+	if err != nil {
+		return err
+	}
+	defer terminal.Close()
+	_, err = terminal.Account(ctx, 1)
+	return err
+}
+
+func TestARestoredClusterWaitsOutTheLostOnesLeases(t *testing.T) {
+	limits := domain.DefaultLimits()
+	limits.Shard.MaxLease = 5 * time.Second
+	old, r := backedUpCluster(t, &limits)
+	held, err := localtest.Dial(t, old, "1.1", client.Config{}).Acquire(t.Context(), client.Resource{Account: 1}, client.LeaseOptions{TTL: limits.Shard.MaxLease, NoRenewal: true})
+	check(t, err)
+	old.Kill(1)
+	c := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
+	_, err = localtest.Dial(t, c, "1.2", client.Config{}).Acquire(t.Context(), client.Resource{Account: 1}, client.LeaseOptions{})
+	check(t, err)
+	if left := time.Until(held.Expiry()); left > 0 {
+		t.Errorf("the account was granted while its old holder was certain for another %v", left)
+	}
+}
+
+// The old servers are elsewhere, so the restore finds no list, and the revocation did not go through the folder.
+func TestEarlierTerminalsAreKeptOutUntilTheRevocationsAreRepeated(t *testing.T) {
+	old, r := backedUpCluster(t, nil)
+	honest, stolen := localtest.Enrol(t, old, "1.1"), localtest.Enrol(t, old, "1.2")
+	check(t, localtest.Operator(t, old).Revoke(t.Context(), client.Terminal{Member: 1, Number: 2}))
+	old.Kill(1)
+	list := filepath.Join(t.TempDir(), "list")
+	check(t, os.Rename(filepath.Join(old.DataDir(1), backup.RevokedFile), list))
+
+	c := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
+	if readsAccount(t.Context(), c, stolen) == nil {
+		t.Error("the revoked terminal was served")
+	}
+	if output, err := exec.Command(c.Binary, "activate", "--dir", c.Dir, "--revoked", list).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	localtest.Eventually(t, func(ctx context.Context) error { return readsAccount(ctx, c, honest) })
+	if readsAccount(t.Context(), c, stolen) == nil {
+		t.Error("the revoked terminal was served once the others were")
+	}
+}
+
+func TestARestoredDoorThatKnowsNothingGivesNoIDFromTheGap(t *testing.T) {
+	old, r := backedUpCluster(t, nil)
+	old.Kill(1)
+	c := localtest.Start(t, localcluster.Options{Replicas: 3, Restore: r})
+	c.Kill(c.Servers()...)
+	check(t, c.WipeDisk(1))
+	check(t, c.Restart(1))
+	localtest.Eventually(t, func(ctx context.Context) error {
+		if c.States(ctx, 1)[0] == nil {
+			return errors.New("it is not up")
+		}
+		return nil
+	})
+	credentials, err := c.Authority.Issue(identity.Terminal(domain.Terminal(1, 1)))
+	check(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if payer, err := client.Dial(ctx, client.Config{Servers: c.Config.Doors()[:1], TLS: credentials.ClientTLS()}); err == nil {
+		defer payer.Close()
+		if id := payer.NewID(client.Transfer(1, 2, 1, "EUR")); domain.IDTime(id.Time).Generation() == 0 {
+			t.Errorf("it gave the time %d, which is in the gap", id.Time)
+		}
+	}
+}
+
+func TestAFollowerOfTheFeedIsToldOfARestoreAndCanGoOn(t *testing.T) {
+	old, r := backedUpCluster(t, nil)
+	terms := client.Transfer(1, 2, 1, "EUR")
+	pay := func(payer *client.Client) client.PaymentID {
+		p, err := payer.Pay(t.Context(), payer.NewID(terms), terms)
+		check(t, err)
+		return p.ID
+	}
+	shop := localtest.Dial(t, old, "1.1", client.Config{})
+	inBackup, err := shop.Feed(t.Context(), "", 0)
+	check(t, err)
+	pay(shop)
+	lost, err := shop.Feed(t.Context(), inBackup.Cursor, 0)
+	check(t, err)
+	old.Kill(1)
+
+	shop = localtest.Dial(t, localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r}), "1.1", client.Config{})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	want, seen := pay(shop), 0
+	for page, err := range shop.Follow(ctx, inBackup.Cursor) {
+		check(t, err)
+		for _, posting := range page.Postings {
+			if posting.Payment == want && posting.Amount > 0 {
+				seen++
+				want = pay(shop)
+			}
+		}
+		if seen == 5 {
+			break
+		}
+	}
+	for _, err := range shop.Follow(ctx, lost.Cursor) {
+		if !errors.Is(err, client.Lost) {
+			t.Errorf("following from a lost cursor gave error %v", err)
+		}
+		break
+	}
+}

@@ -1,0 +1,15 @@
+# A committed payment was answered "expired" after a repeated restore
+
+**Kind:** wrong answer. **State:** fixed.
+
+**How it showed.** A restored cluster committed a payment before its activation, lost its disks, and was restored again. The payment's status became aborted, expired.
+
+**Cause.** Nothing recorded the unactivated life, so the next activation took the generation whose ids it had handed out, and the gap ended below them.
+
+**Fix.** A restored shard's leader refuses every call but those that activating needs, until it is activated. A rehearsal is the exception. So a life that the folder does not know of has told nobody anything.
+
+**Test.** `TestAPaymentFromBeforeTheFirstActivationIsLostAndNotExpired`.
+
+**Tried and dropped.** On paper, activating one generation higher. That mends the ids, and leaves the unactivated life's cursors and archived segments without a name.
+
+**Cost.** A restored cluster takes no payments, and gives no reads, audits or backups, until `tollgate activate`. The catalogue has new fields.

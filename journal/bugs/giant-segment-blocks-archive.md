@@ -1,0 +1,15 @@
+# The segment after a restore could be too large ever to be archived
+
+**Kind:** hang. **State:** partly fixed.
+
+**How it showed.** All the payments between a restore and `close-gap` went into one segment. The store refused it, and so nothing was archived again.
+
+**Cause.** A segment always ended at the floor, however far that had jumped.
+
+**Fix.** The catalogue notes a stop after every `segment_rows` payments, or 4,096 if that is more, whether or not the floor moves. If the floor has passed a stop by as many again, the segment ends there. That covers a long window too.
+
+What is left: a segment is the home of a range of ids' times, and lost payments that are made again have old times. They all go into the first segment, so some 50 million on one shard would still be too many.
+
+**Test.** `TestTheSegmentAfterAGapCanBeArchived`, among the heavy tests.
+
+**Cost.** A new list in the catalogue.
