@@ -26,6 +26,8 @@ const (
 	DefaultLease       = 10 * time.Second
 	// NoMaxHold is the maximum hold that stands for no limit. It is the longest that the API can express.
 	NoMaxHold = math.MaxUint32 * time.Millisecond
+	// NoWaitLimit is the same for a wait in a queue.
+	NoWaitLimit = NoMaxHold
 )
 
 // Limits are the bounds that a cluster chooses.
@@ -65,13 +67,13 @@ type ShardLimits struct {
 	// MaxHold is how long renewals can keep a lease while others wait, unless its resource is declared with another.
 	MaxHold time.Duration `yaml:"max_hold"`
 
-	// These are shared out between members: each may hold as many as remain free.
+	// These are shared out between members: each may hold as many as remain free, and always its equal part of a quarter.
 	OpenPayments        int `yaml:"open_payments"`
 	Authorisations      int `yaml:"authorisations"` // which are not among the open payments
 	InvitationsPerVoter int `yaml:"invitations_per_voter"`
 	Claims              int `yaml:"claims"` // leases and waiters together
 	WaitersPerResource  int `yaml:"waiters_per_resource"`
-	Confinements        int `yaml:"confinements"` // terminals that have ever been confined
+	Confinements        int `yaml:"confinements"` // terminals that are confined, and not revoked
 
 	ClaimsPerTerminal int `yaml:"claims_per_terminal"`
 	ClaimsPerGateway  int `yaml:"claims_per_gateway"`

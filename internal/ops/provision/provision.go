@@ -10,6 +10,7 @@
 //	revoked.txt      who is known to have been revoked, for the next restore
 //	ADMITS           present while that list is up to date, and no activation has used it
 //	UNLISTED         present while terminals/ lacks those of a lost folder
+//	FIRST-RUN        present until `tollgate up` has filled and activated the servers
 //	PENDING          present until the folder that this one replaces has been marked
 //	REPLACED         present once a restored cluster has taken this one's place
 //
@@ -23,6 +24,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
@@ -41,6 +43,9 @@ type Folder struct {
 	Config    *clusterfile.Config
 	Authority *identity.Authority
 }
+
+// FirstRunFile is for `tollgate up`, and may be in a folder before Init fills it.
+const FirstRunFile = "FIRST-RUN"
 
 // Exists reports whether dir holds a cluster.
 func Exists(dir string) bool {
@@ -89,7 +94,7 @@ func checkEmpty(dir string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if len(entries) > 0 {
+	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != FirstRunFile }) {
 		return fmt.Errorf("%s is not empty: name a new folder", dir)
 	}
 	return nil
@@ -248,6 +253,9 @@ func (f *Folder) known(id domain.ServerID) error {
 
 func (f *Folder) issue(id identity.Identity, dir string, hosts ...string) error {
 	credentials, err := f.Authority.Issue(id, hosts...)
+	if err == nil && id.Role == identity.RoleServer {
+		err = f.Authority.NoteSigners(f.AuthorityDir())
+	}
 	if err != nil {
 		return err
 	}
