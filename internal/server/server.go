@@ -106,6 +106,7 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 	go func() { stopped <- s.runReplica(running) }()
 	go s.tickDoor(running)
 	go s.watchDisk(running)
+	go s.markLives(running)
 	go s.shareTickets(running)
 	s.Log.Info("serving", "release", s.Release.Name, "door", s.self.Door, "data", s.Data, "took", time.Since(began).Round(time.Millisecond))
 

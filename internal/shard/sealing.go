@@ -31,6 +31,8 @@ const (
 	maxPostings = 4 << 20
 	// minStride is the fewest payments between two stops.
 	minStride = 4096
+	// samplesPerStride is how many times are kept of each stride of the payments that are made again after a restore.
+	samplesPerStride = 16
 )
 
 // A Segment is what the replicated state knows of one part of history.
@@ -116,6 +118,10 @@ type Catalogue struct {
 	// stops are where a segment may end if the floor passes too many payments in one step, as after a restore.
 	// There is one for every stride of the payments that are in no segment yet.
 	stops []mark
+	// Lost payments that are made again have old times, so no stop divides them. madeAgain
+	// counts them, and samples has some of the times of those that are in no segment yet, in order.
+	madeAgain uint64
+	samples   []domain.IDTime
 }
 
 // A mark is how things stood at one moment. The floor rises to it one window of lease time later.
@@ -149,6 +155,8 @@ func (k *Catalogue) Fields(c *codec.Coder) {
 	codec.Uint(c, &k.started)
 	k.dates.Fields(c)
 	codec.Slice(c, &k.stops)
+	codec.Uint(c, &k.madeAgain)
+	codec.Uints(c, &k.samples)
 }
 
 // CatalogueOf returns the catalogue of the shard that is on a disk.
@@ -265,6 +273,34 @@ func (s *Shard) noteStop() {
 	}
 }
 
+// sampleMadeAgain comes after an entry's calls.
+func (s *Shard) sampleMadeAgain() {
+	k := &s.Catalogue
+	if len(k.Gaps) == 0 {
+		return
+	}
+	for _, p := range s.Coordinator.Proposed {
+		if !k.Gaps.Has(p.ID.Time) {
+			continue
+		}
+		k.madeAgain++
+		if k.madeAgain%(s.stride()/samplesPerStride) == 0 {
+			i, _ := slices.BinarySearch(k.samples, p.ID.Time)
+			k.samples = slices.Insert(k.samples, i, p.ID.Time)
+		}
+	}
+}
+
+// beginSegmentOfMadeAgain begins one with a stride of those payments and nothing else, if two strides are below a time.
+func (s *Shard) beginSegmentOfMadeAgain(below domain.IDTime) (begun bool) {
+	k := &s.Catalogue
+	if len(k.samples) < 2*samplesPerStride || k.samples[2*samplesPerStride-1] >= below {
+		return false
+	}
+	s.beginSegment(k.samples[samplesPerStride-1]+1, k.Sealed.Postings, k.Sealed.Acts)
+	return true
+}
+
 // segmentEnd returns where the next segment would end: at the floor, or at a stop if a whole stride is left after that.
 // A segment cannot be split later, and must fit in one upload and in a backup's memory.
 func (s *Shard) segmentEnd() (mark, domain.IDTime) {
@@ -280,16 +316,25 @@ func (s *Shard) segmentEnd() (mark, domain.IDTime) {
 func (s *Shard) beginSegmentIfDue(window time.Duration) {
 	k := &s.Catalogue
 	end, below := s.segmentEnd()
+	if s.beginSegmentOfMadeAgain(below) {
+		return
+	}
 	postings := s.Ledger.Sealable(min(end.postings, k.Sealed.Postings+maxPostings))
 	size := end.payments - k.begunBy.payments + postings - k.Sealed.Postings + end.acts - k.Sealed.Acts
 	overdue := end.at.Sub(k.begunBy.at)/maxWindowsOpen >= window
 	if size == 0 || size < uint64(s.Limits.SegmentRows) && !overdue {
 		return
 	}
-	k.Begun = Segment{Number: k.Sealed.Number + 1, Below: below, Postings: postings, Acts: end.acts, Begun: s.Now.Wall, Version: s.Version}
-	k.Begun.PostedFrom, k.Begun.PostedBy = k.UnsealedDates()
+	s.beginSegment(below, postings, end.acts)
 	k.begunBy = end
 	k.stops = slices.DeleteFunc(k.stops, func(m mark) bool { return m.payments <= end.payments })
+}
+
+func (s *Shard) beginSegment(below domain.IDTime, postings, acts uint64) {
+	k := &s.Catalogue
+	k.Begun = Segment{Number: k.Sealed.Number + 1, Below: below, Postings: postings, Acts: acts, Begun: s.Now.Wall, Version: s.Version}
+	k.Begun.PostedFrom, k.Begun.PostedBy = k.UnsealedDates()
+	k.samples = slices.DeleteFunc(k.samples, func(t domain.IDTime) bool { return t < below })
 	s.Ledger.Seal(postings)
 }
 
@@ -301,6 +346,7 @@ func (s *Shard) tellCoordinator() {
 
 // noteHistory comes after an entry's calls.
 func (s *Shard) noteHistory() {
+	s.sampleMadeAgain()
 	s.Catalogue.started += s.Coordinator.Started
 	s.Coordinator.Started = 0
 	s.Catalogue.dates.note(s.Ledger.Recent().Count, s.Now.Wall, s.Catalogue.Begun.Number)

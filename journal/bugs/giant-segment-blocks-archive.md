@@ -1,6 +1,6 @@
 # The segment after a restore could be too large ever to be archived
 
-**Kind:** hang. **State:** partly fixed.
+**Kind:** hang. **State:** fixed.
 
 **How it showed.** All the payments between a restore and `close-gap` went into one segment. The store refused it, and so nothing was archived again.
 
@@ -8,8 +8,8 @@
 
 **Fix.** The catalogue notes a stop after every `segment_rows` payments, or 4,096 if that is more, whether or not the floor moves. If the floor has passed a stop by as many again, the segment ends there. That covers a long window too.
 
-What is left: a segment is the home of a range of ids' times, and lost payments that are made again have old times. They all go into the first segment, so some 50 million on one shard would still be too many.
+Lost payments that are made again have old times, so no stop divides them. The catalogue keeps sixteen of their times for each such number of them, and ends segments at those.
 
-**Test.** `TestTheSegmentAfterAGapCanBeArchived`, among the heavy tests.
+**Test.** `TestTheSegmentAfterAGapCanBeArchived`, among the heavy tests, and `TestLostPaymentsThatAreMadeAgainAreSharedAmongSegments`.
 
-**Cost.** A new list in the catalogue.
+**Cost.** Two new lists in the catalogue.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
 
@@ -178,5 +179,26 @@ func TestACursorHoldsAcrossARestoreOnlyWithinTheBackup(t *testing.T) {
 	statement := &call.Statement{OnAccount: call.OnAccount{Account: again.Account(0, 1)}, Cursor: ofFirst}
 	if code := refusalOf(again.Call(call.Call{Caller: alice, Request: statement})); code != domain.Lost {
 		t.Errorf("a statement's lost cursor gave %v", code)
+	}
+}
+
+func TestLostPaymentsThatAreMadeAgainAreSharedAmongSegments(t *testing.T) {
+	const count = 9000
+	c, limits := revive(t, take(t, busy(t)), 1), domain.DefaultLimits().Shard
+	limits.SegmentRows = 1000
+	c.SetLimits(limits)
+	var entry shard.Entry
+	for n := range uint64(count) {
+		again := shardtest.Transfer(alice, 100+n, c.Account(0, 1), c.Account(1, 1), 1000) // too much, so each ends at once
+		again.Request.(*call.Pay).ID.Time = domain.IDTime(count - n)
+		if problem := again.Request.Check(alice); problem != nil {
+			t.Fatal(problem)
+		}
+		entry.Calls = append(entry.Calls, again)
+	}
+	c.Apply(0, entry)
+	passGap(c, 0)
+	if g := c.Shard(0).Catalogue.Begun; g.Number != 1 || g.Below < count/4 || g.Below > count*3/4 {
+		t.Errorf("the ids have the times up to %d, and segment %d has those below %d", count, g.Number, g.Below)
 	}
 }

@@ -45,6 +45,9 @@ func InArchive(objects []archive.Object, cluster string) ([]Part, error) {
 	for _, o := range objects {
 		l, ok := archive.ParseLabel(o.Name)
 		if !ok {
+			l, ok = archive.ParseLife(o.Name)
+		}
+		if !ok {
 			continue
 		}
 		at := link{l.Shard, l.Link}

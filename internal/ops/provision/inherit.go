@@ -139,6 +139,9 @@ func (f *Folder) AddRevoked(paths ...string) error {
 		if err != nil {
 			return err
 		}
+		if list.CutShort != "" {
+			return fmt.Errorf("%s ends in %.40q with no newline, so that may be half a number: end the line, or delete it", path, list.CutShort)
+		}
 		ours := list.Cluster == "" || list.Cluster == f.Config.ID || f.Config.Restore != nil && slices.Contains(f.Config.Restore.Replaced, list.Cluster)
 		if !ours {
 			return fmt.Errorf("%s is of cluster %s, which this one is not known to follow: if it does, delete the file's first line", path, list.Cluster)
@@ -148,15 +151,6 @@ func (f *Folder) AddRevoked(paths ...string) error {
 		}
 	}
 	return f.mark(admitsFile)
-}
-
-// NoteRevoked adds a terminal that the cluster has revoked to the list in its folder, which outlives its disks.
-func NoteRevoked(dir string, terminal domain.TerminalID) error {
-	config, err := clusterfile.LoadAsWritten(filepath.Join(dir, clusterfile.FileName))
-	if err != nil {
-		return err
-	}
-	return (&Folder{Dir: dir, Config: config}).noteRevoked([]domain.TerminalID{terminal})
 }
 
 func (f *Folder) noteRevoked(terminals []domain.TerminalID) error {

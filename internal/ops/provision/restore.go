@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
@@ -78,11 +79,10 @@ func InitFromBackup(dir string, config *clusterfile.Config, r Restore) (*Folder,
 		config.Restore.LongestLease, config.Restore.Replaced = predecessors(m, old, config)
 	}
 	if old == nil {
-		f, err := fill(dir, config, authority)
-		if err != nil {
+		if err := errors.Join(atomicfile.MakeFolder(dir), folderOf(dir, config, authority).inherit(nil)); err != nil {
 			return nil, err
 		}
-		return f, f.inherit(nil)
+		return fill(dir, config, authority)
 	}
 	return replace(old, dir, config, authority)
 }

@@ -26,6 +26,8 @@ type RevokedList struct {
 	// Cluster is empty if a person wrote the list.
 	Cluster   string
 	Terminals []domain.TerminalID
+	// CutShort is the last line of a program's list, if that has no end. It is not among the terminals.
+	CutShort string
 }
 
 // ReadRevoked passes over empty lines and comments.
@@ -39,8 +41,12 @@ func ReadRevoked(path string) (list RevokedList, _ error) {
 		if cluster, is := strings.CutPrefix(line, revokedHeading); is {
 			list.Cluster = cluster
 		}
-		if line == "" || line[0] == '#' || list.Cluster != "" && !strings.HasSuffix(whole, "\n") {
+		if line == "" || line[0] == '#' {
 			continue
+		}
+		if list.Cluster != "" && !strings.HasSuffix(whole, "\n") {
+			list.CutShort = line
+			break
 		}
 		left, right, _ := strings.Cut(line, ".")
 		member, memberErr := strconv.ParseUint(left, 10, 32)
@@ -73,7 +79,7 @@ func (w *RevokedWriter) Add(terminals []domain.TerminalID) (err error) {
 	written := w.all.Len()
 	w.note(terminals)
 	if w.whole {
-		err = appendTo(path, w.all.Bytes()[written:])
+		err = appendTo(path, w.all.Bytes()[written:], 0)
 	} else {
 		var earlier RevokedList
 		earlier, err = ReadRevoked(path)
@@ -95,11 +101,16 @@ func (w *RevokedWriter) note(terminals []domain.TerminalID) {
 	}
 }
 
-func appendTo(path string, text []byte) error {
+// AppendRevoked adds to the list in a folder, which it makes if need be. Several processes may do so at once.
+func AppendRevoked(dir string, terminal domain.TerminalID) error {
+	return errors.Join(appendTo(filepath.Join(dir, RevokedFile), fmt.Appendln(nil, terminal), os.O_CREATE), atomicfile.SyncFolder(dir))
+}
+
+func appendTo(path string, text []byte, flags int) error {
 	if len(text) == 0 {
 		return nil
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|flags, 0o600)
 	if err != nil {
 		return err
 	}
