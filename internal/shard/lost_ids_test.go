@@ -17,7 +17,7 @@ func suspendedTillTriesToKill(t *testing.T, restored bool) {
 	c.Call(call.Call{Caller: office, Request: &call.SetConfinement{Terminal: till, Restrictions: domain.Restrictions{Suspended: true}}})
 	if restored {
 		disks := c.Rows()
-		shard.RestoreHistory(disks[0], disks[0], 1, nil)
+		shard.RestoreHistory(disks[0], disks[0], 1, nil, false)
 		c = shardtest.Load(t, disks)
 	}
 	c.Call(call.Call{Caller: till, Request: &call.Cancel{ID: shardtest.Transfer(till, 1, 1, 2, 5).Request.(*call.Pay).ID}})

@@ -3343,7 +3343,10 @@ type ServerBatch struct {
 	// Count on from the last that came, by a monotonic clock.
 	Time uint64 `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`
 	// To a standby: an invitation may not have got through on the listening stream. Ping it.
-	Check         bool `protobuf:"varint,9,opt,name=check,proto3" json:"check,omitempty"`
+	Check bool `protobuf:"varint,9,opt,name=check,proto3" json:"check,omitempty"`
+	// The server has restarted and has yet to hear from any leader, so its time rests on
+	// its own date. Take it only if you have no other, or only an earlier guess.
+	TimeIsGuess   bool `protobuf:"varint,10,opt,name=time_is_guess,json=timeIsGuess,proto3" json:"time_is_guess,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3437,6 +3440,13 @@ func (x *ServerBatch) GetTime() uint64 {
 func (x *ServerBatch) GetCheck() bool {
 	if x != nil {
 		return x.Check
+	}
+	return false
+}
+
+func (x *ServerBatch) GetTimeIsGuess() bool {
+	if x != nil {
+		return x.TimeIsGuess
 	}
 	return false
 }
@@ -4135,7 +4145,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\fset_controls\x18\x1e \x01(\v2\x1f.tollgate.v1.SetControlsRequestH\x00R\vsetControls\x12M\n" +
 	"\x0fget_confinement\x18\x1f \x01(\v2\".tollgate.v1.GetConfinementRequestH\x00R\x0egetConfinement\x12M\n" +
 	"\x0fset_confinement\x18  \x01(\v2\".tollgate.v1.SetConfinementRequestH\x00R\x0esetConfinementB\x06\n" +
-	"\x04body\"\xd4\x02\n" +
+	"\x04body\"\xf8\x02\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
 	"\tresponses\x18\x02 \x03(\v2\x15.tollgate.v1.ResponseR\tresponses\x129\n" +
@@ -4145,7 +4155,9 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\ttake_over\x18\x06 \x01(\bR\btakeOver\x12\x16\n" +
 	"\x06window\x18\a \x01(\rR\x06window\x12\x12\n" +
 	"\x04time\x18\b \x01(\x04R\x04time\x12\x14\n" +
-	"\x05check\x18\t \x01(\bR\x05check\"\xb6\x01\n" +
+	"\x05check\x18\t \x01(\bR\x05check\x12\"\n" +
+	"\rtime_is_guess\x18\n" +
+	" \x01(\bR\vtimeIsGuess\"\xb6\x01\n" +
 	"\aWelcome\x12'\n" +
 	"\x03you\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\x03you\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
