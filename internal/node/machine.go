@@ -40,14 +40,14 @@ func (n machine) Apply(data []byte) {
 	if entry.Cut > n.Shard.Cut {
 		n.keepCut(entry.Cut)
 	}
-	diverged := n.Shard.Diverged
+	diverged, keptOut := n.Shard.Diverged, n.Shard.Catalogue.KeepsOut
 	results := n.Shard.Apply(entry)
 	n.recallIDTime(entry.IDClock, entry.Wall) // after a restart, the log may be all that remembers it
 	n.stall.waiting = false
 	if n.Shard.Diverged != diverged {
 		n.Log.Error(n.divergence())
 	}
-	if len(n.Shard.NewlyRevoked) > 0 || raises {
+	if len(n.Shard.NewlyRevoked) > 0 || raises || keptOut != n.Shard.Catalogue.KeepsOut {
 		n.revoke(n.Shard.NewlyRevoked)
 	}
 	n.publishRecovery()
@@ -92,7 +92,7 @@ func (n machine) revoke(terminals []domain.TerminalID) {
 		n.Terminals.Evict(terminal)
 	}
 	if n.NoteRevoked != nil && n.Shard.Version != 0 { // an empty disk knows nothing
-		n.NoteRevoked(terminals)
+		n.NoteRevoked(terminals, !n.Shard.Catalogue.KeepsOut)
 	}
 }
 

@@ -60,7 +60,8 @@ type Config struct {
 	Archive history.Archive
 	Keep    history.Keep
 	// NoteRevoked, if set, is told on the replica's side whom the shard has revoked, before any caller is. It may hear of one twice.
-	NoteRevoked func([]domain.TerminalID)
+	// complete is false while the shard waits for the revocations that a restore lost.
+	NoteRevoked func(_ []domain.TerminalID, complete bool)
 	// Wake asks for Work to be called soon. It must not block.
 	Wake func()
 	// KeepEntries is how far behind a replica may fall and still catch up from the log.

@@ -33,9 +33,10 @@ func (s *server) keepsOut(who domain.TerminalID, enrolledIn domain.Generation) e
 }
 
 // revokedLister returns what keeps the data folder's list of the revoked, for a restore to repeat.
-func (s *server) revokedLister() func([]domain.TerminalID) {
+func (s *server) revokedLister() func([]domain.TerminalID, bool) {
 	list := &backup.RevokedWriter{Dir: s.Data, Cluster: s.keeper.Cluster()}
-	return func(terminals []domain.TerminalID) {
+	return func(terminals []domain.TerminalID, complete bool) {
+		list.Complete = complete
 		if err := list.Add(terminals); err != nil {
 			s.Log.Error("could not list the revoked, so a restore must take them from other servers", "error", err)
 		}

@@ -20,7 +20,11 @@ import (
 
 // backedUpCluster returns a cluster with two accounts of member 1, and how to replace it from a backup that has them.
 func backedUpCluster(t *testing.T, limits *domain.Limits) (*localcluster.Cluster, provision.Restore) {
-	c := localtest.Start(t, localcluster.Options{Replicas: 1, Limits: limits})
+	return backedUpClusterOf(t, localcluster.Options{Replicas: 1, Limits: limits})
+}
+
+func backedUpClusterOf(t *testing.T, options localcluster.Options) (*localcluster.Cluster, provision.Restore) {
+	c := localtest.Start(t, options)
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 1000})
 	r := provision.Restore{Backup: filepath.Join(t.TempDir(), "backup"), Replaces: c.Dir}
 	if output, err := exec.Command(c.Binary, "backup", r.Backup, "--cluster", c.Dir).CombinedOutput(); err != nil {
@@ -145,5 +149,46 @@ func TestAFollowerOfTheFeedIsToldOfARestoreAndCanGoOn(t *testing.T) {
 			t.Errorf("following from a lost cursor gave error %v", err)
 		}
 		break
+	}
+}
+
+// The first cluster's list is lost, so the second's servers never hear of its revocation.
+func TestASecondRestoreKeepsOutThoseWhomTheFirstDid(t *testing.T) {
+	old, r := backedUpCluster(t, nil)
+	stolen := localtest.Enrol(t, old, "1.2")
+	check(t, localtest.Operator(t, old).Revoke(t.Context(), client.Terminal{Member: 1, Number: 2}))
+	check(t, old.WipeDisk(1))
+	second := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
+	second.Kill(1)
+	r.Replaces = second.Dir
+	if third := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r}); readsAccount(t.Context(), third, stolen) == nil {
+		t.Error("the revoked terminal was served")
+	}
+}
+
+func TestASecondRestoreLetsInThoseWhomTheFirstDid(t *testing.T) {
+	c, r := backedUpCluster(t, nil)
+	honest := localtest.Enrol(t, c, "1.1")
+	for range 2 {
+		c.Kill(1)
+		r.Replaces = c.Dir
+		c = localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
+		localtest.Eventually(t, func(ctx context.Context) error { return readsAccount(ctx, c, honest) })
+	}
+}
+
+// Of the two servers that have the revocation, one loses its disk, and the other's goes back.
+func TestAMajorityOfListsIsNotTakenForWhole(t *testing.T) {
+	old, r := backedUpClusterOf(t, localcluster.Options{Replicas: 3})
+	stolen := localtest.Enrol(t, old, "1.2")
+	old.Kill(2, 3)
+	check(t, old.CopyDisk(2))
+	check(t, old.Restart(2))
+	check(t, old.WaitReady(t.Context()))
+	check(t, localtest.Operator(t, old).Revoke(t.Context(), client.Terminal{Member: 1, Number: 2}))
+	check(t, old.WipeDisk(1))
+	check(t, old.RollBackDisk(2))
+	if c := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r}); readsAccount(t.Context(), c, stolen) == nil {
+		t.Error("the revoked terminal was served")
 	}
 }

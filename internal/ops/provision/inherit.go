@@ -98,7 +98,8 @@ func copyFiles(from, to string) error {
 }
 
 // inheritRevoked joins the old folder's list with those of the old servers whose data folders are on this machine.
-// Every shard has every revocation, so the result is taken for whole if a majority of some shard's are here.
+// Every shard has every revocation, so the result is taken for whole if all of some shard's are here, and complete.
+// A majority is not enough: disks have been lost or gone back, and the one server that they leave may have been down.
 func (f *Folder) inheritRevoked(old *Folder) error {
 	revoked, err := old.revoked()
 	if err != nil {
@@ -116,8 +117,10 @@ func (f *Folder) inheritRevoked(old *Folder) error {
 			continue // its disk is lost, or elsewhere
 		}
 		revoked = append(revoked, list.Terminals...)
-		lists[s.Shard]++
-		whole = whole || lists[s.Shard] > len(old.Config.Topology().Replicas(s.Shard))/2
+		if list.Complete {
+			lists[s.Shard]++
+		}
+		whole = whole || lists[s.Shard] == len(old.Config.Topology().Replicas(s.Shard))
 	}
 	if err := f.noteRevoked(revoked); err != nil || !whole {
 		return err

@@ -21,6 +21,9 @@ const RevokedFile = "revoked.txt"
 // revokedHeading marks a list that a program adds to. Its last line, if it has no end, was cut short by a crash.
 const revokedHeading = "# Revoked in Tollgate cluster "
 
+// completeLine marks the list of a server whose shard lacks no revocation of an earlier cluster.
+const completeLine = "# No restore has left this list with a gap."
+
 // A RevokedList is such a file.
 type RevokedList struct {
 	// Cluster is empty if a person wrote the list.
@@ -28,6 +31,8 @@ type RevokedList struct {
 	Terminals []domain.TerminalID
 	// CutShort is the last line of a program's list, if that has no end. It is not among the terminals.
 	CutShort string
+	// Complete is set if a server wrote it, and was not still waiting for the revocations that a restore lost.
+	Complete bool
 }
 
 // ReadRevoked passes over empty lines and comments.
@@ -41,6 +46,7 @@ func ReadRevoked(path string) (list RevokedList, _ error) {
 		if cluster, is := strings.CutPrefix(line, revokedHeading); is {
 			list.Cluster = cluster
 		}
+		list.Complete = list.Complete || line == completeLine
 		if line == "" || line[0] == '#' {
 			continue
 		}
@@ -62,8 +68,11 @@ func ReadRevoked(path string) (list RevokedList, _ error) {
 // A RevokedWriter keeps the list in a folder. It never takes anyone out.
 type RevokedWriter struct {
 	Dir, Cluster string
+	// Complete has the next Add mark the list as that.
+	Complete bool
 
 	listed map[domain.TerminalID]bool
+	marked bool
 	// Unless it is whole, the file is written afresh: at first, and after an error.
 	whole bool
 	all   bytes.Buffer
@@ -78,6 +87,10 @@ func (w *RevokedWriter) Add(terminals []domain.TerminalID) (err error) {
 	}
 	written := w.all.Len()
 	w.note(terminals)
+	if w.Complete && !w.marked {
+		w.marked = true
+		fmt.Fprintln(&w.all, completeLine)
+	}
 	if w.whole {
 		err = appendTo(path, w.all.Bytes()[written:], 0)
 	} else {

@@ -20,7 +20,7 @@ func TestAListOfTheRevokedKeepsAllButALineThatWasCutShort(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if list, err := ReadRevoked(path); fmt.Sprint(list) != "{c [1.1 7.7 1.2] }" {
+	if list, err := ReadRevoked(path); fmt.Sprint(list) != "{c [1.1 7.7 1.2]  false}" {
 		t.Errorf("it has %v, with error %v", list, err)
 	}
 }
