@@ -192,3 +192,14 @@ func TestAMajorityOfListsIsNotTakenForWhole(t *testing.T) {
 		t.Error("the revoked terminal was served")
 	}
 }
+
+func TestTerminalsCanBeLetInAmongTheLastGenerations(t *testing.T) {
+	old, r := backedUpCluster(t, nil)
+	honest := localtest.Enrol(t, old, "1.1")
+	old.Kill(1)
+	c := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: provision.Restore{Backup: r.Backup, Generation: domain.LastSpareGeneration, Authority: old.AuthorityDir()}})
+	if output, err := exec.Command(c.Binary, "activate", "--dir", c.Dir, "--revoked", filepath.Join(old.DataDir(1), backup.RevokedFile)).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	localtest.Eventually(t, func(ctx context.Context) error { return readsAccount(ctx, c, honest) })
+}

@@ -110,7 +110,7 @@ func (f *Folder) takeGeneration(note string) (domain.Generation, error) {
 	if next > domain.MaxGeneration {
 		return 0, fmt.Errorf("generation %d would issue tokens too large for JSON: the last is %d", next, domain.MaxGeneration)
 	}
-	if next > domain.LastSpareGeneration && note != endsGap {
+	if next > domain.LastSpareGeneration && note != endsGap && !f.has(admitsFile) {
 		return 0, fmt.Errorf("the generations after %d are kept for restores, and this cluster does not await an activation", domain.LastSpareGeneration)
 	}
 	dir := filepath.Join(f.Dir, generationsDir)
