@@ -112,15 +112,11 @@ func (s *Shard) activate(r *call.Activate) *domain.Problem {
 		return problem
 	}
 	k := &s.Catalogue
-	switch {
-	case k.AwaitsActivation:
+	if k.AwaitsActivation {
 		k.Gaps = k.Gaps.Until(r.Generation)
 		k.AwaitsActivation = false
 		k.Lives[len(k.Lives)-1].Generation = r.Generation
 		k.LeasesFrom = s.Now.Lease.Add(r.LongestLease)
-	case r.AfterRestore && k.Lives.Current() < r.Generation:
-		// An earlier attempt reached this shard and missed another. All give the life the same name.
-		k.Lives = append(k.Lives, domain.Life{Generation: r.Generation, After: s.Ledger.Recent().Count})
 	}
 	k.KeepsOut = k.KeepsOut && !r.Admits
 	return nil

@@ -55,8 +55,7 @@ type (
 	Activate struct {
 		OnShard
 		Generation domain.Generation
-		// AfterRestore says that some shard awaited it. LongestLease is the longest that an earlier life can have granted.
-		AfterRestore bool
+		// LongestLease is the longest that an earlier life can have granted.
 		LongestLease time.Duration
 		// Revoked are revoked first. A long list comes in several calls, which do nothing else and have OnlyRevokes.
 		Revoked     []domain.TerminalID
@@ -194,7 +193,6 @@ func (r *CloseGap) Fields(c *codec.Coder) { codec.Uint(c, &r.To) }
 func (r *Activate) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Uint(c, &r.Generation)
-	c.Bool(&r.AfterRestore)
 	codec.Int(c, &r.LongestLease)
 	codec.Slice(c, &r.Revoked)
 	c.Bool(&r.OnlyRevokes)

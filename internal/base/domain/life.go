@@ -8,6 +8,7 @@ import (
 
 // A Life is a shard's history from one restore to the next. The same servers may be restored from the same
 // backup twice, so only the generation of the activation that follows tells two lives apart. The first life's is 0.
+// If an activation misses some shards, their lives are named by the next, so compare only those of one shard.
 type Life struct {
 	Generation Generation
 	// After is how many postings it inherited. A life that was lost gave the later numbers to other postings.

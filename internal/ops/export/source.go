@@ -33,7 +33,7 @@ type Part struct {
 }
 
 // InArchive returns a cluster's segments among an archive's objects. cluster may be empty if there is only one. It follows
-// the links back from each shard's last in the cluster's newest life, so a restored cluster gets those that it inherited, and none that it lost.
+// the links back from each shard's last in its newest life, so a restored cluster gets those that it inherited, and none that it lost.
 func InArchive(objects []archive.Object, cluster string) ([]Part, error) {
 	type link struct {
 		shard domain.ShardID
@@ -41,7 +41,6 @@ func InArchive(objects []archive.Object, cluster string) ([]Part, error) {
 	}
 	labels, holders := map[link]archive.Label{}, map[link][]archive.Object{}
 	lasts := map[string]map[domain.ShardID]archive.Label{}
-	lives := map[string]domain.Generation{}
 	for _, o := range objects {
 		l, ok := archive.ParseLabel(o.Name)
 		if !ok {
@@ -53,11 +52,10 @@ func InArchive(objects []archive.Object, cluster string) ([]Part, error) {
 		at := link{l.Shard, l.Link}
 		labels[at] = l
 		holders[at] = append(holders[at], o)
-		if lasts[l.Cluster] == nil || l.Life > lives[l.Cluster] {
-			lives[l.Cluster] = l.Life
+		if lasts[l.Cluster] == nil {
 			lasts[l.Cluster] = map[domain.ShardID]archive.Label{}
 		}
-		if l.Life == lives[l.Cluster] && l.Number > lasts[l.Cluster][l.Shard].Number {
+		if last := lasts[l.Cluster][l.Shard]; l.Life > last.Life || l.Life == last.Life && l.Number > last.Number {
 			lasts[l.Cluster][l.Shard] = l
 		}
 	}

@@ -66,8 +66,7 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 	for some := range slices.Chunk(revoked, revokedPerCall) {
 		calls = append(calls, &call.Activate{Generation: generation, Revoked: some, OnlyRevokes: true})
 	}
-	calls = append(calls, &call.Activate{Generation: generation, AfterRestore: note == endsGap,
-		LongestLease: f.longestLease(generation > f.Config.FirstGeneration()), Admits: f.Admits()})
+	calls = append(calls, &call.Activate{Generation: generation, LongestLease: f.longestLease(generation > f.Config.FirstGeneration()), Admits: f.Admits()})
 	for _, r := range calls {
 		warrant, err := f.Authority.Warrant(codec.Append(nil, r))
 		if err != nil {
