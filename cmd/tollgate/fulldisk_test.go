@@ -41,6 +41,7 @@ EUR: opened with 10.00; 10.00 in accounts and 0.00 on its way.
 LOCK
 label.json
 log
+revoked.txt
 state
 ticket-keys
 `)

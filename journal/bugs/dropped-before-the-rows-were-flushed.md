@@ -11,4 +11,6 @@ Without them the entry that says where the copies are was never applied again.
 
 **Test.** `TestAPowerCutDoesNotBringBackRowsThatNeedADroppedFile`.
 
+**Tried and dropped.** Trying to start the flush once a second. A replica that saved its rows at the same moments never flushed, and kept its files.
+
 **Cost.** One more flush for each segment that is archived, at most one a second. A drop comes a second or two later.

@@ -249,6 +249,7 @@ func openAs(file io.ReaderAt, size int64, hash segment.Hash) (*segment.Segment, 
 // startTidying does nothing without an archive, so then nothing is dropped.
 func (h *History) startTidying(k *shard.Catalogue) {
 	a, s, now := &h.archiver, h.state, h.Clock.Now()
+	s.flushArchived()
 	if h.Archive == nil || k.Archived == 0 || now < a.tidiedAt+tidyEvery || a.tidying.Load() {
 		return
 	}
@@ -274,7 +275,7 @@ func (h *History) startTidying(k *shard.Catalogue) {
 	})
 }
 
-// archivedForGood returns the last segment that a crash would leave archived in the rows, and starts a flush if there are later ones.
+// archivedForGood returns the last segment that a crash would leave archived in the rows.
 //
 // Invariant (termination): no file is dropped until then. Otherwise: the power fails, and the rows go back to before the segment was
 // archived; the followers need this replica's snapshot, which lists the file; and without them the entry is never applied again.
@@ -283,12 +284,20 @@ func (s *state) archivedForGood() uint64 {
 		s.saved.archived = shard.CatalogueOf(s.rows).Archived
 		s.saved.index = s.rows.Applied().Index
 	}
-	if s.rows.Durable() >= s.saved.index {
+	s.flushArchived()
+	return s.durablyArchived
+}
+
+// flushArchived makes the rows that archivedForGood last saw durable. It is called in every round of
+// work, since it must pass while rows are being saved, and that may be so at each look at the files.
+func (s *state) flushArchived() {
+	switch {
+	case s.saved.archived == s.durablyArchived:
+	case s.rows.Durable() >= s.saved.index:
 		s.durablyArchived = s.saved.archived
-	} else if s.saved.archived > s.durablyArchived && !s.rows.Saving() {
+	case !s.rows.Saving():
 		s.rows.Flush()
 	}
-	return s.durablyArchived
 }
 
 // drop removes the files that are archived and beyond what is to be kept, and what is left of attempts to copy them.

@@ -133,7 +133,8 @@ func (p Part) files(folder string) ([]string, error) {
 // Sync makes the names of an export's files durable, also those that an interrupted run wrote.
 func Sync(dir string) error {
 	for table := range tables {
-		if err := atomicfile.SyncFolder(filepath.Join(dir, table)); err != nil {
+		folder := filepath.Join(dir, table)
+		if err := errors.Join(atomicfile.MakeFolder(folder), atomicfile.SyncFolder(folder)); err != nil { // it may have no segment yet
 			return err
 		}
 	}
