@@ -44,15 +44,24 @@ type Config struct {
 	// second, idle one in another site, where it carries on within a second of its
 	// server falling silent, and it pings while it waits for one. With NoStandby, an idle
 	// client takes 8 s to notice a server without power, and about 11 s to notice one that is frozen.
+	//
+	// Without standbys the largest server took about 100 MiB less, and a commit 7% less of the servers' time. NoStandby is off because,
+	// without them, the loss of a site failed 4% of the payments of the next 10 s, and with them none. Set it if
+	// connections are scarce and no payment waits for this terminal's vote. journal/standby.md has the runs.
 	NoStandby bool
 
 	// First is the server to try first. By default it is a random one of Servers.
 	First string
 	// OnlyThese keeps the client to Servers, as behind a proxy or within one site.
 	// If none of them is in another site, it is as with NoStandby.
+	//
+	// It spares the client attempts on addresses that it cannot reach, a gain that was not measured. It is off because a client
+	// that learns every address outlives the loss of those that it was given. Set it if the servers' own addresses are out of
+	// reach or forbidden. It has no journal entry of its own: journal/client.md has the rules for moving.
 	OnlyThese bool
 	// Pace is the least time between two batches. A busy gateway that sets a
-	// millisecond or so costs its server less. By default nothing is held back.
+	// millisecond or so costs its server less, by an amount that was not measured alone. By default nothing is
+	// held back, since a terminal has nothing to gather and would only wait. journal/wake-ups.md is about batching.
 	Pace time.Duration
 	// Silence is how long a server that owes an answer may say nothing before it is
 	// taken for dead. It is pinged after three tenths of that. The default is 1 s.
@@ -64,6 +73,10 @@ type Config struct {
 	KeepAlive time.Duration
 	// GRPC makes the stream use gRPC. By default it uses plain frames if the server
 	// offers them, which costs both ends less.
+	//
+	// It gains no speed, only a stream that tools for gRPC understand. It is off because a lone request took 35 µs over gRPC and 12 µs
+	// over frames, and a server with 5,000 terminals took 440 to 486 MiB instead of 262 to 318. Set it if
+	// something on the way to the servers needs gRPC. journal/terminal-transport.md has the runs.
 	GRPC bool
 	// Dial replaces the TCP dialer, and KeepAlive with it.
 	Dial func(ctx context.Context, address string) (net.Conn, error)

@@ -24,6 +24,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
+// The test finds wrong answers about old ids on real servers. It is off because it is slow; no gain was measured. Turn it
+// on after changing the floor, segments or the archive, which journal/history.md is about.
 var (
 	runAgeing = flag.Bool("ageing", false, "run TestAgeing")
 	ageingFor = flag.Duration("ageing-for", 30*time.Second, "how long TestAgeing injects faults")

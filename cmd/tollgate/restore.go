@@ -21,6 +21,8 @@ func restoreFlags(cmd *cobra.Command, r *provision.Restore) {
 	cmd.Flags().StringVar(&r.Replaces, "replaces", "", "with --restore: the `folder` of the cluster that ran last, which must have stopped for good")
 	cmd.Flags().Uint32Var((*uint32)(&r.Generation), "generation", 0, "with --restore, if that folder is lost: a `number` above that of every cluster restored so far")
 	cmd.Flags().StringVar(&r.Authority, "authority", "", "with --generation: a copy of the old cluster's authority `folder`, so that terminals need not be enrolled again")
+	// With this, a thief of the old authority's key cannot enter the restored cluster; there is nothing to measure. It is off because every
+	// terminal must then be enrolled again. Give it when that key may be stolen. See journal/authorities.md.
 	cmd.Flags().BoolVar(&r.NewAuthority, "new-authority", false, "with --replaces: shut out every old certificate, as after the theft of the authority's key")
 }
 

@@ -47,7 +47,7 @@ type Config struct {
 	Limits   domain.Limits
 	Pace     time.Duration // the least between a busy leader's entries
 	Threads  int           // that the server has
-	// SharePackets trades some wait for far fewer packets.
+	// SharePackets trades some wait for far fewer packets. clusterfile.Config says when that pays, from journal/wake-ups.md.
 	SharePackets bool
 	Store        store.Options
 	SyncMarker   replica.SyncMarker

@@ -49,7 +49,9 @@ type Options struct {
 	Part     Part
 	// Records is the folder for the history and the records.
 	Records string
-	// Followers keeps terminals off the servers that lead now.
+	// Followers keeps terminals off the servers that lead now. On 48 machines that gained about 2 ms of the p50. It is off so that a
+	// run uses every door unless it is told otherwise. Turn it on to measure listening Go clients,
+	// which move off a leader when they first connect. journal/wake-ups.md has the runs.
 	Followers bool
 }
 

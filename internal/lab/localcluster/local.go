@@ -25,7 +25,7 @@ import (
 // Options say what cluster to start. The zero value is one shard of three replicas.
 type Options struct {
 	Shards, Replicas int
-	SharePackets     bool
+	SharePackets     bool           // as in clusterfile.Config, which says when it pays
 	Pace             time.Duration  // 0 for one that suits the machine
 	Limits           *domain.Limits // nil for the defaults
 	// Archive, if set, replaces the default settings. Without places it keeps the default one, a folder in the cluster's.

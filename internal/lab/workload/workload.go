@@ -26,11 +26,17 @@ type Workload struct {
 	GatewayPace time.Duration `yaml:"gateway_pace"`
 	// KeepAlive is the time between an idle connection's TCP keepalives. The default is the Go client's.
 	KeepAlive time.Duration `yaml:"keepalive"`
-	// Standby makes each terminal and gateway keep a second connection in reserve, as the Go client does.
+	// Standby makes each terminal and gateway keep a second connection in reserve, as the Go client does. With it the loss of a site failed
+	// no payment, and without it 4% of those of the next 10 s. It is off because it doubles the connections, which took 21 to 25 s to make
+	// instead of 13 to 14. Turn it on to measure real terminals, as peak.yaml does, or the loss of servers. journal/standby.md has the runs.
 	Standby bool `yaml:"standby"`
-	// GRPC makes terminals and gateways use gRPC for their streams, and not frames.
+	// GRPC makes terminals and gateways use gRPC for their streams, and not frames. It gains nothing, and is off because frames are the
+	// clients' default: a commit took the servers 891 to 967 µs instead of 756 to 790. Turn it on to size a cluster for
+	// terminals that have only gRPC. journal/terminal-transport.md has the runs.
 	GRPC bool `yaml:"grpc"`
-	// Impolite is the share of terminals and gateways that ignore the window and every retry hint.
+	// Impolite is the share of terminals and gateways that ignore the window and every retry hint. It gains nothing, and is zero
+	// because both clients are polite. Raise it to try overload at its worst: a storm then kept 0.50 to 0.57 of the
+	// sustained rate, instead of 0.80 to 0.85. journal/admission.md has the runs.
 	Impolite float64 `yaml:"impolite"`
 
 	Size     Size     `yaml:"size"`

@@ -131,6 +131,8 @@ the lost disks had are then gone for good, and the shard may disagree with the o
 		}
 		return r.say(object{"vouched": true}, "vouched for server %s", r.args[0])
 	})
+	// With this, a shard that has lost most of its disks serves again; there is nothing to measure. It is off because confirmed payments may
+	// go. Give it only when those disks are gone for good, and a backup would lose more. See journal/bugs/vouch-forgets.md.
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "let the shard go on without its lost disks, and lose whatever only they had")
 	return cmd
 }

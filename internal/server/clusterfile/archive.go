@@ -26,7 +26,9 @@ type Place struct {
 	// Name is what the shards' logs call it, so it must not change. Its address may.
 	Name    string `yaml:"name"`
 	Address string `yaml:"address"` // as archive.Open takes it
-	// Replicated is the operator's word that the place does not lose what it holds when a disk or a machine fails.
+	// Replicated is the operator's word that the place does not lose what it holds when a disk or a machine fails. Then it may be
+	// the only place, which saves a second copy and its upload. That gain was not measured. It is off because servers cannot check
+	// the word, and drop their own files on it. Turn it on for a store that keeps several copies itself. See journal/archive.md.
 	Replicated bool `yaml:"replicated,omitempty"`
 }
 

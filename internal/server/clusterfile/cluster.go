@@ -25,10 +25,15 @@ type Config struct {
 	// the time between a door's batches to a busy gateway. A longer one
 	// saves processor time and adds to the wait. An idle leader does not wait for it.
 	Pace time.Duration `yaml:"pace"`
-	// SharePackets makes doors reach other shards through their own leader. It adds
-	// two hops to a call and saves most packets, so it suits crowded machines.
+	// SharePackets makes doors reach other shards through their own leader, which saves most packets. With 400,000 payments a
+	// second through gateways, the servers fell from 58 cores to 45, and the p99 from 93 ms to 79. It is off because it adds two hops
+	// to a call: at the usual peak the p50 was 33 and 35 ms instead of 24 and 26, and under a tenth of the processor time was saved.
+	// Turn it on when traffic is heavy and comes through gateways. journal/wake-ups.md has the runs.
 	SharePackets bool `yaml:"share_packets"`
-	// NoTickets makes doors neither give nor honour TLS session tickets. A change needs no restart.
+	// NoTickets makes doors neither give nor honour TLS session tickets. Then a stolen ticket key lets nobody pose as a terminal,
+	// which is a gain that has no measurement. It is off because a full handshake takes a door 343 µs where a resumed one takes 124, so
+	// terminals come back from a blackout more slowly. Turn it on if every connection must prove its key afresh, or if a server's
+	// ticket keys may have leaked. A change needs no restart. journal/handshakes.md has the runs.
 	NoTickets bool `yaml:"no_tickets,omitempty"`
 	// LogMegabytes bounds each replica's log. It is reached only while another replica catches up.
 	LogMegabytes int `yaml:"log_megabytes,omitempty"`
