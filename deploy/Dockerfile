@@ -17,6 +17,8 @@ COPY . .
 RUN CGO_ENABLED=0 go build -tags release -trimpath -o /tollgate ./cmd/tollgate
 
 FROM scratch
+# An archive in a bucket needs the public roots.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /tollgate /tollgate
 USER 65532:65532
 ENTRYPOINT ["/tollgate"]

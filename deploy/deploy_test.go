@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,6 +39,24 @@ func TestEveryAlertHasARunbookEntryAndATest(t *testing.T) {
 		if !strings.Contains(runbook, "\n## "+alert+"\n") || !strings.Contains(tests, `"`+alert+`"`) {
 			t.Errorf("%s lacks an entry or a test", alert)
 		}
+	}
+}
+
+func TestTheUnitLetsAServerWriteWhereThePagesSay(t *testing.T) {
+	const unit = "tollgate@.service"
+	readOnly := map[string][]string{"full": {"/usr/", "/boot/", "/etc/"}, "strict": {"/"}}[matches(t, `(?m)^ProtectSystem=(\w+)`, unit)[0]]
+	own := "/var/lib/" + matches(t, `(?m)^StateDirectory=(\S+)`, unit)[0]
+	for _, folder := range append(matches(t, `--data (/\S+)`, "../docs/deployment.md"), matches(t, `address: (/[^\s}]+)`, "../docs/history.md")...) {
+		if folder != own && slices.ContainsFunc(readOnly, func(above string) bool { return strings.HasPrefix(folder, above) }) {
+			t.Errorf("%s is read-only under the unit", folder)
+		}
+	}
+}
+
+func TestTheImageHasRootCertificates(t *testing.T) {
+	_, image, _ := strings.Cut(read(t, "Dockerfile"), "FROM scratch")
+	if !strings.Contains(image, "/etc/ssl/certs/") {
+		t.Error("a server in it could verify no bucket")
 	}
 }
 
