@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -56,6 +57,27 @@ func hasAnchor(document, anchor string) bool {
 		}
 	}
 	return false
+}
+
+func TestTheReadmeNamesEachKnownIssueThatHasATest(t *testing.T) {
+	names := func(pattern, text string) (found []string) {
+		for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+			found = append(found, match[1])
+		}
+		return found
+	}
+	var tested []string
+	for _, text := range sources(t, "_test.go") {
+		tested = append(tested, names(`(?m)^// Known issue: (\S+)$`, text)...)
+	}
+	_, section, _ := strings.Cut(read(t, "../../README.md"), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	listed := names(`(?m)^\| \[(\S+)\]`, section)
+	slices.Sort(tested)
+	slices.Sort(listed)
+	if !slices.Equal(slices.Compact(tested), listed) {
+		t.Errorf("the README lists %v, and the tests are of %v", listed, tested)
+	}
 }
 
 func TestDocumentsNameTestsThatExist(t *testing.T) {
