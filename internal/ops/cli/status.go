@@ -111,6 +111,10 @@ func (r *run) clusterStatus() (*clusterStatus, error) {
 
 	refusals := 0
 	for i, err := range errs {
+		if found := reports[i].Server; err == nil && int(found) != i+1 {
+			err = fmt.Errorf("server %d has that address: give every server the same cluster file", found)
+			reports[i].ServerState = client.ServerState{}
+		}
 		if err == nil {
 			continue
 		}

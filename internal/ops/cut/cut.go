@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -73,8 +74,9 @@ func open(taken *pb.Cut, operator *tls.Config) (*Cut, error) {
 	c := &Cut{Number: taken.Number, Cluster: taken.Cluster, Origin: taken.Origin}
 	c.Server = func(id domain.ServerID) pb.OperatorClient { return pb.NewOperatorClient(c.conns[id-1]) }
 	var shardOf []domain.ShardID
-	for _, server := range taken.Servers {
-		conn, err := dial(server.Address, operator)
+	for i, server := range taken.Servers {
+		// The addresses are from one door's file, which may be old. Otherwise one shard's rows could be saved as another's.
+		conn, err := dial(server.Address, identity.OnlyServer(operator, domain.ServerID(i+1)))
 		if err != nil {
 			c.Close()
 			return nil, err

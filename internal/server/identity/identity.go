@@ -77,6 +77,24 @@ func Of(state tls.ConnectionState) (Identity, error) {
 	return named(state.PeerCertificates[0])
 }
 
+// OnlyServer returns a client's settings that refuse every server but one.
+func OnlyServer(settings *tls.Config, id domain.ServerID) *tls.Config {
+	only := settings.Clone()
+	only.VerifyConnection = func(state tls.ConnectionState) error {
+		who, err := named(state.PeerCertificates[0])
+		switch {
+		case err != nil:
+			return err
+		case who != Server(id):
+			return fmt.Errorf("server %d has that address: give every server the same cluster file", who.Server)
+		case settings.VerifyConnection != nil:
+			return settings.VerifyConnection(state)
+		}
+		return nil
+	}
+	return only
+}
+
 // EnrolledIn returns the first generation of the cluster that enrolled the caller on a connection that Of has accepted.
 func EnrolledIn(state tls.ConnectionState) domain.Generation {
 	return lineageOf(state.PeerCertificates[0]).generation
