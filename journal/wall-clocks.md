@@ -22,6 +22,7 @@ and the next leader counted the lag as time without a leader, against every paym
 - The time is at least what a majority's clocks have reached, and at most what a majority's have not passed. A clock that is behind the log is known to be wrong, so of two that are heard, the other is believed.
 - A stamp is the lower bound, or the last stamp counted on if that is later. The distance to the upper bound is logged as the entry's *doubt*, until it has once been under 250 ms.
 - When stamps leap within the doubt, the deadline clock follows. Payments whose time began after the gap have their deadlines, and the dates of those, moved on by as much.
+  If a second gap adds to the doubt, those that began between the two are moved by no more than was left of the first.
 - A doubt between just two clocks says so. The next leader's bounds then often show which was right, or that they still differ by as much, so its own gap counts against every payment.
 - Stamps that fall back by under a second must make that up before a gap counts. Otherwise two clocks that nearly agree would gain at each change of leader.
 

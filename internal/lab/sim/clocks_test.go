@@ -161,6 +161,24 @@ func TestOneWrongClockMovesNoDeadlineAcrossASecondOutage(t *testing.T) {
 	}
 }
 
+// A payment begins while a second is in doubt. Then twenty more are, all of them in its time.
+func TestAPaymentIsGivenBackNoMoreThanWasInDoubtWhenItBegan(t *testing.T) {
+	for _, outage := range []time.Duration{20500 * time.Millisecond, 25 * time.Second} {
+		s := newStory(t, calm(1, 3))
+		s.servers[0].skew = time.Second
+		s.outage(5*time.Second, s.servers[:2]...)
+		began, vote := s.now, s.pending(s.leaderOf(0), 40*time.Second)
+		s.servers[0].kill()
+		s.servers[0].skew = -20 * time.Second
+		s.outage(outage, s.servers[:2]...)
+		s.runFor(time.Second)
+		s.servers[2].start()
+		p := s.oracle.payments.payment(vote.ID)
+		s.throughout(began+39*time.Second-s.now, "the payment is open", func() bool { return p.outcome.State == 0 })
+		s.within(2500*time.Millisecond, "it has timed out", func() bool { return p.outcome.Reason == domain.TimedOut })
+	}
+}
+
 func TestADeadReplicasClockIsForgotten(t *testing.T) {
 	s := newStory(t, calm(1, 3))
 	leader, followers := s.cast(0)

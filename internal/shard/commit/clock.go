@@ -49,12 +49,17 @@ type gaps struct {
 	// before the deadline clock showed doubtedAt. It is counted as soon as the stamps show it.
 	doubt     Doubt
 	doubtedAt domain.LeaseTime
+	// If one gap was still in doubt at the next, at most earlier of that time passed before the clock showed earlierAt.
+	earlier   time.Duration
+	earlierAt domain.LeaseTime
 }
 
 func (g *gaps) Fields(c *codec.Coder) {
 	codec.Int(c, &g.gained)
 	g.doubt.Fields(c)
 	codec.Int(c, &g.doubtedAt)
+	codec.Int(c, &g.earlier)
+	codec.Int(c, &g.earlierAt)
 }
 
 // Advance moves the deadline clock. The shard calls it before it changes Now.
@@ -77,11 +82,16 @@ func (c *Coordinator) Advance(to domain.Stamp, newLeader bool, suspended time.Du
 	}
 	c.clock = c.clock.Add(passed + leap)
 	if lag > 0 {
-		c.postpone(g.doubtedAt, lag)
+		c.postpone(lag)
 	}
-	if g.doubt.Most == 0 && doubt.Most > 0 {
+	if left := g.doubt.Most - lag; doubt.Most > left { // this gap is in doubt too
+		if g.earlier == 0 {
+			g.earlierAt = g.doubtedAt
+		}
+		g.earlier = left
 		g.doubtedAt = c.clock
 	}
+	g.earlier = min(g.earlier, doubt.Most)
 	g.doubt = doubt
 }
 
@@ -95,21 +105,33 @@ func (g *gaps) steady(moved time.Duration) time.Duration {
 	return leap
 }
 
-// postpone gives a lag of the stamps back to the payments whose time began to run since some moment, and so during it.
-func (c *Coordinator) postpone(since domain.LeaseTime, lag time.Duration) {
-	var younger []*Payment
+// postpone gives a lag of the stamps back to the payments whose time began to run during it.
+// Those that began between two gaps get no more than the first can account for.
+func (c *Coordinator) postpone(lag time.Duration) {
+	g := &c.gaps
+	earlier := min(lag, g.earlier)
+	var younger, between []*Payment
 	for p := range c.deadlines.All() {
 		allowed := p.Terms.VoteTimeout
 		if p.State == domain.Authorised {
 			allowed = p.Terms.CaptureWithin
 		}
-		if p.Due >= since.Add(allowed) {
+		if p.Due >= g.doubtedAt.Add(allowed) {
 			younger = append(younger, p)
+		} else if earlier > 0 && p.Due >= g.earlierAt.Add(allowed) {
+			between = append(between, p)
 		}
 	}
-	for _, p := range younger {
-		p.Deadline += domain.WallTime(lag)
-		c.deadlines.Set(p, p.Due.Add(lag))
+	c.moveDeadlines(younger, lag)
+	c.moveDeadlines(between, earlier)
+	g.earlier -= earlier
+	g.doubtedAt = g.doubtedAt.Add(lag) // so that it still divides the two lots
+}
+
+func (c *Coordinator) moveDeadlines(payments []*Payment, by time.Duration) {
+	for _, p := range payments {
+		p.Deadline += domain.WallTime(by)
+		c.deadlines.Set(p, p.Due.Add(by))
 		c.dirty.Touch(p)
 	}
 }
