@@ -64,7 +64,8 @@ func TestAnExportHasEveryShardAfterAnActivationThatMissedOne(t *testing.T) {
 		_ = operator.Activate(attempt, 2, warrant...)
 		return archived(ctx, 1)
 	})
-	check(t, l.Restart(2))
+	l.Kill(1) // so that its door stops trying
+	check(t, l.Restart(1, 2))
 	check(t, l.WaitReady(t.Context()))
 	_, err = l.Activate(t.Context(), identity.Operator(1).Terminal)
 	check(t, err)
