@@ -15,6 +15,9 @@ promise(NobodyIsShutOut);       /* running replicas do not ignore each other for
 #ifndef N
 #define N 3             /* replicas */
 #endif
+#ifdef LED              /* the last replica leads from the start, which leaves room for a larger N */
+#define TERMS 1
+#endif
 #ifndef TERMS
 #define TERMS 2         /* the highest term; at most 3 */
 #endif
@@ -64,7 +67,10 @@ typedef Memory {
 	byte match[N];      /* a leader's */
 	byte commit;
 	byte answered;      /* a rejoiner's: who accepted its number, */
-	byte saidLost;      /* and the most that they reported */
+	byte saidLost;
+	byte saidSound;     /* which of them had caught up, and have not been heard to start again, */
+	byte ownNumber[N];
+	/* and the most that they reported */
 	byte bestTerm;
 	byte bestEnd;
 	byte bestNumber[N]
@@ -80,7 +86,11 @@ typedef Message {
 	byte value;         /* a log, an END, an index or a number, by kind */
 	byte nonce;
 	byte number[N];
-	bool lost
+#if N > 3
+	byte nonces[N];
+#endif
+	bool lost;
+	bool sound
 }
 
 Disk disk[N];
@@ -107,7 +117,10 @@ Message m;
 
 inline dropMessage() {
 	m.kind = 0; m.from = 0; m.to = 0; m.fromNumber = 0; m.toNumber = 0;
-	m.term = 0; m.value = 0; m.nonce = 0; m.lost = false;
+	m.term = 0; m.value = 0; m.nonce = 0; m.lost = false; m.sound = false;
+#if N > 3
+	EACH(i) { m.nonces[i] = 0 };
+#endif
 	EACH(i) { m.number[i] = 0 }
 }
 
@@ -117,12 +130,15 @@ inline address(what) {
 	dropMessage();
 	m.kind = what; m.from = r; m.to = peer; m.value = n;
 	m.fromNumber = D.number[r];
-	when(what != Ask, m.toNumber = D.number[peer]; m.term = D.term)
+	when(what != Ask, m.toNumber = D.number[peer]; m.term = D.term);
+#if N > 3 && !defined(ASK_A_MAJORITY_ONLY)
+	when(what != Ask, EACH(i) { m.number[i] = D.number[i]; m.nonces[i] = D.nonce[i] })
+#endif
 }
 
 inline forgetAnswers() {
-	M.answered = 0; M.saidLost = 0; M.bestTerm = 0; M.bestEnd = 0;
-	EACH(i) { M.bestNumber[i] = 0 }
+	M.answered = 0; M.saidLost = 0; M.saidSound = 0; M.bestTerm = 0; M.bestEnd = 0;
+	EACH(i) { M.bestNumber[i] = 0; M.ownNumber[i] = 0 }
 }
 
 /* ---- Raft ---- */
@@ -205,6 +221,9 @@ inline onHeartbeat() {
 
 /* ---- Rejoining ---- */
 
+/* A replica that waits at a recovery point goes on asking, since the log that had it may be lost. */
+#define ASKS (D.rejoining || D.recoveryPoint != 0)
+
 inline startRejoining(above) {
 	stepDown();
 	forgetAnswers();
@@ -219,17 +238,28 @@ inline acceptNumber(attempt) {
 	D.number[peer] = m.fromNumber;
 	D.nonce[peer] = attempt;
 #ifndef KEEP_MATCH
-	M.match[peer] = 0
+	M.match[peer] = 0;
 #endif
+	when(N > 3, M.votes = M.votes & ~BIT(peer))
+}
+
+/* Of more than three, one may not have been asked. It hears of the new number from whoever helps it to a majority. */
+inline learnNumbers() {
+	EACH(i) {
+		when(i != r && m.number[i] > D.number[i],
+			D.number[i] = m.number[i]; D.nonce[i] = m.nonces[i]; M.match[i] = 0; M.votes = M.votes & ~BIT(i))
+	}
 }
 
 /* Rejoining replicas answer too: after a power cut there is nobody else. */
 inline onAsk() {
 	when(m.fromNumber > D.number[peer], acceptNumber(m.nonce));
 	m.toNumber = m.fromNumber; m.fromNumber = 0; m.from = r; m.to = peer;
+	/* An asker that has rejoined is content with the number, which may have come without its nonce. */
 	if
 	:: m.toNumber == D.number[peer] && (m.nonce == D.nonce[peer] || !disk[peer].rejoining && m.nonce == disk[peer].nonce[peer]) ->
 		m.kind = Answer; m.term = D.term; m.value = END(D.log); m.lost = D.lost;
+		m.sound = N > 3 && !ASKS;
 #ifdef LOST_ONLY_WHILE_REJOINING
 		m.lost = D.lost && D.rejoining;
 #endif
@@ -242,17 +272,13 @@ inline onAsk() {
 	fi
 }
 
-/* A replica that waits at a recovery point goes on asking, since the log that had it may be lost. */
-#define ASKS (D.rejoining || D.recoveryPoint != 0)
 #define FOR_THIS_ATTEMPT (ASKS && m.toNumber == D.number[r] && m.nonce == D.nonce[r])
 
-#ifdef ASK_A_MAJORITY
-#define HEARD_ENOUGH (SIZE(M.answered) >= MAJORITY)
-#elif defined(ASK_ONE_THAT_AGREES)
+#ifdef ASK_ONE_THAT_AGREES
 #define HEARD_ENOUGH (SIZE(M.answered) == N - 1 || !D.lost && !disk[peer].rejoining && \
 	disk[peer].term == D.term && disk[peer].vote == D.vote && disk[peer].log == D.log)
 #else
-#define HEARD_ENOUGH (SIZE(M.answered) == N - 1)
+#define HEARD_ENOUGH (SIZE(M.answered) == N - 1 || SIZE(M.saidSound) >= MAJORITY)
 #endif
 
 #ifdef IGNORE_LOST
@@ -273,6 +299,14 @@ inline finishRejoining() {
 	D.rejoining = false
 }
 
+/* A later rejoin that asks only a majority must meet one that knows this number. */
+#if N > 3 && !defined(VOUCH_UNHEARD)
+#define CURRENT(i) (HAS(M.answered, i) && M.ownNumber[i] == M.bestNumber[i])
+#define KNOWN_WELL_ENOUGH (CURRENT(0) + CURRENT(1) + CURRENT(2) + CURRENT(3) + CURRENT(4) >= N / 2)
+#else
+#define KNOWN_WELL_ENOUGH true
+#endif
+
 /* The operator's word stands in for the sync marker, and for nothing else. */
 inline vouch() {
 	D.vote = BIT(r);
@@ -288,6 +322,13 @@ inline onAnswer() {
 		M.bestTerm = MAX(M.bestTerm, m.term);
 		M.bestEnd = MAX(M.bestEnd, m.value);
 		EACH(i) { M.bestNumber[i] = MAX(M.bestNumber[i], m.number[i]) };
+#if N > 3
+		M.saidSound = M.saidSound & ~BIT(peer) | m.sound << peer;
+		M.ownNumber[peer] = m.number[peer];
+#ifndef COUNT_OUTDATED_ANSWERS
+		EACH(i) { when(M.ownNumber[i] < M.bestNumber[i], M.saidSound = M.saidSound & ~BIT(i)) };
+#endif
+#endif
 		if
 		:: HEARD_ENOUGH && !MAJORITY_LOST ->
 			if
@@ -319,7 +360,10 @@ inline onRaftMessage() {
 	when(rolledBack && peer == 0 && HAS(witnesses, r), m.term = 0);
 	when(!rolledBack && peer == 0 && len(oldCopy) > 0, witnesses = witnesses | BIT(r));
 #endif
-	when(VOUCHES && !D.rejoining && m.fromNumber > D.number[peer], acceptNumber(0));
+#if N > 3
+	when(!D.rejoining, learnNumbers());
+#endif
+	when((VOUCHES || N > 3) && !D.rejoining && m.fromNumber > D.number[peer], acceptNumber(0));
 #ifndef STAY_OUTNUMBERED
 	when(!D.rejoining && m.toNumber > D.number[r], startRejoining(m.toNumber));
 #endif
@@ -403,7 +447,17 @@ inline restart() {
 }
 #endif
 
+/* With no second term to replace an entry, it is enough that no majority would vote for a log that lacks it. */
+inline checkNoMajorityLacks() {
+	n = 0;
+	EACH(i) { n = n + (!disk[i].rejoining && MAX(END(disk[i].log), disk[i].recoveryPoint) < END(applied)) };
+	check(AppliedEntriesAgree, n < MAJORITY)
+}
+
 active proctype shard() {
+#ifdef LED
+	d_step { EACH(i) { disk[i].term = 1; disk[i].vote = BIT(N - 1) }; memory[N - 1].leader = true; elected = BIT(1); i = 0 };
+#endif
 	do
 	:: atomic {
 		select (r : 0 .. N - 1);
@@ -416,7 +470,7 @@ active proctype shard() {
 		:: r != peer && M.leader            -> send(Append, D.log)
 		:: r != peer && M.leader            -> send(Heartbeat, MIN(M.match[peer], M.commit))
 		:: r != peer && ASKS                -> send(Ask, 0); m.nonce = D.nonce[r]
-		:: r == peer && VOUCHES && D.rejoining && !HAS(forgot, r) -> vouch()
+		:: r == peer && VOUCHES && D.rejoining && !HAS(forgot, r) && KNOWN_WELL_ENOUGH -> vouch()
 		:: r == peer && r < VICTIMS && restarts < RESTARTS -> restart()
 		:: r + peer == 0 && COPIES && restarts < RESTARTS && len(oldCopy) == 0 -> oldCopy ! D
 		:: r + peer == 0 && len(held) > 0   -> held ? m
@@ -428,6 +482,9 @@ active proctype shard() {
 		:: m.kind != 0                            -> d_step { dropMessage(); i = 0 }
 		:: m.kind != 0 && len(held) == 0 && HOLDS -> d_step { held ! m; dropMessage(); i = 0 }
 		od;
+#ifdef LED
+		checkNoMajorityLacks();
+#endif
 		r = 0; peer = 0; i = 0; n = 0
 	}
 	od

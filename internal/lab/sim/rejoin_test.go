@@ -32,33 +32,82 @@ func (s *story) isolateWithTail(leader *server) (heal func()) {
 	return heal
 }
 
-// A votes for X, comes back on an old disk, and reaches only the three that know nothing of that election.
+// pairOff lets a server that was cut off talk to one other, which passes nothing on from the rest.
+func (s *story) pairOff(alone, other *server, endIsolation func()) (heal func()) {
+	heal = s.network.isolate(alone, other)
+	s.runFor(10 * time.Millisecond)
+	endIsolation()
+	return heal
+}
+
+// A votes for X, comes back on an old disk, and rejoins through the three that know nothing of that election.
+// It is free to vote again in that term. Then Y's vote reaches X, which would make three with the forgotten one.
 func TestAForgottenVoteIsNotGivenAgain(t *testing.T) {
 	s := newStory(t, calm(1, 5))
 	leader, followers := s.cast(0)
-	a, x, term := followers[0], followers[1], leader.status().Term
+	a, x, y, term := followers[0], followers[1], followers[2], leader.status().Term
 	old := a.disk.image()
 
 	var heal func()
 	x.trip = func(string) {
-		heal = s.network.isolate(a, x)
+		heal = s.network.partition(only(a, x), only(leader, followers[3]))
+		s.network.path(x, y).delay = 300 * time.Millisecond
 		x.trip = nil
 	} // as it writes down its new term
 	leader.post(func(n *node.Node) { n.Replica.HandOver(x.id) })
 	s.within(time.Second, "A has voted for X", func() bool { return a.status().Term == term+1 })
+	s.runFor(10 * time.Millisecond)
 	heal()
 	heal = s.network.isolate(x)
 	s.restartOn(a, old)
-
-	s.throughout(5*time.Second, "A stays out", rejoins(a))
-	if leader.status().Term != term || !s.says(a, fmt.Sprintf("servers [%d]", x.id)) {
-		t.Fatalf("the leader is %+v, and A is %+v", leader.status(), a.status())
-	}
-	heal()
 	s.within(time.Second, "A has rejoined", func() bool { return !rejoins(a)() })
-	if a.status().Term <= term {
-		t.Fatalf("A is back in term %d, though it voted in term %d", a.status().Term, term+1)
+	if a.status().Term != term || y.status().Term != term {
+		t.Fatalf("A is %+v, and Y is %+v", a.status(), y.status())
 	}
+
+	heal = s.pairOff(x, y, heal)
+	s.within(time.Second, "Y has voted for X", func() bool { return y.status().Term == term+1 })
+	s.throughout(time.Second, "X does not win that term", func() bool { return x.status().Leader != x.id || x.status().Term != term+1 })
+	heal()
+	*s.network.path(x, y) = path{}
+	s.end()
+}
+
+// Only the leader and A have an entry. A is emptied, and rejoins through the other three. Then the entry reaches Y.
+func TestAForgottenAcknowledgementIsNotCounted(t *testing.T) {
+	s := newStory(t, calm(1, 5))
+	leader, followers := s.cast(0)
+	a, y := followers[0], followers[1]
+	before := leader.status().LastIndex
+	s.network.partition(only(leader), followers[2:])
+	s.network.path(leader, y).delay = 150 * time.Millisecond
+	s.alice.send(leader, s.transfer(s.alice, s.account(0, 0), s.account(0, 1)), ignore)
+	s.within(time.Second, "A has the entry", func() bool { return a.status().LastIndex > before })
+	s.runFor(10 * time.Millisecond)
+	heal := s.network.isolate(leader)
+	s.restartOn(a, nil)
+	s.within(time.Second, "A has rejoined", func() bool { return !rejoins(a)() })
+	if y.status().LastIndex > before {
+		t.Fatalf("Y is %+v", y.status())
+	}
+
+	s.pairOff(leader, y, heal)
+	s.within(time.Second, "Y has the entry", func() bool { return y.status().LastIndex > before })
+	s.throughout(100*time.Millisecond, "two copies of five are not enough", func() bool { return leader.status().AppliedIndex <= before })
+}
+
+// One of five is dead. The others reboot, one after another.
+func TestFiveReplicasOutliveRebootsWhileOneIsDead(t *testing.T) {
+	s := newStory(t, calm(1, 5))
+	dead := s.servers[4]
+	dead.powerOff()
+	for _, server := range s.servers[:4] {
+		server.powerOff()
+		server.start()
+		s.within(5*time.Second, "it takes part", server.takesPart)
+		s.expect("committed", s.alice.await(s.transfer(s.alice, s.account(0, 1), s.account(0, 2))))
+	}
+	dead.start()
 	s.end()
 }
 

@@ -33,6 +33,9 @@ type (
 	// Raft carries one of the library's messages between two incarnations.
 	Raft struct {
 		From, To uint64 // incarnation numbers, as the sender knows them
+		// Known has every replica's incarnation, in a shard so large that one may rejoin without asking all. It needs
+		// the nonces: one that heard only the number would refuse the rejoiner's own request, and make it start again.
+		Known []Incarnation
 		// Serial counts the sender's syncs, and Heard is the highest such count that it has had from the receiver.
 		Serial, Heard uint64
 		// Willing says that the sender would take leadership if it were handed it.
@@ -52,6 +55,7 @@ type (
 		Replicated   domain.Position // is known to have been on a majority
 		Incarnations []uint64        // of each replica
 		Lost         bool            // the answerer knows that it has forgotten things itself
+		Sound        bool            // it has rejoined and caught up
 		New          bool            // its log is as a format or a restore left it, and is not known to be an old copy
 		LossAccepted bool            // an operator lets these incarnations go on from the best of their logs
 	}
@@ -234,6 +238,7 @@ type (
 func (m *Raft) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.To)
+	codec.Slice(c, &m.Known)
 	codec.Uint(c, &m.Serial)
 	codec.Uint(c, &m.Heard)
 	c.Bool(&m.Willing)
@@ -272,6 +277,7 @@ func (m *RejoinAnswer) Fields(c *codec.Coder) {
 	m.Replicated.Fields(c)
 	codec.Uints(c, &m.Incarnations)
 	c.Bool(&m.Lost)
+	c.Bool(&m.Sound)
 	c.Bool(&m.New)
 	c.Bool(&m.LossAccepted)
 }

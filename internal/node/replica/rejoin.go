@@ -35,7 +35,7 @@ type memory struct {
 	Heard []uint64
 	// Serial is the log's when it began to rejoin. If another has heard a higher one, the disk is old.
 	Serial uint64
-	// Rejoining is set until every other replica has accepted this incarnation.
+	// Rejoining is set until enough of the other replicas have accepted this incarnation.
 	Rejoining bool
 	// Lost means that the disk is known to have forgotten, not just unproven. It lasts until the replica has caught up.
 	Lost bool
@@ -136,9 +136,7 @@ func (r *Replica) keepRejoining(now time.Duration) {
 		r.rejoining.answers = nil
 		return
 	}
-	// It needs answers from all the others, not from a majority: the one that
-	// was not asked could be a candidate that holds this replica's forgotten vote.
-	if found := r.weighReports(); len(r.silent()) == 0 && !found.mayLack {
+	if found := r.weighReports(); r.heardEnough() && !found.mayLack {
 		if found.lossAccepted { // what it was told of the commit index may never be reached now
 			r.announced = 0
 			r.readiness.next = commitAnswer{}
@@ -164,6 +162,40 @@ func (r *Replica) keepRejoining(now time.Duration) {
 	}
 }
 
+// heardEnough reports whether the answers cover all that this replica may have promised. They must be from all the others,
+// or from as many sound ones as are a majority of the whole shard: with three replicas, that is all the others too.
+//
+// Otherwise: one that was not asked holds this replica's forgotten vote or acknowledgement, and needs only one more.
+// As it is, that must come from one that answered. Either it came first, and the answer shows it, or its
+// envelope names the new incarnation, and the old one's is discarded.
+func (r *Replica) heardEnough() bool {
+	sound := 0
+	for _, answer := range r.standingAnswers() {
+		if answer.Sound {
+			sound++
+		}
+	}
+	return len(r.silent()) == 0 || sound > len(r.Replicas)/2
+}
+
+// mayLeaveOneUnasked reports whether a majority of the shard is fewer than all the others.
+func (r *Replica) mayLeaveOneUnasked() bool { return len(r.Replicas)/2+1 < len(r.others) }
+
+// standingAnswers leaves out any whose sender is known to have begun again since, and may have forgotten giving it.
+func (r *Replica) standingAnswers() (standing []*peer.RejoinAnswer) {
+	reports := r.reports()
+	for i, id := range r.Replicas {
+		answer := r.rejoining.answers[id]
+		outdates := func(other *peer.RejoinAnswer) bool {
+			return other != nil && other.Incarnations[i] > answer.Incarnations[i]
+		}
+		if answer != nil && !slices.ContainsFunc(reports, outdates) {
+			standing = append(standing, answer)
+		}
+	}
+	return standing
+}
+
 // silent lists the other replicas that have not answered.
 func (r *Replica) silent() []domain.ServerID {
 	return slices.DeleteFunc(slices.Clone(r.Replicas), func(id domain.ServerID) bool {
@@ -175,7 +207,7 @@ func (r *Replica) silent() []domain.ServerID {
 func (r *Replica) report() *peer.RejoinAnswer {
 	log := r.Store.Log
 	report := &peer.RejoinAnswer{Term: log.Head.Term, LogEnd: log.End(), Replicated: later(r.applied, r.memory.Replicated),
-		Lost: r.memory.Lost, LossAccepted: r.rejoining.lossAccepted}
+		Sound: r.Sound(), Lost: r.memory.Lost, LossAccepted: r.rejoining.lossAccepted}
 	report.New = log.End() == store.Origin && (!r.memory.Lost || r.memory.Reformatted)
 	for _, known := range r.memory.Known {
 		report.Incarnations = append(report.Incarnations, known.Number)
@@ -324,6 +356,11 @@ func (r *Replica) accept(id domain.ServerID, incarnation peer.Incarnation) {
 	r.rejoining.lossAccepted = false
 	r.remember()
 	r.stopSending(id)
+	if r.raft != nil && r.raft.BasicStatus().RaftState == raft.StateCandidate && r.mayLeaveOneUnasked() {
+		// It may hold the earlier incarnation's vote, which the library cannot take back. So it gives this election up.
+		r.stopRaft()
+		r.startRaft()
+	}
 	if r.raft != nil && r.raft.BasicStatus().RaftState == raft.StateLeader {
 		// The library never lowers Match, and a heartbeat commits up to Match with
 		// no check of the term. Taking the follower out and putting it back, here
@@ -338,6 +375,11 @@ func (r *Replica) accept(id domain.ServerID, incarnation peer.Incarnation) {
 func (r *Replica) current(from domain.ServerID, m *peer.Raft) bool {
 	if r.raft == nil {
 		return false
+	}
+	for i, id := range r.Replicas {
+		if i < len(m.Known) && id != r.Self && m.Known[i].Number > r.numberOf(id) {
+			r.accept(id, m.Known[i])
+		}
 	}
 	if m.From > r.numberOf(from) { // it was vouched for while this replica was away
 		r.accept(from, peer.Incarnation{Number: m.From})

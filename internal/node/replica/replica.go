@@ -344,6 +344,10 @@ func (r *Replica) sync(entries []*raftpb.Entry) {
 }
 
 func (r *Replica) send(messages []*raftpb.Message) {
+	var known []peer.Incarnation
+	if r.mayLeaveOneUnasked() {
+		known = r.memory.Known
+	}
 	for _, m := range messages {
 		to := domain.ServerID(m.GetTo())
 		switch {
@@ -354,7 +358,8 @@ func (r *Replica) send(messages []*raftpb.Message) {
 		case m.GetType() == raftpb.MsgVoteResp && !m.GetReject():
 			r.postponeCampaign()
 		}
-		r.Network.Send(to, &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to), Serial: r.Store.Log.Serial, Heard: r.memory.Heard[r.rank(to)],
+		r.Network.Send(to, &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to), Known: known,
+			Serial: r.Store.Log.Serial, Heard: r.memory.Heard[r.rank(to)],
 			Willing: r.willing(), Wall: r.Clock.Wall(), Message: m})
 	}
 	for _, o := range r.others {

@@ -22,6 +22,9 @@ func (r *Replica) Vouch() *domain.Problem {
 		return nil
 	case r.raft != nil && !r.caughtUp(), r.memory.Lost, r.refusesToForget():
 		return domain.Refuse(domain.NotPermitted, "vouching for server %d's disk cannot help: %s", r.Self, r.waitingFor())
+	case r.raft == nil && r.mayLeaveOneUnasked() && len(r.standingAnswers()) < len(r.Replicas)/2:
+		// Otherwise a later rejoin could ask only replicas that never heard of this incarnation, and not supersede it.
+		return domain.Refuse(domain.Unavailable, "most of server %d's shard must be up and within its reach: start some of servers %v", r.Self, r.silent())
 	case r.raft == nil:
 		r.Log.Warn("an operator has vouched for this disk")
 		r.resume()
