@@ -19,11 +19,10 @@ func (n machine) Load(disk rows.HaltingDisk) {
 	n.Shard = shard.Load(n.Topology.ShardOfServer(n.Self), n.Topology, disk)
 	n.deposits = leader.NewDeposits(n.Shard, &n.Limits)
 	n.Mesh.Raise(n.Shard.Version)
-	n.Mesh.RaiseIDTime(n.Shard.Catalogue.IDClock)
+	n.recallIDTime(n.Shard.Catalogue.IDClock, n.Shard.Now.Wall)
 	n.History.Load()
-	for _, terminal := range n.Shard.Revoked() {
-		n.revoke(terminal)
-	}
+	n.revoke(n.Shard.Revoked())
+	n.publishRecovery()
 }
 
 func (n machine) Apply(data []byte) {
@@ -34,7 +33,8 @@ func (n machine) Apply(data []byte) {
 	} else {
 		entry = n.decode(data)
 	}
-	if entry.Version > n.Shard.Version {
+	raises := entry.Version > n.Shard.Version // as the first entry of all does
+	if raises {
 		n.raise(entry.Version)
 	}
 	if entry.Cut > n.Shard.Cut {
@@ -42,14 +42,15 @@ func (n machine) Apply(data []byte) {
 	}
 	diverged := n.Shard.Diverged
 	results := n.Shard.Apply(entry)
-	n.Mesh.RaiseIDTime(entry.IDClock) // after a restart, the log may be all that remembers it
+	n.recallIDTime(entry.IDClock, entry.Wall) // after a restart, the log may be all that remembers it
 	n.stall.waiting = false
 	if n.Shard.Diverged != diverged {
 		n.Log.Error(n.divergence())
 	}
-	for _, terminal := range n.Shard.NewlyRevoked {
-		n.revoke(terminal)
+	if len(n.Shard.NewlyRevoked) > 0 || raises {
+		n.revoke(n.Shard.NewlyRevoked)
 	}
+	n.publishRecovery()
 	if n.leader != nil {
 		n.leader.Applied(results)
 		n.applied = true
@@ -85,16 +86,28 @@ func (n machine) raise(to version.Number) {
 	}
 }
 
-func (n machine) revoke(terminal domain.TerminalID) {
-	n.revoked.Store(terminal, true)
-	n.Terminals.Evict(terminal)
+func (n machine) revoke(terminals []domain.TerminalID) {
+	for _, terminal := range terminals {
+		n.revoked.Store(terminal, true)
+		n.Terminals.Evict(terminal)
+	}
+	if n.NoteRevoked != nil && n.Shard.Version != 0 { // an empty disk knows nothing
+		n.NoteRevoked(terminals)
+	}
+}
+
+// publishRecovery lets other goroutines read it. An empty disk knows of no restore, and so admits nobody from before one.
+func (n machine) publishRecovery() {
+	k := &n.Shard.Catalogue
+	n.life.Store(uint32(k.Lives.Current()))
+	n.admitsAll.Store(len(k.Lives) > 0 && !k.KeepsOut)
 }
 
 func (n machine) Checkpoint(w rows.Writer) { n.Shard.Checkpoint(w) }
 func (n machine) Pending() int             { return n.Shard.Pending() }
 
 func (n machine) Lead(term uint64) {
-	n.leader = leader.New(leader.Config{Clock: n.Clock, OtherClocks: n.Replica.OtherClocks, Network: n.Mesh,
+	n.leader = leader.New(leader.Config{Clock: n.Clock, Suspended: n.Suspended, OtherClocks: n.Replica.OtherClocks, OtherClocksAtMost: n.Replica.OtherClocksAtMost, Network: n.Mesh,
 		Newest: n.Release.Newest, Limits: n.Limits, Pace: n.Pace, Threads: n.Threads, Tally: &n.tally, Deposits: n.deposits, Trace: n.Trace, Log: n.Log}, n.Shard, term)
 	n.Mesh.Lead(term)
 }

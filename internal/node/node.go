@@ -59,6 +59,8 @@ type Config struct {
 	// Archive is nil if there is none. Keep says what a replica keeps of what is there.
 	Archive history.Archive
 	Keep    history.Keep
+	// NoteRevoked, if set, is told on the replica's side whom the shard has revoked, before any caller is. It may hear of one twice.
+	NoteRevoked func([]domain.TerminalID)
 	// Wake asks for Work to be called soon. It must not block.
 	Wake func()
 	// KeepEntries is how far behind a replica may fall and still catch up from the log.
@@ -67,8 +69,12 @@ type Config struct {
 	LogBytes int64
 	// EnoughPending is how many changed rows call for an early checkpoint, if not the usual number.
 	EnoughPending int
+	// Suspended, if set, says for how long the machine has been suspended, which the Clock leaves out.
+	Suspended func() time.Duration
 	// Trace, if set, is told where payments' waits go.
 	Trace *trace.Recorder
+	// Proposing, if set, is shown each log entry that this node makes, as soon as it is stamped.
+	Proposing func(*shard.Entry)
 	// Observe, if set, is shown each log entry just before it is applied.
 	Observe func(at domain.Position, entry []byte)
 }
@@ -81,8 +87,11 @@ type Node struct {
 	Mesh      *peer.Mesh
 	Router    *router.Router
 	revoked   sync.Map
+	life      atomic.Uint32
+	admitsAll atomic.Bool
 	inquiries sync.Map // of *Inquiry, by nonce
 	inbox     inbox
+	recalled  atomic.Pointer[loggedIDTime]
 	// While resting is set, Work is due soon anyway, and a leader's messages do not wake it.
 	resting atomic.Bool
 	cuts    cuts
@@ -120,7 +129,8 @@ func Open(cfg Config) (*Node, error) {
 		machine{n}.Load(s.State)
 		n.Replica = replica.Start(replica.Config{Self: n.Self, Replicas: n.Topology.Replicas(n.Topology.ShardOfServer(n.Self)),
 			Store: s, SyncMarker: n.SyncMarker, Machine: machine{n}, History: n.History, Network: network{n},
-			Clock: n.Clock, Rand: n.Rand, Log: n.Log, KeepEntries: n.KeepEntries, LogBytes: n.LogBytes, EnoughPending: n.EnoughPending, Observe: n.Observe})
+			Clock: n.Clock, Suspended: n.Suspended, Rand: n.Rand, Log: n.Log, KeepEntries: n.KeepEntries, LogBytes: n.LogBytes, EnoughPending: n.EnoughPending, Observe: n.Observe})
+		n.recallLastIDTime()
 	})
 	if err != nil {
 		return nil, err
@@ -188,19 +198,17 @@ func (n *Node) AskToCheck(terminal domain.TerminalID, door domain.ServerID) {
 	n.Mesh.Send(door, &peer.Check{Terminal: terminal})
 }
 
-// IDTime returns the time for a door to hand out. A server that has heard of none can only guess, and a wrong guess costs an id.
-func (n *Node) IDTime() domain.IDTime {
-	if heard := n.Mesh.IDTime(); heard != 0 {
-		return heard
-	}
-	return domain.IDTimeAt(0, n.Clock.Wall())
-}
-
 // NoteShortOfRoom says whether the disk is nearly full. Any goroutine may call it.
 func (n *Node) NoteShortOfRoom(short bool) {
 	n.Mesh.SetShortOfRoom(short)
 	n.History.NoteShortOfRoom(short)
 }
+
+// Life returns the generation that names its shard's present life. Any goroutine may call it.
+func (n *Node) Life() domain.Generation { return domain.Generation(n.life.Load()) }
+
+// KeepsOut reports whether this replica has yet to hear that the terminals of earlier clusters may come in. Any goroutine may call it.
+func (n *Node) KeepsOut() bool { return !n.admitsAll.Load() }
 
 // Revoked reports whether this replica has applied a revocation.
 func (n *Node) Revoked(terminal domain.TerminalID) bool {
@@ -224,8 +232,8 @@ func (n *Node) Guard(f func()) (err error) {
 }
 
 func (n *Node) work() time.Duration {
-	n.Mesh.BeginRound()
-	defer n.Mesh.EndRound()
+	n.Mesh.Working.Start()
+	defer n.Mesh.Working.Stop()
 	n.resting.Store(false)
 	n.receiveAll(n.inbox.take())
 	n.mustApply("the cluster", n.Mesh.Version())
@@ -234,6 +242,9 @@ func (n *Node) work() time.Duration {
 		if entry == nil {
 			break
 		}
+		if n.Proposing != nil {
+			n.Proposing(entry)
+		}
 		n.encoded = codec.Append(n.encoded[:0], entry)
 		n.Replica.Propose(slices.Clone(n.encoded))
 	}
@@ -241,7 +252,9 @@ func (n *Node) work() time.Duration {
 	written := n.History.Work(n.Shard)
 	if n.leader != nil {
 		n.leader.Seal(written)
-		n.leader.Archive(n.History.Upload(&n.Shard.Catalogue))
+		if !n.Shard.Catalogue.Dormant() { // its life has no name yet
+			n.leader.Archive(n.History.Upload(n.Shard))
+		}
 	}
 	network{n}.Flush()
 	if n.leader != nil && n.Replica.CanPropose() {
@@ -282,11 +295,17 @@ func (n *Node) receive(from domain.ServerID, message peer.Message) {
 	case *peer.HistoryAsk:
 		n.History.Ask(from, m)
 	case *peer.PostingsQuery:
-		n.History.ReportPostings(from, m, n.Shard.Ledger.Recent())
+		n.History.ReportPostings(from, m, n.Shard)
 	case *peer.PiecesWanted:
 		n.History.SendPieces(from, m)
 	case *peer.Piece:
 		n.History.ReceivePiece(from, m)
+	case *peer.CopiesQuery:
+		n.History.LookForCopies(from, m)
+	case *peer.CopiesSeen:
+		n.History.NoteCopiesSeen(m)
+	case *peer.CopiesMended:
+		n.History.NoteCopiesMended(m)
 	default:
 		if !n.Replica.Receive(from, m) && n.leader != nil {
 			n.leader.Receive(from, m)
@@ -305,6 +324,9 @@ func (n network) NoteSync(took time.Duration)             { n.Mesh.NoteSync(took
 func (n network) Hurry(to domain.ServerID)                { n.Mesh.Hurry(to) }
 
 func (n network) Slowness(id domain.ServerID) (time.Duration, bool) { return n.Mesh.Slowness(id) }
+
+func (n network) ApplyTime(id domain.ServerID) time.Duration { return n.Mesh.ApplyTime(id) }
+func (n network) Applying() *peer.Stopwatch                  { return &n.Mesh.Applying }
 
 func (n network) Flush() {
 	if n.leader != nil {

@@ -52,6 +52,8 @@ type server struct {
 	gate      *accept.Gate
 	tickets   *identity.Tickets
 	registry  *metrics.Registry
+	// informed is closed once the other servers have been asked whom they no longer trust. Until then no peer or terminal is admitted.
+	informed chan struct{}
 
 	poller *netpoll.Poller // is the door's side
 	flush  *netpoll.Task
@@ -84,7 +86,7 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 		return err
 	}
 	defer syncMarker.Close()
-	s := &server{bundle: b, registry: metrics.NewRegistry(), posted: make(chan func(), maxPosted)}
+	s := &server{bundle: b, registry: metrics.NewRegistry(), posted: make(chan func(), maxPosted), informed: make(chan struct{})}
 	s.notifier, err = netpoll.NewNotifier()
 	if err != nil {
 		return err
@@ -107,6 +109,7 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 	go func() { stopped <- s.runReplica(running) }()
 	go s.tickDoor(running)
 	go s.watchDisk(running)
+	go s.markLives(running)
 	go s.shareTickets(running)
 	s.Log.Info("serving", "release", s.Release.Name, "door", s.self.Door, "data", s.Data, "took", time.Since(began).Round(time.Millisecond))
 
@@ -143,12 +146,13 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 			if err != nil {
 				return 0, err
 			}
+			<-s.informed
 			return who.Server, s.keeper.Trust().CheckStanding(state.PeerCertificates[0])
 		},
 	})
 	limits := s.current().Limits
 	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, Keys: s.tickets,
-		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders, Warranted: s.keeper.Warranted,
+		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders, KnowsIDTime: s.knowsIDTime, Warranted: s.keeper.Warranted, KeepsOut: s.keepsOut,
 		Standbys: s.current().Standbys(s.self.ID), Files: files, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log, Registry: s.registry})
 	s.declareMetrics(s.registry)
 	s.flush = s.poller.Deferred(func() {
@@ -157,7 +161,7 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 		}
 	})
 
-	archive, err := s.openArchive()
+	archive, err := s.openArchive(func() domain.Generation { return s.node.Life() })
 	if err != nil {
 		return err
 	}
@@ -166,9 +170,9 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 	disk.Failed = func(err error) { exit(explainStop(err)) }
 	s.node, err = node.Open(node.Config{Self: s.self.ID, Release: s.Release, Topology: s.topology, Limits: limits,
 		Pace: s.current().Pace, Threads: netpoll.Threads(), SharePackets: s.current().SharePackets,
-		Store: disk, SyncMarker: replica.SyncMarker{File: syncMarker, Boot: bootID()}, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()},
+		Store: disk, SyncMarker: replica.SyncMarker{File: syncMarker, Boot: bootID()}, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()}, Suspended: watchSuspensions(),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries, LogBytes: s.current().LogBytes(),
-		Archive: archive, Keep: keep, Trace: newRecorder(s.registry), Wake: s.notifier.Notify})
+		NoteRevoked: s.revokedLister(), Archive: archive, Keep: keep, Trace: newRecorder(s.registry), Wake: s.notifier.Notify})
 	return err
 }
 
@@ -184,7 +188,10 @@ func (s *server) serve(ctx context.Context) error {
 	}
 	go s.poller.Run(ctx, s.door.Hold, s.door.Release)
 	go s.transport.Run(ctx, listeners[0], s.node.Receive)
-	go func() { _ = s.door.Serve(listeners[1]) }()                            // returns only when we close its listener
+	go func() {
+		<-s.informed
+		_ = s.door.Serve(listeners[1]) // returns only when we close its listener
+	}()
 	go func() { _ = monitor.Serve(ctx, listeners[2], s.gate, s, s.keeper) }() // returns only when we close its listener
 	return nil
 }
@@ -208,10 +215,15 @@ func (s *server) runReplica(ctx context.Context) error {
 	return nil
 }
 
+// A door that stays cut off sends its listeners away this often, since more may have come.
+// It is long enough for the servers to find each other after a blackout.
+const sendListenersAwayEvery = 5 * time.Second
+
 func (s *server) tickDoor(ctx context.Context) {
 	wasIsolated := false
 	detector := peer.NewFailureDetector(s.node.Mesh)
 	last := time.Now()
+	sendAwayAt := last.Add(sendListenersAwayEvery)
 	for ticks := time.Tick(node.DoorTick); ctx.Err() == nil; <-ticks {
 		s.notePause("door", time.Since(last)-node.DoorTick)
 		last = time.Now()
@@ -223,13 +235,19 @@ func (s *server) tickDoor(ctx context.Context) {
 			s.door.TakeOver(silent)
 		}
 		// A voter that only listens would never learn that this server is cut off.
-		// It is told once, so that it may come back if the others are no better.
+		// It may come back if the others are no better, and is then told again only now and then.
 		isolated := s.node.Router.Isolated()
 		if isolated && !wasIsolated {
 			s.Log.Warn("no leader is within reach; sending terminals elsewhere")
 			s.door.SendAway(answeredWithin, s.node.Router.Isolated)
 		}
 		wasIsolated = isolated
+		if !s.node.Router.CutOff(s.door.Server) {
+			sendAwayAt = last.Add(sendListenersAwayEvery)
+		} else if last.After(sendAwayAt) {
+			sendAwayAt = last.Add(sendListenersAwayEvery)
+			s.door.SendListenersAway()
+		}
 	}
 }
 
@@ -257,3 +275,17 @@ type clock struct{ started time.Time }
 
 func (c clock) Now() time.Duration  { return time.Since(c.started) }
 func (clock) Wall() domain.WallTime { return domain.WallTime(time.Now().UnixNano()) }
+
+// watchSuspensions returns a function, for one goroutine, that says for how long the machine has been suspended since.
+// The clocks are read in such an order that a pause between two readings can only make that seem shorter.
+func watchSuspensions() func() time.Duration {
+	started := time.Now()
+	then, known := sinceBoot()
+	var suspended time.Duration
+	return func() time.Duration {
+		if now, ok := sinceBoot(); ok && known {
+			suspended = max(suspended, (now - then - time.Since(started)).Truncate(time.Millisecond))
+		}
+		return suspended
+	}
+}

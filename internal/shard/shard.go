@@ -36,6 +36,9 @@ type Entry struct {
 	domain.Stamp
 	// NewLeader is set on the first entry of each leader.
 	NewLeader bool
+	// Suspended is for how long the leader's machine has been since its last entry, which lease time leaves out.
+	Suspended time.Duration
+	Doubt     commit.Doubt
 	// IDClock is the highest time that a door may have handed out, as far as the leader knows.
 	IDClock  domain.IDTime
 	Seal     *Sealing
@@ -55,6 +58,8 @@ func (e *Entry) Fields(c *codec.Coder) {
 	e.Leader.Fields(c)
 	e.Stamp.Fields(c)
 	c.Bool(&e.NewLeader)
+	codec.Int(c, &e.Suspended)
+	e.Doubt.Fields(c)
 	codec.Uint(c, &e.IDClock)
 	codec.Optional(c, &e.Seal)
 	codec.Optional(c, &e.Archival)
@@ -191,7 +196,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	s.Coordinator.Authorised = reset(s.Coordinator.Authorised)
 	s.Coordinator.Decided = reset(s.Coordinator.Decided)
 
-	s.Coordinator.Advance(e.Stamp, e.NewLeader)
+	s.Coordinator.Advance(e.Stamp, e.NewLeader, e.Suspended, e.Doubt)
 	s.Now = e.Stamp
 	s.Cut = max(s.Cut, e.Cut)
 	if e.Limits != nil {
@@ -201,6 +206,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	if s.Catalogue.AwaitsActivation {
 		s.Ledger.NoteRestore()
 	}
+	s.announceGapPassed()
 	// The silent go first, so that an expiry in this entry does not grant to one.
 	for _, waiter := range e.Silent {
 		s.Leases.Drop(waiter)
@@ -233,6 +239,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 		s.results = append(s.results, s.execute(c))
 		s.drainLocal()
 	}
+	s.noteOldCommits()
 	s.noteHistory()
 	s.advance(s.results)
 	return s.results
@@ -275,6 +282,8 @@ func (s *Shard) deliver(m commit.Message) {
 		s.NewlyCleared = append(s.NewlyCleared, m.Account)
 	case *commit.PeriodClosed:
 		s.notePeriodClosed(m)
+	case *commit.GapPassed:
+		s.noteGapPassed(m)
 	}
 }
 

@@ -18,6 +18,9 @@ func (l *Leader) enqueue(a *ask, class call.Class) { l.enqueueFor(a.call.Caller.
 func (l *Leader) enqueueFor(member domain.MemberID, a *ask, class call.Class) {
 	a.guest = member != a.call.Caller.Member()
 	cost, now := l.cost(a.call), l.Clock.Now()
+	if vote, ok := a.call.Request.(*call.Vote); ok && !a.read {
+		cost *= l.votePrice(vote)
+	}
 	a.cost = int32(cost)
 	var queued bool
 	switch {
@@ -107,7 +110,7 @@ const (
 	postingsPerCost = 8
 	// maxCounted bounds the postings that a leader looks at to see how many a feed will return.
 	maxCounted = 1024
-	// surveyedPerCost is how many leases cost a survey as much as a small payment. It looks at the resource of each.
+	// surveyedPerCost is how many leases or open payments a survey looks at for the cost of a small payment.
 	surveyedPerCost = 16
 	// operatorReadRate is what all operators' reads may cost a leader in a second.
 	operatorReadRate = 50_000
@@ -124,9 +127,12 @@ func (l *Leader) cost(c call.Call) int {
 	if r, ok := c.Request.(*call.DeletePool); ok {
 		return admission.Cost(r) + l.shard.Leases.FilledSlots(r.Resource)
 	}
-	if _, ok := c.Request.(*call.Survey); ok {
-		leases, _ := l.shard.Leases.Count()
-		return admission.Cost(c.Request) + leases/surveyedPerCost
+	if r, ok := c.Request.(*call.Survey); ok {
+		surveyed, _ := l.shard.Leases.Count()
+		if r.AuthorisedBy != 0 {
+			surveyed += l.shard.Coordinator.Open()
+		}
+		return admission.Cost(r) + surveyed/surveyedPerCost
 	}
 	if r, ok := c.Request.(*call.Pay); ok && crowded(r) {
 		return (admission.Cost(r) + admission.InvitationsCost(&r.Terms)) * l.linkPrice(&r.Terms)
@@ -136,10 +142,19 @@ func (l *Leader) cost(c call.Call) int {
 	return admission.Cost(c.Request)
 }
 
+// votePrice is the price of the links down which a vote may send prepares or a decision.
+func (l *Leader) votePrice(vote *call.Vote) int {
+	if p := l.shard.Coordinator.FindOpen(vote.ID); p != nil {
+		return l.linkPrice(&p.Terms)
+	}
+	return 1
+}
+
 // feedCost charges a member that keeps up for the postings that it will get, and any other for a full page.
 func (l *Leader) feedCost(member domain.MemberID, r *call.Feed) int {
 	recent := l.shard.Ledger.Recent()
-	cursor := min(r.Cursor, recent.Count)
+	_, after := domain.SplitCursor(r.Cursor)
+	cursor := min(after, recent.Count)
 	if cursor+1 < recent.First() || recent.Count-cursor > maxCounted {
 		return historyCost + r.Limit/postingsPerCost
 	}

@@ -26,6 +26,7 @@ var Messages = codec.NewUnion[Message](
 	&PostingsQuery{}, &PostingsReport{},
 	&PiecesWanted{}, &Piece{},
 	&Check{},
+	&CopiesQuery{}, &CopiesSeen{}, &CopiesMended{},
 )
 
 // Between the replicas of a shard.
@@ -41,7 +42,9 @@ type (
 		// Willing says that the sender would take leadership if it were handed it.
 		Willing bool
 		Wall    domain.WallTime // the sender's clock
-		Message *raftpb.Message
+		// Uptime is the sender's, and YourUptime the least that the receiver's can be as this is sent, or 0.
+		Uptime, YourUptime time.Duration
+		Message            *raftpb.Message
 	}
 	// Rejoin asks a replica to stop listening to the sender's earlier incarnations.
 	Rejoin struct{ Incarnation }
@@ -103,7 +106,7 @@ const BurstChunks = 8
 // ForReplica reports whether a message is one of those between the replicas of a shard.
 func ForReplica(m Message) bool {
 	switch m.(type) {
-	case *Raft, *Rejoin, *RejoinAnswer, *ChunkWanted, *Chunk, *PiecesWanted, *Piece:
+	case *Raft, *Rejoin, *RejoinAnswer, *ChunkWanted, *Chunk, *PiecesWanted, *Piece, *CopiesQuery, *CopiesSeen, *CopiesMended:
 		return true
 	}
 	return false
@@ -243,6 +246,8 @@ func (m *Raft) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Heard)
 	c.Bool(&m.Willing)
 	codec.Int(c, &m.Wall)
+	codec.Int(c, &m.Uptime)
+	codec.Int(c, &m.YourUptime)
 	var body []byte
 	if !c.Reading() {
 		body, _ = proto.Marshal(m.Message) // fails only on bad UTF-8, and there are no strings

@@ -37,20 +37,20 @@ func (d *Door) greet(stranger *accept.Stranger) {
 		stranger.Refuse(err)
 		return
 	}
+	if d.KeepsOut != nil {
+		if err := d.KeepsOut(who.Terminal, identity.EnrolledIn(state)); err != nil {
+			stranger.Refuse(&identity.Refusal{Reason: identity.Foreign, Err: err})
+			return
+		}
+	}
 	if state.DidResume {
 		d.counts.resumed.Add(1)
 	}
-	c := &conn{Conn: secure, under: s, role: who.Role, pass: trust.PassOf(state), expires: state.PeerCertificates[0].NotAfter.Sub(d.started)}
+	c := &conn{Conn: secure, under: s, role: who.Role, pass: trust.PassOf(state), notAfter: state.PeerCertificates[0].NotAfter.Unix()}
 	forgetCertificates(state)
-	var json *jsonConn
-	switch state.NegotiatedProtocol {
-	case frame.Protocol:
-	case "h2":
+	c.alive, c.kill = context.WithCancel(context.Background())
+	if state.NegotiatedProtocol == "h2" {
 		c.http2 = newHTTP2(c)
-		c.onDrop = c.http2.endAll
-	default:
-		json = &jsonConn{conn: c}
-		json.alive, c.onDrop = context.WithCancel(context.Background())
 	}
 	if others := d.connect(who, c); c.http2 != nil && others >= freeConnections {
 		c.hold(http2Bytes)
@@ -67,7 +67,7 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	case "h2":
 		d.grpcConns.Give(c.http2)
 	default:
-		d.httpConns.Give(json)
+		d.httpConns.Give(&jsonConn{conn: c})
 	}
 }
 
@@ -149,17 +149,25 @@ type conn struct {
 	net.Conn
 	under *metered
 	// role is not kept with the caller, since two certificates may give one number different roles.
-	role    identity.Role
-	pass    identity.Pass
-	expires time.Duration // with its certificate, or sooner if that is revoked; guarded by the caller's lock
+	role     identity.Role
+	pass     identity.Pass
+	notAfter int64         // the date on which its certificate ends, in seconds
+	expires  time.Duration // on the door's clock, if it is revoked, and otherwise 0; guarded by the caller's lock
 
 	held         atomic.Int64 // bytes, in the door's holdings
 	awaitedSince atomic.Int64 // when the last bytes of an unfinished frame came, or zero
 	http2        *http2Conn   // if it carries gRPC
-	onDrop       func()       // may be nil
+
+	alive context.Context // until it is dropped
+	kill  context.CancelFunc
 }
 
 func (c *conn) caller() *caller { return c.under.caller }
+
+// expired takes the door's clock. The caller's lock is held.
+func (c *conn) expired(now time.Duration) bool {
+	return c.expires != 0 && now > c.expires || c.under.door.dateAt(now).Unix() > c.notAfter
+}
 
 // drop closes the connection without a word, so it cannot block.
 func (c *conn) drop() {
@@ -167,8 +175,9 @@ func (c *conn) drop() {
 	if c.caller().disconnect(c) {
 		c.under.door.counts.connections.Add(-1)
 		c.recount()
-		if c.onDrop != nil {
-			c.onDrop()
+		c.kill()
+		if c.http2 != nil {
+			c.http2.endAll()
 		}
 	}
 }

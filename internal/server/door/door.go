@@ -34,6 +34,10 @@ type Config struct {
 	Topology  *domain.Topology
 	Addresses func() []string // of every door
 	Leaders   func() []uint32 // may be nil
+	// KnowsIDTime, if set, reports whether the Backend's IDTime is from now on more than a guess.
+	KnowsIDTime func() bool
+	// Date is the wall clock. It is time.Now if nil.
+	Date func() time.Time
 	// Standbys are the servers at which this door's listeners may keep a standby.
 	Standbys []domain.ServerID
 	// Files is how many the process may open, or zero for any number.
@@ -41,6 +45,8 @@ type Config struct {
 	Limits domain.Limits
 	Pace   time.Duration // between two batches to a busy session
 	Keys   Keys
+	// KeepsOut says why a caller must wait after a restore, given the first generation of the cluster that enrolled it. It may be nil.
+	KeepsOut func(domain.TerminalID, domain.Generation) error
 	// Warranted is identity.Keeper's. If it is nil, no warrant is good.
 	Warranted func(warrant []byte) (statement []byte, ok bool)
 	Gate      *accept.Gate
@@ -116,12 +122,22 @@ func New(config Config) *Door {
 // now is the door's monotonic clock.
 func (d *Door) now() time.Duration { return time.Since(d.started) }
 
+// dateAt returns the date at a time on that clock. It goes by the wall clock as it is now, which may have been set since the start.
+func (d *Door) dateAt(at time.Duration) time.Time {
+	date := time.Now
+	if d.Date != nil {
+		date = d.Date
+	}
+	return date().Add(at - d.now())
+}
+
 // Serve admits connections until Stop, and then returns nil. Call it once,
 // with a TCP listener.
 func (d *Door) Serve(l net.Listener) error {
 	go func() { _ = d.grpc.Serve(d.grpcConns) }() // returns only when we close its listener
 	go func() { _ = d.http.Serve(d.httpConns) }() // returns only when we close its listener
 	go d.sweep()
+	go d.watchIDTime()
 	return d.port.Serve(d.stopping, l, d.greet)
 }
 
@@ -186,6 +202,20 @@ func (d *Door) SetDraining(on bool) {
 func (d *Door) SayLeave() {
 	for _, c := range d.allCallers() {
 		for _, s := range c.allSessions() {
+			s.out.post(func(m *mail) { m.leave = true })
+		}
+	}
+}
+
+// SendListenersAway is SayLeave for those that only wait to be told something: listeners and standbys.
+func (d *Door) SendListenersAway() {
+	for _, c := range d.allCallers() {
+		c.mu.Lock()
+		waiting := slices.DeleteFunc(slices.Clone(c.sessions), func(s *session) bool {
+			return !s.paired.Load() && !slices.Contains(c.listeners, s)
+		})
+		c.mu.Unlock()
+		for _, s := range waiting {
 			s.out.post(func(m *mail) { m.leave = true })
 		}
 	}

@@ -1,11 +1,14 @@
 package door
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -65,12 +68,60 @@ func TestSigningIsChargedAndHoldsUpOnlyOtherReceipts(t *testing.T) {
 	}
 }
 
+func TestMembersTakeTurnsAtSigning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keys := stuckKeys{must(must(identity.NewAuthority("test")).Issue(identity.Server(1))).Keeper(), make(chan struct{}, 100), make(chan struct{})}
+		d := &Door{Config: Config{Keys: keys, Limits: domain.DefaultLimits()}, started: time.Now(), signing: make(chan struct{}, 1)}
+		signed := make(chan identity.Identity, 100)
+		for _, who := range append(slices.Repeat([]identity.Identity{alice}, 50), bob) {
+			go func() {
+				(&request{door: d, caller: d.newCaller(who)}).sign(committedWithDetail(paymentID(who, 1)))
+				signed <- who
+			}()
+			synctest.Wait()
+		}
+		defer close(keys.letGo)
+		for ahead := 0; ; ahead++ {
+			keys.letGo <- struct{}{}
+			if <-signed == bob {
+				break
+			} else if ahead == 1 {
+				t.Fatal("a member waits for more than one of another's receipts")
+			}
+		}
+	})
+}
+
 func BenchmarkSignReceipt(b *testing.B) {
 	keeper := must(must(identity.NewAuthority("test")).Issue(identity.Server(1))).Keeper()
 	p, now := committedWithDetail(domain.PaymentID{}), time.Now()
 	for b.Loop() {
 		if _, _, err := keeper.SignReceipt(must(wire.ReceiptStatement(p, now)), now, now); err != nil {
 			b.Fatal(err)
+		}
+	}
+}
+
+func TestADecisionThatIsDatedBeyondTheCertificateIsDatedAtTheSigning(t *testing.T) {
+	r := newRig(t)
+	for ahead, redated := range map[time.Duration]bool{time.Hour: false, 2 * identity.DefaultValidity: true} {
+		decided := time.Now().Add(ahead)
+		r.backend.answerWith(func(c call.Call) call.Answer {
+			p := committedWithDetail(c.Request.(*call.Status).ID)
+			p.Detail.Decided = domain.WallTime(decided.UnixNano())
+			return p
+		})
+		receipt, err := r.clearing(alice).GetReceipt(t.Context(), wiretest.Parse(new(pb.GetReceiptRequest), wiretest.GoodID))
+		var statement pb.ReceiptStatement
+		if err != nil || proto.Unmarshal(receipt.Statement, &statement) != nil {
+			t.Fatalf("a decision that is dated %v ahead has no receipt: %v", ahead, err)
+		}
+		want := decided.UnixMicro()
+		if redated {
+			want = statement.SignedAtUs
+		}
+		if got := statement.Payment.Detail.DecidedAtUs; got != want {
+			t.Errorf("a decision that is dated %v ahead has the date %d, want %d", ahead, got, want)
 		}
 	}
 }

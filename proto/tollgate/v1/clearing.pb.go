@@ -3343,7 +3343,10 @@ type ServerBatch struct {
 	// Count on from the last that came, by a monotonic clock.
 	Time uint64 `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`
 	// To a standby: an invitation may not have got through on the listening stream. Ping it.
-	Check         bool `protobuf:"varint,9,opt,name=check,proto3" json:"check,omitempty"`
+	Check bool `protobuf:"varint,9,opt,name=check,proto3" json:"check,omitempty"`
+	// The server has restarted and has yet to hear from any leader, so its time rests on
+	// its own date. Take it only if you have no other, or only an earlier guess.
+	TimeIsGuess   bool `protobuf:"varint,10,opt,name=time_is_guess,json=timeIsGuess,proto3" json:"time_is_guess,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3441,6 +3444,13 @@ func (x *ServerBatch) GetCheck() bool {
 	return false
 }
 
+func (x *ServerBatch) GetTimeIsGuess() bool {
+	if x != nil {
+		return x.TimeIsGuess
+	}
+	return false
+}
+
 type Welcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	You    *Terminal              `protobuf:"bytes,1,opt,name=you,proto3" json:"you,omitempty"`
@@ -3452,7 +3462,10 @@ type Welcome struct {
 	Leaders []uint32 `protobuf:"varint,4,rep,packed,name=leaders,proto3" json:"leaders,omitempty"`
 	// The servers at which a listener here may keep a standby: those in other
 	// sites or, if there is only one site, all the others.
-	Standbys      []uint32 `protobuf:"varint,5,rep,packed,name=standbys,proto3" json:"standbys,omitempty"`
+	Standbys []uint32 `protobuf:"varint,5,rep,packed,name=standbys,proto3" json:"standbys,omitempty"`
+	// The server is drained, and is not stopping. This batch says leave, but a
+	// terminal that finds no other server may stay, and is served.
+	Draining      bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3520,6 +3533,13 @@ func (x *Welcome) GetStandbys() []uint32 {
 		return x.Standbys
 	}
 	return nil
+}
+
+func (x *Welcome) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
 }
 
 type Response struct {
@@ -4125,7 +4145,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\fset_controls\x18\x1e \x01(\v2\x1f.tollgate.v1.SetControlsRequestH\x00R\vsetControls\x12M\n" +
 	"\x0fget_confinement\x18\x1f \x01(\v2\".tollgate.v1.GetConfinementRequestH\x00R\x0egetConfinement\x12M\n" +
 	"\x0fset_confinement\x18  \x01(\v2\".tollgate.v1.SetConfinementRequestH\x00R\x0esetConfinementB\x06\n" +
-	"\x04body\"\xd4\x02\n" +
+	"\x04body\"\xf8\x02\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
 	"\tresponses\x18\x02 \x03(\v2\x15.tollgate.v1.ResponseR\tresponses\x129\n" +
@@ -4135,13 +4155,16 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\ttake_over\x18\x06 \x01(\bR\btakeOver\x12\x16\n" +
 	"\x06window\x18\a \x01(\rR\x06window\x12\x12\n" +
 	"\x04time\x18\b \x01(\x04R\x04time\x12\x14\n" +
-	"\x05check\x18\t \x01(\bR\x05check\"\x9a\x01\n" +
+	"\x05check\x18\t \x01(\bR\x05check\x12\"\n" +
+	"\rtime_is_guess\x18\n" +
+	" \x01(\bR\vtimeIsGuess\"\xb6\x01\n" +
 	"\aWelcome\x12'\n" +
 	"\x03you\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\x03you\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x18\n" +
 	"\aleaders\x18\x04 \x03(\rR\aleaders\x12\x1a\n" +
-	"\bstandbys\x18\x05 \x03(\rR\bstandbys\"\x9a\x06\n" +
+	"\bstandbys\x18\x05 \x03(\rR\bstandbys\x12\x1a\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\"\x9a\x06\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\aproblem\x18\x02 \x01(\v2\x14.tollgate.v1.ProblemH\x00R\aproblem\x120\n" +
