@@ -7,7 +7,7 @@ library panics if that happens under the same leader, and says nothing under a n
 |---|---|
 | Give a wiped replica a new id, by a membership change | Does nothing for an *old* disk, which looks true; needs a leader and an operator |
 | Treat every start as forgetful | Killing two processes of three and starting one would need the third |
-| Ask a majority what was forgotten | The one not asked may be a candidate that holds the forgotten vote (`spec/`) |
+| Ask a majority what was forgotten | The one not asked may be a candidate that holds the forgotten vote (`spec/`). With five replicas [it is now done](bugs/five-replicas-reboot.md), since every message names all the incarnations |
 | **A sync marker in memory for the same boot; otherwise ask all the others** | Chosen. A reboot while another replica is down waits, and says so |
 
 **Changes from the first design.**
