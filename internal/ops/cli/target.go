@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
@@ -60,6 +61,11 @@ func (t *target) choose() (Context, error) {
 				return c, err
 			}
 			c.fill(saved)
+		}
+	}
+	if c.Cluster != "" {
+		if err := provision.CheckNotReplaced(c.Cluster); err != nil {
+			return c, err
 		}
 	}
 	if t.as == "" {

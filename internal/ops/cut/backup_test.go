@@ -174,7 +174,7 @@ func TestDamagedBackupsAreRefused(t *testing.T) {
 		{"manifest.json", nil, "never finished"},
 		{"manifest.json", func(b []byte) []byte { return b[:len(b)/2] }, "is damaged"},
 		{"manifest.json", replace(`"cut": 1`, `"cut": 2`), "is damaged"},
-		{"manifest.json", replace(`"layout": 3`, `"layout": 4`), "run the release that wrote it"},
+		{"manifest.json", replace(`"layout": 4`, `"layout": 5`), "run the release that wrote it"},
 		{"shard-1.cut-1.rows.zst", nil, "not complete"},
 		{"shard-1.cut-1.rows.zst", func(b []byte) []byte { return b[:len(b)-1] }, "bytes and should have"},
 		{"shard-1.cut-1.rows.zst", func(b []byte) []byte { b[len(b)/2] ^= 1; return b }, "is damaged"},

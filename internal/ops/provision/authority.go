@@ -31,6 +31,9 @@ func (f *Folder) Rotate(certificate []byte) (err error) {
 	if err != nil {
 		return err
 	}
+	if !f.Authority.Rotating() {
+		next = next.WithKeyOf(f.Authority)
+	}
 	return f.adopt(next)
 }
 
@@ -96,7 +99,7 @@ func (f *Folder) RevokeServer(id domain.ServerID, clusters ...string) (err error
 	if err := f.adopt(next.For(f.Config.ID, f.Config.FirstGeneration())); err != nil || !own {
 		return err
 	}
-	return f.Renew(id)
+	return f.reissue(id)
 }
 
 func (f *Folder) adopt(next *identity.Authority) error {

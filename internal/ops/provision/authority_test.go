@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
@@ -43,6 +44,32 @@ func TestACertificateThatWasPutInTheFolderIsNotRenewed(t *testing.T) {
 	do(t, forged.Save(f.TerminalDir(forged.Terminal)))
 	if err := renewTerminals(f); err == nil {
 		t.Error("it was renewed")
+	}
+}
+
+func TestServersKeepToTheOldAuthorityUntilTheyAreRenewed(t *testing.T) {
+	old := newTiny(t)
+	backup := old.backUp(t)
+	do(t, old.Rotate(nil))
+	f := must(Open(must(restoreTiny(t, Restore{Backup: backup, Replaces: old.Dir})).Dir))
+	check := func(after string, issuer int) {
+		t.Helper()
+		if got := must(identity.Load(f.Bundle(1))).Issuer(); got != issuer {
+			t.Errorf("after %s, authority %d issued the server's certificate", after, got)
+		}
+	}
+	check("a restore", 1)
+	do(t, f.RevokeServer(1))
+	check("its revocation", 1)
+	do(t, f.Move(1, clusterfile.Host{Name: "127.0.0.9"}, 7100))
+	check("a move", 1)
+
+	do(t, f.Renew())
+	f = must(Open(f.Dir))
+	do(t, f.Move(1, clusterfile.Host{Name: "127.0.0.8"}, 7100))
+	check("a renewal and a move", 2)
+	if keys := must(filepath.Glob(filepath.Join(f.AuthorityDir(), "ca-key-*"))); len(keys) != 1 {
+		t.Errorf("the folder still has %v", keys)
 	}
 }
 

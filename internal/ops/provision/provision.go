@@ -75,10 +75,10 @@ func fill(dir string, config *clusterfile.Config, authority *identity.Authority)
 	if err := authority.Save(authorityDir(dir)); err != nil {
 		return nil, err
 	}
-	if err := f.issue(identity.Operator(1), f.OperatorDir()); err != nil {
+	if err := f.issue(f.Authority, identity.Operator(1), f.OperatorDir()); err != nil {
 		return nil, err
 	}
-	if err := f.Renew(); err != nil {
+	if err := f.reissue(); err != nil {
 		return nil, err
 	}
 	if config.HasLocalArchive() {
@@ -102,7 +102,7 @@ func checkEmpty(dir string) error {
 
 // Open reads a folder that Init filled, unless its cluster has been replaced.
 func Open(dir string) (*Folder, error) {
-	if err := checkNotReplaced(dir); err != nil {
+	if err := CheckNotReplaced(dir); err != nil {
 		return nil, err
 	}
 	config, err := clusterfile.LoadAsWritten(filepath.Join(dir, clusterfile.FileName))
@@ -147,7 +147,7 @@ func (f *Folder) Enrol(ids ...identity.Identity) error {
 			return err
 		}
 	}
-	return each(ids, func(id identity.Identity) error { return f.issue(id, f.TerminalDir(id.Terminal)) })
+	return each(ids, func(id identity.Identity) error { return f.issue(f.Authority, id, f.TerminalDir(id.Terminal)) })
 }
 
 // EnrolRequest is Enrol for the key in a signing request. The folder that it writes has no secret.
@@ -200,8 +200,21 @@ func (f *Folder) certify(id identity.Identity, key *ecdsa.PublicKey, dir string)
 	return credentials.Save(dir)
 }
 
-// Renew puts a new key and certificate in the given servers' bundles, or in all.
+// Renew puts a new key and certificate from the newest authority in the given servers' bundles, or in all.
 func (f *Folder) Renew(ids ...domain.ServerID) error {
+	if err := f.issueServers(f.Authority, ids); err != nil || len(ids) > 0 || !f.Authority.Rotating() {
+		return err
+	}
+	f.Authority = f.Authority.WithoutEarlierKey()
+	return f.Authority.Save(f.AuthorityDir())
+}
+
+// reissue is Renew for a change that is no step of a rotation, so terminals that trusted those servers must still do so.
+func (f *Folder) reissue(ids ...domain.ServerID) error {
+	return f.issueServers(f.Authority.TrustedByAll(), ids)
+}
+
+func (f *Folder) issueServers(by *identity.Authority, ids []domain.ServerID) error {
 	servers := f.Config.Servers
 	if len(ids) > 0 {
 		servers = nil
@@ -213,7 +226,7 @@ func (f *Folder) Renew(ids ...domain.ServerID) error {
 		servers = append(servers, f.Config.Server(id))
 	}
 	return each(servers, func(s clusterfile.Server) error {
-		return f.issue(identity.Server(s.ID), f.Bundle(s.ID), s.Hosts()...)
+		return f.issue(by, identity.Server(s.ID), f.Bundle(s.ID), s.Hosts()...)
 	})
 }
 
@@ -231,7 +244,7 @@ func (f *Folder) Move(id domain.ServerID, to clusterfile.Host, port int) error {
 	if err := f.Publish(); err != nil {
 		return err
 	}
-	return f.Renew(id)
+	return f.reissue(id)
 }
 
 // Publish writes the cluster file, and a copy of it in every bundle.
@@ -251,8 +264,8 @@ func (f *Folder) known(id domain.ServerID) error {
 	return nil
 }
 
-func (f *Folder) issue(id identity.Identity, dir string, hosts ...string) error {
-	credentials, err := f.Authority.Issue(id, hosts...)
+func (f *Folder) issue(by *identity.Authority, id identity.Identity, dir string, hosts ...string) error {
+	credentials, err := by.Issue(id, hosts...)
 	if err == nil && id.Role == identity.RoleServer {
 		err = f.Authority.NoteSigners(f.AuthorityDir())
 	}

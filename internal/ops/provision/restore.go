@@ -263,7 +263,8 @@ func markReplaced(oldDir, newDir string, config *clusterfile.Config) error {
 	return nil
 }
 
-func checkNotReplaced(dir string) error {
+// CheckNotReplaced refuses the folder of a cluster that a restore has replaced.
+func CheckNotReplaced(dir string) error {
 	successor, err := os.ReadFile(filepath.Join(dir, replacedFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

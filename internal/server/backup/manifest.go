@@ -29,7 +29,7 @@ import (
 
 const (
 	// Layout is the version of the files. The rows in them carry their own.
-	Layout       = 3
+	Layout       = 4
 	manifestFile = "manifest.json"
 )
 

@@ -36,6 +36,11 @@ type Authority struct {
 	key       *ecdsa.PrivateKey // of trust.Newest
 	signers   *signers
 	follower  *follower // nil but after Following
+
+	// earlier is the key of the oldest authority that is trusted, from the start of a rotation until the servers are renewed.
+	// Terminals may trust no other until then, and a server that is moved or restored meanwhile needs a certificate.
+	earlier       *ecdsa.PrivateKey
+	issuesEarlier bool
 }
 
 // NewAuthority makes the authority of a new cluster.
@@ -56,6 +61,24 @@ func (a *Authority) Trust() *Trust { return a.current().trust }
 // For returns the same authority, issuing for a cluster whose first generation is given.
 func (a Authority) For(cluster string, first domain.Generation) *Authority {
 	a.issuedFor = lineage{cluster, first}
+	return &a
+}
+
+// TrustedByAll returns the same authority, issuing with the earlier one's key for as long as it has that.
+func (a Authority) TrustedByAll() *Authority {
+	a.issuesEarlier = a.earlier != nil && time.Now().Before(a.trust.Authorities[0].NotAfter)
+	return &a
+}
+
+// WithKeyOf returns the same authority, keeping the key of the one that it has just succeeded.
+func (a Authority) WithKeyOf(earlier *Authority) *Authority {
+	a.earlier = earlier.key
+	return &a
+}
+
+// WithoutEarlierKey returns the same authority, for when every server has a certificate from the newest.
+func (a Authority) WithoutEarlierKey() *Authority {
+	a.earlier = nil
 	return &a
 }
 
@@ -81,7 +104,10 @@ func (a *Authority) Certify(id Identity, key *ecdsa.PublicKey, hosts ...string) 
 		return nil, err
 	}
 	a = a.current()
-	own := a.trust.Newest()
+	own, ownKey := a.trust.Newest(), a.key
+	if a.issuesEarlier {
+		own, ownKey = a.trust.Authorities[0], a.earlier
+	}
 	template := newTemplate(pkix.Name{CommonName: id.String()}, min(a.Validity, time.Until(own.NotAfter)))
 	template.URIs = []*url.URL{a.uriOf(id)}
 	if a.issuedFor.generation > 0 {
@@ -94,7 +120,7 @@ func (a *Authority) Certify(id Identity, key *ecdsa.PublicKey, hosts ...string) 
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		addHosts(template, append([]string{ServerName, "localhost", "127.0.0.1", "::1"}, hosts...))
 	}
-	der, err := x509.CreateCertificate(rand.Reader, template, own, key, a.key)
+	der, err := x509.CreateCertificate(rand.Reader, template, own, key, ownKey)
 	if err != nil {
 		return nil, fmt.Errorf("issue a certificate for %s: %w", id, err)
 	}

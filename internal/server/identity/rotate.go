@@ -97,7 +97,7 @@ func (a *Authority) SignedSuccessor(dir string, text []byte) (*Authority, error)
 // Retire returns the same authority, trusting none before it.
 func (a *Authority) Retire() (*Authority, error) {
 	last := len(a.trust.Authorities) - 1
-	next, err := a.with(a.trust.Authorities[last:], slices.Concat(a.trust.Retired, a.trust.Authorities[:last]), a.trust.Revoked)
+	next, err := a.WithoutEarlierKey().with(a.trust.Authorities[last:], slices.Concat(a.trust.Retired, a.trust.Authorities[:last]), a.trust.Revoked)
 	if err == nil {
 		a.vouchFor(next, NumberOf(a.trust.Newest()))
 	}
@@ -164,10 +164,17 @@ func LoadAuthority(dir string) (*Authority, error) {
 	if _, err := signers.read(dir); err != nil {
 		return nil, fmt.Errorf("read the authority in %s: %w", dir, err)
 	}
-	return &Authority{Validity: DefaultValidity, trust: trust, issuedFor: lineage{cluster: trust.cluster}, key: key, signers: signers}, nil
+	a := &Authority{Validity: DefaultValidity, trust: trust, issuedFor: lineage{cluster: trust.cluster}, key: key, signers: signers}
+	if a.Rotating() {
+		a.earlier, err = readKey(keyPath(dir, NumberOf(trust.Authorities[0])))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("read the earlier authority in %s: %w", dir, err)
+		}
+	}
+	return a, nil
 }
 
-// Save writes the authority's secret key and its Trust, and destroys the keys of those before it.
+// Save writes the authority's secret key and its Trust, and destroys the earlier keys that it no longer needs.
 // Each key has a file of its own, so after a crash the folder holds the old authority or the new.
 func (a *Authority) Save(dir string) error {
 	if err := atomicfile.MakeFolder(dir); err != nil {
@@ -177,6 +184,13 @@ func (a *Authority) Save(dir string) error {
 	if err := writeKey(keyPath(dir, newest), a.key); err != nil {
 		return err
 	}
+	kept := 0
+	if a.earlier != nil {
+		kept = NumberOf(a.trust.Authorities[0])
+		if err := writeKey(keyPath(dir, kept), a.earlier); err != nil {
+			return err
+		}
+	}
 	if err := a.NoteSigners(dir); err != nil {
 		return err
 	}
@@ -184,6 +198,9 @@ func (a *Authority) Save(dir string) error {
 		return err
 	}
 	for number := 1; number < newest; number++ {
+		if number == kept {
+			continue
+		}
 		if err := os.Remove(keyPath(dir, number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
