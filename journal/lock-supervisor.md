@@ -37,7 +37,7 @@ The time is sent as a reading of the machine's monotonic clock. A duration would
 
 ## What it costs, and what is left
 
-Each lock starts one more process. The tree is found by reading all of `/proc`, which takes time, so the command is killed up to 250 ms before its lease ends.
+Each lock starts one more process. Finding the tree takes time, [above all on a kernel that keeps no lists of children](bugs/lock-job-outruns-the-kill.md), so the command is killed up to 250 ms before its lease ends.
 
 The obvious cleanup, killing all of the holder's children, is wrong. A shell that replaces itself with `tollgate` leaves it children that are not the command's, such as a `tee`
 for its errors. They are listed at the start and spared.

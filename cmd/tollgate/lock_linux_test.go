@@ -106,6 +106,25 @@ func TestLockLeavesNothingRunningUnderTheNextHolder(t *testing.T) {
 	}
 }
 
+// Each step starts the next in the background, and ends. The crowd makes a look at every process slow.
+func TestLockKillsAJobThatKeepsChangingItsProcess(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	localtest.Enrol(t, c, "1.1-2")
+	for range 500 {
+		bystander := exec.Command("sleep", "300")
+		noError(t, bystander.Start())
+		t.Cleanup(func() {
+			bystander.Process.Kill()
+			bystander.Wait()
+		})
+	}
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir, `STEP=[ -e stop ] || { echo >>log; sh -c "$STEP" & }`).play(`
+$ tollgate lock --as 1.1 job --ttl 2s -- sh -c 'sh -c "$STEP"; sleep 300' >/dev/null 2>&1 & until test -s log; do sleep 0.05; done; disown; kill -9 $!
+$ tollgate lock --as 1.2 job --wait 30s -- sh -c 'cp log before; sleep 0.5; touch stop; cmp log before' 2>/dev/null
+`)
+}
+
 func startHolder(sh *shell, onTerminal bool) *holder {
 	h := &holder{shell: sh}
 	h.lock = exec.Command("bash", "-c", `exec tollgate lock --as 1.1 $LOCK --ttl 3s -- sh -c "$0"`, stubbornJob)

@@ -84,7 +84,7 @@ func Run(ctx context.Context, lease Lease, command Command) (syscall.WaitStatus,
 	}
 	// A shell that replaces itself with this program leaves it its children, as
 	// in `tollgate lock ... 2> >(tee log)`. They are no part of the job.
-	inherited, err := descendants(nil)
+	inherited, err := descendants()
 	if err != nil {
 		return 0, err
 	}

@@ -2,6 +2,9 @@ package job
 
 import (
 	"fmt"
+	"os"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -24,7 +27,12 @@ func adoptOrphans() error {
 // the holder and the supervisor are killed together.
 func dieWithParent(attributes *syscall.SysProcAttr) { attributes.Pdeathsig = syscall.SIGKILL }
 
-func childrenByParent() (map[int][]int, error) {
+// childLister reads the kernel's own lists of children, unless it was built without them.
+// The stat of every process takes so long to read that a short one has gone by then.
+func childLister() (func(parent int) []int, error) {
+	if _, err := os.Stat("/proc/thread-self/children"); err == nil {
+		return listedChildren, nil
+	}
 	processes, err := procfs.AllProcs()
 	if err != nil {
 		return nil, fmt.Errorf("list processes: %w", err)
@@ -36,5 +44,20 @@ func childrenByParent() (map[int][]int, error) {
 			children[stat.PPID] = append(children[stat.PPID], stat.PID)
 		}
 	}
-	return children, nil
+	return func(parent int) []int { return children[parent] }, nil
+}
+
+// listedChildren ignores errors, which mean that a process or a thread has gone.
+func listedChildren(parent int) (children []int) {
+	tasks := fmt.Sprintf("/proc/%d/task/", parent)
+	threads, _ := os.ReadDir(tasks)
+	for _, thread := range threads {
+		list, _ := os.ReadFile(tasks + thread.Name() + "/children")
+		for field := range strings.FieldsSeq(string(list)) {
+			if pid, err := strconv.Atoi(field); err == nil {
+				children = append(children, pid)
+			}
+		}
+	}
+	return children
 }

@@ -17,7 +17,7 @@ func adoptOrphans() error { return nil }
 
 func dieWithParent(*syscall.SysProcAttr) {}
 
-func childrenByParent() (map[int][]int, error) {
+func childLister() (func(parent int) []int, error) {
 	ps := exec.Command("ps", "-A", "-o", "pid=", "-o", "ppid=")
 	listing, err := ps.Output()
 	if err != nil {
@@ -33,5 +33,5 @@ func childrenByParent() (map[int][]int, error) {
 			children[parent] = append(children[parent], pid)
 		}
 	}
-	return children, nil
+	return func(parent int) []int { return children[parent] }, nil
 }
