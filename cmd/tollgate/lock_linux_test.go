@@ -125,6 +125,23 @@ $ tollgate lock --as 1.2 job --wait 30s -- sh -c 'cp log before; sleep 0.5; touc
 `)
 }
 
+// The script's process group is orphaned, as under cron.
+func TestTheEndOfALocksCommandHangsUpOnNobody(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	localtest.Enrol(t, c, "1.1")
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir, `SCRIPT=
+		sleep 300 >/dev/null 2>&1 &
+		kill -STOP $!
+		until grep -q ') T' /proc/$!/stat; do sleep 0.05; done
+		tollgate lock --as 1.1 job -- sh -c 'until test "$(cut -d" " -f6 /proc/$PPID/stat)" = $PPID || test $((n += 1)) = 100; do sleep 0.05; done'
+		grep -o ') T' /proc/$!/stat
+		disown; kill -9 $!`).play(`
+$ setsid -w bash -c "$SCRIPT"
+) T
+`)
+}
+
 func startHolder(sh *shell, onTerminal bool) *holder {
 	h := &holder{shell: sh}
 	h.lock = exec.Command("bash", "-c", `exec tollgate lock --as 1.1 $LOCK --ttl 3s -- sh -c "$0"`, stubbornJob)

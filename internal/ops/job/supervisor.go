@@ -103,7 +103,19 @@ func start(command Command) (pid int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	leaveSession(group)
 	return process.Pid, nil
+}
+
+// leaveSession goes by way of the holder's group, since a group's leader cannot leave. While the command has a parent in another group of its
+// session, its group is not orphaned. So otherwise, under cron, its end would orphan the group, and the kernel would hang up on the members if any is stopped.
+func leaveSession(holdersGroup int) {
+	if syscall.Setpgid(0, holdersGroup) != nil {
+		return
+	}
+	if _, err := syscall.Setsid(); err != nil {
+		_ = syscall.Setpgid(0, 0) // which it could do before
+	}
 }
 
 // reapChildren collects the children that have ended, adopted ones too, until it meets the command.
