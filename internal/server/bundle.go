@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/archive"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
@@ -124,7 +125,7 @@ func Format(o Options) error {
 	if restore := b.config.Restore; restore != nil {
 		return fmt.Errorf("cluster %s is to start from backup %s: use tollgate restore", b.config.ID, restore.Backup)
 	}
-	return b.format(nil)
+	return b.format(0, nil)
 }
 
 // Restore creates a server's replica of a new shard from the backup in a folder. An encrypted one needs a file of keys.
@@ -142,9 +143,12 @@ func Restore(o Options, from, keyFile string) error {
 		return err
 	}
 	files := &history.Files{FS: vfs.Default, Dir: filepath.Join(b.Data, history.Folder)}
-	return b.format(func(w rows.Writer) error { return fill(w, files) })
+	// The cluster may have been restored before, and a disk of that time may come back.
+	return b.format(replica.TermAt(time.Now()), func(w rows.Writer) error { return fill(w, files) })
 }
 
-func (b *bundle) format(fill func(rows.Writer) error) error {
-	return store.Supervise(b.storeOptions(), func(disk store.Options) error { return store.Format(disk, fill) })
+func (b *bundle) format(firstTerm uint64, fill func(rows.Writer) error) error {
+	options := b.storeOptions()
+	options.FirstTerm = firstTerm
+	return store.Supervise(options, func(disk store.Options) error { return store.Format(disk, fill) })
 }

@@ -105,7 +105,10 @@ func (p *process) live(cfg node.Config) error {
 	}
 	p.noteSynced()
 	p.tickDoor()
-	p.posted = append(p.posted, p.world.oracle.checkRows)
+	if !p.abandoned {
+		p.posted = append(p.posted, p.world.oracle.checkRows)
+	}
+	p.abandoned = false
 	for !p.dead {
 		for len(p.posted) > 0 && err == nil {
 			post := p.posted[0]

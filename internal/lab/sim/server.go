@@ -50,6 +50,8 @@ type server struct {
 	synced map[uint64]uint64
 	// forgot is set from when it loses its disk until it has caught up.
 	forgot bool
+	// abandoned means that its next start is on rows of a history that the shard has given up. Only stories set it.
+	abandoned bool
 }
 
 func (s *server) String() string { return fmt.Sprint("server ", s.id) }

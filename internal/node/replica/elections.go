@@ -23,6 +23,8 @@ const (
 	maxTimeout      = 15 * time.Second
 	// The timeout rises at once, and falls by this share at each tick. If it fell at once, all rivals would be due together.
 	timeoutFall = 20
+	// doubtfulSync is how long a last sync must have taken for a replica with no leader to time another, as long after it.
+	doubtfulSync = 1200 * time.Millisecond
 	// maxApplyWait is the longest that followers wait for a leader that is applying entries, which a successor would have to apply too.
 	maxApplyWait = 2 * time.Second
 	// libraryTicks is the library's own timeout, which is reached only by runOutTimeout.
@@ -40,6 +42,8 @@ type elections struct {
 	place         int           // in the turns, when campaignAt was set
 	ledAt         time.Duration // when it last heard from its leader
 	unchecked     time.Duration // the ticks since it last checked, as leader, that a majority answers
+	lastSync      time.Duration // how long it took
+	syncedAt      time.Duration
 	lastLeader    domain.ServerID
 	lastTerm      uint64 // in which lastLeader was followed
 	termBegan     time.Duration
@@ -202,6 +206,9 @@ func (r *Replica) tickElections(now time.Duration) {
 		return
 	}
 	e.unchecked = 0
+	if e.lastSync >= doubtfulSync && now-max(e.syncedAt, e.ledAt) >= doubtfulSync {
+		r.remember() // Otherwise: a disk stalls once; with no leader, nobody syncs again; so all wait as if it were still slow.
+	}
 	timeout := e.timeout
 	if applying := r.Network.ApplyTime(e.lastLeader); applying >= heartbeatEvery && status.Lead != raft.None {
 		timeout = max(timeout, min(electionTimeout+2*applying, maxApplyWait))

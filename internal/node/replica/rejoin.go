@@ -254,6 +254,11 @@ func (r *Replica) setRecoveryPoint(found finding) {
 func (r *Replica) finishRejoining(found finding) {
 	log := r.Store.Log
 	r.setRecoveryPoint(found)
+	for id, answer := range r.rejoining.answers {
+		if answer.LogEnd.Term > log.Head.Term { // what this disk heard is from before that, and may be of an abandoned history
+			r.memory.Heard[r.rank(id)] = 0
+		}
+	}
 	for _, answer := range r.rejoining.answers {
 		log.Head.Term = max(log.Head.Term, answer.Term)
 		for i, number := range answer.Incarnations {
@@ -279,7 +284,7 @@ func (r *Replica) receiveAnswer(from domain.ServerID, m *peer.RejoinAnswer) {
 	if m.Incarnation != *r.incarnation() || len(m.Incarnations) != len(r.Replicas) {
 		return
 	}
-	if r.memory.Rejoining && m.Heard > r.memory.Serial {
+	if r.memory.Rejoining && m.Heard > r.memory.Serial && m.Term >= r.Store.Log.End().Term { // as in finishRejoining
 		r.noteOldDisk(from, m.Heard)
 		r.remember()
 	}

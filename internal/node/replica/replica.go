@@ -202,7 +202,7 @@ func (r *Replica) Receive(from domain.ServerID, message peer.Message) bool {
 
 func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	m := envelope.Message
-	if !r.current(from, envelope) || !r.unbroken(from, envelope) || !r.mayConsider(m) {
+	if !r.current(from, envelope) || !r.unbroken(from, envelope) || !r.mayConsider(m) || !r.agrees(m) {
 		return
 	}
 	o := r.others[from]
@@ -332,7 +332,9 @@ func (r *Replica) sync(entries []*raftpb.Entry) {
 	r.Store.Log.Rejoin = r.memory.encode()
 	r.Store.Log.Append(entries)
 	r.writeSyncMarker()
-	r.Network.NoteSync(r.Clock.Now() - began)
+	r.elections.syncedAt = r.Clock.Now()
+	r.elections.lastSync = r.elections.syncedAt - began
+	r.Network.NoteSync(r.elections.lastSync)
 }
 
 func (r *Replica) send(messages []*raftpb.Message) {

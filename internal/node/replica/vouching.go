@@ -48,7 +48,7 @@ func (r *Replica) AcceptLoss() *domain.Problem {
 	// The lost disks may have seen terms that no other has. Doors remember those, and follow no leader of a lower one.
 	// The clock covers a replica that has missed an earlier leap too.
 	log := r.Store.Log
-	log.Head.Term = max(log.Head.Term+termLeap, uint64(max(0, time.Duration(r.Clock.Wall())/time.Second)))
+	log.Head.Term = max(log.Head.Term+termLeap, TermAt(time.Unix(0, int64(r.Clock.Wall()))))
 	log.Vote = uint64(r.Self)
 	r.remember()
 	if !r.memory.Rejoining {

@@ -64,6 +64,8 @@ type Options struct {
 	Simulated bool
 	// SegmentSize is that of the log's files, if not the usual.
 	SegmentSize int64
+	// FirstTerm is the term that Format starts from, if not Origin's.
+	FirstTerm uint64
 }
 
 // A Store belongs to one goroutine, except for its Views.
@@ -102,6 +104,7 @@ func Format(o Options, fill func(rows.Writer) error) (err error) {
 	s.State.settle()
 	s.check("flush the rows", s.State.db.Flush())
 	s.Log.Format = rand.Uint64() | 1<<63 // always of one length, so that a simulation repeats
+	s.Log.Head.Term = o.FirstTerm
 	s.Log.Reset(Origin)
 	s.writeLabel()
 	return nil
