@@ -48,8 +48,10 @@ func TestNoTicketIsUsedWhoseKeyARevokedServerMayHave(t *testing.T) {
 			settings := must(client.LoadCredentials(folder))
 			change(settings)
 			caller, behind, informed := client.GRPCCredentials(settings), doorOf(rotating), doorOf(after)
-			if resumesAt(t, behind, caller) || resumesAt(t, behind, caller) {
-				t.Errorf("%s, %s: it used a ticket from a server that had not heard", withdrawal, cache)
+			for range 2 { // the first gives it a ticket
+				if resumesAt(t, behind, caller) {
+					t.Errorf("%s, %s: it used a ticket from a server that had not heard", withdrawal, cache)
+				}
 			}
 			if resumesAt(t, informed, caller) || !resumesAt(t, informed, caller) {
 				t.Errorf("%s, %s: it did not use a ticket from a server that had heard", withdrawal, cache)
