@@ -197,12 +197,13 @@ func (h *History) upload(s *state, g, previous shard.Segment, last shard.Archiva
 	}
 	for _, place := range h.worstFirst(places) {
 		var c shard.Copy
-		used, err := h.recognise(s, place, last)
+		madeFor, err := h.recognise(s, place, last)
+		used := madeFor != ""
 		if err == nil {
 			c, err = h.Archive.Put(h.archiver.ctx, place, g, previous, file, size)
 		}
-		if err == nil && used { // it may have been unmounted meanwhile
-			_, err = h.recognise(s, place, last)
+		if err == nil && used {
+			err = h.confirmPlace(s, c, last)
 		}
 		if err != nil {
 			h.archiver.avoid.Store(&place)

@@ -22,25 +22,26 @@ import (
 // offerFor is how long new copies wait to be seen and logged.
 const offerFor = 30 * time.Second
 
-// recognise returns an error unless a place has a copy that was logged there, or none ever was. It reports which.
+// recognise returns an error unless a place has a copy that was logged, or none ever was logged there. It returns the place
+// for which that copy was made, or "". That is another if an operator has refilled this one from there.
 // It begins with the newest, which is in last or before it, and goes back in growing steps, so that a few lost objects do not condemn a place.
-func (h *History) recognise(s *state, place string, last shard.Archival) (used bool, failure error) {
+func (h *History) recognise(s *state, place string, last shard.Archival) (madeFor string, failure error) {
 	for number, step := last.Number, uint64(1); number > 0; number -= min(step, max(number-1, 1)) {
 		logged := last
 		if number < last.Number {
 			var err error
 			_, logged, err = s.archived(number)
 			if err != nil {
-				return false, err
+				return "", err
 			}
 		}
-		c, has := logged.In(place)
+		own, has := logged.In(place)
 		if !has {
 			continue
 		}
-		n, err := h.Archive.ReaderAt(h.archiver.ctx, c).ReadAt(make([]byte, 1), 0)
-		if n == 1 {
-			return true, nil
+		err := h.lookFor(own, place)
+		if err == nil {
+			return place, nil
 		}
 		if failure != nil {
 			step *= 2
@@ -49,8 +50,35 @@ func (h *History) recognise(s *state, place string, last shard.Archival) (used b
 		if errors.Is(err, context.DeadlineExceeded) {
 			break
 		}
+		for _, c := range logged.Copies {
+			if c != own && h.lookFor(c, place) == nil {
+				return c.Place, nil
+			}
+		}
 	}
-	return false, failure
+	return "", failure
+}
+
+// lookFor returns nil if a place has an object with a copy's name.
+func (h *History) lookFor(c shard.Copy, place string) error {
+	c.Place = place
+	n, err := h.Archive.ReaderAt(h.archiver.ctx, c).ReadAt(make([]byte, 1), 0)
+	if n == 1 {
+		return nil
+	}
+	return err
+}
+
+// confirmPlace follows an upload to a place that was recognised, which may have been unmounted meanwhile.
+//
+// Invariant (durability): one store never counts as two places. Otherwise: north's share is
+// mounted at east's address too; it passes for a refilled east; and files are dropped for two copies on one disk.
+func (h *History) confirmPlace(s *state, fresh shard.Copy, last shard.Archival) error {
+	madeFor, err := h.recognise(s, fresh.Place, last)
+	if err == nil && madeFor != fresh.Place && h.lookFor(fresh, madeFor) == nil {
+		return fmt.Errorf("places %s and %s are one and the same: mount each at its own address", fresh.Place, madeFor)
+	}
+	return err
 }
 
 // An offer is copies that have been read back, and wait to be logged.
