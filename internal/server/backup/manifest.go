@@ -172,19 +172,24 @@ func (m *Manifest) verify(dir string, shard domain.ShardID) error {
 }
 
 func (want File) verify(path string) error {
+	switch n, sum, err := checksumOf(path); {
+	case err != nil:
+		return fmt.Errorf("the backup is not complete: %w", err)
+	case n != want.Bytes:
+		return fmt.Errorf("%s has %d bytes and should have %d: copy it again, or use another backup", path, n, want.Bytes)
+	case sum != want.SHA256:
+		return fmt.Errorf("%s is damaged: copy it again, or use another backup", path)
+	}
+	return nil
+}
+
+func checksumOf(path string) (size int64, sum string, _ error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return fmt.Errorf("the backup is not complete: %w", err)
+		return 0, "", err
 	}
 	defer f.Close()
 	hash := sha256.New()
-	switch n, err := io.Copy(hash, f); {
-	case err != nil:
-		return err
-	case n != want.Bytes:
-		return fmt.Errorf("%s has %d bytes and should have %d: copy it again, or use another backup", f.Name(), n, want.Bytes)
-	case fmt.Sprintf("%x", hash.Sum(nil)) != want.SHA256:
-		return fmt.Errorf("%s is damaged: copy it again, or use another backup", f.Name())
-	}
-	return nil
+	size, err = io.Copy(hash, f)
+	return size, fmt.Sprintf("%x", hash.Sum(nil)), err
 }

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,6 +37,7 @@ const lockFile = "LOCK"
 type Writer struct {
 	manifest   *Manifest
 	earlier    *Manifest // nil if the folder had none
+	earlierAt  time.Time // when that was written, by the folder's clock
 	dir        string
 	recipients []age.Recipient
 	contents   []Contents
@@ -95,16 +97,14 @@ func syncParents(dir string) error {
 	return nil
 }
 
-// exists is false only if the file is known to be absent.
-func exists(dir, name string) bool {
-	_, err := os.Stat(filepath.Join(dir, name))
-	return !errors.Is(err, fs.ErrNotExist)
-}
-
-func (w *Writer) readEarlier() (err error) {
-	if !exists(w.dir, manifestFile) {
+func (w *Writer) readEarlier() error {
+	info, err := os.Stat(filepath.Join(w.dir, manifestFile))
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
+	w.earlierAt = info.ModTime()
 	w.earlier, err = readManifest(w.dir)
 	switch m, earlier := w.manifest, w.earlier; {
 	case err != nil:
@@ -168,12 +168,19 @@ func (w *Writer) keep(id domain.ShardID, g *shard.Segment) (bool, error) {
 	if kept.Name != history.Name(g.Number, g.Hash) {
 		return false, nil
 	}
-	info, err := os.Stat(w.manifest.segmentPath(w.dir, id, kept.Name))
+	path := w.manifest.segmentPath(w.dir, id, kept.Name)
+	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() != kept.Bytes {
 		return false, nil
 	}
 	if err != nil {
 		return false, err
+	}
+	// A backup that never finished may have written it again, and then the size may be right and the bytes others.
+	if !info.ModTime().Before(w.earlierAt) {
+		if _, sum, err := checksumOf(path); err != nil || sum != kept.SHA256 {
+			return false, err
+		}
 	}
 	w.manifest.History[id][g.Number-1] = kept
 	return true, nil
