@@ -44,6 +44,9 @@ Each segment is verified first. Those that TO has already are skipped, so run it
 		} else {
 			parts, err = export.InArchive(objects, *cluster)
 		}
+		if err == nil {
+			err = export.CheckNoneLater(parts, !cmd.Flags().Changed("shard"), args[1])
+		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", from, err)
 		}

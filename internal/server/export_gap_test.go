@@ -37,9 +37,9 @@ func TestAnExportOfAReplicasFolderRefusesAGap(t *testing.T) {
 // A replica that has dropped its oldest segments can still add to an export that has them.
 func TestAnExportGoesOnFromWhatItHasAlready(t *testing.T) {
 	to := t.TempDir()
-	for _, number := range []int{1, 2} {
-		if output, err := exportSegments(t, to, number); err != nil {
-			t.Fatalf("segment %d: %v: %s", number, err, output)
+	for _, numbers := range [][]int{{1, 2}, {2, 3}} {
+		if output, err := exportSegments(t, to, numbers...); err != nil {
+			t.Fatalf("segments %d: %v: %s", numbers, err, output)
 		}
 	}
 	if output, err := exportSegments(t, t.TempDir(), 2); err == nil {

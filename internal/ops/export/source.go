@@ -104,21 +104,50 @@ func InFolder(objects []archive.Object, shard domain.ShardID) (parts []Part, _ e
 }
 
 // CheckNoGap fails unless one shard's parts, with those that dir has already, run from segment 1 to the last of them.
+// It must have the part after a gap too. Only that shows that what it has before is not from a life that was lost.
 func CheckNoGap(parts []Part, dir string) error {
 	next := uint64(1)
 	for _, p := range parts {
-		for ; next < p.Number; next++ {
+		for number := next; next < p.Number && number <= p.Number; number++ {
 			for table := range tables {
-				there, err := Part{Shard: p.Shard, Number: next}.files(filepath.Join(dir, table))
-				if err != nil {
+				switch there, err := (Part{Shard: p.Shard, Number: number}).files(filepath.Join(dir, table)); {
+				case err != nil:
 					return err
-				}
-				if len(there) == 0 {
-					return fmt.Errorf("it lacks segment %d of shard %d, and so does %s: export from another replica, or from the archive", next, p.Shard, dir)
+				case len(there) > 0:
+				case number < p.Number:
+					return fmt.Errorf("it lacks segment %d of shard %d, and so does %s: export from another replica, or from the archive", number, p.Shard, dir)
+				default:
+					return fmt.Errorf("it lacks segment %d of shard %d, so nothing shows that the one in %s is of the same history: export from another replica, or from the archive", number-1, p.Shard, dir)
 				}
 			}
 		}
 		next = p.Number + 1
+	}
+	return nil
+}
+
+// CheckNoneLater fails if dir has a segment beyond a shard's last part. Export compares the others.
+// Unless the parts are of all shards, it looks only at those that have some.
+func CheckNoneLater(parts []Part, allShards bool, dir string) error {
+	lasts := map[domain.ShardID]uint64{}
+	for _, p := range parts {
+		lasts[p.Shard] = max(lasts[p.Shard], p.Number)
+	}
+	for table := range tables {
+		files, err := os.ReadDir(filepath.Join(dir, table))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, file := range files {
+			var p Part
+			if _, err := fmt.Sscanf(file.Name(), "shard-%d-%d-", &p.Shard, &p.Number); err != nil {
+				continue
+			}
+			if last, some := lasts[p.Shard]; p.Number > last && (some || allShards) {
+				return fmt.Errorf("it has no segment %d of shard %d, and %s has one: if the cluster was restored since, "+
+					"that may have been lost, so export to a new folder; otherwise wait until this source has caught up", p.Number, p.Shard, dir)
+			}
+		}
 	}
 	return nil
 }
