@@ -202,7 +202,7 @@ func (r *Replica) Receive(from domain.ServerID, message peer.Message) bool {
 
 func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	m := envelope.Message
-	if !r.current(from, envelope) || !r.unbroken(from, envelope) || !r.mayConsider(m) {
+	if !r.current(from, envelope) || !r.unbroken(from, envelope) || !r.mayConsider(m) || !r.agrees(m) {
 		return
 	}
 	o := r.others[from]
@@ -332,10 +332,16 @@ func (r *Replica) sync(entries []*raftpb.Entry) {
 	r.Store.Log.Rejoin = r.memory.encode()
 	r.Store.Log.Append(entries)
 	r.writeSyncMarker()
-	r.Network.NoteSync(r.Clock.Now() - began)
+	r.elections.syncedAt = r.Clock.Now()
+	r.elections.lastSync = r.elections.syncedAt - began
+	r.Network.NoteSync(r.elections.lastSync)
 }
 
 func (r *Replica) send(messages []*raftpb.Message) {
+	var known []peer.Incarnation
+	if r.mayLeaveOneUnasked() {
+		known = r.memory.Known
+	}
 	for _, m := range messages {
 		to := domain.ServerID(m.GetTo())
 		switch {
@@ -346,7 +352,7 @@ func (r *Replica) send(messages []*raftpb.Message) {
 		case m.GetType() == raftpb.MsgVoteResp && !m.GetReject():
 			r.postponeCampaign()
 		}
-		r.Network.Send(to, r.withClocks(r.others[to], &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to),
+		r.Network.Send(to, r.withClocks(r.others[to], &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to), Known: known,
 			Serial: r.Store.Log.Serial, Heard: r.memory.Heard[r.rank(to)], Willing: r.willing(), Message: m}))
 	}
 	for _, o := range r.others {
