@@ -30,7 +30,7 @@ func TestAnExportHasEveryShardAfterAnActivationThatMissedOne(t *testing.T) {
 	l := &secondLife{Cluster: localtest.Start(t, options), t: t, backup: filepath.Join(t.TempDir(), "backup")}
 	archived := func(ctx context.Context, ids ...domain.ServerID) error {
 		for _, state := range l.States(ctx, ids...) {
-			if m := state.GetMetrics(); m["segments_archived"] < max(m["segments_sealed"], 1) {
+			if m := state.GetMetrics(); m["segments_archived"] < max(m["segments_sealed"], 1) || m["segments_uncollected"] > 0 {
 				return errors.New("too few segments are archived")
 			}
 		}
@@ -42,7 +42,12 @@ func TestAnExportHasEveryShardAfterAnActivationThatMissedOne(t *testing.T) {
 		for range 5 {
 			_, _ = payAtRandom(ctx, l.payer, 10)
 		}
-		return archived(ctx, 1, 2)
+		for _, state := range l.States(ctx, 1, 2) {
+			if state.GetMetrics()["segments_sealed"] == 0 {
+				return errors.New("a shard has no history")
+			}
+		}
+		return nil
 	})
 	if output, err := l.tollgate("backup", l.backup, "--cluster", l.Dir); err != nil {
 		t.Fatalf("%v: %s", err, output)
