@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -24,15 +25,15 @@ import (
 
 // Member 7 owns accounts 1 and 2, holds token 1 on its lock, and has authorised a payment.
 var trespassWords = strings.NewReplacer(
-	"THEIRS", `id {proposer {member: 7 number: 1} anchor: 1 time: 1 key: "0123456789abcdef"}`,
+	"THEIRS", `id {proposer {member: 7 number: 1} anchor: 1 time: NOW key: "0123456789abcdef"}`,
 	"LOCK", `resource {owner: 7 name: "lock"}`,
 	"LEGS", `legs {account: 1 amount: -1 currency: "EUR"} legs {account: 3 amount: 1 currency: "EUR"}`)
 
 // Each is a request by member 1, which owns account 3, and why it must be refused or aborted.
 var trespasses = map[string]client.Code{
 	`pay {THEIRS terms {LEGS}}`: client.NotPermitted,
-	`pay {id {anchor: 1 time: 1 key: "steal-from-them!"} terms {LEGS} wait: true}`: client.NotPermitted,
-	`pay {id {anchor: 3 time: 1 key: "use-their-token!"} wait: true terms {fences {LOCK token: 1}
+	`pay {id {anchor: 1 time: NOW key: "steal-from-them!"} terms {LEGS} wait: true}`: client.NotPermitted,
+	`pay {id {anchor: 3 time: NOW key: "use-their-token!"} wait: true terms {fences {LOCK token: 1}
 		legs {account: 3 amount: -1 currency: "EUR"} legs {account: 1 amount: 1 currency: "EUR"}}}`: client.StaleToken,
 	`vote {THEIRS yes: true}`:                                client.NotFound,
 	`vote {THEIRS}`:                                          client.NotFound,
@@ -61,15 +62,16 @@ func TestAGatewayCanNeitherActForAnotherMemberNorReadIt(t *testing.T) {
 	ctx, c := t.Context(), localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 1})
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2, Owner: 7, Currency: "EUR", OpeningBalance: 100},
 		client.AccountRun{First: 3, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 100})
+	victim := localtest.Dial(t, c, "7.1", client.Config{})
+	now := fmt.Sprint(victim.Time())
 	parse := func(text string) *pb.Request {
 		request := new(pb.Request)
-		noError(t, prototext.Unmarshal([]byte(trespassWords.Replace(text)), request))
+		noError(t, prototext.Unmarshal([]byte(strings.ReplaceAll(trespassWords.Replace(text), "NOW", now)), request))
 		return request
 	}
-	victim := localtest.Dial(t, c, "7.1", client.Config{})
 	const own = `legs {account: 1 amount: -10 currency: "EUR"} legs {account: 2 amount: 10 currency: "EUR"}`
 	for _, text := range []string{
-		`pay {id {anchor: 1 time: 1 key: "make-a-posting!!"} terms {` + own + `} wait: true}`,
+		`pay {id {anchor: 1 time: NOW key: "make-a-posting!!"} terms {` + own + `} wait: true}`,
 		`pay {THEIRS terms {` + own + ` vote_later: true vote_timeout_ms: 300000}}`,
 		`acquire {LOCK ticket: 1 serial: 1 ttl_ms: 60000}`,
 	} {
@@ -113,7 +115,7 @@ func TestAGatewayCanNeitherActForAnotherMemberNorReadIt(t *testing.T) {
 		t.Errorf("the feed gave %v, %v; want only its own account's opening balance", page, code)
 	}
 	// Naming the victim as a signer must hold nothing until it has said yes.
-	if _, code := frames(parse(`pay {id {anchor: 1 time: 1 key: "freeze-it-all!!!"} terms {
+	if _, code := frames(parse(`pay {id {anchor: 1 time: NOW key: "freeze-it-all!!!"} terms {
 		legs {account: 1 amount: -80 currency: "EUR" signer {member: 7 number: 1}} legs {account: 3 amount: 80 currency: "EUR"}}}`)); code != 0 {
 		t.Errorf("asking for a signature got %v", code)
 	}

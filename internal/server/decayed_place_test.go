@@ -61,6 +61,39 @@ func TestABackupGetsPastOneDecayedPlace(t *testing.T) {
 	}
 }
 
+// The new place has no room for a folder, so that nothing fills it before the audit comes.
+func TestAFullAuditFailsUntilANewPlaceIsFilled(t *testing.T) {
+	t.Parallel()
+	east, north := clusterfile.Place{Name: "east", Address: t.TempDir()}, clusterfile.Place{Name: "north", Address: t.TempDir()}
+	a := startArchived(t, 30, east, north)
+	a.payUntil("a segment is dropped", hasDropped(1))
+
+	a.Kill(a.Servers()...)
+	west := clusterfile.Place{Name: "west", Address: t.TempDir()}
+	blocker := filepath.Join(west.Address, a.Config.ID)
+	check(t, os.WriteFile(blocker, nil, 0o600))
+	a.Config.Archive.Places = []clusterfile.Place{east, west}
+	check(t, a.Publish())
+	check(t, a.Restart(a.Servers()...))
+	check(t, a.WaitReady(t.Context()))
+	audit := func() (string, error) {
+		output, err := exec.Command(a.Binary, "audit", "--full", "--cluster", a.Dir).CombinedOutput()
+		return string(output), err
+	}
+	if output, err := audit(); err == nil || !strings.Contains(output, "place west: segment 1: it has yet to be given a copy") {
+		t.Fatalf("the audit gave %v:\n%s", err, output)
+	}
+
+	check(t, os.Remove(blocker))
+	localtest.Eventually(t, func(context.Context) error {
+		_, err := audit()
+		return err
+	})
+	if filled, _ := filepath.Glob(filepath.Join(west.Address, "*", "shard-0", "00000001-*")); len(filled) == 0 {
+		t.Error("a full audit has passed, and west is empty")
+	}
+}
+
 func decayFirstSegment(t *testing.T, place clusterfile.Place) (objects []string) {
 	objects, err := filepath.Glob(filepath.Join(place.Address, "*", "shard-0", "00000001-*"))
 	check(t, err)

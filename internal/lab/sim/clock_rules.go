@@ -132,6 +132,9 @@ func (o *oracle) checkTimeout(t *truth, logged *commit.Payment, early time.Durat
 // checkFloor fails a floor that passes a time less than a window after the id clock did.
 func (o *oracle) checkFloor(t *truth) {
 	c := &t.clocks
+	if c.idClocks == nil && t.IDClock > 0 { // before its first entry, a shard can only count back
+		c.windowAgo = t.IDClock.Add(-t.Limits.Window)
+	}
 	c.idClocks = append(c.idClocks, loggedIDClock{t.IDClock, c.at})
 	for len(c.idClocks) > 0 && c.at-c.idClocks[0].at >= t.Limits.Window {
 		c.windowAgo = c.idClocks[0].clock

@@ -93,6 +93,22 @@ func (s *Sources) Places(number uint64) (places []string, _ error) {
 	return places, err
 }
 
+// Lacking returns the places in the cluster file that were never given an archived segment, and has them filled.
+func (s *Sources) Lacking(number uint64) []string {
+	_, logged, err := s.state.archived(number)
+	if err != nil || len(logged.Copies) == 0 || s.history.Archive == nil {
+		return nil
+	}
+	lacking := slices.DeleteFunc(slices.Clone(s.history.Archive.Places()), func(place string) bool {
+		_, has := logged.In(place)
+		return has
+	})
+	if len(lacking) > 0 {
+		s.history.archiver.doubts.raise(number)
+	}
+	return lacking
+}
+
 // In lends only the copies in one place.
 func (s *Sources) In(place string) Lender {
 	return func(g *shard.Segment, read func(*segment.Segment) error) error {

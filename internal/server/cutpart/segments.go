@@ -107,6 +107,13 @@ func (p Part) CheckSegment(in *pb.CheckSegmentRequest) (*pb.SegmentCheck, error)
 	if err != nil {
 		return nil, err
 	}
+	var lacking []string
+	if p.Sources != nil {
+		lacking = p.Sources.Lacking(g.Number)
+	}
+	if slices.Contains(lacking, in.Place) {
+		return &pb.SegmentCheck{Finding: "it has yet to be given a copy"}, nil
+	}
 	places, err := p.places(g.Number, in.Place)
 	if err != nil {
 		return nil, err
@@ -145,6 +152,7 @@ func (p Part) CheckSegment(in *pb.CheckSegmentRequest) (*pb.SegmentCheck, error)
 	case tally != g.Tally:
 		out.Finding = fmt.Sprintf("segment %d: its rows have the tally %+v, and the chain has %+v", g.Number, tally, g.Tally)
 	}
+	out.Places = append(out.Places, lacking...)
 	return out, nil
 }
 
