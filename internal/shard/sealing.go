@@ -236,7 +236,7 @@ func (u unsealed) Scan(prefix []byte, visit func(key, value []byte)) {
 // advanceHistory comes before an entry's calls, so that each of them meets the floor that holds afterwards.
 func (s *Shard) advanceHistory(e *Entry) {
 	k, window := &s.Catalogue, s.Limits.Window
-	if s.Progress.Entries == 0 && e.IDClock > domain.IDTime(window.Milliseconds()) { // a new shard has no mark that is a window old
+	if s.Progress.Entries == 0 && k.IDClock == 0 && e.IDClock > domain.IDTime(window.Milliseconds()) { // a new shard has no mark that is a window old
 		k.Floor = e.IDClock.Add(-window)
 	}
 	k.IDClock = max(k.IDClock, e.IDClock)
