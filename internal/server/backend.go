@@ -24,10 +24,10 @@ func (s *server) Revoked(t domain.TerminalID) bool     { return s.node.Revoked(t
 // keepsOut says why a restored cluster's door cannot let a caller in yet, or returns nil.
 func (s *server) keepsOut(who domain.TerminalID, enrolledIn domain.Generation) error {
 	switch first := s.current().FirstGeneration(); {
-	case enrolledIn < first && s.node.KeepsOut():
-		return fmt.Errorf("%s was enrolled before the restore, and may have been revoked since the backup: it must wait for tollgate activate --revoked", who)
 	case !who.Operator() && s.node.IDTime().Generation() < first:
 		return fmt.Errorf("this server has an empty disk and has heard no other, so it would give %s ids from before the restore", who)
+	case enrolledIn < first && s.node.KeepsOut():
+		return domain.Refuse(domain.Unavailable, "%s was enrolled before the restore, and may have been revoked since the backup: it must wait for tollgate activate --revoked", who)
 	}
 	return nil
 }

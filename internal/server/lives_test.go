@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,6 +82,43 @@ func TestEarlierTerminalsAreKeptOutUntilTheRevocationsAreRepeated(t *testing.T) 
 	localtest.Eventually(t, func(ctx context.Context) error { return readsAccount(ctx, c, honest) })
 	if readsAccount(t.Context(), c, stolen) == nil {
 		t.Error("the revoked terminal was served once the others were")
+	}
+}
+
+func TestATerminalThatIsKeptOutIsToldWhyAndHearsNothingUntilItIsLetIn(t *testing.T) {
+	old, r := backedUpCluster(t, nil)
+	credentials, err := client.LoadCredentials(localtest.Enrol(t, old, "1.1"))
+	check(t, err)
+	old.Kill(1)
+	list := filepath.Join(t.TempDir(), "list")
+	check(t, os.Rename(filepath.Join(old.DataDir(1), backup.RevokedFile), list))
+	c := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
+
+	var invitations atomic.Int32
+	early, err := client.Dial(t.Context(), client.Config{Servers: c.Config.Doors(), TLS: credentials, Vote: func(context.Context, client.Invitation) (bool, error) {
+		invitations.Add(1)
+		return true, nil
+	}})
+	check(t, err)
+	defer early.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := early.Account(ctx, 1); err == nil || !strings.Contains(err.Error(), "enrolled before the restore") {
+		t.Errorf("a read gave %v", err)
+	}
+	payer, terms := localtest.Dial(t, c, "1.3", client.Config{}), client.Transfer(1, 2, 1, "EUR")
+	terms.Voters = []client.Terminal{early.Self()}
+	terms.VoteTimeout = time.Second
+	if p, err := payer.Pay(t.Context(), payer.NewID(terms), terms); err != nil || p.Committed() || invitations.Load() != 0 {
+		t.Errorf("it had %d invitations, and the payment gave %+v, %v", invitations.Load(), p, err)
+	}
+
+	if output, err := exec.Command(c.Binary, "activate", "--dir", c.Dir, "--revoked", list).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	terms.VoteTimeout = time.Minute
+	if p, err := payer.Pay(t.Context(), payer.NewID(terms), terms); !p.Committed() {
+		t.Errorf("once it was let in, a payment that needs its vote gave %+v, %v", p, err)
 	}
 }
 

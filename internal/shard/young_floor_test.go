@@ -11,7 +11,7 @@ import (
 )
 
 func TestANewShardTakesNoIDFromBeforeItsFirstWindow(t *testing.T) {
-	limits, now := domain.DefaultLimits().Shard, domain.IDTime(1 << 40)
+	limits, now := domain.DefaultLimits().Shard, domain.IDTime(1<<40)
 	s := shard.Load(0, domain.NewTopology([]domain.ShardID{0}), rows.Memory{})
 	s.Apply(&shard.Entry{Version: version.First, NewLeader: true, Limits: &limits, IDClock: now})
 	for age, old := range map[time.Duration]bool{limits.Window: false, limits.Window + time.Second: true} {

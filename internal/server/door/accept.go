@@ -3,12 +3,14 @@ package door
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math"
 	"net"
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
@@ -37,16 +39,18 @@ func (d *Door) greet(stranger *accept.Stranger) {
 		stranger.Refuse(err)
 		return
 	}
-	if d.KeepsOut != nil {
-		if err := d.KeepsOut(who.Terminal, identity.EnrolledIn(state)); err != nil {
-			stranger.Refuse(&identity.Refusal{Reason: identity.Foreign, Err: err})
-			return
-		}
+	enrolledIn := identity.EnrolledIn(state)
+	wait, err := d.keepsOut(who.Terminal, enrolledIn)
+	if err != nil {
+		stranger.Refuse(&identity.Refusal{Reason: identity.Foreign, Err: err})
+		return
 	}
 	if state.DidResume {
 		d.counts.resumed.Add(1)
 	}
 	c := &conn{Conn: secure, under: s, role: who.Role, pass: trust.PassOf(state), notAfter: state.PeerCertificates[0].NotAfter.Unix()}
+	c.cameEarly = wait != nil
+	c.enrolledIn = enrolledIn
 	forgetCertificates(state)
 	c.alive, c.kill = context.WithCancel(context.Background())
 	if state.NegotiatedProtocol == "h2" {
@@ -69,6 +73,30 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	default:
 		d.httpConns.Give(&jsonConn{conn: c})
 	}
+}
+
+// keepsOut returns the answer to every call of a caller that must wait after a restore, or an error if it is not even to be welcomed.
+func (d *Door) keepsOut(who domain.TerminalID, enrolledIn domain.Generation) (*domain.Problem, error) {
+	if d.KeepsOut == nil {
+		return nil, nil
+	}
+	err := d.KeepsOut(who, enrolledIn)
+	if problem, told := errors.AsType[*domain.Problem](err); told {
+		return problem, nil
+	}
+	return nil, err
+}
+
+// mustWait says why a connection is served no call and listens to nothing, or is nil.
+func (c *conn) mustWait() *domain.Problem {
+	if !c.cameEarly {
+		return nil
+	}
+	problem, err := c.under.door.keepsOut(c.caller().id, c.enrolledIn)
+	if err != nil {
+		return domain.Refuse(domain.Unavailable, "%v", err)
+	}
+	return problem
 }
 
 // forgetCertificates frees a third of the heap that an idle connection keeps.
@@ -153,6 +181,10 @@ type conn struct {
 	pass     identity.Pass
 	notAfter int64         // the date on which its certificate ends, in seconds
 	expires  time.Duration // on the door's clock, if it is revoked, and otherwise 0; guarded by the caller's lock
+
+	// cameEarly is set if its caller had to wait after a restore when it connected.
+	cameEarly  bool
+	enrolledIn domain.Generation
 
 	held         atomic.Int64 // bytes, in the door's holdings
 	awaitedSince atomic.Int64 // when the last bytes of an unfinished frame came, or zero

@@ -260,7 +260,7 @@ func (c *caller) sweep(now time.Duration, trust *identity.Trust) (doomed []*conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, s := range c.sessions {
-		if s.out.stuck(now) {
+		if s.out.stuck(now) || s.deafened.Load() && s.conn.mustWait() == nil { // so that it listens on another
 			doomed = append(doomed, s.conn)
 		}
 	}

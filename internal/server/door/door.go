@@ -46,6 +46,7 @@ type Config struct {
 	Pace   time.Duration // between two batches to a busy session
 	Keys   Keys
 	// KeepsOut says why a caller must wait after a restore, given the first generation of the cluster that enrolled it. It may be nil.
+	// A *domain.Problem is the answer to all that the caller asks. After any other error it is not even welcomed.
 	KeepsOut func(domain.TerminalID, domain.Generation) error
 	// Warranted is identity.Keeper's. If it is nil, no warrant is good.
 	Warranted func(warrant []byte) (statement []byte, ok bool)

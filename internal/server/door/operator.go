@@ -20,6 +20,9 @@ func (d *Door) operate(ctx context.Context, c *caller, in proto.Message) (proto.
 
 // permit refuses a call that is outside the role in a connection's certificate.
 func (d *Door) permit(from *conn, method string, request proto.Message) *domain.Problem {
+	if p := from.mustWait(); p != nil {
+		return p
+	}
 	p := operator.Permit(from.role, method, request)
 	if p != nil {
 		d.port.Note(from.RemoteAddr(), &identity.Refusal{Reason: identity.OutsideRole, Err: fmt.Errorf("%s: %w", from.caller().id, p)})

@@ -37,6 +37,7 @@ type session struct {
 	standbyFor domain.ServerID // or zero; only the reader uses it
 	standbyAt  atomic.Uint32   // the server that has its terminal's standby, or zero
 	paired     atomic.Bool     // it has a standby, or is one
+	deafened   atomic.Bool     // it asked to listen or stand by while it had to wait after a restore
 	invitedAt  atomic.Int64    // when it was first sent an invitation since it last spoke, or zero
 
 	mayTakeOverAt time.Duration // under the standbys' lock
@@ -76,6 +77,10 @@ func (s *session) greet(hello *pb.Hello) *domain.Problem {
 	d := s.door
 	if hello == nil {
 		return domain.Refuse(domain.Malformed, "the first batch has no hello: begin every stream with one")
+	}
+	if (hello.Listen || hello.StandbyFor != 0) && s.conn.mustWait() != nil {
+		s.deafened.Store(true)
+		hello = new(pb.Hello)
 	}
 	if p := d.checkStandby(hello); p != nil {
 		return p
