@@ -50,4 +50,7 @@ func TestMerchantReconcilesItsOrdersWithASettlement(t *testing.T) {
 	must(db.Exec(ctx, "UPDATE orders SET takings = 100 WHERE name = 'c'"))
 	must(operator.Settle(ctx, 2))
 	run("-reconcile 2", "no order is for 7 EUR", "no order is for 99 EUR", "declined is marked as paid, and was not", "period 2 has 3 differences")
+
+	must(db.Exec(ctx, "UPDATE orders SET period = 1 WHERE name = 'declined'")) // as if a restore had lost it since
+	run("-reconcile 1", "declined is marked as settled, and is not in the period")
 }

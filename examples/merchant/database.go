@@ -38,7 +38,8 @@ func (db database) reconcile(ctx context.Context, shop *client.Client, period ui
 	if _, err := shop.CheckSettlement(ctx, settlement); err != nil {
 		return err
 	}
-	var orders, differences, total int64
+	var differences, total int64
+	matched := []string{}
 	for posting, err := range shop.SettledPostings(ctx, period) {
 		if err != nil {
 			return err
@@ -54,8 +55,18 @@ func (db database) reconcile(ctx context.Context, shop *client.Client, period ui
 			differences++
 			continue
 		}
-		orders++
+		matched = append(matched, posting.Payment.String())
 		total += posting.Amount
+	}
+	// After a restore, a period is settled again, and may lack payments that it had.
+	rows, _ := db.Query(ctx, "SELECT name FROM orders WHERE period = $1 AND payment <> ALL($2) ORDER BY name", period, matched) // CollectRows returns its error
+	missing, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return err
+	}
+	for _, order := range missing {
+		fmt.Printf("%s is marked as settled, and is not in the period\n", order)
+		differences++
 	}
 	unpaid, err := db.neverPaid(ctx, shop)
 	if err != nil {
@@ -68,7 +79,7 @@ func (db database) reconcile(ctx context.Context, shop *client.Client, period ui
 	if differences > 0 {
 		return fmt.Errorf("period %d has %d differences", period, differences)
 	}
-	fmt.Printf("period %d agrees: %d orders come to the position of %d cents\n", period, orders, total)
+	fmt.Printf("period %d agrees: %d orders come to the position of %d cents\n", period, len(matched), total)
 	return nil
 }
 
@@ -82,7 +93,7 @@ func (db database) neverPaid(ctx context.Context, shop *client.Client) (unpaid [
 			return err
 		}
 		p, err := shop.Status(ctx, id)
-		if err != nil && !errors.Is(err, client.NotFound) {
+		if err != nil && !errors.Is(err, client.NotFound) && !errors.Is(err, client.Lost) {
 			return err
 		}
 		if !p.Committed() {
