@@ -31,6 +31,8 @@ type ask struct {
 
 	reinvite *roster // if it is no call, but a batch of invitations to send again
 
+	closing domain.AccountID // that it is held for
+
 	payment    *commit.Payment // that it is held for
 	prev, next *ask            // held for the same payment, which thousands may be
 }
@@ -164,13 +166,8 @@ func (l *Leader) takeResult(a *ask, result shard.Result) {
 		l.heardFrom(keyOf(a, r.Resource, r.Ticket))
 	case *call.SetBudget:
 		l.queue.ForgiveDebts(l.Clock.Now())
-	case *call.SetControls:
-		if account, ok := result.Answer.(*domain.Account); ok && account.Closing {
-			l.holdForClosing(a, account)
-			return
-		}
 	}
-	l.reply(a, result.Answer)
+	l.replyOrHoldForClosing(a, result.Answer)
 }
 
 // read answers an ask whose entry has been applied.
@@ -202,8 +199,8 @@ func (l *Leader) holdEnded(a *ask) {
 		l.answerAwait(a, keyOf(a, r.Resource, r.Ticket))
 	case *call.Watch:
 		l.watchEnded(a, r.Resource)
-	case *call.SetControls:
-		l.closingUnconfirmed(a, r.Account)
+	case *call.SetControls, *call.GetAccount, *call.ListAccounts:
+		l.closingUnconfirmed(a)
 	default:
 		l.answerAboutPayment(a)
 	}

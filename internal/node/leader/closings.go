@@ -3,38 +3,68 @@ package leader
 import (
 	"slices"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// Another shard credits an account without asking until it has heard of its closing. So a change of controls that
-// leaves an account closing is confirmed only when every shard has answered. That goes for a repeat too.
+// Another shard credits an account without asking until it has heard of its closing. So no answer shows an account
+// as closing until every shard has answered: not that to the change, nor to its repeat, nor to a read.
 
-// A heldClosing is such a change, with the answer that the shard gave it.
+// A heldClosing is such an answer, and who waits for it.
 type heldClosing struct {
 	ask    *ask
-	answer *domain.Account
+	answer call.Answer
 }
 
-func (l *Leader) holdForClosing(a *ask, answer *domain.Account) {
-	l.onClosing[answer.ID] = append(l.onClosing[answer.ID], heldClosing{a, answer})
+// unconfirmedIn returns an account that an answer shows as closing too soon, or 0.
+func (l *Leader) unconfirmedIn(answer call.Answer) domain.AccountID {
+	tooSoon := func(a *domain.Account) bool { return a.Closing && l.shard.Ledger.Awaited(a.ID) > 0 }
+	switch shown := answer.(type) {
+	case *domain.Account:
+		if tooSoon(shown) {
+			return shown.ID
+		}
+	case *domain.Accounts:
+		for i := range shown.Accounts {
+			if tooSoon(&shown.Accounts[i]) {
+				return shown.Accounts[i].ID
+			}
+		}
+	}
+	return 0
+}
+
+func (l *Leader) replyOrHoldForClosing(a *ask, answer call.Answer) {
+	account := l.unconfirmedIn(answer)
+	if account == 0 {
+		l.reply(a, answer)
+		return
+	}
+	l.onClosing[account] = append(l.onClosing[account], heldClosing{a, answer})
+	a.closing = account
 	l.held.Set(a, a.Due)
-	l.confirmClosings(answer.ID)
 }
 
 func (l *Leader) confirmClosings(account domain.AccountID) {
-	if len(l.onClosing[account]) == 0 || l.shard.Ledger.Awaited(account) > 0 {
+	waiting := l.onClosing[account]
+	if len(waiting) == 0 || l.shard.Ledger.Awaited(account) > 0 {
 		return
 	}
-	for _, held := range l.onClosing[account] {
-		l.reply(held.ask, held.answer)
-	}
 	delete(l.onClosing, account)
+	for _, held := range waiting {
+		l.replyOrHoldForClosing(held.ask, held.answer)
+	}
 }
 
-func (l *Leader) closingUnconfirmed(a *ask, account domain.AccountID) {
+func (l *Leader) closingUnconfirmed(a *ask) {
+	account := a.closing
 	l.onClosing[account] = slices.DeleteFunc(l.onClosing[account], func(held heldClosing) bool { return held.ask == a })
 	if len(l.onClosing[account]) == 0 {
 		delete(l.onClosing, account)
 	}
-	l.reply(a, domain.Refuse(domain.Unavailable, "account %d has its new controls, but a shard has yet to hear that it is closing, and may still credit it: ask again", account).InDoubt())
+	problem := domain.Refuse(domain.Unavailable, "account %d has new controls, but a shard has yet to hear that it is closing, and may still credit it: ask again", account)
+	if _, changes := a.call.Request.(*call.SetControls); changes {
+		problem = problem.InDoubt()
+	}
+	l.reply(a, problem)
 }

@@ -42,12 +42,17 @@ func TestAClosingIsConfirmedOnlyWhenEveryShardHasHeard(t *testing.T) {
 
 	r.Leader = New(r.Config, here, 1)
 	repeat, afresh := closing(0), closing(1)
+	read := r.ask(call.Call{Caller: shardtest.Operator, Request: &call.GetAccount{OnAccount: call.OnAccount{Account: account}}}, time.Second)
+	list := r.ask(call.Call{Caller: shardtest.Operator, Request: &call.ListAccounts{Member: 1}}, time.Second)
 	r.passInSteps(10 * time.Millisecond)
 	if r.answers[repeat] != nil || r.answers[afresh] != nil {
 		t.Fatalf("shard 2 has not heard, and the next leader answers %+v and %+v", r.answers[repeat], r.answers[afresh])
 	}
+	if r.answers[read] != nil || r.answers[list] != nil {
+		t.Fatalf("shard 2 has not heard, and reads show %+v and %+v", r.answers[read], r.answers[list])
+	}
 	hears(2)
-	if !r.served(repeat) || !r.served(afresh) || len(r.onClosing) > 0 {
+	if !r.served(repeat) || !r.served(afresh) || !r.served(read) || !r.served(list) || len(r.onClosing) > 0 {
 		t.Errorf("every shard has heard, and the answers are %+v and %+v", r.answers[repeat], r.answers[afresh])
 	}
 }
