@@ -5,10 +5,14 @@ package examples
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
@@ -84,6 +88,36 @@ func TestGatewayKilledInDoubtAgreesWithEveryOutcome(t *testing.T) {
 	db.await(prepared, "[0]")
 	if paid := must(localtest.Operator(t, c).Account(ctx, 2)).Balance.Int64(); paid != 300 {
 		t.Fatalf("the theatre has %d for three seats", paid)
+	}
+}
+
+// Two theatres have databases on one server. The second hears of the payment once the first has prepared, and has no seat to sell.
+func TestAGatewayDoesNotTakeAnothersPrepareForItsOwn(t *testing.T) {
+	ctx, c := t.Context(), start(t)
+	first := startPostgres(t, "gateway/schema.sql")
+	must(first.Exec(ctx, "INSERT INTO seats (name, price) VALUES ('A1', 100)"))
+	must(first.Exec(ctx, "CREATE DATABASE second"))
+	address := strings.Replace(first.address, "dbname=postgres", "dbname=second", 1)
+	second := must(pgx.Connect(ctx, address))
+	must(second.Exec(ctx, string(must(os.ReadFile("gateway/schema.sql")))))
+	program := build(t, c, "gateway")
+	run := func(terminal, database, account string) {
+		gateway := program(terminal, "-database", database, "-account", account)
+		if err := gateway.Start(); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { gateway.Wait() })
+	}
+
+	buyer := localtest.Dial(t, c, "1.1", client.Config{})
+	terms := client.Terms{Memo: "A1", VoteTimeout: 2 * time.Minute, Voters: []client.Terminal{{Member: 2, Number: 1}, {Member: 3, Number: 1}},
+		Legs: []client.Leg{{Account: 1, Amount: -200, Currency: "EUR"}, {Account: 2, Amount: 100, Currency: "EUR"}, {Account: 3, Amount: 100, Currency: "EUR"}}}
+	id := must(buyer.Propose(ctx, buyer.NewID(terms), terms)).ID
+	run("2.1", first.address, "2")
+	first.await("SELECT count(*) FROM pg_prepared_xacts", "[1]")
+	run("3.1", address, "3")
+	if p := must(buyer.Pay(ctx, id, terms)); p.Reason != client.Declined {
+		t.Errorf("the second theatre has no such seat, and the payment gave %+v", p)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -20,7 +21,8 @@ type boxOffice struct {
 	account uint64
 }
 
-const prefix = "tollgate "
+// prefix begins the names of this office's transactions. Names are shared by all the databases of a server, and another office may vote on the same payment.
+func (o boxOffice) prefix() string { return fmt.Sprintf("tollgate %d ", o.account) }
 
 // A sale is for one payment with one set of terms. The id alone will not do: if a restore of
 // the cluster loses a payment, its buyer can propose the same id at another price.
@@ -31,11 +33,11 @@ type sale struct {
 
 func saleOf(id client.PaymentID, digest []byte) sale { return sale{id, hex.EncodeToString(digest)} }
 
-func (s sale) name() string { return prefix + s.id.String() + " " + s.digest }
+func (o boxOffice) name(s sale) string { return o.prefix() + s.id.String() + " " + s.digest }
 
 // quotedName is safe to put in SQL, which takes no parameter there: a name has
 // only digits, letters, spaces, dots and colons.
-func (s sale) quotedName() string { return "'" + s.name() + "'" }
+func (o boxOffice) quotedName(s sale) string { return "'" + o.name(s) + "'" }
 
 // prepare says yes only once the sale can no longer fail, even across a crash.
 func (o boxOffice) prepare(ctx context.Context, i client.Invitation) (bool, error) {
@@ -61,7 +63,7 @@ func (o boxOffice) prepare(ctx context.Context, i client.Invitation) (bool, erro
 	err = conn.QueryRow(ctx, `
 		SELECT EXISTS (SELECT FROM pg_prepared_xacts WHERE gid = $1)
 		    OR EXISTS (SELECT FROM seats WHERE payment = $2 AND name = $3 AND price = $4)`,
-		s.name(), i.ID.String(), i.Terms.Memo, offered).Scan(&before)
+		o.name(s), i.ID.String(), i.Terms.Memo, offered).Scan(&before)
 	if err != nil || before {
 		return before, err
 	}
@@ -81,7 +83,7 @@ func (o boxOffice) prepare(ctx context.Context, i client.Invitation) (bool, erro
 		_, err = conn.Exec(ctx, "ROLLBACK")
 		return false, err
 	}
-	_, err = conn.Exec(ctx, "PREPARE TRANSACTION "+s.quotedName())
+	_, err = conn.Exec(ctx, "PREPARE TRANSACTION "+o.quotedName(s))
 	return err == nil, err
 }
 
@@ -96,7 +98,7 @@ func (o boxOffice) finish(ctx context.Context, s sale, state client.State) error
 	default:
 		return nil // a payment that is pending or authorised can still go either way
 	}
-	_, err := o.db.Exec(ctx, verb+" PREPARED "+s.quotedName())
+	_, err := o.db.Exec(ctx, verb+" PREPARED "+o.quotedName(s))
 	const undefinedObject = "42704"
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == undefinedObject {
 		return nil // finished already, or the vote was no
@@ -106,13 +108,13 @@ func (o boxOffice) finish(ctx context.Context, s sale, state client.State) error
 
 // inDoubt returns the sales whose transactions are prepared and not finished.
 func (o boxOffice) inDoubt(ctx context.Context) ([]sale, error) {
-	rows, _ := o.db.Query(ctx, "SELECT gid FROM pg_prepared_xacts WHERE database = current_database() AND starts_with(gid, $1)", prefix)
+	rows, _ := o.db.Query(ctx, "SELECT gid FROM pg_prepared_xacts WHERE database = current_database() AND starts_with(gid, $1)", o.prefix())
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (sale, error) {
 		var name string
 		if err := row.Scan(&name); err != nil {
 			return sale{}, err
 		}
-		text, digest, _ := strings.Cut(strings.TrimPrefix(name, prefix), " ")
+		text, digest, _ := strings.Cut(strings.TrimPrefix(name, o.prefix()), " ")
 		id, err := client.ParsePaymentID(text)
 		return sale{id, digest}, err
 	})

@@ -92,8 +92,8 @@ func withCSV(cmd *cobra.Command, get func(*run) (client.Settlement, error)) *cob
 			return err
 		}
 		if s.Restored {
-			r.note("period %d follows a restore, and may have payments that were settled before it: add up the periods from the first so marked through this one, "+
-				"and pay only the difference from all that you have paid for that first one and any after it", s.Period)
+			r.note("period %d follows a restore, and may have payments that were settled before it: add up all periods through this one, "+
+				"and pay only the difference from all that you have ever paid", s.Period)
 		}
 		if *asCSV {
 			return unprinted(writeSettlementCSV(r.cmd.OutOrStdout(), s))
@@ -110,9 +110,9 @@ func withCSV(cmd *cobra.Command, get func(*run) (client.Settlement, error)) *cob
 }
 
 func writeSettlementCSV(w io.Writer, s client.Settlement) error {
-	records := [][]string{{"period", "member", "currency", "net"}}
+	records := [][]string{{"period", "member", "currency", "net", "restored"}}
 	for _, p := range s.Positions {
-		records = append(records, []string{fmt.Sprint(s.Period), fmt.Sprint(p.Member), p.Currency, amount.Format(p.Net, p.Currency)})
+		records = append(records, []string{fmt.Sprint(s.Period), fmt.Sprint(p.Member), p.Currency, amount.Format(p.Net, p.Currency), fmt.Sprint(s.Restored)})
 	}
 	return csv.NewWriter(w).WriteAll(records)
 }
