@@ -50,6 +50,9 @@ func (n machine) Apply(data []byte) {
 	if len(n.Shard.NewlyRevoked) > 0 || raises || keptOut != n.Shard.Catalogue.KeepsOut {
 		n.revoke(n.Shard.NewlyRevoked)
 	}
+	if keptOut != n.Shard.Catalogue.KeepsOut { // or a power cut would shut the earlier operators out just when one must vouch
+		n.Replica.SaveSoon()
+	}
 	n.publishRecovery()
 	if n.leader != nil {
 		n.leader.Applied(results)

@@ -126,6 +126,41 @@ func TestATerminalThatIsKeptOutIsToldWhyAndHearsNothingUntilItIsLetIn(t *testing
 	}
 }
 
+func TestAnEarlierOperatorCanHelpARestoredServerThatWaits(t *testing.T) {
+	old, r := backedUpCluster(t, nil)
+	credentials, err := client.LoadCredentials(old.OperatorDir())
+	check(t, err)
+	old.Kill(1)
+	c := localtest.Start(t, localcluster.Options{Replicas: 3, Restore: r})
+	line := func(id domain.ServerID) *client.Server {
+		server, err := client.OpenServer(c.Config.Server(id).Door, client.Config{TLS: credentials})
+		check(t, err)
+		t.Cleanup(server.Close)
+		return server
+	}
+	for _, id := range c.Servers() {
+		server := line(id)
+		localtest.Eventually(t, func(ctx context.Context) error {
+			_, err := server.Top(ctx, 0)
+			return err
+		})
+	}
+	time.Sleep(5 * time.Second) // far less than rows usually wait for a flush
+
+	c.Kill(c.Servers()...)
+	check(t, c.WipeDisk(3))
+	check(t, c.Restart(3))
+	empty := line(3)
+	localtest.Eventually(t, func(ctx context.Context) error {
+		_, err := empty.Describe(ctx)
+		return err
+	})
+
+	c.Kill(3)
+	check(t, errors.Join(c.DropSyncMarker(1), c.DropSyncMarker(2), c.Restart(1, 2)))
+	localtest.Eventually(t, line(1).Vouch)
+}
+
 func TestARestoredDoorThatKnowsNothingGivesNoIDFromTheGap(t *testing.T) {
 	old, r := backedUpCluster(t, nil)
 	old.Kill(1)

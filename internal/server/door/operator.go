@@ -20,7 +20,7 @@ func (d *Door) operate(ctx context.Context, c *caller, in proto.Message) (proto.
 
 // permit refuses a call that is outside the role in a connection's certificate.
 func (d *Door) permit(from *conn, method string, request proto.Message) *domain.Problem {
-	if p := from.mustWait(); p != nil {
+	if p := from.mustWait(); p != nil && method != "Describe" { // a server with an empty disk cannot tell that the wait is over
 		return p
 	}
 	p := operator.Permit(from.role, method, request)

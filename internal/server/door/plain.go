@@ -104,7 +104,11 @@ func (d *Door) plain(ctx context.Context, from *conn, m method, in proto.Message
 	if !c.id.Operator() {
 		return nil, domain.Refuse(domain.NotPermitted, "%s is not an operator: use an operator's credentials", c.id)
 	}
-	return d.operate(ctx, c, in)
+	out, p := d.operate(ctx, c, in)
+	if state, ok := out.(*pb.ServerState); ok && p == nil && from.mustWait() != nil {
+		state.SlowPayments = nil // their ids name accounts
+	}
+	return out, p
 }
 
 // newID makes an id for a caller that has no stream to tell it the time. It refuses one that the caller could not use.
