@@ -18,7 +18,7 @@ Each change below followed a profile. The machine was shared with other work, so
 Pebble hands each sync to another thread, appends to a file whose size then needs syncing too, and later flushes and compacts entries that nobody will read. The segments cost
 about 350 lines of our own. We did not try a log library: the simulator needs the log to run on Pebble's in-memory file system, and the sync marker needs a serial number in every record.
 
-A bad last record is taken as torn. One with a good record after it is damage. If a "torn" record had in fact been synced, the sync marker or the rejoin covers it, as for any old disk.
+A bad last record is left out, and [counts as a loss](bugs/vouch-for-a-damaged-last-record.md) unless it has a gap of zeros, as a torn one does. One with a good record after it is damage. If a "torn" record had in fact been synced, the sync marker or the rejoin covers it, as for any old disk.
 
 ## Looking up new ids
 

@@ -84,6 +84,27 @@ func TestADiskThatIsKnownToBeOldCannotBeVouchedFor(t *testing.T) {
 	s.end()
 }
 
+func TestADiskWhoseLastRecordHasDecayedCannotBeVouchedFor(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	a, followers := s.cast(0)
+	b, c := followers[0], followers[1]
+	c.kill()
+	s.expect("committed", s.clear(a))
+	a.kill()
+	files := b.disk.image()
+	logs := files.matching("log/*")
+	last := used(files[logs[len(logs)-1]])
+	last[len(last)-4] ^= 1
+	s.restartOn(b, files)
+	c.start()
+	s.runFor(time.Second)
+	if s.obeys(b, (*replica.Replica).Vouch) {
+		t.Fatal("the vouch was taken")
+	}
+	a.start()
+	s.end()
+}
+
 // loseEntriesAfter takes the oracle's shard back to an index. What is lost may have had nothing but elections and the time.
 func (s *story) loseEntriesAfter(id domain.ShardID, index uint64) {
 	t := s.oracle.truths[id]

@@ -166,6 +166,11 @@ func (l *Leader) takeResult(a *ask, result shard.Result) {
 		l.heardFrom(keyOf(a, r.Resource, r.Ticket))
 	case *call.SetBudget:
 		l.queue.ForgiveDebts(l.Clock.Now())
+	case *call.ClosePeriod:
+		if _, closed := result.Answer.(*domain.Done); closed {
+			l.holdForPeriod(a)
+			return
+		}
 	}
 	l.replyOrHoldForClosing(a, result.Answer)
 }
@@ -201,6 +206,8 @@ func (l *Leader) holdEnded(a *ask) {
 		l.watchEnded(a, r.Resource)
 	case *call.SetControls, *call.GetAccount, *call.ListAccounts:
 		l.closingUnconfirmed(a)
+	case *call.ClosePeriod:
+		l.periodUnconfirmed(a, r.Period)
 	default:
 		l.answerAboutPayment(a)
 	}

@@ -127,7 +127,7 @@ type Leader struct {
 	warming  []call.Call // scratch space
 
 	// Invariant (termination): between calls of the Leader's methods, every ask in
-	// onPayment, onLease, onHolders or onClosing has its timer in held, so it is answered even if nothing happens.
+	// onPayment, onLease, onHolders, onClosing or onPeriod has its timer in held, so it is answered even if nothing happens.
 	held      timers.Queue[*ask]
 	arrivals  uint64
 	onPayment map[*commit.Payment]*ask               // held asks, chained; a settled payment is never waited for
@@ -135,6 +135,7 @@ type Leader struct {
 	onLease   map[lease.Key]*ask
 	onHolders map[domain.Resource][]*ask // each has been through the queue, so budgets bound them
 	onClosing map[domain.AccountID][]heldClosing
+	onPeriod  []*ask
 
 	// When each waiter was last heard from, on silence's clock. Invariant (fairness): a waiter is
 	// dropped only after a whole grace period in which this leader could have heard it.
@@ -392,6 +393,7 @@ func (l *Leader) Applied(results []shard.Result) {
 	for _, account := range l.shard.NewlyCleared {
 		l.confirmClosings(account)
 	}
+	l.confirmPeriods()
 	for _, p := range l.shard.Coordinator.Proposed {
 		l.inviteAll(p)
 	}

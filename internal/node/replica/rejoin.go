@@ -96,7 +96,7 @@ func (r *Replica) checkDisk() bool {
 		r.memory.Lost = true
 		r.memory.Reformatted = log.End() == store.Origin && log.Format != seen.Format
 	}
-	r.memory.Lost = r.memory.Lost || log.End().Index == 0
+	r.memory.Lost = r.memory.Lost || log.End().Index == 0 || log.Decayed()
 	r.tookPart = seen.TookPart
 	log.Serial = max(log.Serial, seen.Serial)
 	log.Format = cmp.Or(log.Format, seen.Format) // so that a copy of the folder that an empty one replaced is no new format

@@ -78,6 +78,9 @@ func openLog(s *Store) *Log {
 	return l
 }
 
+// Decayed reports whether the log had a last record that was written whole and is damaged now, and so has been left out.
+func (l *Log) Decayed() bool { return l.files.decayed }
+
 func (l *Log) replay(in *segment, offset int64, body []byte) {
 	previous := l.records
 	oldEnd := l.end.Index

@@ -79,6 +79,30 @@ func TestLogMatchesASliceAcrossCrashes(t *testing.T) {
 	}
 }
 
+func TestLogTellsADecayedLastRecordFromATornOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		spoil   func(data []byte)
+		decayed bool
+	}{
+		"nothing":          {func([]byte) {}, false},
+		"a flipped bit":    {func(data []byte) { data[700] ^= 1 }, true},
+		"its end is lost":  {func(data []byte) { clear(data[len(data)-5:]) }, false},
+		"a sector is lost": {func(data []byte) { clear(data[100:1200]) }, false},
+	} {
+		fs := vfs.NewMem()
+		l, _ := logOn(fs)
+		data := append(bytes.Repeat([]byte{7}, 2000), 0, 0)
+		l.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1)), Data: data}})
+		written := append(slices.Clone(data), endByte)
+		test.spoil(written)
+		l.places[0].segment.file.WriteAt(written, l.places[0].offset)
+
+		if l, err := logOn(fs); err != nil || l.Decayed() != test.decayed {
+			t.Errorf("%s: error %v, or the wrong verdict", name, err)
+		}
+	}
+}
+
 func TestLogTellsATornTailFromDamage(t *testing.T) {
 	const entries = 30
 	for spoilt := uint64(1); spoilt <= entries; spoilt++ {

@@ -16,13 +16,15 @@ import (
 
 // The log is a series of segment files, each a series of records:
 //
-//	marker (4 bytes)  length (4)  checksum of the body (4)  body
+//	marker (4 bytes)  length (4)  checksum of the body (4)  body  endByte
 //
 // A record is written and synced before the next is begun, and a segment is
 // never changed once its process has ended. Files are grown ahead with
 // zeros, so that nearly every sync has only data to write and no size.
 const (
 	frameSize      = 12
+	endByte        = 0xff
+	sectorSize     = 512
 	defaultSegment = 16 << 20
 	growthSteps    = 64
 	segmentName    = "%016x-%08x.log"
@@ -40,6 +42,8 @@ type segments struct {
 	store        *Store
 	list         []*segment
 	offset, size int64 // of the last; size is 0 until this process has begun one
+	// decayed is set if replay ended at a bad record that no crash can have torn.
+	decayed bool
 }
 
 func (g *segments) path(s *segment) string {
@@ -76,9 +80,10 @@ func (g *segments) replay(visit func(s *segment, offset int64, body []byte)) {
 		var from, to int64 // of its last record
 		st.check("read "+name, s.records(data, func(s *segment, offset int64, body []byte) {
 			from = offset - frameSize
-			to = offset + int64(len(body))
+			to = min(offset+int64(len(body))+1, int64(len(data)))
 			visit(s, offset, body)
 		}))
+		g.decayed = g.decayed && to == 0 || !s.mayBeTorn(data, int(to))
 		switch {
 		case i < len(names)-1:
 		case to > 0: // the log's last record is about to be believed, and its sync may not have ended, or may have failed
@@ -94,7 +99,7 @@ func (s *segment) records(data []byte, visit func(*segment, int64, []byte)) erro
 	offset := 0
 	for body := s.unframe(data); body != nil; body = s.unframe(data[offset:]) {
 		visit(s, int64(offset+frameSize), body)
-		offset += frameSize + len(body)
+		offset = min(offset+frameSize+len(body)+1, len(data))
 	}
 	// A bad record at the end was torn by a crash. One with a good record after it had been synced.
 	marker := binary.BigEndian.AppendUint32(nil, s.marker)
@@ -108,6 +113,25 @@ func (s *segment) records(data []byte, visit func(*segment, int64, []byte)) erro
 			return fmt.Errorf("%w: a bad checksum at byte %d", errDamaged, offset)
 		}
 	}
+}
+
+// mayBeTorn reports whether a crash can explain what follows a file's last good record. What a crash loses still has its
+// zeros, at either end of the record or in a whole sector. One with no such gap was written whole, and may have been acknowledged.
+func (s *segment) mayBeTorn(data []byte, offset int) bool {
+	end := offset + frameSize
+	if end <= len(data) && binary.BigEndian.Uint32(data[offset:]) == s.marker {
+		end += int(binary.BigEndian.Uint32(data[offset+4:])) + 1
+	}
+	if end > len(data) || data[offset] == 0 || data[end-1] == 0 {
+		return true
+	}
+	for from := offset; from < end; from += sectorSize - from%sectorSize {
+		piece := data[from:min(end, from+sectorSize-from%sectorSize)]
+		if !slices.ContainsFunc(piece, func(b byte) bool { return b != 0 }) {
+			return true
+		}
+	}
+	return false
 }
 
 // unframe returns the body of the record that data begins with, or nil if it is not a good one.
@@ -148,6 +172,7 @@ func (g *segments) write(record []byte) (*segment, int64) {
 	binary.BigEndian.PutUint32(record, s.marker)
 	binary.BigEndian.PutUint32(record[4:], uint32(len(body)))
 	binary.BigEndian.PutUint32(record[8:], crc32.Checksum(body, castagnoli))
+	record = append(record, endByte)
 	g.offset += int64(len(record))
 	if g.offset > g.size {
 		g.size = g.offset + full/growthSteps

@@ -21,6 +21,7 @@ func MergeSettlements(period domain.Period, answers []call.Answer) call.Answer {
 	for _, share := range shares {
 		all.Open = max(all.Open, share.Open)
 		all.Settled = min(all.Settled, share.Settled)
+		all.Closed = max(all.Closed, share.Closed)
 		all.Restored = all.Restored || share.Restored
 		all.Positions = append(all.Positions, share.Positions...)
 		if all.Next == 0 || share.Next != 0 && share.Next < all.Next {
