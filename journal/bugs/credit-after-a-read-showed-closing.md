@@ -1,6 +1,6 @@
 # A read showed an account as closing, and a later payment credited it
 
-**Kind:** wrong answer. **State:** fixed. **Found by:** the outside check, after the fix for credit-after-closing-was-confirmed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** a tester of the core, and the outside check, after the fix for credit-after-closing-was-confirmed.
 
 **How it showed.** While links flapped, `GetAccount` said `closing`. Two payments that were proposed 55 and 300 ms after that answer credited the account.
 
