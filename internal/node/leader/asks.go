@@ -199,13 +199,15 @@ func (l *Leader) read(a *ask) {
 
 // holdEnded answers an ask that has been held for as long as its door allows.
 func (l *Leader) holdEnded(a *ask) {
+	if a.closing != 0 {
+		l.closingUnconfirmed(a)
+		return
+	}
 	switch r := a.call.Request.(type) {
 	case *call.Await:
 		l.answerAwait(a, keyOf(a, r.Resource, r.Ticket))
 	case *call.Watch:
 		l.watchEnded(a, r.Resource)
-	case *call.SetControls, *call.GetAccount, *call.ListAccounts:
-		l.closingUnconfirmed(a)
 	case *call.ClosePeriod:
 		l.periodUnconfirmed(a, r.Period)
 	default:

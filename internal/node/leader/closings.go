@@ -63,7 +63,7 @@ func (l *Leader) closingUnconfirmed(a *ask) {
 		delete(l.onClosing, account)
 	}
 	problem := domain.Refuse(domain.Unavailable, "account %d has new controls, but a shard has yet to hear that it is closing, and may still credit it: ask again", account)
-	if _, changes := a.call.Request.(*call.SetControls); changes {
+	if !a.read {
 		problem = problem.InDoubt()
 	}
 	l.reply(a, problem)

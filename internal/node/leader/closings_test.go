@@ -56,3 +56,27 @@ func TestAClosingIsConfirmedOnlyWhenEveryShardHasHeard(t *testing.T) {
 		t.Errorf("every shard has heard, and the answers are %+v and %+v", r.answers[repeat], r.answers[afresh])
 	}
 }
+
+func TestAChangeOfDelegatesThatWaitsForAClosingEndsInDoubt(t *testing.T) {
+	r, topology := newRig(), domain.NewTopology([]domain.ShardID{0, 1})
+	here, on := shard.Load(0, topology, rows.Memory{}), call.OnAccount{Account: 1}
+	for topology.ShardOfAccount(on.Account) != 0 {
+		on.Account++
+	}
+	here.Ledger.Open(on.Account, shardtest.Euros(1, 0), nil, 1, 0)
+	r.Leader = New(r.Config, here, 1)
+	r.ask(call.Call{Caller: shardtest.Operator, Request: &call.SetControls{OnAccount: on, Controls: domain.Controls{Closing: true}}}, time.Second)
+	r.passInSteps(10 * time.Millisecond)
+
+	change := r.ask(call.Call{Caller: domain.Terminal(1, 1), Request: &call.SetDelegates{OnAccount: on, Delegates: []domain.MemberID{2}}}, time.Second)
+	read := r.ask(call.Call{Caller: domain.Terminal(1, 1), Request: &call.GetAccount{OnAccount: on}}, time.Second)
+	r.passInSteps(1100 * time.Millisecond)
+	for tag, inDoubt := range map[uint64]bool{change: true, read: false} {
+		if problem, ok := r.answers[tag].(*domain.Problem); !ok || problem.Unknown != inDoubt {
+			t.Errorf("the answer is %+v; want a problem whose doubt is %v", r.answers[tag], inDoubt)
+		}
+	}
+	if len(r.onClosing) > 0 {
+		t.Errorf("it still holds %v", r.onClosing)
+	}
+}
