@@ -12,4 +12,4 @@
 
 **Tried and dropped.** Setting the folder aside, as for other damage. That gives up a log which lacks only one record.
 
-**Cost.** One byte in each record. Damage that looks like a tear, such as a sector of zeros or a length that has grown, still passes for one: nothing on the disk can tell them apart.
+**Cost.** One byte in each record. Damage that looks like a tear, such as a sector of zeros, still passes for one: nothing on the disk can tell them apart.

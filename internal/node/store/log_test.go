@@ -103,6 +103,39 @@ func TestLogTellsADecayedLastRecordFromATornOne(t *testing.T) {
 	}
 }
 
+// lastRecordSpoilt returns a disk whose log has one record, in which one bit is flipped.
+func lastRecordSpoilt(bit int) vfs.FS {
+	fs := vfs.NewMem()
+	l, _ := logOn(fs)
+	l.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1)), Data: []byte("a\x00payment\x00")}})
+	file, b := l.places[0].segment.file, []byte{0}
+	file.ReadAt(b, int64(bit/8))
+	b[0] ^= 1 << (bit % 8)
+	file.WriteAt(b, int64(bit/8))
+	return fs
+}
+
+func TestNoFlippedBitInALastRecordsLengthPassesForATear(t *testing.T) {
+	for bit := 32; bit < 64; bit++ {
+		if l, err := logOn(lastRecordSpoilt(bit)); err != nil || !l.Decayed() {
+			t.Errorf("bit %d: error %v, or it was taken for a tear", bit, err)
+		}
+	}
+}
+
+func TestADecayedRecordIsKeptUntilTheLogHasALaterOne(t *testing.T) {
+	fs := lastRecordSpoilt(8 * frameSize)
+	logOn(fs) // a start that ends before it has written anything
+	l, err := logOn(fs)
+	if err != nil || !l.Decayed() {
+		t.Fatalf("error %v, or the second start saw no damage", err)
+	}
+	l.Append(nil)
+	if l, err := logOn(fs); err != nil || l.Decayed() {
+		t.Errorf("error %v, or the damage still counts", err)
+	}
+}
+
 func TestLogTellsATornTailFromDamage(t *testing.T) {
 	const entries = 30
 	for spoilt := uint64(1); spoilt <= entries; spoilt++ {

@@ -83,11 +83,13 @@ func (g *segments) replay(visit func(s *segment, offset int64, body []byte)) {
 			to = min(offset+int64(len(body))+1, int64(len(data)))
 			visit(s, offset, body)
 		}))
-		g.decayed = g.decayed && to == 0 || !s.mayBeTorn(data, int(to))
+		decayed := !s.mayBeTorn(data, int(to))
+		g.decayed = g.decayed && to == 0 || decayed
 		switch {
 		case i < len(names)-1:
 		case to > 0: // the log's last record is about to be believed, and its sync may not have ended, or may have failed
 			st.check("write the log's last record again", Rewrite(s.file, from, to))
+		case decayed: // the next start must see that too, if this one ends before it has saved the news
 		default: // each start on a full disk would leave one more
 			g.list = g.list[:len(g.list)-1]
 			st.check("remove an empty log file", errors.Join(s.file.Close(), st.FS.Remove(g.path(s))))
@@ -118,6 +120,12 @@ func (s *segment) records(data []byte, visit func(*segment, int64, []byte)) erro
 // mayBeTorn reports whether a crash can explain what follows a file's last good record. What a crash loses still has its
 // zeros, at either end of the record or in a whole sector. One with no such gap was written whole, and may have been acknowledged.
 func (s *segment) mayBeTorn(data []byte, offset int) bool {
+	// Its length may be what has decayed. Then the checksum fits all that lies before the file's last endByte.
+	written := bytes.TrimRight(data[offset:], "\x00")
+	if last := len(written) - 1; last > frameSize && written[0] != 0 &&
+		crc32.Checksum(written[frameSize:last], castagnoli) == binary.BigEndian.Uint32(written[8:]) {
+		return false
+	}
 	end := offset + frameSize
 	if end <= len(data) && binary.BigEndian.Uint32(data[offset:]) == s.marker {
 		end += int(binary.BigEndian.Uint32(data[offset+4:])) + 1
