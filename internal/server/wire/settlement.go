@@ -19,7 +19,9 @@ func MergeSettlements(period domain.Period, answers []call.Answer) call.Answer {
 	all, feed := *shares[0], Feed{period: period, behind: make([]bool, len(shares))}
 	all.Positions = nil
 	for _, share := range shares {
-		all.Open = max(all.Open, share.Open)
+		if share.Open != all.Open { // neither is the period of all the payments that commit now
+			return askAgain("period %d is being closed, and a shard has yet to hear of that: ask again", min(all.Open, share.Open))
+		}
 		all.Settled = min(all.Settled, share.Settled)
 		all.Closed = max(all.Closed, share.Closed)
 		all.Restored = all.Restored || share.Restored
@@ -37,9 +39,7 @@ func MergeSettlements(period domain.Period, answers []call.Answer) call.Answer {
 	case period >= all.Open:
 		return domain.Refuse(domain.NotFound, "period %d has not been closed: the open one is %d", period, all.Open)
 	case period > all.Settled:
-		p := domain.Refuse(domain.Unavailable, "period %d is closed, and some of its postings may still be on their way: ask again", period)
-		p.FromShard = true
-		return p
+		return askAgain("period %d is closed, and some of its postings may still be on their way: ask again", period)
 	}
 	// Some shard has yet to give its share of the members from Next on.
 	whole := slices.DeleteFunc(all.Positions, func(p domain.NetPosition) bool { return all.Next != 0 && p.Member >= all.Next })
@@ -52,4 +52,11 @@ func MergeSettlements(period domain.Period, answers []call.Answer) call.Answer {
 	page.NextMember = uint32(all.Next)
 	page.FeedCursor = feed.cursor()
 	return &settlementPage{page: page}
+}
+
+// askAgain is a refusal that another door would give too.
+func askAgain(format string, period domain.Period) *domain.Problem {
+	p := domain.Refuse(domain.Unavailable, format, period)
+	p.FromShard = true
+	return p
 }

@@ -31,3 +31,15 @@ func TestAPeriodsFeedBeginsAndEndsWithThePeriod(t *testing.T) {
 		t.Errorf("the page is %v", got)
 	}
 }
+
+func TestNoPeriodIsSaidToBeOpenUntilItIsOnEveryShard(t *testing.T) {
+	ahead, behind := &domain.Settlement{Open: 3, Settled: 1}, &domain.Settlement{Open: 2, Settled: 1}
+	for period := range domain.Period(3) {
+		for _, shares := range [][]call.Answer{{ahead, behind}, {behind, ahead}} {
+			answer := MergeSettlements(period, shares)
+			if problem, ok := answer.(*domain.Problem); !ok || problem.Reason != domain.Unavailable || !problem.FromShard {
+				t.Errorf("asked for period %d, it answers %+v", period, answer)
+			}
+		}
+	}
+}
