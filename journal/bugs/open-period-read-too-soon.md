@@ -12,4 +12,4 @@
 
 **Tried and dropped.** On paper: giving the lowest. A payment in period 2 could then be followed by a read which says that 1 is open.
 
-**Cost.** Earlier periods cannot be read during that time either, since every page names the open one.
+**Cost.** Earlier periods cannot be read during that time either, since every page names the open one. If an accepted loss makes a shard forget a close, that time has no end.
