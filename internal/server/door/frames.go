@@ -62,6 +62,9 @@ func (d *Door) serveFrames(c *conn) {
 // Read is for f.in. It first accounts for what that holds already.
 func (f *frames) Read(b []byte) (int, error) {
 	f.hold(f.in.Held())
+	if f.held > 0 { // before the read, which waits on systems other than Linux
+		f.conn.awaitedSince.CompareAndSwap(0, int64(f.conn.under.door.now()))
+	}
 	n, err := f.conn.Conn.Read(b)
 	if n > 0 {
 		f.conn.awaitedSince.Store(0)
@@ -108,9 +111,6 @@ func (f *frames) takeBatches() (rest func()) {
 	for rest == nil {
 		f.kind, f.message, f.err = f.in.Next()
 		if f.err == netpoll.ErrWouldBlock {
-			if f.held > 0 {
-				f.conn.awaitedSince.CompareAndSwap(0, int64(f.conn.under.door.now()))
-			}
 			return nil
 		} else if len(f.message) > maxInline {
 			f.hold(f.in.Held())

@@ -16,7 +16,6 @@ import (
 // On Linux the tag "portable" chooses it. That gains only a test of what other systems run. It is off because the Linux poller saved a
 // quarter of the processor time over a goroutine for each connection; this file itself was not measured. Turn it on after
 // changing this package, with `.ci/run portable`. journal/poll-interval.md has the runs.
-// The tag "portable" chooses it on Linux too, so that it can be tested there.
 
 func receive(fd uintptr, b []byte) (int, error) { return syscall.Read(int(fd), b) }
 func send(fd uintptr, b []byte) (int, error)    { return syscall.Write(int(fd), b) }
