@@ -56,6 +56,10 @@ func TestImportsPointInward(t *testing.T) {
 			if ours && (dir == "lab/check" || dir == "lab/recording") && layerOf(inner) < len(layers)-1 {
 				t.Errorf("%s imports %s", dir, path)
 			}
+			// The outside check knows only what a user does, so that it can be aimed at any commit.
+			if ours && dir == "lab/outside" {
+				t.Errorf("%s imports %s", dir, path)
+			}
 		}
 		return nil
 	})

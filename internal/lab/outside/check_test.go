@@ -1,0 +1,152 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A script writes the record of a sound cluster by hand. Each call takes a millisecond, and the next begins one later.
+type script struct {
+	Record
+	now      Time
+	balances map[uint64]int64
+	postings []*pb.Posting
+}
+
+func (s *script) call(who terminal, tag string, request *pb.Request, response *pb.Response) {
+	s.now += 2 * time.Millisecond
+	head := Head{Who: who, Server: 1, Sent: s.now, Got: s.now + time.Millisecond, Tag: tag}
+	s.Events = append(s.Events, &Event{Head: head, Request: request, Response: response})
+}
+
+func (s *script) post(id *pb.PaymentId, account uint64, amount int64) {
+	s.balances[account] += amount
+	s.postings = append(s.postings, &pb.Posting{Number: uint64(len(s.postings) + 1), Account: account, Amount: amount, Currency: "EUR",
+		Balance: fmt.Sprint(s.balances[account]), Payment: id, Period: 1})
+}
+
+func paymentResponse(p *pb.Payment) *pb.Response {
+	return &pb.Response{Body: &pb.Response_Payment{Payment: p}}
+}
+
+// pay commits a payment from account 2 to account 3, once the voters have said yes.
+func (s *script) pay(amount int64, voters ...terminal) {
+	who, terms := term(2, 1), client.Transfer(2, 3, amount, "EUR")
+	terms.Voters = voters
+	terms.VoteTimeout = time.Second
+	id := client.PaymentID{Proposer: who, Anchor: 2, Time: uint64(s.Began.Add(s.now).UnixMilli())}
+	detail := &pb.PaymentDetail{Terms: filled(terms.Proto(), who), Digest: []byte{byte(amount)}}
+	request := payRequest(id, terms, false)
+	for _, voter := range voters {
+		open := paymentResponse(&pb.Payment{Id: id.Proto(), State: pending})
+		s.call(who, "", request, open)
+		s.Events = append(s.Events, &Event{Head: Head{Who: voter, Sent: -1, Got: s.now + time.Millisecond},
+			Invitation: &pb.Invitation{Id: id.Proto(), Terms: detail.Terms, Digest: detail.Digest}})
+		s.call(voter, "", voteRequest(id.Proto(), detail.Digest, true, 0), open)
+	}
+	s.call(who, "", request, paymentResponse(&pb.Payment{Id: id.Proto(), State: committed}))
+	s.call(who, "", statusRequest(id.Proto(), true), paymentResponse(&pb.Payment{Id: id.Proto(), State: committed, Detail: detail}))
+	s.post(id.Proto(), 2, -amount)
+	s.post(id.Proto(), 3, amount)
+}
+
+// queue has some terminals wait for the lock, and hold it in turn.
+func (s *script) queue(waiters ...terminal) {
+	standing := func(s *pb.Standing) *pb.Response { return &pb.Response{Body: &pb.Response_Standing{Standing: s}} }
+	for i, who := range waiters {
+		acquire := &pb.AcquireRequest{Resource: lock.Proto(), Ticket: 1, TtlMs: 10_000, WaitLimitMs: 60_000}
+		s.call(who, "", &pb.Request{Body: &pb.Request_Acquire{Acquire: acquire}}, standing(&pb.Standing{Position: uint32(i + 1)}))
+	}
+	for i, who := range waiters {
+		lease := &pb.Lease{Resource: lock.Proto(), Holder: who.Proto(), Token: uint64(i + 1), ValidForUs: 10_000_000}
+		s.call(who, "", &pb.Request{Body: &pb.Request_Await{Await: &pb.AwaitRequest{Resource: lock.Proto(), Ticket: 1}}}, standing(&pb.Standing{Lease: lease}))
+		s.call(who, "", &pb.Request{Body: &pb.Request_Release{Release: &pb.ReleaseRequest{Resource: lock.Proto(), Token: lease.Token}}}, &pb.Response{})
+	}
+}
+
+// list adds the listing that a reader of account 2 should have collected.
+func (s *script) list(kind string) {
+	l := &Listing{Kind: kind, Who: term(2, 1), Account: 2, Start: s.now, Complete: true}
+	for _, p := range s.postings {
+		if p.Account == l.Account {
+			l.Places = append(l.Places, Place{p.Shard, p.Number})
+		}
+	}
+	if kind == "statement" {
+		slices.Reverse(l.Places)
+	}
+	s.Listings = append(s.Listings, l)
+}
+
+func soundRecord() *Record {
+	s := &script{balances: map[uint64]int64{}}
+	s.Record = Record{Began: time.Unix(1_800_000_000, 0), Window: 2 * time.Second, Accounts: map[uint64]Opening{}, Finished: true}
+	accounts := []uint64{2, 3}
+	for _, a := range accounts {
+		s.Accounts[a] = Opening{Owner: ownerOf(a), Currency: "EUR", Balance: 1000}
+		s.post(nil, a, 1000)
+	}
+	for amount := range int64(30) {
+		s.pay(amount + 1)
+	}
+	s.pay(31, term(3, 1))
+	s.queue(term(1, 1), term(1, 2))
+	for _, kind := range []string{"feed", "follow", "statement"} {
+		s.list(kind)
+	}
+	for _, tag := range []string{"", tagFinal} {
+		s.call(operator, tag, feedRequest("", 0), &pb.Response{Body: &pb.Response_Postings{Postings: &pb.PostingPage{Postings: s.postings}}})
+	}
+	for _, a := range accounts {
+		balance := fmt.Sprint(s.balances[a])
+		s.call(operator, tagFinal, accountRequest(a), &pb.Response{Body: &pb.Response_Account{Account: &pb.Account{Id: a, Currency: "EUR", Balance: balance, Available: balance}}})
+	}
+	s.Ops = []Op{{Kind: "process", OK: true}, {Kind: "audit", OK: true}}
+	return &s.Record
+}
+
+func TestASoundRecordBreaksNoPromise(t *testing.T) {
+	for promise, r := range check(soundRecord()).results {
+		if r.broken > 0 {
+			t.Errorf("P%d: %q", promise, r.examples)
+		}
+	}
+}
+
+// The other breaches need what only a real run has, such as receipts and a restore: -self-check plants them all.
+func TestPlantedBreachesAreCaught(t *testing.T) {
+	record := soundRecord()
+	truth := check(record)
+	needed := []int{1, 2, 3, 4, 5, 7, 8, 9, 10, 11, 12, 13, 14}
+	for _, b := range breaches {
+		verdict := b.try(record, truth)
+		if verdict == missed || verdict == noPlace && slices.Contains(needed, b.promise) {
+			t.Errorf("P%d, %s: %s", b.promise, b.what, verdict)
+		}
+	}
+}
+
+func TestEveryPromiseHasATitle(t *testing.T) {
+	list, err := os.ReadFile("PROMISES.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	rows := regexp.MustCompile(`(?m)^\| P(\d+) \|`).FindAllSubmatch(list, -1)
+	if len(rows) != len(titles) {
+		t.Fatalf("%d promises have %d titles", len(rows), len(titles))
+	}
+	for i, row := range rows {
+		if string(row[1]) != fmt.Sprint(i+1) {
+			t.Errorf("row %d is P%s", i+1, row[1])
+		}
+	}
+}

@@ -1,0 +1,258 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// clients is the last byte of the clients' address. Server n has n.
+const clients = 254
+
+// replicas is how many servers each shard has, each in a site of its own.
+var replicas uint32 = 3
+
+func host(n uint32) string    { return fmt.Sprintf("10.77.0.%d", n) }
+func door(n uint32) string    { return host(n) + ":7100" }
+func shardOf(n uint32) uint32 { return (n - 1) / replicas }
+func siteOf(n uint32) uint32  { return (n - 1) % replicas }
+
+// A cluster is real server processes, each in a network namespace of its own, joined by a bridge.
+type cluster struct {
+	tollgate string
+	work     string // holds everything
+	dir      string // the cluster's folder
+	shards   int
+	settings map[string]string // of the cluster file
+	rec      *recorder
+
+	spaces  map[uint32]int // the process that holds each server's namespace
+	mu      sync.Mutex
+	running map[uint32]*process
+}
+
+type process struct {
+	*exec.Cmd
+	ended    chan struct{}
+	stopping bool // guarded by the cluster's lock
+}
+
+func (c *cluster) servers() (all []uint32) {
+	for n := range uint32(c.shards) * replicas {
+		all = append(all, n+1)
+	}
+	return all
+}
+
+func (c *cluster) doors() (all []string) {
+	for _, n := range c.servers() {
+		all = append(all, door(n))
+	}
+	return all
+}
+
+func (c *cluster) path(parts ...string) string {
+	return filepath.Join(append([]string{c.work}, parts...)...)
+}
+func (c *cluster) bundle(n uint32) string { return filepath.Join(c.dir, "servers", fmt.Sprint(n)) }
+func (c *cluster) data(n uint32) string   { return filepath.Join(c.bundle(n), "data") }
+func (c *cluster) marker(n uint32) string { return c.path("markers", fmt.Sprint(n)) }
+
+// must is for this program's own steps, whose failure says nothing about the promises.
+func must(err error) {
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "outside: cannot go on:", err)
+		os.Exit(2)
+	}
+}
+
+func sh(input, format string, args ...any) {
+	cmd := exec.Command("sh", "-ec", fmt.Sprintf(format, args...))
+	cmd.Stdin = strings.NewReader(input)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		must(fmt.Errorf("%s: %w: %s", cmd.Args[2], err, out))
+	}
+}
+
+// command runs tollgate, and returns what it printed and its exit code, which is -1 if it did not end in time.
+func (c *cluster) command(limit time.Duration, args ...string) (string, int) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, c.tollgate, args...)
+	cmd.Env = append(os.Environ(), "HOME="+c.work, "XDG_CONFIG_HOME="+c.work, "GOMAXPROCS=2")
+	out, _ := cmd.CombinedOutput()
+	return strings.ReplaceAll(strings.TrimSpace(string(out)), c.work+"/", ""), cmd.ProcessState.ExitCode()
+}
+
+func (c *cluster) mustRun(args ...string) {
+	if out, exit := c.command(time.Minute, args...); exit != 0 {
+		must(fmt.Errorf("tollgate %v: %s", args, out))
+	}
+}
+
+func (c *cluster) makeNetwork() {
+	if links, _ := os.ReadFile("/proc/self/net/dev"); os.Getpid() != 1 || bytes.Contains(links, []byte("eth")) {
+		must(errors.New("start it with the script run, which gives it namespaces of its own"))
+	}
+	sh("", "ip link set lo up; ip link add br0 type bridge; ip addr add %s/24 dev br0; ip link set br0 up", host(clients))
+	sh("", "mkdir -p %[1]q; mount -t tmpfs none %[1]q", c.path("markers"))
+	c.spaces, c.running = map[uint32]int{clients: 1}, map[uint32]*process{}
+	for _, n := range c.servers() {
+		holder := exec.Command("sleep", "infinity")
+		holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
+		must(holder.Start())
+		c.spaces[n] = holder.Process.Pid
+		sh("", `ip link add v%[1]d type veth peer name eth0 netns %[2]d; ip link set v%[1]d master br0 up
+			nsenter -t %[2]d -n sh -ec 'ip link set lo up; ip addr add %[3]s/24 dev eth0; ip link set eth0 up'`, n, holder.Process.Pid, host(n))
+	}
+}
+
+// filter replaces the rules by which a server, or the clients, drop what arrives.
+func (c *cluster) filter(n uint32, rules []string) {
+	sh("flush ruleset\ntable ip f {\nchain in {\ntype filter hook input priority 0;\n"+strings.Join(rules, "\n")+"\n}\n}\n",
+		"nsenter -t %d -n nft -f -", c.spaces[n])
+}
+
+// create makes the cluster's folder, and then every server's disk with the command that is given.
+func (c *cluster) create(name string, initFlags []string, disk ...string) {
+	c.dir = c.path(name)
+	var hosts []string
+	for _, n := range c.servers() {
+		hosts = append(hosts, fmt.Sprintf("%s=site%d", host(n), siteOf(n)))
+	}
+	c.mustRun(append([]string{"init", "--dir", c.dir, "--shards", fmt.Sprint(c.shards), "--replicas", fmt.Sprint(replicas), "--hosts", strings.Join(hosts, ",")}, initFlags...)...)
+	file, err := os.ReadFile(filepath.Join(c.dir, "cluster.yaml"))
+	must(err)
+	for key, value := range c.settings {
+		line := regexp.MustCompile(`(?m)^( *)` + key + `: .*$`)
+		if line.Match(file) {
+			file = line.ReplaceAll(file, []byte("${1}"+key+": "+value))
+		} else {
+			file = fmt.Appendf(file, "%s: %s\n", key, value)
+		}
+	}
+	places := "\narchive:\n  places:\n"
+	for _, place := range []string{"east", "west"} {
+		must(os.MkdirAll(c.path("archive", place), 0o755))
+		places += fmt.Sprintf("    - {name: %s, address: %q}\n", place, c.path("archive", place))
+	}
+	file = bytes.Replace(file, []byte("\narchive:\n"), []byte(places), 1)
+	must(os.WriteFile(filepath.Join(c.dir, "cluster.yaml"), file, 0o644))
+	for _, n := range c.servers() {
+		if !bytes.Contains(file, fmt.Appendf(nil, "id: %d\n    shard: %d\n    site: site%d\n    door: %s\n", n, shardOf(n), siteOf(n), door(n))) {
+			must(fmt.Errorf("init did not put server %d at %s, in shard %d", n, door(n), shardOf(n)))
+		}
+		must(os.WriteFile(filepath.Join(c.bundle(n), "cluster.yaml"), file, 0o644))
+		must(os.MkdirAll(c.marker(n), 0o755))
+		c.mustRun(append(disk, "--bundle", c.bundle(n))...)
+	}
+}
+
+func (c *cluster) start(n uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.running[n] != nil {
+		return
+	}
+	name := c.path(fmt.Sprintf("%s-server-%d.log", filepath.Base(c.dir), n))
+	log, err := os.OpenFile(name, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
+	must(err)
+	defer log.Close()
+	fmt.Fprintf(log, "--- started at %s\n", seconds(c.rec.now()))
+	p := &process{ended: make(chan struct{}), Cmd: exec.Command("nsenter", "-t", fmt.Sprint(c.spaces[n]), "-n",
+		c.tollgate, "server", "--bundle", c.bundle(n), "--sync-marker", c.marker(n))}
+	p.Stdout, p.Stderr, p.Env = log, log, append(os.Environ(), "GOMAXPROCS=2")
+	p.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // or a shell that ends would hang up on a frozen server
+	must(p.Start())
+	c.running[n] = p
+	go func() {
+		started := c.rec.now()
+		err := p.Wait()
+		c.mu.Lock()
+		delete(c.running, n)
+		asked := p.stopping
+		c.mu.Unlock()
+		if asked && p.ProcessState.ExitCode() <= 0 {
+			c.rec.op(Op{Kind: "process", N: uint64(n)}, started, nil)
+		} else {
+			c.rec.op(Op{Kind: "process", N: uint64(n)}, started, fmt.Errorf("server %d ended by itself (%v): %s", n, err, lastWords(name)))
+		}
+		close(p.ended)
+	}()
+}
+
+func lastWords(log string) string {
+	b, _ := os.ReadFile(log)
+	b = b[bytes.LastIndex(b, []byte("--- started")):]
+	if at := regexp.MustCompile(`(?m)^(panic|fatal error):`).FindIndex(b); at != nil {
+		return string(b[at[0]:min(len(b), at[0]+400)])
+	}
+	return string(b[max(0, len(b)-400):])
+}
+
+// signal sends a signal to a server. If that ends it, signal waits.
+func (c *cluster) signal(n uint32, s syscall.Signal) {
+	ends := s == syscall.SIGKILL || s == syscall.SIGTERM
+	c.mu.Lock()
+	p := c.running[n]
+	if p != nil {
+		p.stopping = p.stopping || ends
+		_ = p.Process.Signal(s)
+	}
+	c.mu.Unlock()
+	if p == nil || !ends {
+		return
+	}
+	select {
+	case <-p.ended:
+	case <-time.After(30 * time.Second):
+		c.rec.op(Op{Kind: "process", N: uint64(n)}, c.rec.now(), fmt.Errorf("server %d did not stop within 30 s of %v", n, s))
+		_ = p.Process.Kill()
+		<-p.ended
+	}
+}
+
+func (c *cluster) stopAll() {
+	for _, n := range c.servers() {
+		c.signal(n, syscall.SIGKILL)
+	}
+}
+
+var monitor = http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+func ready(n uint32) bool {
+	r, err := monitor.Get("http://" + host(n) + ":7102/readyz")
+	if err != nil {
+		return false
+	}
+	r.Body.Close()
+	return r.StatusCode == http.StatusOK
+}
+
+// awaitWhole starts whatever is not running, and waits until every server is ready. If they are not, it says what is wrong.
+func (c *cluster) awaitWhole() string {
+	for limit := time.Now().Add(time.Minute); time.Now().Before(limit); time.Sleep(100 * time.Millisecond) {
+		all := true
+		for _, n := range c.servers() {
+			c.start(n)
+			all = all && ready(n)
+		}
+		if all {
+			return ""
+		}
+	}
+	out, _ := c.command(time.Minute, "status", "--cluster", c.dir)
+	return "not every server was ready after a minute:\n" + out
+}

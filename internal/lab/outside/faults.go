@@ -1,0 +1,410 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/client"
+)
+
+// An episode is one or two faults at once. No shard loses more than one disk in it.
+type episode struct {
+	*world
+	Fault
+	rng     *rand.Rand
+	hurt    map[uint32]bool // servers that may be of no use to their shards
+	dead    map[uint32]bool
+	damaged map[uint32]bool // shards
+	rules   map[uint32][]string
+	undo    []func()
+	later   []func() // once every server runs again
+}
+
+var faultKinds = map[string]func(*episode){
+	"kill":          func(e *episode) { e.kill(e.victim()) },
+	"kill-majority": func(e *episode) { e.kill(e.most()...) },
+	"kill-site":     func(e *episode) { e.kill(e.site()...) },
+	"kill-all":      func(e *episode) { e.kill(e.servers()...) },
+	"reboot": func(e *episode) {
+		n := e.victim()
+		e.kill(n)
+		e.forgetMarker(n)
+	},
+	"pause":          func(e *episode) { e.pause(e.victim()) },
+	"pause-majority": func(e *episode) { e.pause(e.most()...) },
+	"pause-shard":    func(e *episode) { e.pause(e.ofShard(shardOf(e.victim()))...) },
+	"pause-site":     func(e *episode) { e.pause(e.site()...) },
+	// The clients still reach a server that is cut off, so it is asked for what it cannot know.
+	"cut-off":      func(e *episode) { e.isolate(true, true, e.victim()) },
+	"cut-majority": func(e *episode) { e.isolate(true, true, e.most()...) },
+	"deaf":         func(e *episode) { e.isolate(true, false, e.victim()) },
+	"mute":         func(e *episode) { e.isolate(false, true, e.victim()) },
+	"cut-site": func(e *episode) {
+		site := e.site()
+		e.hurts(site...)
+		e.part(site, e.others(site...))
+	},
+	"cut-own-shard": func(e *episode) { // other shards still reach it
+		n := e.victim()
+		e.hurts(n)
+		e.part([]uint32{n}, slices.DeleteFunc(e.ofShard(shardOf(n)), func(m uint32) bool { return m == n }))
+	},
+	"cut-leaders": func(e *episode) {
+		a := e.rng.IntN(e.shards)
+		x, y := e.leader(uint32(a)), e.leader(uint32((a+1)%e.shards))
+		e.hurts(x, y)
+		e.part([]uint32{x}, []uint32{y})
+	},
+	"cut-shards": func(e *episode) {
+		a := e.rng.IntN(e.shards)
+		e.Majority = true
+		e.say("shards %d and %d", a, (a+1)%e.shards)
+		e.part(e.ofShard(uint32(a)), e.ofShard(uint32((a+1)%e.shards)))
+	},
+	"cut-clients": func(e *episode) {
+		n := e.victim()
+		e.Doors = append(e.Doors, n)
+		e.say("%d", n)
+		if e.rng.IntN(2) == 0 {
+			e.drop(n, clients, "")
+		} else {
+			e.drop(clients, n, "") // requests arrive, and their answers do not
+		}
+	},
+	"lossy": func(e *episode) {
+		n := e.victim()
+		e.hurts(n)
+		for _, m := range e.others(n) {
+			e.drop(m, n, "numgen random mod 100 < 30")
+			e.drop(n, m, "numgen random mod 100 < 30")
+		}
+	},
+	"empty-disk": func(e *episode) {
+		e.replaceDisk(func(n uint32) { must(os.RemoveAll(e.data(n))) })
+	},
+	"old-disk": func(e *episode) {
+		e.replaceDisk(func(n uint32) { sh("", "rm -rf %[1]q; cp -a %[2]q %[1]q", e.data(n), e.oldDisk(n)) })
+	},
+	"bad-segment": func(e *episode) {
+		e.replaceDisk(func(n uint32) {
+			files, _ := filepath.Glob(filepath.Join(e.data(n), "history", "*.seg"))
+			if len(files) > 0 {
+				name := files[len(files)-1-e.rng.IntN(min(len(files), 3))]
+				b, err := os.ReadFile(name)
+				must(err)
+				b[len(b)-1-e.rng.IntN(16)] ^= 0x55 // in the trailer, which is checked at a start
+				must(os.WriteFile(name, b, 0o600))
+				e.Kinds = append(e.Kinds, "segment-damaged")
+			}
+		})
+	},
+	"archive-down": func(e *episode) {
+		for _, place := range [][]string{{"east"}, {"west"}, {"east", "west"}}[e.rng.IntN(3)] {
+			path := e.path("archive", place)
+			e.say("%s", place)
+			// A file in the folder's place, so that nobody can make the folder again.
+			if os.Rename(path, path+".away") == nil {
+				_ = os.WriteFile(path, nil, 0o644)
+				e.undo = append(e.undo, func() { sh("", "rm -f %[1]q 2>/dev/null || true; mv -T %[1]q.away %[1]q", path) })
+			}
+		}
+	},
+	"restart": func(e *episode) {
+		n := e.victim()
+		e.hurts(n)
+		e.Doors, e.dead[n] = append(e.Doors, n), true
+		e.signal(n, syscall.SIGCONT)
+		e.signal(n, syscall.SIGTERM)
+	},
+	"slow-link": func(e *episode) {
+		n, rate := e.victim(), oneOf(e.rng, "300kbit", "1mbit", "3mbit")
+		e.hurts(n)
+		e.say("%s", rate)
+		e.Doors = append(e.Doors, n)
+		sh("", "tc qdisc replace dev v%d root tbf rate %s burst 70k latency 1500ms", n, rate)
+		e.undo = append(e.undo, func() { sh("", "tc qdisc del dev v%d root || true", n) })
+	},
+	// These three strike again and again, without waiting for the cluster to recover.
+	"stutter": func(e *episode) {
+		e.repeatedly(0, 60, func(n uint32) {
+			e.signal(n, syscall.SIGSTOP)
+			time.Sleep(between(e.rng, 20, 300))
+			e.signal(n, syscall.SIGCONT)
+		})
+	},
+	"crashes": func(e *episode) {
+		e.repeatedly(50, 700, func(n uint32) {
+			e.signal(n, syscall.SIGKILL)
+			if e.rng.IntN(4) == 0 && !e.damaged[shardOf(n)] {
+				e.forgetMarker(n)
+			}
+			e.start(n)
+		})
+	},
+	"flapping": func(e *episode) {
+		e.repeatedly(0, 200, func(n uint32) {
+			var rules []string
+			for _, m := range e.others(n) {
+				if e.rng.IntN(3) > 0 {
+					rules = append(rules, "ip saddr "+host(m)+" drop")
+				}
+			}
+			e.filter(n, rules)
+			time.Sleep(between(e.rng, 50, 700))
+			e.filter(n, e.rules[n])
+		})
+	},
+	"crash-while-copying": func(e *episode) {
+		e.replaceDisk(func(n uint32) {
+			must(os.RemoveAll(e.data(n)))
+			for range 4 {
+				e.start(n)
+				time.Sleep(between(e.rng, 40, 500))
+				e.signal(n, syscall.SIGKILL)
+			}
+		})
+	},
+	"drain": func(e *episode) {
+		n := e.victim()
+		e.say("%d", n)
+		e.Doors = append(e.Doors, n)
+		e.onServer(n, func(ctx context.Context, s *client.Server) { _ = s.Drain(ctx, true) })
+		e.later = append(e.later, func() {
+			persist(func() (err error) {
+				e.onServer(n, func(ctx context.Context, s *client.Server) { err = s.Drain(ctx, false) })
+				return err
+			})
+		})
+	},
+	"disks-full": func(e *episode) {
+		e.Majority = true
+		for _, n := range e.ofShard(uint32(e.rng.IntN(e.shards))) {
+			e.say("%d", n)
+			path := filepath.Join(e.bundle(n), "cluster.yaml")
+			sh("", "cp %[1]q %[1]q.new; grep -q ^reserve_megabytes %[1]q || echo 'reserve_megabytes: 1000000000' >>%[1]q.new; mv %[1]q.new %[1]q", path)
+			e.undo = append(e.undo, func() { sh("", "sed -i /^reserve_megabytes/d %q", path) })
+		}
+		e.later = append(e.later, func() { time.Sleep(3 * time.Second) })
+	},
+	"hand-over": func(e *episode) {
+		for range 3 {
+			n := e.leader(uint32(e.rng.IntN(e.shards)))
+			e.say("%d", n)
+			e.onServer(n, func(ctx context.Context, s *client.Server) { _ = s.HandOver(ctx, 0) })
+		}
+	},
+}
+
+func (e *episode) say(format string, args ...any) { e.Text += " " + fmt.Sprintf(format, args...) }
+
+func (e *episode) repeatedly(fromMS, toMS int, strike func(uint32)) {
+	e.Majority = true
+	for end := time.Now().Add(between(e.rng, 2000, 6000)); time.Now().Before(end); time.Sleep(between(e.rng, fromMS, toMS)) {
+		n := e.victim()
+		e.Doors = append(e.Doors, n)
+		strike(n)
+	}
+}
+
+func (e *episode) hurts(servers ...uint32) {
+	e.say("%v", servers)
+	for _, n := range servers {
+		e.hurt[n] = true
+	}
+}
+
+func (e *episode) pick(keep func(uint32) bool) []uint32 {
+	return slices.DeleteFunc(e.servers(), func(n uint32) bool { return !keep(n) })
+}
+
+func (e *episode) ofShard(s uint32) []uint32 {
+	return e.pick(func(n uint32) bool { return shardOf(n) == s })
+}
+
+func (e *episode) others(these ...uint32) []uint32 {
+	return e.pick(func(n uint32) bool { return !slices.Contains(these, n) })
+}
+
+func (e *episode) site() []uint32 {
+	site := siteOf(e.victim())
+	return e.pick(func(n uint32) bool { return siteOf(n) == site })
+}
+
+// victim is a leader two times in three.
+func (e *episode) victim() uint32 {
+	shard, replica := uint32(e.rng.IntN(e.shards)), e.rng.Uint32N(replicas)
+	if e.rng.IntN(3) > 0 {
+		return e.leader(shard)
+	}
+	return shard*replicas + replica + 1
+}
+
+// most returns a bare majority of one shard.
+func (e *episode) most() []uint32 {
+	n := e.victim()
+	rest := e.pick(func(m uint32) bool { return m != n && shardOf(m) == shardOf(n) })
+	e.rng.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	return append(rest[:replicas/2], n)
+}
+
+func (e *episode) oldDisk(n uint32) string { return e.path("old", fmt.Sprint(n)) }
+
+func (e *episode) kill(servers ...uint32) {
+	e.hurts(servers...)
+	var all sync.WaitGroup
+	for _, n := range servers {
+		e.Doors, e.dead[n] = append(e.Doors, n), true
+		all.Go(func() { e.signal(n, syscall.SIGKILL) })
+	}
+	all.Wait()
+	if n := servers[0]; e.rng.IntN(2) == 0 && !e.damaged[shardOf(n)] {
+		e.keepOldDisk(n)
+	}
+}
+
+func (e *episode) keepOldDisk(n uint32) {
+	sh("", "mkdir -p %[1]q; rm -rf %[1]q; cp -a %[2]q %[1]q", e.oldDisk(n), e.data(n))
+}
+
+func (e *episode) forgetMarker(n uint32) {
+	sh("", "rm -f %q/*", e.marker(n))
+}
+
+func (e *episode) replaceDisk(change func(uint32)) {
+	n := e.victim()
+	if e.damaged[shardOf(n)] {
+		return
+	}
+	e.damaged[shardOf(n)] = true
+	e.kill(n)
+	change(n)
+	if e.rng.IntN(2) == 0 {
+		e.say("rebooted")
+		e.forgetMarker(n)
+	}
+	if e.rng.IntN(2) == 0 { // so that it comes back while any other fault lasts
+		e.say("at once")
+		e.start(n)
+	}
+}
+
+func (e *episode) pause(servers ...uint32) {
+	e.hurts(servers...)
+	for _, n := range servers {
+		e.Doors = append(e.Doors, n)
+		e.signal(n, syscall.SIGSTOP)
+		e.undo = append(e.undo, func() { e.signal(n, syscall.SIGCONT) })
+	}
+}
+
+func (e *episode) drop(from, to uint32, match string) {
+	e.rules[to] = append(e.rules[to], fmt.Sprintf("ip saddr %s %s drop", host(from), match))
+}
+
+func (e *episode) part(these, those []uint32) {
+	for _, a := range these {
+		for _, b := range those {
+			e.drop(a, b, "")
+			e.drop(b, a, "")
+		}
+	}
+}
+
+// isolate cuts servers off from all others. A cut one way is either of packets, or of the connections that one end dials.
+func (e *episode) isolate(in, out bool, servers ...uint32) {
+	e.hurts(servers...)
+	match := ""
+	if in != out && e.rng.IntN(2) == 0 {
+		match = "tcp dport 7101"
+		e.say("(connections)")
+	}
+	for _, n := range servers {
+		for _, m := range e.others(n) {
+			if in {
+				e.drop(m, n, match)
+			}
+			if out {
+				e.drop(n, m, match)
+			}
+		}
+	}
+}
+
+// makeFaults runs episodes until the context ends. Each begins when the cluster is whole again.
+func (w *world) makeFaults(ctx context.Context, kinds []string) {
+	rng := w.random("faults")
+	if len(kinds) == 0 {
+		kinds = append(slices.Sorted(maps.Keys(faultKinds)), "empty-disk", "old-disk", "old-disk", "kill", "restart")
+	}
+	first := &episode{world: w}
+	for _, n := range w.servers() { // a frozen server's disk is as a crash would leave it
+		w.signal(n, syscall.SIGSTOP)
+		time.Sleep(20 * time.Millisecond)
+		first.keepOldDisk(n)
+		w.signal(n, syscall.SIGCONT)
+	}
+	var deck []string
+	for sleep(ctx, between(rng, 200, 1800)) {
+		e := &episode{world: w, rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), hurt: map[uint32]bool{}, dead: map[uint32]bool{},
+			damaged: map[uint32]bool{}, rules: map[uint32][]string{}}
+		e.Start = w.rec.now()
+		for i := range 1 + rng.IntN(5)/3 {
+			if len(deck) == 0 {
+				deck = slices.Clone(kinds)
+				rng.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+			}
+			time.Sleep(time.Duration(i) * between(rng, 0, 1500))
+			kind := deck[0]
+			deck, e.Kinds = deck[1:], append(e.Kinds, kind)
+			e.say("%s", kind)
+			faultKinds[kind](e)
+			for n, rules := range e.rules {
+				w.filter(n, rules)
+			}
+		}
+		length := between(rng, 300, 3500)
+		if rng.IntN(4) == 0 { // longer than the window, and than the 5 s of the promise
+			length = between(rng, 7000, 11000)
+		}
+		sleep(ctx, length)
+		for n := range e.rules {
+			w.filter(n, nil)
+		}
+		for _, undo := range e.undo {
+			undo()
+		}
+		for n := range e.dead {
+			w.start(n)
+		}
+		e.End = w.rec.now()
+		for _, step := range e.later {
+			step()
+		}
+		e.Stuck = w.awaitWhole()
+		e.Whole = w.rec.now()
+		for s := range uint32(w.shards) {
+			e.Majority = e.Majority || len(e.pick(func(n uint32) bool { return shardOf(n) == s && e.hurt[n] })) > int(replicas/2)
+		}
+		e.Text = strings.TrimSpace(e.Text)
+		w.rec.with(func() { w.rec.Faults = append(w.rec.Faults, e.Fault) })
+		progress("%v", e.Fault)
+		if e.Stuck != "" {
+			return
+		}
+	}
+}
+
+func (f Fault) String() string {
+	return fmt.Sprintf("[%s to %s, whole at %s: %s]", seconds(f.Start), seconds(f.End), seconds(f.Whole), f.Text)
+}

@@ -1,0 +1,169 @@
+//go:build linux
+
+// Outside checks Tollgate's promises from the outside: it records what real clients send and get back
+// while real servers fail, and holds that record to each promise of PROMISES.md that it can. See README.md.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+var (
+	tollgate  = flag.String("tollgate", "", "the tollgate command (the script run sets this)")
+	seed      = flag.Uint64("seed", 1, "chooses the settings, the faults and the load")
+	duration  = flag.Duration("duration", 90*time.Second, "how long the load and the faults go on")
+	rate      = flag.Float64("rate", 200, "stories begun each second; each makes about ten requests")
+	shards    = flag.Int("shards", 3, "how many shards, at least 2")
+	faults    = flag.String("faults", "", `only these kinds of fault, with commas between, or "none" (default: all in faults.go)`)
+	keep      = flag.String("keep", "", "a `folder` for the record and the servers' logs (default: a new one, and only if a promise broke)")
+	recheck   = flag.String("record", "", "check this record `file` again, in place of a run")
+	show      = flag.String("show", "", "with -record: print the faults, and the events that contain this `text`")
+	selfCheck = flag.Bool("self-check", false, "also plant breaches in the record, and see that each is caught")
+)
+
+func progress(format string, args ...any) { fmt.Fprintf(os.Stderr, "  "+format+"\n", args...) }
+
+func main() {
+	perShard := flag.Uint("replicas", 3, "servers for each shard: 3 or 5")
+	flag.Parse()
+	replicas = uint32(*perShard)
+	var record *Record
+	work := ""
+	if *recheck != "" {
+		var err error
+		record, err = loadRecord(*recheck)
+		must(err)
+	} else {
+		var err error
+		work, err = os.MkdirTemp("", "outside-")
+		must(err)
+		record = runOnce(work)
+	}
+	if *show != "" {
+		record.show(*show)
+		return
+	}
+	results := check(record)
+	good := results.print(record)
+	if *selfCheck {
+		good = plantBreaches(record, results) && good
+	}
+	if work != "" {
+		if *keep == "" && !good {
+			*keep = work + "-kept"
+		}
+		if *keep != "" {
+			sh("", "mkdir -p %[1]q; cp %[2]q/*.log %[1]q", *keep, work)
+			must(record.save(filepath.Join(*keep, "record")))
+			fmt.Println("The record and the servers' logs are in", *keep)
+		}
+		sh("", "umount %[1]q/markers; rm -rf %[1]q", work)
+	}
+	if !good {
+		os.Exit(1)
+	}
+}
+
+func runOnce(work string) *Record {
+	rec := &recorder{Record: Record{Seed: *seed, Began: time.Now(), Accounts: map[uint64]Opening{}}}
+	go rec.watchStalls()
+	w := &world{seed: *seed, cluster: &cluster{tollgate: *tollgate, work: work, shards: *shards, rec: rec}}
+	rng := w.random("settings")
+	rec.Window = oneOf(rng, 2*time.Second, 4*time.Second, 6*time.Second)
+	w.settings = map[string]string{
+		"window": rec.Window.String(), "segment_rows": oneOf(rng, "150", "500", "2000"), "keep_bytes": oneOf(rng, "0", "0", "150000"),
+		"log_megabytes": "256", "terminal_kept_bytes": "800000", "max_hold": maxHold.String(), "max_lease": "2s",
+		"share_packets": oneOf(rng, "false", "false", "true"),
+	}
+	progress("seed %d: %v", *seed, w.settings)
+	var kinds []string
+	if *faults != "" && *faults != "none" {
+		kinds = strings.Split(*faults, ",")
+	}
+	if i := slices.IndexFunc(kinds, func(k string) bool { return faultKinds[k] == nil }); i >= 0 {
+		must(fmt.Errorf("there is no fault %q", kinds[i]))
+	}
+
+	w.makeNetwork()
+	w.create("cluster", nil, "format")
+	if stuck := w.awaitWhole(); stuck != "" {
+		must(fmt.Errorf("the cluster did not start: %s", stuck))
+	}
+	w.enrol()
+	w.setUp()
+
+	load, stopLoad := context.WithTimeout(context.Background(), *duration)
+	defer stopLoad()
+	reading, stopReading := context.WithCancel(context.Background())
+	awaitReaders := w.startReaders(reading)
+	w.startJobs(load, *duration)
+	if *faults != "none" {
+		w.busy.Go(func() { w.makeFaults(load, kinds) })
+	}
+	w.makeLoad(load, *rate)
+	progress("the load has ended at %s", seconds(rec.now()))
+	w.busy.Wait()
+	w.awaitQuiet(w.as(operator))
+	stopReading()
+	awaitReaders()
+	w.disconnect()
+
+	var err error
+	rec.CA, err = os.ReadFile(filepath.Join(w.dir, "operator", "ca.pem"))
+	must(err)
+	start := rec.now()
+	err = w.readFinalState()
+	rec.op(Op{Kind: "final"}, start, err)
+	rec.Finished = err == nil
+	progress("the final state was read at %s", seconds(rec.now()))
+	if rec.Finished && *faults != "none" {
+		w.rollBackMostDisks()
+	}
+	if _, statErr := os.Stat(w.path("backup", "manifest.json")); statErr == nil && rec.Finished {
+		start = rec.now()
+		rec.op(Op{Kind: "restore"}, start, w.restore())
+		progress("the backup was restored and read at %s", seconds(rec.now()))
+	}
+	w.stopAll()
+	time.Sleep(200 * time.Millisecond) // for the last attempts to be given up
+	rec.mu.Lock()                      // for good: the record is the checker's now
+	return &rec.Record
+}
+
+func (r *Record) show(part string) {
+	for _, f := range r.Faults {
+		fmt.Println(f, f.Stuck)
+	}
+	for _, o := range r.Ops {
+		if s := o.String(); strings.Contains(s, part) {
+			fmt.Println(s)
+		}
+	}
+	for _, a := range r.Acts {
+		if s := fmt.Sprint("[", seconds(a.At.Sub(r.Began)), " act ", a.Number, " by ", a.Caller, " ", a.Kind, " ", a.Details, "]"); strings.Contains(s, part) {
+			fmt.Println(s)
+		}
+	}
+	for _, e := range r.Events {
+		if s := e.String(); strings.Contains(s, part) {
+			fmt.Println(s)
+		}
+	}
+}
+
+func (o Op) String() string {
+	subject := ""
+	if o.ID.Time != 0 {
+		subject = " " + text(o.ID.Proto())
+	} else if o.N != 0 {
+		subject = fmt.Sprint(" ", o.N)
+	}
+	return fmt.Sprintf("[%s to %s %v %s%s ok=%v %s]", seconds(o.Start), seconds(o.End), o.Who, o.Kind, subject, o.OK, o.Text)
+}
