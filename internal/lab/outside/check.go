@@ -236,6 +236,13 @@ func (c *checker) checkOperations() {
 			c.expect(20, f.Stuck == "" && c.broken(42) == 0, "after %v; see P22 and P42", f)
 			c.expect(57, f.Stuck == "" && c.broken(55) == 0, "after %v; see P22 and P55", f)
 		}
+		if has("step-clock") {
+			moved := slices.IndexFunc(aboutTime, func(p int) bool { return c.broken(p) > 0 })
+			c.expect(118, f.Stuck == "" && wrong < 0 && moved < 0, "after %v; see P19, P22 and P%d", f, aboutTime[max(moved, 0)])
+		}
+		if has("archive-decays") {
+			c.expect(55, c.Finished, "after %v, history could not be read; see P22", f)
+		}
 		if has("segment-damaged") {
 			c.expect(58, f.Stuck == "" && c.broken(107) == 0, "after %v; see P22 and P107", f)
 		}
@@ -244,6 +251,9 @@ func (c *checker) checkOperations() {
 
 // coreSafety are the promises whose breach is plainly a wrong answer.
 var coreSafety = []int{1, 2, 3, 4, 5, 10, 11, 12, 23, 24, 39, 40, 42, 47, 48, 50, 51}
+
+// aboutTime are the promises that a wrong clock could break.
+var aboutTime = []int{7, 31, 34, 52, 62, 64, 90}
 
 // print writes a line for each promise, and reports whether all that were checked held.
 func (r results) print(record *Record) bool {

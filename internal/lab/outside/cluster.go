@@ -38,7 +38,8 @@ type cluster struct {
 	settings map[string]string // of the cluster file
 	rec      *recorder
 
-	spaces  map[uint32]int // the process that holds each server's namespace
+	devices map[uint32]*device // nil unless syncs are to be slow or to fail
+	spaces  map[uint32]int     // the process that holds each server's namespace
 	mu      sync.Mutex
 	running map[uint32]*process
 }
@@ -173,18 +174,25 @@ func (c *cluster) start(n uint32) {
 	fmt.Fprintf(log, "--- started at %s\n", seconds(c.rec.now()))
 	p := &process{ended: make(chan struct{}), Cmd: exec.Command("nsenter", "-t", fmt.Sprint(c.spaces[n]), "-n",
 		c.tollgate, "server", "--bundle", c.bundle(n), "--sync-marker", c.marker(n))}
-	p.Stdout, p.Stderr, p.Env = log, log, append(os.Environ(), "GOMAXPROCS=2")
+	p.Stdout, p.Stderr, p.Env = log, log, append(os.Environ(), "GOMAXPROCS=2", "WALL_OFFSET_FILE="+c.clockFile(n))
 	p.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // or a shell that ends would hang up on a frozen server
-	must(p.Start())
+	d := c.devices[n]
+	if d != nil {
+		must(d.start(p.Cmd))
+	} else {
+		must(p.Start())
+	}
 	c.running[n] = p
 	go func() {
 		started := c.rec.now()
 		err := p.Wait()
+		// A failed sync is meant to stop a server, with an error and not a panic.
+		syncFailed := d != nil && d.failed.Load() && p.ProcessState.ExitCode() == 1
 		c.mu.Lock()
 		delete(c.running, n)
 		asked := p.stopping
 		c.mu.Unlock()
-		if asked && p.ProcessState.ExitCode() <= 0 {
+		if asked && p.ProcessState.ExitCode() <= 0 || syncFailed {
 			c.rec.op(Op{Kind: "process", N: uint64(n)}, started, nil)
 		} else {
 			c.rec.op(Op{Kind: "process", N: uint64(n)}, started, fmt.Errorf("server %d ended by itself (%v): %s", n, err, lastWords(name)))
@@ -239,6 +247,12 @@ func ready(n uint32) bool {
 	}
 	r.Body.Close()
 	return r.StatusCode == http.StatusOK
+}
+
+func (c *cluster) mustBeWhole() {
+	if stuck := c.awaitWhole(); stuck != "" {
+		must(fmt.Errorf("the cluster did not start: %s", stuck))
+	}
 }
 
 // awaitWhole starts whatever is not running, and waits until every server is ready. If they are not, it says what is wrong.

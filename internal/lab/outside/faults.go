@@ -22,13 +22,14 @@ import (
 type episode struct {
 	*world
 	Fault
-	rng     *rand.Rand
-	hurt    map[uint32]bool // servers that may be of no use to their shards
-	dead    map[uint32]bool
-	damaged map[uint32]bool // shards
-	rules   map[uint32][]string
-	undo    []func()
-	later   []func() // once every server runs again
+	rng        *rand.Rand
+	hurt       map[uint32]bool // servers that may be of no use to their shards
+	dead       map[uint32]bool
+	damaged    map[uint32]bool // shards
+	wrongClock map[uint32]bool // shards
+	rules      map[uint32][]string
+	undo       []func()
+	later      []func() // once every server runs again
 }
 
 var faultKinds = map[string]func(*episode){
@@ -45,6 +46,16 @@ var faultKinds = map[string]func(*episode){
 	"pause-majority": func(e *episode) { e.pause(e.most()...) },
 	"pause-shard":    func(e *episode) { e.pause(e.ofShard(shardOf(e.victim()))...) },
 	"pause-site":     func(e *episode) { e.pause(e.site()...) },
+	"long-pause": func(e *episode) { // longer than a waiter's grace
+		e.pause(e.most()...)
+		time.Sleep(7 * time.Second)
+	},
+	"slow-syncs": func(e *episode) {
+		e.slowSyncs(between(e.rng, 100, 600), e.someOfAShard()...)
+		time.Sleep(between(e.rng, 0, 5000))
+	},
+	"failing-syncs": func(e *episode) { e.failSyncs(e.someOfAShard()...) },
+	"step-clock":    (*episode).stepClock,
 	// The clients still reach a server that is cut off, so it is asked for what it cannot know.
 	"cut-off":      func(e *episode) { e.isolate(true, true, e.victim()) },
 	"cut-majority": func(e *episode) { e.isolate(true, true, e.most()...) },
@@ -72,6 +83,7 @@ var faultKinds = map[string]func(*episode){
 		e.say("shards %d and %d", a, (a+1)%e.shards)
 		e.part(e.ofShard(uint32(a)), e.ofShard(uint32((a+1)%e.shards)))
 	},
+	"cut-from-shards": (*episode).cutFromShards,
 	"cut-clients": func(e *episode) {
 		n := e.victim()
 		e.Doors = append(e.Doors, n)
@@ -258,6 +270,11 @@ func (e *episode) most() []uint32 {
 	return append(rest[:replicas/2], n)
 }
 
+// someOfAShard returns one of a shard's servers, most of them, or all.
+func (e *episode) someOfAShard() []uint32 {
+	return oneOf(e.rng, []uint32{e.victim()}, e.most(), e.ofShard(shardOf(e.victim())))
+}
+
 func (e *episode) oldDisk(n uint32) string { return e.path("old", fmt.Sprint(n)) }
 
 func (e *episode) kill(servers ...uint32) {
@@ -321,6 +338,16 @@ func (e *episode) part(these, those []uint32) {
 	}
 }
 
+// cutFromShards has two leaders reach only their own followers, which are majorities and all reach each other.
+func (e *episode) cutFromShards() {
+	first := e.rng.IntN(e.shards)
+	for _, shard := range []uint32{uint32(first), uint32((first + 1) % e.shards)} {
+		n := e.leader(shard)
+		e.hurts(n)
+		e.part([]uint32{n}, e.others(e.ofShard(shard)...))
+	}
+}
+
 // isolate cuts servers off from all others. A cut one way is either of packets, or of the connections that one end dials.
 func (e *episode) isolate(in, out bool, servers ...uint32) {
 	e.hurts(servers...)
@@ -341,12 +368,15 @@ func (e *episode) isolate(in, out bool, servers ...uint32) {
 	}
 }
 
+// usualFaults has the likeliest kinds more than once. It leaves out step-clock, which needs a build of its own.
+func usualFaults() []string {
+	kinds := slices.DeleteFunc(slices.Sorted(maps.Keys(faultKinds)), func(kind string) bool { return kind == "step-clock" })
+	return append(kinds, "empty-disk", "old-disk", "old-disk", "kill", "restart")
+}
+
 // makeFaults runs episodes until the context ends. Each begins when the cluster is whole again.
 func (w *world) makeFaults(ctx context.Context, kinds []string) {
 	rng := w.random("faults")
-	if len(kinds) == 0 {
-		kinds = append(slices.Sorted(maps.Keys(faultKinds)), "empty-disk", "old-disk", "old-disk", "kill", "restart")
-	}
 	first := &episode{world: w}
 	for _, n := range w.servers() { // a frozen server's disk is as a crash would leave it
 		w.signal(n, syscall.SIGSTOP)
@@ -356,53 +386,69 @@ func (w *world) makeFaults(ctx context.Context, kinds []string) {
 	}
 	var deck []string
 	for sleep(ctx, between(rng, 200, 1800)) {
-		e := &episode{world: w, rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), hurt: map[uint32]bool{}, dead: map[uint32]bool{},
-			damaged: map[uint32]bool{}, rules: map[uint32][]string{}}
-		e.Start = w.rec.now()
+		e := w.newEpisode(rand.New(rand.NewPCG(rng.Uint64(), 0)))
 		for i := range 1 + rng.IntN(5)/3 {
 			if len(deck) == 0 {
 				deck = slices.Clone(kinds)
 				rng.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 			}
 			time.Sleep(time.Duration(i) * between(rng, 0, 1500))
-			kind := deck[0]
-			deck, e.Kinds = deck[1:], append(e.Kinds, kind)
-			e.say("%s", kind)
-			faultKinds[kind](e)
-			for n, rules := range e.rules {
-				w.filter(n, rules)
-			}
+			e.begin(deck[0], faultKinds[deck[0]])
+			deck = deck[1:]
 		}
 		length := between(rng, 300, 3500)
 		if rng.IntN(4) == 0 { // longer than the window, and than the 5 s of the promise
 			length = between(rng, 7000, 11000)
 		}
 		sleep(ctx, length)
-		for n := range e.rules {
-			w.filter(n, nil)
-		}
-		for _, undo := range e.undo {
-			undo()
-		}
-		for n := range e.dead {
-			w.start(n)
-		}
-		e.End = w.rec.now()
-		for _, step := range e.later {
-			step()
-		}
-		e.Stuck = w.awaitWhole()
-		e.Whole = w.rec.now()
-		for s := range uint32(w.shards) {
-			e.Majority = e.Majority || len(e.pick(func(n uint32) bool { return shardOf(n) == s && e.hurt[n] })) > int(replicas/2)
-		}
-		e.Text = strings.TrimSpace(e.Text)
-		w.rec.with(func() { w.rec.Faults = append(w.rec.Faults, e.Fault) })
-		progress("%v", e.Fault)
+		e.heal()
 		if e.Stuck != "" {
 			return
 		}
 	}
+}
+
+func (w *world) newEpisode(rng *rand.Rand) *episode {
+	return &episode{world: w, Fault: Fault{Start: w.rec.now()}, rng: rng, hurt: map[uint32]bool{}, dead: map[uint32]bool{},
+		damaged: map[uint32]bool{}, wrongClock: map[uint32]bool{}, rules: map[uint32][]string{}}
+}
+
+func (e *episode) begin(kind string, fault func(*episode)) {
+	e.Kinds = append(e.Kinds, kind)
+	e.say("%s", kind)
+	fault(e)
+	e.applyRules()
+}
+
+func (e *episode) applyRules() {
+	for n, rules := range e.rules {
+		e.filter(n, rules)
+	}
+}
+
+// heal ends the faults, waits until the cluster is whole, and records the episode.
+func (e *episode) heal() {
+	for n := range e.rules {
+		e.filter(n, nil)
+	}
+	for _, undo := range e.undo {
+		undo()
+	}
+	for n := range e.dead {
+		e.start(n)
+	}
+	e.End = e.rec.now()
+	for _, step := range e.later {
+		step()
+	}
+	e.Stuck = e.awaitWhole()
+	e.Whole = e.rec.now()
+	for s := range uint32(e.shards) {
+		e.Majority = e.Majority || len(e.pick(func(n uint32) bool { return shardOf(n) == s && e.hurt[n] })) > int(replicas/2)
+	}
+	e.Text = strings.TrimSpace(e.Text)
+	e.rec.with(func() { e.rec.Faults = append(e.rec.Faults, e.Fault) })
+	progress("%v", e.Fault)
 }
 
 func (f Fault) String() string {

@@ -5,9 +5,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,11 +19,15 @@ import (
 
 var (
 	tollgate  = flag.String("tollgate", "", "the tollgate command (the script run sets this)")
+	checkout  = flag.String("checkout", "", "the `folder` that it was built from (the script run sets this)")
 	seed      = flag.Uint64("seed", 1, "chooses the settings, the faults and the load")
 	duration  = flag.Duration("duration", 90*time.Second, "how long the load and the faults go on")
 	rate      = flag.Float64("rate", 200, "stories begun each second; each makes about ten requests")
 	shards    = flag.Int("shards", 3, "how many shards, at least 2")
-	faults    = flag.String("faults", "", `only these kinds of fault, with commas between, or "none" (default: all in faults.go)`)
+	faults    = flag.String("faults", "", `only these kinds of fault, with commas between, or "none" (default: all in faults.go but step-clock)`)
+	sceneName = flag.String("scene", "", "play this scene of scenes.go, in place of random faults")
+	window    = flag.Duration("window", 0, "the cluster's window (default: the scene's, or 2 to 6 s by the seed)")
+	restored  = flag.Bool("restored", false, "make the cluster by restoring another, before the load and the faults")
 	keep      = flag.String("keep", "", "a `folder` for the record and the servers' logs (default: a new one, and only if a promise broke)")
 	recheck   = flag.String("record", "", "check this record `file` again, in place of a run")
 	show      = flag.String("show", "", "with -record: print the faults, and the events that contain this `text`")
@@ -71,48 +77,101 @@ func main() {
 	}
 }
 
-func runOnce(work string) *Record {
-	rec := &recorder{Record: Record{Seed: *seed, Began: time.Now(), Accounts: map[uint64]Opening{}}}
-	go rec.watchStalls()
-	w := &world{seed: *seed, cluster: &cluster{tollgate: *tollgate, work: work, shards: *shards, rec: rec}}
-	rng := w.random("settings")
-	rec.Window = oneOf(rng, 2*time.Second, 4*time.Second, 6*time.Second)
-	w.settings = map[string]string{
-		"window": rec.Window.String(), "segment_rows": oneOf(rng, "150", "500", "2000"), "keep_bytes": oneOf(rng, "0", "0", "150000"),
-		"log_megabytes": "256", "terminal_kept_bytes": "800000", "max_hold": maxHold.String(), "max_lease": "2s",
-		"share_packets": oneOf(rng, "false", "false", "true"),
+// chosenFaults returns the kinds of random fault that the flags ask for.
+func chosenFaults() []string {
+	switch {
+	case *faults == "none" || *sceneName != "":
+		return nil
+	case *faults == "":
+		return usualFaults()
 	}
-	progress("seed %d: %v", *seed, w.settings)
-	var kinds []string
-	if *faults != "" && *faults != "none" {
-		kinds = strings.Split(*faults, ",")
-	}
+	kinds := strings.Split(*faults, ",")
 	if i := slices.IndexFunc(kinds, func(k string) bool { return faultKinds[k] == nil }); i >= 0 {
 		must(fmt.Errorf("there is no fault %q", kinds[i]))
 	}
+	return kinds
+}
 
-	w.makeNetwork()
-	w.create("cluster", nil, "format")
-	if stuck := w.awaitWhole(); stuck != "" {
-		must(fmt.Errorf("the cluster did not start: %s", stuck))
+// prepare chooses the settings, and makes what the faults need. It starts no server.
+func prepare(work string, s scene, kinds []string) *world {
+	replicas = cmp.Or(s.replicas, replicas)
+	w := newWorld(*seed, &cluster{tollgate: *tollgate, work: work, shards: cmp.Or(s.shards, *shards)})
+	if s.clocks || slices.Contains(kinds, "step-clock") {
+		w.buildWithSteppedClock(*checkout)
 	}
-	w.enrol()
-	w.setUp()
+	if s.syncs || slices.Contains(kinds, "slow-syncs") || slices.Contains(kinds, "failing-syncs") {
+		w.devices = map[uint32]*device{}
+		for _, n := range w.servers() {
+			w.devices[n] = &device{}
+		}
+	}
+	w.rec = &recorder{Record: Record{Seed: *seed, Began: time.Now(), Accounts: map[uint64]Opening{}}}
+	go w.rec.watchStalls()
+	rng := w.random("settings")
+	w.rec.Window = cmp.Or(*window, s.window, oneOf(rng, 2*time.Second, 4*time.Second, 6*time.Second))
+	w.settings = map[string]string{
+		"window": w.rec.Window.String(), "segment_rows": oneOf(rng, "150", "500", "2000"), "keep_bytes": oneOf(rng, "0", "0", "150000"),
+		"log_megabytes": "256", "terminal_kept_bytes": "800000", "max_hold": maxHold.String(), "max_lease": "2s",
+		"share_packets": oneOf(rng, "false", "false", "true"),
+	}
+	maps.Copy(w.settings, s.settings)
+	progress("seed %d: %v", *seed, w.settings)
+	w.makeNetwork()
+	return w
+}
 
-	load, stopLoad := context.WithTimeout(context.Background(), *duration)
+// underLoad keeps up the load, the jobs and the readers while something plays for about so long.
+func (w *world) underLoad(length time.Duration, play func(context.Context)) {
+	load, stopLoad := context.WithCancel(context.Background())
 	defer stopLoad()
 	reading, stopReading := context.WithCancel(context.Background())
 	awaitReaders := w.startReaders(reading)
-	w.startJobs(load, *duration)
-	if *faults != "none" {
-		w.busy.Go(func() { w.makeFaults(load, kinds) })
-	}
+	w.startJobs(load, length)
+	w.busy.Go(func() {
+		ctx, cancel := context.WithTimeout(load, length)
+		defer cancel()
+		play(ctx)
+		stopLoad()
+	})
 	w.makeLoad(load, *rate)
-	progress("the load has ended at %s", seconds(rec.now()))
+	progress("the load has ended at %s", seconds(w.rec.now()))
 	w.busy.Wait()
 	w.awaitQuiet(w.as(operator))
 	stopReading()
 	awaitReaders()
+}
+
+func runOnce(work string) *Record {
+	s, known := scenes[*sceneName]
+	if !known && *sceneName != "" {
+		must(fmt.Errorf("the scenes are %v", slices.Sorted(maps.Keys(scenes))))
+	}
+	kinds := chosenFaults()
+	w := prepare(work, s, kinds)
+	rec := w.rec
+	var lost formerLife
+	if *restored {
+		lost = w.beginRestored()
+	} else {
+		w.create("cluster", nil, "format")
+		w.mustBeWhole()
+	}
+	w.enrol()
+	w.setUp()
+	switch {
+	case s.load != 0:
+		w.underLoad(s.load, func(context.Context) { s.play(w) })
+	case known:
+		s.play(w)
+		w.awaitQuiet(w.as(operator))
+	case kinds == nil:
+		w.underLoad(*duration, func(ctx context.Context) { <-ctx.Done() })
+	default:
+		w.underLoad(*duration, func(ctx context.Context) { w.makeFaults(ctx, kinds) })
+	}
+	if *restored {
+		w.askAbout(lost)
+	}
 	w.disconnect()
 
 	var err error
@@ -123,7 +182,7 @@ func runOnce(work string) *Record {
 	rec.op(Op{Kind: "final"}, start, err)
 	rec.Finished = err == nil
 	progress("the final state was read at %s", seconds(rec.now()))
-	if rec.Finished && *faults != "none" {
+	if rec.Finished && kinds != nil {
 		w.rollBackMostDisks()
 	}
 	if _, statErr := os.Stat(w.path("backup", "manifest.json")); statErr == nil && rec.Finished {

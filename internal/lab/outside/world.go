@@ -74,6 +74,11 @@ type world struct {
 	lines   map[uint32]*client.Server
 }
 
+func newWorld(seed uint64, c *cluster) *world {
+	return &world{cluster: c, seed: seed, clients: map[terminal]*client.Client{}, conns: map[string]*client.Conn{},
+		keys: map[terminal]*tls.Config{}, lines: map[uint32]*client.Server{}}
+}
+
 func hash(parts ...any) uint64 {
 	h := fnv.New64a()
 	fmt.Fprint(h, parts...)
@@ -111,7 +116,6 @@ func (w *world) enrol() {
 	w.mustRun("enrol", "--dir", w.dir, "1-5.2-4", fmt.Sprintf("1-5.%d-%d", firstDoomed, firstDoomed+doomedEach-1), secondOperator.String())
 	w.mustRun("enrol", "--dir", w.dir, "--role", "read", readRole.String())
 	w.mustRun("enrol", "--dir", w.dir, "--role", "servers", serversRole.String())
-	w.clients, w.conns, w.keys, w.lines = map[terminal]*client.Client{}, map[string]*client.Conn{}, map[terminal]*tls.Config{}, map[uint32]*client.Server{}
 }
 
 func (w *world) config(who terminal, tag string) client.Config {
@@ -310,6 +314,12 @@ var (
 	pool    = client.Resource{Owner: 2, Name: "pool"}
 )
 
+func (w *world) openCleanAccounts() {
+	for a := range uint64(6) {
+		must(w.open(firstClean+a, "EUR", 1_000_000))
+	}
+}
+
 func (w *world) setUp() {
 	for _, who := range []terminal{operator, secondOperator, term(stranger, 1), term(bystander, 1), doomedTerminal(0)} {
 		must(w.connect(who))
@@ -322,9 +332,7 @@ func (w *world) setUp() {
 	for a := range uint64(hotAccounts) {
 		must(w.open(a+1, "EUR", []int64{100_000, 100_000, 3_000}[a%3]))
 	}
-	for a := range uint64(6) {
-		must(w.open(firstClean+a, "EUR", 1_000_000))
-	}
+	w.openCleanAccounts()
 	must(errors.Join(w.open(firstUSD, "USD", 50_000), w.open(firstUSD+1, "USD", 50_000), w.open(firstPassing, "EUR", 0)))
 	w.passing.Store(firstPassing)
 	_, err := w.as(term(1, 1)).DeclarePool(patiently(), lock, 1, 2, 3)
