@@ -86,21 +86,23 @@ func (w *world) playLongPause() {
 	})
 }
 
-// playLongOutage lets the clients back off for long. Then every site but one comes back.
+// longOutage lets the clients back off for long. Then every site but one comes back.
+func (w *world) longOutage() {
+	w.strike("long-pause", func(e *episode) {
+		e.pause(e.servers()...)
+		time.Sleep(25 * time.Second)
+		back := e.others(e.site()...)
+		e.kill(back...)
+		for _, n := range back {
+			e.start(n)
+		}
+		time.Sleep(15 * time.Second)
+	})
+}
+
 func (w *world) playLongOutage() {
 	r, waiters := w.crowd()
-	w.queueUp(96, r, waiters, func() {
-		w.strike("long-pause", func(e *episode) {
-			e.pause(e.servers()...)
-			time.Sleep(25 * time.Second)
-			back := e.others(e.site()...)
-			e.kill(back...)
-			for _, n := range back {
-				e.start(n)
-			}
-			time.Sleep(15 * time.Second)
-		})
-	})
+	w.queueUp(96, r, waiters, w.longOutage)
 }
 
 func (w *world) playLongQueue() {
@@ -110,6 +112,7 @@ func (w *world) playLongQueue() {
 			w.probe(15, megabytes < 1024, "server %d takes %d MiB", n, megabytes)
 		}
 		w.pauseAll()
+		w.longOutage()
 	})
 }
 

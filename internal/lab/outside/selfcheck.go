@@ -351,6 +351,19 @@ var breaches = []breach{
 		})
 	}},
 	{112, "a restored cluster issues an old token", func(f *forgery) bool { return f.onOp("lease-after-activation", func(o *Op) { o.N = 1 }) }},
+	{96, "a live waiter is not served", func(f *forgery) bool {
+		f.Ops = append(f.Ops, Op{Kind: "probe", N: 96, Text: "it lost its place"})
+		return true
+	}},
+	{55, "history cannot be read after the archive decayed", func(f *forgery) bool {
+		f.Faults = append(slices.Clone(f.Faults), Fault{Kinds: []string{"archive-decays"}})
+		f.Finished = false
+		return true
+	}},
+	{118, "a payment stays pending while a clock is wrong", func(f *forgery) bool {
+		f.Faults = append(slices.Clone(f.Faults), Fault{Kinds: []string{"step-clock"}})
+		return afterwards(isPlain, statusSays(pending))(f)
+	}},
 	{115, "a server never becomes ready", func(f *forgery) bool {
 		f.Faults = append(slices.Clone(f.Faults), Fault{Kinds: []string{"kill"}, Stuck: "it is still catching up"})
 		return true
