@@ -26,7 +26,7 @@ var (
 	shards    = flag.Int("shards", 3, "how many shards, at least 2")
 	faults    = flag.String("faults", "", `only these kinds of fault, with commas between, or "none" (default: all in faults.go but step-clock)`)
 	sceneName = flag.String("scene", "", "play this scene of scenes.go, in place of random faults")
-	window    = flag.Duration("window", 0, "the cluster's window (default: the scene's, or 2 to 6 s by the seed)")
+	window    = flag.Duration("window", 0, "the cluster's window (default: the scene's, or 2 to 6 s by the seed); some of the load's stories last that long")
 	restored  = flag.Bool("restored", false, "make the cluster by restoring another, before the load and the faults")
 	keep      = flag.String("keep", "", "a `folder` for the record and the servers' logs (default: a new one, and only if a promise broke)")
 	recheck   = flag.String("record", "", "check this record `file` again, in place of a run")
