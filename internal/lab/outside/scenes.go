@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // A scene is a run whose faults follow a script, since chance would seldom bring them together or keep them up for so long.
@@ -39,6 +41,7 @@ var scenes = map[string]scene{
 	"long-outage":     {shards: 2, settings: longLeases, play: (*world).playLongOutage},
 	"long-queue":      {shards: 2, settings: longLeases, play: (*world).playLongQueue},
 	"two-frozen":      {shards: 2, replicas: 5, window: time.Hour, play: (*world).playTwoFrozen},
+	"closing":         {shards: 2, play: (*world).playClosing},
 	"quiet":           {play: (*world).playQuiet},
 	"clock-behind":    {shards: 2, load: 50 * time.Second, clocks: true, play: (*world).playClockBehind},
 	"clocks-jump":     {shards: 2, window: time.Hour, clocks: true, play: (*world).playClocksJump},
@@ -73,6 +76,42 @@ func (w *world) playCutShards() {
 		time.Sleep(25 * time.Second)
 	})
 	time.Sleep(5 * time.Second)
+}
+
+// playClosing closes an account just as the shards are cut apart. Once a read has shown that, it is paid from every shard.
+func (w *world) playClosing() {
+	const account = firstClean
+	s, payer := story{w, w.random("closing")}, term(bystander, 1)
+	payments := func() (requests []*pb.Request) {
+		for a := range uint64(5) {
+			t := client.Transfer(account+1+a, account, 1, "EUR")
+			t.VoteTimeout = 2 * time.Second
+			requests = append(requests, payRequest(w.as(payer).NewID(t), t, false))
+		}
+		return requests
+	}
+	// Only some doors reach a given shard, so each request goes to many.
+	atManyDoors := func(who terminal, requests ...*pb.Request) {
+		for _, request := range slices.Repeat(requests, 12) {
+			rng := w.random(s.rng.Uint64())
+			w.busy.Go(func() { w.once(rng, who, &pb.Request{Body: request.Body}) })
+		}
+		time.Sleep(150 * time.Millisecond)
+	}
+	atManyDoors(payer, payments()...) // every shard learns that the account exists
+	atManyDoors(operator, slices.Repeat([]*pb.Request{accountRequest(account)}, 3)...)
+	w.busy.Wait()
+	w.strike("cut-shards", func(e *episode) {
+		e.Majority = true
+		e.part(e.ofShard(0), e.ofShard(1))
+		e.applyRules()
+		atManyDoors(operator, &pb.Request{Body: &pb.Request_SetControls{SetControls: &pb.SetControlsRequest{Account: account, Closing: true}}})
+		atManyDoors(payer, accountRequest(account))
+		atManyDoors(payer, payments()...)
+	})
+	w.busy.Wait()
+	atManyDoors(payer, payments()...)
+	w.busy.Wait()
 }
 
 // playQuiet sends ids that are five windows old to shards that have had nothing to do.
