@@ -66,8 +66,7 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 	for some := range slices.Chunk(revoked, revokedPerCall) {
 		calls = append(calls, &call.Activate{Generation: generation, Revoked: some, OnlyRevokes: true})
 	}
-	calls = append(calls, &call.Activate{Generation: generation, AfterRestore: note == endsGap,
-		LongestLease: f.longestLease(generation > f.Config.FirstGeneration()), Admits: f.Admits()})
+	calls = append(calls, &call.Activate{Generation: generation, LongestLease: f.longestLease(generation > f.Config.FirstGeneration()), Admits: f.Admits()})
 	for _, r := range calls {
 		warrant, err := f.Authority.Warrant(codec.Append(nil, r))
 		if err != nil {
@@ -110,7 +109,7 @@ func (f *Folder) takeGeneration(note string) (domain.Generation, error) {
 	if next > domain.MaxGeneration {
 		return 0, fmt.Errorf("generation %d would issue tokens too large for JSON: the last is %d", next, domain.MaxGeneration)
 	}
-	if next > domain.LastSpareGeneration && note != endsGap {
+	if next > domain.LastSpareGeneration && note != endsGap && !f.has(admitsFile) {
 		return 0, fmt.Errorf("the generations after %d are kept for restores, and this cluster does not await an activation", domain.LastSpareGeneration)
 	}
 	dir := filepath.Join(f.Dir, generationsDir)
