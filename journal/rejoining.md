@@ -24,6 +24,8 @@ library panics if that happens under the same leader, and says nothing under a n
 - The simulator found that a replica killed just after rejoining never looked at its recovery point again, and that one below its recovery point never forgot a dead leader, so it ignored an operator who forced it to rejoin.
 - "The others cannot know that the entry did not matter", of a recovery point whose only holder loses its disk. They can, if a disk counts as lost until it has caught up: [blackout-and-one-disk](bugs/blackout-and-one-disk.md).
 - One vouch served both for "this is the true disk" and for "go on without the others": [vouch-forgets](bugs/vouch-forgets.md).
+- That a replica need only be told what a peer had heard *of it*: [two-old-disks-outrun-their-proof](bugs/two-old-disks-outrun-their-proof.md).
+- That terms can order the disks of two restores: [disk-of-a-lost-life-wins](bugs/disk-of-a-lost-life-wins.md).
 
 **What is left.** A virtual machine restored with its memory, sync marker and all, is detected [only by a peer that has heard from it since](bugs/machine-restored-with-its-memory.md).
-Of three replicas, [one that reboots while another is down waits](bugs/reboot-while-another-is-down.md). The model shows that neither can be mended.
+Of three replicas, [one that reboots while another is down waits](bugs/reboot-while-another-is-down.md). [An old disk that nobody can tell, and then a lost one](bugs/old-disk-then-lost-disk.md), make a shard forget. The model shows that none of these can be mended.

@@ -11,6 +11,7 @@
 promise(OneLeaderPerTerm);
 promise(AppliedEntriesAgree);   /* durability: nothing replicated is ever replaced */
 promise(NobodyIsShutOut);       /* running replicas do not ignore each other for ever */
+promise(NobodyWaitsInVain);     /* no replica that may go on, and has heard all, waits for an entry that none has */
 
 #ifndef N
 #define N 3             /* replicas */
@@ -39,6 +40,14 @@ promise(NobodyIsShutOut);       /* running replicas do not ignore each other for
 #ifndef VOUCHES
 #define VOUCHES false   /* whether an operator vouches, truthfully, for disks */
 #endif
+#ifndef ASSUME
+#define ASSUME A_MINORITY   /* which disks may be lost: see Faults */
+#endif
+#ifdef FEW_PATHS        /* of five, led: the leader reaches only the two victims, and each of those asks only three */
+#define TALKS (r == 4 && peer < 2 || r == 0 && peer > 0 && peer < 4 || r == 1 && peer > 1)
+#else
+#define TALKS (r != peer)
+#endif
 
 #define MAJORITY (N / 2 + 1)
 
@@ -58,7 +67,8 @@ typedef Disk {
 	byte number[N];     /* every replica's incarnation, its own included */
 	byte nonce[N];      /* the attempt that each number came from */
 	bool rejoining;
-	bool lost           /* known to have forgotten, and not yet at its recovery point */
+	bool lost;          /* known to have forgotten, and not yet at its recovery point */
+	bool proof          /* it has heard of a sync that replica 0 made after its disk was copied */
 }
 
 typedef Memory {
@@ -70,6 +80,9 @@ typedef Memory {
 	byte saidLost;
 	byte saidSound;     /* which of them had caught up, and have not been heard to start again, */
 	byte ownNumber[N];
+	bool outdated;      /* for MUST_GO_ON alone: a replica has restarted since the first of these answers */
+	bool sawProof;      /* whether any had that proof, */
+	bool sawCopy;       /* whether replica 0 was rejoining with the copy's count of syncs, */
 	/* and the most that they reported */
 	byte bestTerm;
 	byte bestEnd;
@@ -90,7 +103,8 @@ typedef Message {
 	byte nonces[N];
 #endif
 	bool lost;
-	bool sound
+	bool sound;
+	bool proof, copy
 }
 
 Disk disk[N];
@@ -105,7 +119,7 @@ byte elected;           /* the terms that have had a leader */
 byte applied;           /* the longest log that anyone has applied */
 byte forgot;            /* the replicas that lost data and have not caught up yet */
 bool unnoticed;         /* replica 0 is one of them, and cannot tell */
-byte witnesses;         /* the replicas that have heard from replica 0 since its disk was copied */
+byte witnesses;         /* the replicas that have heard from replica 0 since its disk was copied, at first or second hand */
 bool rolledBack;        /* replica 0 went back to that copy with its memory, and has not found out */
 
 /* Replica r is handling message m, or talking to peer. All zero between turns. */
@@ -117,7 +131,7 @@ Message m;
 
 inline dropMessage() {
 	m.kind = 0; m.from = 0; m.to = 0; m.fromNumber = 0; m.toNumber = 0;
-	m.term = 0; m.value = 0; m.nonce = 0; m.lost = false; m.sound = false;
+	m.term = 0; m.value = 0; m.nonce = 0; m.lost = false; m.sound = false; m.proof = false; m.copy = false;
 #if N > 3
 	EACH(i) { m.nonces[i] = 0 };
 #endif
@@ -137,7 +151,7 @@ inline address(what) {
 }
 
 inline forgetAnswers() {
-	M.answered = 0; M.saidLost = 0; M.saidSound = 0; M.bestTerm = 0; M.bestEnd = 0;
+	M.answered = 0; M.saidLost = 0; M.saidSound = 0; M.outdated = false; M.sawProof = false; M.sawCopy = false; M.bestTerm = 0; M.bestEnd = 0;
 	EACH(i) { M.bestNumber[i] = 0; M.ownNumber[i] = 0 }
 }
 
@@ -260,6 +274,12 @@ inline onAsk() {
 	:: m.toNumber == D.number[peer] && (m.nonce == D.nonce[peer] || !disk[peer].rejoining && m.nonce == disk[peer].nonce[peer]) ->
 		m.kind = Answer; m.term = D.term; m.value = END(D.log); m.lost = D.lost;
 		m.sound = N > 3 && !ASKS;
+#ifdef NEVER_LOWER
+		m.value = MAX(m.value, D.recoveryPoint);
+#endif
+#ifdef COUNT_SYNCS
+		m.proof = D.proof; m.copy = r == 0 && D.rejoining && unnoticed;
+#endif
 #ifdef LOST_ONLY_WHILE_REJOINING
 		m.lost = D.lost && D.rejoining;
 #endif
@@ -283,8 +303,11 @@ inline onAsk() {
 
 #ifdef IGNORE_LOST
 #define MAJORITY_LOST false
-#else
+#elif defined(LOST_ONLY_BY_ITS_OWN_WORD)
 #define MAJORITY_LOST (SIZE(M.saidLost) + D.lost >= MAJORITY)
+#else
+#define SHOWN_UP (M.sawCopy && (M.sawProof || D.proof))
+#define MAJORITY_LOST (SIZE(M.saidLost | SHOWN_UP) + D.lost >= MAJORITY)
 #endif
 
 inline finishRejoining() {
@@ -319,6 +342,9 @@ inline onAnswer() {
 	:: FOR_THIS_ATTEMPT ->
 		M.answered = M.answered | BIT(peer);
 		M.saidLost = M.saidLost & ~BIT(peer) | m.lost << peer;
+		M.sawProof = M.sawProof || m.proof;
+		when(peer == 0, M.sawCopy = m.copy);
+		when(r == 0 && D.rejoining && unnoticed && m.proof, D.lost = true);
 		M.bestTerm = MAX(M.bestTerm, m.term);
 		M.bestEnd = MAX(M.bestEnd, m.value);
 		EACH(i) { M.bestNumber[i] = MAX(M.bestNumber[i], m.number[i]) };
@@ -333,8 +359,17 @@ inline onAnswer() {
 		:: HEARD_ENOUGH && !MAJORITY_LOST ->
 			if
 			:: D.rejoining -> finishRejoining()
+#ifdef NEVER_LOWER
+			:: else
+#else
 			:: else        -> D.recoveryPoint = MIN(D.recoveryPoint, M.bestEnd)
+#endif
 			fi;
+#ifdef MUST_GO_ON       /* it needs HOLDS=false */
+			n = 0;
+			EACH(i) { n = MAX(n, END(disk[i].log)) };
+			check(NobodyWaitsInVain, D.recoveryPoint <= n || M.outdated);
+#endif
 			forgetAnswers();
 			checkRecoveryPoint()
 		:: else
@@ -359,6 +394,19 @@ inline onRaftMessage() {
 	when(rolledBack && r == 0 && HAS(witnesses, peer), D.lost = true; unnoticed = false; startRejoining(D.number[r]));
 	when(rolledBack && peer == 0 && HAS(witnesses, r), m.term = 0);
 	when(!rolledBack && peer == 0 && len(oldCopy) > 0, witnesses = witnesses | BIT(r));
+#endif
+#ifdef COUNT_SYNCS
+	/* Messages have the counts of syncs that their sender has heard of. It needs HOLDS=false, since this reads the sender's state. */
+	if
+	:: r != 0 && !D.rejoining && len(oldCopy) > 0 && forgot == 0 && (peer == 0 || HAS(witnesses, peer)) ->
+		witnesses = witnesses | BIT(r);
+#ifdef FIRST_HAND_ONLY
+		D.proof = D.proof || peer == 0
+#else
+		D.proof = true
+#endif
+	:: else
+	fi;
 #endif
 #if N > 3
 	when(!D.rejoining, learnNumbers());
@@ -400,15 +448,22 @@ inline receive() {
 /* ---- Faults ---- */
 
 inline wipe() {
-	D.term = 0; D.vote = 0; D.log = 0; D.recoveryPoint = 0;
+	D.term = 0; D.vote = 0; D.log = 0; D.recoveryPoint = 0; D.proof = false;
+	witnesses = witnesses & ~BIT(r);
 	EACH(i) { D.number[i] = 0; D.nonce[i] = 0 }
 }
 
 /*
- * The one assumption: while a replica has forgotten without knowing it, only a
- * minority has forgotten and not caught up. Losses that their replicas know of are unlimited.
+ * Losses that their replicas know of are unlimited. ASSUME says when replica r may lose data while
+ * one, itself or another, has forgotten without knowing it and has not caught up. It is one of these.
  */
-#define STILL_A_MINORITY (SIZE(forgot | BIT(r)) < MAJORITY)
+/* Only a minority has forgotten and not caught up. */
+#define A_MINORITY (SIZE(forgot | BIT(r)) < MAJORITY)
+/* That, or a replica that heard of the forgotten syncs before any loss keeps its disk. It needs COUNT_SYNCS. */
+#define A_MINORITY_OR_A_WITNESS (A_MINORITY || (witnesses & ~BIT(r)) != 0)
+/* That, or the one that does not know has rejoined, and so has a recovery point. */
+#define A_MINORITY_UNTIL_REJOINED (A_MINORITY || r != 0 && !disk[0].rejoining)
+#define NOTHING true
 
 #ifdef ROLL_BACK_MEMORY
 #define ALL_HAVE_HEARD (SIZE(witnesses) == N - 1)
@@ -428,16 +483,19 @@ inline restart() {
 	restarts++;
 	if
 	:: true                                         /* a reboot, with the true disk */
-	:: !unnoticed || STILL_A_MINORITY ->
+	:: !unnoticed || ASSUME ->
 		if
 		:: wipe()
 		:: r == 0 && nempty(oldCopy) -> oldCopy ? <D>   /* the sync marker shows it up */
 		fi;
 		D.lost = true; forgot = forgot | BIT(r)
-	:: r == 0 && len(oldCopy) > 0 && STILL_A_MINORITY ->
+	:: r == 0 && len(oldCopy) > 0 && ASSUME ->
 		oldCopy ? <D>;                              /* with a reboot, so no sync marker */
 		unnoticed = true; forgot = forgot | BIT(r)
 	fi;
+#ifdef MUST_GO_ON
+	EACH(i) { memory[i].outdated = memory[i].answered != 0 };
+#endif
 	when(restarts == RESTARTS && len(oldCopy) > 0, oldCopy ? discarded);
 #ifdef TRUST_THE_DISK
 	stepDown(); D.lost = false
@@ -466,10 +524,10 @@ active proctype shard() {
 		:: r == peer && !D.rejoining && D.term < TERMS && END(D.log) >= D.recoveryPoint ->
 			stepDown(); D.term++; D.vote = BIT(r); M.votes = BIT(r)
 		:: r == peer && M.leader            -> propose()
-		:: r != peer && M.votes != 0        -> send(Campaign, END(D.log))
-		:: r != peer && M.leader            -> send(Append, D.log)
-		:: r != peer && M.leader            -> send(Heartbeat, MIN(M.match[peer], M.commit))
-		:: r != peer && ASKS                -> send(Ask, 0); m.nonce = D.nonce[r]
+		:: TALKS && M.votes != 0            -> send(Campaign, END(D.log))
+		:: TALKS && M.leader                -> send(Append, D.log)
+		:: TALKS && M.leader                -> send(Heartbeat, MIN(M.match[peer], M.commit))
+		:: TALKS && ASKS                    -> send(Ask, 0); m.nonce = D.nonce[r]
 		:: r == peer && VOUCHES && D.rejoining && !HAS(forgot, r) && KNOWN_WELL_ENOUGH -> vouch()
 		:: r == peer && r < VICTIMS && restarts < RESTARTS -> restart()
 		:: r + peer == 0 && COPIES && restarts < RESTARTS && len(oldCopy) == 0 -> oldCopy ! D

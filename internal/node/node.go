@@ -293,9 +293,11 @@ func (n *Node) receive(from domain.ServerID, message peer.Message) {
 	case *peer.RevocationQuery:
 		n.answerInquiry(from, m)
 	case *peer.HistoryAsk:
-		n.History.Ask(from, m)
+		n.askHistory(from, m)
 	case *peer.PostingsQuery:
-		n.History.ReportPostings(from, m, n.Shard)
+		if n.Replica.Sound() { // as in askHistory
+			n.History.ReportPostings(from, m, n.Shard)
+		}
 	case *peer.PiecesWanted:
 		n.History.SendPieces(from, m)
 	case *peer.Piece:
@@ -311,6 +313,16 @@ func (n *Node) receive(from domain.ServerID, message peer.Message) {
 			n.leader.Receive(from, m)
 		}
 	}
+}
+
+// askHistory passes a read on until the replica has caught up. Before that its rows may be of a history that the shard has given up.
+func (n *Node) askHistory(door domain.ServerID, m *peer.HistoryAsk) {
+	if n.Replica.Sound() {
+		n.History.Ask(door, m)
+		return
+	}
+	n.Mesh.Send(door, &peer.Reply{Tag: m.Tag, Answer: &m.InHistory})
+	n.Mesh.Hurry(door)
 }
 
 // network is the mesh as the replica sees it. Whenever it flushes, as it does

@@ -150,5 +150,6 @@ func Restore(o Options, from, keyFile string) error {
 func (b *bundle) format(firstTerm uint64, fill func(rows.Writer) error) error {
 	options := b.storeOptions()
 	options.FirstTerm = firstTerm
+	options.FormatTime = time.Now()
 	return store.Supervise(options, func(disk store.Options) error { return store.Format(disk, fill) })
 }

@@ -8,11 +8,10 @@ And a cluster was restored a second time, as the pages say, and one disk of the 
 **Cause.** Raft assumes that what a replica has applied is in every later leader's log, and acknowledges that much unread. A repeated restore also used the same terms, and counts of syncs, again.
 
 **Fix.** A replica compares each append and snapshot with what it has applied, and acknowledges none that differs. If the terms have leapt, which only an operator's act makes them do, it stops and sets its folder aside, as it does a damaged one.
-A restore starts its terms from the wall clock's seconds. What a disk has heard of another's syncs no longer counts once that one's log has a term that the disk never saw.
+A restore starts its terms from the wall clock. What a disk has heard of another's syncs no longer counts once that one's log has a term that the disk never saw.
 
 **Test.** `TestADiskThatComesBackAfterAnAcceptedLossIsSetAside` and `TestADiskOfAnEarlierRestoreIsSetAside`. `TestStaleMarkerRestoringAgainWithoutAReboot` checks the term on real processes.
 
 **Tried and dropped.** On paper: setting the folder aside at any difference. Where no operator has chosen a history, the disk that differs may be the only true one.
 
-**Cost.** Such a server stops once. A restored cluster's terms have ten digits. The disk of an earlier restore can still have the higher term, if a clock was ahead then, or a loss was accepted there in the last twelve days.
-So can one from before a whole shard was *formatted* again, which no page advises.
+**Cost.** Such a server stops once. A restored cluster's terms have thirteen digits. The disk of an earlier restore or format could still have the higher term: see [disk-of-a-lost-life-wins](disk-of-a-lost-life-wins.md).

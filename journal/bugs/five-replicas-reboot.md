@@ -11,7 +11,7 @@ So in a shard of five each Raft message names every replica's incarnation. A lea
 A vouch now needs two others within reach, so that a later rejoin meets one that knows its number. With three replicas nothing changes: [that wait remains](reboot-while-another-is-down.md).
 
 **Test.** `TestFiveReplicasOutliveRebootsWhileOneIsDead`, `TestAForgottenAcknowledgementIsNotCounted` and `TestAForgottenVoteIsNotGivenAgain`. The last used to require the wait, and now requires that the vote is not counted.
-The model holds with five replicas, and `ASK_A_MAJORITY_ONLY` and `VOUCH_UNHEARD` fail. 927 fresh seeds with five replicas had no failure.
+The model holds with five replicas, and `ASK_A_MAJORITY_ONLY`, `VOUCH_UNHEARD` and `COUNT_OUTDATED_ANSWERS` fail. 927 fresh seeds with five replicas had no failure.
 
 **Tried and dropped.** Naming only the numbers. A replica that had heard one at second hand refused the rejoiner's own request, and made it start again.
 

@@ -12,4 +12,4 @@
 
 **Tried and dropped.** Asking the other shards for the term, on paper only: one that is out of reach may know a higher.
 
-**Cost.** Such a shard's terms have ten digits, and take five bytes in each entry.
+**Cost.** Such a shard's terms have thirteen digits, and take six bytes in each entry.

@@ -58,7 +58,7 @@ func (s *server) String() string { return fmt.Sprint("server ", s.id) }
 
 func (s *server) storeOptions(fs vfs.FS, log *slog.Logger) store.Options {
 	return store.Options{FS: fs, Dir: dataDir, Label: store.LabelOf("sim", s.world.topology, s.id), Log: log,
-		Simulated: true, SegmentSize: 8 << 10}
+		Simulated: true, SegmentSize: 8 << 10, FormatTime: time.Unix(0, int64(epoch+s.world.now))}
 }
 
 func (s *server) format() {

@@ -37,8 +37,11 @@ type (
 		// Known has every replica's incarnation, in a shard so large that one may rejoin without asking all. It needs
 		// the nonces: one that heard only the number would refuse the rejoiner's own request, and make it start again.
 		Known []Incarnation
-		// Serial counts the sender's syncs, and Heard is the highest such count that it has had from the receiver.
-		Serial, Heard uint64
+		// Life tells apart the times that a shard has been formatted or restored.
+		Life uint64
+		// Serial counts the sender's syncs, and Heard has the highest such count that it has heard of for each replica.
+		Serial uint64
+		Heard  []uint64
 		// Willing says that the sender would take leadership if it were handed it.
 		Willing bool
 		Wall    domain.WallTime // the sender's clock
@@ -52,7 +55,11 @@ type (
 	RejoinAnswer struct {
 		Incarnation  // that was asked for
 		Accepted     bool
-		Heard        uint64 // as in Raft
+		Life         uint64   // as in Raft, or 0 if it has yet to join one
+		Format       uint64   // of its log, while that is as a format or a restore left it
+		Serial       uint64   // as in Raft, but as of when it began, if it is Rejoining
+		Heard        []uint64 // as in Raft
+		Rejoining    bool
 		Term         uint64
 		LogEnd       domain.Position
 		Replicated   domain.Position // is known to have been on a majority
@@ -242,8 +249,9 @@ func (m *Raft) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.To)
 	codec.Slice(c, &m.Known)
+	codec.Uint(c, &m.Life)
 	codec.Uint(c, &m.Serial)
-	codec.Uint(c, &m.Heard)
+	codec.Uints(c, &m.Heard)
 	c.Bool(&m.Willing)
 	codec.Int(c, &m.Wall)
 	codec.Int(c, &m.Uptime)
@@ -276,7 +284,11 @@ func (i *Incarnation) Fields(c *codec.Coder) {
 func (m *RejoinAnswer) Fields(c *codec.Coder) {
 	m.Incarnation.Fields(c)
 	c.Bool(&m.Accepted)
-	codec.Uint(c, &m.Heard)
+	codec.Uint(c, &m.Life)
+	codec.Uint(c, &m.Format)
+	codec.Uint(c, &m.Serial)
+	codec.Uints(c, &m.Heard)
+	c.Bool(&m.Rejoining)
 	codec.Uint(c, &m.Term)
 	m.LogEnd.Fields(c)
 	m.Replicated.Fields(c)

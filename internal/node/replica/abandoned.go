@@ -13,7 +13,8 @@ import (
 // thought lost may still come back. Raft assumes that what a replica has applied is in every later leader's log, and acknowledges it unread.
 
 // TermAt returns a term above any that a shard has used before a time. So no disk of an abandoned history wins an election.
-func TermAt(wall time.Time) uint64 { return uint64(max(0, wall.Unix())) }
+// It counts milliseconds, so that it soon overtakes a termLeap.
+func TermAt(wall time.Time) uint64 { return uint64(max(0, wall.UnixMilli())) }
 
 // agrees reports whether a message fits what this replica has applied. If it does not, and an operator has
 // made the terms leap, then this disk's history is the abandoned one: the replica stops, and its next start sets the folder aside.
@@ -24,10 +25,13 @@ func (r *Replica) agrees(m *raftpb.Message) bool {
 		return true
 	}
 	if m.GetTerm() >= termLeap {
-		panic(rows.Failure{Err: fmt.Errorf("%w: this disk has applied entries that its shard has since gone on without", rows.ErrCorrupt)})
+		setAside("this disk has applied entries that its shard has since gone on without")
 	}
 	return false
 }
+
+// setAside stops the replica as damage would, so that its next start keeps the folder's contents apart, and catches up.
+func setAside(why string) { panic(rows.Failure{Err: fmt.Errorf("%w: %s", rows.ErrCorrupt, why)}) }
 
 func (r *Replica) contradicted(m *raftpb.Message) bool {
 	switch m.GetType() {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ import (
 const (
 	askEvery      = 100 * time.Millisecond
 	keepAskingFor = 2 * time.Second
+	// saveHeardAfter is how long a replica with a quick disk lets a replicated entry go without a further sync.
+	saveHeardAfter = 200 * time.Millisecond
 )
 
 // memory is saved with every sync of the log.
@@ -31,7 +34,9 @@ type memory struct {
 	// Known is the newest incarnation of each replica, this one included. Raft
 	// messages from or to any other are dropped.
 	Known []peer.Incarnation
-	// Heard is the highest serial that each replica's Raft messages have named.
+	// Life is the life of the shard that this disk is of, or 0 until it has rejoined once. See lives.go.
+	Life uint64
+	// Heard is the highest serial that Raft messages have named for each replica. Followers send each other none, so the leader passes them on.
 	Heard []uint64
 	// Serial is the log's when it began to rejoin. If another has heard a higher one, the disk is old.
 	Serial uint64
@@ -52,6 +57,7 @@ type memory struct {
 
 func (m *memory) Fields(c *codec.Coder) {
 	codec.Slice(c, &m.Known)
+	codec.Uint(c, &m.Life)
 	codec.Uints(c, &m.Heard)
 	codec.Uint(c, &m.Serial)
 	c.Bool(&m.Rejoining)
@@ -136,6 +142,7 @@ func (r *Replica) keepRejoining(now time.Duration) {
 		r.rejoining.answers = nil
 		return
 	}
+	r.leaveAbandonedLife()
 	if found := r.weighReports(); r.heardEnough() && !found.mayLack {
 		if found.lossAccepted { // what it was told of the commit index may never be reached now
 			r.announced = 0
@@ -171,7 +178,7 @@ func (r *Replica) keepRejoining(now time.Duration) {
 func (r *Replica) heardEnough() bool {
 	sound := 0
 	for _, answer := range r.standingAnswers() {
-		if answer.Sound {
+		if answer.Sound && !differ(answer.Life, r.memory.Life) {
 			sound++
 		}
 	}
@@ -187,7 +194,7 @@ func (r *Replica) standingAnswers() (standing []*peer.RejoinAnswer) {
 	for i, id := range r.Replicas {
 		answer := r.rejoining.answers[id]
 		outdates := func(other *peer.RejoinAnswer) bool {
-			return other != nil && other.Incarnations[i] > answer.Incarnations[i]
+			return other != nil && !differ(other.Life, answer.Life) && other.Incarnations[i] > answer.Incarnations[i]
 		}
 		if answer != nil && !slices.ContainsFunc(reports, outdates) {
 			standing = append(standing, answer)
@@ -208,6 +215,16 @@ func (r *Replica) report() *peer.RejoinAnswer {
 	log := r.Store.Log
 	report := &peer.RejoinAnswer{Term: log.Head.Term, LogEnd: log.End(), Replicated: later(r.applied, r.memory.Replicated),
 		Sound: r.Sound(), Lost: r.memory.Lost, LossAccepted: r.rejoining.lossAccepted}
+	report.Life = r.memory.Life
+	report.Heard = r.memory.Heard
+	report.Serial = log.Serial
+	if r.memory.Rejoining {
+		report.Rejoining = true
+		report.Serial = r.memory.Serial
+	}
+	if log.End() == store.Origin {
+		report.Format = log.Format
+	}
 	report.New = log.End() == store.Origin && (!r.memory.Lost || r.memory.Reformatted)
 	for _, known := range r.memory.Known {
 		report.Incarnations = append(report.Incarnations, known.Number)
@@ -246,16 +263,28 @@ type finding struct {
 // weighReports relies on this: a confirmed entry was on a majority, and each of those still has it or is lost.
 func (r *Replica) weighReports() (found finding) {
 	reports := r.reports()
+	life, known := presentLife(reports)
+	if !known {
+		return finding{mayLack: true}
+	}
 	lost := 0
 	accepted := false
 	allNew := true
-	for _, report := range reports {
+	for i, report := range reports {
+		if report != nil && differ(report.Life, life) {
+			reports[i] = nil
+			lost++
+			allNew = false
+		}
+	}
+	for i, report := range reports {
 		if report == nil {
 			continue
 		}
 		found.best = later(found.best, report.LogEnd)
 		found.replicated = later(found.replicated, report.Replicated)
-		if report.Lost {
+		// Otherwise: two disks are old; each answers the other before it has heard that from the third; each counts only itself.
+		if report.Lost || slices.ContainsFunc(reports, func(witness *peer.RejoinAnswer) bool { return showsUp(witness, report, i) }) {
 			lost++
 		}
 		allNew = allNew && report.New
@@ -269,6 +298,12 @@ func (r *Replica) weighReports() (found finding) {
 	// The second shows up an old disk that came with a reboot, and so does not know that it is lost.
 	found.mayLack = mostLost || found.best.Behind(found.replicated)
 	return found
+}
+
+// showsUp reports whether a witness has heard of more syncs than the maker of a report, of some rank, had when it began to rejoin.
+// What it heard before a term that is in the other's log may be of a history that the shard has given up.
+func showsUp(witness, report *peer.RejoinAnswer, rank int) bool {
+	return witness != nil && report.Rejoining && witness.Heard[rank] > report.Serial && witness.Term >= report.LogEnd.Term
 }
 
 func later(p, q domain.Position) domain.Position {
@@ -286,9 +321,11 @@ func (r *Replica) setRecoveryPoint(found finding) {
 func (r *Replica) finishRejoining(found finding) {
 	log := r.Store.Log
 	r.setRecoveryPoint(found)
+	r.joinLife()
+	maps.DeleteFunc(r.rejoining.answers, func(_ domain.ServerID, m *peer.RejoinAnswer) bool { return differ(m.Life, r.memory.Life) })
 	for id, answer := range r.rejoining.answers {
-		if answer.LogEnd.Term > log.Head.Term { // what this disk heard is from before that, and may be of an abandoned history
-			r.memory.Heard[r.rank(id)] = 0
+		if heard := &r.memory.Heard[r.rank(id)]; answer.LogEnd.Term > log.Head.Term { // as in showsUp
+			*heard = min(*heard, answer.Serial)
 		}
 	}
 	for _, answer := range r.rejoining.answers {
@@ -313,15 +350,16 @@ func (r *Replica) resume() {
 }
 
 func (r *Replica) receiveAnswer(from domain.ServerID, m *peer.RejoinAnswer) {
-	if m.Incarnation != *r.incarnation() || len(m.Incarnations) != len(r.Replicas) {
+	if m.Incarnation != *r.incarnation() || len(m.Incarnations) != len(r.Replicas) || len(m.Heard) != len(r.Replicas) {
 		return
 	}
-	if r.memory.Rejoining && m.Heard > r.memory.Serial && m.Term >= r.Store.Log.End().Term { // as in finishRejoining
-		r.noteOldDisk(from, m.Heard)
+	self, foreign := r.rank(r.Self), differ(m.Life, r.memory.Life)
+	if !foreign && showsUp(m, r.report(), self) {
+		r.noteOldDisk(from, m.Heard[self])
 		r.remember()
 	}
-	switch number := m.Incarnations[r.rank(r.Self)]; {
-	case m.Accepted, !r.memory.Rejoining && number == m.Number: // it may have the number at second hand, without the nonce
+	switch number := m.Incarnations[self]; {
+	case m.Accepted, foreign, !r.memory.Rejoining && number == m.Number: // it may have the number at second hand, without the nonce
 		if r.rejoining.answers == nil {
 			r.rejoining.answers = map[domain.ServerID]*peer.RejoinAnswer{}
 		}
@@ -340,7 +378,6 @@ func (r *Replica) receiveRejoin(from domain.ServerID, m *peer.Rejoin) {
 	}
 	answer := r.report()
 	answer.Incarnation = m.Incarnation
-	answer.Heard = r.memory.Heard[r.rank(from)]
 	answer.Accepted = r.memory.Known[r.rank(from)] == m.Incarnation
 	r.Network.Send(from, answer)
 	r.rejoining.askUntil = r.Clock.Now() + keepAskingFor
@@ -405,19 +442,41 @@ func (r *Replica) current(from domain.ServerID, m *peer.Raft) bool {
 // unbroken reports whether neither end of a message is seen to have gone back in time. A machine that
 // is restored with its memory has a sync marker that agrees with its old disk, so only its peers can tell.
 func (r *Replica) unbroken(from domain.ServerID, m *peer.Raft) bool {
-	heard := &r.memory.Heard[r.rank(from)]
+	heard, self := r.memory.Heard, r.rank(r.Self)
 	switch {
-	case m.Heard > r.Store.Log.Serial:
+	case len(m.Heard) != len(heard):
+		return false
+	case m.Heard[self] > r.Store.Log.Serial:
 		r.drain()
-		r.noteOldDisk(from, m.Heard)
+		r.noteOldDisk(from, m.Heard[self])
 		r.beginRejoining(r.incarnation().Number + 1)
 		return false
-	case m.Serial < *heard: // or the message is merely late. This one promises nothing, and its envelope tells.
+	case m.Serial < heard[r.rank(from)]: // or the message is merely late. This one promises nothing, and its envelope tells.
 		r.send([]*raftpb.Message{{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(r.Self)), To: new(uint64(from)), Term: new(r.Store.Log.Head.Term)}})
 		return false
 	}
-	*heard = m.Serial
+	for i, serial := range m.Heard {
+		if i != self {
+			heard[i] = max(heard[i], serial)
+		}
+	}
+	heard[r.rank(from)] = m.Serial
 	return true
+}
+
+// saveWhatWasHeard makes one more sync when a shard falls quiet. Otherwise: an entry is replicated; this replica
+// restarts, long after; the other that had it comes back on an old disk, and nobody has the proof of that.
+func (r *Replica) saveWhatWasHeard(now time.Duration) {
+	if e := &r.elections; r.commitIndex() > r.commitAtSync && now-e.syncedAt >= saveHeardAfter+4*e.lastSync {
+		r.remember()
+	}
+}
+
+func (r *Replica) commitIndex() uint64 {
+	if r.raft == nil {
+		return 0
+	}
+	return r.raft.BasicStatus().GetCommit()
 }
 
 // noteOldDisk takes another replica's proof that this one once made more syncs than it remembers.
@@ -448,7 +507,7 @@ func (r *Replica) mayConsider(m *raftpb.Message) bool {
 
 func (r *Replica) checkRecoveryPoint() {
 	if !r.caughtUp() && !r.Store.Log.End().Behind(r.memory.RecoveryPoint) {
-		r.memory = memory{Known: r.memory.Known, Heard: r.memory.Heard}
+		r.memory = memory{Known: r.memory.Known, Life: r.memory.Life, Heard: r.memory.Heard}
 		r.remember()
 	}
 }

@@ -92,6 +92,8 @@ type Replica struct {
 	announced uint64 // the highest commit index that a leader has sent
 	leading   uint64 // the term that the machine was told to Lead, or 0
 	tookPart  uint64 // for the sync marker
+	// commitAtSync is what the commit index was at the last sync.
+	commitAtSync uint64
 
 	unapplied unapplied
 	memory    memory
@@ -153,6 +155,7 @@ func (r *Replica) startRaft() {
 	if err != nil {
 		panic(fmt.Sprintf("replica: %v", err))
 	}
+	r.commitAtSync = r.commitIndex()
 	r.startElections()
 	r.checkRecoveryPoint() // it may have reached it already, and with no leader nothing else would look
 }
@@ -202,7 +205,7 @@ func (r *Replica) Receive(from domain.ServerID, message peer.Message) bool {
 
 func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	m := envelope.Message
-	if !r.current(from, envelope) || !r.unbroken(from, envelope) || !r.mayConsider(m) || !r.agrees(m) {
+	if !r.sharesLife(envelope) || !r.current(from, envelope) || !r.unbroken(from, envelope) || !r.mayConsider(m) || !r.agrees(m) {
 		return
 	}
 	o := r.others[from]
@@ -259,6 +262,7 @@ func (r *Replica) Work() time.Duration {
 		r.tickElections(now)
 		r.tickHandovers()
 		r.askForCommit(now)
+		r.saveWhatWasHeard(now)
 		r.tickSnapshots(now)
 	}
 	if r.raft == nil { // the end of a snapshot can show that it must rejoin
@@ -332,6 +336,7 @@ func (r *Replica) sync(entries []*raftpb.Entry) {
 	r.Store.Log.Rejoin = r.memory.encode()
 	r.Store.Log.Append(entries)
 	r.writeSyncMarker()
+	r.commitAtSync = r.commitIndex()
 	r.elections.syncedAt = r.Clock.Now()
 	r.elections.lastSync = r.elections.syncedAt - began
 	r.Network.NoteSync(r.elections.lastSync)
@@ -353,7 +358,7 @@ func (r *Replica) send(messages []*raftpb.Message) {
 			r.postponeCampaign()
 		}
 		r.Network.Send(to, r.withClocks(r.others[to], &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to), Known: known,
-			Serial: r.Store.Log.Serial, Heard: r.memory.Heard[r.rank(to)], Willing: r.willing(), Message: m}))
+			Life: r.memory.Life, Serial: r.Store.Log.Serial, Heard: r.memory.Heard, Willing: r.willing(), Message: m}))
 	}
 	for _, o := range r.others {
 		o.probed = false

@@ -20,13 +20,14 @@ func (r *Replica) Vouch() *domain.Problem {
 	switch {
 	case r.hasLeader():
 		return nil
-	case r.raft != nil && !r.caughtUp(), r.memory.Lost, r.refusesToForget():
+	case r.raft != nil && !r.caughtUp(), r.memory.Lost, r.refusesToForget(), r.torn():
 		return domain.Refuse(domain.NotPermitted, "vouching for server %d's disk cannot help: %s", r.Self, r.waitingFor())
 	case r.raft == nil && r.mayLeaveOneUnasked() && len(r.standingAnswers()) < len(r.Replicas)/2:
 		// Otherwise a later rejoin could ask only replicas that never heard of this incarnation, and not supersede it.
 		return domain.Refuse(domain.Unavailable, "most of server %d's shard must be up and within its reach: start some of servers %v", r.Self, r.silent())
 	case r.raft == nil:
 		r.Log.Warn("an operator has vouched for this disk")
+		r.joinLife()
 		r.resume()
 	}
 	return nil
@@ -41,6 +42,8 @@ func (r *Replica) AcceptLoss() *domain.Problem {
 		return nil
 	case r.Store.Log.End().Index == 0:
 		return domain.Refuse(domain.NotPermitted, "server %d's disk is empty: accept the loss at a replica that has data, or restore a backup", r.Self)
+	case r.torn():
+		return domain.Refuse(domain.NotPermitted, "%s", r.explainLives())
 	case !r.refusesToForget() || !knowsOfAll(r.report(), r.reports()):
 		return domain.Refuse(domain.NotPermitted, "server %d knows of no loss to accept: it must first hear from all the others of its shard. See tollgate status", r.Self)
 	}
@@ -70,6 +73,8 @@ func (r *Replica) waitingFor() string {
 	const start = "start them on their own disks, and one on an empty folder only if its disk is gone for good"
 	switch silent := r.silent(); {
 	case r.hasLeader():
+	case r.torn():
+		return r.explainLives()
 	case r.refusesToForget():
 		return r.explainRefusal()
 	case r.raft == nil && r.memory.Lost:

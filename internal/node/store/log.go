@@ -24,7 +24,7 @@ type Head struct {
 	// Serial counts syncs. The sync marker compares it.
 	Serial     uint64
 	Term, Vote uint64
-	// Format is a random number that Format gave this log. It is 0 in a folder that began empty.
+	// Format is a number that Format gave this log, which rises with the time. It is 0 in a folder that began empty.
 	Format uint64
 	// Rejoin is the replica's own record of incarnations.
 	Rejoin []byte

@@ -16,9 +16,9 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -66,6 +66,8 @@ type Options struct {
 	SegmentSize int64
 	// FirstTerm is the term that Format starts from, if not Origin's.
 	FirstTerm uint64
+	// FormatTime is when Format is called, which names the log.
+	FormatTime time.Time
 }
 
 // A Store belongs to one goroutine, except for its Views.
@@ -103,7 +105,7 @@ func Format(o Options, fill func(rows.Writer) error) (err error) {
 	s.State.Save(Origin, func(rows.Writer) {})
 	s.State.settle()
 	s.check("flush the rows", s.State.db.Flush())
-	s.Log.Format = rand.Uint64() | 1<<63 // always of one length, so that a simulation repeats
+	s.Log.Format = uint64(o.FormatTime.UnixNano()) | 1<<63 // never 0
 	s.Log.Head.Term = o.FirstTerm
 	s.Log.Reset(Origin)
 	s.writeLabel()
