@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,7 +22,11 @@ import (
 
 // backedUpCluster returns a cluster with two accounts of member 1, and how to replace it from a backup that has them.
 func backedUpCluster(t *testing.T, limits *domain.Limits) (*localcluster.Cluster, provision.Restore) {
-	c := localtest.Start(t, localcluster.Options{Replicas: 1, Limits: limits})
+	return backedUpClusterOf(t, localcluster.Options{Replicas: 1, Limits: limits})
+}
+
+func backedUpClusterOf(t *testing.T, options localcluster.Options) (*localcluster.Cluster, provision.Restore) {
+	c := localtest.Start(t, options)
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 1000})
 	r := provision.Restore{Backup: filepath.Join(t.TempDir(), "backup"), Replaces: c.Dir}
 	if output, err := exec.Command(c.Binary, "backup", r.Backup, "--cluster", c.Dir).CombinedOutput(); err != nil {
@@ -80,6 +86,43 @@ func TestEarlierTerminalsAreKeptOutUntilTheRevocationsAreRepeated(t *testing.T) 
 	localtest.Eventually(t, func(ctx context.Context) error { return readsAccount(ctx, c, honest) })
 	if readsAccount(t.Context(), c, stolen) == nil {
 		t.Error("the revoked terminal was served once the others were")
+	}
+}
+
+func TestATerminalThatIsKeptOutIsToldWhyAndHearsNothingUntilItIsLetIn(t *testing.T) {
+	old, r := backedUpCluster(t, nil)
+	credentials, err := client.LoadCredentials(localtest.Enrol(t, old, "1.1"))
+	check(t, err)
+	old.Kill(1)
+	list := filepath.Join(t.TempDir(), "list")
+	check(t, os.Rename(filepath.Join(old.DataDir(1), backup.RevokedFile), list))
+	c := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
+
+	var invitations atomic.Int32
+	early, err := client.Dial(t.Context(), client.Config{Servers: c.Config.Doors(), TLS: credentials, Vote: func(context.Context, client.Invitation) (bool, error) {
+		invitations.Add(1)
+		return true, nil
+	}})
+	check(t, err)
+	defer early.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := early.Account(ctx, 1); err == nil || !strings.Contains(err.Error(), "enrolled before the restore") {
+		t.Errorf("a read gave %v", err)
+	}
+	payer, terms := localtest.Dial(t, c, "1.3", client.Config{}), client.Transfer(1, 2, 1, "EUR")
+	terms.Voters = []client.Terminal{early.Self()}
+	terms.VoteTimeout = time.Second
+	if p, err := payer.Pay(t.Context(), payer.NewID(terms), terms); err != nil || p.Committed() || invitations.Load() != 0 {
+		t.Errorf("it had %d invitations, and the payment gave %+v, %v", invitations.Load(), p, err)
+	}
+
+	if output, err := exec.Command(c.Binary, "activate", "--dir", c.Dir, "--revoked", list).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	terms.VoteTimeout = time.Minute
+	if p, err := payer.Pay(t.Context(), payer.NewID(terms), terms); !p.Committed() {
+		t.Errorf("once it was let in, a payment that needs its vote gave %+v, %v", p, err)
 	}
 }
 
@@ -146,4 +189,56 @@ func TestAFollowerOfTheFeedIsToldOfARestoreAndCanGoOn(t *testing.T) {
 		}
 		break
 	}
+}
+
+// The first cluster's list is lost, so the second's servers never hear of its revocation.
+func TestASecondRestoreKeepsOutThoseWhomTheFirstDid(t *testing.T) {
+	old, r := backedUpCluster(t, nil)
+	stolen := localtest.Enrol(t, old, "1.2")
+	check(t, localtest.Operator(t, old).Revoke(t.Context(), client.Terminal{Member: 1, Number: 2}))
+	check(t, old.WipeDisk(1))
+	second := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
+	second.Kill(1)
+	r.Replaces = second.Dir
+	if third := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r}); readsAccount(t.Context(), third, stolen) == nil {
+		t.Error("the revoked terminal was served")
+	}
+}
+
+func TestASecondRestoreLetsInThoseWhomTheFirstDid(t *testing.T) {
+	c, r := backedUpCluster(t, nil)
+	honest := localtest.Enrol(t, c, "1.1")
+	for range 2 {
+		c.Kill(1)
+		r.Replaces = c.Dir
+		c = localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
+		localtest.Eventually(t, func(ctx context.Context) error { return readsAccount(ctx, c, honest) })
+	}
+}
+
+// Of the two servers that have the revocation, one loses its disk, and the other's goes back.
+func TestAMajorityOfListsIsNotTakenForWhole(t *testing.T) {
+	old, r := backedUpClusterOf(t, localcluster.Options{Replicas: 3})
+	stolen := localtest.Enrol(t, old, "1.2")
+	old.Kill(2, 3)
+	check(t, old.CopyDisk(2))
+	check(t, old.Restart(2))
+	check(t, old.WaitReady(t.Context()))
+	check(t, localtest.Operator(t, old).Revoke(t.Context(), client.Terminal{Member: 1, Number: 2}))
+	check(t, old.WipeDisk(1))
+	check(t, old.RollBackDisk(2))
+	if c := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r}); readsAccount(t.Context(), c, stolen) == nil {
+		t.Error("the revoked terminal was served")
+	}
+}
+
+func TestTerminalsCanBeLetInAmongTheLastGenerations(t *testing.T) {
+	old, r := backedUpCluster(t, nil)
+	honest := localtest.Enrol(t, old, "1.1")
+	old.Kill(1)
+	c := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: provision.Restore{Backup: r.Backup, Generation: domain.LastSpareGeneration, Authority: old.AuthorityDir()}})
+	if output, err := exec.Command(c.Binary, "activate", "--dir", c.Dir, "--revoked", filepath.Join(old.DataDir(1), backup.RevokedFile)).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	localtest.Eventually(t, func(ctx context.Context) error { return readsAccount(ctx, c, honest) })
 }

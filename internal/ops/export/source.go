@@ -33,7 +33,7 @@ type Part struct {
 }
 
 // InArchive returns a cluster's segments among an archive's objects. cluster may be empty if there is only one. It follows
-// the links back from each shard's last in the cluster's newest life, so a restored cluster gets those that it inherited, and none that it lost.
+// the links back from each shard's last in its newest life, so a restored cluster gets those that it inherited, and none that it lost.
 func InArchive(objects []archive.Object, cluster string) ([]Part, error) {
 	type link struct {
 		shard domain.ShardID
@@ -41,7 +41,6 @@ func InArchive(objects []archive.Object, cluster string) ([]Part, error) {
 	}
 	labels, holders := map[link]archive.Label{}, map[link][]archive.Object{}
 	lasts := map[string]map[domain.ShardID]archive.Label{}
-	lives := map[string]domain.Generation{}
 	for _, o := range objects {
 		l, ok := archive.ParseLabel(o.Name)
 		if !ok {
@@ -53,11 +52,10 @@ func InArchive(objects []archive.Object, cluster string) ([]Part, error) {
 		at := link{l.Shard, l.Link}
 		labels[at] = l
 		holders[at] = append(holders[at], o)
-		if lasts[l.Cluster] == nil || l.Life > lives[l.Cluster] {
-			lives[l.Cluster] = l.Life
+		if lasts[l.Cluster] == nil {
 			lasts[l.Cluster] = map[domain.ShardID]archive.Label{}
 		}
-		if l.Life == lives[l.Cluster] && l.Number > lasts[l.Cluster][l.Shard].Number {
+		if last := lasts[l.Cluster][l.Shard]; l.Life > last.Life || l.Life == last.Life && l.Number > last.Number {
 			lasts[l.Cluster][l.Shard] = l
 		}
 	}
@@ -104,21 +102,50 @@ func InFolder(objects []archive.Object, shard domain.ShardID) (parts []Part, _ e
 }
 
 // CheckNoGap fails unless one shard's parts, with those that dir has already, run from segment 1 to the last of them.
+// It must have the part after a gap too. Only that shows that what it has before is not from a life that was lost.
 func CheckNoGap(parts []Part, dir string) error {
 	next := uint64(1)
 	for _, p := range parts {
-		for ; next < p.Number; next++ {
+		for number := next; next < p.Number && number <= p.Number; number++ {
 			for table := range tables {
-				there, err := Part{Shard: p.Shard, Number: next}.files(filepath.Join(dir, table))
-				if err != nil {
+				switch there, err := (Part{Shard: p.Shard, Number: number}).files(filepath.Join(dir, table)); {
+				case err != nil:
 					return err
-				}
-				if len(there) == 0 {
-					return fmt.Errorf("it lacks segment %d of shard %d, and so does %s: export from another replica, or from the archive", next, p.Shard, dir)
+				case len(there) > 0:
+				case number < p.Number:
+					return fmt.Errorf("it lacks segment %d of shard %d, and so does %s: export from another replica, or from the archive", number, p.Shard, dir)
+				default:
+					return fmt.Errorf("it lacks segment %d of shard %d, so nothing shows that the one in %s is of the same history: export from another replica, or from the archive", number-1, p.Shard, dir)
 				}
 			}
 		}
 		next = p.Number + 1
+	}
+	return nil
+}
+
+// CheckNoneLater fails if dir has a segment beyond a shard's last part. Export compares the others.
+// Unless the parts are of all shards, it looks only at those that have some.
+func CheckNoneLater(parts []Part, allShards bool, dir string) error {
+	lasts := map[domain.ShardID]uint64{}
+	for _, p := range parts {
+		lasts[p.Shard] = max(lasts[p.Shard], p.Number)
+	}
+	for table := range tables {
+		files, err := os.ReadDir(filepath.Join(dir, table))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, file := range files {
+			var p Part
+			if _, err := fmt.Sscanf(file.Name(), "shard-%d-%d-", &p.Shard, &p.Number); err != nil {
+				continue
+			}
+			if last, some := lasts[p.Shard]; p.Number > last && (some || allShards) {
+				return fmt.Errorf("it has no segment %d of shard %d, and %s has one: if the cluster was restored since, "+
+					"that may have been lost, so export to a new folder; otherwise wait until this source has caught up", p.Number, p.Shard, dir)
+			}
+		}
 	}
 	return nil
 }
