@@ -11,7 +11,7 @@ A loses its disk before B has caught up. That is two bad disks of three, but onl
 So A must stop within about that time of the payment. And C now [has the proof](two-old-disks-outrun-their-proof.md) if it was in touch after the copy was made.
 
 **What cannot be fixed.** Take two runs that end in a blackout, with an entry on A's disk and not on B's. In one, B never had it. In the other B had it, A confirmed it, and B's disk went back. All three disks are the same in both.
-A's is then lost. The first run has one bad disk, so must go on; whatever lets it loses the payment in the second. [The model](../../spec/README.md#rejoining-rejoinpml) has each choice, with the assumption that it needs.
+A's is then lost. The first run has one bad disk, so must go on; whatever lets it loses the payment in the second. [The model](../../spec/README.md) has each choice, with the assumption that it needs.
 Never lowering a recovery point is safe once B has rejoined, but waits for ever in the first run, and still forgets if A's disk goes before B has asked it.
 
 **Test.** `TestAQuietReplicaKeepsTheProofOfAnOldDisk`. `TestAnUnnoticedOldDiskAndThenALostOneForgetNothing` is expected to fail.
