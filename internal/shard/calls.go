@@ -99,6 +99,8 @@ func (s *Shard) carryOut(c call.Call) Result {
 			return Result{Answer: problem}
 		}
 		return answer(s.Leases.Acquire(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, r.Serial, r.TTL, r.WaitLimit, c.Gateway))
+	case *call.Await: // which is logged only to accept a lease
+		return answer(s.Leases.Accept(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}))
 	case *call.Renew:
 		return answer(s.Leases.Renew(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: c.Caller}, r.TTL))
 	case *call.Release:

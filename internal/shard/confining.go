@@ -137,6 +137,8 @@ func (s *Shard) checkConfinement(c call.Call) *domain.Problem {
 		return nil
 	case *call.Cancel, *call.Release: // and it judges whose payment may be cancelled
 		return nil
+	case *call.Await: // a lease that was granted before the confinement stands
+		return nil
 	}
 	if s.Confinements.Suspended(c.Caller) {
 		return domain.Refuse(domain.Suspended, "%s or its member is suspended: see tollgate confinement show", c.Caller)

@@ -26,6 +26,9 @@ func (s *story) observe(after *shard.Shard) {
 	for _, waiter := range after.Leases.Moved {
 		event := fmt.Sprintf("%s leaves the queue", waiter.Terminal)
 		if standing, _ := after.Leases.Standing(waiter, after.Now.Lease); standing != nil {
+			if granted := standing.Lease; granted != nil { // as it will be once it is accepted
+				granted.ValidFor = after.Leases.Expiry(granted.Token).Sub(after.Now.Lease)
+			}
 			event = s.show(standing)
 		}
 		s.events = append(s.events, event)

@@ -284,7 +284,7 @@ func (r *leaseRules) checkHolders(t *truth, res *resource, state *domain.Resourc
 		if g.ended || l.Slot >= state.Slots || slices.ContainsFunc(res.current, func(o *grant) bool { return o.Slot == l.Slot }) {
 			r.world.fail("exclusion", "%+v has come back, or has no slot of its own: %+v", l, state)
 		}
-		g.expiry = t.Now.Lease.Add(l.ValidFor)
+		g.expiry = t.Leases.Expiry(l.Token)
 		res.current = append(res.current, g)
 	}
 	for _, g := range before {

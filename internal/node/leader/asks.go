@@ -162,6 +162,8 @@ func (l *Leader) takeResult(a *ask, result shard.Result) {
 	switch r := a.call.Request.(type) {
 	case *call.Acquire:
 		l.heardFrom(keyOf(a, r.Resource, r.Ticket))
+	case *call.Await:
+		l.heardFrom(keyOf(a, r.Resource, r.Ticket))
 	case *call.SetBudget:
 		l.queue.ForgiveDebts(l.Clock.Now())
 	case *call.SetControls:

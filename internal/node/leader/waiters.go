@@ -12,7 +12,8 @@ import (
 
 // A waiter's place is replicated, but whether it still waits is known only here.
 // Those silent for the grace period are dropped together, so that 5,000 dead
-// waiters do not cost 5,000 leases. A new leader gives everyone a new period.
+// waiters do not cost 5,000 leases. So is one whose turn came, and which has not
+// accepted its lease. A new leader gives everyone a new period.
 const (
 	grace      = 6 * time.Second
 	sweepEvery = 500 * time.Millisecond
@@ -77,11 +78,13 @@ func (l *Leader) rereadPut(a *ask, r *call.Put) {
 	}
 }
 
-// heardFrom notes that a waiter is alive, and reports whether it is one.
+// heardFrom notes that a waiter is alive, and reports whether it is still in its queue. Its silence counts until it has accepted its lease.
 func (l *Leader) heardFrom(k lease.Key) bool {
 	waits := l.shard.Leases.Waits(k)
-	if waits {
+	if waits || l.shard.Leases.Unaccepted(k) {
 		l.waiters[k] = l.silence.listened
+	} else {
+		delete(l.waiters, k)
 	}
 	return waits
 }
@@ -98,7 +101,10 @@ func (l *Leader) receiveAwait(a *ask, r *call.Await) {
 	case waits:
 		l.enqueue(a, call.Other)
 	default: // the grant may have come between two of its calls
-		l.enqueue(a, l.claim(a, l.holds(k.Terminal, k.Resource, 0, k.Ticket)))
+		class := l.claim(a, l.holds(k.Terminal, k.Resource, 0, k.Ticket))
+		a.read = !l.shard.Leases.Unaccepted(k)
+		l.handover = l.handover || !a.read && class == call.Finishing && l.queueMoving()
+		l.enqueue(a, class)
 	}
 }
 
@@ -119,9 +125,7 @@ func (l *Leader) holdForLease(a *ask, k lease.Key) {
 }
 
 func (l *Leader) waiterMoved(k lease.Key) {
-	if !l.shard.Leases.Waits(k) { // it may have queued again in the same entry
-		delete(l.waiters, k)
-	}
+	l.heardFrom(k) // it has a new period in which to accept its lease, or may have queued again in the same entry
 	if a := l.onLease[k]; a != nil {
 		l.unpacedUntil = l.now().Add(unpacedFor)
 		l.answerAwait(a, k)
@@ -137,7 +141,11 @@ func (l *Leader) answerAwait(a *ask, k lease.Key) {
 	// between the stamp and the call, and the lease be long over.
 	if l.shard.Now.Lease < a.arrived {
 		l.held.Stop(a)
+		a.read = !l.shard.Leases.Unaccepted(k)
 		l.enqueue(a, call.Finishing)
+	} else if l.shard.Leases.Unaccepted(k) {
+		// The call came before the grant, and its caller may have died since. The next will be logged, and accept the lease.
+		l.reply(a, &domain.Standing{Position: 1})
 	} else if standing, problem := l.shard.Leases.Standing(k, a.arrived); problem != nil {
 		l.reply(a, problem)
 	} else {

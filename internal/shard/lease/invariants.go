@@ -98,6 +98,8 @@ func (t *Table) checkClaims(claims []*claim) error {
 			return fmt.Errorf("%s is beyond the last token, %d, or the last arrival, %d", c, t.lastToken, t.arrivals)
 		case t.claims[c.claimKey] != c || c.token != 0 && t.leases[c.token] != c:
 			return fmt.Errorf("%s cannot be found by its ticket or its token", c)
+		case c.unaccepted && c.token == 0:
+			return fmt.Errorf("%s has a lease to accept, and no token", c)
 		case c.draining && !t.payments.Pinned(c.token):
 			return fmt.Errorf("%s is draining, and no payment is left to end it", c)
 		case c.draining == timed[c]:

@@ -46,6 +46,9 @@ type claim struct {
 	token   domain.Token // zero while waiting
 	granted domain.LeaseTime
 	slot    uint32
+	// A waiter may have died before its turn. So its lease is unaccepted until one of its calls has been logged since.
+	// Invariant (exclusion): nobody is told that such a lease lasts beyond firmFor, and Drop ends none sooner.
+	unaccepted bool
 	// A draining lease has ended, but keeps its slot until no payment that it
 	// fenced can land any more. Otherwise: the fence is on shard F and the debit
 	// on D; the commit reaches F first; F grants the next token; its holder
@@ -84,6 +87,7 @@ func (c *claim) Fields(d *codec.Coder) {
 	codec.Uint(d, &c.token)
 	codec.Int(d, &c.granted)
 	codec.Uint(d, &c.slot)
+	d.Bool(&c.unaccepted)
 	d.Bool(&c.draining)
 	d.Bool(&c.sweeps)
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// endlessWait is the timer of a wait with no limit. Every waiter needs a timer, and no sum of times may overflow.
 	endlessWait = 100 * 365 * 24 * time.Hour
+	// firmFor is how long a waiter's lease lasts at least, even if it is never accepted.
+	firmFor = 6 * time.Second
 	// retryAfter is the hint that comes with a refusal for want of room.
 	retryAfter = 250 * time.Millisecond
 )
@@ -26,7 +28,7 @@ func (t *Table) Acquire(k Key, serial domain.Serial, ttl, waitLimit time.Duratio
 	if c := t.claims[claimKey{p, k.Terminal, k.Ticket}]; c != nil {
 		c.serial = max(c.serial, serial)
 		t.dirty.Touch(c)
-		return t.Standing(k, t.now.Lease)
+		return t.Accept(k)
 	}
 	if problem := cmp.Or(t.permit(p, k.Terminal), t.serials.check(k.Terminal, serial)); problem != nil {
 		return nil, problem
@@ -84,6 +86,16 @@ func (t *Table) grant(c *claim) {
 	t.dirty.Touch(c)
 }
 
+// Accept says where an acquisition stands. If it has been granted, its lease will now last its whole time.
+func (t *Table) Accept(k Key) (*domain.Standing, *domain.Problem) {
+	if t.Unaccepted(k) {
+		c := t.claim(k)
+		c.unaccepted = false
+		t.dirty.Touch(c)
+	}
+	return t.Standing(k, t.now.Lease)
+}
+
 // Renew extends a lease. It never shortens one, since the holder may be relying
 // on an earlier answer.
 func (t *Table) Renew(f domain.Fence, ttl time.Duration) (*domain.Lease, *domain.Problem) {
@@ -99,6 +111,7 @@ func (t *Table) Renew(f domain.Fence, ttl time.Duration) (*domain.Lease, *domain
 	if wanted && c.pool.MaxHold < domain.NoMaxHold {
 		expiry = min(expiry, c.granted.Add(cmp.Or(c.pool.MaxHold, t.limits.MaxHold)))
 	}
+	c.unaccepted = false
 	t.timers.Set(c, max(c.Due, expiry))
 	t.dirty.Touch(c)
 	return c.lease(t.now.Lease), nil
@@ -133,11 +146,11 @@ func (t *Table) Withdraw(k Key, serial domain.Serial) (bool, *domain.Problem) {
 	return true, nil
 }
 
-// Drop takes a silent waiter out of its queue. If it has been granted in the
-// meantime it keeps its lease, which it may have heard of.
+// Drop takes a silent waiter out of its queue. If it has been granted in the meantime
+// it keeps its lease for as long as anyone may have been told that it lasts.
 func (t *Table) Drop(k Key) {
-	if t.Waits(k) {
-		t.end(t.claim(k))
+	if c := t.claim(k); c != nil && (c.token == 0 || c.promised() <= t.now.Lease) {
+		t.end(c)
 	}
 }
 
@@ -215,6 +228,7 @@ func (t *Table) promote(p *pool) {
 		c := p.waiters[0]
 		t.leaveQueue(c)
 		if c.Due > t.now.Lease && t.permit(p, c.terminal) == nil && t.confined.MayLease(c.terminal, p.resource) {
+			c.unaccepted = c.ttl > firmFor
 			t.grant(c)
 		} else {
 			t.forget(c) // it has given up, or lost the right while it waited

@@ -56,8 +56,19 @@ func (t *Table) Leased(account domain.AccountID) bool {
 }
 
 func (c *claim) lease(asked domain.LeaseTime) *domain.Lease {
-	return &domain.Lease{Resource: c.pool.resource, Holder: c.terminal, Token: c.token, Slot: c.slot, ValidFor: c.Due.Sub(asked)}
+	return &domain.Lease{Resource: c.pool.resource, Holder: c.terminal, Token: c.token, Slot: c.slot, ValidFor: max(c.promised().Sub(asked), 0)}
 }
+
+// promised returns until when a lease is sure to last.
+func (c *claim) promised() domain.LeaseTime {
+	if c.unaccepted {
+		return c.granted.Add(firmFor)
+	}
+	return c.Due
+}
+
+// Expiry returns when a token's lease runs out, if it is accepted and never renewed. It must have a slot.
+func (t *Table) Expiry(token domain.Token) domain.LeaseTime { return t.leases[token].Due }
 
 // claim returns an acquisition that waits or holds, or nil.
 func (t *Table) claim(k Key) *claim {
@@ -88,11 +99,17 @@ func (t *Table) Waits(k Key) bool {
 	return c != nil && c.token == 0
 }
 
-// Waiters visits every waiter.
+// Unaccepted reports whether a waiter has been granted a lease, and has yet to accept it.
+func (t *Table) Unaccepted(k Key) bool {
+	c := t.claim(k)
+	return c != nil && c.unaccepted
+}
+
+// Waiters visits every waiter, with those that have yet to accept their leases.
 func (t *Table) Waiters() iter.Seq[Key] {
 	return func(yield func(Key) bool) {
 		for c := range t.timers.All() {
-			if c.token == 0 && !yield(c.key()) {
+			if (c.token == 0 || c.unaccepted) && !yield(c.key()) {
 				return
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 	"github.com/tollgate-clearing/tollgate/internal/shard/link"
 	"github.com/tollgate-clearing/tollgate/internal/shard/past"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
@@ -143,7 +144,9 @@ func (c *Cluster) Call(k call.Call) call.Answer {
 			}
 		}
 	}
-	if !call.Reads(k.Request) {
+	await, awaits := k.Request.(*call.Await)
+	accepts := awaits && c.Shard(id).Leases.Unaccepted(lease.Key{Resource: await.Resource, Terminal: k.Caller, Ticket: await.Ticket})
+	if accepts || !call.Reads(k.Request) {
 		return c.fromHistory(id, k, c.Apply(id, shard.Entry{Calls: []call.Call{k}})[0])
 	}
 	r := c.shards[id]
