@@ -10,4 +10,4 @@
 
 **Test.** `TestAnOutageIsNotAWaitersSilence` and `TestASlowLeaderStillDropsTheSilent` in `internal/node/leader`, and `TestLiveWaitersKeepTheirPlacesWhileTheLeaderIsPaused` in `client`.
 
-**Cost.** Dead waiters stay longer on a shard that is slow, and for as long as it stalls every few seconds. No format changed.
+**Cost.** Dead waiters stay longer on a shard that is slow, and [on one that keeps stalling](stalls-keep-dead-waiters.md). No format changed.

@@ -23,6 +23,8 @@ const (
 	// After a gap of outageGap, doors have given calls up, and clients are waiting to ask
 	// again or looking for another server. So everyone gets a new period then too.
 	outageGap = 1500 * time.Millisecond
+	// longestSilence ends those new periods, or a shard that stalls every few seconds would never drop anyone.
+	longestSilence = 3 * grace
 )
 
 // A silenceClock times the waiters. It runs only while this leader applies entries. Otherwise:
@@ -164,7 +166,7 @@ func (l *Leader) noteListening(now domain.LeaseTime) {
 }
 
 func (l *Leader) isSilent(heard time.Duration) bool {
-	return l.silence.listened-max(heard, l.silence.resumed) > grace
+	return l.silence.listened-max(heard, l.silence.resumed) > grace || l.silence.listened-heard > longestSilence
 }
 
 // dropSilentWaiters has the next entry remove the waiters that were not heard from in the grace period.

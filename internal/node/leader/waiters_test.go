@@ -60,3 +60,14 @@ func TestASlowLeaderStillDropsTheSilent(t *testing.T) {
 		t.Error("a leader that logs one entry a second never drops a silent waiter")
 	}
 }
+
+func TestALeaderThatKeepsStallingStillDropsTheSilent(t *testing.T) {
+	r, waits := rigWithAWaiter()
+	for range 4 {
+		r.passInSteps(5 * time.Second)
+		r.pass(1700 * time.Millisecond)
+	}
+	if waits() {
+		t.Error("a leader that stalls every 5 s never drops a silent waiter")
+	}
+}
