@@ -110,9 +110,9 @@ func (s *Shard) setConfinement(caller domain.TerminalID, r *call.SetConfinement)
 	return next, nil
 }
 
-// wouldKillLostPayment reports whether a suspended terminal proposes or cancels an id that a restore has lost.
-// Either would record the id as aborted, and its member could not pay it again.
-func (s *Shard) wouldKillLostPayment(c call.Call) bool {
+// wouldKillID reports whether a suspended terminal proposes or cancels an id that has not arrived, or that a restore
+// has lost. Either would record the id as aborted, and its member could never pay with it.
+func (s *Shard) wouldKillID(c call.Call) bool {
 	var id domain.PaymentID
 	switch r := c.Request.(type) {
 	case *call.Pay:
@@ -123,14 +123,14 @@ func (s *Shard) wouldKillLostPayment(c call.Call) bool {
 		return false
 	}
 	own := s.Confinements[c.Caller]
-	return own != nil && own.Suspended && s.Catalogue.Gaps.Has(id.Time) && !s.Coordinator.InHistory(id) && s.Coordinator.Find(id) == nil
+	return own != nil && own.Suspended && !s.Coordinator.InHistory(id) && s.Coordinator.Find(id) == nil
 }
 
 // checkConfinement refuses a logged call that its caller's confinement forbids.
 // It lists what is allowed, so a new kind of call is forbidden until somebody has thought about it.
 func (s *Shard) checkConfinement(c call.Call) *domain.Problem {
-	if s.wouldKillLostPayment(c) {
-		return domain.Refuse(domain.Suspended, "%s is suspended, and may not use an id from before the restore: use another of its member's terminals", c.Caller)
+	if s.wouldKillID(c) {
+		return domain.Refuse(domain.Suspended, "%s is suspended, and may not start or cancel a new payment: use another of its member's terminals", c.Caller)
 	}
 	switch c.Request.(type) {
 	case *call.Pay, *call.Vote: // the coordinator judges each yes, so a repeat still learns its outcome

@@ -33,3 +33,7 @@ func suspendedTillTriesToKill(t *testing.T, restored bool) {
 func TestASuspendedTillCannotKillItsMembersLostPayments(t *testing.T) {
 	suspendedTillTriesToKill(t, true)
 }
+
+func TestASuspendedTillCannotKillIDsThatAreYetToArrive(t *testing.T) {
+	suspendedTillTriesToKill(t, false)
+}
