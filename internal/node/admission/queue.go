@@ -46,6 +46,8 @@ type Queue[T any] struct {
 	*Ledger
 	// ReadRate is the cost in a second that operators' reads share, or zero for no limit.
 	ReadRate int
+	// Reprice, if set, says what a member's call costs when its turn comes. It is charged that, if it is more than it was queued with.
+	Reprice func(T) int
 
 	control fifo[queued[T]]
 	members map[domain.MemberID]*lanes[T]   // only operators can add members
@@ -222,6 +224,9 @@ func (q *Queue[T]) takeTurn(m *lanes[T], now time.Duration, do func(T, Verdict))
 			break
 		}
 		next := q.remove(m, class)
+		if q.Reprice != nil {
+			next.cost = max(next.cost, q.Reprice(next.item))
+		}
 		m.credit -= next.cost
 		cost += next.cost
 		if class != call.Finishing {

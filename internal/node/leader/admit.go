@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
 // This file tells the queue what each call costs, and who pays.
@@ -17,10 +18,7 @@ func (l *Leader) enqueue(a *ask, class call.Class) { l.enqueueFor(a.call.Caller.
 
 func (l *Leader) enqueueFor(member domain.MemberID, a *ask, class call.Class) {
 	a.guest = member != a.call.Caller.Member()
-	cost, now := l.cost(a.call), l.Clock.Now()
-	if vote, ok := a.call.Request.(*call.Vote); ok && !a.read {
-		cost *= l.votePrice(vote)
-	}
+	cost, now := l.cost(a.call)*l.endingPrice(a), l.Clock.Now()
 	a.cost = int32(cost)
 	var queued bool
 	switch {
@@ -142,12 +140,28 @@ func (l *Leader) cost(c call.Call) int {
 	return admission.Cost(c.Request)
 }
 
-// votePrice is the price of the links down which a vote may send prepares or a decision.
-func (l *Leader) votePrice(vote *call.Vote) int {
-	if p := l.shard.Coordinator.FindOpen(vote.ID); p != nil {
-		return l.linkPrice(&p.Terms)
+// endingPrice is the price of the links down which a vote or a cancel may send prepares or a decision. For any other ask it is 1.
+func (l *Leader) endingPrice(a *ask) int {
+	var p *commit.Payment
+	switch r := a.call.Request.(type) {
+	case *call.Vote:
+		p = l.shard.Coordinator.FindOpen(r.ID)
+	case *call.Cancel:
+		p = l.shard.Coordinator.FindOpen(r.ID)
 	}
-	return 1
+	if p == nil || a.read {
+		return 1
+	}
+	return l.linkPrice(&p.Terms)
+}
+
+// reprice looks at the links again when an ask's turn comes. Otherwise a burst that was queued while they were empty would fill them cheaply.
+func (l *Leader) reprice(a *ask) int {
+	switch a.call.Request.(type) {
+	case *call.Pay, *call.Vote, *call.Cancel:
+		a.cost = max(a.cost, int32(l.cost(a.call)*l.endingPrice(a)))
+	}
+	return int(a.cost)
 }
 
 // feedCost charges a member that keeps up for the postings that it will get, and any other for a full page.

@@ -166,6 +166,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 		waiters: map[lease.Key]time.Duration{}, silence: silenceClock{appliedAt: s.Now.Lease}}
 	l.queue = admission.NewQueue[*ask](budgets{s, &l.Limits})
 	l.queue.ReadRate = operatorReadRate
+	l.queue.Reprice = l.reprice
 	if cfg.Deposits != nil {
 		l.queue.Ledger = cfg.Deposits.ledger
 	}
