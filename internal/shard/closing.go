@@ -93,12 +93,12 @@ func (s *Shard) noteClosing(m *commit.Closing) {
 }
 
 // answerClosings follows an entry's messages. It answers all the closings that wait together, since that takes a look at every open payment.
-func (s *Shard) answerClosings() {
+func (s *Shard) answerClosings(limit int) {
 	for _, m := range s.NewlyClosing {
 		s.closings.lastHeardIn = s.Progress.Entries + 1
 		s.Coordinator.NoteClosing(m.Account)
 	}
-	cleared := s.Coordinator.AbortCertain(expirySlice)
+	cleared := s.Coordinator.AbortCertain(limit)
 	s.drainLocal()
 	for _, account := range cleared {
 		s.Links.Send(s.Topology.ShardOfAccount(account), &commit.Cleared{Account: account})

@@ -22,7 +22,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// expirySlice is the most payments, and the most leases, that one entry expires. Like every
+// expirySlice is the most payments, and the most leases, that an entry expires unless it has ExtraSlices. Like every
 // constant that Apply uses, it is part of the rules: changing it needs a new version.
 const expirySlice = 1024
 
@@ -51,7 +51,12 @@ type Entry struct {
 	Batches []link.Batch
 	Silent  []lease.Key // waiters to drop
 	Calls   []call.Call
+	// ExtraSlices is how many more slices of what is overdue it ends, since rounds of the log are slow.
+	ExtraSlices uint8
 }
+
+// expiries returns the most payments, and the most leases, that it may end for being due.
+func (e *Entry) expiries() int { return expirySlice * (1 + int(e.ExtraSlices)) }
 
 func (e *Entry) Fields(c *codec.Coder) {
 	c.Begin(&e.Version)
@@ -69,6 +74,7 @@ func (e *Entry) Fields(c *codec.Coder) {
 	codec.Slice(c, &e.Batches)
 	codec.Slice(c, &e.Silent)
 	codec.Slice(c, &e.Calls)
+	codec.Uint(c, &e.ExtraSlices)
 }
 
 // A Shard is the state machine. Its leader may read the exported fields, and
@@ -211,8 +217,8 @@ func (s *Shard) Apply(e *Entry) []Result {
 	for _, waiter := range e.Silent {
 		s.Leases.Drop(waiter)
 	}
-	s.Leases.Expire(expirySlice)
-	s.Coordinator.Expire(expirySlice)
+	s.Leases.Expire(e.expiries())
+	s.Coordinator.Expire(e.expiries())
 	for _, ack := range e.Acks {
 		s.Ends.Trim(ack)
 		s.Coordinator.Acknowledged(ack.From, ack.Through)
@@ -231,7 +237,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 		s.drainLocal()
 	}
 	s.arrived = reset(s.arrived)
-	s.answerClosings()
+	s.answerClosings(e.expiries())
 	for i, c := range e.Calls {
 		if ahead := commit.ToWarm(e.Calls, i); ahead != nil {
 			s.Coordinator.Warm(ahead, s.Participant)

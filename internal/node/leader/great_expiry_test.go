@@ -1,7 +1,3 @@
-//go:build knownissue
-
-// Known issue: slow-rounds-hold-expiry-up
-
 package leader
 
 import (
@@ -14,18 +10,23 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
 
-func TestAGreatExpiryEndsInTimeThoughRoundsAreSlow(t *testing.T) {
-	const payments, round = 120_000, time.Second
+// rigWithAPileDue returns a rig in which so many payments have just reached their deadline.
+func rigWithAPileDue(payments uint64) *rig {
 	r := newRig()
 	pile := &shard.Entry{Version: r.version, Limits: &r.Limits.Shard}
-	for n := range uint64(payments) {
+	for n := range payments {
 		k := shardtest.Transfer(hostile, n, 1, 2, 1, domain.Terminal(9, uint32(n+1)))
 		k.Request.(*call.Pay).Terms.VoteTimeout = time.Second
 		pile.Calls = append(pile.Calls, k)
 	}
 	r.shard.Apply(pile)
 	r.time += time.Second
+	return r
+}
 
+func TestAGreatExpiryEndsInTimeThoughRoundsAreSlow(t *testing.T) {
+	const payments, round = 120_000, time.Second
+	r := rigWithAPileDue(payments)
 	for late := time.Duration(0); late < 5*time.Second; late += round {
 		var entries []*shard.Entry
 		for e := r.Propose(); e != nil; e = r.Propose() {
@@ -39,5 +40,30 @@ func TestAGreatExpiryEndsInTimeThoughRoundsAreSlow(t *testing.T) {
 	}
 	if _, undecided := r.shard.Coordinator.NextDue(); undecided {
 		t.Errorf("5 s after their deadline, %d of %d payments are open", r.shard.Coordinator.Open(), payments)
+	}
+}
+
+// A leader sends no heartbeat while it applies a round's entries, so it must not make up for a slow round all at once.
+func TestSlowRoundsNeverGiveALeaderOverASecondOfExpiries(t *testing.T) {
+	const payments, perPayment = 150_000, 15 * time.Microsecond
+	r := rigWithAPileDue(payments)
+	var longest time.Duration
+	for range 3 {
+		var entries []*shard.Entry
+		for e := r.Propose(); e != nil; e = r.Propose() {
+			entries = append(entries, e)
+		}
+		r.time += 2 * time.Second
+		began := r.time
+		for _, e := range entries {
+			r.NoteReplicated()
+			results := r.shard.Apply(e)
+			r.time += time.Duration(len(r.shard.Coordinator.Decided)) * perPayment
+			r.Applied(results)
+		}
+		longest = max(longest, r.time-began)
+	}
+	if longest > time.Second || longest < time.Second/2 {
+		t.Errorf("the longest round took %v to apply, want from half a second to one", longest)
 	}
 }

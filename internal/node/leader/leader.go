@@ -313,6 +313,7 @@ func (l *Leader) Propose() *shard.Entry {
 	r.entry.Lease = l.stamped
 	l.date(&r.entry)
 	r.entry.Acks = l.takeAcks()
+	r.entry.ExtraSlices = l.pace.extraSlices()
 	l.queue.Take(l.Clock.Now(), l.entryCost(), func(a *ask, verdict admission.Verdict) { l.take(r, a, verdict) })
 	l.queueReinvitations()
 	l.version = max(l.version, l.Network.Version())
@@ -378,7 +379,8 @@ func (l *Leader) Applied(results []shard.Result) {
 	l.inFlight[0] = nil
 	l.inFlight = l.inFlight[1:]
 	l.pace.observe(l.now().Sub(r.entry.Lease))
-	l.pace.noteApplied(r, l.now())
+	due, timing := l.shard.NextDue()
+	l.pace.noteApplied(r, l.now(), timing && due <= l.shard.Now.Lease)
 	l.noteListening(l.now())
 	l.traceEntry(r, results)
 

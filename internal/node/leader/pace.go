@@ -16,6 +16,10 @@ const (
 	unpacedFor = 10 * time.Millisecond
 	// While payments are overdue, a leader has an entry in flight for each overdueEvery that it waits for disks and networks.
 	overdueEvery = 5 * time.Millisecond
+	// Beyond maxInFlight, its entries take more slices instead. It sends no heartbeat while it applies
+	// those that were replicated together, so they must fit in maxOverdueWork, for which followers will wait.
+	maxOverdueWork = time.Second
+	maxSlices      = 16
 )
 
 // A pacer spaces a busy leader's entries.
@@ -27,6 +31,8 @@ type pacer struct {
 	applying      time.Duration    // all the time that this leader has spent applying entries
 	applyingSince domain.LeaseTime // or 0 between entries
 	waited        time.Duration    // the last round, without that
+	// perSlice is how long the last entry took to apply, for each of its slices. It is zero unless that entry left something overdue.
+	perSlice time.Duration
 }
 
 // every is the time between a busy leader's entries. It stretches when rounds
@@ -44,10 +50,16 @@ func (p *pacer) spend(now domain.LeaseTime) {
 
 func (p *pacer) observe(round time.Duration) { p.round += (min(round, 2*maxPace) - p.round) / 16 }
 
-func (p *pacer) noteApplied(r *round, now domain.LeaseTime) {
+func (p *pacer) noteApplied(r *round, now domain.LeaseTime, overdue bool) {
+	var took time.Duration
 	if p.applyingSince != 0 {
-		p.applying += now.Sub(p.applyingSince)
+		took = now.Sub(p.applyingSince)
 		p.applyingSince = 0
+	}
+	p.applying += took
+	p.perSlice = 0
+	if overdue {
+		p.perSlice = max(took/(1+time.Duration(r.entry.ExtraSlices)), 1)
 	}
 	p.waited = now.Sub(r.entry.Lease) - (p.applying - r.appliedBefore)
 }
@@ -55,6 +67,16 @@ func (p *pacer) noteApplied(r *round, now domain.LeaseTime) {
 // overdueInFlight is how many entries may be in flight for the sake of what is overdue. Each expires one slice, so
 // a fixed number would let slow rounds hold deadlines up. More would not help a leader that is busy applying them.
 func (p *pacer) overdueInFlight() int { return max(int(p.waited/overdueEvery), fullInFlight) }
+
+// extraSlices is how many the next entry takes, so that there is still one in flight for each overdueEvery.
+func (p *pacer) extraSlices() uint8 {
+	if p.perSlice == 0 {
+		return 0
+	}
+	wanted := 1 + p.waited/(maxInFlight*overdueEvery)
+	affordable := maxOverdueWork / (maxInFlight * p.perSlice)
+	return uint8(max(min(wanted, affordable, maxSlices), 1) - 1)
+}
 
 // Resting returns how long it is until the pace allows another entry. What
 // arrives in that time need not be looked at sooner.
