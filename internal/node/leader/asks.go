@@ -161,9 +161,9 @@ func (l *Leader) takeResult(a *ask, result shard.Result) {
 	}
 	switch r := a.call.Request.(type) {
 	case *call.Acquire:
-		l.heardFrom(keyOf(a, r.Resource, r.Ticket))
+		l.heardFrom(keyOf(a, r.Resource, r.Ticket), a.door)
 	case *call.Await:
-		l.heardFrom(keyOf(a, r.Resource, r.Ticket))
+		l.heardFrom(keyOf(a, r.Resource, r.Ticket), a.door)
 	case *call.SetBudget:
 		l.queue.ForgiveDebts(l.Clock.Now())
 	case *call.SetControls:

@@ -136,9 +136,8 @@ type Leader struct {
 	onHolders map[domain.Resource][]*ask // each has been through the queue, so budgets bound them
 	onClosing map[domain.AccountID][]heldClosing
 
-	// When each waiter was last heard from, on silence's clock. Invariant (fairness): a waiter is
-	// dropped only after a whole grace period in which this leader could have heard it.
-	waiters      map[lease.Key]time.Duration
+	// Invariant (fairness): a waiter is dropped only after a whole grace period in which this leader could have heard it.
+	waiters      map[lease.Key]lastHeard
 	silence      silenceClock
 	unpacedUntil domain.LeaseTime // see queueMoving
 }
@@ -163,7 +162,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
 		claims: map[fingerprint]bool{}, watched: map[domain.PaymentID][]domain.ServerID{}, onPayment: map[*commit.Payment]*ask{},
 		onLease: map[lease.Key]*ask{}, onHolders: map[domain.Resource][]*ask{}, onClosing: map[domain.AccountID][]heldClosing{},
-		waiters: map[lease.Key]time.Duration{}, silence: silenceClock{appliedAt: s.Now.Lease}}
+		waiters: map[lease.Key]lastHeard{}, silence: silenceClock{appliedAt: s.Now.Lease}}
 	l.queue = admission.NewQueue[*ask](budgets{s, &l.Limits})
 	l.queue.ReadRate = operatorReadRate
 	l.queue.Reprice = l.reprice
@@ -183,7 +182,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l.presence.init(s.Topology.Servers())
 	l.initLinks()
 	for waiter := range s.Leases.Waiters() {
-		l.waiters[waiter] = 0
+		l.waiters[waiter] = lastHeard{}
 	}
 	return l
 }

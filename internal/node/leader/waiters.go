@@ -37,6 +37,13 @@ type silenceClock struct {
 	found     []lease.Key // by the last sweep, and not yet in an entry
 }
 
+// lastHeard is when, on the silenceClock, and where a waiter was last heard from.
+type lastHeard struct {
+	at      time.Duration
+	excused time.Duration   // when its door was last found to be out of reach
+	door    domain.ServerID // or 0 if only an earlier leader has heard it
+}
+
 func keyOf(a *ask, r domain.Resource, ticket domain.Ticket) lease.Key {
 	return lease.Key{Resource: r, Terminal: a.call.Caller, Ticket: ticket}
 }
@@ -81,10 +88,10 @@ func (l *Leader) rereadPut(a *ask, r *call.Put) {
 }
 
 // heardFrom notes that a waiter is alive, and reports whether it is still in its queue. Its silence counts until it has accepted its lease.
-func (l *Leader) heardFrom(k lease.Key) bool {
+func (l *Leader) heardFrom(k lease.Key, door domain.ServerID) bool {
 	waits := l.shard.Leases.Waits(k)
 	if waits || l.shard.Leases.Unaccepted(k) {
-		l.waiters[k] = l.silence.listened
+		l.waiters[k] = lastHeard{at: l.silence.listened, door: door}
 	} else {
 		delete(l.waiters, k)
 	}
@@ -96,7 +103,7 @@ func (l *Leader) heardFrom(k lease.Key) bool {
 // An Await that would only displace a fresh one takes its turn as Other work.
 func (l *Leader) receiveAwait(a *ask, r *call.Await) {
 	k := keyOf(a, r.Resource, r.Ticket)
-	waits, earlier := l.heardFrom(k), l.onLease[k]
+	waits, earlier := l.heardFrom(k, a.door), l.onLease[k]
 	switch {
 	case waits && r.Wait && (earlier == nil || a.arrived.Sub(earlier.arrived) > tickEvery):
 		l.holdForLease(a, k)
@@ -111,7 +118,7 @@ func (l *Leader) receiveAwait(a *ask, r *call.Await) {
 }
 
 func (l *Leader) rereadAwait(a *ask, r *call.Await) {
-	if k := keyOf(a, r.Resource, r.Ticket); l.heardFrom(k) && r.Wait {
+	if k := keyOf(a, r.Resource, r.Ticket); l.heardFrom(k, a.door) && r.Wait {
 		l.holdForLease(a, k)
 	} else {
 		l.answerAwait(a, k)
@@ -127,7 +134,7 @@ func (l *Leader) holdForLease(a *ask, k lease.Key) {
 }
 
 func (l *Leader) waiterMoved(k lease.Key) {
-	l.heardFrom(k) // it has a new period in which to accept its lease, or may have queued again in the same entry
+	l.heardFrom(k, l.waiters[k].door) // it has a new period in which to accept its lease, or may have queued again in the same entry
 	if a := l.onLease[k]; a != nil {
 		l.unpacedUntil = l.now().Add(unpacedFor)
 		l.answerAwait(a, k)
@@ -165,8 +172,35 @@ func (l *Leader) noteListening(now domain.LeaseTime) {
 	}
 }
 
-func (l *Leader) isSilent(heard time.Duration) bool {
-	return l.silence.listened-max(heard, l.silence.resumed) > grace || l.silence.listened-heard > longestSilence
+func (l *Leader) isSilent(heard lastHeard) bool {
+	s := &l.silence
+	return s.listened-max(heard.at, heard.excused, s.resumed) > grace || s.listened-heard.at > longestSilence
+}
+
+// excuseWaiters gives a new period to those whose doors are out of reach. A client spends 1.5 s at each door that cannot
+// reach this leader, so if half of them cannot, it may never find one. Then its silence does not count at all.
+func (l *Leader) excuseWaiters() {
+	servers, dark := l.shard.Topology.Servers(), map[domain.ServerID]bool{}
+	for id := domain.ServerID(1); int(id) <= servers; id++ {
+		if id != l.Network.Leader(l.shard.Self).Server && !l.Network.Alive(id) { // a server need not hear from itself
+			dark[id] = true
+		}
+	}
+	if len(dark) == 0 {
+		return
+	}
+	cutOff := 2*len(dark) >= servers
+	for k, heard := range l.waiters {
+		switch {
+		case cutOff && (heard.door == 0 || dark[heard.door]):
+			heard.at = l.silence.listened
+		case dark[heard.door]:
+			heard.excused = l.silence.listened
+		default:
+			continue
+		}
+		l.waiters[k] = heard
+	}
 }
 
 // dropSilentWaiters has the next entry remove the waiters that were not heard from in the grace period.
@@ -175,6 +209,7 @@ func (l *Leader) dropSilentWaiters(now domain.LeaseTime) {
 	s := &l.silence
 	if len(s.found) == 0 && now.Sub(s.sweptAt) >= sweepEvery {
 		s.sweptAt = now
+		l.excuseWaiters()
 		s.found = l.silentWaiters()
 	}
 	for len(s.found) > 0 && len(l.next.entry.Silent) < maxDropped {

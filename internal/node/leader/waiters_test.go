@@ -71,3 +71,44 @@ func TestALeaderThatKeepsStallingStillDropsTheSilent(t *testing.T) {
 		t.Error("a leader that stalls every 5 s never drops a silent waiter")
 	}
 }
+
+// darkNetwork hears only some servers.
+type darkNetwork struct {
+	rigNetwork
+	dark map[domain.ServerID]bool
+}
+
+func (n darkNetwork) Alive(id domain.ServerID) bool { return !n.dark[id] }
+
+// The waiter's door is server 1 of 3. A client spends 1.5 s at each door that cannot reach the leader.
+func TestAWaiterIsNotBlamedForADoorThatIsCutOff(t *testing.T) {
+	for name, test := range map[string]struct {
+		dark     map[domain.ServerID]bool
+		lasts    time.Duration
+		election bool
+		kept     bool
+	}{
+		"its door":                        {dark: map[domain.ServerID]bool{1: true}, lasts: 10 * time.Second, kept: true},
+		"its door, for good":              {dark: map[domain.ServerID]bool{1: true}, lasts: 20 * time.Second},
+		"most doors":                      {dark: map[domain.ServerID]bool{1: true, 2: true}, lasts: 30 * time.Second, kept: true},
+		"most doors, and a new leader":    {dark: map[domain.ServerID]bool{1: true, 2: true}, lasts: 30 * time.Second, election: true, kept: true},
+		"most doors, but not its own":     {dark: map[domain.ServerID]bool{2: true, 3: true}, lasts: 2 * time.Second},
+		"the old leader, for the new one": {dark: map[domain.ServerID]bool{1: true}, lasts: 2 * time.Second, election: true},
+	} {
+		r, waits := rigWithAWaiter()
+		if test.election {
+			r.elect()
+		}
+		r.Network = darkNetwork{rigNetwork{r}, test.dark}
+		r.passInSteps(test.lasts)
+		r.Network = rigNetwork{r}
+		r.passInSteps(grace - time.Second)
+		if waits() != test.kept {
+			t.Errorf("%s: 5 s after the cut has healed, it waits: %t", name, waits())
+		}
+		r.passInSteps(2 * time.Second)
+		if waits() {
+			t.Errorf("%s: it is never dropped", name)
+		}
+	}
+}
