@@ -9,8 +9,14 @@ Lead L32.
 **Cause.** That number was chosen for a leader that is short of processor time, and not for one that waits for distant followers or slow disks.
 
 **Fix.** While anything is overdue, a leader has an entry in flight for each 5 ms of its last round that it did not spend applying, from 4 up to the 16 that any leader may have.
+Beyond that its entries take more slices each, and say how many. A leader sends no heartbeat while it applies them, so it times a slice, and keeps what is in flight to a second's work.
+With 200 ms added to each direction between three servers on four cores, 300,999 payments that fell due together were over after 4.0 s. Without the extra slices they took 10.0 s. Each was run once.
 
-**Test.** `TestSlowRoundsHaveMoreOverdueEntriesInFlight`. `TestAGreatExpiryEndsInTimeThoughRoundsAreSlow` is expected to fail: with rounds of a second, 53,440 of 120,000 are still open after 5 s.
+**Test.** `TestSlowRoundsHaveMoreOverdueEntriesInFlight`, `TestAGreatExpiryEndsInTimeThoughRoundsAreSlow` and `TestSlowRoundsNeverGiveALeaderOverASecondOfExpiries` in `internal/node/leader`.
+`TestAFullRoomExpiresInTimeThoughRoundsAreSlow` is expected to fail: with rounds of a second and 7 µs for each payment, 350,000 miss the 5 s.
 
-**Cost.** With slow rounds, other calls wait behind more expiries. By the same arithmetic, 500,000 still miss the 5 s if a round takes over 160 ms, applying included.
+**Tried and dropped.** Twice as many slices. That run took 4.3 s, since the processors were the limit. More than a second's work would have followers take the leader for dead.
+What is left to try is a leader that applies in time slices, as followers do, so that applying overlaps with waiting.
+
+**Cost.** The rules and the entry's format changed. With slow rounds, other calls wait behind up to a second of expiries.
 A vote that comes late is refused meanwhile, and [other members' timeouts take turns](saved-up-deadlines.md) with the pile.

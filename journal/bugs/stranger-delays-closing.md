@@ -6,7 +6,13 @@
 
 **Cause.** A closed account never gets money, and an authorisation can always be captured with the legs that were agreed. So the closing must wait for it.
 
-**Fix.** None. Aborting the authorisation would let a closing undo a binding yes. Asking the account's owner to agree to further credits would need a new setting. Meanwhile the account takes no new credit, and can be emptied.
+**Fix.** None. Meanwhile the account takes no new credit, and can be emptied.
+
+**Tried and dropped.** Having each shard reject an authorisation's further credit unless the proposer's member may use that account. The test then passed, but the story `authorisations` failed at its first payment:
+a shop's authorisation that pays the network a fee is just such a credit, and [the recipe](../../docs/recipes.md#hold-money-now-and-take-it-later) promises it. Nothing that a shard knows tells a fee from a nuisance.
+
+Once the authorisation is given, no fix is possible. If the account closes, a later capture must fail, or leave a fixed credit unpaid, or pay a closed account, and the API promises that none of those happens.
+Ending only those whose payer and payee are one member would pass the test, and stop nobody who has an accomplice. What is left is a new setting, by which an owner lists who may name its account.
 
 **Test.** `TestAStrangersAuthorisationDoesNotKeepAnAccountFromClosing` in `internal/shard` is expected to fail.
 

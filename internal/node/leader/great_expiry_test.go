@@ -49,21 +49,26 @@ func TestSlowRoundsNeverGiveALeaderOverASecondOfExpiries(t *testing.T) {
 	r := rigWithAPileDue(payments)
 	var longest time.Duration
 	for range 3 {
-		var entries []*shard.Entry
-		for e := r.Propose(); e != nil; e = r.Propose() {
-			entries = append(entries, e)
-		}
-		r.time += 2 * time.Second
-		began := r.time
-		for _, e := range entries {
-			r.NoteReplicated()
-			results := r.shard.Apply(e)
-			r.time += time.Duration(len(r.shard.Coordinator.Decided)) * perPayment
-			r.Applied(results)
-		}
-		longest = max(longest, r.time-began)
+		longest = max(longest, r.slowRound(2*time.Second, perPayment))
 	}
 	if longest > time.Second || longest < time.Second/2 {
 		t.Errorf("the longest round took %v to apply, want from half a second to one", longest)
 	}
+}
+
+// slowRound proposes all that is due, waits, and applies it. It returns how long the applying took.
+func (r *rig) slowRound(wait, perPayment time.Duration) time.Duration {
+	var entries []*shard.Entry
+	for e := r.Propose(); e != nil; e = r.Propose() {
+		entries = append(entries, e)
+	}
+	r.time += wait
+	began := r.time
+	for _, e := range entries {
+		r.NoteReplicated()
+		results := r.shard.Apply(e)
+		r.time += time.Duration(len(r.shard.Coordinator.Decided)) * perPayment
+		r.Applied(results)
+	}
+	return r.time - began
 }
