@@ -17,7 +17,8 @@ func drillCommand() *cobra.Command {
 		Use:   "drill NAME",
 		Short: "Inject faults into a fresh local cluster under load, and check every promise",
 		Long: `Start a local cluster, put load on it, inject faults, and check the history.
-The exit status is not zero if a promise broke. A missed target is only reported.
+The exit status is not zero if a promise broke, those about time included, or if the
+load itself ran late, which makes the run invalid. A missed target of speed is only reported.
 
 The drills:`,
 		Example: "  tollgate drill liars\n  tollgate drill failover --full --json\n  tollgate drill chaos --seed 7 --dir /tmp/chaos-7",
@@ -30,6 +31,7 @@ The drills:`,
 	var options drill.Options
 	asJSON := cmd.Flags().Bool("json", false, "end with the figures as one line of JSON")
 	cmd.Flags().BoolVar(&options.Full, "full", false, "run at the real size, which needs about 32 cores")
+	cmd.Flags().BoolVar(&options.Untimed, "untimed", false, "leave out the promises about time, on a machine that is too busy to keep it")
 	cmd.Flags().Uint64Var(&options.Seed, "seed", 1, "chooses the traffic and the random faults")
 	cmd.Flags().Float64Var(&options.Rate, "rate", 0, "payments a second, in place of the drill's own")
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "a new folder in which to keep data, logs and history")

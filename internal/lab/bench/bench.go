@@ -47,6 +47,8 @@ type Options struct {
 	Profiles string
 	// Check is for the check of the history.
 	Check check.Options
+	// Faults, if set, is asked for Check.Faults when the history is complete.
+	Faults func() *check.Faults
 	// Observe, if set, is shown every timed payment during Finish, one at a time and in no order.
 	Observe func(Timed)
 	// Observed, if set, is called after the last of those, without waiting for the check of the history.
@@ -206,6 +208,9 @@ func (l *Load) settleAndCheck(ctx context.Context) (*check.Report, error) {
 	}
 	l.meter.stop()
 	l.log("checking the history")
+	if l.options.Faults != nil {
+		l.options.Check.Faults = l.options.Faults()
+	}
 	return check.Run(l.History(), l.options.Check)
 }
 

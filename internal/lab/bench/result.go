@@ -44,6 +44,7 @@ type Figures struct {
 	Waits
 	Worst10sP99MS float64 `json:"worst_10s_p99_ms"`
 	SendLagP99MS  float64 `json:"send_lag_p99_ms"`
+	SendLagMaxMS  float64 `json:"send_lag_max_ms"`
 
 	ServerCPUUSPerCommit      float64 `json:"server_cpu_us_per_commit"`
 	MessagesPerCommit         float64 `json:"messages_per_commit"`
@@ -129,6 +130,7 @@ func newResult(t *tally, m *meter, report *check.Report) *Result {
 	r.Waits = waitsOf(t.waits...)
 	r.Worst10sP99MS = worstP99(t.waits)
 	r.SendLagP99MS = quantile(0.99, t.lag)
+	r.SendLagMaxMS = quantile(1, t.lag)
 	r.ServerCPUUSPerCommit = ratio(serverCPU, committed)
 	r.ServerCores = ratio(serverCPU/1e6, r.DurationS)
 	r.GeneratorCPUUSPerCommit = ratio(float64(t.generatorCPU.Microseconds()), committed)

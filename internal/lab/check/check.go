@@ -40,6 +40,9 @@ type Options struct {
 	// with this bound can something be called late: an undecided payment, an
 	// unexpired lease, an idle queue. Zero means that no bound is known.
 	Stall time.Duration
+
+	// Faults, if they are known, let the 2 s for an answer and the 5 s for a decision be judged.
+	Faults *Faults
 }
 
 // Run checks the history in dir. An error means that there is no verdict.

@@ -127,6 +127,10 @@ func paymentOf(e *event) (paymentID, bool) {
 	return paymentID{orCaller(id.GetProposer(), e.Terminal).Member(), id.GetAnchor(), id.GetTime(), string(id.GetKey())}, id != nil
 }
 
+type doorID uint32
+
+func (id doorID) String() string { return fmt.Sprintf("server %d", uint32(id)) }
+
 type resourceID struct {
 	account uint64
 	owner   uint32

@@ -128,26 +128,6 @@ func (w *worker) file(ref recording.Ref) {
 	}
 }
 
-// timeAnswer measures answers against their deadline. A late one is no breach,
-// because the client or its door may have been frozen or cut off.
-func (w *worker) timeAnswer(e *event) {
-	report := &w.report
-	report.Attempts++
-	if e.End == never {
-		return
-	}
-	took := e.End.Sub(e.Start) - w.ClockError
-	switch {
-	case took > answerWithin && e.Response == nil:
-		report.Unanswered++
-	case took > answerWithin:
-		report.LateAnswers++
-	}
-	if e.Response.GetProblem() != nil {
-		report.RefusalMax = max(report.RefusalMax, took)
-	}
-}
-
 // eachPart shares the parts out among the workers, and waits for them.
 func (r *run) eachPart(do func(w *worker, part int)) {
 	var next atomic.Int64

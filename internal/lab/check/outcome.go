@@ -2,7 +2,6 @@ package check
 
 import (
 	"slices"
-	"time"
 
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -155,28 +154,7 @@ func (w *worker) checkDecided(p *payment) {
 	if p.final != nil && undecided(p.final.told()) {
 		w.paymentBreach(Decided, p, "still undecided in the final state")
 	}
-	for _, e := range p.events {
-		if d := e.told().GetDetail(); d.GetDeadlineUs() != 0 {
-			overrun := time.Duration(max(d.SettledAtUs, d.DecidedAtUs)-d.DeadlineUs) * time.Microsecond
-			// No payment is overdue for longer than it has existed, unless the coordinator's clock jumped.
-			if overrun <= e.End.Sub(p.events[0].Start) {
-				w.report.DecideOverrunMax = max(w.report.DecideOverrunMax, overrun)
-			}
-		}
-	}
-	if p.loggedBy == never || p.timeout == 0 {
-		return
-	}
-	// A payment that committed was still open when its last yes was sent.
-	openAt := p.pendingAt
-	if q := p.logged(); q != nil && p.loggedBy < p.committedBy && p.committedBy != never {
-		openAt = max(openAt, min(p.commitFrom(q), p.committedBy))
-	}
-	overrun := openAt.Sub(p.loggedBy.Add(p.timeout))
-	w.report.DecideOverrunMax = max(w.report.DecideOverrunMax, overrun)
-	if w.Stall > 0 && overrun > decideWithin+w.Stall {
-		w.paymentBreach(Decided, p, "still undecided %v after its deadline", overrun)
-	}
+	w.checkDecidedInTime(p)
 }
 
 // checkVotes checks that a commit had every yes, and no acknowledged no.

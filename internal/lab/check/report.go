@@ -25,6 +25,7 @@ const (
 	Remembered     Rule = "durability/remembered"
 	Balance        Rule = "durability/balance"
 	Decided        Rule = "termination/decided"
+	Answered       Rule = "termination/answered"
 	NothingHeld    Rule = "termination/nothing-held"
 	OneHolder      Rule = "exclusion/one-holder"
 	RisingTokens   Rule = "exclusion/rising-tokens"

@@ -33,7 +33,8 @@ func blackout(r *run) {
 
 	report := r.finish().Report
 	r.atMost("failed", float64(r.load.clean.failed()), 0)
-	r.atMost("late_answers", float64(report.LateAnswers), 0)
+	r.figure("late_answers", float64(report.LateAnswers))
+	r.figure("unanswered", float64(report.Unanswered))
 	r.atMost("recovery_s", r.load.clean.recovery(after, 100*time.Millisecond).Seconds(), sized(r, 10.0, 5))
 }
 

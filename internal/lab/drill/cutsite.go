@@ -78,8 +78,8 @@ func cutSite(r *run) {
 	report := r.finish().Report
 	r.figure("holders", float64(len(holders)))
 	r.figure("waiters", float64(len(waiters)))
-	r.atMost("waiters_dropped", float64(max(countLost(waiters), report.StarvedWaiters, report.FIFOInversions)), 0)
-	r.atMost("leases_lost", float64(countLost(holders)), 0)
+	r.promised("waiters_dropped", float64(max(countLost(waiters), report.StarvedWaiters, report.FIFOInversions)), 0)
+	r.promised("leases_lost", float64(countLost(holders)), 0)
 }
 
 // A claimant is a terminal that holds one lock, or waits for it.

@@ -49,7 +49,7 @@ func drained(r *run) {
 		worst = max(worst, r.load.clean.involving(shard).outage(s))
 	}
 	r.atMost("outage_max_ms", ms(worst), 2000)
-	r.atMost("decide_overrun_max_ms", ms(report.DecideOverrunMax), 5000)
+	r.promised("decide_overrun_max_ms", ms(report.DecideOverrunMax), 5000)
 }
 
 // setDrained drains each server in turn, or undoes that.

@@ -3,7 +3,7 @@
 //
 // A drill is a script: it starts a cluster and a load, injects, heals, finishes,
 // and works out its figures. A broken promise fails it. A missed target is only
-// reported, since speed depends on the machine.
+// reported, since speed depends on the machine. A run whose own load ran late is invalid.
 package drill
 
 import (
@@ -62,7 +62,7 @@ type Options struct {
 	Seed uint64
 	// Rate replaces the drill's own number of payments a second.
 	Rate float64
-	// Untimed leaves out the checker's rules about lateness, for a machine too busy to keep time.
+	// Untimed leaves out the promises about time, for a machine too busy to keep time.
 	Untimed bool
 	// Dir is a new folder in which to keep data, logs and history. If empty, nothing is kept.
 	Dir string
@@ -88,7 +88,9 @@ type Result struct {
 	Injected  int
 	Committed int
 	// Missed describes each figure that fell short of its target.
-	Missed  []string
+	Missed []string
+	// Invalid says how the load itself ran late, if it did. Then the run has not passed.
+	Invalid []string
 	Figures map[string]any
 }
 
@@ -114,6 +116,8 @@ func Run(ctx context.Context, name string, options Options) (result *Result, err
 // Err says why the drill failed, or is nil.
 func (r *Result) Err() error {
 	switch {
+	case len(r.Invalid) > 0:
+		return errors.Join(r.breached(), fmt.Errorf("the run is invalid, and shows nothing about time, since its own load ran late: %s", strings.Join(r.Invalid, "; ")))
 	case r.Violations > 0:
 		return r.breached()
 	case r.Injected == 0:
@@ -132,7 +136,7 @@ func (r *Result) breached() error {
 }
 
 func (r *Result) all() map[string]any {
-	all := map[string]any{"violations": r.Violations, "injected": r.Injected, "committed": r.Committed}
+	all := map[string]any{"violations": r.Violations, "injected": r.Injected, "committed": r.Committed, "invalid": len(r.Invalid) > 0}
 	maps.Copy(all, r.Figures)
 	return all
 }

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/check"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 )
 
 // TestDrills asserts safety, and progress in the end. It never asserts speed.
@@ -28,7 +31,7 @@ func TestDrills(t *testing.T) {
 }
 
 func TestADrillThatShowsNothingFails(t *testing.T) {
-	for _, result := range []Result{{Committed: 1}, {Injected: 1}, {Injected: 1, Committed: 1, Violations: 1}} {
+	for _, result := range []Result{{Committed: 1}, {Injected: 1}, {Injected: 1, Committed: 1, Violations: 1}, {Injected: 1, Committed: 1, Invalid: []string{"late"}}} {
 		if result.Err() == nil {
 			t.Errorf("%+v passed", result)
 		}
@@ -54,5 +57,57 @@ func TestTimelineFindsAnOutageAndItsRecovery(t *testing.T) {
 	}
 	if got := payments.recovery(span{0, 5 * time.Second}, 100*time.Millisecond); got != 5*time.Second {
 		t.Errorf("with no three calm seconds, recovery took %v", got)
+	}
+}
+
+func TestOnlyATimedRunFailsForBeingSlow(t *testing.T) {
+	for name, miss := range map[string]func(*run){
+		"a promise": func(r *run) { r.promised("waiters_dropped", 1, 0) },
+		"the load":  func(r *run) { r.validUpTo("send_lag_p99_ms", 101, 100) },
+	} {
+		for _, untimed := range []bool{false, true} {
+			r := &run{Options: Options{Untimed: untimed}, result: Result{Injected: 1, Committed: 1, Figures: map[string]any{}}}
+			miss(r)
+			if err := r.result.Err(); (err == nil) != untimed {
+				t.Errorf("%s was late in a run with Untimed %v, and the error is %v", name, untimed, err)
+			}
+		}
+	}
+}
+
+// A stage is a cluster of one shard, as outages see it.
+type stage struct {
+	down, restarted, cutOff domain.ServerID
+}
+
+func (s stage) Awake(id domain.ServerID) bool    { return id != s.down }
+func (s stage) Linked(a, b domain.ServerID) bool { return a == b || a != s.cutOff && b != s.cutOff }
+
+func (s stage) Pid(id domain.ServerID) int {
+	if id == s.restarted {
+		return 2
+	}
+	return 1
+}
+
+func TestOnlyALostMajorityAndASilentDoorAreExcused(t *testing.T) {
+	topology := domain.NewTopology([]domain.ShardID{0, 0, 0})
+	for s, lost := range map[stage]int{
+		{}: 0, {down: 1}: 0, {cutOff: 1}: 0, {restarted: 1}: 0, {down: 1, cutOff: 1}: 0,
+		{down: 1, cutOff: 2}: 1, {down: 1, restarted: 2}: 1,
+	} {
+		o := &outages{silent: map[uint32][]check.Span{}, joined: map[domain.ServerID]int{1: 1, 2: 1, 3: 1}}
+		for _, now := range []stage{s, s, {}} {
+			o.look(topology, now)
+		}
+		f := o.faults()
+		if len(f.NoMajority) != lost || len(f.Silent[1]) != int(s.down) || len(f.Silent[2]) != 0 {
+			t.Errorf("%+v excuses %+v", s, f)
+		}
+		for _, span := range append(f.NoMajority, f.Silent[1]...) {
+			if span.To == recording.Never {
+				t.Errorf("%+v is excused for ever", s)
+			}
+		}
 	}
 }

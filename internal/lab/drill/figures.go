@@ -48,6 +48,27 @@ func (r *run) atLeast(key string, value, target float64) {
 	r.target(key, value, value >= target, "at least", target)
 }
 
+// promised reports a figure that breaks a promise if it is over its limit. Each can
+// be missed just by being slow, so in an untimed run it is only a target.
+func (r *run) promised(key string, value, limit float64) {
+	if r.Untimed || value <= limit {
+		r.atMost(key, value, limit)
+		return
+	}
+	r.figure(key, value)
+	r.violate("%s is %v, and the promise is at most %v", key, value, limit)
+}
+
+// validUpTo reports a figure of the load's own. Over its limit, a timed run shows nothing about time.
+func (r *run) validUpTo(key string, value, limit float64) {
+	r.atMost(key, value, limit)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.Untimed && value > limit {
+		r.result.Invalid = append(r.result.Invalid, fmt.Sprintf("%s is %v, over %v", key, r.result.Figures[key], limit))
+	}
+}
+
 func (r *run) target(key string, value float64, met bool, bound string, target float64) {
 	r.figure(key, value)
 	r.mu.Lock()

@@ -154,9 +154,13 @@ func (r *run) flake(network *lossy.Network, kind flake, period time.Duration, ra
 	}
 
 	r.say("%s", told)
+	began := time.Now()
 	network.Begin(fault)
 	r.sleep(length)
 	lost := network.Heal()
+	if kind.far == toEveryone || kind.far == toTerminals {
+		r.load.outages.outOfReach(fault.Server, time.Since(began))
+	}
 	if lost > 0 {
 		r.count(1)
 	}

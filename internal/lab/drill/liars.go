@@ -32,7 +32,7 @@ func liars(r *run) {
 		r.count(told)
 		r.figure("lies_"+lie.String(), float64(told))
 	}
-	r.atMost("decide_overrun_max_ms", ms(result.Report.DecideOverrunMax), 5000)
+	r.promised("decide_overrun_max_ms", ms(result.Report.DecideOverrunMax), 5000)
 	r.figure("plain_2pc_messages_per_commit", result.Plain2PCMessagesPerCommit)
 	r.atMost("messages_per_commit", result.MessagesPerCommit, 1.1*result.Plain2PCMessagesPerCommit)
 }

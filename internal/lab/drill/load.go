@@ -19,8 +19,10 @@ const paymentsPerPart, terminalsPerPart = 1250, 2500
 // A load is the traffic that runs while a drill injects its faults.
 type load struct {
 	*bench.Load
-	clean timeline // filled by finish
-	timed func()   // if set, finish calls it once clean is filled, and before the history has been checked
+	outages      *outages
+	stopWatching func()
+	clean        timeline // filled by finish
+	timed        func()   // if set, finish calls it once clean is filled, and before the history has been checked
 }
 
 // workload returns the reference mix, at a rate that leaves room to recover. It
@@ -51,7 +53,7 @@ func (r *run) start(w *workload.Workload, options localcluster.Options, stall ti
 
 // startLoad returns once the warm-up is over. Stall is the longest that the
 // drill's faults may keep a shard from working, beyond which the checker calls
-// things late; zero means that there is no bound.
+// a lease or a queue late; zero means that there is no bound. The 2 s and the 5 s need none.
 func (r *run) startLoad(w *workload.Workload, stall time.Duration) {
 	l, plan := new(load), workload.NewPlan(w)
 	options := bench.Options{Workload: w, Cluster: r.cluster.Dir, Binary: r.Binary, Env: r.partEnv}
@@ -62,8 +64,10 @@ func (r *run) startLoad(w *workload.Workload, stall time.Duration) {
 			l.timed()
 		}
 	}
+	l.outages, l.stopWatching = r.watchOutages()
 	if !r.Untimed {
 		options.Check.Stall = stall
+		options.Faults = l.outages.faults
 	}
 	if r.Dir != "" {
 		options.Dir = filepath.Join(r.Dir, fmt.Sprint("load-from-account-", w.Size.FirstAccount))
@@ -107,6 +111,7 @@ func (r *run) finishLoad() *bench.Result {
 	r.say("draining, and checking the history")
 	result, err := r.load.Finish(r.ctx)
 	r.must(err)
+	r.load.stopWatching()
 	r.must(result.Save(filepath.Join(filepath.Dir(r.load.History()), "results.json")))
 
 	r.result.Committed += result.Committed
@@ -116,6 +121,7 @@ func (r *run) finishLoad() *bench.Result {
 	}
 	r.figure("offered_per_s", result.OfferedPerS)
 	r.figure("clean_commit_share", result.CleanCommitShare)
-	r.atMost("send_lag_p99_ms", result.SendLagP99MS, 100) // beyond that, the load was not the one intended
+	r.validUpTo("send_lag_p99_ms", result.SendLagP99MS, 100) // beyond that, the load was not the one intended
+	r.validUpTo("send_lag_max_ms", result.SendLagMaxMS, 500) // and it may have read as late an answer that came in time
 	return result
 }

@@ -43,10 +43,10 @@ func noMajority(r *run) {
 		func(leader, second, third domain.ServerID) { r.must(c.Restart(leader, second, third)) })
 
 	report := r.finish().Report
-	r.atMost("refusal_max_ms", ms(report.RefusalMax), 2000)
-	r.atMost("unanswered", float64(report.Unanswered), 0)
-	r.atMost("late_answers", float64(report.LateAnswers), 0)
-	r.atMost("unresolved", float64(report.Unresolved), 0)
+	r.figure("refusal_max_ms", ms(report.RefusalMax))
+	r.figure("unanswered", float64(report.Unanswered))
+	r.figure("late_answers", float64(report.LateAnswers))
+	r.promised("unresolved", float64(report.Unresolved), 0)
 
 	var due, committed timeline
 	bystanders := r.load.clean.avoiding(shard)

@@ -30,6 +30,7 @@ type session struct {
 	stream stream             // nil until it is open
 	cancel context.CancelFunc // ends the attempt to open it; nil after that
 	closed bool
+	door   uint32 // that owes answers in time; 0 if the line ignores its window
 
 	unanswered int
 	batch      []byte
@@ -59,7 +60,11 @@ func (s *session) connect(ctx context.Context, limit time.Duration) {
 		stream.close()
 	default:
 		s.stream, s.cancel = stream, nil
-		l.core.Opened(now, s.state, readWelcome(find(first, serverWelcome).bytes), s.readBatch(first))
+		welcome := readWelcome(find(first, serverWelcome).bytes)
+		if !l.config.Impolite {
+			s.door = welcome.Server
+		}
+		l.core.Opened(now, s.state, welcome, s.readBatch(first))
 		if s.readBatch(first).Leave {
 			l.failure = fmt.Errorf("%s: it is stopping or draining", s.state.Address)
 			first = appendNumber(slices.Clip(first), serverLeave, 0) // the core has heard that
@@ -112,7 +117,7 @@ func (s *session) post(tag uint64, request []byte) (mark uint64) {
 	size := protowire.SizeTag(requestTag) + protowire.SizeVarint(tag) + len(request)
 	s.batch = protowire.AppendVarint(protowire.AppendTag(s.batch, clientRequests, protowire.BytesType), uint64(size))
 	s.batch = append(appendNumber(s.batch, requestTag, tag), request...)
-	mark = config.History.Encoded(recording.KindAttempt, config.Self, s.batch[len(s.batch)-size:])
+	mark = config.History.SentEncoded(s.door, config.Self, s.batch[len(s.batch)-size:])
 	s.batched++
 	s.unanswered++
 

@@ -74,6 +74,12 @@ func (c *Cluster) Reconnect(id domain.ServerID, others ...domain.ServerID) {
 	}
 }
 
+// Linked reports whether no partition stands between two servers, either way.
+func (c *Cluster) Linked(a, b domain.ServerID) bool {
+	p := c.proxies[[2]domain.ServerID{min(a, b), max(a, b)}]
+	return p == nil || p.out.isOpen() && p.back.isOpen()
+}
+
 // Heal ends every partition.
 func (c *Cluster) Heal() {
 	for _, p := range c.proxies {

@@ -91,6 +91,12 @@ func (g *gate) open() {
 	}
 }
 
+func (g *gate) isOpen() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.opened == nil
+}
+
 func (g *gate) pass() {
 	g.mu.Lock()
 	opened := g.opened

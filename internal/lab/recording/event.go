@@ -53,6 +53,8 @@ func (t Time) String() string {
 type Event struct {
 	Kind     Kind
 	Terminal Terminal // who sent or received it
+	// Door is the server that an attempt was sent to, or 0 if that owed it no answer in time.
+	Door uint32
 
 	// Start is when the request was about to be sent, and End when its answer had
 	// arrived or its caller stopped waiting. End is Never if the process ended

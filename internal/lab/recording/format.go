@@ -21,6 +21,7 @@ package recording
 //	length  uvarint: of all that follows
 //	time    8 bytes, little-endian nanoseconds since 1970
 //	who     uvarint: the terminal; in an answer, how far back its request is
+//	door    uvarint, only in a kindTimedAttempt: the server that it was sent to
 //	body    a message of the public API; in the first record, the machine's name
 const (
 	magic     = "tollgate history 1\n"
@@ -50,4 +51,6 @@ const (
 	KindForced
 	// KindFinal is a read that an operator made after every client had stopped.
 	KindFinal
+	// kindTimedAttempt is read as a KindAttempt that has a Door.
+	kindTimedAttempt
 )

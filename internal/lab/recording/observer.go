@@ -11,9 +11,16 @@ import (
 // receives. Self is the terminal that the client's certificate names.
 func (w *Writer) Observer(self *pb.Terminal) client.Observer {
 	return client.Observer{
-		Sending:  func(a *client.Attempt) { a.Mark = w.Sent(self, a.Request) },
+		Sending:  func(a *client.Attempt) { a.Mark = w.SentTo(a.Server, self, a.Request) },
 		Answered: func(a *client.Attempt) { w.Answered(a.Mark, a.Response) },
 		Invited:  func(invitation *pb.Invitation, _ time.Time) { w.Invited(self, invitation) },
 		Notified: func(outcome *pb.Payment, _ time.Time) { w.Notified(self, outcome) },
 	}
+}
+
+// UntimedObserver is Observer for a client that may be frozen, so that a late answer is no fault of its door's.
+func (w *Writer) UntimedObserver(self *pb.Terminal) client.Observer {
+	observer := w.Observer(self)
+	observer.Sending = func(a *client.Attempt) { a.Mark = w.Sent(self, a.Request) }
+	return observer
 }

@@ -154,7 +154,7 @@ func (h *History) Read(ref Ref) (Event, error) {
 	if err != nil {
 		return Event{}, err
 	}
-	e := Event{Kind: r.kind, Terminal: Terminal(r.who), Start: r.time, End: r.time}
+	e := Event{Kind: r.kind, Terminal: Terminal(r.who), Door: r.door, Start: r.time, End: r.time}
 	switch r.kind {
 	case KindAttempt, KindFinal:
 		err = errors.Join(decode(r.body, &e.Request), f.readAnswer(ref.answer, &e))
@@ -192,6 +192,7 @@ type record struct {
 	kind Kind // zero at the end of the file
 	time Time
 	who  uint64
+	door uint32
 	body []byte
 	next uint64
 }
@@ -205,13 +206,22 @@ func (f *file) record(offset uint64) (record, error) {
 	if n > 0 && length > 8 && length <= uint64(len(rest)-n) {
 		rest = rest[n:][:length]
 		if who, m := binary.Uvarint(rest[8:]); m > 0 {
-			return record{
+			r := record{
 				kind: Kind(f.data[offset]),
 				time: Time(binary.LittleEndian.Uint64(rest)),
 				who:  who,
 				body: rest[8+m:],
 				next: offset + 1 + uint64(n) + length,
-			}, nil
+			}
+			if r.kind != kindTimedAttempt {
+				return r, nil
+			}
+			if door, k := binary.Uvarint(r.body); k > 0 {
+				r.kind = KindAttempt
+				r.door = uint32(door)
+				r.body = r.body[k:]
+				return r, nil
+			}
 		}
 	}
 	return record{}, fmt.Errorf("%s is cut short or damaged at byte %d", f.path, offset)

@@ -64,7 +64,17 @@ func CreateOn(dir, name, machine string, now func() time.Time) (*Writer, error) 
 // Sent records an attempt, and must return before the request can reach the
 // wire. The result names the attempt to Answered.
 func (w *Writer) Sent(caller *pb.Terminal, request *pb.Request) uint64 {
-	return w.record(KindAttempt, uint64(TerminalOf(caller)), request)
+	return w.SentTo(0, caller, request)
+}
+
+// SentTo is Sent for an attempt that a door must answer in time. See Event.Door.
+func (w *Writer) SentTo(door uint32, caller *pb.Terminal, request *pb.Request) uint64 {
+	return w.recordAt(door, KindAttempt, uint64(TerminalOf(caller)), request)
+}
+
+// SentEncoded is SentTo for a request as it is on the wire.
+func (w *Writer) SentEncoded(door uint32, caller Terminal, request []byte) uint64 {
+	return w.appendAt(door, KindAttempt, uint64(caller), request)
 }
 
 // SentFinal is Sent for a read of the final state.
@@ -92,7 +102,7 @@ func (w *Writer) Notified(terminal *pb.Terminal, outcome *pb.Payment) {
 	w.record(KindOutcome, uint64(TerminalOf(terminal)), outcome)
 }
 
-// Encoded is Sent, Invited or Notified, by kind, for a message as it is on the wire.
+// Encoded is Invited or Notified, by kind, for a message as it is on the wire.
 func (w *Writer) Encoded(kind Kind, terminal Terminal, message []byte) uint64 {
 	return w.append(kind, uint64(terminal), message)
 }
@@ -130,6 +140,10 @@ func (w *Writer) Close() error {
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (w *Writer) record(kind Kind, who uint64, message proto.Message) uint64 {
+	return w.recordAt(0, kind, who, message)
+}
+
+func (w *Writer) recordAt(door uint32, kind Kind, who uint64, message proto.Message) uint64 {
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
 	body, err := proto.MarshalOptions{}.MarshalAppend((*buffer)[:0], message)
@@ -138,11 +152,15 @@ func (w *Writer) record(kind Kind, who uint64, message proto.Message) uint64 {
 		return 0
 	}
 	*buffer = body
-	return w.append(kind, who, body)
+	return w.appendAt(door, kind, who, body)
 }
 
-// append writes one record and returns its offset, or zero if it could not.
 func (w *Writer) append(kind Kind, who uint64, body []byte) uint64 {
+	return w.appendAt(0, kind, who, body)
+}
+
+// appendAt writes one record and returns its offset, or zero if it could not. Only an attempt may have a door.
+func (w *Writer) appendAt(door uint32, kind Kind, who uint64, body []byte) uint64 {
 	if w == nil {
 		return 0
 	}
@@ -158,8 +176,12 @@ func (w *Writer) append(kind Kind, who uint64, body []byte) uint64 {
 	if kind == kindAnswer || kind == kindNoAnswer {
 		who = uint64(w.end) - who
 	}
-	var scratch [8 + binary.MaxVarintLen64]byte
+	var scratch [8 + binary.MaxVarintLen64 + binary.MaxVarintLen32]byte
 	head := binary.AppendUvarint(binary.LittleEndian.AppendUint64(scratch[:0], uint64(now)), who)
+	if door != 0 {
+		kind = kindTimedAttempt
+		head = binary.AppendUvarint(head, uint64(door))
+	}
 	if err := w.reserve(1 + binary.MaxVarintLen64 + len(head) + len(body)); err != nil {
 		w.fail(err)
 		return 0

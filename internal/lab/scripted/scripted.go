@@ -148,7 +148,7 @@ func (h *host) dial(who identity.Identity) (*client.Client, error) {
 		return nil, err
 	}
 	self := &pb.Terminal{Member: uint32(who.Terminal.Member()), Number: who.Terminal.Number()}
-	return client.Dial(h.ctx, client.Config{Servers: h.folder.Config.Doors(), TLS: credentials.ClientTLS(), Observer: h.record.Observer(self)})
+	return client.Dial(h.ctx, client.Config{Servers: h.folder.Config.Doors(), TLS: credentials.ClientTLS(), Observer: h.record.UntimedObserver(self)})
 }
 
 type pipes struct {

@@ -1,0 +1,132 @@
+package drill
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/check"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
+)
+
+const lookInterval = 20 * time.Millisecond
+
+// outages are when the promises about time did not bind. They are learnt by
+// looking at the cluster, so that no script has to declare what it does to it.
+type outages struct {
+	mu         sync.Mutex
+	lookedAt   recording.Time
+	silent     map[uint32][]check.Span
+	noMajority []check.Span
+	// joined has, for each server, the last of its processes that was seen to take part in its shard.
+	joined map[domain.ServerID]int
+}
+
+func wallClock() recording.Time { return recording.Time(time.Now().UnixNano()) }
+
+// watchOutages watches the cluster until the function that it returns is called.
+func (r *run) watchOutages() (o *outages, stop func()) {
+	c := r.cluster
+	o = &outages{lookedAt: wallClock(), silent: map[uint32][]check.Span{}, joined: map[domain.ServerID]int{}}
+	for _, id := range c.Servers() {
+		o.joined[id] = c.Pid(id)
+	}
+	stopLooking := r.repeat(lookInterval, func() { o.look(c.Topology, c) })
+	// A process that is still opening its disk, may not trust it, or is filling it, is no part of a majority.
+	stopAsking := r.repeat(5*lookInterval, func() {
+		ids := c.Servers()
+		r.each(len(ids), len(ids), func(i int) {
+			id, pid := ids[i], c.Pid(ids[i])
+			if pid == 0 || o.hasJoined(id, pid) {
+				return
+			}
+			if state, err := c.Describe(r.ctx, id); err == nil && state.Role != "rejoining" && state.Role != "catching up" {
+				o.join(id, pid)
+			}
+		})
+	})
+	return o, func() { stopLooking(); stopAsking() }
+}
+
+func (o *outages) hasJoined(id domain.ServerID, pid int) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.joined[id] == pid
+}
+
+func (o *outages) join(id domain.ServerID, pid int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.joined[id] = pid
+}
+
+// watched is what look needs of a cluster.
+type watched interface {
+	Awake(domain.ServerID) bool
+	Pid(domain.ServerID) int
+	Linked(a, b domain.ServerID) bool
+}
+
+// look notes what is wrong now. That may have been so since the last look, and may be until the next.
+func (o *outages) look(topology *domain.Topology, c watched) {
+	now := wallClock()
+	silent, majorities := map[domain.ServerID]bool{}, true
+	for shard := range domain.ShardID(topology.Shards()) {
+		replicas := topology.Replicas(shard)
+		var sound []domain.ServerID
+		for _, id := range replicas {
+			silent[id] = !c.Awake(id)
+			if !silent[id] && o.hasJoined(id, c.Pid(id)) {
+				sound = append(sound, id)
+			}
+		}
+		couldLead := func(id domain.ServerID) bool {
+			followers := slices.DeleteFunc(slices.Clone(sound), func(other domain.ServerID) bool { return !c.Linked(id, other) })
+			return len(followers) > len(replicas)/2
+		}
+		majorities = majorities && slices.ContainsFunc(sound, couldLead)
+	}
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for id, isSilent := range silent {
+		o.silent[uint32(id)] = extend(o.silent[uint32(id)], isSilent, o.lookedAt)
+	}
+	o.noMajority = extend(o.noMajority, !majorities, o.lookedAt)
+	o.lookedAt = now
+}
+
+// extend begins a span if something has gone wrong, or ends the last if it has come right.
+func extend(spans []check.Span, wrong bool, since recording.Time) []check.Span {
+	open := len(spans) > 0 && spans[len(spans)-1].To == recording.Never
+	switch {
+	case wrong && !open:
+		return append(spans, check.Span{From: since, To: recording.Never})
+	case !wrong && open:
+		spans[len(spans)-1].To = wallClock()
+	}
+	return spans
+}
+
+// outOfReach excuses a door that runs, and whose terminals could not reach it for a while until now.
+func (o *outages) outOfReach(id domain.ServerID, length time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := wallClock()
+	// TCP backs off while it is cut, so it may take as long again to recover.
+	span := check.Span{From: now.Add(-length), To: now.Add(length + time.Second)}
+	o.silent[uint32(id)] = slices.Insert(o.silent[uint32(id)], 0, span) // the last may be open
+}
+
+// faults returns what has been seen so far.
+func (o *outages) faults() *check.Faults {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	f := &check.Faults{Silent: maps.Clone(o.silent), NoMajority: slices.Clone(o.noMajority)}
+	for id, spans := range f.Silent {
+		f.Silent[id] = slices.Clone(spans)
+	}
+	return f
+}
