@@ -35,12 +35,13 @@ The failures that we traced in the last row had been open at the kill, and reach
 
 ## The choice
 
-A load process with over 1,000 terminals lets 128 dial at once, with the leak. Smaller processes have no limit. **The firmer limit was undone** (`692184c`), because two reviewers found that it made
-the load gentle just when the servers were busy, and because it had been added after a failure. To make up for the limit that remains, `blackout` adds 62,500 callers, 15,000 at a time, who replay the
+In a load process with over 1,000 terminals, handshakes compute in turns, and nothing limits how many wait for their servers. That replaced the leaking limit, which [made answers look late](bugs/late-answers-after-a-blackout.md).
+Smaller processes take no turns. **The firmer limit was undone** (`692184c`), because two reviewers found that it made
+the load gentle just when the servers were busy, and because it had been added after a failure. Since terminals that share a processor still arrive one after another, `blackout` adds 62,500 callers, 15,000 at a time, who replay the
 first message of a handshake and hang up. Those exposed [a stall in new leaders](fitness.md#a-handover-cost-too-much).
 
 ## What we got wrong
 
-We guessed that running the load's handshakes one after another would be enough. It made the answers prompt, but nearly every dial still expired in the queue.
+We guessed that running the load's handshakes one after another would be enough. It made the answers prompt, but nearly every dial still expired in the queue. Now a dial's time begins with its first turn, and those that have begun go first.
 
 We also blamed the load for too much. Without the firmer limit, `blackout --full` failed 13,044 payments and held 17 elections. The load ran 2.1 s late, but [the elections were the servers' own fault](reconnecting.md).

@@ -41,14 +41,15 @@ type session struct {
 
 // connect opens the stream, and tells the core how that went.
 func (s *session) connect(ctx context.Context, limit time.Duration) {
-	l, done := s.line, func() {}
+	l := s.line
+	var h *handshake
 	if l.config.Crowded && s.state.StandbyFor == 0 {
-		done = awaitRoom(ctx)
+		h = beginHandshake(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	stream, first, err := s.greet(ctx)
-	done()
+	stream, first, err := s.greet(ctx, h)
+	h.end()
 
 	now := l.lock()
 	defer l.unlock()
@@ -74,9 +75,9 @@ func (s *session) connect(ctx context.Context, limit time.Duration) {
 }
 
 // greet also returns the server's first batch.
-func (s *session) greet(ctx context.Context) (stream, []byte, error) {
+func (s *session) greet(ctx context.Context, h *handshake) (stream, []byte, error) {
 	config := &s.line.config
-	stream, err := dialStream(ctx, s.state.Address, config, &s.line.ticket)
+	stream, err := dialStream(ctx, s.state.Address, config, &s.line.ticket, h)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -39,10 +39,16 @@ func (s secured) close()                       { s.tcp.Close() }
 func (s secured) keepAlive(idle time.Duration) { _ = s.tcp.SetKeepAlivePeriod(idle) } // the connection works without it
 
 // dialStream uses frames if the server offers them, unless told to use gRPC.
-func dialStream(ctx context.Context, address string, config *Config, ticket tls.ClientSessionCache) (stream, error) {
+func dialStream(ctx context.Context, address string, config *Config, ticket tls.ClientSessionCache, h *handshake) (stream, error) {
 	dialer := net.Dialer{Timeout: clientcore.DialLimit, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: config.KeepAlive, Interval: time.Second, Count: 3}}
-	tcp, err := dialer.DialContext(ctx, "tcp", address)
+	var tcp net.Conn
+	var err error
+	h.await(func() { tcp, err = dialer.DialContext(ctx, "tcp", address) })
 	if err != nil {
+		return nil, err
+	}
+	if err := ctx.Err(); err != nil { // it may have had no turn
+		tcp.Close()
 		return nil, err
 	}
 	settings := config.TLS.Clone()
@@ -52,7 +58,7 @@ func dialStream(ctx context.Context, address string, config *Config, ticket tls.
 	if config.GRPC {
 		settings.NextProtos = []string{"h2"}
 	}
-	secure := tls.Client(netpoll.NewQueue(netpoll.Wrap(tcp.(*net.TCPConn))), settings)
+	secure := tls.Client(takingTurns{netpoll.NewQueue(netpoll.Wrap(tcp.(*net.TCPConn))), h}, settings)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		tcp.Close()
 		return nil, err
