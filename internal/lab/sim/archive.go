@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
@@ -159,5 +160,35 @@ func (r *historyRules) checkArchived(t *truth, number uint64) {
 	}
 	if len(sound) < 2 {
 		r.world.fail("history", "shard %d may drop segment %d, which is sound only in %v", t.Self, number, sound)
+	}
+}
+
+// decayArchive harms one logged copy after another, until a time. Some other copy of that segment is always sound.
+func (w *world) decayArchive(until time.Duration) {
+	if w.now >= until {
+		return
+	}
+	w.after(w.between(0, time.Second), func() { w.decayArchive(until) })
+	t := pick(w, w.oracle.truths...)
+	if t.Catalogue.Archived == 0 {
+		return
+	}
+	sound := slices.DeleteFunc(shard.CopiesOn(t.rows, 1+w.rand.Uint64N(t.Catalogue.Archived)), func(c shard.Copy) bool {
+		return sha256.Sum256(w.place(c.Place).objects[c.Name]) != c.SHA256
+	})
+	if len(sound) < 2 {
+		return
+	}
+	c := pick(w, sound...)
+	objects, at := w.place(c.Place).objects, w.rand.Int64N(c.Size)
+	w.note("the archive's copy %s in %s decays", c.Name, c.Place)
+	w.counts["archived copies that decayed"]++
+	switch w.rand.IntN(3) {
+	case 0:
+		objects[c.Name] = nil // and not deleted, since Put counts the objects to name the next
+	case 1:
+		objects[c.Name] = objects[c.Name][:at]
+	default:
+		objects[c.Name][at] ^= 0x10
 	}
 }

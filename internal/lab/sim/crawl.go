@@ -1,6 +1,9 @@
 package sim
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	crawlFor = 15 * time.Second
@@ -16,6 +19,7 @@ func (l *load) crawl() {
 	replicas := l.replicasOf(pick(l.world, l.servers...).shard)
 	by, disks := l.between(400*time.Millisecond, slowestCrawl), l.chance(0.6)
 	spared := pick(l.world, nil, pick(l.world, replicas...))
+	quickFolders := l.chance(0.5)
 	slow := func(by time.Duration) {
 		for _, s := range replicas {
 			for _, to := range except(replicas, s) {
@@ -25,6 +29,7 @@ func (l *load) crawl() {
 			}
 			if disks && s != spared {
 				s.slowness = by
+				s.quickFolders = quickFolders && by > 0
 			}
 		}
 	}
@@ -35,7 +40,13 @@ func (l *load) crawl() {
 	for end := l.now + crawlFor; l.now < end && l.failure == nil; {
 		before := t.Progress.Entries
 		l.prober.send(pick(l.world, replicas...), l.transfer(l.prober, l.account(int(t.Self), accountsPerShard), l.account(int(t.Self), accountsPerShard+1)), ignore)
+		if l.chance(0.3) {
+			l.payAcross()
+		}
 		l.runFor(200 * time.Millisecond)
+		if disks && !l.hasSettledLeader(t) {
+			l.oracle.termination.excuse(replicas) // for the known issue slow-election-misses-the-deadline; crawlStillFor bounds it
+		}
 		if t.Progress.Entries > before {
 			movedAt = l.now
 		} else if l.now-movedAt > crawlStillFor {
@@ -44,4 +55,9 @@ func (l *load) crawl() {
 	}
 	slow(0)
 	l.awaitRecovery()
+}
+
+// hasSettledLeader reports whether none of a shard's replicas has gone on to a later term than that of its last entry.
+func (w *world) hasSettledLeader(t *truth) bool {
+	return !slices.ContainsFunc(w.replicasOf(t.Self), func(s *server) bool { return s.status().Term > t.at(t.last()).term })
 }

@@ -12,6 +12,9 @@ import (
 type cutPart struct {
 	rows rows.Memory
 	cursors
+	// For a restore: how many postings the shard had, and how the payments that it coordinates stood.
+	postings int
+	payments map[*payment]payment
 }
 
 // cursors are a shard's ends of its links, by other shard.
@@ -19,7 +22,12 @@ type cursors struct{ applied, trimmed, last []uint64 }
 
 // takeCut checks that no part of a cut has received, or seen acknowledged, what another has yet to send or apply.
 func (o *oracle) takeCut(t *truth, number uint64) {
-	mine := cutPart{rows: maps.Clone(t.rows.Memory)}
+	mine := cutPart{rows: maps.Clone(t.rows.Memory), postings: len(o.payments.postings[t.Self]), payments: map[*payment]payment{}}
+	for _, p := range o.payments.all {
+		if o.ofAccount(p.id.Anchor) == t {
+			mine.payments[p] = *p
+		}
+	}
 	for id := range domain.ShardID(len(o.truths)) {
 		mine.applied = append(mine.applied, t.Ends.Applied(id))
 		mine.trimmed = append(mine.trimmed, t.Ends.Trimmed(id))

@@ -68,6 +68,15 @@ type nemesis struct {
 	stopped bool
 }
 
+// newNemesis chooses the kinds of fault. A run that has only a few goes deeper into each.
+func newNemesis(w *world) *nemesis {
+	n, share := &nemesis{world: w, backups: map[*server][]backup{}}, pick(w, 0.1, 0.3, 1)
+	for len(n.faults) == 0 {
+		n.faults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return !w.chance(share) })
+	}
+	return n
+}
+
 // start begins a fault about once in each gap.
 func (n *nemesis) start(gap time.Duration) {
 	n.after(n.between(0, 2*gap), func() {

@@ -52,6 +52,10 @@ func (l *load) changeSettings() {
 	if l.stopped {
 		return
 	}
+	if l.quiet {
+		next(nil)
+		return
+	}
 	members := []domain.MemberID{domain.MemberID(100 + l.number())}
 	l.prober.insist(pick[call.Request](l.world, &call.GetAccount{OnAccount: account}, &call.Inspect{OnResource: pool}), 3, func(answer call.Answer) {
 		switch present := answer.(type) {

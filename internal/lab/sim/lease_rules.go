@@ -16,6 +16,8 @@ type leaseRules struct {
 	*oracle
 	byName map[domain.Resource]*resource
 	all    []*resource
+	// awaited is a lock whose waiters all keep asking.
+	awaited domain.Resource
 }
 
 type resource struct {
@@ -133,6 +135,9 @@ func (r *leaseRules) landed(p *payment) {
 // applied looks at what an entry has done.
 func (r *leaseRules) applied(t *truth, entry *shard.Entry, results []shard.Result) {
 	for _, k := range entry.Silent {
+		if k.Resource == r.awaited {
+			r.world.fail("fairness", "%+v kept asking, and was dropped as silent", k)
+		}
 		r.resource(k.Resource).leave(k)
 		r.world.counts["silent waiters dropped"]++
 	}
@@ -255,6 +260,8 @@ func (r *leaseRules) checkQueue(t *truth, res *resource, state *domain.ResourceS
 		case w.retry && !afresh:
 		case standing == nil && len(waiting) == 0 && w.Terminal == thief && r.controls.barredDuring(t, results, res.name):
 			r.world.counts["confined waiters passed over"]++
+		case standing == nil && len(waiting) == 0 && w.Terminal == thief && r.revocations.revokedDuring(t):
+			r.world.counts["revoked waiters passed over"]++
 		case standing == nil:
 			r.world.fail("fairness", "%+v has lost its place for no reason", w.Key)
 		case standing.Lease == nil:

@@ -34,6 +34,7 @@ type load struct {
 
 	lying   float64 // the chance that a terminal lies when it could
 	stopped bool
+	quiet   bool           // nothing new is begun for now
 	said    []call.Call    // for liars to repeat
 	fences  []domain.Fence // that anyone has been granted
 }
@@ -93,15 +94,7 @@ func (l *load) number() uint64 {
 
 // start has the terminals begin something about once in each gap, until the load is stopped.
 func (l *load) start(gap time.Duration) {
-	for _, t := range l.payers {
-		t.invited = func(invitation *domain.Invitation) { l.vote(t, invitation) }
-		t.listen(pick(l.world, l.servers...))
-		l.repeat(300*time.Millisecond, func() {
-			if t.listensAt == nil || t.listensAt.dead || l.chance(0.1) {
-				t.listen(pick(l.world, l.servers...))
-			}
-		})
-	}
+	l.listen()
 	l.repeat(gap, func() { l.pay(l.anyone(), nil) })
 	l.repeat(4*gap, l.authorise)
 	l.repeat(gap, func() { l.read(l.anyone()) })
@@ -116,12 +109,28 @@ func (l *load) start(gap time.Duration) {
 	}
 }
 
+// listen has the payers vote when they are invited, at any door.
+func (l *load) listen() {
+	for _, t := range l.payers {
+		t.invited = func(invitation *domain.Invitation) { l.vote(t, invitation) }
+		t.listen(pick(l.world, l.servers...))
+		l.repeat(300*time.Millisecond, func() {
+			if t.listensAt == nil || t.listensAt.dead || l.chance(0.1) {
+				t.listen(pick(l.world, l.servers...))
+			}
+		})
+	}
+}
+
 func (l *load) repeat(gap time.Duration, do func()) {
 	l.after(l.between(0, 2*gap), func() {
-		if !l.stopped {
-			do()
-			l.repeat(gap, do)
+		if l.stopped {
+			return
 		}
+		if !l.quiet {
+			do()
+		}
+		l.repeat(gap, do)
 	})
 }
 

@@ -21,14 +21,18 @@ import (
 // applies it. Replicas must agree with that copy, answers must be true of it,
 // and what it does must keep the promises.
 type oracle struct {
-	world    *world
-	truths   []*truth // by shard
-	payments paymentRules
-	leases   leaseRules
-	late     lateRules
-	history  historyRules
-	controls controlRules
-	periods  periodRules
+	world       *world
+	truths      []*truth // by shard
+	payments    paymentRules
+	leases      leaseRules
+	late        lateRules
+	history     historyRules
+	controls    controlRules
+	periods     periodRules
+	revocations revocationRules
+	termination terminationRules
+	// earlier is the oracle of the cluster that this one was restored from, if any.
+	earlier *oracle
 	// stamped has every entry that a leader has made.
 	stamped map[stampKey]stamping
 }
@@ -59,6 +63,7 @@ func newOracle(w *world) *oracle {
 	o.late = newLateRules(o)
 	o.controls = newControlRules(o)
 	o.periods = newPeriodRules(o)
+	o.revocations = revocationRules{o, map[domain.ShardID]bool{}}
 	o.history = newHistoryRules(o)
 	for id := range domain.ShardID(w.shards) {
 		t := &truth{rows: summedRows{Memory: rows.Memory{}}, log: []logged{{term: store.Origin.Term}},
@@ -161,11 +166,17 @@ func (o *oracle) apply(t *truth, data []byte) (idle bool) {
 	o.history.checkpoint(t)
 	o.world.counts["entries"]++
 	o.payments.applied(t, &entry, results)
-	o.leases.applied(t, &entry, results)
-	o.late.applied(t, &entry, results)
-	o.controls.applied(t, &entry, results)
-	o.periods.applied(t)
-	o.checkClocks(t, &entry)
+	if o.earlier == nil {
+		o.leases.applied(t, &entry, results)
+		o.late.applied(t, &entry, results)
+		o.revocations.applied(t, &entry, results)
+		o.controls.applied(t, &entry, results)
+		o.periods.applied(t)
+		o.checkClocks(t, &entry)
+	} else {
+		o.revocations.applied(t, &entry, results)
+		o.checkRestored(t)
+	}
 	if err := t.CheckInvariants(); err != nil {
 		o.world.fail("invariants", "shard %d: %v", t.Self, err)
 	}
@@ -200,11 +211,17 @@ func (o *oracle) checkRows(n *node.Node) {
 
 // sent is told of every attempt, and says how to judge its answer.
 func (o *oracle) sent(a *attempt) {
-	payments, leases, history := o.payments.sent(a), o.leases.sent(a), o.history.sent(a)
+	payments, revocations := o.payments.sent(a), o.revocations.sent(a)
+	leases, history := ignore, ignore
+	if o.earlier == nil {
+		leases = o.leases.sent(a)
+		history = o.history.sent(a)
+	}
 	a.judge = func(answer call.Answer) {
 		payments(answer)
 		leases(answer)
 		history(answer)
+		revocations(answer)
 	}
 }
 

@@ -38,6 +38,7 @@ type payment struct {
 	outcome    domain.Outcome // zero until it is decided
 	legs       []domain.Leg   // to be posted, once it is decided
 	posted     []domain.AccountID
+	lost       bool // it committed in an earlier life, and the restored cut does not have it
 }
 
 // stranger reports whether the caller has no right to know of the payment.
@@ -128,7 +129,8 @@ func (r *paymentRules) asking(caller domain.TerminalID, id domain.PaymentID) fun
 			if a.Reason == domain.NotFound && wasKnown && !p.stranger(caller) {
 				r.world.fail("durability", "%v was not found after it had been logged", id)
 			}
-			if a.Reason == domain.NotPermitted && p.stranger(caller) {
+			dormant := r.earlier != nil && a.Unknown // a shard that awaits its activation says that of every id
+			if a.Reason == domain.NotPermitted && p.stranger(caller) && !dormant {
 				r.world.fail("privacy", "%v was refused %v in a way that shows that it exists", caller, id)
 			}
 		case *domain.Payment:
@@ -164,6 +166,8 @@ func (r *paymentRules) told(said *domain.Payment) {
 		p.outcome = commit.Expired(p.id).Outcome
 	}
 	switch {
+	case p.lost && said.Outcome == commit.Expired(p.id).Outcome:
+		r.world.fail("durability", "%v committed before a restore, and was told as expired", p.id)
 	case said.Outcome != p.outcome:
 		r.world.fail("atomicity", "%v was told as %+v, but its outcome is %+v", p.id, said.Outcome, p.outcome)
 	case said.State == domain.Committed && len(p.posted) < len(p.terms.Legs):
@@ -188,6 +192,7 @@ func (r *paymentRules) applied(t *truth, entry *shard.Entry, results []shard.Res
 			r.world.fail("atomicity", "%v was started twice", p.id)
 		}
 		p.proposed = true
+		r.termination.open = append(r.termination.open, p)
 		p.id = logged.ID
 		p.terms = logged.Terms
 		p.digest = logged.Terms.Digest(p.id)
@@ -271,13 +276,19 @@ func (r *paymentRules) posted(posting domain.Posting, account *domain.Account, f
 	}
 	p.posted = append(p.posted, id)
 	r.balances[id] = append(r.balances[id], balance)
-	r.leases.landed(p)
+	if r.earlier == nil {
+		r.leases.landed(p)
+	}
+}
+
+func (p *payment) finished() bool {
+	return p.outcome.State == domain.Aborted || p.outcome.State == domain.Committed && len(p.posted) >= len(p.terms.Legs)
 }
 
 // unfinished returns a payment that is undecided, or committed and not yet on every shard.
 func (r *paymentRules) unfinished() *payment {
 	for _, p := range r.all {
-		if p.proposed && p.outcome.State == 0 || p.outcome.State == domain.Committed && len(p.posted) < len(p.terms.Legs) {
+		if p.proposed && !p.finished() {
 			return p
 		}
 	}

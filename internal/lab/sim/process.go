@@ -197,7 +197,10 @@ func (p *process) useDisk(op errorfs.Op) error {
 	}
 	lag := p.running.lag
 	p.running.lag = 0
-	p.sleep(w.between(w.syncTime, 2*w.syncTime) + lag + p.slowness + max(0, p.stalledTo-w.now))
+	if !p.quickFolders || op.Path != dataDir+"/log" {
+		lag += p.slowness
+	}
+	p.sleep(w.between(w.syncTime, 2*w.syncTime) + lag + max(0, p.stalledTo-w.now))
 	// If its manifest fails, Pebble's goroutine never returns, which would stop the simulator too. The store's own tests fail every write.
 	kind := filepath.Ext(op.Path)
 	if p.dead || p.diskError == nil || kind != ".log" && kind != ".sst" && kind != ".partial" {

@@ -43,8 +43,8 @@ func (w *world) awaitRecovery() {
 	w.fail("progress", "the faults are over, and a shard has no leader")
 }
 
-// finish stops the terminals for good, and checks that the cluster finishes their work, leaks nothing and still clears payments.
-func (l *load) finish() {
+// awaitPayments stops the terminals for good, and checks that the cluster finishes their work, leaks nothing and still clears payments.
+func (l *load) awaitPayments() {
 	l.stopped = true
 	payments := &l.oracle.payments
 	if !l.poll(maxVoteTimeout+decideWithin, func() bool { return payments.unfinished() == nil }) && l.failure == nil {
@@ -53,7 +53,12 @@ func (l *load) finish() {
 	l.awaitQuiet()
 	l.probe("the faults are over")
 	l.awaitQuiet()
-	payments.checkBooks(append(l.oracle.controls.finish(), l.accounts...))
+}
+
+// finish is awaitPayments, and then checks all that the cluster keeps.
+func (l *load) finish() {
+	l.awaitPayments()
+	l.oracle.payments.checkBooks(append(l.oracle.controls.finish(), l.accounts...))
 	l.oracle.periods.finish()
 	l.awaitFloors()
 	l.awaitCollection()

@@ -1,12 +1,13 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 )
@@ -37,7 +38,7 @@ type Result struct {
 	Digest uint64
 	// Counts say what the run exercised.
 	Counts map[string]int
-	// Logs has each shard's entries.
+	// Logs has each shard's entries, up to any restore.
 	Logs [][][]byte
 }
 
@@ -56,8 +57,12 @@ func Run(seed uint64, trace io.Writer) Result {
 	}
 	w := newWorld(rng, shape, trace)
 	w.note("%+v", w.shape)
-	w.play()
-	result := Result{w.failure, w.digest.Sum64(), w.counts, w.oracle.logs()}
+	l := w.play()
+	logs := w.oracle.logs()
+	if w.failure == nil && w.chance(0.2) {
+		w = cmp.Or(l.restore(), w)
+	}
+	result := Result{w.failure, w.digest.Sum64(), w.counts, logs}
 	w.close()
 	return result
 }
@@ -92,23 +97,25 @@ func (w *world) begin() *load {
 	return newLoad(w)
 }
 
-func (w *world) play() {
+func (w *world) play() (l *load) {
 	defer w.survive()
-	l := w.begin()
+	l = w.begin()
+	l.arrange(&call.DeclarePool{OnResource: l.awaitedLock(), Slots: 1, MaxHold: domain.NoMaxHold})
+	w.oracle.termination.start(w.oracle)
 	l.lying = pick(w, 0, 0.1, 0.4)
 	l.start(pick(w, 20*time.Millisecond, 50*time.Millisecond, 150*time.Millisecond))
 	l.startControls(pick(w, 20*time.Millisecond, 200*time.Millisecond, time.Second))
 	l.startSettling()
-
-	// A run that has only a few kinds of fault goes deeper into each.
-	n, share := &nemesis{world: w, backups: map[*server][]backup{}}, pick(w, 0.1, 0.3, 1)
-	for len(n.faults) == 0 {
-		n.faults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return !w.chance(share) })
+	if w.chance(0.3) {
+		l.revokeSoon()
 	}
+
+	n := newNemesis(w)
 	n.start(pick(w, 150*time.Millisecond, 400*time.Millisecond, time.Second))
 	w.holding.chance = pick(w, 0, 0, 0.02, 0.2)
 	if w.archives {
 		w.troubleArchive(w.now + faultsFor)
+		w.decayArchive(w.now + pick(w, 0, faultsFor, 2*faultsFor))
 	}
 	w.runFor(faultsFor)
 	n.stop()
@@ -118,12 +125,7 @@ func (w *world) play() {
 	// Faults that come and go can hide a cluster that works only once all are gone.
 	n.leaveDrained()
 	if w.replicas > 1 {
-		f, s := pick(w, lasting...), n.victim()
-		for _, r := range w.replicasOf(s.shard) {
-			if r.corrupted { // it may yet read the bad place, and a fault elsewhere would then be the second
-				s = r
-			}
-		}
+		f, s := pick(w, lasting...), n.soleVictim(n.victim())
 		w.note("LASTING FAULT: %s at %v", f.name, s)
 		undo := f.do(n, s)
 		w.runFor(w.between(0, 2*time.Second))
@@ -132,11 +134,16 @@ func (w *world) play() {
 		w.awaitRecovery()
 	}
 	if w.replicas > 1 && w.chance(0.25) {
+		l.quiet = w.chance(0.5)
 		l.crawl()
+		l.quiet = false
+	} else if w.chance(0.6) {
+		l.spell(n)
 	}
 	if len(w.holding.held) > 0 {
 		l.stopped = true
 		w.deliverHeld(pick(w, 0, 0, 0, 0, 0, 0, 0, 3*time.Minute))
 	}
 	l.finish()
+	return l
 }

@@ -75,13 +75,14 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-// withSealing runs a seed's twin among those that seal, and adds the first run's counts to it.
+// withSealing runs an even seed's twin among those that seal, and adds the first run's counts to it. Every other twin has an archive.
 func withSealing(first Result, seed uint64) (Result, uint64) {
-	twin := Run(Sealing+seed, nil)
+	seed += [...]uint64{Sealing, Archiving}[seed/2%2]
+	twin := Run(seed, nil)
 	for what, n := range first.Counts {
 		twin.Counts[what] += n
 	}
-	return twin, Sealing + seed
+	return twin, seed
 }
 
 func TestASeedThatSealsReplaysExactly(t *testing.T) {

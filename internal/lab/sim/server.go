@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // A server is a machine: it outlasts its processes.
@@ -33,11 +34,13 @@ type server struct {
 	heavyEntry func(index uint64) time.Duration
 
 	// What is wrong with the disk.
-	slowness  time.Duration // added to each sync
-	stalledTo time.Duration
-	diskError error // that writes return
-	corrupted bool  // so it may stop at any time, when it reads the bad place
-	unwritten unwritten
+	slowness time.Duration // added to each sync
+	// quickFolders spares the syncs of folders that slowness. A real log seldom begins a file, and this one's are so small that most writes do.
+	quickFolders bool
+	stalledTo    time.Duration
+	diskError    error // that writes return
+	corrupted    bool  // so it may stop at any time, when it reads the bad place
+	unwritten    unwritten
 	// rowsSlowness is added to the longest that a save or a flush takes, as when compactions are behind.
 	rowsSlowness time.Duration
 	// rowsLag is added to every one, and to every job of history.
@@ -61,6 +64,14 @@ func (s *server) storeOptions(fs vfs.FS, log *slog.Logger) store.Options {
 
 func (s *server) format() {
 	must(store.Format(s.storeOptions(s.disk, slog.New(slog.DiscardHandler)), nil))
+}
+
+// formatWith is for a restore. The rows include those that are sealed, from which the replica writes its segments.
+func (s *server) formatWith(restored rows.Memory) {
+	must(store.Format(s.storeOptions(s.disk, slog.New(slog.DiscardHandler)), func(w rows.Writer) error {
+		restored.Scan(nil, w.Set)
+		return nil
+	}))
 }
 
 // start starts a process, unless one runs.

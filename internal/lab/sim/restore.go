@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// A cluster is lost, and one of its cuts is restored on new machines. Under faults, an operator activates
+// it, and terminals repeat what they said before and carry on. This file does that, and checks what comes of it.
+
+const (
+	restoredFor = 4 * time.Second
+	// restoredGeneration is the new cluster's first.
+	restoredGeneration domain.Generation = 1
+)
+
+// restore ends the load's world, and returns the one that has replaced it, or nil if no cut was ever complete.
+func (old *load) restore() *world {
+	var complete []uint64
+	for _, number := range slices.Sorted(maps.Keys(old.oracle.truths[0].cuts)) {
+		if !slices.ContainsFunc(old.oracle.truths, func(t *truth) bool { return t.cuts[number].rows == nil }) {
+			complete = append(complete, number)
+		}
+	}
+	if len(complete) == 0 {
+		return nil
+	}
+	number := pick(old.world, complete...)
+	old.note("RESTORE of cut %d", number)
+	old.counts["restores"]++
+
+	w := newWorld(old.rand, old.shape, old.trace)
+	w.now = old.now
+	w.digest = old.digest
+	w.counts = old.counts
+	old.close()
+	w.oracle.inherit(old.oracle, number)
+	defer w.survive()
+	for _, s := range w.servers {
+		s.formatWith(w.oracle.truths[s.shard].rows.Memory)
+		s.start()
+	}
+	old.moveTo(w).carryOn(old)
+	return w
+}
+
+// moveTo returns a load with the same terminals, accounts and memories, in another world.
+func (old *load) moveTo(w *world) *load {
+	for _, t := range old.terminals {
+		w.addTerminal(t.id).serial = t.serial
+	}
+	l := &load{world: w, operator: w.terminal(old.operator.id), prober: w.terminal(old.prober.id), twins: map[*terminal]*terminal{},
+		accounts: old.accounts, resources: old.resources, numbers: old.numbers, lying: old.lying, fences: old.fences}
+	for _, t := range old.payers {
+		l.payers = append(l.payers, w.terminal(t.id))
+		l.twins[w.terminal(t.id)] = w.terminal(old.twins[t].id)
+	}
+	return l
+}
+
+func (l *load) carryOn(old *load) {
+	activate := func(shard domain.ShardID) call.Request {
+		request := &call.Activate{OnShard: call.OnShard{To: shard}, Generation: restoredGeneration, AfterRestore: true, LongestLease: maxLease, Admits: true}
+		if len(old.oracle.revocations.revoked) > 0 {
+			request.Revoked = []domain.TerminalID{thief}
+		}
+		return request
+	}
+	closeGap := func(shard domain.ShardID) call.Request { return &call.CloseGap{OnShard: call.OnShard{To: shard}} }
+	for shard := range domain.ShardID(l.shards) {
+		l.soon(time.Second, func() { l.operator.insist(activate(shard), 6, ignore) })
+		l.soon(2*restoredFor, func() { l.ask(l.operator, closeGap(shard), ignore) })
+	}
+	l.listen()
+	l.repeat(100*time.Millisecond, func() { l.pay(l.anyone(), nil) })
+	l.repeat(300*time.Millisecond, func() { l.acquire(l.anyone()) })
+	l.repeat(time.Second, l.operate)
+	l.repeat(30*time.Millisecond, func() {
+		said := pick(l.world, old.said...)
+		if id, ok := call.PaymentOf(said.Request); ok {
+			l.ask(l.terminal(said.Caller), pick[call.Request](l.world, said.Request, &call.Status{ID: id}), ignore)
+		}
+	})
+
+	n := newNemesis(l.world)
+	n.start(pick(l.world, 400*time.Millisecond, 2*time.Second))
+	l.runFor(restoredFor)
+	n.stop()
+	l.awaitRecovery()
+	for shard := range domain.ShardID(l.shards) {
+		l.arrange(activate(shard))
+	}
+	l.awaitPayments()
+	l.oracle.payments.checkBooks(append(l.oracle.controlledAccounts(), l.accounts...))
+	for _, s := range l.servers {
+		s.post(l.oracle.checkRows)
+	}
+	l.runFor(100 * time.Millisecond)
+}
+
+func (o *oracle) controlledAccounts() (opened []domain.AccountID) {
+	for id := firstControlled; id < firstControlled+controlled; id++ {
+		if o.ofAccount(id).Ledger.Account(id) != nil {
+			opened = append(opened, id)
+		}
+	}
+	return opened
+}
+
+// inherit makes the truth that of a restored cut. The rules of payments go on from there. Of the others only those of
+// replicas, cuts and revocations hold in the new life, with checkRestored.
+func (o *oracle) inherit(old *oracle, cut uint64) {
+	o.earlier = old
+	for i, t := range o.truths {
+		part := old.truths[i].cuts[cut]
+		restored := maps.Clone(part.rows)
+		lease.Restore(part.rows, restored)
+		shard.RestoreHistory(part.rows, restored, restoredGeneration, nil, false)
+		t.rows = summedRows{Memory: rows.Memory{}}
+		shard.Unsealed(restored).Scan(nil, t.rows.Set)
+		t.rows.Memory = restored
+		t.Shard = shard.Load(t.Self, o.world.topology, &t.rows)
+		t.log[0].sum = t.rows.sum
+		o.history.sealed[i] = t.Catalogue.Sealed
+		o.revocations.revoked[t.Self] = t.IsRevoked(thief)
+	}
+	r := &o.payments
+	for _, last := range old.payments.all {
+		p := r.payment(last.id)
+		if then, known := old.ofAccount(last.id.Anchor).cuts[cut].payments[last]; known {
+			*p = then
+		}
+		p.posted = nil
+		p.unrefused = last.unrefused
+		p.yes = last.yes
+		p.bareYes = last.bareYes
+		p.captures = last.captures
+		p.lost = last.outcome.State == domain.Committed && !p.proposed
+	}
+	for i, t := range old.truths {
+		r.postings[i] = slices.Clone(old.payments.postings[i][:t.cuts[cut].postings])
+		for _, posting := range r.postings[i] {
+			r.balances[posting.Account] = append(r.balances[posting.Account], posting.Balance)
+			if posting.Act == 0 {
+				p := r.payment(posting.Payment)
+				p.posted = append(p.posted, posting.Account)
+			}
+		}
+	}
+}
+
+// checkRestored follows each entry of the new life.
+func (o *oracle) checkRestored(t *truth) {
+	for _, res := range o.earlier.leases.all {
+		if o.ofResource(res.name) != t {
+			continue
+		}
+		for _, l := range t.Leases.Inspect(res.name).Holders {
+			if l.Token <= res.newest {
+				o.world.fail("exclusion", "%v has token %d after a restore, and had token %d before", res.name, l.Token, res.newest)
+			}
+		}
+	}
+	for _, logged := range t.Coordinator.Decided {
+		if logged.State == domain.Committed && o.payments.payment(logged.ID).lost {
+			o.world.counts["lost payments made again"]++
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+const (
+	// lookEvery is how often the rules of termination look at what is wrong with the servers.
+	lookEvery = 20 * time.Millisecond
+	// A server or a path that is slower than slowestSound is no part of a majority. That is for a write to the log, or a round trip.
+	slowestSound = time.Second
+)
+
+// terminationRules hold payments to their 5 s while faults last. The time counts from a payment's
+// deadline, or from when some majority became sound and stayed so, whatever befalls the other replicas.
+type terminationRules struct {
+	*oracle
+	open []*payment
+	// troubledAt is when a path, by its two ends, was last seen to be at fault. A server's own troubles are those of its path to itself.
+	troubledAt map[[2]*server]time.Duration
+	seen       map[*server]*process
+}
+
+func (r *terminationRules) start(o *oracle) {
+	r.oracle = o
+	r.troubledAt = map[[2]*server]time.Duration{}
+	r.seen = map[*server]*process{}
+	r.look()
+}
+
+func (r *terminationRules) look() {
+	w := r.world
+	w.after(lookEvery, r.look)
+	for _, s := range w.servers {
+		if r.seen[s] != s.process || !s.sound() {
+			r.troubledAt[[2]*server{s, s}] = w.now
+		}
+		r.seen[s] = s.process
+	}
+	for ends, p := range w.network.paths {
+		if ends[0] != ends[1] && (p.partitions > 0 || w.network.weather != weather{} || p.clearAt-w.now > slowestSound/2+2*w.latency) {
+			r.troubledAt[[2]*server{w.server(ends[0]), w.server(ends[1])}] = w.now
+		}
+	}
+	r.open = slices.DeleteFunc(r.open, (*payment).finished)
+	for _, p := range r.open {
+		r.check(p)
+	}
+}
+
+// excuse makes the time count from now for payments that need these servers.
+func (r *terminationRules) excuse(servers []*server) {
+	for _, s := range servers {
+		r.troubledAt[[2]*server{s, s}] = r.world.now
+	}
+}
+
+// sound reports whether a server can do its share for a majority.
+func (s *server) sound() bool {
+	return s.node() != nil && !s.process.paused && s.status().Role != "opening" && s.status().Role != "rejoining" && !s.forgot && !s.corrupted &&
+		s.diskError == nil && s.stalledTo <= s.world.now && s.writeTime() <= slowestSound && s.heavyEntry == nil && s.rowsLag == 0
+}
+
+// writeTime is how much longer than usual a write to its log takes.
+func (s *server) writeTime() time.Duration {
+	if s.quickFolders {
+		return s.slowness
+	}
+	return 2 * s.slowness
+}
+
+// check wants a decision of the payment's own shard. If it commits, it wants its postings of every shard.
+func (r *terminationRules) check(p *payment) {
+	w, t := r.world, r.ofAccount(p.id.Anchor)
+	allowed := p.terms.VoteTimeout
+	if p.authorised {
+		allowed = p.terms.CaptureWithin
+	}
+	due := p.timing.from + allowed
+	if w.now <= due+decideWithin {
+		return
+	}
+	needed, lacks := []*truth{t}, "undecided"
+	if p.outcome.State == domain.Committed {
+		needed, lacks = r.truths, "not on every shard"
+	}
+	sound := r.soundSince(needed, nil)
+	from := max(due, sound)
+	if t.clocks.wrong > 0 { // Clocks that disagree may be unable to tell how long an outage was.
+		from = max(due, sound+allowed)
+	}
+	if w.now > from+decideWithin {
+		w.fail("termination", "%v is %s %v after its deadline, and majorities have been sound for %v", p.id, lacks, w.now-due, w.now-sound)
+	}
+}
+
+// soundSince returns the earliest time since which a majority of each shard, and those already chosen, have been sound and have all reached each other.
+func (r *terminationRules) soundSince(shards []*truth, chosen []*server) time.Duration {
+	w := r.world
+	var since time.Duration
+	if len(shards) == 0 {
+		for _, from := range chosen {
+			for _, to := range chosen {
+				since = max(since, r.troubledAt[[2]*server{from, to}])
+			}
+		}
+		return since
+	}
+	since = w.now
+	for _, majority := range subsets(w.replicasOf(shards[0].Self), w.replicas/2+1) {
+		since = min(since, r.soundSince(shards[1:], slices.Concat(chosen, majority)))
+	}
+	return since
+}
+
+func subsets(of []*server, size int) (all [][]*server) {
+	if size == 0 {
+		return [][]*server{nil}
+	}
+	for i, first := range of {
+		for _, rest := range subsets(of[i+1:], size-1) {
+			all = append(all, append(rest, first))
+		}
+	}
+	return all
+}

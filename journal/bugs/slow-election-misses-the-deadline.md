@@ -1,0 +1,17 @@
+# An election among slow disks misses the 5 s
+
+**Kind:** broken promise (Termination). **State:** open. **Found by:** the simulator, once it held payments to the 5 s while faults last. It has not been shown on real processes.
+
+**How it showed.** A shard's syncs began to take 0.72 to 0.80 s, its leader was replaced, and a payment was still open 5 s after its deadline. Nobody had died. That was 3 of 583 seeds that were all given such a spell, or slow round trips.
+
+**Cause.** The leader meets the first slow sync, while its followers still look quick, so they rightly replace it. But then the candidate's vote, the other's vote, the new leader's first entry and the abort
+each need a sync, one after another, and a sync that is under way comes first. If the candidate lacks an entry that was on its way, it loses, and the next waits for [a timeout that has grown](slow-syncs-endless-elections.md).
+
+**Fix.** None. The simulator excuses only the time until a shard whose disks crawl has a leader again, in `load.crawl`, and still fails if that takes 12 s. With a leader, and with slow round trips, it demands the 5 s.
+
+**Test.** `TestAShardThatElectsWhileSyncsAreSlowDecidesInTime`, which is expected to fail.
+
+**Tried and dropped.** Having the replica that refuses a vote campaign at once was worked through and not built. In that test it would still need six syncs of 0.9 s after the first campaign began.
+Waiting longer for a leader that is in a sync would make every shard bear a stalled disk for that long.
+
+**Cost.** None.
