@@ -67,7 +67,7 @@ func (old *load) moveTo(w *world) *load {
 
 func (l *load) carryOn(old *load) {
 	activate := func(shard domain.ShardID) call.Request {
-		request := &call.Activate{OnShard: call.OnShard{To: shard}, Generation: restoredGeneration, AfterRestore: true, LongestLease: maxLease, Admits: true}
+		request := &call.Activate{OnShard: call.OnShard{To: shard}, Generation: restoredGeneration, LongestLease: maxLease, Admits: true}
 		if len(old.oracle.revocations.revoked) > 0 {
 			request.Revoked = []domain.TerminalID{thief}
 		}
