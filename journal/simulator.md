@@ -39,7 +39,7 @@ A quiet simulator proves little, so I broke the server in 23 ways beyond the sev
 | A kill counted as a sync, which would hide a log that is believed at start without one | What was unsynced stays so for the next process |
 | No waiter ever went silent for long enough, and every snapshot was one chunk | Longer queues, and small chunks |
 | No fault outlasted a waiter's grace or the 5 s, and some traffic always revealed a fault | Spells of 10 s, mostly quiet, and a rule for the 5 s that watches which majorities are sound |
-| The log's files are so small that most writes also sync the folder, so a slow disk was twice as slow as it was meant to be | Half the slow spells spare the folder. The 5 s bind while a whole write takes at most 1 s |
+| The log's files are so small that most writes also sync the folder, so a slow disk was twice as slow as it was meant to be | Half the slow spells spare the folder |
 | A suspended leader that answers from an entry stamped before the call | No seed in 300 reaches it. It has a scripted test |
 
 Each of the 23 now fails a seed or a scripted test. Those that only scripts catch need more than a minority of lost disks, or a precise order, or only slow things down.

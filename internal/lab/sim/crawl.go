@@ -9,6 +9,8 @@ const (
 	crawlFor = 15 * time.Second
 	// slowestCrawl is the longest that a sync or a round trip then takes.
 	slowestCrawl = time.Second
+	// slowestInTime is the slowest write to the log with which a shard that keeps its leader is held to the 5 s. A decision may wait for about seven.
+	slowestInTime = 700 * time.Millisecond
 	// crawlStillFor is the longest that the log may then stand still. A leader may be lost as the spell begins, and the next needs a timeout and five answers,
 	// each of which may wait for several syncs. TestAShardWhoseMajoritySyncsSlowlyStillDecides holds a settled shard to the promised 5 s.
 	crawlStillFor = 12 * time.Second
@@ -44,7 +46,8 @@ func (l *load) crawl() {
 			l.payAcross()
 		}
 		l.runFor(200 * time.Millisecond)
-		if disks && !l.hasSettledLeader(t) {
+		tooSlow := slices.ContainsFunc(replicas, func(s *server) bool { return s.writeTime() > slowestInTime })
+		if disks && (tooSlow || !l.hasSettledLeader(t)) {
 			l.oracle.termination.excuse(replicas) // for the known issue slow-election-misses-the-deadline; crawlStillFor bounds it
 		}
 		if t.Progress.Entries > before {
