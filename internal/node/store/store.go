@@ -253,11 +253,14 @@ func (s *Store) openRows(dir string) *pebble.DB {
 			s.failInBackground(fmt.Errorf("%w: %w", errDamaged, info.Details))
 		},
 	}
+	gate := newCompactionGate()
+	o.Experimental.CompactionScheduler = gate
 	db, err := pebble.Open(s.path(dir), o)
 	if errno := syscall.Errno(0); err != nil && (errors.Is(err, fs.ErrNotExist) || !errors.As(err, &errno)) {
 		err = fmt.Errorf("%w: %w", errDamaged, err) // the disk works, and what it holds does not
 	}
 	s.check("open "+dir, err)
+	gate.open()
 	return db
 }
 
