@@ -6,6 +6,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/leader"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -111,8 +112,17 @@ func (n machine) Pending() int             { return n.Shard.Pending() }
 
 func (n machine) Lead(term uint64) {
 	n.leader = leader.New(leader.Config{Clock: n.Clock, Suspended: n.Suspended, OtherClocks: n.Replica.OtherClocks, OtherClocksAtMost: n.Replica.OtherClocksAtMost, Network: n.Mesh,
-		Newest: n.Release.Newest, Limits: n.Limits, Pace: n.Pace, Threads: n.Threads, Tally: &n.tally, Deposits: n.deposits, Trace: n.Trace, Log: n.Log}, n.Shard, term)
+		Newest: n.Release.Newest, Limits: n.Limits, Pace: n.Pace, Threads: n.Threads, Tally: &n.tally, Deposits: n.deposits, Trace: n.Trace, Log: n.Log,
+		LeftToHistory: n.readHistoryToo}, n.Shard, term)
 	n.Mesh.Lead(term)
+}
+
+// readHistoryToo has a slow shard's leader answer a call that it has left to history. The first answer wins.
+// The follower that the door asks will have just begun to sync the next entry.
+func (n machine) readHistoryToo(door domain.ServerID, m *peer.HistoryAsk) {
+	if n.Replica.MajorityIsSlow() {
+		n.History.Ask(door, m)
+	}
 }
 
 func (n machine) Follow() {

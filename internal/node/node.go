@@ -325,11 +325,13 @@ func (n network) NoteSync(took time.Duration)             { n.Mesh.NoteSync(took
 func (n network) Hurry(to domain.ServerID)                { n.Mesh.Hurry(to) }
 
 func (n network) Slowness(id domain.ServerID) (time.Duration, bool) { return n.Mesh.Slowness(id) }
+func (n network) Round(id domain.ServerID) (time.Duration, bool)    { return n.Mesh.Round(id) }
 
 func (n network) ApplyTime(id domain.ServerID) time.Duration { return n.Mesh.ApplyTime(id) }
 func (n network) Applying() *peer.Stopwatch                  { return &n.Mesh.Applying }
 
 func (n network) Flush() {
+	n.History.StartReads(n.Shard) // after a slow sync they would be too old to answer
 	if n.leader != nil {
 		n.leader.Tend()
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -58,7 +59,7 @@ func (s *server) String() string { return fmt.Sprint("server ", s.id) }
 
 func (s *server) storeOptions(fs vfs.FS, log *slog.Logger) store.Options {
 	return store.Options{FS: fs, Dir: dataDir, Label: store.LabelOf("sim", s.world.topology, s.id), Log: log,
-		Simulated: true, SegmentSize: 8 << 10}
+		Simulated: true, SegmentSize: cmp.Or(s.world.logFileBytes, 8<<10)}
 }
 
 func (s *server) format() {

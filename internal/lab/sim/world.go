@@ -24,6 +24,7 @@ import (
 type shape struct {
 	shards, replicas int
 	keepEntries      uint64
+	logFileBytes     int64         // if not a size that begins new files often
 	latency          time.Duration // of a packet, at least
 	syncTime         time.Duration // of an fsync, at least
 	saveTime         time.Duration // of writing a checkpoint's rows, at most

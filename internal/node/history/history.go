@@ -93,7 +93,7 @@ func (h *History) Load() {
 
 // Work starts whatever the shard's state calls for. It returns the last segment that this replica has written.
 func (h *History) Work(s *shard.Shard) shard.Sealing {
-	h.startReads(s)
+	h.StartReads(s)
 	h.mend(&s.Catalogue)
 	h.offerMended()
 	h.startTidying(&s.Catalogue)

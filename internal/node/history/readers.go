@@ -78,7 +78,8 @@ func (h *History) ReportPostings(door domain.ServerID, m *peer.PostingsQuery, s 
 	h.Network.Hurry(door)
 }
 
-func (h *History) startReads(s *shard.Shard) {
+// StartReads gives the calls that were taken to the readers. Work does that too.
+func (h *History) StartReads(s *shard.Shard) {
 	if len(h.readers.early) == 0 {
 		return
 	}

@@ -151,6 +151,9 @@ func (l *Leader) reply(a *ask, answer call.Answer) {
 	a.answered = true
 	l.held.Stop(a)
 	l.Network.Send(a.door, &peer.Reply{Tag: a.tag, Marked: a.marked, Held: l.Clock.Now() - a.reached, Answer: answer})
+	if h, left := answer.(*call.InHistory); left && l.LeftToHistory != nil {
+		l.LeftToHistory(a.door, &peer.HistoryAsk{Tag: a.tag, InHistory: *h, Call: a.call})
+	}
 }
 
 // takeResult answers an ask, or holds it if it is about a payment.

@@ -73,6 +73,8 @@ type Config struct {
 	Deposits *Deposits       // nil to start with full budgets
 	Trace    *trace.Recorder // may be nil
 	Log      *slog.Logger
+	// LeftToHistory, if set, is told of each call that its door is to take to history.
+	LeftToHistory func(door domain.ServerID, m *peer.HistoryAsk)
 }
 
 // A Tally counts what a server has done while leading.

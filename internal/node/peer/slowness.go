@@ -82,6 +82,14 @@ func (m *Mesh) Slowness(id domain.ServerID) (slowness time.Duration, alive bool)
 	return max(p.lastRoundTrip, p.waited(now, 0)) + time.Duration(p.busyMillis.Load())*time.Millisecond, counts(&p.alive, now)
 }
 
+// Round is Slowness without the round trip.
+func (m *Mesh) Round(id domain.ServerID) (round time.Duration, alive bool) {
+	if id == m.self {
+		return m.busy(m.clock.Now()), true
+	}
+	return time.Duration(m.path(id).busyMillis.Load()) * time.Millisecond, m.Alive(id)
+}
+
 // ApplyTime returns how long a server says that it has lately been applying entries without a break, or 0 if it is silent.
 func (m *Mesh) ApplyTime(id domain.ServerID) time.Duration {
 	if !m.Alive(id) {

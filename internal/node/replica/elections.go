@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -38,6 +37,7 @@ const (
 type elections struct {
 	tickAt        time.Duration
 	timeout       time.Duration // as of the last tick
+	majorityRound time.Duration // likewise
 	campaignAt    time.Duration // unless the majority is slow
 	place         int           // in the turns, when campaignAt was set
 	ledAt         time.Duration // when it last heard from its leader
@@ -46,6 +46,7 @@ type elections struct {
 	syncedAt      time.Duration
 	lastLeader    domain.ServerID
 	lastTerm      uint64 // in which lastLeader was followed
+	retriedIn     uint64 // the last term that deposed it, and in which it campaigned at once
 	termBegan     time.Duration
 	briefTerms    int  // in a row
 	triedAt       int  // its lateness, at the last campaign against it
@@ -70,18 +71,7 @@ func (r *Replica) startElections() {
 // may wait for a round of the asker's work and two of the other's. One slow replica of three changes nothing, so a slow leader is still replaced soon.
 // Otherwise: most syncs take longer than the timeout; every leader and candidate gives up before its answers come; nothing is ever decided.
 func (r *Replica) neededTimeout() time.Duration {
-	var living []time.Duration
-	for _, id := range r.Replicas {
-		if slowness, alive := r.Network.Slowness(id); alive {
-			living = append(living, slowness)
-		}
-	}
-	last := len(r.Replicas) / 2 // of a majority
-	if len(living) <= last {
-		return electionTimeout
-	}
-	slices.Sort(living)
-	return min(max(3*living[last]+heartbeatEvery, electionTimeout), maxTimeout)
+	return min(max(3*r.quickestMajority(r.Network.Slowness)+heartbeatEvery, electionTimeout), maxTimeout)
 }
 
 // runOutTimeout makes the library's election timeout pass. This is the one way to do that without campaigning.
@@ -129,10 +119,16 @@ func (r *Replica) replaceDarkLeader() {
 	}
 }
 
-// doubtLeader lets this replica vote before its election timeout has passed, if its leader is late.
+// doubtLeader lets this replica vote before its election timeout has passed, if its leader is late, or is the one that asks.
 func (r *Replica) doubtLeader(request *raftpb.Message) {
 	e, end := &r.elections, r.Store.Log.End()
-	if r.Network.Lateness(e.lastLeader) == 0 || r.raft.BasicStatus().GetTerm() != e.lastTerm {
+	if r.raft.BasicStatus().GetTerm() != e.lastTerm {
+		return
+	}
+	if domain.ServerID(request.GetFrom()) == e.lastLeader && request.GetTerm() > e.lastTerm {
+		_ = r.raft.ForgetLeader()
+	}
+	if r.Network.Lateness(e.lastLeader) == 0 {
 		return
 	}
 	_ = r.raft.ForgetLeader()
@@ -191,6 +187,7 @@ func (r *Replica) tickElections(now time.Duration) {
 	missed := (now - e.tickAt) / tick
 	e.tickAt += (missed + 1) * tick
 	e.timeout = max(r.neededTimeout(), e.timeout-e.timeout/timeoutFall)
+	e.majorityRound = r.quickestMajority(r.Network.Round)
 	if status.RaftState == raft.StateLeader {
 		// One tick however many were missed: followers must have time to answer.
 		e.unchecked += tick
@@ -206,6 +203,7 @@ func (r *Replica) tickElections(now time.Duration) {
 		return
 	}
 	e.unchecked = 0
+	r.campaignIfDeposedForNothing(status)
 	if e.lastSync >= doubtfulSync && now-max(e.syncedAt, e.ledAt) >= doubtfulSync {
 		r.remember() // Otherwise: a disk stalls once; with no leader, nobody syncs again; so all wait as if it were still slow.
 	}
@@ -221,6 +219,7 @@ func (r *Replica) tickElections(now time.Duration) {
 	case now < e.campaignAt+extra+time.Duration(e.place)*extra/3:
 	case !r.caughtUp():
 		_ = r.raft.ForgetLeader() // as campaigning would, so that it says what it waits for, and asks the others again
+	case r.ownDiskTurnedSlow(): // so the next tick allows the leader longer
 	default:
 		if status.RaftState == raft.StateCandidate {
 			e.attempts++

@@ -125,7 +125,8 @@ func (r *Replica) handOverIfUnfit() {
 	to, own := r.Self, r.Network.Fitness(r.Self)
 	best := own
 	for _, id := range r.Replicas {
-		if f := r.Network.Fitness(id); f.Fitter(own) && f.Delay() < best.Delay() && r.mayTakeOver(id) {
+		round, _ := r.Network.Round(id) // fitness takes seconds to show that its disk has turned slow too
+		if f := r.Network.Fitness(id); f.Fitter(own) && f.Delay() < best.Delay() && round < slowRound && r.mayTakeOver(id) {
 			to, best = id, f
 		}
 	}

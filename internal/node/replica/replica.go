@@ -55,6 +55,7 @@ type Network interface {
 	Lateness(domain.ServerID) int
 	Fitness(domain.ServerID) peer.Fitness
 	Slowness(domain.ServerID) (slowness time.Duration, alive bool)
+	Round(domain.ServerID) (round time.Duration, alive bool)
 	ApplyTime(domain.ServerID) time.Duration
 	Applying() *peer.Stopwatch
 	NoteSync(took time.Duration)
@@ -225,13 +226,13 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	r.noteForElections(m)
 }
 
-// CanPropose reports whether Propose will append.
+// CanPropose reports whether Propose will append, and it is time to.
 func (r *Replica) CanPropose() bool {
 	if r.leading == 0 {
 		return false
 	}
 	status := r.raft.BasicStatus()
-	return r.stillLeads(status) && status.LeadTransferee == raft.None
+	return r.stillLeads(status) && status.LeadTransferee == raft.None && !r.awaitsSlowMajority()
 }
 
 func (r *Replica) stillLeads(status raft.BasicStatus) bool {

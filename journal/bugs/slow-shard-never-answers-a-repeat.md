@@ -1,0 +1,24 @@
+# A shard that synced slowly committed payments, and never answered their repeats
+
+**Kind:** hang. **State:** fixed. **Found by:** a tester of the whole cluster, from outside.
+
+**How it showed.** While a shard's three replicas took 600 ms a sync, about 15 of 350 payments had no answer in 10 s, although they had committed. Each repeat was told that the shard had not answered in time, and so were most reads.
+It needed an id below the floor, whose repeat is a read of history.
+
+**Cause.** A replica reads no message while it syncs, and a door allows a call 1.5 s.
+
+1. A read waited for up to three syncs: the one under way, its entry's, and the next, which the leader had begun just before the acknowledgement came.
+2. A read of history then waited for a follower to end its sync.
+3. That follower took the call, synced its next entry, and only then began the read. By then it was over 400 ms old, and was passed on. So on a busy slow shard no replica ever answered one.
+
+**Fix.** While every majority has a replica whose rounds of work take 300 ms, the leader proposes no more until what it has synced has been applied (`awaitsSlowMajority`). So a call waits for two syncs.
+Such a leader also reads history itself, beside the follower that the door asks, and the first answer wins. Every replica starts its reads of history before it syncs.
+Each read still waits for an entry that was stamped after it arrived.
+
+**Test.** `TestAShardThatSyncsSlowlyAnswersReadsAndRepeats`: 0 of 40 repeats were answered without the fix, and all 40 with it. `TestASlowLeaderThatIsCutOffAnswersNoRepeat` guards against the two short cuts below.
+
+**Tried and dropped.** Two short cuts were considered and not built: to tell a finished payment's outcome with no proof of leadership, and to let a repeat use the entry that an earlier attempt waited for.
+With either, a deposed leader could serve a terminal whose revocation had been confirmed. With the second it could also give an old balance.
+
+**Cost.** While a majority is slow, entries do not overlap, and history is read twice. Two syncs must still fit in the door's 1.5 s. From 750 ms a sync only some attempts are answered, as when the log begins a new file,
+which takes a second sync. From 1.5 s none is: no leader can prove itself within the promised 2 s by an entry on such disks.
