@@ -16,6 +16,7 @@ Such a leader also reads history itself, beside the follower that the door asks,
 Each read still waits for an entry that was stamped after it arrived.
 
 **Test.** `TestAShardThatSyncsSlowlyAnswersReadsAndRepeats`: 0 of 40 repeats were answered without the fix, and all 40 with it. `TestASlowLeaderThatIsCutOffAnswersNoRepeat` guards against the two short cuts below.
+On real processes, the scene that showed it left no payment unanswered in three runs.
 
 **Tried and dropped.** Two short cuts were considered and not built: to tell a finished payment's outcome with no proof of leadership, and to let a repeat use the entry that an earlier attempt waited for.
 With either, a deposed leader could serve a terminal whose revocation had been confirmed. With the second it could also give an old balance.
