@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -268,4 +269,106 @@ func TestASecondAcceptedLossOvertakesTheFirst(t *testing.T) {
 	if second := accept(); second <= first {
 		t.Errorf("the term was %d, and is now %d", first, second)
 	}
+}
+
+// The machines have rebooted, so no sync marker knows that two disks were restored again. The third is still that of the lost life.
+func TestARestoreThatMissesOneDiskWaitsForIt(t *testing.T) {
+	restore := func(server *server) {
+		server.swapDisk(nil)
+		options := server.storeOptions(server.disk, slog.New(slog.DiscardHandler))
+		options.FirstTerm = replica.TermAt(options.FormatTime)
+		must(store.Format(options, nil))
+		server.start()
+	}
+	for which := range 3 {
+		w := emptyWorld(t, calm(1, 3))
+		s := beginLife(t, w, 0, true)
+		s.expect("committed", s.alice.await(s.transfer(s.alice, s.account(0, 0), s.account(0, 1))))
+		s.runFor(time.Second)
+		missed := s.servers[which]
+		for _, server := range s.servers {
+			server.powerOff()
+		}
+		for _, server := range except(s.servers, missed) {
+			restore(server)
+		}
+		missed.start()
+		s.staysLeaderless(0)
+		if !s.says(missed, fmt.Sprintf("but not servers [%d]", missed.id)) {
+			t.Errorf("%v is %+v", missed, missed.status())
+		}
+
+		missed.powerOff()
+		w.oracle = newOracle(w)
+		restore(missed)
+		storyOf(t, newLoad(w))
+	}
+}
+
+// The lost life's disk remembers higher numbers for the others than they have in this life.
+func TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation(t *testing.T) {
+	for which := range 3 {
+		w := emptyWorld(t, calm(1, 3))
+		s := beginLife(t, w, 0, true)
+		for range 3 {
+			for _, server := range s.servers {
+				server.powerOff()
+				server.start()
+				s.within(5*time.Second, "every replica takes part", s.allTakePart)
+			}
+		}
+		back := s.servers[which]
+		back.powerOff()
+		kept := back.disk.image()
+
+		s = beginLife(t, w, 0, true)
+		pay := s.transfer(s.alice, s.account(0, 0), s.account(0, 1))
+		s.expect("committed", s.alice.await(pay))
+		s.bringBack(back, kept)
+		s.within(5*time.Second, "every replica takes part", s.allTakePart)
+		_, followers := s.cast(0)
+		except(followers, back)[0].kill()
+		s.expect("committed", s.alice.await(&call.Status{ID: pay.ID}))
+	}
+}
+
+// A loss is accepted at an old copy, so the others' incarnations are numbered again. A disk that knew their higher numbers comes back.
+func TestADiskThatComesBackAfterAnAcceptedLossHearsALeaderOfALowerIncarnation(t *testing.T) {
+	s := newStory(t, calm(1, 3))
+	back, followers := s.cast(0)
+	leader, survivor := followers[0], followers[1]
+	s.runFor(2 * time.Second)
+	survivor.powerOff()
+	old, end := survivor.disk.image(), survivor.logEnd.Index
+	survivor.start()
+	for range 4 {
+		s.within(5*time.Second, "every replica takes part", s.allTakePart)
+		leader.powerOff()
+		leader.start()
+	}
+	s.within(5*time.Second, "every replica takes part", s.allTakePart)
+	s.runFor(2 * time.Minute) // an idle leader logs the time
+	for _, server := range s.servers {
+		server.powerOff()
+	}
+	kept := back.disk.image()
+	s.loseEntriesAfter(0, end)
+	s.restartOn(back, nil)
+	s.restartOn(leader, nil)
+	s.restartOn(survivor, old)
+	s.staysLeaderless(0)
+	if !s.obeys(survivor, (*replica.Replica).AcceptLoss) {
+		t.Fatalf("the loss was not accepted: %+v", survivor.status())
+	}
+	s.within(5*time.Second, "every replica takes part", s.allTakePart)
+	s.runFor(time.Second)
+	s.handTo(survivor, leader)
+
+	back.corrupted = true
+	back.abandoned = true
+	s.restartOn(back, kept)
+	s.runFor(time.Second)
+	s.within(10*time.Second, "every replica takes part", s.allTakePart)
+	survivor.kill()
+	s.expect("committed", s.clear(back))
 }

@@ -58,6 +58,13 @@ func (r *Replica) joinLife() {
 	r.memory.Life = cmp.Or(r.memory.Life, life)
 }
 
+// formattedSince reports whether this disk is as a format or a restore left it, after a life had begun. It is then no old copy
+// from that life. Otherwise: a restore misses one disk, which shows up the others; it is restored too; they stay lost for ever.
+func (r *Replica) formattedSince(life uint64) bool {
+	log := r.Store.Log
+	return life != 0 && r.memory.Life == 0 && log.End() == store.Origin && log.Format > life
+}
+
 func (r *Replica) leaveAbandonedLife() {
 	if life, known := presentLife(r.reports()); known && differ(life, r.memory.Life) {
 		setAside("this disk is from another time that its shard was restored or formatted")

@@ -355,6 +355,9 @@ func (r *Replica) receiveAnswer(from domain.ServerID, m *peer.RejoinAnswer) {
 	}
 	self, foreign := r.rank(r.Self), differ(m.Life, r.memory.Life)
 	if !foreign && showsUp(m, r.report(), self) {
+		if !r.memory.Lost {
+			r.memory.Reformatted = r.formattedSince(m.Life)
+		}
 		r.noteOldDisk(from, m.Heard[self])
 		r.remember()
 	}
@@ -435,8 +438,18 @@ func (r *Replica) current(from domain.ServerID, m *peer.Raft) bool {
 	case m.To < mine.Number:
 		r.Network.Send(from, &peer.Rejoin{Incarnation: *mine})
 		return false
+	case m.From < r.numberOf(from):
+		// Mostly the message is merely late. Otherwise: the sender took its number from disks that never heard of the higher one;
+		// it leads; this replica is behind its recovery point, so says nothing, and ignores it for ever.
+		r.sendEnvelope(from)
+		return false
 	}
-	return m.From == r.numberOf(from)
+	return true
+}
+
+// sendEnvelope sends a message that promises nothing, so that its envelope tells another replica what this one knows of it.
+func (r *Replica) sendEnvelope(to domain.ServerID) {
+	r.send([]*raftpb.Message{{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(r.Self)), To: new(uint64(to)), Term: new(r.Store.Log.Head.Term)}})
 }
 
 // unbroken reports whether neither end of a message is seen to have gone back in time. A machine that
@@ -451,8 +464,8 @@ func (r *Replica) unbroken(from domain.ServerID, m *peer.Raft) bool {
 		r.noteOldDisk(from, m.Heard[self])
 		r.beginRejoining(r.incarnation().Number + 1)
 		return false
-	case m.Serial < heard[r.rank(from)]: // or the message is merely late. This one promises nothing, and its envelope tells.
-		r.send([]*raftpb.Message{{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(r.Self)), To: new(uint64(from)), Term: new(r.Store.Log.Head.Term)}})
+	case m.Serial < heard[r.rank(from)]: // or the message is merely late
+		r.sendEnvelope(from)
 		return false
 	}
 	for i, serial := range m.Heard {

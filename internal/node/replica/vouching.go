@@ -93,7 +93,18 @@ func (r *Replica) waitingFor() string {
 }
 
 func (r *Replica) explainRefusal() string {
-	const refusal = "most of this shard's disks are empty or old, so confirmed payments may be missing: bring the true disks back, or restore a backup. "
+	refusal := "most of this shard's disks are empty or old, so confirmed payments may be missing: bring the true disks back, or restore a backup. "
+	var anew, missed []domain.ServerID
+	for i, report := range r.reports() {
+		if report.New {
+			anew = append(anew, r.Replicas[i])
+		} else {
+			missed = append(missed, r.Replicas[i])
+		}
+	}
+	if len(anew) > len(missed) {
+		refusal += fmt.Sprintf("Servers %v have been restored or formatted anew, but not servers %v: if all were meant to be, empty those and do the same. ", anew, missed)
+	}
 	switch {
 	case r.weighReports().best.Index == 0:
 		return refusal + "Only a cluster that has never run needs tollgate format"

@@ -27,6 +27,11 @@ const generationsDir = "generations"
 // endsGap is in the file of a generation that was taken for a cluster which had just been restored.
 const endsGap = "This generation follows a restore.\n"
 
+// everywhere names the file which says that, as of a generation, no shard awaited an activation.
+func everywhere(generation domain.Generation) string {
+	return filepath.Join(generationsDir, fmt.Sprint(generation, ".everywhere"))
+}
+
 // Activate gives the cluster a new generation, in the name of an operator who is enrolled in the folder.
 // A restored cluster serves nothing until then. If it fails it may be run again, and takes another.
 func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (domain.Generation, error) {
@@ -47,19 +52,22 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 	}
 	defer c.Close()
 	// There are few generations, so none is spent on a cluster that is not up.
+	restored, err := f.awaitsActivation(ctx, c)
+	if err != nil {
+		return 0, err
+	}
 	note := ""
-	for shard := range uint32(f.Config.Topology().Shards()) {
-		survey, err := c.Survey(ctx, shard, 1)
-		if err != nil {
-			return 0, fmt.Errorf("shard %d: %w", shard, err)
-		}
-		if survey.AwaitsActivation {
-			note = endsGap
-		}
+	if restored {
+		note = endsGap
 	}
 	generation, err := f.takeGeneration(note)
 	if err != nil {
 		return 0, err
+	}
+	if !restored {
+		if err := createOnce(filepath.Join(f.Dir, everywhere(generation)), ""); err != nil {
+			return 0, err
+		}
 	}
 	// Every shard has every revocation before any serves.
 	var calls []*call.Activate
@@ -76,10 +84,43 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 			return 0, err
 		}
 	}
+	if restored {
+		if err := createOnce(filepath.Join(f.Dir, everywhere(generation)), ""); err != nil {
+			return 0, err
+		}
+	}
 	if err := os.Remove(filepath.Join(f.Dir, admitsFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
 	return generation, syncDir(f.Dir)
+}
+
+// awaitsActivation reports whether any shard has been restored, and not activated since.
+//
+// Invariant (atomicity): only the repeat of an activation that failed may find some shards that await it, and some that do not.
+// Otherwise: a cluster is restored again, but one shard starts on its earlier disks, and has payments that the others have lost.
+func (f *Folder) awaitsActivation(ctx context.Context, c *client.Client) (bool, error) {
+	shards := uint32(f.Config.Topology().Shards())
+	var serving []uint32
+	for shard := range shards {
+		survey, err := c.Survey(ctx, shard, 1)
+		if err != nil {
+			return false, fmt.Errorf("shard %d: %w", shard, err)
+		}
+		if !survey.AwaitsActivation {
+			serving = append(serving, shard)
+		}
+	}
+	last, err := f.lastTaken("")
+	if err != nil {
+		return false, err
+	}
+	restored := len(serving) < int(shards)
+	if restored && len(serving) > 0 && f.has(everywhere(last)) {
+		return false, fmt.Errorf("the other shards have been restored again, but shards %v still run on disks from before, and together they would split payments: "+
+			"stop all the servers, empty them, restore each, and activate again", serving)
+	}
+	return restored, nil
 }
 
 // revokedPerCall keeps a call well within a door's limit on one message.

@@ -6,7 +6,7 @@
 //	operator/        the first operator's credentials
 //	servers/N/       server N's bundle: the cluster file and its credentials
 //	terminals/M.N/   the credentials of whoever was enrolled, without the key if that was by a signing request
-//	generations/N    present once generation N has been taken, to activate the cluster
+//	generations/N    present once generation N has been taken, to activate the cluster; N.everywhere, once no shard awaits that
 //	revoked.txt      who is known to have been revoked, for the next restore
 //	ADMITS           present while that list is up to date, and no activation has used it
 //	UNLISTED         present while terminals/ lacks those of a lost folder
