@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"crypto/tls"
 	"path/filepath"
 	"testing"
@@ -10,11 +11,12 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/clientcore"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 // resumesAt connects to a door, and takes its ticket.
-func resumesAt(t *testing.T, door *identity.Tickets, caller credentials.TransportCredentials) bool {
+func resumesAt(t *testing.T, door interface{ DoorTLS() *tls.Config }, caller credentials.TransportCredentials) bool {
 	listener := bufconn.Listen(1 << 16)
 	go func() {
 		settings := door.DoorTLS()
@@ -57,5 +59,40 @@ func TestNoTicketIsUsedWhoseKeyARevokedServerMayHave(t *testing.T) {
 				t.Errorf("%s, %s: it did not use a ticket from a server that had heard", withdrawal, cache)
 			}
 		}
+	}
+}
+
+// A relabeller has an honest door's ticket keys, and says that its tickets are from after a withdrawal.
+type relabeller struct{ stolen *identity.Tickets }
+
+func (r relabeller) DoorTLS() *tls.Config {
+	settings, lie := r.stolen.DoorTLS(), clientcore.TicketLabel(1)
+	wrap, unwrap := settings.WrapSession, settings.UnwrapSession
+	settings.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+		return append(lie, must(wrap(state, session))...), nil
+	}
+	settings.UnwrapSession = func(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
+		return unwrap(bytes.TrimPrefix(ticket, lie), state)
+	}
+	return settings
+}
+
+func TestAThiefCannotKeepASessionByRelabellingItsTicket(t *testing.T) {
+	authority, folder := must(identity.NewAuthority("ours")), t.TempDir()
+	if err := must(authority.Issue(identity.Terminal(domain.Terminal(1, 1)))).Save(folder); err != nil {
+		t.Fatal(err)
+	}
+	settings := must(client.LoadCredentials(folder))
+	settings.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	caller := client.GRPCCredentials(settings)
+	honest := must(authority.Issue(identity.Server(2))).Keeper().OpenTickets(filepath.Join(t.TempDir(), "keys"), func() bool { return false })
+	if resumesAt(t, honest, caller) || !resumesAt(t, relabeller{honest}, caller) {
+		t.Fatal("the thief did not resume the honest door's session")
+	}
+	if err := must(authority.Revoke(1)).Trust().Save(folder); err != nil {
+		t.Fatal(err)
+	}
+	if resumesAt(t, relabeller{honest}, caller) {
+		t.Error("the thief resumed it again after its revocation")
 	}
 }

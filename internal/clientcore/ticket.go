@@ -46,12 +46,29 @@ func (s SafeTickets) Get(key string) (*tls.ClientSessionState, bool) {
 	if !ok || session == nil {
 		return nil, false
 	}
-	known := 0
-	if ticket, _, err := session.ResumptionState(); err == nil {
-		_, _ = fmt.Sscanf(string(ticket), ticketLabel, &known) // one without a label knows of none
+	ticket, state, err := session.ResumptionState()
+	if err != nil || state == nil {
+		return nil, false
 	}
-	if known < s.Withdrawals {
+	knownToClient := 0
+	for _, label := range state.Extra {
+		knownToClient = max(knownToClient, withdrawalsIn(label))
+	}
+	if min(withdrawalsIn(ticket), knownToClient) < s.Withdrawals {
 		return nil, false
 	}
 	return session, true
+}
+
+// Put notes what the client knew when it took a ticket. Whoever it has shut out since may have chosen the ticket's own label.
+func (s SafeTickets) Put(key string, session *tls.ClientSessionState) {
+	if _, state, err := session.ResumptionState(); err == nil && state != nil {
+		state.Extra = append(state.Extra, TicketLabel(s.Withdrawals))
+	}
+	s.ClientSessionCache.Put(key, session)
+}
+
+func withdrawalsIn(labelled []byte) (known int) {
+	_, _ = fmt.Sscanf(string(labelled), ticketLabel, &known) // one without a label knows of none
+	return known
 }

@@ -21,8 +21,8 @@ func (s *server) knowsIDTime() bool                    { return s.node.Mesh.IDTi
 func (s *server) IDTime() domain.IDTime                { return s.node.IDTime() }
 func (s *server) Revoked(t domain.TerminalID) bool     { return s.node.Revoked(t) }
 
-// keepsOut says why a restored cluster's door cannot let a caller in yet, or returns nil.
-func (s *server) keepsOut(who domain.TerminalID, enrolledIn domain.Generation) error {
+// KeepsOut says why a restored cluster's door cannot let a caller in yet, or returns nil.
+func (s *server) KeepsOut(who domain.TerminalID, enrolledIn domain.Generation) error {
 	switch first := s.current().FirstGeneration(); {
 	case !who.Operator() && s.node.IDTime().Generation() < first:
 		return fmt.Errorf("this server has an empty disk and has heard no other, so it would give %s ids from before the restore", who)

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -174,4 +177,54 @@ func TestAServerThatStartsWithAnOldFileLearnsOfARevocation(t *testing.T) {
 	awaitThat(t, "it reports its own file, which is still to be replaced", func(ctx context.Context) bool {
 		return c.States(ctx, 3)[0].GetKeys().GetTrustVersion() == 1
 	})
+}
+
+// refusedAThief asks the monitor port, since a server with an old ca.pem may not know the operator's authority.
+func refusedAThief(c *localcluster.Cluster, id domain.ServerID) bool {
+	answer, err := http.Get("http://" + c.Config.Server(id).Monitor + "/metrics")
+	if err != nil {
+		return false
+	}
+	defer answer.Body.Close()
+	page, _ := io.ReadAll(answer.Body)
+	return regexp.MustCompile(`authentication_failures_total\{port="peer",reason="revoked".*\} [1-9]`).Match(page)
+}
+
+func awaitThiefRefused(t *testing.T, c *localcluster.Cluster, id domain.ServerID) {
+	t.Helper()
+	awaitThat(t, fmt.Sprint("server ", id, " refuses the thief"), func(context.Context) bool { return refusedAThief(c, id) })
+}
+
+func TestAServerLearnsOfARevocationFromOneThatWasOutOfReachAtItsStart(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	folder, err := provision.Open(c.Dir)
+	check(t, err)
+	revoked, err := folder.Authority.Revoke(1)
+	check(t, err)
+	c.Kill(3)
+	check(t, revoked.Trust().Save(c.Bundle(2)))
+	awaitThiefRefused(t, c, 2)
+	time.Sleep(2 * time.Second) // it has tried to tell the others
+	c.Freeze(2)
+	check(t, c.Restart(3))
+	time.Sleep(5 * time.Second) // longer than a call waits
+	c.Thaw(2)
+	awaitThiefRefused(t, c, 3)
+}
+
+func TestAServerWhoseFileIsFromBeforeARotationLearnsOfARevocation(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	folder, err := provision.Open(c.Dir)
+	check(t, err)
+	old := folder.Authority.Trust()
+	c.Kill(3)
+	check(t, folder.Rotate(nil))
+	revoked, err := folder.Authority.Revoke(1)
+	check(t, err)
+	check(t, errors.Join(revoked.Trust().Save(c.Bundle(2)), old.Save(c.Bundle(3))))
+	awaitThiefRefused(t, c, 2)
+	check(t, c.Restart(3))
+	awaitThiefRefused(t, c, 3)
 }

@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"errors"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -276,4 +277,42 @@ func TestTerminalsCanBeLetInAmongTheLastGenerations(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	localtest.Eventually(t, func(ctx context.Context) error { return readsAccount(ctx, c, honest) })
+}
+
+// restoreWithoutLists returns a cluster that keeps out an operator and a terminal of the one before, and their folders there.
+// The terminal was revoked, but not through the folder.
+func restoreWithoutLists(t *testing.T) (c *localcluster.Cluster, operator, stolen string) {
+	old, r := backedUpCluster(t, nil)
+	stolen = localtest.Enrol(t, old, "1.2")
+	check(t, localtest.Operator(t, old).Revoke(t.Context(), client.Terminal{Member: 1, Number: 2}))
+	check(t, old.WipeDisk(1))
+	return localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r}), old.OperatorDir(), stolen
+}
+
+func TestAnOperatorWhoIsKeptOutGetsNoProfile(t *testing.T) {
+	c, earlier, _ := restoreWithoutLists(t)
+	for dir, want := range map[string]int{c.OperatorDir(): http.StatusOK, earlier: http.StatusForbidden} {
+		credentials, err := client.LoadCredentials(dir)
+		check(t, err)
+		caller := http.Client{Transport: &http.Transport{TLSClientConfig: credentials}}
+		answer, err := caller.Get("https://" + c.Config.Server(1).Monitor + "/debug/pprof/heap")
+		check(t, err)
+		answer.Body.Close()
+		if answer.StatusCode != want {
+			t.Errorf("the operator in %s got status %d, want %d", dir, answer.StatusCode, want)
+		}
+	}
+}
+
+// A renewal is for the same key, which the thief has, and a certificate is no secret.
+func TestARenewalDoesNotLetInThoseWhoAreKeptOut(t *testing.T) {
+	c, _, stolen := restoreWithoutLists(t)
+	renewed := filepath.Join(c.Dir, "terminals", filepath.Base(stolen))
+	if output, err := exec.Command(c.Binary, "renew", "--terminals", "--dir", c.Dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	if readsAccount(t.Context(), c, renewed) == nil {
+		t.Error("the revoked terminal was served")
+	}
+	localtest.Eventually(t, func(ctx context.Context) error { return readsAccount(ctx, c, c.OperatorDir()) })
 }

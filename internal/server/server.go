@@ -152,7 +152,7 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 	})
 	limits := s.current().Limits
 	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, Keys: s.tickets,
-		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders, KnowsIDTime: s.knowsIDTime, Warranted: s.keeper.Warranted, KeepsOut: s.keepsOut,
+		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders, KnowsIDTime: s.knowsIDTime, Warranted: s.keeper.Warranted, KeepsOut: s.KeepsOut,
 		Standbys: s.current().Standbys(s.self.ID), Files: files, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log, Registry: s.registry})
 	s.declareMetrics(s.registry)
 	s.flush = s.poller.Deferred(func() {

@@ -16,12 +16,13 @@ const (
 	ticketsFile = "ticket-keys"
 	// swapEvery is the mean time after which a server that missed a new key has it.
 	swapEvery = 10 * time.Minute
+	// callAgainAfter is the pause before a server that was out of reach is called again.
+	callAgainAfter = 2 * time.Second
 	// informWithin is how long a server that starts waits to hear from the others whom they no longer trust.
 	informWithin = 300 * time.Millisecond
 )
 
 // shareTickets keeps the keys of session tickets fresh, and the same at every server.
-// Nothing is tried again before its time: a server that is down now calls the others when it starts.
 func (s *server) shareTickets(ctx context.Context) {
 	open := sync.OnceFunc(func() { close(s.informed) })
 	time.AfterFunc(informWithin, open)
@@ -30,15 +31,37 @@ func (s *server) shareTickets(ctx context.Context) {
 		if err := s.tickets.Rotate(); err != nil {
 			s.Log.Warn("cannot save the keys of session tickets", "error", err)
 		}
-		var calls sync.WaitGroup
+		round, end := context.WithCancel(ctx)
+		var firstCalls sync.WaitGroup
 		for i := range s.topology.Servers() {
-			if id := domain.ServerID(i + 1); id != s.self.ID {
-				calls.Go(func() { s.transport.CallAside(ctx, id) })
+			id := domain.ServerID(i + 1)
+			if id == s.self.ID {
+				continue
 			}
+			firstCalls.Go(func() {
+				if s.transport.CallAside(round, id) != nil {
+					go s.keepCalling(round, id)
+				}
+			})
 		}
-		calls.Wait()
+		firstCalls.Wait()
 		open()
 		s.awaitNextSwap(ctx, trust)
+		end()
+	}
+}
+
+// keepCalling is for a server that was out of reach. One of the two may trust a thief whom the other knows to be revoked.
+func (s *server) keepCalling(ctx context.Context, id domain.ServerID) {
+	for {
+		select {
+		case <-time.After(callAgainAfter):
+		case <-ctx.Done():
+			return
+		}
+		if s.transport.CallAside(ctx, id) == nil {
+			return
+		}
 	}
 }
 
@@ -53,10 +76,14 @@ func (s *server) awaitNextSwap(ctx context.Context, shared *identity.Trust) {
 	}
 }
 
-func (s *server) swapTickets(server *tls.Conn) {
+// swapTickets fails only if the two servers could not compare whom they trust.
+func (s *server) swapTickets(server *tls.Conn) error {
 	if err := s.keeper.SwapTrust(server); err != nil {
-		s.Log.Info("could not compare ca.pem with another server's", "error", err)
-	} else if err := s.tickets.Swap(server, server.ConnectionState().PeerCertificates[0]); err != nil {
+		s.Log.Debug("could not compare ca.pem with another server's", "error", err)
+		return err
+	}
+	if err := s.tickets.Swap(server, server.ConnectionState().PeerCertificates[0]); err != nil {
 		s.Log.Info("could not swap the keys of session tickets", "error", err)
 	}
+	return nil
 }

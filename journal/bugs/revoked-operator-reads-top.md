@@ -9,7 +9,8 @@ Lead L20.
 **Cause.** Both were checked only against the server's own replica.
 
 **Fix.** `Top` confirms the operator with the cluster, as a cut does. `Describe` must always answer, so it leaves out the slow payments unless the operator is confirmed within 200 ms.
+A tester of this fix found that it still named the terminals that are behind in a rotation, so those are left out too.
 
-**Test.** `TestAnUnconfirmedOperatorLearnsOfNoMemberOrPayment`.
+**Test.** `TestAnUnconfirmedOperatorLearnsOfNoMemberOrPayment` and `TestAnUnconfirmedOperatorIsNotToldWhoIsBehindInARotation`.
 
 **Cost.** A server that reaches no shard's majority refuses `Top`, and takes 200 ms longer to describe itself. Each such call asks every server.

@@ -159,7 +159,7 @@ func (f *Folder) EnrolRequest(id identity.Identity, request []byte) error {
 	if err != nil {
 		return fmt.Errorf("the request is refused: %w", err)
 	}
-	return f.certify(id, key, f.TerminalDir(id.Terminal))
+	return certify(f.Authority, id, key, f.TerminalDir(id.Terminal))
 }
 
 // checkEnrolment keeps an operator to one role. A forgotten flag would otherwise raise it, and lowering it would withdraw nothing.
@@ -188,12 +188,13 @@ func (f *Folder) RenewTerminals() (int, error) {
 		if err != nil {
 			return err
 		}
-		return f.certify(holder.Identity, holder.Key, dir)
+		// It stays one of those whom a restore keeps out, since the key may have been revoked in the gap.
+		return certify(f.Authority.For(f.Config.ID, holder.EnrolledIn), holder.Identity, holder.Key, dir)
 	})
 }
 
-func (f *Folder) certify(id identity.Identity, key *ecdsa.PublicKey, dir string) error {
-	credentials, err := f.Authority.Certify(id, key)
+func certify(by *identity.Authority, id identity.Identity, key *ecdsa.PublicKey, dir string) error {
+	credentials, err := by.Certify(id, key)
 	if err != nil {
 		return err
 	}

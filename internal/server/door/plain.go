@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
+	"github.com/tollgate-clearing/tollgate/internal/server/operator"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -106,7 +107,7 @@ func (d *Door) plain(ctx context.Context, from *conn, m method, in proto.Message
 	}
 	out, p := d.operate(ctx, c, in)
 	if state, ok := out.(*pb.ServerState); ok && p == nil && from.mustWait() != nil {
-		state.SlowPayments = nil // their ids name accounts
+		operator.RemoveNames(state)
 	}
 	return out, p
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 )
 
@@ -115,6 +116,8 @@ type Holder struct {
 	Identity
 	Key    *ecdsa.PublicKey
 	Issuer int // the authority's number
+	// EnrolledIn is the first generation of the cluster that enrolled it.
+	EnrolledIn domain.Generation
 }
 
 // HolderOf reads a folder's certificate, which may have expired, but which a trusted authority must have signed.
@@ -136,7 +139,7 @@ func (a *Authority) HolderOf(dir string) (Holder, error) {
 	if err != nil || !ok || !slices.ContainsFunc(trust.Authorities, signed) {
 		return Holder{}, fmt.Errorf("%s is not from an authority that the cluster trusts: remove it, and issue it again", path)
 	}
-	return Holder{id, key, issuerOf(chain[0])}, nil
+	return Holder{id, key, issuerOf(chain[0]), lineageOf(chain[0]).generation}, nil
 }
 
 // EncodeCertificates returns certificates in PEM.

@@ -23,6 +23,7 @@ type Keeper struct {
 	current *Credentials
 	// informed is current with the withdrawals that other servers have shown, or nil if its file has them all.
 	informed *Credentials
+	learnt   *Trust // what informed was made from
 	checked  time.Time
 	files    [3]string // as they were last read
 	refused  error     // why those were not taken up, if they were not
@@ -102,10 +103,11 @@ func (k *Keeper) reload() {
 	if err != nil {
 		return
 	}
-	learnt := k.inUse().trust
+	learnt := k.learnt
 	k.current = c
 	k.informed = nil
-	if learnt.withdrawsFrom(c.trust) {
+	k.learnt = nil
+	if learnt != nil {
 		k.overlay(learnt)
 	}
 	slog.Info("took up new credentials", "expires", c.Expires, "authority", c.Issuer(), "trust_version", c.trust.Version())

@@ -34,8 +34,13 @@ func (a *Authority) Successor() (*Authority, error) {
 }
 
 func (a Authority) succeededBy(key *ecdsa.PrivateKey, cert *x509.Certificate) (*Authority, error) {
+	old := a.key
 	a.key = key
-	return a.with(append(slices.Clone(a.trust.Authorities), cert), a.trust.Retired, a.trust.Revoked)
+	next, err := a.with(append(slices.Clone(a.trust.Authorities), cert), a.trust.Retired, a.trust.Revoked)
+	if err != nil {
+		return nil, err
+	}
+	return next, next.trust.sign(old)
 }
 
 func (a Authority) with(authorities, retired []*x509.Certificate, revoked []string) (*Authority, error) {
@@ -47,7 +52,7 @@ func (a Authority) with(authorities, retired []*x509.Certificate, revoked []stri
 		trust.Signers = a.trust.Signers
 	}
 	a.trust = trust
-	return &a, trust.sign(a.key)
+	return &a, errors.Join(trust.sign(a.key), trust.sign(a.earlier))
 }
 
 // RequestSuccessor returns a signing request for the next authority, for a company's own authority

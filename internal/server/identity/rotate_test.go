@@ -327,3 +327,18 @@ func TestOnlyTheAuthoritysWithdrawalsAreLearnt(t *testing.T) {
 		t.Error("what a stolen authority may have signed outlasts its rotation")
 	}
 }
+
+func TestWithdrawalsAreLearntAndPassedOnAcrossARotationButNoAuthorityIs(t *testing.T) {
+	ca := must(NewAuthority("c1"))
+	for when, after := range map[string]*Authority{
+		"before": must(must(ca.Revoke(2)).Successor()),
+		"during": must(must(ca.Successor()).WithKeyOf(ca).Revoke(2)),
+	} {
+		first, second := bundleOf(t, ca, Server(1)), bundleOf(t, ca, Server(3))
+		first.learn(must(ParseTrust(after.trust.text())))
+		second.learn(first.signed())
+		if trust := second.Trust(); len(trust.Revoked) != 1 || len(trust.Authorities) != 1 {
+			t.Errorf("of a revocation %s it, a server learnt %q, and has %d authorities", when, trust.Revoked, len(trust.Authorities))
+		}
+	}
+}

@@ -44,9 +44,10 @@ type Trust struct {
 	// Signers are the SHA-256 fingerprints of the servers' certificates that the retired authorities issued in their time.
 	Signers []string
 
-	signature []byte // by the newest authority, if there are withdrawals
-	cluster   string // for which the authorities were made
-	pool      *x509.CertPool
+	// signatures are made if there are withdrawals: by the newest authority, and by the one before while its key is kept.
+	signatures [][]byte
+	cluster    string // for which the authorities were made
+	pool       *x509.CertPool
 }
 
 func newTrust(authorities, retired []*x509.Certificate, revoked []string) (*Trust, error) {
@@ -106,7 +107,7 @@ func LoadTrust(dir string) (*Trust, error) {
 func ParseTrust(text []byte) (*Trust, error) {
 	var retired []*x509.Certificate
 	var revoked, signers []string
-	var signature []byte
+	var signatures [][]byte
 	for line := range strings.Lines(string(text)) {
 		line = strings.TrimSpace(line)
 		if uri, ok := strings.CutPrefix(line, revokedLine); ok {
@@ -114,7 +115,8 @@ func ParseTrust(text []byte) (*Trust, error) {
 		} else if fingerprint, ok := strings.CutPrefix(line, signerLine); ok {
 			signers = append(signers, fingerprint)
 		} else if encoded, ok := strings.CutPrefix(line, signatureLine); ok {
-			signature, _ = base64.StdEncoding.DecodeString(encoded) // a bad one convinces no other server
+			signature, _ := base64.StdEncoding.DecodeString(encoded) // a bad one convinces no other server
+			signatures = append(signatures, signature)
 		} else if encoded, ok := strings.CutPrefix(line, retiredLine); ok {
 			der, decodeErr := base64.StdEncoding.DecodeString(encoded)
 			authority, parseErr := x509.ParseCertificate(der)
@@ -131,7 +133,7 @@ func ParseTrust(text []byte) (*Trust, error) {
 	t, err := newTrust(authorities, retired, revoked)
 	if err == nil {
 		t.Signers = signers
-		t.signature = signature
+		t.signatures = signatures
 	}
 	return t, err
 }
@@ -163,8 +165,8 @@ func (t *Trust) text() []byte {
 	for _, fingerprint := range t.Signers {
 		fmt.Fprintln(&text, signerLine+fingerprint)
 	}
-	if t.signature != nil {
-		fmt.Fprintln(&text, signatureLine+base64.StdEncoding.EncodeToString(t.signature))
+	for _, signature := range t.signatures {
+		fmt.Fprintln(&text, signatureLine+base64.StdEncoding.EncodeToString(signature))
 	}
 	for _, authority := range t.Authorities {
 		text.Write(EncodeCertificates(authority.Raw))

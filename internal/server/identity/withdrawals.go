@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/sha256"
@@ -20,6 +21,8 @@ const (
 	trustLabel = "Tollgate trust 1\x00"
 	// maxShown bounds the text that another server shows. It has room for thousands of revocations.
 	maxShown = 1 << 20
+	// maxSignatures bounds what it costs to check that text.
+	maxSignatures = 4
 )
 
 // signedPart leaves out what servers do not need.
@@ -32,27 +35,47 @@ func (t *Trust) digest() []byte {
 	return digest[:]
 }
 
-func (t *Trust) sign(key *ecdsa.PrivateKey) (err error) {
-	if t.withdrawals() > 0 {
-		t.signature, err = ecdsa.SignASN1(rand.Reader, key, t.digest())
+// sign adds a signature, if there is a key and anything to withdraw.
+func (t *Trust) sign(key *ecdsa.PrivateKey) error {
+	if key == nil || t.withdrawals() == 0 {
+		return nil
 	}
+	signature, err := ecdsa.SignASN1(rand.Reader, key, t.digest())
+	t.signatures = append(t.signatures, signature)
 	return err
 }
 
-// withdrawsFrom reports whether t is old with more withdrawals, and no other change, by the word of old's own authority.
-// So it can only shut callers out. And what a thief of that authority signs stops counting once a rotation begins.
+// withdrawsFrom reports whether t is what became of old, with more withdrawals, by the word of old's own newest authority.
+// So what a thief of that authority signs stops counting once a rotation begins.
 func (t *Trust) withdrawsFrom(old *Trust) bool {
 	key, ok := old.Newest().PublicKey.(*ecdsa.PublicKey)
-	known := func(authority *x509.Certificate) bool { return slices.ContainsFunc(old.Authorities, authority.Equal) }
-	return ok && t.withdrawals() > old.withdrawals() && t.follows(old) && all(t.Authorities, known) && t.Newest().Equal(old.Newest()) &&
-		ecdsa.VerifyASN1(key, t.digest(), t.signature)
+	if !ok || t.withdrawals() <= old.withdrawals() || len(t.signatures) > maxSignatures {
+		return false
+	}
+	digest := t.digest()
+	return t.follows(old) && slices.ContainsFunc(t.Authorities, old.Newest().Equal) &&
+		slices.ContainsFunc(t.signatures, func(signature []byte) bool { return ecdsa.VerifyASN1(key, digest, signature) })
+}
+
+// within returns t without the authorities that old lacks, so that it can only shut callers out.
+func (t *Trust) within(old *Trust) (*Trust, error) {
+	unknown := func(authority *x509.Certificate) bool { return !slices.ContainsFunc(old.Authorities, authority.Equal) }
+	return newTrust(slices.DeleteFunc(slices.Clone(t.Authorities), unknown), t.Retired, t.Revoked)
+}
+
+// signed returns the newest trust that the server has, as its authority signed it.
+func (k *Keeper) signed() *Trust {
+	k.Current()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return cmp.Or(k.learnt, k.current.trust)
 }
 
 // SwapTrust shows whom this server trusts to another, which is calling SwapTrust too, and takes up any withdrawals that it lacks.
 func (k *Keeper) SwapTrust(server io.ReadWriter) error {
-	trust := k.Trust()
+	trust := k.signed()
 	shown := trust.signedPart()
-	shown.signature = trust.signature
+	shown.signatures = trust.signatures
 	text := shown.text()
 	if _, err := server.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(text))), text...)); err != nil {
 		return err
@@ -78,16 +101,26 @@ func (k *Keeper) SwapTrust(server io.ReadWriter) error {
 func (k *Keeper) learn(theirs *Trust) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if theirs.withdrawsFrom(k.inUse().trust) {
-		k.overlay(theirs)
+	if k.overlay(theirs) {
 		slog.Warn("another server has a newer ca.pem, whose withdrawals now hold here: copy it to this bundle", "trust_version", theirs.Version())
 	}
 }
 
-func (k *Keeper) overlay(trust *Trust) {
+// overlay takes up a trust's further withdrawals, if it has any that count.
+func (k *Keeper) overlay(theirs *Trust) bool {
+	ours := k.inUse().trust
+	if !theirs.withdrawsFrom(ours) {
+		return false
+	}
+	trust, err := theirs.within(ours)
+	if err != nil {
+		return false
+	}
 	informed := *k.current
 	informed.trust = trust
 	k.informed = &informed
+	k.learnt = theirs
+	return true
 }
 
 func (k *Keeper) inUse() *Credentials {

@@ -28,6 +28,8 @@ type Subject interface {
 	// Measure returns the server's state, and its metrics apart.
 	Measure(context.Context) (*pb.ServerState, metrics.View, error)
 	Revoked(domain.TerminalID) bool
+	// KeepsOut says why a caller must wait after a restore, given the first generation of the cluster that enrolled it.
+	KeepsOut(domain.TerminalID, domain.Generation) error
 }
 
 type monitor struct {
@@ -124,6 +126,10 @@ func (m *monitor) operatorsOnly(next http.HandlerFunc) http.HandlerFunc {
 		known := who.Terminal.Operator()
 		if known && m.subject.Revoked(who.Terminal) || !known && !m.loopback {
 			http.Error(w, "profiles are for operators: use https with an operator's certificate", http.StatusForbidden)
+			return
+		}
+		if err := m.subject.KeepsOut(who.Terminal, requestOf(r).enrolledIn); known && err != nil {
+			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}
 		requestOf(r).SetDeadline(time.Time{}) // a profile may take longer than a stranger is given

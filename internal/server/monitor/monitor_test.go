@@ -52,6 +52,8 @@ func (f fixed) Measure(context.Context) (*pb.ServerState, metrics.View, error) {
 
 func (fixed) Revoked(id domain.TerminalID) bool { return id == revoked.Terminal }
 
+func (fixed) KeepsOut(domain.TerminalID, domain.Generation) error { return nil }
+
 // public is a listener that claims not to be on loopback.
 type public struct{ net.Listener }
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
@@ -20,7 +21,8 @@ const tlsHandshake = 0x16
 // that again and then finds the end, so it never waits for a caller. The connection keeps its place at the port until it closes.
 type request struct {
 	reread
-	operator identity.Identity // zero unless the request came over TLS
+	operator   identity.Identity // zero unless the request came over TLS
+	enrolledIn domain.Generation
 }
 
 // A reread connection is read from elsewhere, because some of it has been read already.
@@ -51,6 +53,7 @@ func readRequest(s *accept.Stranger, config *tls.Config) (*request, error) {
 		if err != nil {
 			return nil, err
 		}
+		r.enrolledIn = identity.EnrolledIn(secure.ConnectionState())
 	}
 	head := new(bytes.Buffer)
 	r.from = head

@@ -145,18 +145,26 @@ func (o *Service) activate(c Caller, in *pb.ActivateRequest) *domain.Problem {
 // confirmWithin is how long a description waits for the cluster to confirm its operator.
 const confirmWithin = 200 * time.Millisecond
 
-// describe has to work when nothing else does. So an operator who cannot be confirmed gets it without the slow payments, whose ids name accounts.
+// describe has to work when nothing else does. So an operator who cannot be confirmed gets it without names.
 func (o *Service) describe(ctx context.Context, c Caller) (proto.Message, *domain.Problem) {
 	state, err := o.Backend.Describe(ctx)
-	if err != nil || len(state.SlowPayments) == 0 {
+	if err != nil || len(state.SlowPayments)+len(state.Keys.GetBehind()) == 0 {
 		return state, problemOf(err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmWithin)
 	defer cancel()
 	if o.Backend.ConfirmOperator(ctx, c.ID()) != nil {
-		state.SlowPayments = nil
+		RemoveNames(state)
 	}
 	return state, nil
+}
+
+// RemoveNames takes out of a description whatever names an account or a terminal.
+func RemoveNames(state *pb.ServerState) {
+	state.SlowPayments = nil
+	if state.Keys != nil {
+		state.Keys.Behind = nil
+	}
 }
 
 // openAccounts asks every shard first, so that a conflict on one changes none.

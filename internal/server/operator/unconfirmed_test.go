@@ -32,3 +32,19 @@ func TestAnUnconfirmedOperatorLearnsOfNoMemberOrPayment(t *testing.T) {
 		}
 	}
 }
+
+type rotatingBackend struct{ doubtingBackend }
+
+func (rotatingBackend) Describe(context.Context) (*pb.ServerState, error) {
+	return &pb.ServerState{Keys: &pb.Keys{BehindCount: 1, Behind: []*pb.Terminal{{Member: 7, Number: 1}}}}, nil
+}
+
+func TestAnUnconfirmedOperatorIsNotToldWhoIsBehindInARotation(t *testing.T) {
+	for verdict, named := range map[error]int{nil: 1, domain.Refuse(domain.Revoked, "elsewhere"): 0} {
+		o := Service{Topology: topology, Backend: rotatingBackend{doubtingBackend{verdict: verdict}}}
+		out, p := o.Serve(t.Context(), fakeCaller{}, &pb.DescribeRequest{})
+		if state, _ := out.(*pb.ServerState); state.GetKeys().GetBehindCount() != 1 || len(state.Keys.Behind) != named {
+			t.Errorf("with the verdict %v, Describe got {%v} and %v", verdict, state, p)
+		}
+	}
+}

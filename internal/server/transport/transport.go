@@ -53,7 +53,7 @@ type Config struct {
 	Mates  []domain.ServerID
 	Log    *slog.Logger
 	// Aside is run at both ends of each CallAside.
-	Aside func(*tls.Conn)
+	Aside func(*tls.Conn) error
 }
 
 // A Transport is a peer.Wire of framed TLS connections. Two servers share one
@@ -125,7 +125,7 @@ func (t *Transport) answer(ctx context.Context, s *accept.Stranger) {
 	switch {
 	case err != nil:
 	case secure.ConnectionState().NegotiatedProtocol == asideProtocol:
-		t.serveAside(secure)
+		_ = t.serveAside(secure) // the caller tries again
 	default:
 		t.report(ctx, s.RemoteAddr().String(), t.serve(ctx, &conn{Queue: queue, secure: secure}))
 	}
