@@ -58,6 +58,8 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	}
 	if others := d.connect(who, c); c.http2 != nil && others >= freeConnections {
 		c.hold(http2Bytes)
+	} else if c.http2 != nil {
+		c.free.Store(freeCalls * callBytes)
 	}
 	// Asked after the connection is filed, so that a revocation is either seen here or evicts it.
 	if d.Backend.Revoked(who.Terminal) {
@@ -187,6 +189,7 @@ type conn struct {
 	enrolledIn domain.Generation
 
 	held         atomic.Int64 // bytes, in the door's holdings
+	free         atomic.Int64 // of those, how many are not counted
 	awaitedSince atomic.Int64 // when the last bytes of an unfinished frame came, or zero
 	http2        *http2Conn   // if it carries gRPC
 

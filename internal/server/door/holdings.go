@@ -67,7 +67,7 @@ func (h *holdings) recount(c *conn) (doomed []*conn) {
 		h.set(c, 0)
 		return nil
 	}
-	h.set(c, int(c.held.Load()/grain*grain))
+	h.set(c, max(int(c.held.Load()/grain*grain-c.free.Load()), 0))
 	own := h.byMember[c.caller().id.Member()]
 	for h.total > maxHeld || own != nil && own.total > maxUnfinished {
 		heaviest := largest(h.byMember, func(m *holding) int { return m.total })

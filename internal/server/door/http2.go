@@ -17,6 +17,8 @@ const (
 	// so that a member may have any number of terminals.
 	http2Bytes      = 64 << 10
 	freeConnections = 2
+	// Those may also have freeCalls open besides their stream, such as a watch of health and a wait for the feed.
+	freeCalls = 2
 	// pieceBytes is what gRPC keeps with each frame of a message.
 	pieceBytes = 64
 	// prefixBytes come before each gRPC message.
