@@ -4,12 +4,14 @@
  *
  * A payment writes on the coordinator's shard, and perhaps on a third, the
  * ledger shard. Links are plain queues here; commit.pml shows why they can be.
- * A lease can end at any moment, so no clock is needed.
+ * A lease can end at any moment, so no clock is needed. With ACCEPTING, it has
+ * just an age, and a leader may ask at any moment to drop it as unaccepted.
  */
 #include "common.pml"
 
 promise(NoWriteAfterNewerGrant);    /* exclusion, on every shard */
 promise(OnlyTheHolderWrites);       /* with the token of a lease that has not ended */
+promise(LastsAsLongAsTold);         /* unless it is released or runs out */
 promise(FirstComeFirstServed);
 promise(EveryWaiterIsGranted);
 
@@ -48,6 +50,13 @@ byte holder;            /* 0 once its lease has ended */
 byte pins;              /* the set of payments prepared under that token */
 chan waiters = [TERMINALS] of { byte };
 
+/* The life of the holder's lease, counted from its grant. */
+#define FIRM 1          /* the end of its first 6 s */
+#define DUE 2           /* its expiry */
+bit unaccepted;
+byte age;               /* 0 or FIRM */
+byte told;              /* the latest end that anyone was promised; only the checks read it */
+
 byte applied[2];        /* the commits that each shard has applied */
 byte arrived, granted;  /* how many terminals; only the checks read granted */
 
@@ -72,6 +81,9 @@ inline grantIfFree() {
 	:: FREE && len(waiters) > 0 ->
 		waiters ? holder;
 		token++; granted++;
+#ifdef ACCEPTING
+		unaccepted = true;
+#endif
 		check(FirstComeFirstServed, holder == granted)
 	:: else
 	fi
@@ -90,10 +102,32 @@ inline acquire() {
 /* By expiry or by release. */
 inline endLease() {
 	holder = 0;
+	unaccepted = false; age = 0; told = 0;
 #ifndef NO_RECALL
 	for (p : 0 .. PAYMENTS - 1) { when(HAS(pins, p), fromFence ! Recall(p)) };
 #endif
 	grantIfFree()
+}
+
+/* An answer to the holder, or to anyone who inspects, watches or checks a token. */
+#if defined(TELL_WHOLE_LEASE)
+#define PROMISED DUE
+#else
+#define PROMISED (unaccepted -> FIRM : DUE)
+#endif
+
+/* The shard's own test. The leader's reason to ask may be out of date, or an earlier leader may have told of the lease. */
+#if defined(DROP_AT_ONCE)
+#define MAY_DROP unaccepted
+#elif defined(DROP_ACCEPTED)
+#define MAY_DROP (age == FIRM)
+#else
+#define MAY_DROP (unaccepted && age == FIRM)
+#endif
+
+inline drop() {
+	check(LastsAsLongAsTold, told <= age);
+	endLease()
 }
 
 #ifdef HIGHEST_TOKEN_SEEN
@@ -192,6 +226,12 @@ active proctype shards() {
 end:	do
 	:: step(arrived < TERMINALS, acquire())
 	:: step(holder != 0, endLease())
+#ifdef ACCEPTING
+	:: step(holder != 0 && age == 0, age = FIRM)
+	:: step(holder != 0 && told < PROMISED, told = PROMISED)
+	:: step(unaccepted, unaccepted = false)
+	:: step(holder != 0 && MAY_DROP, drop())
+#endif
 	:: step(len(toFence) > 0, applyAtFence())
 	:: step(len(toLedger) > 0, applyAtLedger())
 	:: step(token > 0 && proposed < PAYMENTS, propose())
