@@ -91,3 +91,15 @@ func TestALeaseThatIsAcceptedLastsItsWholeTime(t *testing.T) {
 		}
 	}
 }
+
+// A new leader times everyone from the same moment, so it finds the granted and the queued silent in one sweep.
+func TestADeadCrowdCostsOneGracePeriodAfterAnElection(t *testing.T) {
+	r, on, _ := rigAtAHandOver()
+	r.ask(call.Call{Caller: honest, Request: &call.Acquire{OnResource: on, Ticket: 3, Serial: 3, TTL: time.Minute, WaitLimit: time.Hour}}, time.Second)
+	r.passInSteps(tickEvery)
+	r.elect()
+	r.passInSteps(grace + time.Second)
+	if state := r.shard.Leases.Inspect(on.Resource); state.HolderCount+state.WaiterCount > 0 {
+		t.Errorf("7 s after the election, the dead still hold or wait: %+v", state)
+	}
+}

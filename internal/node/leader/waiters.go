@@ -223,14 +223,22 @@ func (l *Leader) dropSilentWaiters(now domain.LeaseTime) {
 	}
 }
 
-func (l *Leader) silentWaiters() (silent []lease.Key) {
+// silentWaiters puts those that have leases to accept last. Otherwise: one is dropped, and
+// its lease goes to a waiter that is just as silent, which then has a new grace period.
+func (l *Leader) silentWaiters() []lease.Key {
+	var queued, granted []lease.Key
 	for k, heard := range l.waiters {
-		if l.isSilent(heard) {
-			silent = append(silent, k)
+		switch {
+		case !l.isSilent(heard):
+		case l.shard.Leases.Unaccepted(k):
+			granted = append(granted, k)
+		default:
+			queued = append(queued, k)
 		}
 	}
-	slices.SortFunc(silent, compareKeys)
-	return silent
+	slices.SortFunc(queued, compareKeys)
+	slices.SortFunc(granted, compareKeys)
+	return append(queued, granted...)
 }
 
 func compareKeys(a, b lease.Key) int {
