@@ -135,6 +135,25 @@ const (
 	maxDoublings = 4
 )
 
+// A server may be cut off from just one shard, and go on giving other calls useful answers. So an urgent call keeps
+// its own doubt. That lasts longer than an election, and leaves only so many doors, since the shard may be down.
+const (
+	ownDoubt        = 3500 * time.Millisecond
+	maxDoubtedDoors = 3
+)
+
+// stranded notes a server's own outage, and reports whether the call should move for that, whatever other calls are told.
+func (call *Call) stranded(now Time, s *Stream) bool {
+	if !call.Urgent {
+		return false
+	}
+	if call.doubted != s {
+		call.doubted, call.doubtedAt = s, call.since
+		call.doubtedDoors++
+	}
+	return now-call.doubtedAt >= ownDoubt && call.doubtedDoors <= maxDoubtedDoors
+}
+
 func ownOutage(problem *pb.Problem) bool {
 	return problem.GetCode() == pb.Code_CODE_UNAVAILABLE && !problem.FromShard
 }
@@ -150,12 +169,14 @@ func (c *Client) judge(now Time, s *Stream, call *Call, problem *pb.Problem) {
 			since = max(call.since, s.usefulAt)
 		}
 		s.doubtedAt = min(s.doubtedAt, since)
-		if doubt := now - s.doubtedAt; doubt >= firstDoubt<<min(c.moves, maxDoublings) || doubt >= firstDoubt && c.urgent > 0 {
+		stranded := call.stranded(now, s)
+		if doubt := now - s.doubtedAt; stranded || doubt >= firstDoubt<<min(c.moves, maxDoublings) || doubt >= firstDoubt && c.urgent > 0 {
 			c.moves++
 			c.retire(now)
 		}
 	case !Passing(problem.GetCode()) || problem.FromShard:
 		s.usefulAt, s.doubtedAt, c.moves = now, never, 0
+		call.doubted, call.doubtedDoors = nil, 0
 	}
 }
 

@@ -118,6 +118,22 @@ const [maxStretch, urgentStretch] = [8, 2];
 const firstDoubt = 1500;
 const maxDoublings = 4;
 
+// A server may be cut off from just one shard, and go on giving other calls useful answers. So an urgent call keeps
+// its own doubt. That lasts longer than an election, and leaves only so many doors, since the shard may be down.
+const ownDoubt = 3500;
+const maxDoubtedDoors = 3;
+
+/** Notes a server's own outage, and reports whether the call should move for that, whatever other calls are told. */
+function isStranded(now: number, s: Stream, call: Call): boolean {
+  if (!call.urgent) return false;
+  if (call.doubted !== s) {
+    call.doubted = s;
+    call.doubtedAt = call.since;
+    call.doubtedDoors++;
+  }
+  return now - call.doubtedAt >= ownDoubt && call.doubtedDoors <= maxDoubtedDoors;
+}
+
 // This spreads out the idle listeners that lose a server together.
 const idleSpread = 200;
 // A few dead servers are no reason to slow down. But a client that finds more is not alone, and all will be back in the
@@ -534,13 +550,16 @@ export class Core {
       // A place in a queue, a lease or a vote is running out, and has been since it was sent.
       const since = call.rank === Rank.Finishing ? Math.max(call.since, s.usefulAt) : now;
       s.doubtedAt = Math.min(s.doubtedAt, since);
-      if (now - s.doubtedAt < firstDoubt << (this.#urgent > 0 ? 0 : Math.min(this.#moves, maxDoublings))) return;
+      const stranded = isStranded(now, s, call);
+      if (!stranded && now - s.doubtedAt < firstDoubt << (this.#urgent > 0 ? 0 : Math.min(this.#moves, maxDoublings))) return;
       this.#moves++;
       this.#retire(now, s);
     } else if (!passing(problem?.code) || problem?.fromShard) {
       s.usefulAt = now;
       s.doubtedAt = Infinity;
       this.#moves = 0;
+      call.doubted = undefined;
+      call.doubtedDoors = 0;
     }
   }
 
