@@ -41,7 +41,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	if len(cfg.Servers) == 0 {
 		return nil, refusal(Malformed, "no address to connect to: set Config.Servers")
 	}
-	c := newClient(cfg, cfg.listens())
+	c := newClient(cfg, true)
 	if _, err := c.Conn(ctx); err != nil {
 		c.Close()
 		return nil, err
@@ -52,13 +52,14 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	return c, nil
 }
 
-func newClient(cfg Config, staysConnected bool) *Client {
+func newClient(cfg Config, reconnects bool) *Client {
+	staysConnected := reconnects && cfg.listens()
 	cfg.keyring = newKeyring(cfg.TLS)
 	c := &Client{cfg: cfg, started: time.Now()}
 	c.ctx, c.close = context.WithCancelCause(context.Background())
 	c.core = clientcore.New(clientcore.Config{
 		Servers: slices.Clone(cfg.Servers), OnlyThese: cfg.OnlyThese, First: cfg.First,
-		Listens: staysConnected, Standby: staysConnected && !cfg.NoStandby, Silence: cfg.Silence,
+		Listens: staysConnected, Standby: staysConnected && !cfg.NoStandby, KeepsTime: reconnects, Silence: cfg.Silence,
 		Epoch: uint64(max(c.started.UnixMicro(), 0)), Random: rand.Float64,
 	}, effects{c})
 	return c
@@ -86,6 +87,9 @@ func (c *Client) Servers() []string { return slices.Clone(c.welcome.Load().Serve
 
 // Time returns the cluster's time, for the id of a new payment. It counts on from what a
 // server last said, so it neither waits nor depends on this machine's date. See [Client.NewID].
+//
+// A client that loses its server finds another by itself, to hear if that time leaps. One that has been
+// cut off or suspended for most of the cluster's window should make any call before it makes an id.
 func (c *Client) Time() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -58,6 +58,9 @@ type Config struct {
 	First string
 	// Listens keeps a stream open even with nothing to send. Standby keeps a second.
 	Listens, Standby bool
+	// KeepsTime slowly replaces a stream that has ended, even in a client that does not listen. Otherwise: a till is
+	// idle; a restore makes the id clock leap; nobody can tell the till; so its next sale has an id from the gap.
+	KeepsTime bool
 	// Silence is how long a server that owes an answer may say nothing. Zero means 1 s.
 	Silence time.Duration
 	// Epoch is the wall clock at Time zero, in microseconds. Serials follow it.

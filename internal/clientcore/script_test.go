@@ -164,7 +164,7 @@ func (p *player) play(words []string) {
 		p.streams, p.calls, p.attempts = map[string]*Stream{}, map[string]*Call{}, map[string]attempt{}
 		p.client = New(Config{
 			Servers: strings.Split(o["servers"], ","), OnlyThese: o.has("only_these"), First: o["first"],
-			Listens: o.has("listens"), Standby: o.has("standby"), Epoch: o.number("epoch"),
+			Listens: o.has("listens"), Standby: o.has("standby"), KeepsTime: o.has("keeps_time"), Epoch: o.number("epoch"),
 			Random: func() float64 { return p.random },
 		}, p)
 	case "random":

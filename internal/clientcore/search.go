@@ -20,6 +20,8 @@ const (
 	maxLimit = 16 * time.Second
 	// A drained server still serves. It is used once all the others have failed, or this many.
 	drainedAfter = 8
+	// A client that wants a server only for its time pauses between these times before each attempt.
+	timeFrom, timeUntil = 5 * time.Second, 15 * time.Second
 )
 
 // DialLimit is the longest that a driver should wait for TCP to connect, unless Config.Silence is longer.
@@ -31,6 +33,7 @@ type search struct {
 	stream   *Stream // nil during a pause
 	at       Time    // when the pause ends
 	idle     bool    // no call has needed it yet
+	forTime  bool    // nor does the client listen: it is only for Config.KeepsTime
 	failures int
 	limit    time.Duration // for the next attempt
 
@@ -100,8 +103,19 @@ func (c *Client) searchIdly(now Time) {
 	c.search.idle = true
 }
 
-// needServer starts a search, or hurries one that was idle.
+func (c *Client) searchForTime(now Time) {
+	c.search = &search{at: now + c.between(timeFrom, timeUntil), idle: true, forTime: true, limit: max(c.config.Silence, queuedLimit), secondAt: never}
+}
+
+// needServer starts a search, or hurries one that was idle. One that was for the time is too slow for a call.
 func (c *Client) needServer() {
+	if c.search != nil && c.search.forTime {
+		if s := c.search.stream; s != nil {
+			s.closed = true
+			c.out.Close(s)
+		}
+		c.search = nil
+	}
 	if c.search != nil && !c.search.idle {
 		return
 	}
@@ -289,6 +303,10 @@ func (c *Client) searchOn(now Time, timedOut bool) {
 	search := c.search
 	search.stream, search.at = nil, now
 	search.failures++
+	if search.forTime {
+		search.at += c.between(timeFrom, timeUntil)
+		return
+	}
 	if timedOut {
 		search.limit = max(search.limit, min(search.limit*3/2, maxLimit))
 	}

@@ -171,8 +171,12 @@ func (c *Client) retire(now Time) {
 		return
 	}
 	c.dropStandby()
-	if c.config.Listens && !c.closed {
+	switch {
+	case c.closed:
+	case c.config.Listens:
 		c.searchIdly(now)
+	case c.config.KeepsTime:
+		c.searchForTime(now)
 	}
 }
 

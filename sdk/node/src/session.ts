@@ -73,7 +73,7 @@ export class Session {
       close: (s) => this.#disconnect(s),
       wake: (at) => this.#wake(at),
     };
-    this.#core = new Core({ servers, listens: !!invited, standby: !!invited, epoch, random: () => Math.random() }, effects);
+    this.#core = new Core({ servers, listens: !!invited, standby: !!invited, keepsTime: true, epoch, random: () => Math.random() }, effects);
   }
 
   /** What the server in use, or used last, first said. */

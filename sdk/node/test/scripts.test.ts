@@ -53,7 +53,7 @@ class Player implements Effects {
     private readonly lines: string[],
   ) {
     const settings = { servers: o.servers!.split(","), onlyThese: "only_these" in o, first: o.first, listens: "listens" in o, standby: "standby" in o };
-    this.#core = new Core({ ...settings, epoch: BigInt(o.epoch ?? 0), random: () => this.#random }, this);
+    this.#core = new Core({ ...settings, keepsTime: "keeps_time" in o, epoch: BigInt(o.epoch ?? 0), random: () => this.#random }, this);
   }
 
   play([event, subject, kind]: string[], o: Options): void {

@@ -38,6 +38,11 @@ export interface Settings {
   listens: boolean;
   /** Keeps a second. */
   standby: boolean;
+  /**
+   * Slowly replaces a stream that has ended, even in a client that does not listen. Otherwise: a till is
+   * idle; a restore makes the id clock leap; nobody can tell the till; so its next sale has an id from the gap.
+   */
+  keepsTime: boolean;
   /** The wall clock at time zero, in microseconds. Serials follow it. */
   epoch: bigint;
   /** Returns a number that is at least 0 and less than 1. */
@@ -61,6 +66,7 @@ interface Search {
   stream?: Stream; // none during a pause
   at: number; // when the pause ends
   idle: boolean; // no call has needed it yet
+  forTime?: boolean; // nor does the client listen: it is only for keepsTime
   failures: number;
   limit: number; // for the next attempt
 
@@ -127,6 +133,8 @@ const maxIdlePause = 2000;
 const [secondLimit, queuedLimit, maxLimit] = [1500, 3000, 16_000];
 // A drained server still serves. It is used once all the others have failed, or this many.
 const drainedAfter = 8;
+// A client that wants a server only for its time pauses between these times before each attempt.
+const [timeFrom, timeUntil] = [5000, 15_000];
 
 // The first standby is opened at once. Any other comes between these times after a loss, which may have hit a third of all terminals.
 const [standbyFrom, standbyUntil] = [10_000, 30_000];
@@ -552,8 +560,12 @@ export class Core {
     for (const tag of s.following.keys()) this.#askAgain(now, s.take(tag)!);
     if (this.#standby?.welcome) return this.#promoteStandby(now, this.#standby);
     this.#dropStandby();
-    if (!this.settings.listens || this.#closed) return;
-    this.#search = { ...this.#newSearch(), at: now + this.#between(0, idleSpread), idle: true };
+    if (this.#closed) return;
+    if (this.settings.listens) {
+      this.#search = { ...this.#newSearch(), at: now + this.#between(0, idleSpread), idle: true };
+    } else if (this.settings.keepsTime) {
+      this.#search = { ...this.#newSearch(), at: now + this.#between(timeFrom, timeUntil), idle: true, forTime: true, limit: queuedLimit };
+    }
   }
 
   #closeIfDrained(now: number, s: Stream): void {
@@ -573,9 +585,16 @@ export class Core {
 
   // Finding a server.
 
-  /** Starts a search if there is no server, or hurries one that was idle. */
+  /** Starts a search if there is no server, or hurries one that was idle. One that was for the time is too slow for a call. */
   connect(): void {
     if (this.#main || this.#closed || this.#search?.idle === false) return;
+    if (this.#search?.forTime) {
+      if (this.#search.stream) {
+        this.#search.stream.closed = true;
+        this.out.close(this.#search.stream);
+      }
+      this.#search = undefined;
+    }
     this.#search ??= this.#newSearch();
     this.#search.idle = false;
     if (!this.#search.stream) this.#tryServer(this.#nextAddress());
@@ -734,6 +753,10 @@ export class Core {
     search.stream = undefined;
     search.at = now;
     search.failures++;
+    if (search.forTime) {
+      search.at += this.#between(timeFrom, timeUntil);
+      return;
+    }
     if (timedOut) search.limit = Math.min(search.limit * 1.5, maxLimit);
     if (search.failures <= freeFailures) return;
     search.at += this.#backoff(search.failures - freeFailures - 1, search.idle ? maxIdlePause : maxPause);

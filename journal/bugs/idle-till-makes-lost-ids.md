@@ -1,0 +1,16 @@
+# A till that was idle across a restore gave its next sale an id from the gap
+
+**Kind:** wrong answer. **State:** fixed. **Found by:** a tester of the clients.
+
+**How it showed.** A Go or Node till that does not listen made no call until a window after `close-gap`. Its next sale, which was new, was answered `lost`, "may have committed before".
+
+**Cause.** A client counts on from the last time that it heard, and doors tell only open streams of a leap. A client that does not listen looked for a server only when it had a call, and an id is made before the call.
+
+**Fix.** Every client replaces a stream that has ended. One that neither listens nor has a call tries a server every 5 to 15 s. A call drops that search for a quick one.
+
+**Test.** `time.txt` in `internal/clientcore/testdata`, which both clients run, and `TestAnIdleClientHearsTheTimeOfTheNextServer`.
+
+**Tried and dropped.** Only on paper: reporting `lost` as refused for an id that this client has made and not sent before. Another terminal of the member may have sent it.
+
+**Cost.** An idle client keeps a connection where it used to give it up at the first fault, and makes a handshake for it.
+Making an id never waits. So a till that could reach no server during the whole window, and makes an id before it has found one, still has the old time. api.md says to make a call first.
