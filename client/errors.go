@@ -181,6 +181,8 @@ func statusError(server string, err error) *Error {
 	}
 	// gRPC keeps only the text of a failed handshake.
 	switch text := s.Message(); {
+	case strings.Contains(text, "x509: certificate has expired or is not yet valid"):
+		return refusal(NotPermitted, "the certificate of %s is not valid by this machine's date: correct the date, or have the certificate renewed (%s)", server, text)
 	case strings.Contains(text, "x509:"), strings.Contains(text, "remote error: tls:"):
 		return refusal(NotPermitted, "%s and this client do not trust each other: use credentials that this cluster's authority issued (%s)", server, text)
 	case s.Code() == codes.PermissionDenied, s.Code() == codes.Unauthenticated:

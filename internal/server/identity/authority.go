@@ -20,8 +20,8 @@ const (
 	// DefaultValidity is how long a certificate lasts unless the issuer says otherwise.
 	DefaultValidity = 365 * 24 * time.Hour
 
-	// Certificates start in the past, for holders whose clocks run behind.
-	backdating = 24 * time.Hour
+	// Certificates start in the past, since a terminal checks a server's by its own date, which may be a year slow.
+	backdating = 367 * 24 * time.Hour
 )
 
 // An Authority issues the certificates of one cluster, and of those that replace it. No server needs it.

@@ -168,7 +168,9 @@ export class Connection {
 
   #explain(text: string): Problem {
     if (!/certificate|unknown ca/i.test(text)) return create(ProblemSchema, { code: Code.UNAVAILABLE, message: `${this.address}: ${text}` });
-    const message = `${this.address} and this client do not trust each other: use credentials that this cluster's authority issued (${text})`;
+    const message = /certificate (is not yet valid|has expired)/.test(text)
+      ? `the certificate of ${this.address} is not valid by this machine's date, ${new Date().toISOString()}: correct the date, or have the certificate renewed (${text})`
+      : `${this.address} and this client do not trust each other: use credentials that this cluster's authority issued (${text})`;
     return create(ProblemSchema, { code: Code.NOT_PERMITTED, message });
   }
 

@@ -1,0 +1,15 @@
+# A terminal whose date was two days slow could not connect
+
+**Kind:** other. **State:** fixed. **Found by:** a tester of the clients.
+
+**How it showed.** With its date 2 or 365 days slow, the Node client was refused as `not_permitted`, and told to get other credentials. The documents say that its clock may be a year wrong.
+
+**Cause.** TLS checks a server's certificate by the terminal's date, and certificates began one day before they were issued.
+
+**Fix.** They begin 367 days before, an authority's too. When a date is the cause, both clients say so.
+
+**Test.** `TestATerminalWhoseDateIsAYearSlowConnects` and `TestADateThatIsPastTheServersCertificateIsNamedAsTheCause` in `client`.
+
+**Tried and dropped.** Only on paper: bearing a date that is past a certificate's expiry. A terminal cannot tell that from a certificate that has expired, and would let an old key pose as a server. api.md gives that limit.
+
+**Cost.** A server's key can date a receipt a year before it was certified, where it could a day. Certificates that exist already keep their dates, so a cluster that was made before this needs a rotation to gain by it.
