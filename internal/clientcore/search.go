@@ -145,7 +145,7 @@ func (c *Client) nextAddress() string {
 			return c.pick(elsewhere)
 		}
 	}
-	all := c.allAddresses()
+	all := scattered(c.allAddresses())
 	last := slices.Index(all, c.tried)
 	if c.search.failures > 0 || len(all) == 1 {
 		return all[(last+1)%len(all)]
@@ -154,6 +154,27 @@ func (c *Client) nextAddress() string {
 		all = slices.Delete(all, last, last+1)
 	}
 	return c.pick(all)
+}
+
+// scattered takes addresses from each half of a list by turns. Servers are listed by shard, so
+// neighbours fail together, and a search that took them in order would wait for each of a silent shard's.
+// Fewer than six are not two shards, and keep their order.
+func scattered(all []string) (order []string) {
+	if len(all) < 6 {
+		return all
+	}
+	half := (len(all) + 1) / 2
+	front, back := all[:half], all[half:]
+	if len(back) == half { // the halves may repeat the same run of sites, so one is shifted
+		back = slices.Concat(back[half-1:], back[:half-1])
+	}
+	for i, address := range front {
+		order = append(order, address)
+		if i < len(back) {
+			order = append(order, back[i])
+		}
+	}
+	return order
 }
 
 // allAddresses returns those that were given, and then those that were learnt, each once.

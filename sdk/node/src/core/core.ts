@@ -42,7 +42,7 @@ export interface Settings {
    * Slowly replaces a stream that has ended, even in a client that does not listen. Otherwise: a till is
    * idle; a restore makes the id clock leap; nobody can tell the till; so its next sale has an id from the gap.
    */
-  keepsTime: boolean;
+  keepsTime?: boolean;
   /** The wall clock at time zero, in microseconds. Serials follow it. */
   epoch: bigint;
   /** Returns a number that is at least 0 and less than 1. */
@@ -671,7 +671,7 @@ export class Core {
     const starting = this.#search!.failures === 0;
     if (starting && first && !this.#tried) return first;
     if (starting && this.#otherSites().length > 0) return this.#pick(this.#otherSites());
-    const all = this.#allAddresses();
+    const all = scattered(this.#allAddresses());
     if (starting && all.length > 1) return this.#pick(all.filter((address) => address !== this.#tried));
     return all[(all.indexOf(this.#tried) + 1) % all.length];
   }
@@ -901,6 +901,18 @@ export class Core {
     this.#standby = undefined;
     this.#standbyAt = Infinity;
   }
+}
+
+/**
+ * Takes addresses from each half of a list by turns. Servers are listed by shard, so neighbours fail together, and a
+ * search that took them in order would wait for each of a silent shard's. Fewer than six are not two shards, and keep their order.
+ */
+function scattered(all: string[]): string[] {
+  if (all.length < 6) return all;
+  const half = Math.ceil(all.length / 2);
+  const [front, back] = [all.slice(0, half), all.slice(half)];
+  if (back.length === half) back.unshift(back.pop()!); // the halves may repeat the same run of sites, so one is shifted
+  return front.flatMap((address, i) => (i < back.length ? [address, back[i]] : [address]));
 }
 
 function ownOutage(problem?: Problem): boolean {
