@@ -25,9 +25,10 @@ func main() {
 	root := rootCommand()
 	root.SetOut(printable.Writer(os.Stdout))
 	root.SetErr(printable.Writer(os.Stderr))
-	err := root.ExecuteContext(ctx)
+	cmd, err := root.ExecuteContextC(ctx)
 	stop()
 	if err != nil {
+		cli.PrintMistake(cmd, os.Args[1:], err)
 		fmt.Fprintln(root.ErrOrStderr(), "tollgate:", err)
 	}
 	if log, ok := root.ErrOrStderr().(*logqueue.Writer); ok {

@@ -38,9 +38,12 @@ func paymentStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if wait {
+			return r.printWanting(p, client.Committed)
+		}
 		return r.say(p, "%s", headline(p))
 	})
-	cmd.Flags().BoolVar(&wait, "wait", false, "wait for the outcome")
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait for the outcome, and exit with 3 if the payment aborts")
 	return cmd
 }
 

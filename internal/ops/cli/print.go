@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -61,6 +62,10 @@ func (p *printer) say(value any, format string, args ...any) error {
 
 // printError gives a script that asked for JSON an error that it can parse.
 func (p *printer) printError(err error) {
+	if p.cmd.Annotations == nil {
+		p.cmd.Annotations = map[string]string{}
+	}
+	p.cmd.Annotations[errorPrinted] = "yes"
 	if _, reported := errors.AsType[exit](err); err == nil || reported || !p.json {
 		return
 	}
@@ -69,6 +74,21 @@ func (p *printer) printError(err error) {
 		problem = *e
 	}
 	_ = p.print(object{"error": problem}, nil) // the exit code still says that it failed
+}
+
+// errorPrinted is the annotation of a command that has dealt with its own error.
+const errorPrinted = "error-printed"
+
+// PrintMistake is printError for a command that never ran, because of its flags or
+// arguments. It looks for --json itself, since parsing may have stopped before that.
+func PrintMistake(cmd *cobra.Command, args []string, err error) {
+	if end := slices.Index(args, "--"); end >= 0 {
+		args = args[:end]
+	}
+	if cmd.Flags().Lookup("json") != nil && cmd.Annotations[errorPrinted] == "" {
+		p := printer{cmd: cmd, json: slices.Contains(args, "--json") || slices.Contains(args, "--json=true")}
+		p.printError(err)
+	}
 }
 
 type object = map[string]any

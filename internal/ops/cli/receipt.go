@@ -30,7 +30,7 @@ func receiptCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return json.NewEncoder(r.cmd.OutOrStdout()).Encode(receipt)
+		return unprinted(json.NewEncoder(r.cmd.OutOrStdout()).Encode(receipt))
 	})
 	return family("receipt", "Prove a payment's outcome to someone else", get, verifyReceiptCommand())
 }

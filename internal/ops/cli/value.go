@@ -119,15 +119,15 @@ func getCommand() *cobra.Command {
 		}
 		switch {
 		case r.json:
-			err = r.print(value, nil)
+			return r.print(value, nil)
 		case raw:
 			_, err = os.Stdout.Write(value.Data)
 		case !printable.Text(string(value.Data)): // a script could take its escaped form for the value
-			err = fmt.Errorf("the value %q has bytes that cannot be printed: give --raw or --json", value.Data)
+			return fmt.Errorf("the value %q has bytes that cannot be printed: give --raw or --json", value.Data)
 		default:
 			_, err = fmt.Fprintf(r.cmd.OutOrStdout(), "%s\n", value.Data) // with its tabs as they are
 		}
-		return err
+		return unprinted(err)
 	})
 	cmd.Flags().BoolVar(&raw, "raw", false, "write exactly the value's bytes, even those that could steer a screen")
 	cmd.MarkFlagsMutuallyExclusive("raw", "json")

@@ -87,7 +87,8 @@ func (r *run) voteYes(id client.PaymentID, detail *client.Detail, consent client
 	default:
 		p, err = r.Wait(r.ctx, id)
 		if err != nil {
-			return exit{exitUnknown, fmt.Errorf("%w\nThe yes is logged, and the payment may yet commit. Ask with: tollgate payment status %s", err, id)}
+			r.printUnknown(id, err)
+			return exit{exitUnknown, fmt.Errorf("%w\nThe yes is logged, and the payment may yet commit. Ask with: tollgate payment status %s --wait", err, id)}
 		}
 	}
 	return r.printWanting(p, client.Committed)

@@ -43,15 +43,16 @@ function checkSent({ debits = [], fences = [], captureWithinMs = 0 }: Consent, s
   const isSelf = (party: Party) => party.member === Number(self.member) && party.number === Number(self.number);
   const own = (party?: Party) => !party?.member || isSelf(party);
   const heldMs = terms.captureWithinMs;
+  const tooLong = heldMs > 0 && !(heldMs <= captureWithinMs); // a limit that is no number allows nothing
   const nameOf = ({ account, owner, name }: ResourceInit = {}) => (account ? `account:${account}` : `${owner || self.member}/${name}`);
   const refusal = (what: string) => new TollgateError(Code.NOT_PERMITTED, false, `a yes would ${what}, and no consent names that`);
 
   for (const { account, amount, currency, signer } of terms.legs) {
     const covered = debits.some((debit) => debit.account === account && debit.currency === currency && -amount <= debit.atMost);
     if (amount < 0n && own(signer) && !covered) return refusal(`sign a debit of account ${account} (${-amount} of ${currency}'s smallest unit)`);
-    if (amount < 0n && own(signer) && heldMs > captureWithinMs) return refusal(`let account ${account}'s money be held for ${heldMs} ms`);
+    if (amount < 0n && own(signer) && tooLong) return refusal(`let account ${account}'s money be held for ${heldMs} ms`);
   }
-  if (heldMs > captureWithinMs && terms.voters.some(isSelf)) return refusal(`be binding for ${heldMs} ms`);
+  if (tooLong && terms.voters.some(isSelf)) return refusal(`be binding for ${heldMs} ms`);
   for (const { resource, token, holder } of terms.fences) {
     const covered = fences.some((fence) => fence.token === token && nameOf(fence.resource) === nameOf(resource));
     if (own(holder) && !covered) return refusal(`lend token ${token} on ${JSON.stringify(nameOf(resource))}`);

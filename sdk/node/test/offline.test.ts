@@ -53,6 +53,16 @@ test("a further voter must consent to the time of an authorisation", () => {
   assert.equal(checkConsent({}, { member: 3, number: 1 }, terms), undefined);
 });
 
+test("a consent whose time is no number allows no authorisation", () => {
+  const debits = [{ account: 4n, currency: "EUR", atMost: 500n }];
+  const terms = transfer(4n, 2n, 500n, "EUR");
+  for (const captureWithinMs of [NaN, JSON.parse('"1h"')]) {
+    assert.equal(checkConsent({ debits, captureWithinMs }, self, { ...terms, captureWithinMs: 1000 })?.code, Code.NOT_PERMITTED);
+    assert.equal(checkConsent({ captureWithinMs }, self, { voters: [self], captureWithinMs: 1000 })?.code, Code.NOT_PERMITTED);
+    assert.equal(checkConsent({ debits, captureWithinMs }, self, terms), undefined);
+  }
+});
+
 test("a vote and its outcome are for one digest", { timeout: 30_000 }, async (t) => {
   const told: number[] = [];
   const { say, next } = await play(t, { vote: () => true, outcome: ({ digest }) => void told.push(digest[0]), error() {} });
