@@ -85,7 +85,7 @@ func (c *Client) Cast(ctx context.Context, id PaymentID, digest []byte, yes bool
 }
 
 // Sign casts a yes that may give away what the consent names. If the terms ask for more,
-// it is refused as NotPermitted, and no vote is cast. Wait then gives the outcome.
+// it is refused as NotPermitted, and no vote is cast. After Sign, Vote with the same digest waits for the outcome.
 func (c *Client) Sign(ctx context.Context, id PaymentID, digest []byte, consent Consent) (Payment, error) {
 	if err := c.checkYes(ctx, id, digest, consent); err != nil {
 		return Payment{ID: id}, err
@@ -127,7 +127,8 @@ func (c *Client) Explain(ctx context.Context, id PaymentID) (Payment, error) {
 	return c.payment(ctx, statusRequest(&pb.StatusRequest{Id: id.Proto(), Detail: true}))
 }
 
-// Wait waits for the outcome of a payment that has been proposed.
+// Wait waits for the outcome of a payment that has been proposed. It goes by the id alone, and
+// after a restore an id can have other terms. So a voter should wait with Vote, which names the digest.
 func (c *Client) Wait(ctx context.Context, id PaymentID) (Payment, error) {
 	return c.decide(ctx, id, statusRequest(&pb.StatusRequest{Id: id.Proto(), Wait: true}))
 }

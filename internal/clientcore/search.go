@@ -277,8 +277,9 @@ func (c *Client) Failed(now Time, s *Stream, problem *pb.Problem, timedOut bool)
 		c.endSearch(now, nil)
 		c.endHeld(problem)
 	case c.barred(s.Address, problem):
-		c.endHeld(c.search.refusal)
+		refusal := c.search.refusal
 		c.endSearch(now, nil)
+		c.endHeld(refusal)
 	case s == c.search.second:
 		c.search.second = nil
 		c.search.failures++

@@ -15,3 +15,4 @@ The same burst then failed no payment, with 6,149 handshakes and a median wait o
 **Tried and dropped.** Putting off the ping too: an ignored attempt was then not noticed in time. Being as patient with a stream that has no window: in the simulation of overload its unread backlog only grew, and an impolite terminal was never answered in time again.
 
 **Cost.** A client with no working standby may stay up to 5.9 s with a server that dies soon after a slow spell, where it stayed for one.
+An attempt that a slow server ignores may be made again a little later: after 4.8 s in `silence.txt`, where it was 4.6 s.

@@ -85,10 +85,13 @@ func (r *run) voteYes(id client.PaymentID, detail *client.Detail, consent client
 	case awaitsProposer:
 		r.note("The yes is logged. The payment is pending until %s votes or cancels it.", proposer)
 	default:
-		p, err = r.Wait(r.ctx, id)
+		p, err = r.Vote(r.ctx, id, detail.Digest, true) // not Wait, which after a restore may give the outcome of other terms
 		if err != nil {
 			r.printUnknown(id, err)
-			return exit{exitUnknown, fmt.Errorf("%w\nThe yes is logged, and the payment may yet commit. Ask with: tollgate payment status %s --wait", err, id)}
+			if !errors.Is(err, client.WrongDigest) {
+				err = fmt.Errorf("%w\nThe yes is logged, and the payment may yet commit. Ask with: tollgate payment status %s --wait", err, id)
+			}
+			return exit{exitUnknown, err}
 		}
 	}
 	return r.printWanting(p, client.Committed)
