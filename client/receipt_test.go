@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/x509"
 	"errors"
 	"os"
 	"path/filepath"
@@ -91,6 +92,7 @@ func TestOnlyAServerInGoodStandingMakesAReceipt(t *testing.T) {
 	ca := caOf(t, must(authority.Revoke(2)))
 	good, later := statementAt(now, now, pb.State_STATE_COMMITTED), server.Expires.Add(time.Second)
 	must(signAs(server, label, good).Verify(ca))
+	earlier := must(x509.ParseCertificate(signAs(server, label, good).Certificate)).NotBefore.Add(-time.Second)
 
 	altered := signAs(server, label, statementAt(now, now, pb.State_STATE_ABORTED))
 	altered.Statement = good
@@ -110,7 +112,7 @@ func TestOnlyAServerInGoodStandingMakesAReceipt(t *testing.T) {
 		"a signature for other use": {signAs(server, "", good), "does not match"},
 		"no outcome":                {signAs(server, label, statementAt(now, now, pb.State_STATE_AUTHORISED)), "no outcome"},
 		"signed after the expiry":   {signAs(server, label, statementAt(later, now, pb.State_STATE_COMMITTED)), "dates"},
-		"signed before the issue":   {signAs(server, label, statementAt(now.AddDate(0, 0, -2), now, pb.State_STATE_COMMITTED)), "dates"},
+		"signed before the start":   {signAs(server, label, statementAt(earlier, now, pb.State_STATE_COMMITTED)), "dates"},
 		"decided after the expiry":  {signAs(server, label, statementAt(now, later, pb.State_STATE_COMMITTED)), "dates"},
 		"nothing":                   {client.Receipt{}, "no certificate"},
 	} {

@@ -9,6 +9,7 @@
 **Fix.** They begin 367 days before, an authority's too. When a date is the cause, both clients say so.
 
 **Test.** `TestATerminalWhoseDateIsAYearSlowConnects` and `TestADateThatIsPastTheServersCertificateIsNamedAsTheCause` in `client`.
+`TestOnlyAServerInGoodStandingMakesAReceipt` took two days ago to be before a certificate's start. It now takes one second before that start.
 
 **Tried and dropped.** Only on paper: bearing a date that is past a certificate's expiry. A terminal cannot tell that from a certificate that has expired, and would let an old key pose as a server. api.md gives that limit.
 
