@@ -137,9 +137,8 @@ type Leader struct {
 	onClosing map[domain.AccountID][]heldClosing
 	onPeriod  []*ask
 
-	// When each waiter was last heard from, on silence's clock. Invariant (fairness): a waiter is
-	// dropped only after a whole grace period in which this leader could have heard it.
-	waiters      map[lease.Key]time.Duration
+	// Invariant (fairness): a waiter is dropped only after a whole grace period in which this leader could have heard it.
+	waiters      map[lease.Key]lastHeard
 	silence      silenceClock
 	unpacedUntil domain.LeaseTime // see queueMoving
 }
@@ -164,9 +163,10 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
 		claims: map[fingerprint]bool{}, watched: map[domain.PaymentID][]domain.ServerID{}, onPayment: map[*commit.Payment]*ask{},
 		onLease: map[lease.Key]*ask{}, onHolders: map[domain.Resource][]*ask{}, onClosing: map[domain.AccountID][]heldClosing{},
-		waiters: map[lease.Key]time.Duration{}, silence: silenceClock{appliedAt: s.Now.Lease}}
+		waiters: map[lease.Key]lastHeard{}, silence: silenceClock{appliedAt: s.Now.Lease}}
 	l.queue = admission.NewQueue[*ask](budgets{s, &l.Limits})
 	l.queue.ReadRate = operatorReadRate
+	l.queue.Reprice = l.reprice
 	if cfg.Deposits != nil {
 		l.queue.Ledger = cfg.Deposits.ledger
 	}
@@ -183,7 +183,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l.presence.init(s.Topology.Servers())
 	l.initLinks()
 	for waiter := range s.Leases.Waiters() {
-		l.waiters[waiter] = 0
+		l.waiters[waiter] = lastHeard{}
 	}
 	return l
 }
@@ -313,6 +313,7 @@ func (l *Leader) Propose() *shard.Entry {
 	r.entry.Lease = l.stamped
 	l.date(&r.entry)
 	r.entry.Acks = l.takeAcks()
+	r.entry.ExtraSlices = l.pace.extraSlices()
 	l.queue.Take(l.Clock.Now(), l.entryCost(), func(a *ask, verdict admission.Verdict) { l.take(r, a, verdict) })
 	l.queueReinvitations()
 	l.version = max(l.version, l.Network.Version())
@@ -378,7 +379,8 @@ func (l *Leader) Applied(results []shard.Result) {
 	l.inFlight[0] = nil
 	l.inFlight = l.inFlight[1:]
 	l.pace.observe(l.now().Sub(r.entry.Lease))
-	l.pace.noteApplied(r, l.now())
+	due, timing := l.shard.NextDue()
+	l.pace.noteApplied(r, l.now(), timing && due <= l.shard.Now.Lease)
 	l.noteListening(l.now())
 	l.traceEntry(r, results)
 

@@ -12,7 +12,8 @@ import (
 
 // A waiter's place is replicated, but whether it still waits is known only here.
 // Those silent for the grace period are dropped together, so that 5,000 dead
-// waiters do not cost 5,000 leases. A new leader gives everyone a new period.
+// waiters do not cost 5,000 leases. So is one whose turn came, and which has not
+// accepted its lease. A new leader gives everyone a new period.
 const (
 	grace      = 6 * time.Second
 	sweepEvery = 500 * time.Millisecond
@@ -22,6 +23,8 @@ const (
 	// After a gap of outageGap, doors have given calls up, and clients are waiting to ask
 	// again or looking for another server. So everyone gets a new period then too.
 	outageGap = 1500 * time.Millisecond
+	// longestSilence ends those new periods, or a shard that stalls every few seconds would never drop anyone.
+	longestSilence = 3 * grace
 )
 
 // A silenceClock times the waiters. It runs only while this leader applies entries. Otherwise:
@@ -32,6 +35,13 @@ type silenceClock struct {
 	appliedAt domain.LeaseTime
 	sweptAt   domain.LeaseTime
 	found     []lease.Key // by the last sweep, and not yet in an entry
+}
+
+// lastHeard is when, on the silenceClock, and where a waiter was last heard from.
+type lastHeard struct {
+	at      time.Duration
+	excused time.Duration   // when its door was last found to be out of reach
+	door    domain.ServerID // or 0 if only an earlier leader has heard it
 }
 
 func keyOf(a *ask, r domain.Resource, ticket domain.Ticket) lease.Key {
@@ -77,11 +87,13 @@ func (l *Leader) rereadPut(a *ask, r *call.Put) {
 	}
 }
 
-// heardFrom notes that a waiter is alive, and reports whether it is one.
-func (l *Leader) heardFrom(k lease.Key) bool {
+// heardFrom notes that a waiter is alive, and reports whether it is still in its queue. Its silence counts until it has accepted its lease.
+func (l *Leader) heardFrom(k lease.Key, door domain.ServerID) bool {
 	waits := l.shard.Leases.Waits(k)
-	if waits {
-		l.waiters[k] = l.silence.listened
+	if waits || l.shard.Leases.Unaccepted(k) {
+		l.waiters[k] = lastHeard{at: l.silence.listened, door: door}
+	} else {
+		delete(l.waiters, k)
 	}
 	return waits
 }
@@ -91,19 +103,22 @@ func (l *Leader) heardFrom(k lease.Key) bool {
 // An Await that would only displace a fresh one takes its turn as Other work.
 func (l *Leader) receiveAwait(a *ask, r *call.Await) {
 	k := keyOf(a, r.Resource, r.Ticket)
-	waits, earlier := l.heardFrom(k), l.onLease[k]
+	waits, earlier := l.heardFrom(k, a.door), l.onLease[k]
 	switch {
 	case waits && r.Wait && (earlier == nil || a.arrived.Sub(earlier.arrived) > tickEvery):
 		l.holdForLease(a, k)
 	case waits:
 		l.enqueue(a, call.Other)
 	default: // the grant may have come between two of its calls
-		l.enqueue(a, l.claim(a, l.holds(k.Terminal, k.Resource, 0, k.Ticket)))
+		class := l.claim(a, l.holds(k.Terminal, k.Resource, 0, k.Ticket))
+		a.read = !l.shard.Leases.Unaccepted(k)
+		l.handover = l.handover || !a.read && class == call.Finishing && l.queueMoving()
+		l.enqueue(a, class)
 	}
 }
 
 func (l *Leader) rereadAwait(a *ask, r *call.Await) {
-	if k := keyOf(a, r.Resource, r.Ticket); l.heardFrom(k) && r.Wait {
+	if k := keyOf(a, r.Resource, r.Ticket); l.heardFrom(k, a.door) && r.Wait {
 		l.holdForLease(a, k)
 	} else {
 		l.answerAwait(a, k)
@@ -119,9 +134,7 @@ func (l *Leader) holdForLease(a *ask, k lease.Key) {
 }
 
 func (l *Leader) waiterMoved(k lease.Key) {
-	if !l.shard.Leases.Waits(k) { // it may have queued again in the same entry
-		delete(l.waiters, k)
-	}
+	l.heardFrom(k, l.waiters[k].door) // it has a new period in which to accept its lease, or may have queued again in the same entry
 	if a := l.onLease[k]; a != nil {
 		l.unpacedUntil = l.now().Add(unpacedFor)
 		l.answerAwait(a, k)
@@ -137,7 +150,11 @@ func (l *Leader) answerAwait(a *ask, k lease.Key) {
 	// between the stamp and the call, and the lease be long over.
 	if l.shard.Now.Lease < a.arrived {
 		l.held.Stop(a)
+		a.read = !l.shard.Leases.Unaccepted(k)
 		l.enqueue(a, call.Finishing)
+	} else if l.shard.Leases.Unaccepted(k) {
+		// The call came before the grant, and its caller may have died since. The next will be logged, and accept the lease.
+		l.reply(a, &domain.Standing{Position: 1})
 	} else if standing, problem := l.shard.Leases.Standing(k, a.arrived); problem != nil {
 		l.reply(a, problem)
 	} else {
@@ -155,8 +172,35 @@ func (l *Leader) noteListening(now domain.LeaseTime) {
 	}
 }
 
-func (l *Leader) isSilent(heard time.Duration) bool {
-	return l.silence.listened-max(heard, l.silence.resumed) > grace
+func (l *Leader) isSilent(heard lastHeard) bool {
+	s := &l.silence
+	return s.listened-max(heard.at, heard.excused, s.resumed) > grace || s.listened-heard.at > longestSilence
+}
+
+// excuseWaiters gives a new period to those whose doors are out of reach. A client spends 1.5 s at each door that cannot
+// reach this leader, so if half of them cannot, it may never find one. Then its silence does not count at all.
+func (l *Leader) excuseWaiters() {
+	servers, dark := l.shard.Topology.Servers(), map[domain.ServerID]bool{}
+	for id := domain.ServerID(1); int(id) <= servers; id++ {
+		if id != l.Network.Leader(l.shard.Self).Server && !l.Network.Alive(id) { // a server need not hear from itself
+			dark[id] = true
+		}
+	}
+	if len(dark) == 0 {
+		return
+	}
+	cutOff := 2*len(dark) >= servers
+	for k, heard := range l.waiters {
+		switch {
+		case cutOff && (heard.door == 0 || dark[heard.door]):
+			heard.at = l.silence.listened
+		case dark[heard.door]:
+			heard.excused = l.silence.listened
+		default:
+			continue
+		}
+		l.waiters[k] = heard
+	}
 }
 
 // dropSilentWaiters has the next entry remove the waiters that were not heard from in the grace period.
@@ -165,6 +209,7 @@ func (l *Leader) dropSilentWaiters(now domain.LeaseTime) {
 	s := &l.silence
 	if len(s.found) == 0 && now.Sub(s.sweptAt) >= sweepEvery {
 		s.sweptAt = now
+		l.excuseWaiters()
 		s.found = l.silentWaiters()
 	}
 	for len(s.found) > 0 && len(l.next.entry.Silent) < maxDropped {
