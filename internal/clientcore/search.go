@@ -20,6 +20,8 @@ const (
 	maxLimit = 16 * time.Second
 	// A drained server still serves. It is used once all the others have failed, or this many.
 	drainedAfter = 8
+	// A client that wants a server only for its time pauses between these times before each attempt.
+	timeFrom, timeUntil = 5 * time.Second, 15 * time.Second
 )
 
 // DialLimit is the longest that a driver should wait for TCP to connect, unless Config.Silence is longer.
@@ -31,6 +33,7 @@ type search struct {
 	stream   *Stream // nil during a pause
 	at       Time    // when the pause ends
 	idle     bool    // no call has needed it yet
+	forTime  bool    // nor does the client listen: it is only for Config.KeepsTime
 	failures int
 	limit    time.Duration // for the next attempt
 
@@ -100,8 +103,19 @@ func (c *Client) searchIdly(now Time) {
 	c.search.idle = true
 }
 
-// needServer starts a search, or hurries one that was idle.
+func (c *Client) searchForTime(now Time) {
+	c.search = &search{at: now + c.between(timeFrom, timeUntil), idle: true, forTime: true, limit: max(c.config.Silence, queuedLimit), secondAt: never}
+}
+
+// needServer starts a search, or hurries one that was idle. One that was for the time is too slow for a call.
 func (c *Client) needServer() {
+	if c.search != nil && c.search.forTime {
+		if s := c.search.stream; s != nil {
+			s.closed = true
+			c.out.Close(s)
+		}
+		c.search = nil
+	}
 	if c.search != nil && !c.search.idle {
 		return
 	}
@@ -131,7 +145,7 @@ func (c *Client) nextAddress() string {
 			return c.pick(elsewhere)
 		}
 	}
-	all := c.allAddresses()
+	all := scattered(c.allAddresses())
 	last := slices.Index(all, c.tried)
 	if c.search.failures > 0 || len(all) == 1 {
 		return all[(last+1)%len(all)]
@@ -140,6 +154,27 @@ func (c *Client) nextAddress() string {
 		all = slices.Delete(all, last, last+1)
 	}
 	return c.pick(all)
+}
+
+// scattered takes addresses from each half of a list by turns. Servers are listed by shard, so
+// neighbours fail together, and a search that took them in order would wait for each of a silent shard's.
+// Fewer than six are not two shards, and keep their order.
+func scattered(all []string) (order []string) {
+	if len(all) < 6 {
+		return all
+	}
+	half := (len(all) + 1) / 2
+	front, back := all[:half], all[half:]
+	if len(back) == half { // the halves may repeat the same run of sites, so one is shifted
+		back = slices.Concat(back[half-1:], back[:half-1])
+	}
+	for i, address := range front {
+		order = append(order, address)
+		if i < len(back) {
+			order = append(order, back[i])
+		}
+	}
+	return order
 }
 
 // allAddresses returns those that were given, and then those that were learnt, each once.
@@ -242,8 +277,9 @@ func (c *Client) Failed(now Time, s *Stream, problem *pb.Problem, timedOut bool)
 		c.endSearch(now, nil)
 		c.endHeld(problem)
 	case c.barred(s.Address, problem):
-		c.endHeld(c.search.refusal)
+		refusal := c.search.refusal
 		c.endSearch(now, nil)
+		c.endHeld(refusal)
 	case s == c.search.second:
 		c.search.second = nil
 		c.search.failures++
@@ -289,6 +325,10 @@ func (c *Client) searchOn(now Time, timedOut bool) {
 	search := c.search
 	search.stream, search.at = nil, now
 	search.failures++
+	if search.forTime {
+		search.at += c.between(timeFrom, timeUntil)
+		return
+	}
 	if timedOut {
 		search.limit = max(search.limit, min(search.limit*3/2, maxLimit))
 	}

@@ -38,6 +38,11 @@ export interface Settings {
   listens: boolean;
   /** Keeps a second. */
   standby: boolean;
+  /**
+   * Slowly replaces a stream that has ended, even in a client that does not listen. Otherwise: a till is
+   * idle; a restore makes the id clock leap; nobody can tell the till; so its next sale has an id from the gap.
+   */
+  keepsTime?: boolean;
   /** The wall clock at time zero, in microseconds. Serials follow it. */
   epoch: bigint;
   /** Returns a number that is at least 0 and less than 1. */
@@ -61,6 +66,7 @@ interface Search {
   stream?: Stream; // none during a pause
   at: number; // when the pause ends
   idle: boolean; // no call has needed it yet
+  forTime?: boolean; // nor does the client listen: it is only for keepsTime
   failures: number;
   limit: number; // for the next attempt
 
@@ -143,6 +149,8 @@ const maxIdlePause = 2000;
 const [secondLimit, queuedLimit, maxLimit] = [1500, 3000, 16_000];
 // A drained server still serves. It is used once all the others have failed, or this many.
 const drainedAfter = 8;
+// A client that wants a server only for its time pauses between these times before each attempt.
+const [timeFrom, timeUntil] = [5000, 15_000];
 
 // The first standby is opened at once. Any other comes between these times after a loss, which may have hit a third of all terminals.
 const [standbyFrom, standbyUntil] = [10_000, 30_000];
@@ -571,8 +579,12 @@ export class Core {
     for (const tag of s.following.keys()) this.#askAgain(now, s.take(tag)!);
     if (this.#standby?.welcome) return this.#promoteStandby(now, this.#standby);
     this.#dropStandby();
-    if (!this.settings.listens || this.#closed) return;
-    this.#search = { ...this.#newSearch(), at: now + this.#between(0, idleSpread), idle: true };
+    if (this.#closed) return;
+    if (this.settings.listens) {
+      this.#search = { ...this.#newSearch(), at: now + this.#between(0, idleSpread), idle: true };
+    } else if (this.settings.keepsTime) {
+      this.#search = { ...this.#newSearch(), at: now + this.#between(timeFrom, timeUntil), idle: true, forTime: true, limit: queuedLimit };
+    }
   }
 
   #closeIfDrained(now: number, s: Stream): void {
@@ -592,9 +604,16 @@ export class Core {
 
   // Finding a server.
 
-  /** Starts a search if there is no server, or hurries one that was idle. */
+  /** Starts a search if there is no server, or hurries one that was idle. One that was for the time is too slow for a call. */
   connect(): void {
     if (this.#main || this.#closed || this.#search?.idle === false) return;
+    if (this.#search?.forTime) {
+      if (this.#search.stream) {
+        this.#search.stream.closed = true;
+        this.out.close(this.#search.stream);
+      }
+      this.#search = undefined;
+    }
     this.#search ??= this.#newSearch();
     this.#search.idle = false;
     if (!this.#search.stream) this.#tryServer(this.#nextAddress());
@@ -671,7 +690,7 @@ export class Core {
     const starting = this.#search!.failures === 0;
     if (starting && first && !this.#tried) return first;
     if (starting && this.#otherSites().length > 0) return this.#pick(this.#otherSites());
-    const all = this.#allAddresses();
+    const all = scattered(this.#allAddresses());
     if (starting && all.length > 1) return this.#pick(all.filter((address) => address !== this.#tried));
     return all[(all.indexOf(this.#tried) + 1) % all.length];
   }
@@ -753,6 +772,10 @@ export class Core {
     search.stream = undefined;
     search.at = now;
     search.failures++;
+    if (search.forTime) {
+      search.at += this.#between(timeFrom, timeUntil);
+      return;
+    }
     if (timedOut) search.limit = Math.min(search.limit * 1.5, maxLimit);
     if (search.failures <= freeFailures) return;
     search.at += this.#backoff(search.failures - freeFailures - 1, search.idle ? maxIdlePause : maxPause);
@@ -897,6 +920,18 @@ export class Core {
     this.#standby = undefined;
     this.#standbyAt = Infinity;
   }
+}
+
+/**
+ * Takes addresses from each half of a list by turns. Servers are listed by shard, so neighbours fail together, and a
+ * search that took them in order would wait for each of a silent shard's. Fewer than six are not two shards, and keep their order.
+ */
+function scattered(all: string[]): string[] {
+  if (all.length < 6) return all;
+  const half = Math.ceil(all.length / 2);
+  const [front, back] = [all.slice(0, half), all.slice(half)];
+  if (back.length === half) back.unshift(back.pop()!); // the halves may repeat the same run of sites, so one is shifted
+  return front.flatMap((address, i) => (i < back.length ? [address, back[i]] : [address]));
 }
 
 function ownOutage(problem?: Problem): boolean {
