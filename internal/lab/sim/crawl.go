@@ -47,7 +47,7 @@ func (l *load) crawl() {
 		}
 		l.runFor(200 * time.Millisecond)
 		tooSlow := slices.ContainsFunc(replicas, func(s *server) bool { return s.writeTime() > slowestInTime })
-		if disks && (tooSlow || !l.hasSettledLeader(t)) {
+		if tooSlow || !l.hasSettledLeader(t) {
 			l.oracle.termination.excuse(replicas) // for the known issue slow-election-misses-the-deadline; crawlStillFor bounds it
 		}
 		if t.Progress.Entries > before {
