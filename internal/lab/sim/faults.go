@@ -66,8 +66,6 @@ type nemesis struct {
 	undo    []func()
 	backups map[*server][]backup
 	stopped bool
-	// cutsFives gives shards of five partial partitions too.
-	cutsFives bool
 }
 
 // newNemesis chooses the kinds of fault. A run that has only a few goes deeper into each.

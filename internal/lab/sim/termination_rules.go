@@ -60,6 +60,9 @@ func (r *terminationRules) excuse(servers []*server) {
 
 // sound reports whether a server can do its share for a majority.
 func (s *server) sound() bool {
+	if s.status().Role == "catching up" && s.status().Leader == 0 {
+		return false // since its start it waits for an entry that only another may have, and cannot lead
+	}
 	return s.node() != nil && !s.process.paused && s.status().Role != "opening" && s.status().Role != "rejoining" && !s.forgot && !s.corrupted &&
 		s.diskError == nil && s.stalledTo <= s.world.now && s.writeTime() <= slowestSound && s.heavyEntry == nil && s.rowsLag == 0
 }
