@@ -21,7 +21,7 @@ func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
 	}
 	state.SlowPayments = s.slowPayments()
 	state.Keys = s.describeKeys()
-	state.Shards = uint32(s.config.Topology().Shards())
+	state.Shards = uint32(s.topology.Shards())
 	state.Servers = s.current().Doors()
 	return state, view.Fill(state)
 }

@@ -89,9 +89,13 @@ func (s *Shard) Withholds(c call.Call) *domain.Problem {
 	if !s.Catalogue.Dormant() {
 		return nil
 	}
-	switch c.Request.(type) {
+	switch r := c.Request.(type) {
 	case *call.Activate, *call.Survey, *call.GetBudgets, *call.CloseGap, call.ServerAct:
 		return nil
+	case *call.Status: // an outcome that the backup has is the same in every life that begins with it
+		if p := s.Coordinator.Find(r.ID); p != nil && p.Final() && r.ID.Member() == c.Caller.Member() {
+			return nil
+		}
 	}
 	problem := domain.Refuse(domain.NotPermitted, "shard %d was restored, and serves nothing yet: an operator must run tollgate activate", s.Self)
 	if _, aboutPayment := call.PaymentOf(c.Request); aboutPayment {

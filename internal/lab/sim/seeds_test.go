@@ -103,6 +103,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 
 // A seed's story changes whenever the node does, so what each of these found has a test of its own too.
 func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{
 		7000000800006,    // TestALeaderCutOffFromOtherShardsIsReachedThroughItsFollowers
 		1007000001300016, // TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace
