@@ -2,6 +2,7 @@
 
 One file for each: the problem, what was tried with its numbers, what was chosen, and what we guessed wrong. Hashes name commits on main.
 The numbers are those on which each decision was made. [docs/performance.md](../docs/performance.md) has the current ones.
+[bugs/](bugs/README.md) has an entry for each bug that testers have found.
 
 **The protocol**
 

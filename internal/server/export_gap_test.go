@@ -46,3 +46,16 @@ func TestAnExportGoesOnFromWhatItHasAlready(t *testing.T) {
 		t.Errorf("segment 1 is missing, and the export succeeded:\n%s", output)
 	}
 }
+
+func TestAnExportOfAReplicasFolderRefusesWhatItCannotCompare(t *testing.T) {
+	to := t.TempDir()
+	if output, err := exportSegments(t, to, 1, 2); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	if output, err := exportSegments(t, to, 1); err == nil {
+		t.Errorf("the replica has no segment 2, and the export succeeded:\n%s", output)
+	}
+	if output, err := exportSegments(t, to, 3); err == nil {
+		t.Errorf("the replica has no segment in common with the folder, and the export succeeded:\n%s", output)
+	}
+}

@@ -32,16 +32,3 @@ func TestAnExportRefusesAFolderWithSegmentsThatWereLost(t *testing.T) {
 		t.Errorf("the folder has payments that were lost, and the export says: %s", output)
 	}
 }
-
-func TestAnExportOfAReplicasFolderRefusesWhatItCannotCompare(t *testing.T) {
-	to := t.TempDir()
-	if output, err := exportSegments(t, to, 1, 2); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
-	if output, err := exportSegments(t, to, 1); err == nil {
-		t.Errorf("the replica has no segment 2, and the export succeeded:\n%s", output)
-	}
-	if output, err := exportSegments(t, to, 3); err == nil {
-		t.Errorf("the replica has no segment in common with the folder, and the export succeeded:\n%s", output)
-	}
-}

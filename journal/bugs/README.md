@@ -1,1 +1,295 @@
 # Bugs
+
+One file for each: how it showed, who found it, its cause, the fix, its test and what it cost. The first search, of `bc22278`, found eighty bugs and forty leads.
+Testers then found the others, many of them by attacking the fixes. Those that are still open are in [the README](../../README.md#known-issues), each with a test that is expected to fail.
+
+## What the fixes cost
+
+Each entry has its own cost. These are the largest.
+
+**Speed.** These ran in turn on one 32-core machine that ran nothing else, but whose host was busy: in the first two pairs each run waited over 100 core-seconds for it. The load ran late in every run of the peak, on both sides.
+
+| Three runs each | Before the fixes, `bc22278` | After most of them, `bd448f1` |
+|---|---|---|
+| `peak.yaml` for 12 s: p99, ms | 11,467; 1,093; 790 | 14,343; 9,721; 702 |
+| Clean payments that failed | 1; 0; 0 | 2,820; 75; 0 |
+| Servers' µs for a commit | 517; 497; 491 | 669; 570; 480 |
+| `drill lost-site --full`: p99.9, ms | 269; 242; 242 | 277; 255; 262 |
+| Clean payments that failed | 0; 0; 0 | 0; 0; 0 |
+| The same without standbys | 3,796; 3,793; 3,790 | 51; 51; 45 |
+
+So a full machine still tips over at the peak, and did worse in the two pairs in which it tipped. That has not been traced. The first of the later drills was invalid, since its load ran 523 ms late.
+
+**Availability.**
+
+- A restored cluster serves almost nothing [until it is activated](committed-then-expired.md), keeps earlier terminals out [until the revocations are repeated](revoked-keys-return-after-restore.md), and [grants no lease](lease-granted-twice-across-a-restore.md) for `max_lease` after that.
+- A shard that has lost most of its disks needs [`vouch --accept-loss`](vouch-forgets.md). [More old disks are now known for that](two-old-disks-outrun-their-proof.md), so it refuses in more cases.
+- While a shard is down, [a closing account](credit-after-a-read-showed-closing.md) cannot be read, nor [the settlements](open-period-read-too-soon.md) if a period was just being closed.
+- While most of a shard's disks are slow, [its leader is replaced later](slow-syncs-endless-elections.md), and has [one batch in flight](slow-shard-never-answers-a-repeat.md).
+- A waiter's lease takes [one more call and one more round of the log](dead-waiter-costs-a-lease.md). That was not measured.
+
+**Formats.** Version 1 is unreleased, and changed: the rules, the rows, the log's records, the packets between servers and the backups. [No data carries over](earlier-release-backup-whole-but-unreadable.md) from `bc22278`.
+The public API only gained fields, but a plain `Await` [returns after about a second](plain-await-keeps-dead-waiters.md), and `settle --csv` has one more column.
+
+## Lost data
+
+| Bug | State | A test |
+|---|---|---|
+| [abandoned-disk-returns](abandoned-disk-returns.md) | fixed | `TestADiskThatComesBackAfterAnAcceptedLossIsSetAside` |
+| [backup-folder-not-synced](backup-folder-not-synced.md) | fixed | `TestABackupSyncsTheFoldersAboveItsOwn` |
+| [backup-harms-the-earlier-one](backup-harms-the-earlier-one.md) | fixed | `TestAPassingErrorCostsTheEarlierBackupNothing` |
+| [backup-saves-the-wrong-shard](backup-saves-the-wrong-shard.md) | fixed | `TestNoServerIsTakenForTheOneThatHadItsAddress` |
+| [disk-of-a-lost-life-wins](disk-of-a-lost-life-wins.md) | **partly fixed** | `TestADiskOfAnEarlierLife…` |
+| [drop-last-sound-copy](drop-last-sound-copy.md) | fixed | `TestCopiesThatHaveDecayedAreReplacedBeforeADrop` |
+| [failed-fsync-believed-after-restart](failed-fsync-believed-after-restart.md) | fixed | `TestAnEntryWhoseSyncFailedIsDurableOnceItIsBelieved` |
+| [flipped-length-passes-for-a-tear](flipped-length-passes-for-a-tear.md) | fixed | `TestNoFlippedBitInALastRecordsLengthPassesForATear` |
+| [last-generation-ruins-backups](last-generation-ruins-backups.md) | fixed | `TestOneActivationCannotMakeEveryBackupUseless` |
+| [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | **partly fixed** | `TestAPeerShowsUpAMachineThatWentBackWithItsMemory` |
+| [old-disk-then-lost-disk](old-disk-then-lost-disk.md) | **open** | `TestAQuietReplicaKeepsTheProofOfAnOldDisk` |
+| [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md) | fixed | `TestARestoreThatCannotWriteItsFolderLeavesTheOldOneUsable` |
+| [restored-bit-flip-wins](restored-bit-flip-wins.md) | fixed | `TestPartOfTheRowsNeverPassesForAll` |
+| [two-old-disks-outrun-their-proof](two-old-disks-outrun-their-proof.md) | fixed | `TestAWitnessShowsUpTwoOldDisks` |
+| [unmounted-archive-taken-for-the-real-one](unmounted-archive-taken-for-the-real-one.md) | fixed | `TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed` |
+| [vouch-for-a-damaged-last-record](vouch-for-a-damaged-last-record.md) | **partly fixed** | `TestLogTellsADecayedLastRecordFromATornOne` |
+| [vouch-forgets](vouch-forgets.md) | fixed | `TestATrueVouchLosesNothing` |
+
+## Wrong answers
+
+| Bug | State | A test |
+|---|---|---|
+| [audit-passes-an-empty-place](audit-passes-an-empty-place.md) | fixed | `TestAFullAuditFailsUntilANewPlaceIsFilled` |
+| [backup-keeps-a-rewritten-segment](backup-keeps-a-rewritten-segment.md) | fixed | `TestABackupKeepsNoSegmentThatAnUnfinishedOneWroteAgain` |
+| [backup-stuck-on-decayed-place](backup-stuck-on-decayed-place.md) | fixed | `TestABackupGetsPastOneDecayedPlace` |
+| [capture-of-unproposed-id](capture-of-unproposed-id.md) | fixed | `TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted` |
+| [committed-then-expired](committed-then-expired.md) | fixed | `TestAPaymentFromBeforeTheFirstActivationIsLostAndNotExpired` |
+| [credit-after-a-read-showed-closing](credit-after-a-read-showed-closing.md) | fixed | `TestAClosingIsConfirmedOnlyWhenEveryShardHasHeard` |
+| [credit-after-closing-was-confirmed](credit-after-closing-was-confirmed.md) | fixed | `TestNoCreditIsProposedAndCommittedAfterAClosingWasConfirmed` |
+| [dead-replicas-clock-kept](dead-replicas-clock-kept.md) | fixed | `TestADeadReplicasClockIsForgotten` |
+| [deadlines-gain-time-at-elections](deadlines-gain-time-at-elections.md) | fixed | `TestLateReadingsOfClocksMoveNoDeadline` |
+| [delegates-version-wraps](delegates-version-wraps.md) | fixed | `TestAnOpeningCanBeRepeatedAfterTheDelegatesVersionHasWrapped` |
+| [earlier-release-backup-whole-but-unreadable](earlier-release-backup-whole-but-unreadable.md) | fixed | `TestABackupFromBeforeTheRowsChangedIsRefused` |
+| [empty-flag-taken-for-default](empty-flag-taken-for-default.md) | fixed | `TestAnEmptyFlagIsNotTakenForItsDefault` |
+| [example-gateway-authorised](example-gateway-authorised.md) | fixed | `TestTheGatewayAgreesWithAnAuthorisationThatIsCaptured` |
+| [exit-1-for-a-committed-payment](exit-1-for-a-committed-payment.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
+| [export-and-rotate-not-synced](export-and-rotate-not-synced.md) | fixed | `TestExportAndRotateSyncTheirLastStep` |
+| [export-drops-a-shard-after-second-activate](export-drops-a-shard-after-second-activate.md) | fixed | `TestAnExportHasEveryShardAfterAnActivationThatMissedOne` |
+| [export-folder-keeps-lost-history](export-folder-keeps-lost-history.md) | fixed | `TestAnExportRefusesAFolderWithSegmentsThatWereLost` |
+| [export-of-lost-history](export-of-lost-history.md) | fixed | `TestAnExportAfterASecondRestoreHasNothingThatWasLost` |
+| [export-skips-missing-segment](export-skips-missing-segment.md) | fixed | `TestAnExportOfAReplicasFolderRefusesAGap` |
+| [feed-cursor-after-restore](feed-cursor-after-restore.md) | fixed | `TestACursorHoldsAcrossARestoreOnlyWithinTheBackup` |
+| [find-believes-strangers-account](find-believes-strangers-account.md) | fixed | `TestFindIsNotFooledByAnUnaskedDelegation` |
+| [fresh-id-expired-after-outage](fresh-id-expired-after-outage.md) | fixed | `TestAnIdleStreamIsToldWhenTheIDClockLeaps` |
+| [gateway-takes-anothers-prepare-for-its-own](gateway-takes-anothers-prepare-for-its-own.md) | fixed | `TestAGatewayDoesNotTakeAnothersPrepareForItsOwn` |
+| [grant-that-ran-out-unheard](grant-that-ran-out-unheard.md) | fixed | `TestAWaiterIsToldThatItsLeaseMayHaveRunOutUnheard` |
+| [idle-till-makes-lost-ids](idle-till-makes-lost-ids.md) | **partly fixed** | `TestAnIdleClientHearsTheTimeOfTheNextServer` |
+| [keys-wait-passes-at-once](keys-wait-passes-at-once.md) | fixed | `TestTheWaitsOfARotationWaitForAnOperatorWithItsOwnFolder` |
+| [late-capture-after-restore](late-capture-after-restore.md) | fixed | `TestALateCaptureOfAnAuthorisationFromTheBackupMarksItsPeriod` |
+| [leading-zero-pays-another-account](leading-zero-pays-another-account.md) | fixed | `TestEveryIntegerFlagIsDecimal` |
+| [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md) | fixed | `TestNoLeaseIsGrantedUntilThoseOfTheLostLifeHaveEnded` |
+| [lock-job-outruns-the-kill](lock-job-outruns-the-kill.md) | fixed | `TestLockKillsAJobThatKeepsChangingItsProcess` |
+| [lock-misses-hidden-daemons](lock-misses-hidden-daemons.md) | fixed | `TestAChildThatProcHidesIsStillFound` |
+| [lost-life-wins-one-shard](lost-life-wins-one-shard.md) | fixed | `TestARestoreThatMissesOneDiskWaitsForIt` |
+| [merchant-agrees-with-a-lost-period](merchant-agrees-with-a-lost-period.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
+| [node-consent-bypassed-by-strings](node-consent-bypassed-by-strings.md) | fixed | See the entry |
+| [node-lease-after-suspension](node-lease-after-suspension.md) | fixed | See the entry |
+| [one-bad-server-refuses-new-clients](one-bad-server-refuses-new-clients.md) | fixed | See the entry |
+| [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | fixed | `TestOneWrongClockMovesNoDeadlineAcrossAnOutage` |
+| [open-period-read-too-soon](open-period-read-too-soon.md) | fixed | `TestNoPeriodIsSaidToBeOpenUntilItIsOnEveryShard` |
+| [paid-into-a-closed-period](paid-into-a-closed-period.md) | fixed | `TestAPeriodIsSaidToBeClosedOnlyWhenEveryShardHasClosedIt` |
+| [ready-with-an-expired-certificate](ready-with-an-expired-certificate.md) | fixed | `TestAServerWhoseCertificateHasExpiredIsNotReady` |
+| [rehearsal-takes-over-the-context](rehearsal-takes-over-the-context.md) | fixed | `TestARehearsalLeavesTheCurrentContextAlone` |
+| [remembered-yes-after-restore](remembered-yes-after-restore.md) | fixed | `TestAVoteAndItsOutcomeAreForOneDigest` |
+| [restore-misses-a-shard](restore-misses-a-shard.md) | fixed | `TestARestoreThatMissedAShardIsNotActivated` |
+| [restored-door-guesses-an-old-id](restored-door-guesses-an-old-id.md) | fixed | `TestARestoredDoorThatKnowsNothingGivesNoIDFromTheGap` |
+| [settled-twice-after-restore](settled-twice-after-restore.md) | fixed | `TestNoPeriodClosesUntilEveryShardHasLeftTheGap` |
+| [settlement-rule-after-a-newer-backup](settlement-rule-after-a-newer-backup.md) | fixed | `TestARestoredPeriodIsMarkedInItsCSV` |
+| [stale-id-time-at-start](stale-id-time-at-start.md) | fixed | `TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart` |
+| [status-misses-dead-shard](status-misses-dead-shard.md) | fixed | `TestADeadLastShardIsNotLeftOutInSilence` |
+| [two-periods-marked-restored](two-periods-marked-restored.md) | fixed | `TestAPeriodThatWasClosingAtTheBackupIsMarkedOnlyIfItMayHaveLostPayments` |
+| [vote-command-told-of-other-terms](vote-command-told-of-other-terms.md) | fixed | `TestAVoteIsNotToldTheOutcomeOfOtherTerms` |
+| [young-cluster-pays-any-old-id](young-cluster-pays-any-old-id.md) | fixed | `TestANewShardTakesNoIDFromBeforeItsFirstWindow` |
+
+## Security
+
+| Bug | State | A test |
+|---|---|---|
+| [abandoned-json-waits](abandoned-json-waits.md) | fixed | `TestAJSONWaitIsCountedAndEndsWithItsConnection` |
+| [account-values-uncounted](account-values-uncounted.md) | fixed | `TestValuesOnAccountsCountAsStored` |
+| [authorisation-room-hoarded](authorisation-room-hoarded.md) | fixed | `TestRevokedHoardersLeaveRoomForAuthorisations` |
+| [budget-fixed-for-ever](budget-fixed-for-ever.md) | fixed | `TestTheHighestVersionThatAThiefCanNameHasASuccessor` |
+| [capture-after-revocation](capture-after-revocation.md) | **conflict** | `TestAnOperatorCanFindAndStopWhatAThiefAuthorised` |
+| [confinement-room-never-freed](confinement-room-never-freed.md) | fixed | `TestAConfinementTakesRoomOnlyWhileItCanRestrict` |
+| [door-misjudges-certificate-expiry](door-misjudges-certificate-expiry.md) | fixed | `TestACertificateExpiresByTheDateAsItIsNow` |
+| [empty-key-backup-in-clear](empty-key-backup-in-clear.md) | fixed | `TestABackupThatWasToBeEncryptedIsNeverInTheClear` |
+| [forged-archive-copy](forged-archive-copy.md) | fixed | `TestAForgedCopyIsNotBelieved` |
+| [half-sent-grpc-exhausts-memory](half-sent-grpc-exhausts-memory.md) | fixed | `TestEveryTransportDrawsOnOneAccount` |
+| [health-watches-hold-gigabytes](health-watches-hold-gigabytes.md) | fixed | `TestOnlyTheWholeServersHealthCanBeWatched` |
+| [http2-control-frames](http2-control-frames.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
+| [kept-out-operator-takes-profiles](kept-out-operator-takes-profiles.md) | fixed | `TestAnOperatorWhoIsKeptOutGetsNoProfile` |
+| [old-disk-brings-back-old-trust](old-disk-brings-back-old-trust.md) | **partly fixed** | `TestAServerThatStartsWithAnOldFileLearnsOfARevocation` |
+| [plain-calls-unmetered](plain-calls-unmetered.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
+| [pool-deletions-stall-shard](pool-deletions-stall-shard.md) | fixed | `TestADeletionReadsOnlySlotsThatWereFilledAndIsChargedForThem` |
+| [reader-stops-payments](reader-stops-payments.md) | fixed | `TestOperatorsLeaveRoomForMembersAndEachOther` |
+| [receipts-signed-first-come](receipts-signed-first-come.md) | fixed | `TestMembersTakeTurnsAtSigning` |
+| [renewal-admits-the-kept-out](renewal-admits-the-kept-out.md) | fixed | `TestARenewalDoesNotLetInThoseWhoAreKeptOut` |
+| [replaced-server-unrevocable](replaced-server-unrevocable.md) | fixed | `TestAReplacedClustersServerCanBeRevoked` |
+| [restore-forgets-the-enrolled](restore-forgets-the-enrolled.md) | fixed | `TestARotationAfterARestoreKeepsThoseEnrolledBeforeIt` |
+| [revocation-lost-with-its-disks](revocation-lost-with-its-disks.md) | **open** | `TestARevocationOutlastsEveryDiskThatHadIt` |
+| [revoke-notes-it-in-the-replaced-folder](revoke-notes-it-in-the-replaced-folder.md) | fixed | `TestNoCommandTakesTheFolderOfAReplacedCluster` |
+| [revoked-keys-return-after-restore](revoked-keys-return-after-restore.md) | fixed | `TestKeysThatWereRevokedAfterTheBackupStayShutOut` |
+| [revoked-operator-reads-top](revoked-operator-reads-top.md) | fixed | `TestAnUnconfirmedOperatorLearnsOfNoMemberOrPayment` |
+| [revoked-server-resumes-session](revoked-server-resumes-session.md) | fixed | `TestNoTicketIsUsedWhoseKeyARevokedServerMayHave` |
+| [revoked-waiter-granted](revoked-waiter-granted.md) | fixed | See the entry |
+| [rooms-taken-in-turn](rooms-taken-in-turn.md) | fixed | `TestHoardersThatComeInTurnEachGetAPart` |
+| [second-restore-admits-the-revoked](second-restore-admits-the-revoked.md) | fixed | `TestASecondRestoreKeepsOutThoseWhomTheFirstDid` |
+| [slowly-read-answers](slowly-read-answers.md) | fixed | `TestSlowlyReadAnswersAreCountedByTheirSize` |
+| [stolen-authority-forges-receipts](stolen-authority-forges-receipts.md) | fixed | `TestARetiredAuthorityVouchesOnlyForTheServersThatItHadCertified` |
+| [stranger-delays-closing](stranger-delays-closing.md) | **open** | `TestAStrangersAuthorisationDoesNotKeepAnAccountFromClosing` |
+| [suspended-till-kills-ids](suspended-till-kills-ids.md) | fixed | `TestASuspendedTillCannotKillIDsThatAreYetToArrive` |
+| [thief-relabels-a-ticket](thief-relabels-a-ticket.md) | fixed | `TestAThiefCannotKeepASessionByRelabellingItsTicket` |
+| [unread-grpc-answers](unread-grpc-answers.md) | fixed | `TestAnUnreadAnswerKeepsItsPlaceAndItsBytes` |
+| [votes-skip-the-links-price](votes-skip-the-links-price.md) | fixed | `TestVotesAndFencesPayForAFullLink` |
+
+## Hangs
+
+| Bug | State | A test |
+|---|---|---|
+| [blackout-and-one-disk](blackout-and-one-disk.md) | fixed | `TestReplicasThatWaitForALostLeaderGoOn` |
+| [closing-stalls-other-shards](closing-stalls-other-shards.md) | fixed | `TestAClosingAbortsItsPaymentsInSlices` |
+| [delegates-of-a-closing-account-crash-leaders](delegates-of-a-closing-account-crash-leaders.md) | fixed | `TestAChangeOfDelegatesThatWaitsForAClosingEndsInDoubt` |
+| [drained-doors-stop-everything](drained-doors-stop-everything.md) | fixed | `TestDrainingAnySetOfServersStopsNoPayment` |
+| [dropped-before-the-rows-were-flushed](dropped-before-the-rows-were-flushed.md) | fixed | `TestAPowerCutDoesNotBringBackRowsThatNeedADroppedFile` |
+| [entry-too-large-to-send](entry-too-large-to-send.md) | fixed | `TestFullLinksDoNotMakeAnEntryTooLargeToSend` |
+| [five-replicas-reboot](five-replicas-reboot.md) | fixed | `TestFiveReplicasOutliveRebootsWhileOneIsDead` |
+| [flipped-layout-digit](flipped-layout-digit.md) | fixed | `TestDamageIsSetAside` |
+| [giant-segment-blocks-archive](giant-segment-blocks-archive.md) | fixed | `TestTheSegmentAfterAGapCanBeArchived` |
+| [idle-voter-stays-on-lost-servers](idle-voter-stays-on-lost-servers.md) | fixed | `TestAnIdleVoterRecoversWhenItsStandbyIsLostToo` |
+| [invitations-starve-voter](invitations-starve-voter.md) | fixed | `TestOneMembersPaymentsLeaveWatchesForAnothers` |
+| [leader-cut-off-from-other-shard-stays](leader-cut-off-from-other-shard-stays.md) | fixed | `TestLeadersThatAreCutOffAreReachedThroughTheirFollowers` |
+| [leader-with-few-or-slow-paths](leader-with-few-or-slow-paths.md) | fixed | `TestALeaderWithFewOrSlowPathsServesEveryDoor` |
+| [long-open-payment-unreadable](long-open-payment-unreadable.md) | fixed | `TestAnAuthorisationThatWasLongOpenCanBeReadFromTheArchive` |
+| [lost-lifes-disk-ignores-the-leader](lost-lifes-disk-ignores-the-leader.md) | fixed | `TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation` |
+| [no-generation-to-admit](no-generation-to-admit.md) | fixed | `TestTerminalsCanBeLetInAmongTheLastGenerations` |
+| [one-slow-sync-delays-election](one-slow-sync-delays-election.md) | fixed | `TestOneSlowSyncDoesNotHoldUpAnElection` |
+| [ping-merged-with-a-request](ping-merged-with-a-request.md) | fixed | `TestAPingHasABatchToItself` |
+| [polling-till-never-recovers](polling-till-never-recovers.md) | fixed | See the entry |
+| [reboot-while-another-is-down](reboot-while-another-is-down.md) | **open** | `TestAShardGoesOnWhenOneRebootsWhileAnotherIsDown` |
+| [refilled-place-never-recognised](refilled-place-never-recognised.md) | fixed | `TestAPlaceThatIsRefilledFromAnotherIsUsedAgain` |
+| [restore-during-a-rotation-shuts-terminals-out](restore-during-a-rotation-shuts-terminals-out.md) | fixed | `TestServersKeepToTheOldAuthorityUntilTheyAreRenewed` |
+| [restored-door-hides-from-its-operators](restored-door-hides-from-its-operators.md) | fixed | `TestAnEarlierOperatorCanHelpARestoredServerThatWaits` |
+| [right-disk-comes-too-late](right-disk-comes-too-late.md) | fixed | `TestARestoreThatMissesOneDiskWaitsForIt` |
+| [search-walks-a-dead-shard](search-walks-a-dead-shard.md) | fixed | See the entry |
+| [slow-rotation](slow-rotation.md) | refuted | None |
+| [slow-shard-never-answers-a-repeat](slow-shard-never-answers-a-repeat.md) | **partly fixed** | `TestAShardThatSyncsSlowlyAnswersReadsAndRepeats` |
+| [slow-sync-shields-a-hung-leader](slow-sync-shields-a-hung-leader.md) | fixed | `TestOneSlowSyncDoesNotShieldAHungLeader` |
+| [slow-syncs-begin-with-an-election](slow-syncs-begin-with-an-election.md) | fixed | `TestDisksThatTurnSlowOneAfterAnotherDoNotStopAShard` |
+| [slow-syncs-endless-elections](slow-syncs-endless-elections.md) | fixed | `TestAShardWhoseMajoritySyncsSlowlyStillDecides` |
+| [stale-marker-stops-shard](stale-marker-stops-shard.md) | fixed | `TestStaleMarker…` |
+| [stalled-log-stops-door-timers](stalled-log-stops-door-timers.md) | fixed | `TestADoorWhoseLogHasStalledStillAnswersInTime` |
+| [unit-makes-folders-read-only](unit-makes-folders-read-only.md) | fixed | `TestTheUnitLetsAServerWriteWhereThePagesSay` |
+| [up-stuck-after-failed-first-run](up-stuck-after-failed-first-run.md) | fixed | `TestUpCanBeRunAgainAfterItsRestoreFailed` |
+| [vouched-shard-ignored-by-others](vouched-shard-ignored-by-others.md) | fixed | `TestOtherShardsFollowAShardThatAcceptedALoss` |
+
+## Other promises, and the rest
+
+| Bug | State | A test |
+|---|---|---|
+| [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md) | fixed | `TestAnActIsRecordedThoughItsServerStopsFirst` |
+| [authorisations-end-tracing](authorisations-end-tracing.md) | fixed | `TestOpenAuthorisationsDoNotStopPaymentsBeingTimed` |
+| [backoff-outlasts-grace](backoff-outlasts-grace.md) | fixed | See the entry |
+| [busy-waiter-stays-at-a-cut-off-door](busy-waiter-stays-at-a-cut-off-door.md) | **partly fixed** | `TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard` |
+| [close-gap-not-recorded](close-gap-not-recorded.md) | fixed | `TestEachClosingOfAGapIsAnAct` |
+| [closing-a-period-deposes-its-leader](closing-a-period-deposes-its-leader.md) | fixed | `TestAHeavyEntryDeposesNobodyUnlessItsLeaderIsStuckInIt` |
+| [cut-off-shard-drops-waiters](cut-off-shard-drops-waiters.md) | fixed | `TestAWaiterIsNotBlamedForADoorThatIsCutOff` |
+| [dead-crowd-costs-two-periods](dead-crowd-costs-two-periods.md) | fixed | `TestADeadCrowdCostsOneGracePeriodAfterAnElection` |
+| [dead-waiter-costs-a-lease](dead-waiter-costs-a-lease.md) | fixed | `TestAWaiterThatDiedJustBeforeItsTurnCostsOnlyAGracePeriod` |
+| [dead-waiters-never-dropped](dead-waiters-never-dropped.md) | fixed | `TestOneMembersSilentWaitersDoNotKeepAnothers` |
+| [draining-slot-shields-holders](draining-slot-shields-holders.md) | fixed | See the entry |
+| [endless-wait-ends](endless-wait-ends.md) | fixed | `TestAWaitWithNoLimitOutlastsALongLivedLeader` |
+| [full-disk-start-panics](full-disk-start-panics.md) | fixed | `TestAStartThatFailsLeavesNoCompactionRunning` |
+| [grant-longer-than-the-hold](grant-longer-than-the-hold.md) | refuted | None |
+| [id-clock-falls-at-restart](id-clock-falls-at-restart.md) | fixed | `TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart` |
+| [idle-terminals-fill-the-account](idle-terminals-fill-the-account.md) | fixed | `TestThousandsOfOneMembersIdleGRPCTerminalsKeepTheirConnections` |
+| [kept-out-terminal-not-told-why](kept-out-terminal-not-told-why.md) | fixed | `TestATerminalThatIsKeptOutIsToldWhyAndHearsNothingUntilItIsLetIn` |
+| [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | fixed | `TestACrowdComputesItsHandshakesInTurns` |
+| [lock-hangs-up-stopped-bystanders](lock-hangs-up-stopped-bystanders.md) | fixed | `TestTheEndOfALocksCommandHangsUpOnNobody` |
+| [long-backup-loses-its-cut](long-backup-loses-its-cut.md) | fixed | `TestReplicasThatAreNotBeingReadKeepACutThatIsOpen` |
+| [lost-payment-to-a-lost-account](lost-payment-to-a-lost-account.md) | fixed | None |
+| [no-receipt-after-clock-jump](no-receipt-after-clock-jump.md) | fixed | `TestADecisionThatIsDatedBeyondTheCertificateIsDatedAtTheSigning` |
+| [oracle-misplaces-a-waiter-queued-afresh](oracle-misplaces-a-waiter-queued-afresh.md) | fixed | `TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace` |
+| [partial-partitions-of-five-drained](partial-partitions-of-five-drained.md) | **open** | `TestDrainedShardsOfFiveDecideThroughPartialPartitions` |
+| [paused-leader-drops-waiters](paused-leader-drops-waiters.md) | fixed | `TestAnOutageIsNotAWaitersSilence` |
+| [plain-await-keeps-dead-waiters](plain-await-keeps-dead-waiters.md) | fixed | `TestAPlainAwaitIsAskedOnce` |
+| [quiet-shard-floor](quiet-shard-floor.md) | fixed | `TestTheFloorOfAQuietShardRises` |
+| [relays-skip-far-followers](relays-skip-far-followers.md) | fixed | `TestALeaderCutOffFromOtherShardsIsReachedThroughItsFollowers` |
+| [resends-fill-a-stalled-leader](resends-fill-a-stalled-leader.md) | fixed | `TestResendsToAStalledReplicaAreBoundedInBytes` |
+| [saved-up-deadlines](saved-up-deadlines.md) | fixed | `TestMembersTakeTurnsAtExpiring` |
+| [slow-door-reconnect-storm](slow-door-reconnect-storm.md) | fixed | See the entry |
+| [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | **open** | `TestAShardThatElectsWhileSyncsAreSlowDecidesInTime` |
+| [slow-rounds-hold-expiry-up](slow-rounds-hold-expiry-up.md) | **partly fixed** | `TestSlowRoundsHaveMoreOverdueEntriesInFlight` |
+| [small-client-slips](small-client-slips.md) | fixed | `TestScriptsGetJSONAndTheDocumentedExitCodes` |
+| [small-doubt-excuses-a-long-outage](small-doubt-excuses-a-long-outage.md) | fixed | `TestAPaymentIsGivenBackNoMoreThanWasInDoubtWhenItBegan` |
+| [stalls-keep-dead-waiters](stalls-keep-dead-waiters.md) | fixed | `TestALeaderThatKeepsStallingStillDropsTheSilent` |
+| [statement-between-comment](statement-between-comment.md) | fixed | `TestARangeOfDatesHasExactlyItsPostingsWhateverClocksDid` |
+| [suspended-shard-stretches-deadlines](suspended-shard-stretches-deadlines.md) | fixed | `TestASuspensionCountsTowardsDeadlines` |
+| [terminal-with-a-wrong-date-cannot-connect](terminal-with-a-wrong-date-cannot-connect.md) | **partly fixed** | `TestATerminalWhoseDateIsAYearSlowConnects` |
+
+## The leads
+
+The first search also left forty suspicions that had no test.
+
+| Lead | Verdict |
+|---|---|
+| L1 | [failed-fsync-believed-after-restart](failed-fsync-believed-after-restart.md): fixed |
+| L2 | [backup-harms-the-earlier-one](backup-harms-the-earlier-one.md): fixed |
+| L3 | [backup-folder-not-synced](backup-folder-not-synced.md): fixed |
+| L4 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md): partly fixed |
+| L5 | [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md): fixed |
+| L6 | [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md): fixed |
+| L7 | [node-lease-after-suspension](node-lease-after-suspension.md): fixed |
+| L8 | [late-capture-after-restore](late-capture-after-restore.md): fixed |
+| L9 | [two-periods-marked-restored](two-periods-marked-restored.md): fixed |
+| L10 | [stale-id-time-at-start](stale-id-time-at-start.md): fixed |
+| L11 | [restored-door-guesses-an-old-id](restored-door-guesses-an-old-id.md): fixed |
+| L12 | [dead-replicas-clock-kept](dead-replicas-clock-kept.md): fixed |
+| L13 | [empty-flag-taken-for-default](empty-flag-taken-for-default.md): fixed |
+| L14 | [grant-that-ran-out-unheard](grant-that-ran-out-unheard.md): fixed |
+| L15 | [ready-with-an-expired-certificate](ready-with-an-expired-certificate.md): fixed |
+| L16 | [delegates-version-wraps](delegates-version-wraps.md): fixed |
+| L17 | [forged-archive-copy](forged-archive-copy.md): fixed |
+| L18 | [old-disk-brings-back-old-trust](old-disk-brings-back-old-trust.md): partly fixed |
+| L19 | [suspended-till-kills-ids](suspended-till-kills-ids.md): fixed |
+| L20 | [revoked-operator-reads-top](revoked-operator-reads-top.md): fixed |
+| L21 | [stranger-delays-closing](stranger-delays-closing.md): open |
+| L22 | [receipts-signed-first-come](receipts-signed-first-come.md): fixed |
+| L23 | [votes-skip-the-links-price](votes-skip-the-links-price.md): fixed |
+| L24 | [reader-stops-payments](reader-stops-payments.md): fixed; [slowly-read-answers](slowly-read-answers.md): fixed |
+| L25 | [http2-control-frames](http2-control-frames.md): fixed |
+| L26 | [leader-with-few-or-slow-paths](leader-with-few-or-slow-paths.md): fixed |
+| L27 | [ping-merged-with-a-request](ping-merged-with-a-request.md): fixed |
+| L28 | [idle-voter-stays-on-lost-servers](idle-voter-stays-on-lost-servers.md): fixed |
+| L29 | [resends-fill-a-stalled-leader](resends-fill-a-stalled-leader.md): fixed |
+| L30 | [idle-voter-stays-on-lost-servers](idle-voter-stays-on-lost-servers.md): fixed |
+| L31 | [closing-a-period-deposes-its-leader](closing-a-period-deposes-its-leader.md): fixed |
+| L32 | [slow-rounds-hold-expiry-up](slow-rounds-hold-expiry-up.md): partly fixed |
+| L33 | [flipped-layout-digit](flipped-layout-digit.md): fixed |
+| L34 | [unit-makes-folders-read-only](unit-makes-folders-read-only.md): fixed |
+| L35 | [slow-rotation](slow-rotation.md): refuted |
+| L36 | [draining-slot-shields-holders](draining-slot-shields-holders.md): fixed |
+| L37 | [grant-longer-than-the-hold](grant-longer-than-the-hold.md): refuted |
+| L38 | [dead-waiter-costs-a-lease](dead-waiter-costs-a-lease.md): fixed |
+| L39 | [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md): fixed |
+| L40 | [statement-between-comment](statement-between-comment.md): fixed |
+
+## Leads that nobody has followed
+
+Testers suspected these, mostly from reading, and had no time to try them.
+
+- After a restore: a pending `Capture` may return "authorised", or another till's amount. A client skips the consent for a decided payment, which a restore could open again. Node ignores a repeated invitation for 10 s.
+  Cursors of the record of acts carry no life. The empty lists of a cluster that was wholly wiped may be taken for complete. A debit without a fence is not held back while a lost lease may still run.
+- A shard whose disks are all old and rebooted serves stale balances, although other shards' links could show that up. It was seen once, with one replica.
+- The id clock gained about 3 s while clocks were stepped, which could expire an id early.
+- After an accepted loss, the archive may fork within one life. An export cannot tell that a place lacks its newest segments. Three newer cuts evict a running backup's.
+- The terminals of a member that is suspended as a whole can still abort its ids before they arrive.
+- Repeated elections restart the grace of dead waiters. The simulator's leases are too short to reach the acceptance of a grant.
+- The largest integer, as a limit on connections, overflows. A resource named `2027/x` does not survive being printed and parsed. `up` refuses a folder in which it was killed before it wrote the cluster file.

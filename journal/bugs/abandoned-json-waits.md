@@ -1,6 +1,6 @@
 # JSON waits outlived their connections
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** One terminal posted `Status` with `wait`, sent one more byte, and hung up, 2,100 times. The door went on serving them all.
 

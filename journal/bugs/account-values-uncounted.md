@@ -1,6 +1,6 @@
 # `stored_per_member` did not count values on accounts
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** With the limit at 10, a bank that was a delegate of 50 accounts stored 100 values of 4 KiB.
 

@@ -1,6 +1,6 @@
 # A drain, hand-over or vouch was missing from the record if its server stopped first
 
-**Kind:** broken promise. **State:** fixed, unless the disk is lost too.
+**Kind:** broken promise. **State:** fixed, unless the disk is lost too. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L39. With no shard led, an operator drained a server, which was then restarted. `tollgate acts` never showed the drain.
 

@@ -1,6 +1,6 @@
 # A few members could stop everyone's authorisations for 30 days
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Ten members in turn filled a room of 1,000 with authorisations of a cent. They were revoked and suspended, and an honest member's first was still refused.
 

@@ -1,6 +1,6 @@
 # Open authorisations stopped a leader timing any payment
 
-**Kind:** broken promise (minor). **State:** fixed.
+**Kind:** broken promise (minor). **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** With 40,000 authorisations open, none of 100 payments was timed, so `tollgate slow` and the stage metrics left that shard out.
 

@@ -1,6 +1,6 @@
 # After an outage, the client's backoff outlasted a waiter's grace
 
-**Kind:** broken promise (Fairness). **State:** fixed.
+**Kind:** broken promise (Fairness). **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Two sites of three came back, and waiters that had never stopped asking were dropped.
 

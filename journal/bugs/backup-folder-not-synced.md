@@ -1,6 +1,6 @@
 # A backup's new folder was not synced in its parent
 
-**Kind:** lost data. **State:** fixed. Lead L3.
+**Kind:** lost data. **State:** fixed. Lead L3. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** A trace of `tollgate backup` into a new folder had no sync of the folders above it. So a power cut could lose a backup that had been reported as done. No such loss was seen.
 

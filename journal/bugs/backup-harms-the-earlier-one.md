@@ -1,6 +1,6 @@
 # A passing error made a backup destroy the earlier one
 
-**Kind:** lost data. **State:** fixed. Lead L2.
+**Kind:** lost data. **State:** fixed. Lead L2. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** A look at one of the earlier backup's segments failed for a moment, so the later backup wrote that file again. It then failed, and removed what it had written. The earlier backup no longer verified.
 

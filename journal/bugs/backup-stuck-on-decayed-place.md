@@ -1,6 +1,6 @@
 # One flipped bit in one place of the archive made backups fail
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A dropped segment had a bad bit in one place of two. Every backup failed. `audit --full` said that all the replicas differed, and run again it said that all was well.
 

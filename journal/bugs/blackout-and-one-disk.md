@@ -1,6 +1,6 @@
 # After a blackout, one lost disk could stop a shard for good
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** The power failed while the leader had an entry that no follower had. A follower rejoined and took it as its recovery point. Then the leader's disk failed.
 All three waited for ever for an entry that was nowhere, and had never been confirmed. The simulator met this often, and excused it by vouching.

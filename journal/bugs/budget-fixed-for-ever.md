@@ -1,6 +1,6 @@
 # One `SetBudget` could choke the cluster for ever
 
-**Kind:** hang, security. **State:** fixed.
+**Kind:** hang, security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** An operator set the total budget to 1, naming version 2^32-2. After its revocation nobody could change that budget. A till could do the same to its list of inviters.
 

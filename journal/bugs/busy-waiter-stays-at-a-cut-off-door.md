@@ -1,6 +1,6 @@
 # A busy client stayed at a door that was cut off from its lock
 
-**Kind:** broken promise (Fairness). **State:** fixed. **Found by:** a tester of the fix for [cut-off-shard-drops-waiters](cut-off-shard-drops-waiters.md).
+**Kind:** broken promise (Fairness). **State:** partly fixed. **Found by:** a tester of the fix for [cut-off-shard-drops-waiters](cut-off-shard-drops-waiters.md).
 
 **How it showed.** Two shards of four were cut off from each other for 25 s. 36 clients, three at each door, waited for a lock on one, and read an account on the other five times a second.
 Nine were told `not_waiting`, in both of two runs. Without the reads none was. A holder at such a door lost its lease of 10 s in the same way.
@@ -11,6 +11,7 @@ Nine were told `not_waiting`, in both of two runs. Without the reads none was. A
 Then no waiter was dropped, and the holder kept its lease.
 
 **Test.** The last script of `internal/clientcore/testdata/moving.txt`, which both clients run.
+`TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard`, for the fourth door, is expected to fail.
 
 **Tried and dropped.** Nothing.
 

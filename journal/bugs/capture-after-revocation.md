@@ -1,6 +1,6 @@
 # A revocation does not stop the capture of a thief's authorisations
 
-**Kind:** two promises that contradict each other. **State:** conflict.
+**Kind:** two promises that contradict each other. **State:** conflict. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A stolen terminal signed an accomplice's authorisation, and was revoked. The accomplice captured it. security.md said that no undecided payment of a revoked terminal's could commit.
 

@@ -1,6 +1,6 @@
 # A capture was refused if the void had overtaken the proposal
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** One gateway cancelled an id before another's proposal arrived. Every capture was then refused as `not_permitted` or `malformed`, and never told "aborted".
 

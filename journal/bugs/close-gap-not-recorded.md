@@ -1,6 +1,6 @@
 # An operator's second `close-gap` was missing from the record of acts
 
-**Kind:** broken promise. **State:** fixed.
+**Kind:** broken promise. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** After two restores, two gaps had been closed and the acts had one `close_gap`.
 

@@ -2,7 +2,7 @@
 
 Lead L31.
 
-**Kind:** a needless election. **State:** fixed. The shard still stands still for that entry, which is within the 2 s.
+**Kind:** a needless election. **State:** fixed. The shard still stands still for that entry, which is within the 2 s. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** With 1.25 million accounts of 250,000 members, the entry took 0.35 to 0.53 s, and the election timeout is 0.4 s. In the simulator an entry of 0.6 s deposed its leader.
 

@@ -1,6 +1,6 @@
 # Closing a busy account stopped other shards for seconds
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** 300,000 payments to one merchant waited for their voters, and an operator closed its account. Their coordinator stood still for 2 to 3 s, and lost its leaders.
 

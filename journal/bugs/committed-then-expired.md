@@ -1,6 +1,6 @@
 # A committed payment was answered "expired" after a repeated restore
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A restored cluster committed a payment before its activation, lost its disks, and was restored again. The payment's status became aborted, expired.
 

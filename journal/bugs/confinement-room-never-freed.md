@@ -1,6 +1,6 @@
 # One stolen till stopped its member from confining any terminal, for ever
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A till confined numbers that did not exist until its member had its share. An operator lifted them all and revoked them, and the member still could not suspend a real till.
 

@@ -1,6 +1,6 @@
 # An account took new credits after its closing was confirmed
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** With two shards cut off from each other for 0.7 s, `CloseAccount` succeeded, and a payment that was made afterwards credited the account.
 

@@ -1,6 +1,6 @@
 # A waiter that died just before its turn cost a whole lease
 
-**Kind:** broken promise (minor). **State:** fixed.
+**Kind:** broken promise (minor). **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L38. Waiters hung up 4 s before a release, and the next live one waited 60 s. The first was granted the minute that it had asked for, and the others were dropped together.
 

@@ -1,6 +1,6 @@
 # One member could keep everyone's dead waiters in their queues
 
-**Kind:** broken promise (Fairness). **State:** fixed.
+**Kind:** broken promise (Fairness). **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** One member abandoned 18,000 waiters a second, within its budget. After 35 s, 97 of another member's 100 dead waiters were still queued, and the rest had each been granted a lease.
 

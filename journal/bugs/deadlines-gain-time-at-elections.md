@@ -1,6 +1,6 @@
 # A pause or a slow link was counted twice
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A shard was paused three times for 4 s, with an election after each. An authorisation for 30 s timed out 12 s early. No clock was touched.
 

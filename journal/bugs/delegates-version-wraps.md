@@ -1,6 +1,6 @@
 # The version of an account's delegates wrapped round to zero
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L16, from reading. After 2^32 changes, repeating the account's opening was refused as a conflict.
 

@@ -1,6 +1,6 @@
 # A server that started with a wrong clock misjudged certificates' expiry
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A server started with its clock two hours out, which was then put right. It served a terminal whose certificate had expired, or cut off one whose had not, every 5 s.
 

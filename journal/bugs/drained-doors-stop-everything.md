@@ -1,6 +1,6 @@
 # Draining servers could stop all payments
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** With every live server drained, no client could connect. Nor could one that knew only a drained server's address.
 

@@ -1,6 +1,6 @@
 # A pool's waiter waited out another shard's outage while holders renewed
 
-**Kind:** broken promise (Fairness). **State:** fixed.
+**Kind:** broken promise (Fairness). **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L36. A pool's oldest lease was draining, for a payment whose shard was out of reach. The other holder renewed beyond the maximum hold, and the waiter waited.
 

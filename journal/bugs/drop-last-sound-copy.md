@@ -1,6 +1,6 @@
 # Replicas deleted the last sound copies of a segment
 
-**Kind:** lost data. **State:** fixed.
+**Kind:** lost data. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A bit flipped in the archive's only copy, or one of two places was emptied, while the replicas still had their files. When `keep_for` ended they all deleted them, and nothing reported a problem.
 

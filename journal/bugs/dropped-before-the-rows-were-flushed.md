@@ -1,6 +1,6 @@
 # A power cut after a drop could stop a shard for good
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** the simulator's fresh seeds.
 
 **How it showed.** Two fresh seeds with an archive. After a blackout the leader's rows listed a segment that it had dropped as not yet archived. Both followers needed its snapshot, and waited for that file.
 Without them the entry that says where the copies are was never applied again.

@@ -1,6 +1,6 @@
 # `pay --voter ""` committed with no voter
 
-**Kind:** wrong answer (lead L13). **State:** fixed.
+**Kind:** wrong answer (lead L13). **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** A script whose variable was not set paid without the vote that it asked for. Likewise `--cluster ""` chose the current context, and `--as ""` the operator.
 

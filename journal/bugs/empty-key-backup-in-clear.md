@@ -1,6 +1,6 @@
 # `backup --encrypt-to ""` wrote the ledger in the clear
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** With an unset variable for the key, the backup succeeded unencrypted, and said the same as an encrypted one.
 

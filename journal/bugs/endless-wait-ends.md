@@ -1,6 +1,6 @@
 # A wait "for ever" ended after 49.7 days
 
-**Kind:** broken promise (Fairness). **State:** fixed.
+**Kind:** broken promise (Fairness). **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A standby that kept asking for a lock with no maximum hold was told `not_waiting` on day 50.
 

@@ -1,6 +1,6 @@
 # Link messages could make a log entry that no follower would take
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Fifteen links each sent a new leader 4,096 large prepares. It made one entry of 68 MB, which is more than a packet may have.
 

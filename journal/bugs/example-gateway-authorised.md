@@ -1,6 +1,6 @@
 # The example gateway rolled back a sale that then committed
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A buyer ordered a seat as an authorisation. The gateway rolled the sale back once that was authorised, the buyer captured it, and the seat was sold again.
 

@@ -1,6 +1,6 @@
 # `pay` exited as refused after its payment had committed
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** With standard output on a full disk, `pay` moved the money and exited with 1, so a script would pay again. `cancel` exited with the code for "had committed".
 

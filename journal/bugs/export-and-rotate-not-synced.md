@@ -1,6 +1,6 @@
 # A power cut undid the last step of `export` and of `authority rotate`
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** After the command had succeeded, a real power cut lost the last Parquet file, or brought back the old authority's secret key.
 

@@ -1,6 +1,6 @@
 # After a second restore, export gave the lost history
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A cluster archived 12 segments, was restored again, and archived 2. The export had the payments of the 12, and none of the 2.
 

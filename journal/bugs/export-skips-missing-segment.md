@@ -1,6 +1,6 @@
 # `export --shard` succeeded although a segment was missing
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A replica's folder had segments 1 and 3. The export succeeded, and sums over it were wrong.
 

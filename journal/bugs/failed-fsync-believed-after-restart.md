@@ -1,6 +1,6 @@
 # After a failed sync, a restart took the unwritten bytes for durable
 
-**Kind:** lost data. **State:** fixed. It includes Lead L1.
+**Kind:** lost data. **State:** fixed. It includes Lead L1. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A follower failed one sync of its log, was restarted, and acknowledged the entry. The client heard "committed" with one copy on a disk.
 If each of a shard's disks failed one sync, all three were set aside at the next reboot, since each log had a hole.

@@ -1,6 +1,6 @@
 # After a restore, a stored cursor skipped new payments
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A shop went on from a cursor that it had stored after the backup. It missed 10 of the restored cluster's 15 payments, with no error.
 

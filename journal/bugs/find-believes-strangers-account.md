@@ -1,6 +1,6 @@
 # A customer could make `payment find` show an unpaid order as paid
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** The customer made the shop a delegate of the customer's own account, and paid that one with the order's reference.
 

@@ -1,6 +1,6 @@
 # One flipped digit in a folder's label stopped its server for good
 
-**Kind:** hang. **State:** fixed. Lead L33.
+**Kind:** hang. **State:** fixed. Lead L33. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** A bit flipped in the layout's number in `label.json`. The server said "run the release that wrote it" at every start, where other damage is set aside and mended.
 

@@ -1,6 +1,6 @@
 # Whoever could write to the archive could forge an old outcome
 
-**Kind:** security. **State:** fixed. Lead L17.
+**Kind:** security. **State:** fixed. Lead L17. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** A copy was replaced by a segment with other rows, which claimed the right hash and had right checksums. A committed payment then read as expired.
 

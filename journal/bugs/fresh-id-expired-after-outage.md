@@ -1,6 +1,6 @@
 # After a long outage, an idle terminal's new id had expired
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A cluster was down for three windows. Terminals that connected at once, and first paid two windows later, were told `expired`.
 

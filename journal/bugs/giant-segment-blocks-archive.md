@@ -1,6 +1,6 @@
 # The segment after a restore could be too large ever to be archived
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** All the payments between a restore and `close-gap` went into one segment. The store refused it, and so nothing was archived again.
 

@@ -1,6 +1,6 @@
 # A grant is not cut to a lowered maximum hold
 
-**Kind:** wrong help text. **State:** refuted.
+**Kind:** wrong help text. **State:** refuted. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L37: with a maximum hold below a waiter's ttl, it is granted the whole ttl.
 

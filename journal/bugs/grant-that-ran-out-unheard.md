@@ -1,6 +1,6 @@
 # A waiter whose short lease ran out unheard was told that it had been silent
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 Lead L14.
 

@@ -1,6 +1,6 @@
 # Half-sent gRPC messages used up a server's memory
 
-**Kind:** crash, security. **State:** fixed.
+**Kind:** crash, security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Twenty terminals of one member began messages and finished none, and held 78 MiB each, for as long as they liked.
 

@@ -1,6 +1,6 @@
 # Health watches held gigabytes
 
-**Kind:** crash, security. **State:** fixed.
+**Kind:** crash, security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A gateway watched the health of 1,000 services with names of 1 MiB, and held 1 GiB.
 

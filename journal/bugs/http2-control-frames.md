@@ -1,6 +1,6 @@
 # HTTP/2 control frames kept a core busy
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 Lead L25.
 

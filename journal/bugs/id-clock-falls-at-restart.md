@@ -1,6 +1,6 @@
 # After a past jump of the clocks, the id clock fell at each full restart
 
-**Kind:** broken promise. **State:** fixed.
+**Kind:** broken promise. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** The clocks had once been an hour ahead. After 70 quiet seconds and a restart, the id clock was 69 s lower, and a payment could be neither repeated nor cancelled.
 

@@ -1,6 +1,6 @@
 # A till that was idle across a restore gave its next sale an id from the gap
 
-**Kind:** wrong answer. **State:** fixed. **Found by:** a tester of the clients.
+**Kind:** wrong answer. **State:** partly fixed. **Found by:** a tester of the clients.
 
 **How it showed.** A Go or Node till that does not listen made no call until a window after `close-gap`. Its next sale, which was new, was answered `lost`, "may have committed before".
 
@@ -9,6 +9,7 @@
 **Fix.** Every client replaces a stream that has ended. One that neither listens nor has a call tries a server every 5 to 15 s. A call drops that search for a quick one.
 
 **Test.** `time.txt` in `internal/clientcore/testdata`, which both clients run, and `TestAnIdleClientHearsTheTimeOfTheNextServer`.
+`TestATillThatIsCutOffAcrossARestoreMakesNoIDFromTheGap`, for a till that reaches no server, is expected to fail.
 
 **Tried and dropped.** Only on paper: reporting `lost` as refused for an id that this client has made and not sent before. Another terminal of the member may have sent it.
 

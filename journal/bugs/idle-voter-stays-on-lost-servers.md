@@ -1,6 +1,6 @@
 # An idle voter stayed for ever on servers that were lost
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 Also leads L28 and L30.
 

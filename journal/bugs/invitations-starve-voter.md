@@ -1,6 +1,6 @@
 # A stranger's open payments stopped a voter's own
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A member left 8,000 gifts to a shop open. None of the shop's own payments was sent from then on.
 

@@ -1,6 +1,6 @@
 # The waits of a rotation passed although a server lacked the new authority
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** An operator with a copy of the credentials ran `keys --until copied` after step 1, and it succeeded at once.
 

@@ -1,6 +1,6 @@
 # One Activate made every later backup impossible to restore
 
-**Kind:** lost data. **State:** fixed.
+**Kind:** lost data. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** An operator with the role `servers` called `Activate(899)`. Backups went on succeeding, and no generation was left in which to restore them.
 

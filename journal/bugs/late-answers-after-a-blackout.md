@@ -1,6 +1,6 @@
 # Answers seemed to take over 2 s after a blackout
 
-**Kind:** a fault of the load, which looked like a broken promise (Termination). **State:** fixed.
+**Kind:** a fault of the load, which looked like a broken promise (Termination). **State:** fixed. **Found by:** `drill blackout --full`.
 
 **How it showed.** `drill blackout --full` counted 60 to 3,811 answers over 2 s in six runs. The load ran late too, so nobody knew whose fault that was.
 

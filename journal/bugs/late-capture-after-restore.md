@@ -1,6 +1,6 @@
 # An authorisation could be captured again in a period that was not marked
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L8. An authorisation that was open in the backup was captured two periods after the restore. That period was not marked, though a lost one may have had the capture too.
 

@@ -1,6 +1,6 @@
 # Holds never ended while leaders were cut off from each other's shards
 
-**Kind:** hang (Termination). **State:** fixed.
+**Kind:** hang (Termination). **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Two leaders each lost their paths to the other shard, and kept their followers. 25 s after its deadline a payment still held money. With `share_packets`, one such leader was enough.
 

@@ -2,7 +2,7 @@
 
 Lead L26.
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** In the simulator, with five replicas, a leader that kept only one or two paths stayed in power, and many calls failed to the end. With its paths to other shards delayed by 0.8 to 4 s, up to all payments between shards failed.
 

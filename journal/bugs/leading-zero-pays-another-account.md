@@ -1,6 +1,6 @@
 # `pay --to 00001000` paid account 512
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** The payment committed, to a stranger. `--owner 012` gave an account to member 10, and `--generation 010` meant 8. The examples did the same.
 

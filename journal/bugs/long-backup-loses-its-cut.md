@@ -1,6 +1,6 @@
 # After ten minutes, a backup could not go on from another replica
 
-**Kind:** broken promise. **State:** fixed.
+**Kind:** broken promise. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A backup read one replica for over ten minutes, and that replica was killed. The other two said that they did not hold the cut, and the backup failed.
 

@@ -1,6 +1,6 @@
 # An archived authorisation could never be read from a healthy bucket
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** The bucket took 100 ms a request. The status of an authorisation that had been open for about ten segments was `unavailable`, however often it was asked, and the servers blamed the archive.
 

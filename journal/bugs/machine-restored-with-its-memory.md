@@ -1,6 +1,6 @@
 # A machine that is restored with its memory voted with an old disk
 
-**Kind:** lost data. **State:** partly fixed; the rest cannot be.
+**Kind:** lost data. **State:** partly fixed; the rest cannot be. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L4. A and B commit a payment while C is cut off. B is put back as it was, in the same boot, so its sync marker agrees with its old disk. It carried on as if it had forgotten nothing, even with A beside it.
 

@@ -1,6 +1,6 @@
 # A payment decided while clocks were far ahead had no receipt
 
-**Kind:** broken promise. **State:** fixed.
+**Kind:** broken promise. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Two of three clocks were 366 days ahead for a second, and a payment committed. Every server refused its receipt from then on.
 

@@ -1,6 +1,6 @@
 # Node's `checkConsent` checked other terms than were sent
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A customer gave the shop's savings as its account and `{"member": "0"}` as its signer. The check passed, and the shop paid itself.
 

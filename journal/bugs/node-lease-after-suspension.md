@@ -1,6 +1,6 @@
 # Node overstated a lease if its machine was suspended during the wait
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 Lead L7.
 

@@ -2,7 +2,7 @@
 
 Lead L18.
 
-**Kind:** security. **State:** partly fixed.
+**Kind:** security. **State:** partly fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Server 1 was revoked while server 3 was down. Server 3 came back with its old file, as it would from an old disk, and took the thief for a peer.
 

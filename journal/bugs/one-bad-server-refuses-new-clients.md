@@ -1,6 +1,6 @@
 # One server's bad certificate made clients refuse to start
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** With one certificate of three expired, a third of new clients were told `not_permitted`, though their credentials were good.
 

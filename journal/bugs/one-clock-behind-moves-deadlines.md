@@ -1,6 +1,6 @@
 # One clock that was behind stretched deadlines, and later voided fresh ones
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** After an outage of 20 s, two replicas came back, one an hour behind. An authorisation for 15 s was captured after 29 s. One made after the outage timed out after 3 s, once the clock was put right.
 

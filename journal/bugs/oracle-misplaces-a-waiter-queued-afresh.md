@@ -1,6 +1,6 @@
 # The simulator's oracle misplaced a waiter that was queued afresh
 
-**Kind:** a test that failed by chance. **State:** fixed.
+**Kind:** a test that failed by chance. **State:** fixed. **Found by:** the simulator's fresh seeds.
 
 **How it showed.** Seed 1007000001300016 failed with `fairness`: "has lost its place for no reason". The shard had done right.
 

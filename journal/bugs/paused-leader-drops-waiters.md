@@ -1,6 +1,6 @@
 # A leader that woke from a pause dropped every live waiter
 
-**Kind:** broken promise (Fairness). **State:** fixed.
+**Kind:** broken promise (Fairness). **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Twenty waiters kept asking while their leader was frozen for 7 s, and nobody could replace it. On waking it emptied the queue.
 

@@ -1,6 +1,6 @@
 # A ping could merge with a request, and go unanswered
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 Lead L27.
 

@@ -1,6 +1,6 @@
 # Over JSON or plain gRPC, the door kept dead waiters in the queue
 
-**Kind:** broken promise (Fairness). **State:** fixed.
+**Kind:** broken promise (Fairness). **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Ten waiters sent one `Await` each and fell silent. They kept their places, and each was granted a whole lease in turn.
 

@@ -1,6 +1,6 @@
 # Plain calls did not count as requests
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A terminal that might make 500 requests a second had 33,120 `NewId` calls a second answered.
 

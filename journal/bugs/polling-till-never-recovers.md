@@ -1,6 +1,6 @@
 # A till that polled for status starved its own payments
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** After a brief outage, most of a till's payments never left the client, for as long as its screens went on polling.
 

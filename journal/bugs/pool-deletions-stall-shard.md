@@ -1,6 +1,6 @@
 # One member could stop a shard by deleting pools
 
-**Kind:** hang, security. **State:** fixed.
+**Kind:** hang, security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A member deleted 120 pools of 10,000 slots, each with one value in its last slot. Every replica stood still, and another member's payment took up to 7.8 s.
 

@@ -1,6 +1,6 @@
 # A quiet shard's floor stood still
 
-**Kind:** broken promise. **State:** fixed.
+**Kind:** broken promise. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** An id that first arrived five windows after it was made committed. So did a lost one, five windows after `close-gap`.
 

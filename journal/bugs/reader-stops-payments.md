@@ -1,6 +1,6 @@
 # An operator who may only read could stop all payments
 
-**Kind:** hang, security. **State:** fixed.
+**Kind:** hang, security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** With 512 `ListAccounts` calls under way, 0 of 5 payments committed, and a member lost the lease that it was renewing. Lead L24 adds that `Survey` cost 1, and took 42 ms with 99,000 contended locks.
 

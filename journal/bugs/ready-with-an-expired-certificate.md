@@ -1,6 +1,6 @@
 # A server whose certificate had expired said that it was ready
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L15. `/readyz` said "ok", while nobody could connect to the server.
 

@@ -2,7 +2,7 @@
 
 Lead L22.
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** In the test, a member's one receipt waited behind all 50 of another's. One that waits 1.9 s is refused.
 

@@ -1,6 +1,6 @@
 # During a rehearsal, commands went to the rehearsal
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** `revoke` and `account freeze` in another shell succeeded against the rehearsal, and the thief went on paying in the real cluster. Afterwards no context was current, so scheduled backups failed.
 

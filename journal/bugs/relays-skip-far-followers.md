@@ -1,6 +1,6 @@
 # With share_packets, one cut-off leader stalled its links for up to 11 s
 
-**Kind:** broken promise (Termination). **State:** fixed.
+**Kind:** broken promise (Termination). **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Seed 7000000800006 failed with `progress`. One leader was cut off from the other shards, and two shards with majorities exchanged nothing for 6.5 s.
 

@@ -1,6 +1,6 @@
 # After a restore, the Go client signed terms that it never checked
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A restore lost an open payment, and its proposer gave the same id terms that debited the voter. The voter's client signed them without asking `Vote` or checking a consent.
 

@@ -1,6 +1,6 @@
 # A restore that failed halfway left no usable folder
 
-**Kind:** lost data. **State:** fixed.
+**Kind:** lost data. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L5. When `init --restore` could not write the new folder, the old one was refused from then on, in favour of a successor that did not exist.
 

@@ -1,6 +1,6 @@
 # After a restore, a lost server's key could not be revoked
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** `authority revoke-server 1` succeeded in the new folder, and the old server 1's key still signed receipts that passed.
 

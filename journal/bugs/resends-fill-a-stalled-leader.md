@@ -2,7 +2,7 @@
 
 Lead L29.
 
-**Kind:** memory without a bound. **State:** fixed.
+**Kind:** memory without a bound. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** By reading, and then in a test: the inbox kept all of a thousand packets of a megabyte.
 

@@ -1,6 +1,6 @@
 # After a restore, a rotation shut out every terminal from before it
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** `renew --terminals` renewed none of the earlier terminals, `authority retire` did not object, and they were then refused for good. A limited operator could be enrolled again with every power.
 

@@ -1,6 +1,6 @@
 # One bad bit on one restored disk overwrote the two good ones
 
-**Kind:** lost data. **State:** fixed.
+**Kind:** lost data. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A bit flipped in one restored server's Pebble manifest before its first start. It started without complaint, led, and replaced the other replicas' rows with its own, which lacked thousands of payments.
 

@@ -1,6 +1,6 @@
 # A restored cluster's empty door gave ids from the gap
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L11. A server with an empty disk, whose peers were all down, gave a terminal a time of generation 0. Payments with such ids are answered `lost` once the gap is closed.
 

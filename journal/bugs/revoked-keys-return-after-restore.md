@@ -1,6 +1,6 @@
 # A restore let revoked keys back in
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A till and an operator were revoked after the backup. In the restored cluster the till emptied an account, and the operator made money and revoked the true operator.
 

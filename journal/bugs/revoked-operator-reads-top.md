@@ -2,7 +2,7 @@
 
 Lead L20.
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** By reading, and then in the test: `Top` and `Describe` answered whatever the other replicas knew. `Top` names members and terminals, and the ids of slow payments name accounts.
 

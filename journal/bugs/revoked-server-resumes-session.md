@@ -1,6 +1,6 @@
 # A revoked server could pose to a terminal that had the new ca.pem
 
-**Kind:** security, wrong answer. **State:** fixed.
+**Kind:** security, wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A terminal got `ca.pem` before the servers did, and took a ticket from an honest one. The thief later resumed that session, and told it a false "committed".
 

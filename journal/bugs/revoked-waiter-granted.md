@@ -1,6 +1,6 @@
 # A revoked waiter was granted a new lease
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A terminal queued for an account and was revoked. When the holder released, it was granted a minute's lease, which it could not give back.
 

@@ -1,6 +1,6 @@
 # Members that came in turn could take a whole room
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Sixteen members, one after another, took all 32,768 places for fences, and a newcomer's fenced payment aborted. Fifteen to twenty did the same to invitations, claims and open payments.
 

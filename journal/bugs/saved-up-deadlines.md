@@ -1,6 +1,6 @@
 # One member could make everyone's timeouts miss the 5 s
 
-**Kind:** broken promise (Termination). **State:** fixed.
+**Kind:** broken promise (Termination). **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A gateway left 590,000 payments of 16 legs open, all due at one moment. Another member's payment, due just after, was decided up to 7.8 s late.
 

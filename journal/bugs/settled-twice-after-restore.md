@@ -1,6 +1,6 @@
 # After a restore, a payment could be settled twice
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** The period marked `restored` was settled while a shard that had been down, or quiet, still took lost ids. One then committed in the next period.
 

@@ -1,6 +1,6 @@
 # A brief burst tipped the cluster into a collapse that its clients sustained
 
-**Kind:** broken promise. **State:** fixed.
+**Kind:** broken promise. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Six servers on one core, and 6,000 terminals with a burst of three seconds. 1,055 clean payments failed, there were 22,390 resumed handshakes where 6,000 are due, and the median wait was still 4.4 s ten seconds later.
 

@@ -2,7 +2,7 @@
 
 Lead L32.
 
-**Kind:** broken promise (Termination). **State:** partly fixed.
+**Kind:** broken promise (Termination). **State:** partly fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** By arithmetic, and in a test of a lone leader: however long a round took, four entries were in flight, each expiring 1,024 payments. So 500,000 that fall due together miss the 5 s if a round takes over 40 ms.
 

@@ -1,6 +1,6 @@
 # A shard that synced slowly committed payments, and never answered their repeats
 
-**Kind:** hang. **State:** fixed. **Found by:** a tester of the whole cluster, from outside.
+**Kind:** hang. **State:** partly fixed. **Found by:** a tester of the whole cluster, from outside.
 
 **How it showed.** While a shard's three replicas took 600 ms a sync, about 15 of 350 payments had no answer in 10 s, although they had committed. Each repeat was told that the shard had not answered in time, and so were most reads.
 It needed an id below the floor, whose repeat is a read of history.
@@ -17,6 +17,7 @@ Each read still waits for an entry that was stamped after it arrived.
 
 **Test.** `TestAShardThatSyncsSlowlyAnswersReadsAndRepeats`: 0 of 40 repeats were answered without the fix, and all 40 with it. `TestASlowLeaderThatIsCutOffAnswersNoRepeat` guards against the two short cuts below.
 On real processes, the scene that showed it left no payment unanswered in three runs.
+`TestAShardWhoseSyncsTakeSecondsStillTellsAnOutcome`, for slower disks, is expected to fail.
 
 **Tried and dropped.** Two short cuts were considered and not built: to tell a finished payment's outcome with no proof of leadership, and to let a repeat use the entry that an earlier attempt waited for.
 With either, a deposed leader could serve a terminal whose revocation had been confirmed. With the second it could also give an old balance.

@@ -1,6 +1,6 @@
 # Answers that were read slowly could hold gigabytes
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 Lead L24, its second half.
 

@@ -1,6 +1,6 @@
 # A door that had just started handed out an old id time
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L10. After a full restart with a window of 6 s, 14 young ids were `expired`.
 

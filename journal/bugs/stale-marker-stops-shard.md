@@ -1,6 +1,6 @@
 # A stale sync marker condemned good disks
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A restored cluster was emptied and restored again, with no reboot, and never started. And two servers that had started with their volumes unmounted went on refusing when the true disks were put back.
 

@@ -1,6 +1,6 @@
 # A door whose log had stalled stopped answering
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A server's standard error blocked, and the server was then cut off. A call made at that moment was never answered.
 

@@ -1,6 +1,6 @@
 # The Go client's comment on `StatementBetween` was out of date
 
-**Kind:** wrong document. **State:** fixed.
+**Kind:** wrong document. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L40. The comment promised an unbroken run of postings after a clock was set back. The server gives exactly those whose dates are in the range, as docs/api.md says.
 

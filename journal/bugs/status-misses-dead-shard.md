@@ -1,6 +1,6 @@
 # `status` succeeded while a whole shard was dead
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Without the cluster's folder, and with the last shard down, it said "1 of 1 shards have a leader". `acts`, `evidence`, `payment pending` and the console left that shard out too.
 

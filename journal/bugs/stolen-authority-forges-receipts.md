@@ -1,6 +1,6 @@
 # A stolen authority went on making receipts after it was retired
 
-**Kind:** security, wrong answer. **State:** fixed.
+**Kind:** security, wrong answer. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** With a copy of a retired authority's key, a thief certified "server 99" and signed a payment that never was. The newest `ca.pem` accepted it.
 

@@ -1,6 +1,6 @@
 # A stranger's authorisation can keep an account from closing for 30 days
 
-**Kind:** security (minor). **State:** open.
+**Kind:** security (minor). **State:** open. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L21. An authorisation named another member's empty account as a further credit. That account stayed closing.
 

@@ -1,6 +1,6 @@
 # A suspended till could abort ids of its member's that had not arrived
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L19. A suspended till cancelled one unused id of its member's, and proposed another. The member's own payments with those ids then failed. After a restore, that went for lost payments, whose ids the till may well know.
 

@@ -1,6 +1,6 @@
 # A backup taken while a period closed gave two marked periods, and no rule for them
 
-**Kind:** wrong answer. **State:** fixed.
+**Kind:** wrong answer. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L9. The closing period was settled as `restored` before `close-gap`, and the next was marked too. Taking the lost periods away from each would take them away twice.
 

@@ -1,6 +1,6 @@
 # A bare mount point was taken for the archive
 
-**Kind:** lost data. **State:** fixed.
+**Kind:** lost data. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Servers started before the archive's share was mounted. The leader wrote segments into the mount point and logged them. The share then hid them, and replacing the disks lost the last copies.
 

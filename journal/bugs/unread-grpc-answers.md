@@ -1,6 +1,6 @@
 # Answers that were never read used up a server's memory
 
-**Kind:** crash, security. **State:** fixed.
+**Kind:** crash, security. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** One terminal made plain `Feed` calls with an HTTP/2 window of zero, and took 3 GB of a server in 7 s.
 

@@ -1,6 +1,6 @@
 # After `up --restore` had failed once, no `up` could start that cluster
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** The operator forgot `--key`. The same command with the key was then refused, a restart ran servers that had never been filled, and the old folder was already marked as replaced.
 

@@ -1,6 +1,6 @@
 # Votes, cancels and fences skipped the price of a full link
 
-**Kind:** security. **State:** fixed.
+**Kind:** security. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L23. On full cores, 345,000 saved-up votes had held an honest payment for 1.4 s.
 

@@ -1,6 +1,6 @@
 # A true vouch lost a payment that was in a damaged last record
 
-**Kind:** lost data. **State:** fixed. **Found by:** a tester of the core.
+**Kind:** lost data. **State:** partly fixed. **Found by:** a tester of the core.
 
 **How it showed.** A payment committed on A and B. A died, and B rebooted with one bit flipped in that record. B said nothing of damage, and advised `vouch`. After that, a cancel answered *aborted*.
 
@@ -9,6 +9,7 @@
 **Fix.** A crash leaves zeros where it loses bytes. Each record now ends in a byte that is not zero, so one that has both its ends and no empty sector was written whole. If such a record is bad, the replica rejoins as lost, and cannot be vouched for.
 
 **Test.** `TestLogTellsADecayedLastRecordFromATornOne` and `TestADiskWhoseLastRecordHasDecayedCannotBeVouchedFor`.
+`TestADiskWhoseLastRecordHasDecayedToZerosCannotBeVouchedFor`, for damage that looks like a tear, is expected to fail.
 
 **Tried and dropped.** Setting the folder aside, as for other damage. That gives up a log which lacks only one record.
 

@@ -1,6 +1,6 @@
 # A truthful vouch let a shard forget committed payments
 
-**Kind:** lost data. **State:** fixed.
+**Kind:** lost data. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Server 3 rebooted and missed a payment. Machine 1 died, and disk 2 was replaced. The operator vouched for disk 3, which was the true one, and started server 1
 on an empty folder, both as the servers advised. The shard resumed, and a cancel of the committed payment answered *aborted*.

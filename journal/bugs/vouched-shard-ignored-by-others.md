@@ -1,6 +1,6 @@
 # After an accepted loss, other shards ignored the new leader
 
-**Kind:** hang. **State:** fixed.
+**Kind:** hang. **State:** fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** A replica missed three elections, and then the other two lost their disks. Once it was vouched for, its shard had a leader, but payments from other shards timed out until their servers were restarted.
 

@@ -24,6 +24,7 @@ func (s *story) bringBack(back *server, files image) {
 
 // The disk has applied entries that the shard went on without. Its log is longer than the leader's, or shorter.
 func TestADiskThatComesBackAfterAnAcceptedLossIsSetAside(t *testing.T) {
+	t.Parallel()
 	for _, since := range []int{0, 20} {
 		s := newStory(t, calm(1, 3))
 		a, followers := s.cast(0)
@@ -56,6 +57,7 @@ func TestADiskThatComesBackAfterAnAcceptedLossIsSetAside(t *testing.T) {
 
 // A shard is restored, loses its disks, and is restored again. Then one of those disks comes back, with more syncs and elections than the new ones.
 func TestADiskOfAnEarlierRestoreIsSetAside(t *testing.T) {
+	t.Parallel()
 	w := emptyWorld(t, calm(1, 3))
 	restore := func() *story {
 		for _, server := range w.servers {
@@ -138,6 +140,7 @@ func twoLives(t *testing.T, replicas int, ahead time.Duration, restored bool) (*
 
 // The earlier life has the higher terms: its clock was ahead, or both were formatted.
 func TestADiskOfAnEarlierLifeIsSetAsideWhateverItsTerm(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		for _, restored := range []bool{false, true} {
 			for which := range 3 {
@@ -153,6 +156,7 @@ func TestADiskOfAnEarlierLifeIsSetAsideWhateverItsTerm(t *testing.T) {
 
 // No majority is running, so the clocks must agree with the numbers. If they do not, the operator empties the odd disk.
 func TestADiskOfAnEarlierLifeComesBackInABlackout(t *testing.T) {
+	t.Parallel()
 	for _, ahead := range []time.Duration{0, 24 * time.Hour} {
 		s, status, kept := twoLives(t, 3, ahead, true)
 		for _, server := range s.servers {
@@ -178,6 +182,7 @@ func TestADiskOfAnEarlierLifeComesBackInABlackout(t *testing.T) {
 }
 
 func TestTwoDisksOfAnEarlierLifeDoNotOutvoteTheThird(t *testing.T) {
+	t.Parallel()
 	s, status, kept := twoLives(t, 3, 0, false)
 	survivor := s.servers[2]
 	s.servers[1].powerOff()
@@ -199,6 +204,7 @@ func TestTwoDisksOfAnEarlierLifeDoNotOutvoteTheThird(t *testing.T) {
 
 // The third server of a new shard is away, and the others are vouched for before they have met.
 func TestReplicasOfANewShardThatAreVouchedForApartShareALife(t *testing.T) {
+	t.Parallel()
 	w := emptyWorld(t, calm(1, 3))
 	s := &story{load: &load{world: w}, t: t}
 	for _, server := range w.servers {
@@ -221,6 +227,7 @@ func TestReplicasOfANewShardThatAreVouchedForApartShareALife(t *testing.T) {
 
 // The disk is slow to hear from one of the others, and so to find out. Meanwhile doors bring it reads.
 func TestADiskOfAnEarlierLifeAnswersNoStatement(t *testing.T) {
+	t.Parallel()
 	s, _, kept := twoLives(t, 3, 0, true)
 	leader, followers := s.cast(0)
 	back := followers[0]
@@ -242,6 +249,7 @@ func TestADiskOfAnEarlierLifeAnswersNoStatement(t *testing.T) {
 
 // A restored shard accepts a loss. Half an hour later all its disks are lost, and it accepts another, at a copy from before the first.
 func TestASecondAcceptedLossOvertakesTheFirst(t *testing.T) {
+	t.Parallel()
 	w := emptyWorld(t, calm(1, 3))
 	survivor := w.servers[0]
 	s := beginLife(t, w, 0, true)
@@ -273,6 +281,7 @@ func TestASecondAcceptedLossOvertakesTheFirst(t *testing.T) {
 
 // The machines have rebooted, so no sync marker knows that two disks were restored again. The third is still that of the lost life.
 func TestARestoreThatMissesOneDiskWaitsForIt(t *testing.T) {
+	t.Parallel()
 	restore := func(server *server) {
 		server.swapDisk(nil)
 		options := server.storeOptions(server.disk, slog.New(slog.DiscardHandler))
@@ -307,6 +316,7 @@ func TestARestoreThatMissesOneDiskWaitsForIt(t *testing.T) {
 
 // The lost life's disk remembers higher numbers for the others than they have in this life.
 func TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation(t *testing.T) {
+	t.Parallel()
 	for which := range 3 {
 		w := emptyWorld(t, calm(1, 3))
 		s := beginLife(t, w, 0, true)
@@ -334,6 +344,7 @@ func TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation(t *testing.T) {
 
 // A loss is accepted at an old copy, so the others' incarnations are numbered again. A disk that knew their higher numbers comes back.
 func TestADiskThatComesBackAfterAnAcceptedLossHearsALeaderOfALowerIncarnation(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	back, followers := s.cast(0)
 	leader, survivor := followers[0], followers[1]

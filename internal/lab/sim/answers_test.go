@@ -11,6 +11,7 @@ import (
 
 // The payer's shard is cut off just before the last vote.
 func TestNobodyHearsCommittedBeforeThePayersShardHasIt(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(2, 3))
 	door := s.leaderOf(0)
 	s.alice.listen(door)
@@ -38,6 +39,7 @@ func TestNobodyHearsCommittedBeforeThePayersShardHasIt(t *testing.T) {
 // One leader logs a proposal. The door sends it again to the next, which refuses it.
 // The payment exists all the same, though with its proposer revoked it can only abort.
 func TestARefusalAfterACopyThatMayHaveCountedIsUnknown(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	first, followers := s.cast(0)
 	pay := s.transfer(s.carol, s.account(0, 0), s.account(0, 1))
@@ -85,6 +87,7 @@ func (q *queuer) granted() bool { return q.lease != nil }
 
 // The fence is on shard F and the debit on D. The commit reaches F while the link to D lags.
 func TestNoWriteLandsAfterANewerGrant(t *testing.T) {
+	t.Parallel()
 	const coordinator, f, d = 0, 1, 2
 	s := newStory(t, calm(3, 3))
 	door, lock := s.leaderOf(f), domain.Resource{Account: s.account(f, 0)}
@@ -112,6 +115,7 @@ func TestNoWriteLandsAfterANewerGrant(t *testing.T) {
 
 // A waiter queues at 0 s, keeps asking, and is granted 10 s at 60 s. It must not count its wait again.
 func TestALongWaitDoesNotLengthenALease(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	door, lock, began := s.servers[0], on(s.resources[1]), s.now
 	s.expect("lease", s.once(s.alice, door, &call.Acquire{OnResource: lock, Ticket: 1, TTL: time.Minute}))
@@ -124,6 +128,7 @@ func TestALongWaitDoesNotLengthenALease(t *testing.T) {
 }
 
 func TestAClockJumpNeitherEndsNorLengthensALease(t *testing.T) {
+	t.Parallel()
 	for _, jump := range []time.Duration{-time.Hour, time.Hour} {
 		s := newStory(t, calm(1, 3))
 		door, lock := s.leaderOf(0), on(s.resources[1])
@@ -139,6 +144,7 @@ func TestAClockJumpNeitherEndsNorLengthensALease(t *testing.T) {
 // A leader stamps a grant and is suspended, clock and all. Long after that lease
 // is over it wakes, takes the waiter's call, and only then hears that the grant was replicated.
 func TestASuspendedLeaderPromisesNoLeaseThatIsOver(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	leader, followers := s.cast(0)
 	lock := on(s.resources[1])

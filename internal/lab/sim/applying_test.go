@@ -25,6 +25,7 @@ func restartWithALongLog(t *testing.T) (s *story, leader, restarted *server) {
 
 // A replica answers no heartbeat and no vote until Work returns.
 func TestALongLogIsAppliedInSlices(t *testing.T) {
+	t.Parallel()
 	s, leader, restarted := restartWithALongLog(t)
 	applied, end, most := restarted.status().AppliedIndex, leader.status().AppliedIndex, uint64(0)
 	s.within(5*time.Second, "it has applied its log", func() bool {
@@ -41,6 +42,7 @@ func TestALongLogIsAppliedInSlices(t *testing.T) {
 
 // A rolling restart stops the next replica when this one says that it is a follower.
 func TestAReplicaWithMuchToApplySaysSo(t *testing.T) {
+	t.Parallel()
 	s, leader, restarted := restartWithALongLog(t)
 	end := leader.status().AppliedIndex
 	s.within(5*time.Second, "it is a follower", func() bool { return restarted.status().Role == "follower" })
@@ -64,6 +66,7 @@ func (s *story) changes(door *server, figure func() uint64) (count int) {
 }
 
 func TestAFollowerAppliesATicksEntriesTogether(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	leader, followers := s.cast(0)
 	applied := func() uint64 { return followers[0].status().AppliedIndex }
@@ -76,6 +79,7 @@ func TestAFollowerAppliesATicksEntriesTogether(t *testing.T) {
 
 // Otherwise, in an overload, each would write all the open work, and the next would delete it.
 func TestEarlyCheckpointsAreManyEntriesApart(t *testing.T) {
+	t.Parallel()
 	shape := calm(1, 3)
 	shape.enoughPending = 64
 	s := newStory(t, shape)

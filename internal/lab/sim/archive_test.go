@@ -72,6 +72,7 @@ func TestSeedsWithAnArchive(t *testing.T) {
 
 // One sound place is not enough, so each new disk must be given every segment.
 func TestDisksAreWipedInTurnWhileAPlaceFails(t *testing.T) {
+	t.Parallel()
 	for name, faults := range map[string]placeFaults{
 		"down": {down: true}, "hanging": {hangs: true}, "full": {full: true}, "corrupting": {corruptsUploads: true},
 	} {
@@ -96,6 +97,7 @@ func TestDisksAreWipedInTurnWhileAPlaceFails(t *testing.T) {
 }
 
 func TestWhatWasDroppedIsNotFetchedBack(t *testing.T) {
+	t.Parallel()
 	s := newArchivedSaga(t, 0, placeFaults{})
 	feed := s.wholeFeed(s.servers[0])
 	s.awaitDropping()
@@ -112,6 +114,7 @@ func TestWhatWasDroppedIsNotFetchedBack(t *testing.T) {
 }
 
 func TestOnePlaceCanLoseEverything(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []string{"east", "west"} {
 		s := newArchivedSaga(t, 0, placeFaults{})
 		feed := s.wholeFeed(s.servers[0])
@@ -128,6 +131,7 @@ func TestOnePlaceCanLoseEverything(t *testing.T) {
 }
 
 func TestAnAuditThatMeetsADamagedCopyCanBeRepeated(t *testing.T) {
+	t.Parallel()
 	for _, damaged := range []string{"east", "west"} {
 		s := newArchivedSaga(t, 0, placeFaults{})
 		s.awaitDropping()
@@ -145,6 +149,7 @@ func TestAnAuditThatMeetsADamagedCopyCanBeRepeated(t *testing.T) {
 }
 
 func TestAnotherSegmentUnderOurNameIsNotBelieved(t *testing.T) {
+	t.Parallel()
 	s := newArchivedSaga(t, 0, placeFaults{})
 	s.awaitDropping()
 	// The other has no payments, so it would make ours look expired. Zeros before its table's footer give it our size.
@@ -164,6 +169,7 @@ func TestAnotherSegmentUnderOurNameIsNotBelieved(t *testing.T) {
 }
 
 func TestAHangingArchiveHoldsUpOnlyWhatIsInIt(t *testing.T) {
+	t.Parallel()
 	s := newArchivedSaga(t, 0, placeFaults{})
 	s.awaitDropping()
 	s.place("east").hangs, s.place("west").hangs = true, true
@@ -191,6 +197,7 @@ func TestAHangingArchiveHoldsUpOnlyWhatIsInIt(t *testing.T) {
 }
 
 func TestASlowArchiveGivesShortPages(t *testing.T) {
+	t.Parallel()
 	s := newArchivedSaga(t, 0, placeFaults{})
 	feed := s.wholeFeed(s.servers[0])
 	s.awaitDropping()
@@ -206,6 +213,7 @@ func TestASlowArchiveGivesShortPages(t *testing.T) {
 }
 
 func TestARottenFileIsNotArchived(t *testing.T) {
+	t.Parallel()
 	s := newArchivedSaga(t, 0, placeFaults{down: true})
 	leader := s.leaderOf(0)
 	contents := leader.disk.image()[s.firstSegment()]
@@ -217,6 +225,7 @@ func TestARottenFileIsNotArchived(t *testing.T) {
 }
 
 func TestADamagedFileThatIsKeptIsFetchedFromTheArchive(t *testing.T) {
+	t.Parallel()
 	s := newArchivedSaga(t, 1<<30, placeFaults{})
 	path := s.firstSegment()
 	sound := s.servers[0].disk.image()[path]
@@ -238,6 +247,7 @@ func TestADamagedFileThatIsKeptIsFetchedFromTheArchive(t *testing.T) {
 }
 
 func TestAReplicaThatCannotReachTheArchiveDropsNothing(t *testing.T) {
+	t.Parallel()
 	s := newArchivedSaga(t, 1<<30, placeFaults{})
 	server := s.servers[0]
 	had := s.files(server)

@@ -26,6 +26,7 @@ func (s *story) authorisation(within time.Duration) *call.Pay {
 
 // The two captures are sent ever nearer to the deadline, and at last after it.
 func TestTwoTillsCaptureAtTwoDoorsAsTheTimeRunsOut(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(3, 3))
 	const within = 200 * time.Millisecond
 	outcomes := map[domain.State]int{}
@@ -59,6 +60,7 @@ func TestTwoTillsCaptureAtTwoDoorsAsTheTimeRunsOut(t *testing.T) {
 }
 
 func TestWhoeverWaitsIsToldAsSoonAsAPaymentIsAuthorised(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 1))
 	pay := s.transfer(s.alice, s.account(0, 1), s.account(0, 2))
 	pay.Terms.Legs[0].Signer = s.bob.id

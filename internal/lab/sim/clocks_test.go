@@ -12,6 +12,7 @@ import (
 )
 
 func TestNoSingleClockAbortsOpenPayments(t *testing.T) {
+	t.Parallel()
 	for name, jump := range map[string]func(s *story, leader *server, followers []*server){
 		"the leader's jumps ahead": func(s *story, leader *server, _ []*server) { leader.skew = time.Hour },
 		"the next leader's is ahead": func(s *story, leader *server, followers []*server) {
@@ -80,6 +81,7 @@ func (s *story) outage(d time.Duration, back ...*server) {
 }
 
 func TestLateReadingsOfClocksMoveNoDeadline(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	began, vote := s.now, s.pending(s.servers[0], time.Minute)
 	for range 3 {
@@ -103,6 +105,7 @@ func TestLateReadingsOfClocksMoveNoDeadline(t *testing.T) {
 }
 
 func TestAClockThatIsALittleAheadGainsNothingByLeadingOften(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	first, followers := s.cast(0)
 	first.skew = -200 * time.Millisecond // so the other is ahead of it, and no stamp is ahead of the world
@@ -116,6 +119,7 @@ func TestAClockThatIsALittleAheadGainsNothingByLeadingOften(t *testing.T) {
 
 // Two replicas come back from an outage, and the third later.
 func TestOneWrongClockMovesNoDeadlineAcrossAnOutage(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{-time.Hour, -10 * time.Second, 10 * time.Second, time.Hour} {
 		for wrong := range 2 {
 			for _, restarts := range []bool{false, true} {
@@ -143,6 +147,7 @@ func TestOneWrongClockMovesNoDeadlineAcrossAnOutage(t *testing.T) {
 
 // A payment begins between two outages, while one replica is down and the others' clocks disagree.
 func TestOneWrongClockMovesNoDeadlineAcrossASecondOutage(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{-30 * time.Second, time.Hour} {
 		for _, back := range [][]int{{0, 1}, {1, 2}, {0, 2}, {0, 1, 2}} {
 			t.Run(fmt.Sprint(skew, back), func(t *testing.T) {
@@ -163,6 +168,7 @@ func TestOneWrongClockMovesNoDeadlineAcrossASecondOutage(t *testing.T) {
 
 // A payment begins while a second is in doubt. Then twenty more are, all of them in its time.
 func TestAPaymentIsGivenBackNoMoreThanWasInDoubtWhenItBegan(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []time.Duration{20500 * time.Millisecond, 25 * time.Second} {
 		s := newStory(t, calm(1, 3))
 		s.servers[0].skew = time.Second
@@ -180,6 +186,7 @@ func TestAPaymentIsGivenBackNoMoreThanWasInDoubtWhenItBegan(t *testing.T) {
 }
 
 func TestADeadReplicasClockIsForgotten(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	leader, followers := s.cast(0)
 	vote := s.pending(leader, time.Minute)
@@ -194,6 +201,7 @@ func TestADeadReplicasClockIsForgotten(t *testing.T) {
 }
 
 func TestASuspensionCountsTowardsDeadlines(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{1, 3} {
 		s := newStory(t, calm(1, replicas))
 		began, vote := s.now, s.pending(s.servers[0], 30*time.Second)
@@ -210,6 +218,7 @@ func TestASuspensionCountsTowardsDeadlines(t *testing.T) {
 }
 
 func TestTheFloorOfAQuietShardRises(t *testing.T) {
+	t.Parallel()
 	s := ageing(t, 1)
 	young, old := s.small(), s.small()
 	young.ID.Time = s.idTime()
@@ -223,6 +232,7 @@ func TestTheFloorOfAQuietShardRises(t *testing.T) {
 
 // A door may be asked before any log has been applied again, or any leader elected.
 func TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart(t *testing.T) {
+	t.Parallel()
 	for _, jump := range []time.Duration{0, time.Hour} {
 		s := newStory(t, calm(1, 3))
 		for _, skew := range []time.Duration{jump, 0} {
@@ -253,6 +263,7 @@ func TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart(t *testing.T) {
 }
 
 func TestADoorsWrongGuessGoesNoFurther(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	s.servers[0].skew = time.Hour
 	s.outage(time.Second, s.servers...)
@@ -266,6 +277,7 @@ func TestADoorsWrongGuessGoesNoFurther(t *testing.T) {
 
 // Seeds have outages that are short beside their deadlines. Here they are long, and the oracle judges each deadline.
 func TestDeadlinesHoldThroughLongOutagesAndAWanderingClock(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newStory(t, calm(1, 3+2*int(seed%4/3)))

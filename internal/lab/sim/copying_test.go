@@ -94,6 +94,7 @@ func (s *saga) awaitReady(server *server) {
 }
 
 func TestHistoryOutlivesEveryDisk(t *testing.T) {
+	t.Parallel()
 	s := newSaga(t, 60)
 	for s.leaderOf(0).node().Shard.Catalogue.Sealed.Postings == 0 {
 		s.payOnce(s.leaderOf(0))
@@ -114,6 +115,7 @@ func TestHistoryOutlivesEveryDisk(t *testing.T) {
 
 // One segment is so long in coming that the first offer lapses, and more is sealed before the next.
 func TestSegmentsThatAreSealedDuringACopyAreCopiedToo(t *testing.T) {
+	t.Parallel()
 	s := newSaga(t, 60)
 	leader, followers := s.cast(0)
 	wiped, had := followers[0], s.collected(leader)
@@ -132,6 +134,7 @@ func TestSegmentsThatAreSealedDuringACopyAreCopiedToo(t *testing.T) {
 // A replica that copies segments little faster than its shard seals them finds, after
 // each snapshot, that the log has gone on without it. So their waits for the two disks must overlap.
 func TestOneSegmentIsWrittenWhileTheNextIsRead(t *testing.T) {
+	t.Parallel()
 	const segments, slowestJob = 30, 80 * time.Millisecond
 	s := newSaga(t, 4)
 	leader, followers := s.cast(0)
@@ -163,6 +166,7 @@ func hide(path string, from ...*server) (show func()) {
 }
 
 func TestASnapshotWaitsForASoundCopyOfEachSegment(t *testing.T) {
+	t.Parallel()
 	s := newSaga(t, 60)
 	leader, followers := s.cast(0)
 	wiped, path := followers[0], s.firstSegment()
@@ -189,6 +193,7 @@ func (s *saga) overwrite(server *server, path string, contents []byte) {
 }
 
 func TestACopyOfSegmentsGoesOnAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
 	s := newSaga(t, 6000)
 	leader, followers := s.cast(0)
 	wiped, files := followers[0], leader.disk.image()
@@ -220,6 +225,7 @@ func TestACopyOfSegmentsGoesOnAfterAPowerLoss(t *testing.T) {
 }
 
 func TestAReplicaMendsItsOwnSegment(t *testing.T) {
+	t.Parallel()
 	flip := func(s *saga, server *server) {
 		contents := server.disk.image()[s.firstSegment()]
 		contents[10] ^= 1

@@ -9,6 +9,7 @@ import (
 )
 
 func TestLateAndRepeatedCutsChangeNothing(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(2, 3))
 	door := s.leaderOf(0)
 	for number := range uint64(3) {

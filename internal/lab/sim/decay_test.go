@@ -62,6 +62,7 @@ func (s *saga) mustSoonReportNothing() {
 const reportsLast = 65 * time.Second
 
 func TestCopiesThatHaveDecayedAreReplacedBeforeADrop(t *testing.T) {
+	t.Parallel()
 	for name, decay := range map[string]func(objects map[string][]byte, name string){
 		"a bit": func(objects map[string][]byte, name string) { objects[name][10] ^= 1 },
 		"gone":  func(objects map[string][]byte, name string) { delete(objects, name) },
@@ -98,6 +99,7 @@ func TestCopiesThatHaveDecayedAreReplacedBeforeADrop(t *testing.T) {
 }
 
 func TestTheScrubMendsOnePlaceFromTheOther(t *testing.T) {
+	t.Parallel()
 	s := newArchivedSaga(t, 0, placeFaults{})
 	feed := s.wholeFeed(s.servers[0])
 	s.awaitDropping()
@@ -119,6 +121,7 @@ func TestTheScrubMendsOnePlaceFromTheOther(t *testing.T) {
 }
 
 func TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed(t *testing.T) {
+	t.Parallel()
 	s := newArchivedSaga(t, 1<<30, placeFaults{})
 	leader, west := s.leaderOf(0), s.place("west")
 	k := &leader.node().Shard.Catalogue
@@ -141,6 +144,7 @@ func TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed(t *testing.T) {
 }
 
 func TestAPlacesFirstCopyMustBeSeenByAnotherReplica(t *testing.T) {
+	t.Parallel()
 	s := newArchivedSaga(t, 0, placeFaults{down: true})
 	leader, west := s.leaderOf(0), s.place("west")
 	west.placeFaults = placeFaults{onlyOn: leader}
@@ -159,6 +163,7 @@ func TestAPlacesFirstCopyMustBeSeenByAnotherReplica(t *testing.T) {
 
 // The forgery has no payments, so ours would look expired. It claims our hash, and its checksums are right.
 func TestAForgedCopyIsNotBelieved(t *testing.T) {
+	t.Parallel()
 	s := newArchivedSaga(t, 0, placeFaults{})
 	s.awaitDropping()
 	g := shard.SegmentOn(s.leaderOf(0).node().Replica.Store.State, 1)
@@ -182,6 +187,7 @@ func TestAForgedCopyIsNotBelieved(t *testing.T) {
 
 // Alone, the replica cannot apply its log again. Were it to lead, its snapshot would list segments that nobody has.
 func TestAPowerCutDoesNotBringBackRowsThatNeedADroppedFile(t *testing.T) {
+	t.Parallel()
 	shape := calm(1, 3)
 	shape.limits.Window = time.Second
 	shape.limits.SegmentRows = 60

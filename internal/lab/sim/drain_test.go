@@ -60,6 +60,7 @@ func (s *story) watchPayments(door *server, length time.Duration) (longest, tota
 }
 
 func TestPaymentsAreDecidedWhicheverReplicasAreDrained(t *testing.T) {
+	t.Parallel()
 	for set := range 1 << 3 {
 		t.Run(fmt.Sprintf("%03b", set), func(t *testing.T) {
 			s := newStory(t, calm(1, 3))
@@ -85,6 +86,7 @@ func TestPaymentsAreDecidedWhicheverReplicasAreDrained(t *testing.T) {
 }
 
 func TestADrainedLeaderStaysUntilAnotherIsWilling(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	leader, followers := s.cast(0)
 	followers[0].setDrained(true)
@@ -106,6 +108,7 @@ func TestADrainedLeaderStaysUntilAnotherIsWilling(t *testing.T) {
 
 // In each case a follower says that it will take over, and never does.
 func TestHandoversThatFailCostLittle(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		harm           func(s *story, leader, target *server)
 		longest, total time.Duration
@@ -143,6 +146,7 @@ func TestHandoversThatFailCostLittle(t *testing.T) {
 }
 
 func TestALogThatStandsStillIsReported(t *testing.T) {
+	t.Parallel()
 	const problem = "has stood still"
 	s := newStory(t, calm(1, 3))
 	leader, followers := s.cast(0)

@@ -14,6 +14,7 @@ import (
 )
 
 func TestAPostingWakesOnlyItsOwnFollower(t *testing.T) {
+	t.Parallel()
 	s := ageing(t, 2)
 	const stranger = 99
 	door, owner := s.servers[0], s.oracle.truths[1].Ledger.Account(s.account(1, 2)).Owner
@@ -45,6 +46,7 @@ func TestAPostingWakesOnlyItsOwnFollower(t *testing.T) {
 
 // Accounts 0 and 1 have postings in every segment, and account 2 has one at each end.
 func TestOldPostingsAreFoundWithoutReadingNewerOnes(t *testing.T) {
+	t.Parallel()
 	s := ageing(t, 1)
 	k := &s.oracle.truths[0].Catalogue
 	s.alice.send(s.servers[0], s.small(), ignore)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestWrongPagesOfAStatementAreCaught(t *testing.T) {
+	t.Parallel()
 	var all []domain.Posting
 	for n := range uint64(4) {
 		all = append(all, domain.Posting{Number: n + 1, Previous: n, At: domain.WallTime(10 * (n + 1))})

@@ -58,6 +58,7 @@ func (s *story) expectReason(want domain.Code, answer call.Answer) {
 }
 
 func TestASealedPaymentAnswersAsItAlwaysDid(t *testing.T) {
+	t.Parallel()
 	s := ageing(t, 2)
 	pay := s.small()
 	yes := needing(pay, s.bob)
@@ -85,6 +86,7 @@ func (t *terminal) once(request call.Request) (answer call.Answer) {
 }
 
 func TestAnIDThatNeverArrivedExpiresForGood(t *testing.T) {
+	t.Parallel()
 	s := ageing(t, 1)
 	pay := s.small()
 	s.expectReason(domain.NotFound, s.alice.await(&call.Status{ID: pay.ID}))
@@ -101,6 +103,7 @@ func TestAnIDThatNeverArrivedExpiresForGood(t *testing.T) {
 
 // Each id is proposed, cancelled or asked about just as the floor reaches it. The oracle allows one outcome.
 func TestProposalsRaceTheFloor(t *testing.T) {
+	t.Parallel()
 	s := ageing(t, 1)
 	k := &s.oracle.truths[0].Catalogue
 	s.busyUntil("there is a floor", func() bool { return k.Floor > 0 })
@@ -120,6 +123,7 @@ func TestProposalsRaceTheFloor(t *testing.T) {
 
 // One follower's rows are from before the payment, and nobody has sealed it.
 func TestNotInTheSegmentsIsNotExpired(t *testing.T) {
+	t.Parallel()
 	s := ageing(t, 1)
 	leader, followers := s.cast(0)
 	// Only one save is slow. Otherwise the follower's reads would be too, and it would answer none.
@@ -143,6 +147,7 @@ func TestNotInTheSegmentsIsNotExpired(t *testing.T) {
 }
 
 func TestAnAuthorisationOutlivesManyWindows(t *testing.T) {
+	t.Parallel()
 	s := ageing(t, 2)
 	pay := s.small()
 	yes := needing(pay, s.bob)
@@ -167,6 +172,7 @@ func TestAnAuthorisationOutlivesManyWindows(t *testing.T) {
 }
 
 func TestNoClockStopsNewIDsOrStartsOneTwice(t *testing.T) {
+	t.Parallel()
 	const month = 30 * 24 * time.Hour
 	skewAll := func(s *story, by time.Duration) {
 		for _, server := range s.servers {

@@ -7,6 +7,7 @@ import (
 )
 
 func TestADegradedLeaderHandsOver(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		harm   func(*story, *server)
 		within time.Duration
@@ -38,6 +39,7 @@ func (s *story) keepBusy(door *server) {
 }
 
 func TestABusyShardReplacesADarkLeaderAsSoonAsItsNetworkAllows(t *testing.T) {
+	t.Parallel()
 	for oneWay, within := range map[time.Duration]time.Duration{0: 200 * time.Millisecond, 20 * time.Millisecond: 500 * time.Millisecond} {
 		s := newStory(t, calm(1, 3))
 		first, followers := s.cast(0)
@@ -58,6 +60,7 @@ func (s *story) delayPathsTo(to *server, delay time.Duration) {
 }
 
 func TestADarkPathOrFollowerDeposesNobody(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	first, followers := s.cast(0)
 	s.keepBusy(followers[0])
@@ -71,6 +74,7 @@ func TestADarkPathOrFollowerDeposesNobody(t *testing.T) {
 }
 
 func TestAPaymentGoesRoundAPathThatHasJustGoneDark(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(2, 3))
 	s.expect("committed", s.clear(s.leaderOf(0)))
 	s.network.partition(only(s.leaderOf(0)), only(s.leaderOf(1)))
@@ -82,6 +86,7 @@ func TestAPaymentGoesRoundAPathThatHasJustGoneDark(t *testing.T) {
 }
 
 func TestALateLeaderHandsOverButNotToOneThatWasLatelyDark(t *testing.T) {
+	t.Parallel()
 	for lately := range 2 {
 		s := newStory(t, calm(2, 3))
 		first, followers := s.cast(0)
@@ -100,6 +105,7 @@ func TestALateLeaderHandsOverButNotToOneThatWasLatelyDark(t *testing.T) {
 }
 
 func TestAnElectionPassesOverOneThatWasLatelyDark(t *testing.T) {
+	t.Parallel()
 	for lately := range 2 {
 		s := newStory(t, calm(2, 3))
 		first, followers := s.cast(0)
@@ -120,6 +126,7 @@ func (s *story) darken(who *server, d time.Duration) {
 }
 
 func TestTheOnlyReplicaThatCanWinDoesNotWaitForItsTurn(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	first, followers := s.cast(0)
 	s.keepBusy(first)
@@ -132,6 +139,7 @@ func TestTheOnlyReplicaThatCanWinDoesNotWaitForItsTurn(t *testing.T) {
 }
 
 func TestElectionsEndThoughEachNewLeaderStandsStillForASecond(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	s.keepBusy(s.servers[0])
 	var last *server
@@ -151,6 +159,7 @@ func TestElectionsEndThoughEachNewLeaderStandsStillForASecond(t *testing.T) {
 
 // Closing a period passes over every account in one entry. A successor would have to apply it too, so an election gains nothing.
 func TestAHeavyEntryDeposesNobodyUnlessItsLeaderIsStuckInIt(t *testing.T) {
+	t.Parallel()
 	for _, stuck := range []bool{false, true} {
 		s := newStory(t, calm(1, 3))
 		first, followers := s.cast(0)

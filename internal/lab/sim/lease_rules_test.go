@@ -12,6 +12,7 @@ import (
 
 // The thief waits with two tickets, ahead of two others. One entry frees the lock, lifts its confinement, and repeats its first ticket.
 func TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		suspended, dropped, wrong bool
 	}{

@@ -12,6 +12,7 @@ const stopped = "is stopped"
 
 // A deposed leader's acknowledgement arrives after its successor's later ones.
 func TestAnOldCursorAfterAnElectionIsNotALoss(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(2, 3))
 	sender, deposed := s.leaderOf(0), s.leaderOf(1)
 	s.network.path(deposed, sender).delay = 5 * time.Second
@@ -30,6 +31,7 @@ func TestAnOldCursorAfterAnElectionIsNotALoss(t *testing.T) {
 
 // A leader that has been deposed and does not know it hears of messages that its successor sent.
 func TestANewCursorAfterAnElectionIsNotALoss(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(2, 3))
 	sender := s.leaderOf(0)
 	s.expect("committed", s.clear(sender))
@@ -50,6 +52,7 @@ func (s *story) expectDoubtToPass(sender *server) {
 }
 
 func TestALinkThatHasLostDataStopsAndSaysSo(t *testing.T) {
+	t.Parallel()
 	for rolledBack := range domain.ShardID(2) {
 		s := newStory(t, calm(2, 3))
 		old := map[*server]image{}
@@ -83,6 +86,7 @@ func TestALinkThatHasLostDataStopsAndSaysSo(t *testing.T) {
 
 // Two leaders cannot reach each other. Each reaches its followers, so no election will help.
 func TestAPartitionBetweenTwoLeadersLeavesNothingStuck(t *testing.T) {
+	t.Parallel()
 	for _, partition := range []func(*network, []*server, []*server) func(){(*network).partition, (*network).partitionOneWay} {
 		s := newStory(t, calm(2, 3))
 		one, other := s.leaderOf(0), s.leaderOf(1)

@@ -28,6 +28,7 @@ func newlyFormatted(s *server) image {
 
 // Two servers start while their volumes are not mounted, and then on their true disks.
 func TestTrueDisksThatComeBackAreNotLost(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	pay := s.transfer(s.alice, s.account(0, 0), s.account(0, 1))
 	s.expect("committed", s.alice.await(pay))
@@ -45,6 +46,7 @@ func TestTrueDisksThatComeBackAreNotLost(t *testing.T) {
 }
 
 func TestAShardThatIsFormattedAgainStartsWithoutAReboot(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	s.oracle = newOracle(s.world) // the first life is over
 	swapWithoutReboot(newlyFormatted, s.servers...)
@@ -52,6 +54,7 @@ func TestAShardThatIsFormattedAgainStartsWithoutAReboot(t *testing.T) {
 }
 
 func TestFormattingMostOfAShardDoesNotMakeItForget(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	a, followers := s.cast(0)
 	heal := s.network.isolate(followers[1])
@@ -63,6 +66,7 @@ func TestFormattingMostOfAShardDoesNotMakeItForget(t *testing.T) {
 }
 
 func TestCopiesOfNewlyFormattedDisksAreOld(t *testing.T) {
+	t.Parallel()
 	w := emptyWorld(t, calm(1, 3))
 	copies := map[*server]image{}
 	for _, server := range w.servers {
@@ -85,6 +89,7 @@ func restoreWithMemory(s *server, old backup) {
 
 // A and B commit while C is cut off. B goes back with its sync marker, and A tells it so before A is cut off.
 func TestAPeerShowsUpAMachineThatWentBackWithItsMemory(t *testing.T) {
+	t.Parallel()
 	for _, restartA := range []bool{false, true} {
 		s := newStory(t, calm(1, 3))
 		a, followers := s.cast(0)
@@ -117,6 +122,7 @@ func TestAPeerShowsUpAMachineThatWentBackWithItsMemory(t *testing.T) {
 // B goes back with a reboot, so has no sync marker. A has restarted, and does not know how much was replicated.
 // It tells B that its disk is old, and then loses its own.
 func TestAPeerShowsUpAnOldDiskAfterAReboot(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	a, followers := s.cast(0)
 	b, c := followers[0], followers[1]

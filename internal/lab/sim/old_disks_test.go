@@ -11,6 +11,7 @@ import (
 // A and B commit while W is down, and then go back, with a reboot, to copies from before W last took part.
 // W has heard from B only through A. In whatever order they start, the shard must refuse.
 func TestAWitnessShowsUpTwoOldDisks(t *testing.T) {
+	t.Parallel()
 	for _, order := range []string{"wab", "wba", "awb", "abw", "bwa", "baw"} {
 		for _, empty := range []string{"neither", "a", "b"} {
 			t.Run(fmt.Sprint(order, ", ", empty, " empty"), func(t *testing.T) {
@@ -45,6 +46,7 @@ func TestAWitnessShowsUpTwoOldDisks(t *testing.T) {
 // A and B commit while C is cut off, and soon lose their power. One comes back as it was just before the payment.
 // It has rejoined, and not caught up, when the other loses its disk.
 func TestAQuietReplicaKeepsTheProofOfAnOldDisk(t *testing.T) {
+	t.Parallel()
 	for _, leaderIsOld := range []bool{false, true} {
 		s := newStory(t, calm(1, 3))
 		a, followers := s.cast(0)

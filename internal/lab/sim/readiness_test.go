@@ -10,6 +10,7 @@ import (
 // A rolling restart stops the next replica when this one says that it is ready.
 // Here it comes back and hears its leader, but the entries that it lacks are slow to come.
 func TestAReplicaIsReadyOnlyWhenItHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	restart := func(_ *story, absent *server) func() { absent.kill(); return absent.start }
 	for name, test := range map[string]struct {
 		keepEntries uint64
@@ -59,6 +60,7 @@ func TestAReplicaIsReadyOnlyWhenItHasCaughtUp(t *testing.T) {
 }
 
 func TestADeposedLeaderIsNotReady(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	leader, followers := s.cast(0)
 	s.network.isolate(leader)

@@ -43,6 +43,7 @@ func (s *story) pairOff(alone, other *server, endIsolation func()) (heal func())
 // A votes for X, comes back on an old disk, and rejoins through the three that know nothing of that election.
 // It is free to vote again in that term. Then Y's vote reaches X, which would make three with the forgotten one.
 func TestAForgottenVoteIsNotGivenAgain(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 5))
 	leader, followers := s.cast(0)
 	a, x, y, term := followers[0], followers[1], followers[2], leader.status().Term
@@ -75,6 +76,7 @@ func TestAForgottenVoteIsNotGivenAgain(t *testing.T) {
 
 // Only the leader and A have an entry. A is emptied, and rejoins through the other three. Then the entry reaches Y.
 func TestAForgottenAcknowledgementIsNotCounted(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 5))
 	leader, followers := s.cast(0)
 	a, y := followers[0], followers[1]
@@ -98,6 +100,7 @@ func TestAForgottenAcknowledgementIsNotCounted(t *testing.T) {
 
 // One of five is dead. The others reboot, one after another.
 func TestFiveReplicasOutliveRebootsWhileOneIsDead(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 5))
 	dead := s.servers[4]
 	dead.powerOff()
@@ -113,6 +116,7 @@ func TestFiveReplicasOutliveRebootsWhileOneIsDead(t *testing.T) {
 
 // A's old disk has a long tail that was never committed, and the leader believes that A matches it there.
 func TestAnOldTailIsNotCommittedByAHeartbeat(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	a, _ := s.cast(0)
 	heal := s.isolateWithTail(a)
@@ -132,6 +136,7 @@ func TestAnOldTailIsNotCommittedByAHeartbeat(t *testing.T) {
 }
 
 func TestANewShardsReplicasMayStartOneByOne(t *testing.T) {
+	t.Parallel()
 	w := emptyWorld(t, calm(1, 3))
 	for _, server := range w.servers {
 		server.format()
@@ -144,6 +149,7 @@ func TestANewShardsReplicasMayStartOneByOne(t *testing.T) {
 }
 
 func TestAWipedShardDoesNotStartAfresh(t *testing.T) {
+	t.Parallel()
 	for wiped := 2; wiped <= 3; wiped++ {
 		s := newStory(t, calm(1, 3))
 		acquire := &call.Acquire{OnResource: on(s.resources[1]), Ticket: 1}
@@ -164,6 +170,7 @@ func TestAWipedShardDoesNotStartAfresh(t *testing.T) {
 
 // A and B commit while C is cut off. B forgets, and A is cut off. B and C are a majority that has never heard of it.
 func TestAMajorityThatForgotRefuses(t *testing.T) {
+	t.Parallel()
 	for _, wipe := range []bool{false, true} {
 		s := newStory(t, calm(1, 3))
 		a, followers := s.cast(0)
@@ -189,6 +196,7 @@ func TestAMajorityThatForgotRefuses(t *testing.T) {
 
 // The same, but B's whole machine is restored, so its old sync marker agrees with its old disk.
 func TestASyncMarkerFromAnotherBootIsNotBelieved(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	a, followers := s.cast(0)
 	b, c := followers[0], followers[1]
@@ -209,6 +217,7 @@ func TestASyncMarkerFromAnotherBootIsNotBelieved(t *testing.T) {
 }
 
 func TestARestartWaitsForNobodyButARebootDoes(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	a, followers := s.cast(0)
 	b, c := followers[0], followers[1]
@@ -256,6 +265,7 @@ func atEveryStep(t *testing.T, shape shape, tell func(s *story, arm func(*server
 // After a power loss only the replica with the longest log may lead. It once
 // forgot that it could, if it was killed just as it finished rejoining.
 func TestACrashAtEveryStepOfRejoining(t *testing.T) {
+	t.Parallel()
 	atEveryStep(t, calm(1, 3), func(s *story, arm func(*server, string)) {
 		longest, _ := s.cast(0)
 		heal := s.isolateWithTail(longest)
@@ -271,6 +281,7 @@ func TestACrashAtEveryStepOfRejoining(t *testing.T) {
 }
 
 func TestACrashAtEveryStepOfASnapshot(t *testing.T) {
+	t.Parallel()
 	short := calm(1, 3)
 	short.keepEntries = 4
 	atEveryStep(t, short, func(s *story, arm func(*server, string)) {
@@ -291,6 +302,7 @@ func TestACrashAtEveryStepOfASnapshot(t *testing.T) {
 // All reboot, and wait for entries that only A has. A is elected, and loses its
 // disk before it has passed them on. They were never confirmed, so the others go on without them.
 func TestReplicasThatWaitForALostLeaderGoOn(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	a, others := s.cast(0)
 	heal := s.isolateWithTail(a)
@@ -315,6 +327,7 @@ func TestReplicasThatWaitForALostLeaderGoOn(t *testing.T) {
 // A and B commit while C is cut off. B forgets, and rejoins, but has not caught up when A loses its disk.
 // That is two disks, even if B went back with a reboot and does not know it.
 func TestARecoveryPointIsNotLoweredPastAConfirmedEntry(t *testing.T) {
+	t.Parallel()
 	for _, wipe := range []bool{false, true} {
 		s := newStory(t, calm(1, 3))
 		a, followers := s.cast(0)
@@ -344,6 +357,7 @@ func TestARecoveryPointIsNotLoweredPastAConfirmedEntry(t *testing.T) {
 // A leader offers a snapshot, is deposed, and installs one itself. The request
 // for a chunk comes only then. It once read the rows that it had closed, and stopped.
 func TestALateRequestForAChunkIsIgnored(t *testing.T) {
+	t.Parallel()
 	short := calm(1, 5)
 	short.keepEntries = 4
 	s := newStory(t, short)
@@ -373,6 +387,7 @@ func TestALateRequestForAChunkIsIgnored(t *testing.T) {
 // A asks to rejoin under ever higher numbers, unheard. It is rolled back, and
 // rejoins under a lower one. Then the old requests arrive.
 func TestALateRequestToRejoinShutsNobodyOut(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	leader, followers := s.cast(0)
 	a, slow := followers[0], s.network.path(followers[0], leader)
@@ -394,6 +409,7 @@ func TestALateRequestToRejoinShutsNobodyOut(t *testing.T) {
 // A rolling restart goes on to the next replica when this one says that it is a
 // follower. It once said so as soon as it heard a leader, however far behind it was.
 func TestAReplicaThatIsFarBehindSaysSo(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	leader, followers := s.cast(0)
 	behind := followers[0]

@@ -16,6 +16,7 @@ func (s *story) setShortOfRoom(short bool, servers ...*server) {
 }
 
 func TestANearlyFullShardTakesNoNewPayments(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(2, 3))
 	door := s.leaderOf(0)
 	_, followers := s.cast(1)

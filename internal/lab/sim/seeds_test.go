@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -29,6 +30,14 @@ func usualSeeds() uint64 {
 		return 6
 	}
 	return 48
+}
+
+// mostStories is how many tests run at once. More would starve the servers of other packages' tests.
+const mostStories = 8
+
+func TestMain(m *testing.M) {
+	must(flag.Set("test.parallel", fmt.Sprint(min(runtime.GOMAXPROCS(0), mostStories))))
+	m.Run()
 }
 
 func TestSeeds(t *testing.T) {
@@ -86,6 +95,7 @@ func withSealing(first Result, seed uint64) (Result, uint64) {
 }
 
 func TestASeedThatSealsReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(Sealing); seed < Sealing+*seedCount/12; seed++ {
 		if once, again := Run(seed, nil), Run(seed, nil); once.Digest != again.Digest {
 			t.Errorf("seed %d gave packets %x and then %x", seed, once.Digest, again.Digest)
@@ -94,6 +104,7 @@ func TestASeedThatSealsReplaysExactly(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/6; seed++ {
 		if once, again := Run(seed, nil), Run(seed, nil); once.Digest != again.Digest {
 			t.Errorf("seed %d gave packets %x and then %x", seed, once.Digest, again.Digest)

@@ -23,6 +23,7 @@ func (s *story) restartAll() {
 }
 
 func TestATerminalChoosesWhoInvitesIt(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(2, 3))
 	heard := map[domain.TerminalID]bool{}
 	s.bob.invited = func(i *domain.Invitation) { heard[i.ID.Maker] = true }
@@ -57,6 +58,7 @@ func TestATerminalChoosesWhoInvitesIt(t *testing.T) {
 }
 
 func TestABudgetOutlastsRestartsAndLateCalls(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(2, 3))
 	limit := func(shard domain.ShardID, replaces domain.Revision, payments int) call.Request {
 		return &call.SetBudget{OnShard: call.OnShard{To: shard}, For: domain.BudgetScope(s.alice.id.Member()), Budget: domain.Budget{Payments: payments}, Replaces: replaces}
@@ -91,6 +93,7 @@ func TestABudgetOutlastsRestartsAndLateCalls(t *testing.T) {
 }
 
 func TestAnElectionRenewsNoBudget(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	abortedOf := func(tries int) (aborted int) {
 		for range tries {

@@ -35,6 +35,7 @@ func (s *story) trickle(door *server) {
 
 // A door waits 1.5 s, which is time for two such syncs and not for three. Calls come at every phase of the syncs.
 func TestAShardThatSyncsSlowlyAnswersReadsAndRepeats(t *testing.T) {
+	t.Parallel()
 	for _, slow := range []string{"all", "the followers"} {
 		t.Run(slow, func(t *testing.T) {
 			s := steadilySyncing(t, 3)
@@ -76,6 +77,7 @@ func TestAShardThatSyncsSlowlyAnswersReadsAndRepeats(t *testing.T) {
 
 // An outcome never changes, but who may hear it does. So even a repeat needs proof that the leader still leads.
 func TestASlowLeaderThatIsCutOffAnswersNoRepeat(t *testing.T) {
+	t.Parallel()
 	s := steadilySyncing(t, 3)
 	old := s.small()
 	s.expect("committed", s.alice.await(old))
@@ -98,6 +100,7 @@ func TestASlowLeaderThatIsCutOffAnswersNoRepeat(t *testing.T) {
 
 // The leader's disk turns slow first, so a follower is due to campaign. Payments fall due all the while.
 func TestDisksThatTurnSlowOneAfterAnotherDoNotStopAShard(t *testing.T) {
+	t.Parallel()
 	after := func(lag time.Duration) func(*story, []*server) {
 		return func(s *story, followers []*server) { s.after(lag, func() { slowDown(followers...) }) }
 	}

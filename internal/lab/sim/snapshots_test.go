@@ -61,12 +61,14 @@ func (s *slowCopy) handOver() {
 
 // The next leader keeps only a few entries of its own accord, so it must have kept the others for the copy.
 func TestACopyGoesOnAfterAChangeOfLeader(t *testing.T) {
+	t.Parallel()
 	s := newSlowCopy(t, 16)
 	s.handOver()
 	s.finishes(1)
 }
 
 func TestACopyGoesOnAfterAPause(t *testing.T) {
+	t.Parallel()
 	for name, handOver := range map[string]bool{"the same leader": false, "another leader": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newSlowCopy(t, 64)
@@ -83,6 +85,7 @@ func TestACopyGoesOnAfterAPause(t *testing.T) {
 }
 
 func TestACopyStartsAgainIfItsDonorIsLost(t *testing.T) {
+	t.Parallel()
 	s := newSlowCopy(t, 16)
 	s.donor.kill()
 	s.donor.start()
@@ -91,6 +94,7 @@ func TestACopyStartsAgainIfItsDonorIsLost(t *testing.T) {
 
 // A replica that answers and stores nothing must not fill the others' disks.
 func TestTheLogIsHeldBackOnlyUpToItsBound(t *testing.T) {
+	t.Parallel()
 	shape := calm(1, 3)
 	shape.keepEntries = 8
 	s := &saga{story: newStory(t, shape)}

@@ -8,6 +8,7 @@ import (
 )
 
 func TestALateLeaderHandsOverOnlyToAWillingReplicaThatWouldBeQuicker(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(2, 3))
 	first, followers := s.cast(0)
 	slow, drained := followers[0], followers[1]

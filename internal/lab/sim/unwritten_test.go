@@ -10,6 +10,7 @@ import (
 )
 
 func TestAShardOutlivesOneFailedSyncOnEachDisk(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	for _, server := range s.servers {
 		server.diskError = syscall.EIO
@@ -35,6 +36,7 @@ func TestAShardOutlivesOneFailedSyncOnEachDisk(t *testing.T) {
 
 // The sync of a copy's last burst fails, so the next process finds all of the file in the cache.
 func TestACopyWhoseSyncFailedIsWrittenAgain(t *testing.T) {
+	t.Parallel()
 	s := newSaga(t, 60)
 	_, followers := s.cast(0)
 	wiped := followers[0]

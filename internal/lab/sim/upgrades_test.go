@@ -31,6 +31,7 @@ func (s *story) finishUpgrade() call.Answer {
 }
 
 func TestANewReleaseAppliesTheLogByTheOldRules(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(2, 3))
 	_, followers := s.cast(0)
 	s.install(version.This.Next(), followers[0])
@@ -53,6 +54,7 @@ func TestANewReleaseAppliesTheLogByTheOldRules(t *testing.T) {
 }
 
 func TestAnUpgradeWaitsForEveryServer(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(2, 3))
 	_, others := s.cast(1)
 	s.install(version.This.Next(), except(s.servers, others[0])...)
@@ -67,6 +69,7 @@ func TestAnUpgradeWaitsForEveryServer(t *testing.T) {
 }
 
 func TestAShardIsRaisedBeforeItTakesARaisedShardsMessages(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(2, 3))
 	s.install(version.This.Next(), s.servers...)
 	s.expect("done", s.finishUpgrade()) // which asks only shard 0
@@ -86,6 +89,7 @@ func TestAShardIsRaisedBeforeItTakesARaisedShardsMessages(t *testing.T) {
 }
 
 func TestTheOldReleaseRefusesToComeBackAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
 	for _, sawIt := range []bool{true, false} {
 		s := newStory(t, calm(1, 3))
 		s.install(version.This.Next(), s.servers...)
@@ -104,6 +108,7 @@ func TestTheOldReleaseRefusesToComeBackAfterAnUpgrade(t *testing.T) {
 }
 
 func TestAReplicaThatAppliesTheLogWronglySaysSo(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	s.unchecked = true
 	_, followers := s.cast(0)

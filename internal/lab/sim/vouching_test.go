@@ -38,6 +38,7 @@ func (s *story) staysLeaderless(shard domain.ShardID) {
 
 // C misses a payment while it reboots. Its disk is the true one, and the two that had the payment are emptied.
 func TestATrueVouchLosesNothing(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	a, followers := s.cast(0)
 	b, c := followers[0], followers[1]
@@ -67,6 +68,7 @@ func TestATrueVouchLosesNothing(t *testing.T) {
 }
 
 func TestADiskThatIsKnownToBeOldCannotBeVouchedFor(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	a, followers := s.cast(0)
 	b := followers[0]
@@ -85,6 +87,7 @@ func TestADiskThatIsKnownToBeOldCannotBeVouchedFor(t *testing.T) {
 }
 
 func TestADiskWhoseLastRecordHasDecayedCannotBeVouchedFor(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	a, followers := s.cast(0)
 	b, c := followers[0], followers[1]
@@ -129,6 +132,7 @@ func (s *story) loseEntriesAfter(id domain.ShardID, index uint64) {
 
 // The survivor has every payment, but has missed elections that the other shard heard of.
 func TestOtherShardsFollowAShardThatAcceptedALoss(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(2, 3))
 	leader, followers := s.cast(1)
 	survivor, other := followers[0], followers[1]
@@ -155,6 +159,7 @@ func TestOtherShardsFollowAShardThatAcceptedALoss(t *testing.T) {
 
 // An operator accepts the loss of three disks of five. A fourth goes before the others have heard of that.
 func TestAnAcceptedLossDoesNotCoverALaterOne(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, calm(1, 5))
 	for _, server := range s.servers {
 		server.kill()
