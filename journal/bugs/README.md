@@ -224,7 +224,7 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [relays-skip-far-followers](relays-skip-far-followers.md) | fixed | `TestALeaderCutOffFromOtherShardsIsReachedThroughItsFollowers` |
 | [resends-fill-a-stalled-leader](resends-fill-a-stalled-leader.md) | fixed | `TestResendsToAStalledReplicaAreBoundedInBytes` |
 | [saved-up-deadlines](saved-up-deadlines.md) | fixed | `TestMembersTakeTurnsAtExpiring` |
-| [slow-door-reconnect-storm](slow-door-reconnect-storm.md) | fixed | See the entry |
+| [slow-door-reconnect-storm](slow-door-reconnect-storm.md) | **partly fixed** | `TestABriefBurstFailsNoPayment` |
 | [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | **open** | `TestAShardThatElectsWhileSyncsAreSlowDecidesInTime` |
 | [slow-rounds-hold-expiry-up](slow-rounds-hold-expiry-up.md) | **partly fixed** | `TestSlowRoundsHaveMoreOverdueEntriesInFlight` |
 | [small-client-slips](small-client-slips.md) | fixed | `TestScriptsGetJSONAndTheDocumentedExitCodes` |

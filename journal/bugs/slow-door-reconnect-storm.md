@@ -1,6 +1,6 @@
 # A brief burst tipped the cluster into a collapse that its clients sustained
 
-**Kind:** broken promise. **State:** fixed. **Found by:** testers, in the first search for bugs.
+**Kind:** broken promise. **State:** partly fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Six servers on one core, and 6,000 terminals with a burst of three seconds. 1,055 clean payments failed, there were 22,390 resumed handshakes where 6,000 are due, and the median wait was still 4.4 s ten seconds later.
 
@@ -10,7 +10,11 @@
 For 10 s after a late ping, or after leaving a silent server, the client gives a ping up to eight times as long, or twice while a lease or a place in a queue is at stake. A standby that answers promptly still takes over after 200 ms.
 The same burst then failed no payment, with 6,149 handshakes and a median wait of 23 ms.
 
-**Test.** `slowness.txt` in `internal/clientcore/testdata`, which both clients run.
+**Test.** `slowness.txt` in `internal/clientcore/testdata`, which both clients run. `TestABriefBurstFailsNoPayment` is the burst itself, and is expected to fail.
+
+**Still open.** On a slower core, which commits about 2,500 a second, the burst still fails payments. Side by side, `bc22278` failed 6,252 and did not recover, `7c2e87b` failed none, and the code with all the later fixes failed 54.
+Two more runs of that failed 35 and 281. With the machine's other cores busy, two failed 675 and 2,153, and one with an earlier load generator collapsed, with 18,195 handshakes. What the later fixes added has not been traced.
+Without [the rules for a slow majority](slow-shard-never-answers-a-repeat.md), two runs on that busy machine failed 613 and 631.
 
 **Tried and dropped.** Putting off the ping too: an ignored attempt was then not noticed in time. Being as patient with a stream that has no window: in the simulation of overload its unread backlog only grew, and an impolite terminal was never answered in time again.
 
