@@ -93,6 +93,9 @@ func TestOnlyAServerInGoodStandingMakesAReceipt(t *testing.T) {
 	good, later := statementAt(now, now, pb.State_STATE_COMMITTED), server.Expires.Add(time.Second)
 	must(signAs(server, label, good).Verify(ca))
 	earlier := must(x509.ParseCertificate(signAs(server, label, good).Certificate)).NotBefore.Add(-time.Second)
+	if age := now.Sub(earlier); age > 368*24*time.Hour {
+		t.Errorf("a new certificate has been valid for %v", age)
+	}
 
 	altered := signAs(server, label, statementAt(now, now, pb.State_STATE_ABORTED))
 	altered.Statement = good

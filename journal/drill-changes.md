@@ -19,6 +19,7 @@ clients do, or if it only spares the machine. It is undone if it makes the serve
 | `melee` and `chaos` count their faults from the first one (`6f13023`), and `storm` finds a higher best rate (`f637a74`). | Both are at least as strict as before. | Kept |
 | `failover` and `no-majority` put a proxy only on the paths that they break (`6df3793`). | It spared the machine, but it came after a failure. | Undone in `692184c` |
 | Large load processes held more firmly to 128 connection attempts at once (`6df3793`). | Terminals connected gently just when the servers were busy. | Undone in `692184c` |
+| A crowded load [computes its handshakes in turns](bugs/late-answers-after-a-blackout.md), and no longer limits its dials. | It dials as often in all. Whether the peak of handshakes is lower was not measured. | Kept |
 
 ## What we got wrong
 

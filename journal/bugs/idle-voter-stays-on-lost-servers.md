@@ -11,6 +11,7 @@ Also leads L28 and L30.
 **Fix.** Every idle listener pings after 6 to 8 s, and pings its standby after 18 to 30 s. A door that reaches neither a leader nor a majority of the servers sends listeners and standbys away every 5 s.
 
 **Test.** `standby.txt` in `internal/clientcore/testdata`; `TestAnIdleVoterRecoversWhenItsStandbyIsLostToo` in `client`; `TestADoorSendsAwayEveryListenerAndNoOtherStream` in `door`.
+The second at first took the last address dialled for the standby, which is wrong once the two streams have changed places. It now takes the open connection that is not the main one.
 
 **Tried and dropped.** Only on paper: passing over a door whose welcome names no leader. After a blackout that is every door, so it would multiply the handshakes.
 

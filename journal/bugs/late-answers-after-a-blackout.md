@@ -12,11 +12,11 @@ It ran an eighth of the drill on 4 cores of a busy machine: one shard, 7,800 ter
 | Before | 403; 0; 0; 385 | 1.39; 1.32; 1.33; 1.35 s | 1.35; 0.54; 0.61; 1.21 s | 940; 97; 31; 487 ms | 121,531 to 127,385 |
 | After | 0; 0; 0; 0 | 1.52; 1.60; 1.35; 1.33 s | 0.12; 0.18; 0.32; 0.21 s | 18; 31; 22; 21 ms | 122,406 to 126,200 |
 
-No door was late. A door holds a call for 1.2 s on purpose while a voter is away, so a load that reads 0.8 s late sees a breach. A load process has one thread, and Go runs what is ready in order, so readers
+No door was late at that size. The same is probable, and not shown, for the whole drill: its runs on 32 quiet cores had 488 to 5,387 late answers, and were not timed in this way. A door holds a call for 1.2 s on purpose while a voter is away, so a load that reads 0.8 s late sees a breach. A load process has one thread, and Go runs what is ready in order, so readers
 and writers waited behind handshakes. [The limit of 128 dials](../connecting-the-load.md) leaked just when the process was behind.
 
 **Fix.** A crowded load's handshakes compute two at a time, in the turns that a door uses for its own. One holds no turn while it waits for its server, and its time limit begins with its first turn.
-There is no limit on dials any more, so a slow server is spared nothing: the load dials as often as before.
+Standbys take no turns. There is no limit on dials any more, so a slow server is spared nothing: the load dials as often as before.
 A drill [now fails](../../docs/drills.md) for an answer over 2 s, and is invalid if its load ran late.
 
 **Test.** `TestACrowdComputesItsHandshakesInTurns`.

@@ -7,10 +7,10 @@ Another seed, with drained shards of three, had a commit that was not on every s
 
 **Cause.** Not traced. A drained replica campaigns only after two rounds of turns, which is a guess at it.
 
-**Fix.** None. Seeds have no such cuts until there is one. Then move `partialPartitions` from the test to `spells`.
+**Fix.** None. Under such cuts, seeds do not hold a wholly drained shard to the 5 s. Every other rule and shard is judged. With a fix, delete `partitionsExcusingTheDrained`.
 
-**Test.** `TestDrainedShardsOfFiveDecideThroughPartialPartitions`, which is expected to fail.
+**Test.** `TestDrainedShardsOfFiveDecideThroughPartialPartitions`, which is expected to fail. The case with shards of three has no test of its own.
 
-**Tried and dropped.** Nothing.
+**Tried and dropped.** The cuts were at first taken out of the seeds altogether. A review found that far wider than the bug, and they were put back.
 
-**Cost.** None.
+**Cost.** Seeds cannot find another cause of lateness in a wholly drained shard under these cuts.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -18,6 +19,8 @@ var spells = append([]fault{
 	{"stall of a shard's disks", func(n *nemesis, s *server) func() { return n.stallAll(n.replicasOf(s.shard)) }},
 	{"crawling disk", (*nemesis).crawlingDisk},
 	{"crawling paths", (*nemesis).crawlingPaths},
+	{"partial partitions", (*nemesis).partitionsExcusingTheDrained},
+	{"partial partitions", (*nemesis).partitionsExcusingTheDrained}, // there are many kinds
 	{"partition from another shard", func(n *nemesis, s *server) func() {
 		return n.network.partition(only(s), n.replicasOf(n.victim().shard))
 	}},
@@ -143,4 +146,49 @@ func (n *nemesis) crawlingPaths(s *server) func() {
 	}
 	slow(n.between(150*time.Millisecond, slowestSound))
 	return func() { slow(0) }
+}
+
+// partialPartitions cuts some of the paths of a minority of every shard, one way or both. The majorities still reach each other.
+func (n *nemesis) partialPartitions(*server) func() {
+	var heal []func()
+	share := pick(n.world, 0.2, 0.5, 0.8)
+	for shard := range domain.ShardID(n.shards) {
+		replicas := n.replicasOf(shard)
+		minority := only(n.soleVictim(pick(n.world, n.leaderOf(shard), pick(n.world, replicas...))))
+		if n.replicas >= 5 {
+			minority = append(minority, pick(n.world, replicas...))
+		}
+		for _, s := range slices.Compact(minority) {
+			for _, other := range except(n.servers, s) {
+				if n.chance(share) {
+					n.note("%v is cut from %v", s, other)
+					heal = append(heal, pick(n.world, n.network.partition, n.network.partition, n.network.partitionOneWay,
+						func(these, those []*server) func() { return n.network.partitionOneWay(those, these) })(only(s), only(other)))
+				}
+			}
+		}
+	}
+	return all(heal)
+}
+
+// partitionsExcusingTheDrained does not hold a wholly drained shard to the 5 s, for the known issue partial-partitions-of-five-drained.
+func (n *nemesis) partitionsExcusingTheDrained(s *server) func() {
+	heal, over := n.partialPartitions(s), false
+	var excuse func()
+	excuse = func() {
+		if over {
+			return
+		}
+		for shard := range domain.ShardID(n.shards) {
+			if replicas := n.replicasOf(shard); !slices.ContainsFunc(replicas, (*server).undrained) {
+				n.oracle.termination.excuse(replicas)
+			}
+		}
+		n.after(lookEvery, excuse)
+	}
+	excuse()
+	return func() {
+		over = true
+		heal()
+	}
 }

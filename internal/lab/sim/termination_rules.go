@@ -39,6 +39,11 @@ func (r *terminationRules) look() {
 			r.troubledAt[[2]*server{s, s}] = w.now
 		}
 		r.seen[s] = s.process
+		for _, other := range except(w.replicasOf(s.shard), s) {
+			if s.cannotElect(other) {
+				r.troubledAt[[2]*server{s, other}] = w.now
+			}
+		}
 	}
 	for ends, p := range w.network.paths {
 		if ends[0] != ends[1] && (p.partitions > 0 || w.network.weather != weather{} || p.clearAt-w.now > slowestSound/2+2*w.latency) {
@@ -60,11 +65,17 @@ func (r *terminationRules) excuse(servers []*server) {
 
 // sound reports whether a server can do its share for a majority.
 func (s *server) sound() bool {
-	if s.status().Role == "catching up" && s.status().Leader == 0 {
-		return false // since its start it waits for an entry that only another may have, and cannot lead
-	}
 	return s.node() != nil && !s.process.paused && s.status().Role != "opening" && s.status().Role != "rejoining" && !s.forgot && !s.corrupted &&
 		s.diskError == nil && s.stalledTo <= s.world.now && s.writeTime() <= slowestSound && s.heavyEntry == nil && s.rowsLag == 0
+}
+
+// cannotElect reports whether a leaderless server has not caught up since it rejoined, and another lacks the entry that it waits for too.
+// The two are then no majority: that is the known issue reboot-while-another-is-down.
+func (s *server) cannotElect(other *server) bool {
+	if s.status().Role != "catching up" || s.status().Leader != 0 || s.node() == nil || other.node() == nil {
+		return false
+	}
+	return other.node().Replica.Store.Log.End().Behind(s.node().Replica.RecoveryPoint())
 }
 
 // writeTime is how much longer than usual a write to its log takes.

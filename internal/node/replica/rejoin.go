@@ -504,6 +504,9 @@ func (r *Replica) noteOldDisk(from domain.ServerID, heard uint64) {
 
 func (r *Replica) caughtUp() bool { return r.memory.RecoveryPoint == domain.Position{} }
 
+// RecoveryPoint is the position that a log must reach for this replica to vote for it. It is zero once the replica has caught up.
+func (r *Replica) RecoveryPoint() domain.Position { return r.memory.RecoveryPoint }
+
 // Sound reports whether the replica has every entry that it ever helped to replicate.
 func (r *Replica) Sound() bool { return r.raft != nil && r.caughtUp() }
 
