@@ -183,9 +183,10 @@ func (s *server) post(f func(*node.Node)) {
 
 // setDrained is the operator's drain, or its undoing. A restart undoes it too.
 func (s *server) setDrained(drained bool) {
+	p := s.process
 	s.post(func(n *node.Node) {
 		n.Replica.SetDraining(drained)
-		s.process.drained = drained
+		p.drained = drained
 	})
 }
 
