@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -55,11 +56,16 @@ func (s *saga) mustAnswerAsBefore(feed []domain.Posting) {
 
 func TestSeedsWithAnArchive(t *testing.T) {
 	t.Parallel()
+	results := make([]Result, 8) // under the race detector too, since one seed may not reach the archive
+	var runs sync.WaitGroup
+	for seed := range results {
+		runs.Go(func() { results[seed] = Run(Archiving+uint64(seed), nil) })
+	}
+	runs.Wait()
 	counts := map[string]int{}
-	for seed := range uint64(8) { // under the race detector too, since one seed may not reach the archive
-		result := Run(Archiving+seed, nil)
+	for seed, result := range results {
 		if result.Err != nil {
-			t.Errorf("%v\nreplay: go test ./internal/lab/sim -run TestSeeds -seed %d", result.Err, Archiving+seed)
+			t.Errorf("%v\nreplay: go test ./internal/lab/sim -run TestSeeds -seed %d", result.Err, Archiving+uint64(seed))
 		}
 		for what, n := range result.Counts {
 			counts[what] += n
