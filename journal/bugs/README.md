@@ -231,6 +231,7 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [small-doubt-excuses-a-long-outage](small-doubt-excuses-a-long-outage.md) | fixed | `TestAPaymentIsGivenBackNoMoreThanWasInDoubtWhenItBegan` |
 | [stalls-keep-dead-waiters](stalls-keep-dead-waiters.md) | fixed | `TestALeaderThatKeepsStallingStillDropsTheSilent` |
 | [statement-between-comment](statement-between-comment.md) | fixed | `TestARangeOfDatesHasExactlyItsPostingsWhateverClocksDid` |
+| [suspended-hides-id-ahead](suspended-hides-id-ahead.md) | **open** | `TestAnIDThatIsAheadIsRefusedAsSuchWhoeverSendsIt` |
 | [suspended-shard-stretches-deadlines](suspended-shard-stretches-deadlines.md) | fixed | `TestASuspensionCountsTowardsDeadlines` |
 | [terminal-with-a-wrong-date-cannot-connect](terminal-with-a-wrong-date-cannot-connect.md) | **partly fixed** | `TestATerminalWhoseDateIsAYearSlowConnects` |
 
