@@ -11,7 +11,7 @@ each need a sync, one after another, and a sync that is under way comes first. I
 
 **Fix.** None. In `load.crawl` the simulator excuses a shard whose disks or paths crawl while it elects, or if its writes take over 0.7 s, and still fails if its log stands still for 12 s. Otherwise, and with round trips of up to 1 s, it demands the 5 s.
 
-**Test.** `TestAShardThatElectsWhileSyncsAreSlowDecidesInTime`, which is expected to fail. The misses under a leader that stayed, and on slow paths, have no test, and their seeds were not kept.
+**Test.** `TestAShardThatElectsWhileSyncsAreSlowDecidesInTime`, which is expected to fail. It passes on the present code, as did 61 variants of its timing and fault, so it no longer shows the bug. Whether the bug remains is to be learnt by running seeds without the excuse. The misses under a leader that stayed, and on slow paths, have no test, and their seeds were not kept.
 
 **Tried and dropped.** Having the replica that refuses a vote campaign at once was worked through and not built. In that test it would still need six syncs of 0.9 s after the first campaign began.
 Waiting longer for a leader that is in a sync would make every shard bear a stalled disk for that long.
