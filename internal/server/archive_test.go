@@ -86,9 +86,25 @@ func (a *archived) mustKnowTheOldest() {
 // exported runs the command, and returns how many postings its files have.
 func (a *archived) exported(from, to string) (postings int64) {
 	a.t.Helper()
-	if output, err := exec.Command(a.Binary, "export", from, to).CombinedOutput(); err != nil {
-		a.t.Fatalf("%v: %s", err, output)
-	}
+	localtest.Eventually(a.t, func(ctx context.Context) error {
+		var uploaded int64
+		for _, state := range a.States(ctx, a.Servers()...) {
+			uploaded = max(uploaded, state.GetMetrics()["segments_archived"])
+		}
+		output, err := exec.Command(a.Binary, "export", from, to).CombinedOutput()
+		if err == nil {
+			return nil
+		}
+		// The cluster runs on, and an export refuses a segment that is half uploaded. It may refuse nothing else.
+		var refused int64
+		if _, rest, found := strings.Cut(string(output), "no sound copy of segment "); found {
+			_, _ = fmt.Sscan(rest, &refused)
+		}
+		if refused <= uploaded {
+			a.t.Fatalf("%v: %s", err, output)
+		}
+		return errors.New(string(output))
+	})
 	paths, err := filepath.Glob(filepath.Join(to, "postings", "*.parquet"))
 	check(a.t, err)
 	type posting struct {

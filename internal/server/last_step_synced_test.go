@@ -42,6 +42,16 @@ func TestExportAndRotateSyncTheirLastStep(t *testing.T) {
 	t.Parallel()
 	a := startArchived(t, 30)
 	a.payUntil("a segment is dropped", hasDropped(1))
-	mustSyncItsFolders(t, ".parquet", a.Binary, "export", filepath.Join(a.Dir, "archive"), t.TempDir())
+	// It exports a copy that has only that segment, since a later one may be half uploaded.
+	from := t.TempDir()
+	check(t, os.CopyFS(from, os.DirFS(filepath.Join(a.Dir, "archive"))))
+	objects, err := filepath.Glob(filepath.Join(from, "*", "shard-0", "*"))
+	check(t, err)
+	for _, object := range objects {
+		if !strings.HasPrefix(filepath.Base(object), "00000001-") {
+			check(t, os.Remove(object))
+		}
+	}
+	mustSyncItsFolders(t, ".parquet", a.Binary, "export", from, t.TempDir())
 	mustSyncItsFolders(t, ".pem", a.Binary, "authority", "rotate", "--dir", a.Dir)
 }

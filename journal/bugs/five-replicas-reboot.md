@@ -10,7 +10,8 @@
 So in a shard of five each Raft message names every replica's incarnation. A leader that learns of a newer one forgets what the older acknowledged, and a candidate gives its election up.
 A vouch now needs two others within reach, so that a later rejoin meets one that knows its number. With three replicas nothing changes: [that wait remains](reboot-while-another-is-down.md).
 
-**Test.** `TestFiveReplicasOutliveRebootsWhileOneIsDead`, `TestAForgottenAcknowledgementIsNotCounted` and `TestAForgottenVoteIsNotGivenAgain`. The last used to require the wait, and now requires that the vote is not counted.
+**Test.** `TestFiveReplicasOutliveRebootsWhileOneIsDead`, `TestAForgottenAcknowledgementIsNotCounted` and `TestAForgottenVoteIsNotCounted`. The last used to require the wait, and now requires that the vote is not counted.
+`TestAReplicaOfFiveThatHearsOnlyTwoWaitsAndSaysForWhom` requires the wait that remains, and its message.
 The model holds with five replicas, and `ASK_A_MAJORITY_ONLY`, `VOUCH_UNHEARD` and `COUNT_OUTDATED_ANSWERS` fail. 927 fresh seeds with five replicas had no failure.
 
 **Tried and dropped.** Naming only the numbers. A replica that had heard one at second hand refused the rejoiner's own request, and made it start again.

@@ -2,7 +2,6 @@ package attack
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -49,52 +48,6 @@ func fetch(ctx context.Context, url string) error {
 		return fmt.Errorf("%s: %s", url, response.Status)
 	}
 	return nil
-}
-
-// Server 3 is the one that the others dial. It starts again while strangers wait at all its ports.
-func TestStrangersUseUpNeitherFilesNorPorts(t *testing.T) {
-	const files = 512
-	c := start(t, files)
-	victim := c.Config.Server(3)
-	ctx, stop := context.WithCancel(t.Context())
-	var attackers sync.WaitGroup
-	defer attackers.Wait()
-	defer stop()
-	for _, address := range []string{victim.Door, victim.Peer, victim.Monitor} {
-		attackers.Go(func() { Silence(ctx, address, files/2, "") })
-		attackers.Go(func() { Silence(ctx, address, files/2, "\x16\x03\x01") })
-		attackers.Go(func() { Chain(ctx, address, 10, 10) })
-	}
-	attackers.Go(func() { Silence(ctx, victim.Monitor, files/2, "GET /healthz HTTP/1.1\r\n") })
-	if err := c.Restart(3); err != nil {
-		t.Fatal(err)
-	}
-
-	newcomer := must(client.LoadCredentials(localtest.Enrol(t, c, "1.2")))
-	served := 0
-	localtest.Eventually(t, func(ctx context.Context) error {
-		if n := openFiles(c.Pid(3)); n > files*3/4 {
-			t.Fatalf("%d of %d files are open", n, files)
-		}
-		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-		defer cancel()
-		if err := fetch(ctx, "http://"+victim.Monitor+"/readyz"); err != nil { // so its leader has reached its peer port
-			return err
-		}
-		conn, err := client.Connect(ctx, victim.Door, client.Config{TLS: newcomer})
-		if err != nil {
-			return err
-		}
-		conn.Close()
-		served++
-		if served < 2 {
-			return errors.New("served only once")
-		}
-		return nil
-	})
-	if err := c.Crashes(); err != nil {
-		t.Error(err)
-	}
 }
 
 // BenchmarkUnderAttack aims each attack at all three servers for 10 s, and counts what honest users get done

@@ -42,7 +42,7 @@ func (s *story) pairOff(alone, other *server, endIsolation func()) (heal func())
 
 // A votes for X, comes back on an old disk, and rejoins through the three that know nothing of that election.
 // It is free to vote again in that term. Then Y's vote reaches X, which would make three with the forgotten one.
-func TestAForgottenVoteIsNotGivenAgain(t *testing.T) {
+func TestAForgottenVoteIsNotCounted(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, calm(1, 5))
 	leader, followers := s.cast(0)
@@ -96,6 +96,26 @@ func TestAForgottenAcknowledgementIsNotCounted(t *testing.T) {
 	s.pairOff(leader, y, heal)
 	s.within(time.Second, "Y has the entry", func() bool { return y.status().LastIndex > before })
 	s.throughout(100*time.Millisecond, "two copies of five are not enough", func() bool { return leader.status().AppliedIndex <= before })
+}
+
+// A comes back on an old disk, and reaches two of the other four. Either of the rest may hold its forgotten vote.
+func TestAReplicaOfFiveThatHearsOnlyTwoWaitsAndSaysForWhom(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(1, 5))
+	_, followers := s.cast(0)
+	a, x, y := followers[0], followers[1], followers[2]
+	old := a.disk.image()
+	s.expect("committed", s.alice.await(s.transfer(s.alice, s.account(0, 0), s.account(0, 1))))
+	heal := s.network.isolate(x, y)
+	s.restartOn(a, old)
+
+	s.throughout(5*time.Second, "A stays out", rejoins(a))
+	if !s.says(a, fmt.Sprintf("hear from servers [%d %d]", min(x.id, y.id), max(x.id, y.id))) {
+		t.Fatalf("A is %+v", a.status())
+	}
+	heal()
+	s.within(time.Second, "A has rejoined", func() bool { return !rejoins(a)() })
+	s.end()
 }
 
 // One of five is dead. The others reboot, one after another.

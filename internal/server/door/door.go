@@ -21,12 +21,9 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
-const (
-	sweepEvery = 5 * time.Second
-	// linger is how long a stopping door gives terminals to hang up by
-	// themselves, once all that it took is answered.
-	linger = 250 * time.Millisecond
-)
+// linger is how long a stopping door gives terminals to hang up by
+// themselves, once all that it took is answered.
+const linger = 250 * time.Millisecond
 
 // A Config is what a door needs.
 type Config struct {
@@ -62,7 +59,8 @@ type Config struct {
 // A Door serves terminals and operators on one port.
 type Door struct {
 	Config
-	started time.Time
+	started    time.Time
+	sweepEvery time.Duration
 
 	port     *accept.Port
 	parking  parking
@@ -100,14 +98,15 @@ type Door struct {
 func New(config Config) *Door {
 	config.Log = cmp.Or(config.Log, slog.Default())
 	d := &Door{
-		Config:    config,
-		started:   time.Now(),
-		signing:   make(chan struct{}, 1),
-		port:      config.Gate.Port(accept.Door),
-		health:    health.NewServer(),
-		grpcConns: accept.NewHandover(),
-		httpConns: accept.NewHandover(),
-		callers:   make(map[domain.TerminalID]*caller),
+		Config:     config,
+		started:    time.Now(),
+		sweepEvery: 5 * time.Second,
+		signing:    make(chan struct{}, 1),
+		port:       config.Gate.Port(accept.Door),
+		health:     health.NewServer(),
+		grpcConns:  accept.NewHandover(),
+		httpConns:  accept.NewHandover(),
+		callers:    make(map[domain.TerminalID]*caller),
 	}
 	d.holdings.byMember = map[domain.MemberID]*holding{}
 	d.longBatches = netpoll.NewTurns(max(1, netpoll.Threads()/4))
@@ -290,7 +289,7 @@ func (d *Door) Evict(id domain.TerminalID) {
 
 // sweep does, for all callers at once, what would otherwise take a timer each.
 func (d *Door) sweep() {
-	for sleep(d.stopping, sweepEvery) {
+	for sleep(d.stopping, d.sweepEvery) {
 		now, trust := d.now(), d.Keys.Trust()
 		for _, c := range d.allCallers() {
 			for _, conn := range c.sweep(now, trust) {

@@ -98,10 +98,12 @@ func TestWhatIsHeldLeavesInOneBatch(t *testing.T) {
 			defer out.mu.Unlock()
 			return !out.writing
 		})
-		r.door.Hold()
-		r.door.Invite(alice.Terminal, invitation(paymentID(bob, 1)))
-		r.door.Notify(alice.Terminal, payment(paymentID(bob, 2), domain.Committed))
-		r.door.Release()
+		r.door.Poller.Deferred(func() { // so that no pass ends in between, which would release too
+			r.door.Hold()
+			r.door.Invite(alice.Terminal, invitation(paymentID(bob, 1)))
+			r.door.Notify(alice.Terminal, payment(paymentID(bob, 2), domain.Committed))
+			r.door.Release()
+		}).Wake()
 		if got := must(s.Recv()); len(got.Invitations) != 1 || len(got.Outcomes) != 1 {
 			t.Errorf("got {%v}", got)
 		}

@@ -177,6 +177,7 @@ func withoutADoorBudget(c *Config) { c.Limits.Terminal.RequestsPerSecond = 1e7 }
 
 func TestTerminalThatNeverReadsIsBoundedAndDropped(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
+		r.shrinkSendBuffers()
 		s := r.connect(alice, false)
 		go func() {
 			for s.Send(&pb.ClientBatch{Requests: payRequests(100)}) == nil {
@@ -290,12 +291,16 @@ func TestStalledHandshakesHoldNoTurn(t *testing.T) {
 }
 
 func TestExpiredCertificateLosesItsConnection(t *testing.T) {
-	r := newRig(t)
-	r.connect(alice, false)
-	c := r.door.caller(alice.Terminal)
-	if early, late := c.sweep(identity.DefaultValidity-time.Hour, r.door.Keys.Trust()), c.sweep(identity.DefaultValidity+time.Hour, r.door.Keys.Trust()); len(early) != 0 || len(late) != 1 {
-		t.Errorf("%d connections are dropped before the expiry, and %d after", len(early), len(late))
-	}
+	overBoth(t, func(t *testing.T, r *rig) {
+		r.connect(alice, false)
+		// A batch can be read before its write has returned, and a year from now that write would count as stuck.
+		r.eventually("the last write returns", func() bool { return r.doomedLater(alice) == 0 })
+		c, trust := r.door.caller(alice.Terminal), r.door.Keys.Trust()
+		early, late := c.sweep(identity.DefaultValidity-time.Hour, trust), c.sweep(identity.DefaultValidity+time.Hour, trust)
+		if len(early) != 0 || len(late) != 1 {
+			t.Errorf("%d connections are dropped before the expiry, and %d after", len(early), len(late))
+		}
+	})
 }
 
 func TestACertificateExpiresByTheDateAsItIsNow(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
@@ -79,8 +80,8 @@ func TestAClosedConnectionDoesNotSleepOffItsDebt(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
 		r.connect(alice, false)
 		caller := r.door.caller(alice.Terminal)
+		r.eventually("the connections of earlier tests have woken", func() bool { return sleepers() == 0 })
 		caller.charge(time.Hour, r.door.now())
-		before := sleepers()
 		for n := 1; n <= 4; n++ {
 			if r.frames {
 				c := r.dialFrames(alice)
@@ -90,10 +91,15 @@ func TestAClosedConnectionDoesNotSleepOffItsDebt(t *testing.T) {
 			} else {
 				r.dial(alice).Connect()
 			}
-			r.eventually("the connection rests", func() bool { return sleepers() >= before+n })
+			r.eventually("the connection rests", func() bool { return sleepers() >= n })
 		}
+		r.eventually("all are filed", func() bool { // the first connection may be among the sleepers
+			caller.mu.Lock()
+			defer caller.mu.Unlock()
+			return len(caller.conns) == 5
+		})
 		caller.hangUp()
-		r.eventually("nothing is kept for them", func() bool { return sleepers() <= before })
+		r.eventually("nothing is kept for them", func() bool { return sleepers() == 0 })
 	})
 }
 
@@ -151,14 +157,27 @@ func TestALongBatchWaitsForItsMembersTurn(t *testing.T) {
 func TestBytesThatAreDearToDecodeAreCharged(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
 		s, batch := r.connect(alice, false), new(pb.ClientBatch)
+		c := r.door.caller(alice.Terminal)
+		session, charged := c.allSessions()[0], make(chan time.Duration, 1)
+		decode := session.decode
+		measured := func(data []byte) *domain.Problem {
+			// Under a debt, and seen from one moment, the charge is not paid off while this test waits for a processor.
+			c.charge(time.Hour, r.door.now())
+			before := c.charge(0, 0)
+			defer func() { charged <- c.charge(0, 0) - before }()
+			return decode(data)
+		}
+		r.backend.answerWith(func(k call.Call) call.Answer { // on the goroutine that reads the stream
+			session.decode = measured
+			return commitAll(k)
+		})
+		s.do(payRequest(1))
+
 		batch.ProtoReflect().SetUnknown(legs())
 		s.Send(batch)
 		s.responses(1)
-		c := r.door.caller(alice.Terminal)
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		// No machine decodes it in 5 ms, and its bytes alone cost next to nothing.
-		if owed := c.budget.Used(r.door.now()); owed < 5*time.Millisecond {
+		// No machine decodes it in 5 ms.
+		if owed := <-charged; owed < 5*time.Millisecond {
 			t.Errorf("it owes %v", owed)
 		}
 	}, func(c *Config) { c.Limits.Terminal.RequestsPerSecond = 1e8 })

@@ -47,7 +47,9 @@ func TestAStandbyIsToldOnceAndIsPresentOnlyWhenItListens(t *testing.T) {
 
 		a.CloseSend()
 		b.CloseSend()
-		r.eventually("both are gone", func() bool { return r.metric("standbys") == 0 && r.backend.saw("arrive", "depart") })
+		r.eventually("both are gone", func() bool {
+			return r.metric("sessions")+r.metric("standbys") == 0 && r.backend.saw("arrive", "depart")
+		})
 		r.door.TakeOver(3)
 		if r.metric("take_overs_total") != 1 {
 			t.Error("a standby that had gone was still filed")
