@@ -285,10 +285,11 @@ func TestANearlyFullDiskRefusesOnlyNewPayments(t *testing.T) {
 	})
 	terms := client.Transfer(2, 1, 1, "EUR")
 	id := payer.NewID(terms)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if p, err := payer.Pay(ctx, id, terms); !errors.Is(err, client.DiskFull) || !errors.Is(err, client.ErrRefused) {
-		t.Fatalf("a new payment gave %+v, %v", p, err)
+	pay := &pb.Request{Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id.Proto(), Terms: terms.Proto(), Wait: true}}}
+	for range 3 {
+		if response, err := askOnce(t, payer, pay); !errors.Is(err, client.DiskFull) || !errors.Is(err, client.ErrRefused) {
+			t.Fatalf("a new payment gave %v, %v", response, err)
+		}
 	}
 	check(t, lease.Release(t.Context()))
 	_, err = payer.Statement(t.Context(), 1, "", 0)

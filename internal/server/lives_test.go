@@ -19,6 +19,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // backedUpCluster returns a cluster with two accounts of member 1, and how to replace it from a backup that has them.
@@ -106,10 +107,11 @@ func TestATerminalThatIsKeptOutIsToldWhyAndHearsNothingUntilItIsLetIn(t *testing
 	}})
 	check(t, err)
 	defer early.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if _, err := early.Account(ctx, 1); err == nil || !strings.Contains(err.Error(), "enrolled before the restore") {
-		t.Errorf("a read gave %v", err)
+	read := &pb.Request{Body: &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: 1}}}
+	for range 3 {
+		if _, err := askOnce(t, early, read); err == nil || !strings.Contains(err.Error(), "enrolled before the restore") {
+			t.Errorf("a read gave %v", err)
+		}
 	}
 	payer, terms := localtest.Dial(t, c, "1.3", client.Config{}), client.Transfer(1, 2, 1, "EUR")
 	terms.Voters = []client.Terminal{early.Self()}

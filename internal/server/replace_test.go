@@ -19,6 +19,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 func check(t testing.TB, err error) {
@@ -49,6 +50,15 @@ func payAtRandom(ctx context.Context, payer *client.Client, accounts uint64) (cl
 	from := rand.Uint64N(accounts)
 	terms := client.Transfer(from+1, (from+1+rand.Uint64N(accounts-1))%accounts+1, 1, "EUR")
 	return payer.Pay(ctx, payer.NewID(terms), terms)
+}
+
+// askOnce is for a refusal that the client would ask again after. A deadline that ended such a call
+// might find an attempt on its way, and the error would then say only that no answer had come.
+func askOnce(t *testing.T, caller *client.Client, request *pb.Request) (*pb.Response, error) {
+	t.Helper()
+	conn, err := caller.Conn(t.Context())
+	check(t, err)
+	return conn.Do(t.Context(), request)
 }
 
 func replace(t testing.TB, c *localcluster.Cluster, id domain.ServerID) {
