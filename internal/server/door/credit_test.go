@@ -25,6 +25,8 @@ func TestAMemberThatIsOutOfCreditHasOnlyItsQuietCallersRead(t *testing.T) {
 				spender, flooder := identity.Terminal(domain.Terminal(1, 2)), identity.Terminal(domain.Terminal(1, 3))
 				r.connect(spender, false)
 				r.door.chargeCredit(r.door.caller(spender.Terminal), 1<<31-1, r.door.now())
+				r.door.caller(spender.Terminal).hangUp() // its reader may have met the debt, and would be taken for the flooder's
+				r.eventually("no connection rests", func() bool { return sleepers() == 0 })
 
 				s := r.connect(flooder, false)
 				c := r.door.caller(flooder.Terminal)
