@@ -112,6 +112,7 @@ func (s *Shard) setConfinement(caller domain.TerminalID, r *call.SetConfinement)
 
 // wouldKillID reports whether a suspended terminal proposes or cancels an id that has not arrived, or that a restore
 // has lost. Either would record the id as aborted, and its member could never pay with it.
+// An id that is ahead is left to the coordinator, which refuses it as that.
 func (s *Shard) wouldKillID(c call.Call) bool {
 	var id domain.PaymentID
 	switch r := c.Request.(type) {
@@ -123,7 +124,7 @@ func (s *Shard) wouldKillID(c call.Call) bool {
 		return false
 	}
 	own := s.Confinements[c.Caller]
-	return own != nil && own.Suspended && !s.Coordinator.InHistory(id) && s.Coordinator.Find(id) == nil
+	return own != nil && own.Suspended && !s.Coordinator.Ahead(id) && !s.Coordinator.InHistory(id) && s.Coordinator.Find(id) == nil
 }
 
 // checkConfinement refuses a logged call that its caller's confinement forbids.

@@ -144,12 +144,15 @@ func reused(id domain.PaymentID) *domain.Problem {
 	return domain.Refuse(domain.IDReused, "payment %s has other terms: repeat them exactly, or use a new id for a new payment", id)
 }
 
+// Ahead reports whether an id's time has yet to come, so that nothing can be recorded under it.
+func (c *Coordinator) Ahead(id domain.PaymentID) bool { return id.Time > c.IDClock.Add(maxAhead) }
+
 // checkTime refuses a new id whose time has yet to come. Otherwise it could stay in the live state for ever.
 func (c *Coordinator) checkTime(id domain.PaymentID) *domain.Problem {
 	if id.Time < c.Floor {
 		panic(fmt.Sprintf("commit: %s would start below the floor, %d", id, c.Floor))
 	}
-	if id.Time > c.IDClock.Add(maxAhead) {
+	if c.Ahead(id) {
 		return domain.Refuse(domain.IDAhead, "payment %s has a time that is yet to come, since the cluster's is %d: take an id's time from the cluster", id, c.IDClock)
 	}
 	return nil
