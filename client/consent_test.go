@@ -105,7 +105,7 @@ func TestAYesByHandIsNotSentUnlessItsConsentCoversTheDebit(t *testing.T) {
 		c, ctx, digest := f.dial(), f.Context(), []byte("digest")
 		explain := func(awaited ...*pb.Terminal) {
 			f.next("status").reply(&pb.Response{Body: &pb.Response_Payment{Payment: &pb.Payment{
-				Id: chargeID.Proto(), State: pb.State_STATE_PENDING, Detail: &pb.PaymentDetail{Terms: charge.Proto(), AwaitedVoters: awaited}}}})
+				Id: chargeID.Proto(), State: pb.State_STATE_PENDING, Detail: &pb.PaymentDetail{Terms: charge.Proto(), Digest: digest, AwaitedVoters: awaited}}}})
 		}
 		for _, vote := range []func() (client.Payment, error){
 			func() (client.Payment, error) { return c.Vote(ctx, chargeID, digest, true) },

@@ -69,8 +69,8 @@ func (c *Client) CapturePart(ctx context.Context, id PaymentID, amount int64) (P
 // A yes that would sign a debit or lend a lease is refused as NotPermitted: use Sign.
 func (c *Client) Vote(ctx context.Context, id PaymentID, digest []byte, yes bool) (Payment, error) {
 	if yes {
-		if err := c.checkYes(ctx, id, digest, Consent{}); err != nil {
-			return Payment{ID: id}, err
+		if p, err := c.checkYes(ctx, id, digest, Consent{}); err != nil || p.Decided() {
+			return p, err
 		}
 	}
 	return c.decide(ctx, id, voteRequest(id, digest, yes, true))
@@ -87,26 +87,38 @@ func (c *Client) Cast(ctx context.Context, id PaymentID, digest []byte, yes bool
 // Sign casts a yes that may give away what the consent names. If the terms ask for more,
 // it is refused as NotPermitted, and no vote is cast. After Sign, Vote with the same digest waits for the outcome.
 func (c *Client) Sign(ctx context.Context, id PaymentID, digest []byte, consent Consent) (Payment, error) {
-	if err := c.checkYes(ctx, id, digest, consent); err != nil {
-		return Payment{ID: id}, err
+	if p, err := c.checkYes(ctx, id, digest, consent); err != nil || p.Decided() {
+		return p, err
 	}
 	return c.payment(ctx, voteRequest(id, digest, true, false))
 }
 
-// checkYes reads a payment's terms, and holds them to a consent.
-func (c *Client) checkYes(ctx context.Context, id PaymentID, digest []byte, consent Consent) error {
-	self := c.Self()
+// checkYes reads a payment's terms, and holds them to a consent. If the payment has ended without a yes that the consent
+// would not allow, it returns the outcome, and no vote may be sent. Otherwise: a restore opens the payment again, and the yes counts.
+func (c *Client) checkYes(ctx context.Context, id PaymentID, digest []byte, consent Consent) (Payment, error) {
+	self, none := c.Self(), Payment{ID: id}
 	if len(digest) == 0 {
-		return nil // it can only be the proposer's vote, which named its debits when it proposed
+		return none, nil // it can only be the proposer's vote, which named its debits when it proposed
 	}
 	p, err := c.Explain(ctx, id)
 	if err != nil {
-		return err
+		return none, err
 	}
-	if p.Decided() || p.Detail.Terms.Proposer == self || !slices.Contains(p.Detail.AwaitedVoters, self) {
-		return nil // a yes would give nothing more
+	detail := p.Detail
+	p.Detail = nil
+	switch {
+	case detail == nil || len(detail.Terms.Legs) == 0: // it was cancelled, or expired, before any terms arrived
+		return p, nil
+	case !bytes.Equal(detail.Digest, digest):
+		return none, refusal(WrongDigest, "the vote is for other terms than payment %s has: use the digest in the invitation", id)
+	case detail.Terms.Proposer == self || !slices.Contains(detail.AwaitedVoters, self):
+		return none, nil // a yes would give nothing more
 	}
-	return consent.Check(self, p.Detail.Terms)
+	err = consent.Check(self, detail.Terms)
+	if err != nil && p.Decided() {
+		return p, nil
+	}
+	return none, err
 }
 
 // Cancel aborts a payment of the caller's member unless it is decided, and returns the
@@ -144,17 +156,33 @@ func (c *Client) decide(ctx context.Context, id PaymentID, request *pb.Request) 
 		return Payment{ID: id}, err
 	}
 	p := paymentFrom(call.response.GetPayment())
-	digest := request.GetVote().GetDigest()
-	if len(digest) > 0 && p.State != Aborted && call.attempt.Request.GetStatus() != nil {
-		if err := c.checkDigest(ctx, id, digest); err != nil {
-			return Payment{ID: id}, afterEffect(err)
-		}
+	if p.State == Aborted || call.attempt.Request.GetStatus() == nil {
+		return p, nil
+	}
+	p, err = c.confirm(ctx, id, request, p)
+	if err != nil {
+		return Payment{ID: id}, afterEffect(err)
 	}
 	return p, nil
 }
 
-// checkDigest is for a voter that has learnt an outcome by asking about the id alone.
-// If a restore came between, that may be the outcome of other terms than it voted on.
+// generationShift is where an id's time has its generation, which each restore raises.
+const generationShift = 48
+
+// confirm is for a request that was pending, and has learnt an outcome by asking about the id alone.
+// If a restore came between, that may be the outcome of other terms.
+func (c *Client) confirm(ctx context.Context, id PaymentID, request *pb.Request, p Payment) (Payment, error) {
+	switch vote := request.GetVote(); {
+	case request.GetPay() != nil && id.Time>>generationShift < c.Time()>>generationShift:
+		return c.decide(ctx, id, request) // the cluster holds a repeat to the terms
+	case len(vote.GetDigest()) > 0:
+		return p, c.checkDigest(ctx, id, vote.Digest)
+	case vote != nil && (p.State == Authorised || p.Captured != 0): // no capture of an authorisation is ever pending
+		return p, refusal(IDReused, "a restore lost payment %s, and its id is now an authorisation's: ask the operator whether the first committed", id)
+	}
+	return p, nil
+}
+
 func (c *Client) checkDigest(ctx context.Context, id PaymentID, digest []byte) error {
 	p, err := c.Explain(ctx, id)
 	if err == nil && p.Detail != nil && !bytes.Equal(p.Detail.Digest, digest) {

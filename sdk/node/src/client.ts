@@ -94,7 +94,7 @@ const voteMemoryMs = 10_000;
  */
 export class Client {
   readonly #session: Session;
-  readonly #votes = new Set<string>();
+  readonly #votes = new Map<string, boolean | undefined>(); // undefined while the application thinks
 
   private constructor(private readonly config: Config) {
     const invited = (invitation: Invitation) => void this.#participate(invitation);
@@ -413,16 +413,19 @@ export class Client {
   }
 
   // The handler is never asked twice, for a terminal that votes both ways is recorded as a liar.
-  // A repeat needs no answer of its own: the first vote is sent until it is logged.
+  // A repeat gets the same vote again, since a restore may have lost the first.
   async #participate(invitation: Invitation): Promise<void> {
     const [id, digest] = [clone(PaymentIdSchema, invitation.id!), Buffer.from(invitation.digest)]; // the application may change its own copies
     // An id alone does not name the terms: a restore can lose a payment, and its proposer can then give the same id others.
     const voteKey = `${formatId(id)} ${digest.toString("hex")}`;
+    let yes = this.#votes.get(voteKey);
+    // If this vote is lost, the invitation comes again or the payment times out.
+    if (yes !== undefined) this.#session.call({ case: "vote", value: { id, digest, yes } }).catch(() => {});
     if (this.#votes.has(voteKey)) return;
-    this.#votes.add(voteKey);
-    let yes: boolean | undefined;
+    this.#votes.set(voteKey, undefined);
     try {
       yes = await this.#chooseVote(invitation);
+      this.#votes.set(voteKey, yes);
       const payment = await this.#session.decide({ case: "vote", value: { id, digest, yes, wait: true } });
       await this.config.outcome?.(invitation, payment);
     } catch (error) {

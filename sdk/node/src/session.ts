@@ -10,6 +10,8 @@ import type { Invitation, Response, ServerBatch, Welcome } from "./gen/tollgate/
 import { Code, type Payment, type Problem, ProblemSchema, State } from "./gen/tollgate/v1/types_pb.js";
 
 const renewalCheckMs = 2000;
+// An id's time has its generation above these bits, and each restore raises that.
+const generationShift = 48n;
 
 /** A result, with the serial of its attempt and when that was sent, by performance.now() and by Date.now(). */
 export interface Answer {
@@ -107,12 +109,27 @@ export class Session {
     const job = new Job(body);
     job.follows = true;
     const payment = (await this.#run(job, signal)).body.value as Payment;
-    const digest = body?.case === "vote" ? body.value.digest : undefined;
-    if (digest?.length && payment.state !== State.ABORTED && job.askedStatus) await this.#checkDigest(payment, digest, signal);
+    if (payment.state === State.ABORTED || !job.askedStatus) return payment;
+    return this.#confirm(body, payment, signal).catch((error) => {
+      throw error instanceof TollgateError ? error.withFate(true) : error;
+    });
+  }
+
+  /** Is for a request that was pending, and has learnt an outcome by asking about the id alone. If a restore came between, that may be the outcome of other terms. */
+  async #confirm(body: RequestBody, payment: Payment, signal?: AbortSignal): Promise<Payment> {
+    if (body?.case === "pay" && payment.id!.time >> generationShift < this.idTime >> generationShift) {
+      return this.decide(body, signal); // the cluster holds a repeat to the terms
+    }
+    if (body?.case !== "vote") return payment;
+    if (body.value.digest?.length) {
+      await this.#checkDigest(payment, body.value.digest, signal);
+    } else if (payment.state === State.AUTHORISED || payment.captured !== 0n) {
+      // No capture of an authorisation is ever pending.
+      throw new TollgateError(Code.ID_REUSED, true, "a restore lost the payment, and its id is now an authorisation's: ask the operator whether the first committed");
+    }
     return payment;
   }
 
-  /** Is for a voter that has learnt an outcome by asking about the id alone. If a restore came between, that may be the outcome of other terms. */
   async #checkDigest({ id }: Payment, digest: Uint8Array, signal?: AbortSignal): Promise<void> {
     const { body } = await this.call({ case: "status", value: { id, detail: true } }, signal);
     const { detail } = body.value as Payment;

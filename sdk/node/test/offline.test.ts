@@ -6,6 +6,7 @@ import { TLSSocket } from "node:tls";
 import { create, fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
 import { Connection } from "../src/connection.js";
 import { type ServerBatch, ServerBatchSchema } from "../src/gen/tollgate/v1/clearing_pb.js";
+import { Fate } from "../src/gen/tollgate/v1/types_pb.js";
 import { checkConsent, Client, Code, type Config, RequestSchema, State, transfer } from "../src/index.js";
 
 const self = { member: 2, number: 1 };
@@ -82,6 +83,43 @@ test("a vote and its outcome are for one digest", { timeout: 30_000 }, async (t)
   await answer(following.tag, State.COMMITTED);
   await answer((await next()).tag, State.COMMITTED, Uint8Array.of(2));
   assert.deepEqual(told, [2]);
+});
+
+test("a pending pay is not told the outcome of other terms", { timeout: 30_000 }, async (t) => {
+  const { client, say, next } = await play(t);
+  const terms = transfer(2n, 1n, 5n, "EUR");
+  const id = client.newId(terms);
+  const paying = assert.rejects(client.pay(id, terms), { code: Code.ID_REUSED, unknown: true });
+  await say({ responses: [{ tag: (await next()).tag, body: { case: "payment", value: { id, state: State.PENDING } } }] });
+  await say({ time: 1n << 48n, responses: [{ tag: (await next()).tag, body: { case: "payment", value: { id, state: State.COMMITTED } } }] });
+  const repeat = await next();
+  assert.equal(repeat.body.case, "pay");
+  await say({ responses: [{ tag: repeat.tag, body: { case: "problem", value: { code: Code.ID_REUSED, fate: Fate.REFUSED } } }] });
+  await paying;
+});
+
+test("a pending capture is not told of an authorisation", { timeout: 30_000 }, async (t) => {
+  const { client, say, next } = await play(t);
+  const id = client.newId({});
+  for (const other of [{ state: State.AUTHORISED }, { state: State.COMMITTED, captured: 1n }]) {
+    const capturing = assert.rejects(client.capture(id), { code: Code.ID_REUSED, unknown: true });
+    await say({ responses: [{ tag: (await next()).tag, body: { case: "payment", value: { id, state: State.PENDING } } }] });
+    await say({ responses: [{ tag: (await next()).tag, body: { case: "payment", value: { id, ...other } } }] });
+    await capturing;
+  }
+});
+
+test("a repeated invitation gets the same vote again", { timeout: 30_000 }, async (t) => {
+  let asked = 0;
+  const { say, next } = await play(t, { vote: () => ++asked === 1 });
+  const id = { proposer: { member: 1, number: 1 }, key: new Uint8Array(16) };
+  for (let i = 0; i < 2; i++) {
+    await say({ invitations: [{ id, terms: {}, digest: Uint8Array.of(1), remainingMs: 10_000 }] });
+    const { tag, body } = await next();
+    assert.ok(body.case === "vote" && body.value.yes);
+    await say({ responses: [{ tag, body: { case: "payment", value: { id, state: State.COMMITTED } } }] });
+  }
+  assert.equal(asked, 1);
 });
 
 test("a ping has a batch to itself", (t) => {
