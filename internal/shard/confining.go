@@ -112,6 +112,7 @@ func (s *Shard) setConfinement(caller domain.TerminalID, r *call.SetConfinement)
 
 // wouldKillID reports whether a suspended terminal proposes or cancels an id that has not arrived, or that a restore
 // has lost. Either would record the id as aborted, and its member could never pay with it.
+// A member that is suspended as a whole has no other terminal to make sure of an id, so only its lost ids are guarded.
 // An id that is ahead is left to the coordinator, which refuses it as that.
 func (s *Shard) wouldKillID(c call.Call) bool {
 	var id domain.PaymentID
@@ -124,14 +125,15 @@ func (s *Shard) wouldKillID(c call.Call) bool {
 		return false
 	}
 	own := s.Confinements[c.Caller]
-	return own != nil && own.Suspended && !s.Coordinator.Ahead(id) && !s.Coordinator.InHistory(id) && s.Coordinator.Find(id) == nil
+	barred := own != nil && own.Suspended || s.Confinements.Suspended(c.Caller) && s.Catalogue.Gaps.Has(id.Time)
+	return barred && !s.Coordinator.Ahead(id) && !s.Coordinator.InHistory(id) && s.Coordinator.Find(id) == nil
 }
 
 // checkConfinement refuses a logged call that its caller's confinement forbids.
 // It lists what is allowed, so a new kind of call is forbidden until somebody has thought about it.
 func (s *Shard) checkConfinement(c call.Call) *domain.Problem {
 	if s.wouldKillID(c) {
-		return domain.Refuse(domain.Suspended, "%s is suspended, and may not start or cancel a new payment: use another of its member's terminals", c.Caller)
+		return domain.Refuse(domain.Suspended, "%s or its member is suspended, so it may not start or cancel this new payment: use a terminal that is not, or wait", c.Caller)
 	}
 	switch c.Request.(type) {
 	case *call.Pay, *call.Vote: // the coordinator judges each yes, so a repeat still learns its outcome

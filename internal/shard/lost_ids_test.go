@@ -54,3 +54,23 @@ func TestAnIDThatIsAheadIsRefusedAsSuchWhoeverSendsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestASuspendedMembersTerminalsCannotKillItsLostPayments(t *testing.T) {
+	c, till := shardtest.New(t, 1), domain.Terminal(1, 2)
+	c.Open(1, shardtest.Euros(1, 100))
+	c.Open(2, shardtest.Euros(2, 0))
+	disks := c.Rows()
+	shard.RestoreHistory(disks[0], disks[0], 1, nil, false)
+	c = shardtest.Load(t, disks)
+	suspension := &call.SetConfinement{Terminal: domain.Terminal(1, 0), Restrictions: domain.Restrictions{Suspended: true}}
+	c.Call(call.Call{Caller: shardtest.Operator, Request: suspension})
+	c.Call(call.Call{Caller: till, Request: &call.Cancel{ID: shardtest.Transfer(till, 1, 1, 2, 5).Request.(*call.Pay).ID}})
+	c.Call(shardtest.Transfer(till, 2, 1, 2, 5))
+	c.Call(call.Call{Caller: shardtest.Operator, Request: &call.SetConfinement{Terminal: suspension.Terminal, Replaces: 1}})
+	for n := range uint64(2) {
+		answer := c.Call(shardtest.Transfer(till, 1+n, 1, 2, 5))
+		if p, ok := answer.(*domain.Payment); !ok || p.State != domain.Committed {
+			t.Errorf("once the member is resumed, its payment %d is answered %+v", 1+n, answer)
+		}
+	}
+}
