@@ -81,6 +81,9 @@ type caller struct {
 	due, timing                bool // they are in the parking's list; a timer will put them there
 }
 
+// asGoodAsNoLimit caps a caller's limits, so that their multiples do not overflow.
+const asGoodAsNoLimit = 1 << 27
+
 func (d *Door) newCaller(who identity.Identity) *caller {
 	c := &caller{id: who.Terminal, gateway: who.Role == identity.RoleGateway, limits: d.Limits.Gateway, receiving: make(chan struct{}, maxReceiving)}
 	shared, _ := d.members.LoadOrStore(c.id.Member(), &member{signing: make(chan struct{}, 1)})
@@ -88,6 +91,9 @@ func (d *Door) newCaller(who identity.Identity) *caller {
 	c.debtor.Account = &c.member.account
 	if who.Role == identity.RoleTerminal {
 		c.limits = d.Limits.Terminal
+	}
+	for _, limit := range []*int{&c.limits.RequestsPerSecond, &c.limits.InFlight, &c.limits.Connections} {
+		*limit = min(*limit, asGoodAsNoLimit)
 	}
 	c.newWork = admission.NewWindow[*request](c.limits.InFlight, admission.Unproven)
 	c.finishing = admission.NewWindow[*request](c.backlog(), admission.UnprovenFinishing)

@@ -1,6 +1,7 @@
 package door
 
 import (
+	"math"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -232,6 +233,20 @@ func TestStrangersCannotCrowdOutAnInvitation(t *testing.T) {
 	}
 	t.Run("of its budget", func(t *testing.T) { overBoth(t, flood) })
 	t.Run("of its outbox", func(t *testing.T) { overBoth(t, flood, withoutADoorBudget) })
+}
+
+func TestTheLargestIntegerIsNoLimit(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		s := must(r.clearing(alice).Connect(t.Context()))
+		s.Send(&pb.ClientBatch{Hello: &pb.Hello{}})
+		batch, err := s.Recv()
+		if err != nil || batch.Window == 0 {
+			t.Fatalf("a stream was answered %v, %v", batch, err)
+		}
+		must(r.clearing(alice).Pay(t.Context(), pay(1)))
+	}, func(c *Config) {
+		c.Limits.Terminal = domain.CallerLimits{RequestsPerSecond: math.MaxInt, InFlight: math.MaxInt, Connections: math.MaxInt}
+	})
 }
 
 func TestConnectionsAndStreamsAreBounded(t *testing.T) {
