@@ -107,7 +107,8 @@ func (id *PaymentID) UnmarshalText(text []byte) (err error) {
 }
 
 // A Resource is an account, or else a member's named lock or pool. It is written
-// "account:7", "12/name", or just "name" for one of the caller's member's.
+// "account:7", "12/name", or just "name" for one of the caller's member's. That is
+// written "0/name" if the name alone would read as one of the others.
 type Resource struct {
 	Account uint64
 	Owner   uint32
@@ -118,10 +119,16 @@ func (r Resource) String() string {
 	switch {
 	case r.Account != 0:
 		return fmt.Sprintf("account:%d", r.Account)
-	case r.Owner != 0:
-		return fmt.Sprintf("%d/%s", r.Owner, r.Name)
+	case r.Owner == 0 && plainName(r.Name):
+		return r.Name
 	}
-	return r.Name
+	return fmt.Sprintf("%d/%s", r.Owner, r.Name)
+}
+
+// plainName reports whether a name cannot be taken for an account, or for another member's.
+func plainName(name string) bool {
+	r, err := ParseResource(name)
+	return err == nil && r == Resource{Name: name}
 }
 
 // ParseResource reads what String writes.
