@@ -30,6 +30,9 @@ func (c *Cluster) createLasting() (err error) {
 			return err
 		}
 	}
+	if err := provision.ClearForFirstRun(c.options.Dir); err != nil {
+		return err
+	}
 	if err := atomicfile.MakeFolder(c.options.Dir); err != nil {
 		return err
 	}

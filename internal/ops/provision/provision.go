@@ -100,6 +100,26 @@ func checkEmpty(dir string) error {
 	return nil
 }
 
+// ClearForFirstRun fails unless a folder that has no cluster file is empty. It first removes what a run left
+// that was killed before it wrote that file, unless a server has data, since nothing else can have used that authority.
+func ClearForFirstRun(dir string) error {
+	folder := os.DirFS(dir)
+	left := []string{"." + FirstRunFile + "-*"}  // which is how a file is named while it is written
+	data, _ := fs.Glob(folder, "servers/*/data") // only a bad pattern fails
+	if _, err := fs.Stat(folder, FirstRunFile); err == nil && len(data) == 0 {
+		left = append(left, "authority", "operator", "servers", clusterfile.LocalArchive, pendingFile, unlistedFile, "."+unlistedFile+"-*", "."+clusterfile.FileName+"-*")
+	}
+	for _, pattern := range left {
+		names, _ := fs.Glob(folder, pattern) // as above
+		for _, name := range names {
+			if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return checkEmpty(dir)
+}
+
 // Open reads a folder that Init filled, unless its cluster has been replaced.
 func Open(dir string) (*Folder, error) {
 	if err := CheckNotReplaced(dir); err != nil {
