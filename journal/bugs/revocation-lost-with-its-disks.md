@@ -11,5 +11,11 @@
 **Test.** `TestARevocationOutlastsEveryDiskThatHadIt` in `internal/server` is expected to fail.
 
 **Tried and dropped.** On paper, never letting earlier terminals in without `activate --revoked`. The operator would give the same lists, with the same gap.
+Also on paper, comparing each disk with its sync marker. That shows a disk that went back under a running machine, but not whom it has forgotten, and a reboot removes the marker.
+
+No full fix is possible. Take two histories, in one of which a till is revoked just after the disks were copied. Once they have gone back, the backup, the folder and every disk are the same in both, and the till must be let in after one and kept out after the other.
+Only a further record could tell them apart. The cluster's folder is such a record, and so is the next backup. Keeping every earlier terminal out for good is safe, and is what `init --new-authority` does.
+
+A disk that is only emptied does no such harm. With every disk of a shard of one, and of three, wiped and its server started again, the restored cluster kept the till out.
 
 **Cost.** None.

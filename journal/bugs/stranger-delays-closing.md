@@ -12,7 +12,8 @@
 a shop's authorisation that pays the network a fee is just such a credit, and [the recipe](../../docs/recipes.md#hold-money-now-and-take-it-later) promises it. Nothing that a shard knows tells a fee from a nuisance.
 
 Once the authorisation is given, no fix is possible. If the account closes, a later capture must fail, or leave a fixed credit unpaid, or pay a closed account, and the API promises that none of those happens.
-Ending only those whose payer and payee are one member would pass the test, and stop nobody who has an accomplice. What is left is a new setting, by which an owner lists who may name its account.
+Ending only those whose payer and payee are one member would pass the test, and stop nobody who has an accomplice. Nor can a shard tell beforehand: a fee's account and a victim's differ in nothing that it stores, so any rule that refuses one refuses the other.
+A shorter time for such authorisations would break the 30 days that a sale with a fee is promised. What is left is a new setting, by which an owner lists who may name its account.
 
 **Test.** `TestAStrangersAuthorisationDoesNotKeepAnAccountFromClosing` in `internal/shard` is expected to fail.
 
