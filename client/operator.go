@@ -59,16 +59,19 @@ type ActPage struct {
 	Acts []Act `json:"acts"`
 	// Count is how many the whole list has.
 	Count uint64 `json:"count"`
+	// Cursor is what to store, to read on later. After a restore, which gives the
+	// numbers of lost acts to others, it is refused as Lost: read again from 0.
+	Cursor uint64 `json:"cursor,string"`
 }
 
-// Acts reads the page that follows the act numbered after. A call that went to
+// Acts reads the page that follows a page's cursor, or the act with that number. A call that went to
 // every shard is in the list of each. It is for operators.
 func (c *Client) Acts(ctx context.Context, shard uint32, list ActList, after uint64) (ActPage, error) {
 	page, err := operate(ctx, c, pb.OperatorClient.ListActs, &pb.ListActsRequest{Shard: shard, ByMembers: list == ByMembers, After: after})
 	acts := each(page.GetActs(), func(a *pb.Act) Act {
 		return Act{a.Number, timeFrom(a.AtUs), terminalFrom(a.Caller), a.Kind, a.Details}
 	})
-	return ActPage{acts, page.GetCount()}, err
+	return ActPage{acts, page.GetCount(), page.GetCursor()}, err
 }
 
 // Revoke bars a terminal or an operator for ever. It is for operators.

@@ -101,10 +101,17 @@ func HasRoom(page *call.Acts, size int) bool {
 }
 
 func (s *Shard) listActs(r *call.ListActs) call.Answer {
-	if r.List == call.ByMembers && r.After < s.Catalogue.Sealed.Acts {
-		return &call.InHistory{Acts: s.acts.count[r.List]}
+	life := s.Catalogue.Lives.Current()
+	after, ok := r.Place(life)
+	if !ok {
+		return domain.Refuse(domain.Lost, "this cursor is from before a restore, which may have given its acts' numbers to others: read the list again from 0")
 	}
-	return s.acts.page(r.List, r.After)
+	if r.List == call.ByMembers && after < s.Catalogue.Sealed.Acts {
+		return &call.InHistory{Acts: s.acts.count[r.List], Life: life}
+	}
+	page := s.acts.page(r.List, after)
+	page.EndIn(life, after)
+	return page
 }
 
 func (a *acts) page(list call.ActList, after uint64) *call.Acts {

@@ -28,13 +28,32 @@ type Act struct {
 type Acts struct {
 	Acts  []Act
 	Count uint64 // of the whole list
+	// Cursor is the After that reads on from this page.
+	Cursor uint64
+}
+
+// A restore gives the numbers of lost acts to others, so a cursor names the life that gave it out. Its top two bits tell it from a number.
+const actCursorMark = 1 << 62
+
+// EndIn gives a cursor to a page that follows the act numbered after.
+func (a *Acts) EndIn(life domain.Generation, after uint64) {
+	a.Cursor = actCursorMark | domain.CursorAt(life, min(after, a.Count)+uint64(len(a.Acts)))
+}
+
+// Place returns the number of the act to read after. It reports false for a cursor of another life.
+func (r *ListActs) Place(life domain.Generation) (after uint64, ok bool) {
+	if r.After/actCursorMark != 1 {
+		return r.After, true
+	}
+	of, after := domain.SplitCursor(r.After - actCursorMark)
+	return after, of == life
 }
 
 // ListActs is answered with *Acts.
 type ListActs struct {
 	OnShard
 	List  ActList
-	After uint64 // the number of the last act that the caller has
+	After uint64 // the last page's cursor, or the number of an act
 }
 
 func (r *ListActs) Check(caller domain.TerminalID) *domain.Problem {
@@ -91,6 +110,7 @@ func (a *Act) Fields(c *codec.Coder) {
 func (a *Acts) Fields(c *codec.Coder) {
 	codec.Slice(c, &a.Acts)
 	codec.Uint(c, &a.Count)
+	codec.Uint(c, &a.Cursor)
 }
 
 func (r *ListActs) Fields(c *codec.Coder) {

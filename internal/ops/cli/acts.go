@@ -93,8 +93,8 @@ func (r *run) latestActs(shard int, list client.ActList, most uint64) (acts []cl
 	if after > 0 && most > 0 {
 		r.note("shard %d has %d earlier changes by members: to see them, raise --member-changes", shard, after)
 	}
-	for after < end.Count {
-		page, err := read(after)
+	for cursor := after; after < end.Count; {
+		page, err := read(cursor)
 		if err != nil {
 			return acts, err
 		}
@@ -103,6 +103,7 @@ func (r *run) latestActs(shard int, list client.ActList, most uint64) (acts []cl
 		}
 		acts = append(acts, page.Acts...)
 		after += uint64(len(page.Acts))
+		cursor = page.Cursor
 	}
 	return acts, nil
 }

@@ -202,3 +202,27 @@ func TestLostPaymentsThatAreMadeAgainAreSharedAmongSegments(t *testing.T) {
 		t.Errorf("the ids have the times up to %d, and segment %d has those below %d", count, g.Number, g.Below)
 	}
 }
+
+func TestACursorOfTheRecordOfActsIsRefusedInAnotherLife(t *testing.T) {
+	read := func(c *shardtest.Cluster, after uint64) call.Answer {
+		return c.Call(call.Call{Caller: shardtest.Operator, Request: &call.ListActs{After: after}})
+	}
+	revoke := func(c *shardtest.Cluster, number uint32) {
+		c.Call(call.Call{Caller: shardtest.Operator, Request: &call.Revoke{Terminal: domain.Terminal(9, number)}})
+	}
+	first := busy(t)
+	dir := take(t, first)
+	revoke(first, 1)
+	ofFirst := read(first, 0).(*call.Acts).Cursor
+	second := revive(t, dir, 1)
+	ofSecond := read(second, 0).(*call.Acts).Cursor
+	revoke(second, 2)
+	if page := read(second, ofSecond).(*call.Acts); len(page.Acts) != 1 || len(read(second, page.Cursor).(*call.Acts).Acts) != 0 {
+		t.Errorf("within its life, a cursor gave %+v", page)
+	}
+	for _, answer := range []call.Answer{read(second, ofFirst), read(revive(t, dir, 2), ofSecond)} {
+		if refusalOf(answer) != domain.Lost {
+			t.Errorf("in another life, a cursor gave %+v", answer)
+		}
+	}
+}

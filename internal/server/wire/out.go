@@ -93,7 +93,7 @@ func AnswerOut(answer call.Answer) proto.Message {
 	case *domain.Value:
 		return &pb.Value{Version: a.Version, Token: uint64(a.Token), Data: a.Data, Deleted: a.Deleted}
 	case *call.Acts:
-		return &pb.ActPage{Acts: each(a.Acts, actOut), Count: a.Count}
+		return &pb.ActPage{Acts: each(a.Acts, actOut), Count: a.Count, Cursor: a.Cursor}
 	case *domain.Survey:
 		return &pb.ShardSurvey{
 			OpenPayments:     each(a.Open, func(p domain.Payment) *pb.Payment { return paymentOut(&p) }),

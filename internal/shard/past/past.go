@@ -61,7 +61,8 @@ func (r *Reader) Answer(c call.Call, h *call.InHistory) (call.Answer, error) {
 	case *call.Feed:
 		return r.feed(c.Caller.Member(), request, h.Through, h.Life)
 	case *call.ListActs:
-		return r.acts(request.After, h.Acts)
+		after, _ := request.Place(h.Life) // the leader has checked its life
+		return r.acts(after, h.Acts, h.Life)
 	}
 	id, ok := call.PaymentOf(c.Request)
 	if !ok {
@@ -83,7 +84,7 @@ func (r *Reader) Answer(c call.Call, h *call.InHistory) (call.Answer, error) {
 }
 
 // acts returns a page of the members' acts, of which there are count.
-func (r *Reader) acts(after, count uint64) (call.Answer, error) {
+func (r *Reader) acts(after, count uint64, life domain.Generation) (call.Answer, error) {
 	page, size := &call.Acts{Count: count}, 0
 	for number := after + 1; number <= count && shard.HasRoom(page, size); number++ {
 		value, err := r.actRow(number)
@@ -104,6 +105,7 @@ func (r *Reader) acts(after, count uint64) (call.Answer, error) {
 	if len(page.Acts) == 0 {
 		return nil, ErrBehind
 	}
+	page.EndIn(life, after)
 	return page, nil
 }
 

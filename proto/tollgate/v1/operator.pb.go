@@ -598,7 +598,7 @@ type ListActsRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Read the members' list, and not the operators'.
 	ByMembers bool `protobuf:"varint,2,opt,name=by_members,json=byMembers,proto3" json:"by_members,omitempty"`
-	// The number of the last act that the caller has, or 0.
+	// The last page's cursor, or the number of an act in the list as it is now, or 0.
 	After         uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -660,7 +660,10 @@ type ActPage struct {
 	// Oldest first, and at least one if any follow.
 	Acts []*Act `protobuf:"bytes,1,rep,name=acts,proto3" json:"acts,omitempty"`
 	// How many the whole list has.
-	Count         uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Count uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// Store this, and not an act's number, to read on later. After a restore, which
+	// gives the numbers of lost acts to others, it is refused as CODE_LOST.
+	Cursor        uint64 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +708,13 @@ func (x *ActPage) GetActs() []*Act {
 func (x *ActPage) GetCount() uint64 {
 	if x != nil {
 		return x.Count
+	}
+	return 0
+}
+
+func (x *ActPage) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
 	}
 	return 0
 }
@@ -2172,10 +2182,11 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"by_members\x18\x02 \x01(\bR\tbyMembers\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\"E\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"]\n" +
 	"\aActPage\x12$\n" +
 	"\x04acts\x18\x01 \x03(\v2\x10.tollgate.v1.ActR\x04acts\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xea\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\"\xea\x01\n" +
 	"\x03Act\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x13\n" +
 	"\x05at_us\x18\x02 \x01(\x03R\x04atUs\x12-\n" +
