@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 )
 
 const stopped = "is stopped"
@@ -82,6 +84,62 @@ func TestALinkThatHasLostDataStopsAndSaysSo(t *testing.T) {
 			t.Errorf("the stopped link went on from message %d to %d", before, after)
 		}
 	}
+}
+
+// putBack commits payments between two shards, and then gives all of one shard's servers their disks from before, with a reboot.
+// It leaves those servers off, and returns a read of an account that the payments changed there.
+func (s *story) putBack(shard domain.ShardID) *call.GetAccount {
+	old, end := map[*server]image{}, s.leaderOf(shard).node().Replica.Store.Log.End().Index
+	for _, server := range s.replicasOf(shard) {
+		old[server] = server.disk.image()
+	}
+	for range 3 {
+		s.expect("committed", s.once(s.alice, s.servers[0], s.transfer(s.alice, s.account(0, 1), s.account(1, 1))))
+	}
+	s.runFor(time.Second)
+	s.unchecked = true
+	for _, server := range s.replicasOf(shard) {
+		server.powerOff()
+		server.swapDisk(old[server])
+	}
+	s.loseEntriesAfter(shard, end)
+	return &call.GetAccount{OnAccount: call.OnAccount{Account: s.account(int(shard), 1)}}
+}
+
+func TestAShardThatALinkShowsToBeOldAnswersNoMember(t *testing.T) {
+	t.Parallel()
+	for rolledBack := range domain.ShardID(2) {
+		s := newStory(t, calm(2, 3))
+		stale := s.putBack(rolledBack)
+		for _, server := range s.replicasOf(rolledBack) {
+			server.start()
+		}
+		for range 2 { // a new leader must find out again
+			s.runFor(5 * time.Second)
+			s.expect("unknown", s.once(s.alice, s.servers[0], stale))
+			s.expect("done", s.once(s.alice, s.servers[0], &call.GetAccount{OnAccount: call.OnAccount{Account: s.account(int(1-rolledBack), 1)}}))
+			leader, followers := s.cast(rolledBack)
+			s.handTo(leader, followers[0])
+		}
+	}
+}
+
+func TestAShardThatAcceptedALossAnswersThoughALinkShowsIt(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	stale, replicas := s.putBack(1), s.replicasOf(1)
+	replicas[0].start()
+	s.restartOn(replicas[1], nil)
+	s.restartOn(replicas[2], nil)
+	s.runFor(5 * time.Second)
+	if !s.obeys(replicas[0], (*replica.Replica).AcceptLoss) {
+		t.Fatalf("the loss was not accepted: %+v", replicas[0].status())
+	}
+	s.runFor(10 * time.Second)
+	if !s.says(s.leaderOf(1), stopped) {
+		t.Fatal("the link does not show the loss")
+	}
+	s.expect("done", s.once(s.alice, s.servers[0], stale))
 }
 
 // Two leaders cannot reach each other. Each reaches its followers, so no election will help.

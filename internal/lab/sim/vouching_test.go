@@ -108,7 +108,7 @@ func TestADiskWhoseLastRecordHasDecayedCannotBeVouchedFor(t *testing.T) {
 	s.end()
 }
 
-// loseEntriesAfter takes the oracle's shard back to an index. What is lost may have had nothing but elections and the time.
+// loseEntriesAfter takes the oracle's shard back to an index. What is lost may have had nothing but elections and the time, unless the story is unchecked.
 func (s *story) loseEntriesAfter(id domain.ShardID, index uint64) {
 	t := s.oracle.truths[id]
 	t.rows = summedRows{Memory: rows.Memory{}}
@@ -121,7 +121,7 @@ func (s *story) loseEntriesAfter(id domain.ShardID, index uint64) {
 		must(codec.Decode(logged.entry, &entry))
 		if uint64(i) < index {
 			t.Apply(&entry)
-		} else if len(entry.Calls)+len(entry.Batches)+len(entry.Acks) > 0 {
+		} else if !s.unchecked && len(entry.Calls)+len(entry.Batches)+len(entry.Acks) > 0 {
 			s.t.Fatalf("more than the time would be lost: %+v", entry)
 		}
 	}

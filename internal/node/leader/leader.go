@@ -73,6 +73,8 @@ type Config struct {
 	Deposits *Deposits       // nil to start with full budgets
 	Trace    *trace.Recorder // may be nil
 	Log      *slog.Logger
+	// MayForget is set if an operator may have told the shard to go on without some of its history.
+	MayForget bool
 	// LeftToHistory, if set, is told of each call that its door is to take to history.
 	LeftToHistory func(door domain.ServerID, m *peer.HistoryAsk)
 }
@@ -120,6 +122,9 @@ type Leader struct {
 	// Invariant (termination): a claim is here only while its call is queued or in flight.
 	// A vote's that was left behind would keep it out of the log for the rest of the term.
 	claims map[fingerprint]bool
+
+	// forgotten, unless it is empty, says why this shard is known to have lost data.
+	forgotten string
 
 	links    []linkState // by shard
 	presence presence

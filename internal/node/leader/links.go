@@ -40,13 +40,15 @@ type linkState struct {
 	told   uint64 // has been acknowledged
 	retell bool
 
-	query  *query
-	broken string
+	query      *query
+	reportedBy peer.Leader // the last that has answered one
+	broken     string
 }
 
 // A query checks a cursor that looked impossible.
 type query struct {
 	nonce   uint64
+	to      peer.Leader
 	trimmed uint64 // when it was sent
 	sentAt  domain.LeaseTime
 }
@@ -158,7 +160,14 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 	for i := range l.links {
 		k, to := &l.links[i], domain.ShardID(i)
 		leader := l.Network.Leader(to)
-		if to == l.shard.Self || leader.Server == 0 || k.broken != "" {
+		if to == l.shard.Self || leader.Server == 0 {
+			continue
+		}
+		if k.broken != "" { // the other shard may be the one that has lost data, and each of its leaders must find out
+			k.peer = leader
+			if k.reportedBy != leader {
+				l.doubt(to)
+			}
 			continue
 		}
 		l.checkCursors(to)
@@ -210,8 +219,8 @@ func (l *Leader) doubt(shard domain.ShardID) {
 	if k.peer.Server == 0 || k.query != nil && now.Sub(k.query.sentAt) < time.Second {
 		return
 	}
-	k.query = &query{nonce: l.term<<40 ^ uint64(now), trimmed: l.shard.Ends.Trimmed(shard), sentAt: now}
-	l.Network.Send(k.peer.Server, &peer.LinkQuery{Nonce: k.query.nonce})
+	k.query = &query{nonce: l.term<<40 ^ uint64(now), to: k.peer, trimmed: l.shard.Ends.Trimmed(shard), sentAt: now}
+	l.Network.Send(k.peer.Server, &peer.LinkQuery{Nonce: k.query.nonce, Trimmed: k.query.trimmed})
 }
 
 // whenProved runs f once an entry stamped from now on has been applied.
@@ -222,7 +231,11 @@ func (l *Leader) whenProved(f func()) {
 
 func (l *Leader) answerQuery(from domain.ServerID, m *peer.LinkQuery) {
 	l.whenProved(func() {
-		applied := l.shard.Ends.Applied(l.shard.Topology.ShardOfServer(from))
+		asker := l.shard.Topology.ShardOfServer(from)
+		applied := l.shard.Ends.Applied(asker)
+		if applied < m.Trimmed {
+			l.noteForgotten(asker)
+		}
 		l.Network.Send(from, &peer.LinkReport{Nonce: m.Nonce, Applied: applied})
 	})
 }
@@ -233,8 +246,13 @@ func (l *Leader) receiveReport(from domain.ShardID, m *peer.LinkReport) {
 	if q == nil || q.nonce != m.Nonce {
 		return
 	}
+	k.reportedBy = q.to
 	l.whenProved(func() {
-		if last := l.shard.Ends.Last(from); m.Applied < q.trimmed || m.Applied > last {
+		last := l.shard.Ends.Last(from)
+		if m.Applied > last {
+			l.noteForgotten(from)
+		}
+		if k.broken == "" && (m.Applied < q.trimmed || m.Applied > last) {
 			k.broken = fmt.Sprintf("the link to shard %d is stopped: it has applied %d messages, but %d to %d is all that is possible. "+
 				"One of the two shards has lost confirmed data: restore the cluster from a backup", from, m.Applied, q.trimmed, last)
 			l.Log.Error(k.broken)
@@ -242,8 +260,22 @@ func (l *Leader) receiveReport(from domain.ShardID, m *peer.LinkReport) {
 	})
 }
 
+// noteForgotten is called when another shard proves that this one lacks what it once confirmed, as it does if
+// all its disks have gone back together. Its balances and outcomes are then stale, so it tells members nothing more.
+func (l *Leader) noteForgotten(witness domain.ShardID) {
+	if l.forgotten != "" || l.MayForget {
+		return
+	}
+	l.forgotten = fmt.Sprintf("shard %d has lost confirmed data, as its link with shard %d shows, and answers no member: "+
+		"bring its true disks back, or restore the cluster from a backup", l.shard.Self, witness)
+	l.Log.Error(l.forgotten)
+}
+
 // HealthProblems says which links are stopped or stalled.
 func (l *Leader) HealthProblems() (problems []string) {
+	if l.forgotten != "" {
+		problems = append(problems, l.forgotten)
+	}
 	for i := range l.links {
 		if broken := l.links[i].broken; broken != "" {
 			problems = append(problems, broken)

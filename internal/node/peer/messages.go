@@ -136,8 +136,8 @@ type (
 		First    uint64
 		Messages [][]byte
 	}
-	// LinkQuery asks for a cursor that is not stale.
-	LinkQuery struct{ Nonce uint64 }
+	// LinkQuery asks for a cursor that is not stale. Trimmed is through which message the sender has had acknowledgements.
+	LinkQuery struct{ Nonce, Trimmed uint64 }
 	// LinkReport is the answer.
 	LinkReport struct{ Nonce, Applied uint64 }
 	// AccountLookup asks whether an account exists in a currency. A no is not answered.
@@ -334,7 +334,10 @@ func (m *Link) Fields(c *codec.Coder) {
 	codec.Each(c, &m.Messages, (*codec.Coder).Bytes)
 }
 
-func (m *LinkQuery) Fields(c *codec.Coder) { codec.Uint(c, &m.Nonce) }
+func (m *LinkQuery) Fields(c *codec.Coder) {
+	codec.Uint(c, &m.Nonce)
+	codec.Uint(c, &m.Trimmed)
+}
 
 func (m *LinkReport) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)

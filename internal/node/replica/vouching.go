@@ -13,6 +13,9 @@ import (
 // termLeap is more elections than a replica can have missed.
 const termLeap = 1 << 20
 
+// HasLeapt reports whether a term comes after an accepted loss or a restore.
+func HasLeapt(term uint64) bool { return term >= termLeap }
+
 // Vouch takes an operator's word that this is the disk on which the replica last took part, and no older
 // copy of it. It then need not hear from the others. That says nothing about what they have, so it keeps
 // its recovery point, and their disks count as before. If the word is untrue, confirmed payments can be lost.
