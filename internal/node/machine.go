@@ -93,8 +93,7 @@ func (n machine) raise(to version.Number) {
 
 func (n machine) revoke(terminals []domain.TerminalID) {
 	for _, terminal := range terminals {
-		n.revoked.Store(terminal, true)
-		n.Terminals.Evict(terminal)
+		n.Bar(terminal)
 	}
 	if n.NoteRevoked != nil && n.Shard.Version != 0 { // an empty disk knows nothing
 		n.NoteRevoked(terminals, !n.Shard.Catalogue.KeepsOut)

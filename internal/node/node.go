@@ -167,10 +167,15 @@ func (n *Node) deliver(d peer.Delivery) {
 	}
 	rest := d.Messages[:0]
 	for _, m := range d.Messages {
-		if check, ok := m.(*peer.Check); ok {
-			n.Terminals.Check(check.Terminal, d.From)
-		} else if !n.Router.Receive(d.From, m) && !n.hear(d.From, m) {
-			rest = append(rest, m)
+		switch m := m.(type) {
+		case *peer.Check:
+			n.Terminals.Check(m.Terminal, d.From)
+		case *peer.Revoked:
+			n.Bar(m.Terminal)
+		default:
+			if !n.Router.Receive(d.From, m) && !n.hear(d.From, m) {
+				rest = append(rest, m)
+			}
 		}
 	}
 	if d.Lost || d.NewLeader {
@@ -211,7 +216,14 @@ func (n *Node) Life() domain.Generation { return domain.Generation(n.life.Load()
 // KeepsOut reports whether this replica has yet to hear that the terminals of earlier clusters may come in. Any goroutine may call it.
 func (n *Node) KeepsOut() bool { return !n.admitsAll.Load() }
 
-// Revoked reports whether this replica has applied a revocation.
+// Bar shuts the door to a terminal that is known to have been revoked. Any goroutine may call it.
+func (n *Node) Bar(terminal domain.TerminalID) {
+	if _, known := n.revoked.LoadOrStore(terminal, true); !known {
+		n.Terminals.Evict(terminal)
+	}
+}
+
+// Revoked reports whether this replica has applied a revocation, or been told of it.
 func (n *Node) Revoked(terminal domain.TerminalID) bool {
 	_, revoked := n.revoked.Load(terminal)
 	return revoked

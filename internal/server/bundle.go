@@ -2,7 +2,9 @@ package server
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -40,6 +42,7 @@ type bundle struct {
 	keeper   *identity.Keeper
 	self     clusterfile.Server
 	topology *domain.Topology
+	revoked  []domain.TerminalID // as the cluster's folder knew when the bundle was copied
 
 	mu     sync.Mutex
 	config *clusterfile.Config
@@ -59,7 +62,11 @@ func openBundle(o Options) (*bundle, error) {
 		return nil, fmt.Errorf("the certificate in %s is for server %d of cluster %s, which is not in its cluster file: use one bundle as tollgate init made it",
 			o.Bundle, id, keeper.Cluster())
 	}
-	b := &bundle{Options: o, keeper: keeper, config: config, self: config.Server(keeper.Server()), topology: config.Topology()}
+	list, err := backup.ReadRevoked(filepath.Join(o.Bundle, backup.RevokedFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	b := &bundle{Options: o, keeper: keeper, config: config, self: config.Server(keeper.Server()), topology: config.Topology(), revoked: list.Terminals}
 	b.Release = cmp.Or(o.Release, version.This)
 	b.Data = cmp.Or(o.Data, b.self.Data)
 	b.SyncMarker = cmp.Or(o.SyncMarker, b.self.SyncMarker, "/dev/shm")

@@ -316,3 +316,102 @@ func TestARenewalDoesNotLetInThoseWhoAreKeptOut(t *testing.T) {
 	}
 	localtest.Eventually(t, func(ctx context.Context) error { return readsAccount(ctx, c, c.OperatorDir()) })
 }
+
+func TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut(t *testing.T) {
+	for name, folderLost := range map[string]bool{"inherited": false, "unlisted": true} {
+		t.Run(name, func(t *testing.T) {
+			old, r := backedUpCluster(t, nil)
+			till := t.TempDir()
+			request, err := identity.Request(till)
+			check(t, err)
+			enrol := func(c *localcluster.Cluster) {
+				who := identity.Identity{Role: identity.RoleTerminal, Terminal: domain.Terminal(1, 2)}
+				check(t, c.EnrolRequest(who, request))
+				for _, file := range []string{"ca.pem", "cert.pem"} {
+					check(t, os.Rename(filepath.Join(c.TerminalDir(who.Terminal), file), filepath.Join(till, file)))
+				}
+				check(t, c.EnrolRequest(who, request)) // for the folder to keep
+			}
+			enrol(old)
+			check(t, localtest.Operator(t, old).Revoke(t.Context(), client.Terminal{Member: 1, Number: 2}))
+			check(t, old.WipeDisk(1))
+			if folderLost {
+				r = provision.Restore{Backup: r.Backup, Generation: 5, Authority: old.AuthorityDir()}
+			}
+			c := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
+			enrol(c)
+			if readsAccount(t.Context(), c, till) == nil {
+				t.Error("the revoked key was served")
+			}
+			check(t, c.AddRevoked())
+			_, err = c.Activate(t.Context(), identity.Operator(1).Terminal)
+			check(t, err)
+			localtest.Eventually(t, func(ctx context.Context) error { return readsAccount(ctx, c, till) })
+		})
+	}
+}
+
+// A restored shard knows only its backup's revocations until it is activated, and serves operators meanwhile.
+func TestARevocationHoldsWhileTheSameServersAreRestoredAgain(t *testing.T) {
+	old, r := backedUpCluster(t, nil)
+	old.Kill(1)
+	c := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
+	check(t, c.Enrol(identity.Operator(2)))
+	run := func(arguments ...string) {
+		if output, err := exec.Command(c.Binary, arguments...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+	}
+	run("revoke", "0.2", "--cluster", c.Dir)
+	check(t, c.WipeDisk(1))
+	check(t, c.DropSyncMarker(1))
+	run("restore", "--bundle", c.Bundle(1), "--from", r.Backup)
+	check(t, c.Restart(1))
+	check(t, c.WaitReady(t.Context()))
+
+	credentials, err := client.LoadCredentials(c.TerminalDir(identity.Operator(2).Terminal))
+	check(t, err)
+	thief, err := client.Dial(t.Context(), client.Config{Servers: c.Config.Doors(), TLS: credentials})
+	if err == nil {
+		defer thief.Close()
+		_, err = thief.Survey(t.Context(), 0, 1)
+	}
+	if !errors.Is(err, client.Revoked) {
+		t.Errorf("the revoked operator got error %v", err)
+	}
+}
+
+// Server 1 has an empty disk, which it cannot fill while server 2 is down. So it cannot tell that earlier terminals have been let in.
+func TestAVoterLeavesADoorThatCannotLetItListen(t *testing.T) {
+	old, r := backedUpCluster(t, nil)
+	credentials, err := client.LoadCredentials(localtest.Enrol(t, old, "1.1"))
+	check(t, err)
+	old.Kill(1)
+	c := localtest.Start(t, localcluster.Options{Replicas: 3, Restore: r})
+	dial := func(config client.Config, doors ...domain.ServerID) (*client.Client, error) {
+		config.TLS, config.OnlyThese, config.NoStandby = credentials, true, true
+		config.First = c.Config.Server(doors[0]).Door
+		for _, id := range doors {
+			config.Servers = append(config.Servers, c.Config.Server(id).Door)
+		}
+		return client.Dial(t.Context(), config)
+	}
+	terminal, err := dial(client.Config{}, 3)
+	check(t, err)
+	_, err = terminal.Account(t.Context(), 1)
+	check(t, err)
+	terminal.Close()
+	c.Kill(2)
+	check(t, c.WipeDisk(1))
+	check(t, c.Restart(1))
+	terminal, err = dial(client.Config{}, 1)
+	check(t, err)
+	terminal.Close()
+
+	voter, err := dial(client.Config{Listen: true}, 1, 3)
+	check(t, err)
+	defer voter.Close()
+	if at := voter.Server(); at != 3 {
+		t.Errorf("the voter listens at server %d", at)
+	}
+}

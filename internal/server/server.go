@@ -173,7 +173,13 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 		Store: disk, SyncMarker: replica.SyncMarker{File: syncMarker, Boot: bootID()}, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()}, Suspended: watchSuspensions(),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries, LogBytes: s.current().LogBytes(),
 		NoteRevoked: s.revokedLister(), Archive: archive, Keep: keep, Trace: newRecorder(s.registry), Wake: s.notifier.Notify})
-	return err
+	if err != nil {
+		return err
+	}
+	for _, terminal := range s.revoked {
+		s.node.Bar(terminal)
+	}
+	return nil
 }
 
 func (s *server) serve(ctx context.Context) error {

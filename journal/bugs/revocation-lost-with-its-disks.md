@@ -18,4 +18,6 @@ Only a further record could tell them apart. The cluster's folder is such a reco
 
 A disk that is only emptied does no such harm. With every disk of a shard of one, and of three, wiped and its server started again, the restored cluster kept the till out.
 
+The same holds, [until their activation](revoked-served-until-activation.md), for servers that are emptied and restored again.
+
 **Cost.** None.

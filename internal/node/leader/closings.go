@@ -9,6 +9,7 @@ import (
 
 // Another shard credits an account without asking until it has heard of its closing. So no answer shows an account
 // as closing until every shard has answered: not that to the change, nor to its repeat, nor to a read.
+// Nor does any show it as opened again, since a shard that hears of the closing late aborts the payments that it has by then.
 
 // A heldClosing is such an answer, and who waits for it.
 type heldClosing struct {
@@ -16,9 +17,9 @@ type heldClosing struct {
 	answer call.Answer
 }
 
-// unconfirmedIn returns an account that an answer shows as closing too soon, or 0.
+// unconfirmedIn returns an account that an answer shows too soon, or 0.
 func (l *Leader) unconfirmedIn(answer call.Answer) domain.AccountID {
-	tooSoon := func(a *domain.Account) bool { return a.Closing && l.shard.Ledger.Awaited(a.ID) > 0 }
+	tooSoon := func(a *domain.Account) bool { return l.shard.Ledger.Awaited(a.ID) > 0 }
 	switch shown := answer.(type) {
 	case *domain.Account:
 		if tooSoon(shown) {
@@ -62,7 +63,7 @@ func (l *Leader) closingUnconfirmed(a *ask) {
 	if len(l.onClosing[account]) == 0 {
 		delete(l.onClosing, account)
 	}
-	problem := domain.Refuse(domain.Unavailable, "account %d has new controls, but a shard has yet to hear that it is closing, and may still credit it: ask again", account)
+	problem := domain.Refuse(domain.Unavailable, "account %d has new controls, but a shard has yet to hear of its closing: ask again", account)
 	if !a.read {
 		problem = problem.InDoubt()
 	}

@@ -57,6 +57,34 @@ func TestAClosingIsConfirmedOnlyWhenEveryShardHasHeard(t *testing.T) {
 	}
 }
 
+// A shard that hears of the closing only later would abort a payment that was proposed after the answer.
+func TestAReopeningIsConfirmedOnlyWhenEveryShardHasHeardOfTheClosing(t *testing.T) {
+	r, topology := newRig(), domain.NewTopology([]domain.ShardID{0, 1})
+	here, account := shard.Load(0, topology, rows.Memory{}), call.OnAccount{Account: 1}
+	for topology.ShardOfAccount(account.Account) != 0 {
+		account.Account++
+	}
+	here.Ledger.Open(account.Account, shardtest.Euros(1, 0), nil, 1, 0)
+	r.Leader = New(r.Config, here, 1)
+	ask := func(request call.Request) uint64 {
+		defer r.passInSteps(10 * time.Millisecond)
+		return r.ask(call.Call{Caller: shardtest.Operator, Request: request}, time.Second)
+	}
+	ask(&call.SetControls{OnAccount: account, Controls: domain.Controls{Closing: true}})
+	reopening, read := ask(&call.SetControls{OnAccount: account, Replaces: 1}), ask(&call.GetAccount{OnAccount: account})
+	if r.answers[reopening] != nil || r.answers[read] != nil {
+		t.Fatalf("shard 1 has not heard, and the answers are %+v and %+v", r.answers[reopening], r.answers[read])
+	}
+
+	there := shard.Load(1, topology, rows.Memory{})
+	there.Apply(&shard.Entry{Version: here.Version, Batches: []link.Batch{{First: 1, Messages: here.Ends.Unacknowledged(1, 1, 1)}}})
+	r.Receive(2, &peer.Link{Applied: 1, First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
+	r.passInSteps(10 * time.Millisecond)
+	if !r.served(reopening) || !r.served(read) {
+		t.Errorf("shard 1 has heard, and the answers are %+v and %+v", r.answers[reopening], r.answers[read])
+	}
+}
+
 func TestAChangeOfDelegatesThatWaitsForAClosingEndsInDoubt(t *testing.T) {
 	r, topology := newRig(), domain.NewTopology([]domain.ShardID{0, 1})
 	here, on := shard.Load(0, topology, rows.Memory{}), call.OnAccount{Account: 1}

@@ -25,6 +25,8 @@ type rig struct {
 	answers     map[uint64]call.Answer // by tag
 	invitations map[domain.ServerID]int
 	outcomes    int
+	notices     map[domain.ServerID]int
+	barred      map[domain.ServerID]domain.TerminalID
 	marks       int
 	logged      int // calls
 	tags        uint64
@@ -51,6 +53,10 @@ func (n rigNetwork) Send(to domain.ServerID, message peer.Message) {
 		}
 	case *peer.Invite:
 		n.invitations[to]++
+	case *peer.Notice:
+		n.notices[to]++
+	case *peer.Revoked:
+		n.barred[to] = m.Terminal
 	case *peer.Outcome:
 		n.outcomes++
 	}
@@ -58,7 +64,8 @@ func (n rigNetwork) Send(to domain.ServerID, message peer.Message) {
 
 // newRig opens account 1 for the hostile member and 2 for the honest one.
 func newRig() *rig {
-	r := &rig{answers: map[uint64]call.Answer{}, invitations: map[domain.ServerID]int{}}
+	r := &rig{answers: map[uint64]call.Answer{}, invitations: map[domain.ServerID]int{},
+		notices: map[domain.ServerID]int{}, barred: map[domain.ServerID]domain.TerminalID{}}
 	s := shard.Load(0, domain.NewTopology([]domain.ShardID{0, 0, 0}), rows.Memory{})
 	s.Ledger.Open(1, shardtest.Euros(1, 1e6), nil, 1, 0)
 	s.Ledger.Open(2, shardtest.Euros(2, 1e6), nil, 1, 0)

@@ -211,6 +211,9 @@ func (l *Leader) announce(p *commit.Payment) {
 			continue
 		}
 		for door := range l.presence.doors(party) {
+			if l.turnsAway(party, door) {
+				continue
+			}
 			l.Network.Send(door, &peer.Notice{To: party, Payment: *outcome})
 			if i > 0 {
 				l.Tally.Messages++

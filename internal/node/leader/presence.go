@@ -168,9 +168,20 @@ func (p *presence) note(door domain.ServerID, m *peer.Presence) {
 func (l *Leader) receivePresence(door domain.ServerID, m *peer.Presence) {
 	l.presence.note(door, m)
 	for _, terminal := range m.Arrived {
-		l.inviteAgain(terminal)
+		if !l.turnsAway(terminal, door) {
+			l.inviteAgain(terminal)
+		}
 	}
 	l.queueReinvitations()
+}
+
+// turnsAway reports whether a terminal has been revoked, and if so tells a door that still has it.
+func (l *Leader) turnsAway(terminal domain.TerminalID, door domain.ServerID) bool {
+	revoked := l.shard.IsRevoked(terminal)
+	if revoked {
+		l.Network.Send(door, &peer.Revoked{Terminal: terminal})
+	}
+	return revoked
 }
 
 func (l *Leader) inviteAgain(voter domain.TerminalID) {
@@ -260,6 +271,9 @@ func (l *Leader) inviteAll(p *commit.Payment) {
 }
 
 func (l *Leader) invite(p *commit.Payment, voter domain.TerminalID, door domain.ServerID) {
+	if l.turnsAway(voter, door) {
+		return
+	}
 	l.Tally.Messages++
 	l.Network.Send(door, &peer.Invite{To: voter, Invitation: l.shard.Coordinator.Invitation(p)})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
@@ -79,5 +80,26 @@ func TestAVoterIsFoundAndLostAlikeBeforeAndAfterItsReportIsFiled(t *testing.T) {
 	}
 	if len(p.unfiled) > 0 {
 		t.Error("the report is still searched")
+	}
+}
+
+// Doors 2 and 3 have not heard of the revocation. The terminal was at one before it, and comes to the other afterwards.
+func TestARevokedTerminalIsSentNothingAndItsDoorsAreTold(t *testing.T) {
+	r, here := newRig(), []domain.TerminalID{honest}
+	r.Receive(2, &peer.Presence{Term: 1, Arrived: here})
+	r.ask(call.Call{Caller: shardtest.Operator, Request: &call.Revoke{Terminal: honest}}, time.Second)
+	r.pass(tickEvery)
+	r.Receive(3, &peer.Presence{Term: 1, Arrived: here})
+	if r.barred[3] != honest {
+		t.Error("the door at which it arrived was not told")
+	}
+	pay := shardtest.Transfer(hostile, 1, 1, 2, 1, honest)
+	r.ask(pay, time.Second)
+	r.passInSteps(time.Minute)
+	if id, _ := call.PaymentOf(pay.Request); !r.shard.Coordinator.Find(id).Final() {
+		t.Fatal("the payment has no outcome to tell")
+	}
+	if len(r.invitations)+len(r.notices) > 0 || r.barred[2] != honest {
+		t.Errorf("by door, invitations are %v, notices %v, and revocations %v", r.invitations, r.notices, r.barred)
 	}
 }

@@ -27,6 +27,7 @@ var Messages = codec.NewUnion[Message](
 	&PiecesWanted{}, &Piece{},
 	&Check{},
 	&CopiesQuery{}, &CopiesSeen{}, &CopiesMended{},
+	&Revoked{},
 )
 
 // Between the replicas of a shard.
@@ -215,6 +216,11 @@ type (
 type Check struct{ Terminal domain.TerminalID }
 
 func (m *Check) Fields(c *codec.Coder) { m.Terminal.Fields(c) }
+
+// Revoked goes from a leader to a door that still serves a revoked terminal, as it does while its own replica is behind.
+type Revoked struct{ Terminal domain.TerminalID }
+
+func (m *Revoked) Fields(c *codec.Coder) { m.Terminal.Fields(c) }
 
 // From a leader to a door.
 type (

@@ -12,7 +12,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 )
 
 // onServer is like configured, for a command whose argument is a server's number or address.
@@ -155,8 +155,8 @@ func revokeCommand() *cobra.Command {
 			return err
 		}
 		if dir := r.chosen.Cluster; dir != "" {
-			if err := backup.AppendRevoked(dir, domain.Terminal(domain.MemberID(terminal.Member), terminal.Number)); err != nil {
-				r.note("the servers' lists have it, but the one in the cluster's folder does not: %v", err)
+			if err := provision.NoteRevoked(dir, domain.Terminal(domain.MemberID(terminal.Member), terminal.Number)); err != nil {
+				r.note("the servers' lists have it, but those in the cluster's folder may not: %v", err)
 			}
 		}
 		return r.say(object{"revoked": terminal}, "revoked %s", terminal)

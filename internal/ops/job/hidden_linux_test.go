@@ -11,6 +11,24 @@ import (
 	"testing"
 )
 
+// The test runs itself again with numbers of its own for processes, and the /proc that has the others.
+func TestAnotherNamespacesProcIsRefused(t *testing.T) {
+	const inside = "TOLLGATE_TEST_OTHER_PROC"
+	if os.Getenv(inside) != "" {
+		if found, err := descendants(); err == nil {
+			t.Errorf("it believed that its descendants are %v", found)
+		}
+		return
+	}
+	if output, err := exec.Command("unshare", "--pid", "--fork", "true").CombinedOutput(); err != nil {
+		t.Skipf("this machine cannot make a namespace of processes: %v: %s", err, output)
+	}
+	t.Setenv(inside, "1")
+	if output, err := exec.Command("unshare", "--pid", "--fork", os.Args[0], "-test.run", t.Name()).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+}
+
 // The test runs itself again in a mount namespace, starts a child as root, and looks for it as nobody.
 func TestAChildThatProcHidesIsStillFound(t *testing.T) {
 	const inside = "TOLLGATE_TEST_HIDEPID"

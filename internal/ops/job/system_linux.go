@@ -1,6 +1,7 @@
 package job
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -30,6 +31,9 @@ func dieWithParent(attributes *syscall.SysProcAttr) { attributes.Pdeathsig = sys
 // childLister reads the kernel's own lists of children, unless it was built without them.
 // The stat of every process takes so long to read that a short one has gone by then.
 func childLister() (func(parent int) []int, error) {
+	if self, err := os.Readlink("/proc/self"); err != nil || self != strconv.Itoa(os.Getpid()) {
+		return nil, errors.New("/proc is not that of this process's namespace, so the job could not be found or stopped: mount one that is")
+	}
 	if _, err := os.Stat("/proc/thread-self/children"); err == nil {
 		return listedChildren, nil
 	}

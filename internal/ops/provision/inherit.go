@@ -158,7 +158,31 @@ func (f *Folder) AddRevoked(paths ...string) error {
 
 func (f *Folder) noteRevoked(terminals []domain.TerminalID) error {
 	list := backup.RevokedWriter{Dir: f.Dir, Cluster: f.Config.ID}
-	return list.Add(terminals)
+	if err := list.Add(terminals); err != nil {
+		return err
+	}
+	return publishRevoked(f.Dir)
+}
+
+// NoteRevoked adds a terminal that the cluster has revoked to the list in its folder.
+func NoteRevoked(dir string, terminal domain.TerminalID) error {
+	if err := backup.AppendRevoked(dir, terminal); err != nil {
+		return err
+	}
+	return publishRevoked(dir)
+}
+
+// publishRevoked copies a folder's list to its bundles. A server that is restored again has no other way to learn of it before its activation.
+func publishRevoked(dir string) error {
+	list, err := backup.ReadRevoked(filepath.Join(dir, backup.RevokedFile))
+	if err != nil || len(list.Terminals) == 0 {
+		return err
+	}
+	bundles, _ := fs.Glob(os.DirFS(dir), "servers/*/"+clusterfile.FileName) // only a bad pattern fails
+	return each(bundles, func(file string) error {
+		copied := backup.RevokedWriter{Dir: filepath.Join(dir, filepath.Dir(file)), Cluster: list.Cluster}
+		return copied.Add(list.Terminals)
+	})
 }
 
 func (f *Folder) revoked() ([]domain.TerminalID, error) {

@@ -179,7 +179,20 @@ func (f *Folder) EnrolRequest(id identity.Identity, request []byte) error {
 	if err != nil {
 		return fmt.Errorf("the request is refused: %w", err)
 	}
-	return certify(f.Authority, id, key, f.TerminalDir(id.Terminal))
+	dir := f.TerminalDir(id.Terminal)
+	return certify(f.Authority.For(f.Config.ID, f.enrolledIn(dir, key)), id, key, dir)
+}
+
+// enrolledIn returns the generation for a certificate. A key that an earlier cluster may have
+// enrolled stays one of those that a restore keeps out, since it may have been revoked in the gap.
+func (f *Folder) enrolledIn(dir string, key *ecdsa.PublicKey) domain.Generation {
+	switch old, err := f.Authority.HolderOf(dir); {
+	case err == nil && old.Key.Equal(key):
+		return old.EnrolledIn
+	case err != nil && f.has(unlistedFile):
+		return f.Config.FirstGeneration() - 1
+	}
+	return f.Config.FirstGeneration()
 }
 
 // checkEnrolment keeps an operator to one role. A forgotten flag would otherwise raise it, and lowering it would withdraw nothing.

@@ -14,7 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 )
 
-// RevokedFile, in a data folder or a cluster's folder, lists who has been revoked, one to a line, as in 12.3.
+// RevokedFile, in a data folder, a bundle or a cluster's folder, lists who has been revoked, one to a line, as in 12.3.
 // A backup lacks the revocations that came after it, and a restore takes them from these files.
 const RevokedFile = "revoked.txt"
 

@@ -114,6 +114,10 @@ func (s *session) begin(hello *pb.Hello) {
 	// Nobody else has the outbox yet. Its first batch is sent only once the session has joined.
 	s.out.welcome = d.welcome(s.conn.caller().id)
 	s.out.leave = d.Leaving()
+	if s.deafened.Load() { // another door may know that the wait is over, and an idle voter would never try one
+		s.out.welcome.Draining = d.stopping.Err() == nil
+		s.out.leave = true
+	}
 	d.join(s, hello.Listen)
 	d.standBy(s, domain.ServerID(hello.StandbyFor))
 	s.out.post(func(m *mail) { m.leave = m.leave || d.Leaving() })

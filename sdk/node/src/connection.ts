@@ -6,6 +6,7 @@ import { type Credentials, revokedAmong, withdrawalsIn } from "./credentials.js"
 import { TollgateError } from "./errors.js";
 import { ClientBatchSchema, RequestSchema, type ServerBatch, ServerBatchSchema } from "./gen/tollgate/v1/clearing_pb.js";
 import { Code, type Problem, ProblemSchema } from "./gen/tollgate/v1/types_pb.js";
+import { checkShape } from "./shape.js";
 
 // The server's bounds on a batch. One request must leave room for its tag, its serial and its length.
 const maxBatchRequests = 1024;
@@ -21,6 +22,7 @@ const dialLimitMs = 3000;
 export function encodeRequest(body: RequestBody): Uint8Array {
   let bytes: Uint8Array;
   try {
+    checkShape(RequestSchema, { body });
     bytes = toBinary(RequestSchema, create(RequestSchema, { body }));
   } catch (error) {
     throw new TollgateError(Code.MALFORMED, false, `the request cannot be sent: ${error}`);

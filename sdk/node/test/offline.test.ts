@@ -4,7 +4,7 @@ import { test, type TestContext } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
 import { create, fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
-import { Connection } from "../src/connection.js";
+import { Connection, encodeRequest } from "../src/connection.js";
 import { type ServerBatch, ServerBatchSchema } from "../src/gen/tollgate/v1/clearing_pb.js";
 import { Fate } from "../src/gen/tollgate/v1/types_pb.js";
 import { checkConsent, Client, Code, type Config, RequestSchema, State, transfer } from "../src/index.js";
@@ -45,6 +45,25 @@ test("checkConsent sees the terms as a server will", () => {
   }
   assert.equal(checkConsent({}, self, { legs: [{ ...legs[0], signer: JSON.parse('{"member": "x"}') }] })?.code, Code.MALFORMED);
   assert.equal(checkConsent({}, self, { legs: [{ ...legs[0], signer: JSON.parse('{"member": "3", "number": "1"}') }] }), undefined);
+});
+
+test("a value that protobuf would take for another is refused", { timeout: 30_000 }, async (t) => {
+  const { client } = await play(t);
+  const terms = transfer(2n, 1n, 5n, "EUR");
+  const fence = { resource: { name: "job" }, token: 1n };
+  const refused = { code: Code.MALFORMED, unknown: false };
+  for (const slip of [{ fences: fence }, { voters: new Set([self]) }, { voters: self }, { captureWithinMs: "" }, { fences: [{ ...fence, holder: [self] }] }]) {
+    const slipped = { ...terms, ...slip } as never;
+    await assert.rejects(client.pay(client.newId(terms), slipped, t.signal), refused);
+    assert.equal(checkConsent({}, { member: 9, number: 9 }, slipped)?.code, Code.MALFORMED);
+  }
+  for (const body of [
+    { case: "setInviters", value: { members: 3 } },
+    { case: "put", value: { ...fence, data: new Float64Array(2) } },
+    { case: "vote", value: { yes: "false" } },
+  ]) {
+    assert.throws(() => encodeRequest(body as never), refused);
+  }
 });
 
 test("a further voter must consent to the time of an authorisation", () => {

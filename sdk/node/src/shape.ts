@@ -1,0 +1,42 @@
+import { type DescField, type DescMessage, ScalarType } from "@bufbuild/protobuf";
+
+type Fields = Record<string, unknown>;
+
+/**
+ * Throws if protobuf would quietly send something else than a value says. It takes what is no array
+ * for an empty list, so `fences: lease.fence` would pay with no fence, and it takes "" for 0 and "false" for true.
+ */
+export function checkShape(schema: DescMessage, init: unknown): void {
+  if (typeof init !== "object" || init === null || Array.isArray(init)) throw new TypeError(`a ${schema.name} must be an object`);
+  for (const field of schema.fields) {
+    const value = valueOf(field, init as Fields);
+    if (value === undefined || value === null) continue;
+    if (field.fieldKind !== "list") checkItem(field, value);
+    else if (Array.isArray(value)) value.forEach((item) => checkItem(field, item));
+    else throw new TypeError(`${field.localName} must be an array`);
+  }
+}
+
+function valueOf(field: DescField, init: Fields): unknown {
+  if (!field.oneof) return init[field.localName];
+  const chosen = init[field.oneof.localName] as Fields | undefined;
+  return chosen?.case === field.localName ? chosen.value : undefined;
+}
+
+function checkItem(field: DescField, item: unknown): void {
+  if (field.message) return checkShape(field.message, item);
+  if (!fits(field.scalar, item)) throw new TypeError(`${field.localName} has the wrong type`);
+}
+
+function fits(type: ScalarType | undefined, item: unknown): boolean {
+  switch (type) {
+    case ScalarType.BYTES:
+      return item instanceof Uint8Array;
+    case ScalarType.BOOL:
+      return typeof item === "boolean";
+    case ScalarType.STRING:
+      return typeof item === "string";
+    default:
+      return typeof item === "string" ? item.trim() !== "" : typeof item === "number" || typeof item === "bigint";
+  }
+}
