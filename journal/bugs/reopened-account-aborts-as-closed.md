@@ -10,6 +10,8 @@
 
 **Test.** `TestAReopeningIsConfirmedOnlyWhenEveryShardHasHeardOfTheClosing`.
 
+The first case now ends at the reopening, which is in doubt for as long as the cut lasts.
+
 **Tried and dropped.** Nothing.
 
 **Cost.** If a shard fails just as a closing begins, reopening the account takes effect, but no longer makes it readable before that shard is back.
