@@ -21,6 +21,8 @@ const (
 	settleFor = time.Second
 	// A handover takes several of the majority's syncs. From this election timeout on, that is too long a stop to make for speed.
 	tooSlowToHandOver = 2 * time.Second
+	// A call waits for two of its leader's syncs. From this time for each, a door gives up first.
+	tooSlowToLead = 700 * time.Millisecond
 	// nearlyThere is how many entries the next leader may lack. Proposals stop while it catches up.
 	nearlyThere = 100
 )
@@ -114,7 +116,9 @@ func (r *Replica) tickHandovers() {
 	case h.worked < h.rest:
 	case r.elections.draining:
 		_ = r.HandOver(0) // if none is willing now, the next tick looks again
-	case r.leading != 0 && r.Clock.Now()-h.ledSince >= settleFor && r.elections.timeout < tooSlowToHandOver:
+	case r.leading == 0 || r.Clock.Now()-h.ledSince < settleFor:
+	case r.handOverIfTooSlow():
+	case r.elections.timeout < tooSlowToHandOver:
 		r.handOverIfUnfit()
 	}
 }
@@ -138,4 +142,24 @@ func (r *Replica) handOverIfUnfit() {
 		r.Log.Warn("handing leadership over to a fitter replica", "to", to, "its_delay", best.Delay(),
 			"round_trip", own.RoundTrip.Round(100*time.Microsecond), "sync", own.Sync.Round(100*time.Microsecond))
 	}
+}
+
+// handOverIfTooSlow reports whether a leader that can hardly serve has given way to the quickest replica, which
+// must be twice as quick. Followers that are slow themselves would bear its silences for ever.
+func (r *Replica) handOverIfTooSlow() bool {
+	own := min(r.elections.lastSync, r.elections.syncBefore)
+	if own < tooSlowToLead {
+		return false
+	}
+	to, best := r.Self, own/2
+	for _, id := range r.Replicas {
+		if slowness, _ := r.Network.Slowness(id); slowness < best && r.mayTakeOver(id) {
+			to, best = id, slowness
+		}
+	}
+	if to == r.Self || r.HandOver(to) != nil {
+		return false
+	}
+	r.Log.Warn("handing leadership over, since this disk is too slow", "to", to, "its_delay", best, "sync", own)
+	return true
 }

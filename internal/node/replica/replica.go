@@ -339,6 +339,7 @@ func (r *Replica) sync(entries []*raftpb.Entry) {
 	r.writeSyncMarker()
 	r.commitAtSync = r.commitIndex()
 	r.elections.syncedAt = r.Clock.Now()
+	r.elections.syncBefore = r.elections.lastSync
 	r.elections.lastSync = r.elections.syncedAt - began
 	r.Network.NoteSync(r.elections.lastSync)
 }
