@@ -230,6 +230,25 @@ func TestTheFloorOfAQuietShardRises(t *testing.T) {
 	s.expectReason(domain.Expired, s.alice.await(old))
 }
 
+// An id is made before, and after, each leap of the id clock.
+func TestAnIDClockThatGainsExpiresNoIDEarly(t *testing.T) {
+	t.Parallel()
+	s := ageing(t, 1)
+	for _, skew := range []time.Duration{3 * time.Second, 0, time.Hour} {
+		before, after := s.small(), s.small()
+		before.ID.Time = s.idTime()
+		for _, server := range s.servers {
+			server.skew = skew
+		}
+		s.runFor(shortWindow / 5)
+		after.ID.Time = s.idTime()
+		s.runFor(shortWindow * 7 / 10)
+		s.expect("committed", s.once(s.alice, s.servers[0], before))
+		s.runFor(shortWindow / 10)
+		s.expect("committed", s.once(s.alice, s.servers[0], after))
+	}
+}
+
 // A door may be asked before any log has been applied again, or any leader elected.
 func TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart(t *testing.T) {
 	t.Parallel()
