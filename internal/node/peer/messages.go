@@ -27,6 +27,7 @@ var Messages = codec.NewUnion[Message](
 	&PiecesWanted{}, &Piece{},
 	&Check{},
 	&CopiesQuery{}, &CopiesSeen{}, &CopiesMended{},
+	&Revoked{},
 )
 
 // Between the replicas of a shard.
@@ -136,8 +137,8 @@ type (
 		First    uint64
 		Messages [][]byte
 	}
-	// LinkQuery asks for a cursor that is not stale.
-	LinkQuery struct{ Nonce uint64 }
+	// LinkQuery asks for a cursor that is not stale. Trimmed is through which message the sender has had acknowledgements.
+	LinkQuery struct{ Nonce, Trimmed uint64 }
 	// LinkReport is the answer.
 	LinkReport struct{ Nonce, Applied uint64 }
 	// AccountLookup asks whether an account exists in a currency. A no is not answered.
@@ -215,6 +216,11 @@ type (
 type Check struct{ Terminal domain.TerminalID }
 
 func (m *Check) Fields(c *codec.Coder) { m.Terminal.Fields(c) }
+
+// Revoked goes from a leader to a door that still serves a revoked terminal, as it does while its own replica is behind.
+type Revoked struct{ Terminal domain.TerminalID }
+
+func (m *Revoked) Fields(c *codec.Coder) { m.Terminal.Fields(c) }
 
 // From a leader to a door.
 type (
@@ -334,7 +340,10 @@ func (m *Link) Fields(c *codec.Coder) {
 	codec.Each(c, &m.Messages, (*codec.Coder).Bytes)
 }
 
-func (m *LinkQuery) Fields(c *codec.Coder) { codec.Uint(c, &m.Nonce) }
+func (m *LinkQuery) Fields(c *codec.Coder) {
+	codec.Uint(c, &m.Nonce)
+	codec.Uint(c, &m.Trimmed)
+}
 
 func (m *LinkReport) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
