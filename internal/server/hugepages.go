@@ -5,6 +5,8 @@ package server
 import (
 	"runtime"
 	"runtime/debug"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,7 +19,12 @@ const hugeHeap = 1 << 30
 // above all in a virtual machine. Go has no setting for this, so the advice is
 // given on a block that is never touched, whose addresses the heap then reuses.
 func useHugePages() {
-	block := make([]byte, hugeHeap)
+	// A Builder's memory is not cleared. With make, a block that begins on a page which has been
+	// freed is cleared whole, so the start takes a gibibyte, and many seconds on a busy machine.
+	var uncleared strings.Builder
+	uncleared.Grow(hugeHeap)
+	uncleared.WriteByte(0) // an empty string has no address
+	block := unsafe.Slice(unsafe.StringData(uncleared.String()), hugeHeap)
 	_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // only advice
 	runtime.KeepAlive(block)
 	debug.FreeOSMemory()
