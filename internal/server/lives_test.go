@@ -318,8 +318,8 @@ func TestARenewalDoesNotLetInThoseWhoAreKeptOut(t *testing.T) {
 }
 
 func TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut(t *testing.T) {
-	for name, folderLost := range map[string]bool{"inherited": false, "unlisted": true} {
-		t.Run(name, func(t *testing.T) {
+	for _, lost := range []string{"the disk", "the terminal's folder", "the cluster's folder"} {
+		t.Run(lost, func(t *testing.T) {
 			old, r := backedUpCluster(t, nil)
 			till := t.TempDir()
 			request, err := identity.Request(till)
@@ -335,7 +335,10 @@ func TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut(t *testing.T) {
 			enrol(old)
 			check(t, localtest.Operator(t, old).Revoke(t.Context(), client.Terminal{Member: 1, Number: 2}))
 			check(t, old.WipeDisk(1))
-			if folderLost {
+			switch lost {
+			case "the terminal's folder":
+				check(t, os.RemoveAll(old.TerminalDir(domain.Terminal(1, 2))))
+			case "the cluster's folder":
 				r = provision.Restore{Backup: r.Backup, Generation: 5, Authority: old.AuthorityDir()}
 			}
 			c := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
@@ -414,4 +417,16 @@ func TestAVoterLeavesADoorThatCannotLetItListen(t *testing.T) {
 	if at := voter.Server(); at != 3 {
 		t.Errorf("the voter listens at server %d", at)
 	}
+}
+
+func TestALocalClusterIsRestoredAlthoughItsFirstOperatorIsRevoked(t *testing.T) {
+	old, r := backedUpCluster(t, nil)
+	honest := localtest.Enrol(t, old, "1.1")
+	check(t, old.Enrol(identity.Operator(2)))
+	if output, err := exec.Command(old.Binary, "revoke", "0.1", "--as", "0.2", "--cluster", old.Dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	old.Kill(1)
+	c := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
+	localtest.Eventually(t, func(ctx context.Context) error { return readsAccount(ctx, c, honest) })
 }

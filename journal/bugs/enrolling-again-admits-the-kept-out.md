@@ -6,10 +6,10 @@
 
 **Cause.** That is how one terminal is renewed, and it gave the new cluster's generation to any key.
 
-**Fix.** A key that the folder has keeps the generation in which it was enrolled. If the folder lacks the earlier terminals, a key for an unknown one counts as the last cluster's.
+**Fix.** A key that the folder has keeps the generation in which it was enrolled. [Other keys](enrolling-again-admits-an-unlisted-key.md) count as the last cluster's until the revocations are known.
 
 **Test.** `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut`.
 
 **Tried and dropped.** On paper, keeping the number out whatever its key. A new key was never stolen, and the number is revoked again when the lists are given.
 
-**Cost.** While the folder has its file `UNLISTED`, a new terminal that is enrolled by request waits for `activate --revoked` too.
+**Cost.** That of a renewal.

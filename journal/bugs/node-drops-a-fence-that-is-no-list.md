@@ -10,6 +10,6 @@
 
 **Test.** "a value that protobuf would take for another is refused" in `sdk/node/test/offline.test.ts`.
 
-**Tried and dropped.** Nothing.
+**Tried and dropped.** A stricter first version refused a number for a string, and bytes from another realm, which were sent rightly. It let a promise pass for an empty message. A tester found all three.
 
-**Cost.** Bytes must be a `Uint8Array`, and a flag a boolean. The time that the check takes was not measured.
+**Cost.** Bytes must be a `Uint8Array` and not an array, and a flag a boolean. The time that the check takes was not measured.

@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -29,6 +30,9 @@ func (c *Cluster) createLasting() (err error) {
 		if err != nil {
 			return err
 		}
+	}
+	if begun, _ := os.ReadFile(filepath.Join(c.options.Dir, provision.FirstRunFile)); len(begun) > 0 && backup == "" { // a new folder has no such file
+		return fmt.Errorf("a restore of %s into %s was cut short before it had noted its settings: give the same flags again", begun, c.options.Dir)
 	}
 	if err := provision.ClearForFirstRun(c.options.Dir); err != nil {
 		return err

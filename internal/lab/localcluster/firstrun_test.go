@@ -44,3 +44,13 @@ func TestAFolderWithDataIsKeptThoughItsClusterFileIsMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreThatWasCutShortIsNotTakenForANewCluster(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, provision.FirstRunFile), []byte("/backups/monday"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if c, err := localcluster.Start(t.Context(), localcluster.Options{Replicas: 1, Dir: dir, Binary: localtest.Binary(t)}); err == nil {
+		t.Error("an empty cluster started", c.Close())
+	}
+}

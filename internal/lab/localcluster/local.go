@@ -101,7 +101,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	c.Topology = c.Config.Topology()
 	c.Authority = c.Authority.Following(c.AuthorityDir())
-	c.Operator, err = c.Authority.Issue(identity.Operator(1))
+	operator, err := c.SpareOperator()
+	if err != nil {
+		return err
+	}
+	c.Operator, err = c.Authority.Issue(operator)
 	if err != nil {
 		return err
 	}
@@ -132,11 +136,21 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return nil
 	}
 	if c.Config.Restore != nil && !c.Config.Rehearsal() {
-		if _, err := c.Activate(ctx, identity.Operator(1).Terminal); err != nil {
+		if err := c.activateAs(ctx, operator); err != nil {
 			return err
 		}
 	}
 	return c.endFirstRun()
+}
+
+func (c *Cluster) activateAs(ctx context.Context, operator identity.Identity) error {
+	if operator != identity.Operator(1) {
+		if err := c.Enrol(operator); err != nil {
+			return err
+		}
+	}
+	_, err := c.Activate(ctx, operator.Terminal)
+	return err
 }
 
 func (c *Cluster) create() error {

@@ -19,7 +19,7 @@ func TestALeaderWhoseDiskIsFarTheSlowestHandsOver(t *testing.T) {
 			leader.slowness = slowSync
 			s.runFor(3 * time.Second)
 			leader.slowness = syncs[0] * time.Millisecond
-			s.runFor(10 * time.Second)
+			s.runFor(12 * time.Second)
 			next := s.leaderOf(0)
 			if next == nil || next == leader {
 				t.Fatal("no other replica has taken over")
@@ -30,5 +30,27 @@ func TestALeaderWhoseDiskIsFarTheSlowestHandsOver(t *testing.T) {
 				t.Errorf("the term went from %d to %d after the handover", term, now)
 			}
 		})
+	}
+}
+
+// The others are as slow as the leader was, a little later.
+func TestALeaderWhoseDiskIsBrieflyTheSlowestStays(t *testing.T) {
+	t.Parallel()
+	s := steadilySyncing(t, 3)
+	leader, followers := s.cast(0)
+	term := leader.status().Term
+	s.trickle(followers[0])
+	for range 5 {
+		for _, slowest := range s.servers {
+			for _, each := range s.servers {
+				each.slowness = 350 * time.Millisecond
+			}
+			s.runFor(time.Second)
+			slowest.slowness = 900 * time.Millisecond
+			s.runFor(3 * time.Second)
+		}
+	}
+	if now := leader.status().Term; now != term {
+		t.Errorf("the term went from %d to %d", term, now)
 	}
 }

@@ -43,7 +43,6 @@ type elections struct {
 	ledAt         time.Duration // when it last heard from its leader
 	unchecked     time.Duration // the ticks since it last checked, as leader, that a majority answers
 	lastSync      time.Duration // how long it took
-	syncBefore    time.Duration // and the one before it
 	syncedAt      time.Duration
 	lastLeader    domain.ServerID
 	lastTerm      uint64 // in which lastLeader was followed

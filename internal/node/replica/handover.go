@@ -23,6 +23,8 @@ const (
 	tooSlowToHandOver = 2 * time.Second
 	// A call waits for two of its leader's syncs. From this time for each, a door gives up first.
 	tooSlowToLead = 700 * time.Millisecond
+	// tooSlowFor is how long that must last. A handover would otherwise chase disks whose times vary.
+	tooSlowFor = 5 * time.Second
 	// nearlyThere is how many entries the next leader may lack. Proposals stop while it catches up.
 	nearlyThere = 100
 )
@@ -144,11 +146,25 @@ func (r *Replica) handOverIfUnfit() {
 	}
 }
 
+// slowSyncs are the syncs since the last that was quick enough for a leader.
+type slowSyncs struct{ total, least time.Duration }
+
+func (s *slowSyncs) note(took time.Duration) {
+	switch {
+	case took < tooSlowToLead:
+		*s = slowSyncs{}
+	case s.total == 0 || s.least < took/2: // it has turned slower still
+		*s = slowSyncs{took, took}
+	default:
+		*s = slowSyncs{s.total + took, min(s.least, took)}
+	}
+}
+
 // handOverIfTooSlow reports whether a leader that can hardly serve has given way to the quickest replica, which
 // must be twice as quick. Followers that are slow themselves would bear its silences for ever.
 func (r *Replica) handOverIfTooSlow() bool {
-	own := min(r.elections.lastSync, r.elections.syncBefore)
-	if own < tooSlowToLead {
+	own := r.slowSyncs.least
+	if r.slowSyncs.total < tooSlowFor {
 		return false
 	}
 	to, best := r.Self, own/2

@@ -101,6 +101,7 @@ type Replica struct {
 	rejoining rejoining
 	elections elections
 	handovers handovers
+	slowSyncs slowSyncs
 	readiness readiness
 	snapshots snapshots
 	saving    saving
@@ -339,9 +340,9 @@ func (r *Replica) sync(entries []*raftpb.Entry) {
 	r.writeSyncMarker()
 	r.commitAtSync = r.commitIndex()
 	r.elections.syncedAt = r.Clock.Now()
-	r.elections.syncBefore = r.elections.lastSync
 	r.elections.lastSync = r.elections.syncedAt - began
 	r.Network.NoteSync(r.elections.lastSync)
+	r.slowSyncs.note(r.elections.lastSync)
 }
 
 func (r *Replica) send(messages []*raftpb.Message) {

@@ -89,7 +89,7 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 			return 0, err
 		}
 	}
-	if err := os.Remove(filepath.Join(f.Dir, admitsFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Rename(filepath.Join(f.Dir, admitsFile), filepath.Join(f.Dir, admittedFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
 	return generation, syncDir(f.Dir)

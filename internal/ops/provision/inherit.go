@@ -7,19 +7,23 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 // This is what a restored cluster's folder takes over besides the authority: who is enrolled, and who is revoked.
 
 const (
 	// admitsFile says that the folder's list of the revoked is up to date, so the next activation may let the terminals of
-	// earlier clusters in. That activation removes it, since the life that it begins may revoke more and then be lost.
+	// earlier clusters in. That activation takes it away, since the life that it begins may revoke more and then be lost.
 	admitsFile = "ADMITS"
+	// admittedFile is what that activation renames it to.
+	admittedFile = "ADMITTED"
 	// unlistedFile says that the authority has enrolled terminals that the folder does not have.
 	unlistedFile = "UNLISTED"
 )
@@ -128,6 +132,21 @@ func (f *Folder) inheritRevoked(old *Folder) error {
 	return f.mark(admitsFile)
 }
 
+// SpareOperator returns the first operator or, if the lists on this machine have that one as revoked, a number that nobody has.
+func (f *Folder) SpareOperator() (identity.Identity, error) {
+	revoked, err := f.revoked()
+	for _, s := range f.Config.Servers {
+		list, _ := backup.ReadRevoked(filepath.Join(f.dataDir(s), backup.RevokedFile)) // its disk may be empty
+		revoked = append(revoked, list.Terminals...)
+	}
+	for number := uint32(1); ; number++ {
+		who := identity.Operator(number)
+		if _, absent := os.Stat(f.TerminalDir(who.Terminal)); (number == 1 || absent != nil) && !slices.Contains(revoked, who.Terminal) {
+			return who, err
+		}
+	}
+}
+
 func (f *Folder) dataDir(s clusterfile.Server) string {
 	if filepath.IsAbs(s.Data) {
 		return s.Data
@@ -158,22 +177,28 @@ func (f *Folder) AddRevoked(paths ...string) error {
 
 func (f *Folder) noteRevoked(terminals []domain.TerminalID) error {
 	list := backup.RevokedWriter{Dir: f.Dir, Cluster: f.Config.ID}
-	if err := list.Add(terminals); err != nil {
-		return err
-	}
-	return publishRevoked(f.Dir)
+	return changeRevoked(f.Dir, func() error { return list.Add(terminals) })
 }
 
 // NoteRevoked adds a terminal that the cluster has revoked to the list in its folder.
 func NoteRevoked(dir string, terminal domain.TerminalID) error {
-	if err := backup.AppendRevoked(dir, terminal); err != nil {
-		return err
-	}
-	return publishRevoked(dir)
+	return changeRevoked(dir, func() error { return backup.AppendRevoked(dir, terminal) })
 }
 
-// publishRevoked copies a folder's list to its bundles. A server that is restored again has no other way to learn of it before its activation.
-func publishRevoked(dir string) error {
+// changeRevoked changes a folder's list, and copies it to the bundles. A server that is restored again has no other way
+// to learn of it before its activation. Commands take turns, or the slower of two would write its older list last.
+func changeRevoked(dir string, change func() error) error {
+	turn, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer turn.Close()
+	if err := syscall.Flock(int(turn.Fd()), syscall.LOCK_EX); err != nil {
+		return fmt.Errorf("lock %s: %w", dir, err)
+	}
+	if err := change(); err != nil {
+		return err
+	}
 	list, err := backup.ReadRevoked(filepath.Join(dir, backup.RevokedFile))
 	if err != nil || len(list.Terminals) == 0 {
 		return err

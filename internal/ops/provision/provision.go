@@ -183,13 +183,13 @@ func (f *Folder) EnrolRequest(id identity.Identity, request []byte) error {
 	return certify(f.Authority.For(f.Config.ID, f.enrolledIn(dir, key)), id, key, dir)
 }
 
-// enrolledIn returns the generation for a certificate. A key that an earlier cluster may have
-// enrolled stays one of those that a restore keeps out, since it may have been revoked in the gap.
+// enrolledIn returns the generation for a key that the folder did not make. Until the folder knows who was revoked
+// before a restore, any such key may be one of those, so it is kept out as they are.
 func (f *Folder) enrolledIn(dir string, key *ecdsa.PublicKey) domain.Generation {
 	switch old, err := f.Authority.HolderOf(dir); {
 	case err == nil && old.Key.Equal(key):
 		return old.EnrolledIn
-	case err != nil && f.has(unlistedFile):
+	case !f.Admits() && !f.has(admittedFile):
 		return f.Config.FirstGeneration() - 1
 	}
 	return f.Config.FirstGeneration()

@@ -7,7 +7,10 @@ import (
 	"slices"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
@@ -35,6 +38,24 @@ func TestABundleHoldsOnlyWhatItsServerNeeds(t *testing.T) {
 	}
 	if id := must(identity.Keep(f.Bundle(2))).Server(); id != 2 {
 		t.Errorf("the bundle is server %d's", id)
+	}
+}
+
+func TestRevocationsAtOnceReachEveryBundle(t *testing.T) {
+	f := newFolder(t)
+	for member := range domain.MemberID(20) {
+		var group errgroup.Group
+		for number := range uint32(8) {
+			group.Go(func() error { return NoteRevoked(f.Dir, domain.Terminal(member, number+1)) })
+		}
+		if err := group.Wait(); err != nil {
+			t.Fatal(err)
+		}
+		for _, s := range f.Config.Servers {
+			if list := must(backup.ReadRevoked(filepath.Join(f.Bundle(s.ID), backup.RevokedFile))); len(list.Terminals) != 8*int(member+1) {
+				t.Fatalf("bundle %d lists %d, want %d", s.ID, len(list.Terminals), 8*(member+1))
+			}
+		}
 	}
 }
 

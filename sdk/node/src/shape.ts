@@ -1,3 +1,4 @@
+import { isUint8Array } from "node:util/types";
 import { type DescField, type DescMessage, ScalarType } from "@bufbuild/protobuf";
 
 type Fields = Record<string, unknown>;
@@ -7,7 +8,7 @@ type Fields = Record<string, unknown>;
  * for an empty list, so `fences: lease.fence` would pay with no fence, and it takes "" for 0 and "false" for true.
  */
 export function checkShape(schema: DescMessage, init: unknown): void {
-  if (typeof init !== "object" || init === null || Array.isArray(init)) throw new TypeError(`a ${schema.name} must be an object`);
+  if (Object.prototype.toString.call(init) !== "[object Object]") throw new TypeError(`a ${schema.name} must be a plain object`);
   for (const field of schema.fields) {
     const value = valueOf(field, init as Fields);
     if (value === undefined || value === null) continue;
@@ -31,11 +32,11 @@ function checkItem(field: DescField, item: unknown): void {
 function fits(type: ScalarType | undefined, item: unknown): boolean {
   switch (type) {
     case ScalarType.BYTES:
-      return item instanceof Uint8Array;
+      return isUint8Array(item);
     case ScalarType.BOOL:
       return typeof item === "boolean";
     case ScalarType.STRING:
-      return typeof item === "string";
+      return typeof item === "string" || Number.isSafeInteger(item) || typeof item === "bigint";
     default:
       return typeof item === "string" ? item.trim() !== "" : typeof item === "number" || typeof item === "bigint";
   }

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
+import { runInNewContext } from "node:vm";
 import { create, fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
 import { Connection, encodeRequest } from "../src/connection.js";
 import { type ServerBatch, ServerBatchSchema } from "../src/gen/tollgate/v1/clearing_pb.js";
@@ -61,9 +62,12 @@ test("a value that protobuf would take for another is refused", { timeout: 30_00
     { case: "setInviters", value: { members: 3 } },
     { case: "put", value: { ...fence, data: new Float64Array(2) } },
     { case: "vote", value: { yes: "false" } },
+    { case: "pay", value: { terms: Promise.resolve(terms) } },
   ]) {
     assert.throws(() => encodeRequest(body as never), refused);
   }
+  const put = (name: unknown, data: unknown) => encodeRequest({ case: "put", value: { resource: { name }, data } } as never);
+  assert.deepEqual(put(7, runInNewContext("Uint8Array.of(1)")), put("7", Uint8Array.of(1)));
 });
 
 test("a further voter must consent to the time of an authorisation", () => {
