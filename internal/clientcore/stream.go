@@ -136,11 +136,9 @@ const (
 )
 
 // A server may be cut off from just one shard, and go on giving other calls useful answers. So an urgent call keeps
-// its own doubt. That lasts longer than an election, and leaves only so many doors, since the shard may be down.
-const (
-	ownDoubt        = 3500 * time.Millisecond
-	maxDoubtedDoors = 3
-)
+// its own doubt. At the first door that lasts longer than an election. At each further one it is firstDoubt, which the
+// leader counts on. It never stops moving: a door cannot tell a shard that is down from one that it is cut off from.
+const ownDoubt = 3500 * time.Millisecond
 
 // stranded notes a server's own outage, and reports whether the call should move for that, whatever other calls are told.
 func (call *Call) stranded(now Time, s *Stream) bool {
@@ -151,7 +149,10 @@ func (call *Call) stranded(now Time, s *Stream) bool {
 		call.doubted, call.doubtedAt = s, call.since
 		call.doubtedDoors++
 	}
-	return now-call.doubtedAt >= ownDoubt && call.doubtedDoors <= maxDoubtedDoors
+	if call.doubtedDoors > 1 {
+		return now-call.doubtedAt >= firstDoubt
+	}
+	return now-call.doubtedAt >= ownDoubt
 }
 
 func ownOutage(problem *pb.Problem) bool {

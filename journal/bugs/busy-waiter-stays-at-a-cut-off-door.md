@@ -1,19 +1,19 @@
 # A busy client stayed at a door that was cut off from its lock
 
-**Kind:** broken promise (Fairness). **State:** partly fixed. **Found by:** a tester of the fix for [cut-off-shard-drops-waiters](cut-off-shard-drops-waiters.md).
+**Kind:** broken promise (Fairness). **State:** fixed. **Found by:** a tester of the fix for [cut-off-shard-drops-waiters](cut-off-shard-drops-waiters.md).
 
 **How it showed.** Two shards of four were cut off from each other for 25 s. 36 clients, three at each door, waited for a lock on one, and read an account on the other five times a second.
 Nine were told `not_waiting`, in both of two runs. Without the reads none was. A holder at such a door lost its lease of 10 s in the same way.
 
 **Cause.** A client left a door only if it gave no useful answer at all. The reads succeeded, so the client stayed, and the lock's leader [excuses a door](stalls-keep-dead-waiters.md) for only 18 s.
 
-**Fix.** In both clients, an `Await` or a `Renew` that has had only the door's own `unavailable` for 3.5 s moves the client, whatever other calls are told. Each call does so at most three times, since the shard may be down.
-Then no waiter was dropped, and the holder kept its lease.
+**Fix.** In both clients, an `Await` or a `Renew` that has had only the door's own `unavailable` for 3.5 s moves the client, whatever other calls are told. Then no waiter was dropped, and the holder kept its lease.
+At each further door it waits 1.5 s, as a client with no other work does. That is the pace which the leader counts on.
 
 **Test.** The last script of `internal/clientcore/testdata/moving.txt`, which both clients run.
-`TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard`, for the fourth door, is expected to fail.
+`TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard` has the fourth door.
 
-**Tried and dropped.** Nothing.
+**Tried and dropped.** Moving at most three times for one call, after 3.5 s each, since the shard may be down. A waiter then stayed at a fourth such door, and lost its place.
 
-**Cost.** A busy client that waits for a shard that is down reconnects three times for nothing. If that shard is only cut off, the client may land at one of its doors, and its other calls fail there for as long as it waits.
-A waiter that finds four such doors in a row can still lose its place. No format changed.
+**Cost.** A busy client that waits for a shard that is down reconnects for nothing, after each 1.5 s at a door, for as long as it waits. Its new calls wait for each handshake, which takes a second or more if it tries a frozen server. If that shard is only cut off, the client may land at one of its doors, and its other calls fail there for as long as it waits.
+No format changed.

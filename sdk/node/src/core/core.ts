@@ -125,9 +125,9 @@ const firstDoubt = 1500;
 const maxDoublings = 4;
 
 // A server may be cut off from just one shard, and go on giving other calls useful answers. So an urgent call keeps
-// its own doubt. That lasts longer than an election, and leaves only so many doors, since the shard may be down.
+// its own doubt. At the first door that lasts longer than an election. At each further one it is firstDoubt, which the
+// leader counts on. It never stops moving: a door cannot tell a shard that is down from one that it is cut off from.
 const ownDoubt = 3500;
-const maxDoubtedDoors = 3;
 
 /** Notes a server's own outage, and reports whether the call should move for that, whatever other calls are told. */
 function isStranded(now: number, s: Stream, call: Call): boolean {
@@ -137,7 +137,7 @@ function isStranded(now: number, s: Stream, call: Call): boolean {
     call.doubtedAt = call.since;
     call.doubtedDoors++;
   }
-  return now - call.doubtedAt >= ownDoubt && call.doubtedDoors <= maxDoubtedDoors;
+  return now - call.doubtedAt >= (call.doubtedDoors > 1 ? firstDoubt : ownDoubt);
 }
 
 // This spreads out the idle listeners that lose a server together.

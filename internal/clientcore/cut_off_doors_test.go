@@ -1,7 +1,3 @@
-//go:build knownissue
-
-// Known issue: busy-waiter-stays-at-a-cut-off-door
-
 package clientcore
 
 import (
