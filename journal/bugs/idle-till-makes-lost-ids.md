@@ -13,5 +13,14 @@
 
 **Tried and dropped.** Only on paper: reporting `lost` as refused for an id that this client has made and not sent before. Another terminal of the member may have sent it.
 
+**Why the rest is open.** A till that reaches no server cannot tell a long outage from a restore. After the first its id must have the old generation's time, and after the second the new one's. No id has both.
+So no id that is made without waiting is right in both cases. These were weighed on paper, and not built:
+
+- Giving an id a very old time, or none, once the till has been out of touch for a window. Its sale would be aborted or refused, and not left in doubt. But so would every such sale after a mere outage, which commits today, and an id would expire before it was a window old.
+- Reporting `lost` as refused if this client made the id less than a window ago, and so after the gap was closed. If the old cluster still runs somewhere, another terminal may have paid with it there, and the customer would pay twice.
+- Having `NewID` wait for a server. It takes no context and returns no error, so it would hang for a whole outage, and Node's cannot wait at all. Making any call first does the same, with a deadline.
+
+The answer errs on the safe side: no money has moved, and the till is told to ask the operator.
+
 **Cost.** An idle client keeps a connection where it used to give it up at the first fault, and makes a handshake for it.
 Making an id never waits. So a till that could reach no server during the whole window, and makes an id before it has found one, still has the old time. api.md says to make a call first.
