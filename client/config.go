@@ -65,7 +65,7 @@ type Config struct {
 	Pace time.Duration
 	// Silence is how long a server that owes an answer may say nothing before it is
 	// taken for dead. It is pinged after three tenths of that. The default is 1 s.
-	// While servers have lately been slow, the client bears up to eight times as long.
+	// While servers have lately been slow, the client bears up to sixteen times as long, and holds new work back.
 	Silence time.Duration
 	// KeepAlive is the time between an idle connection's TCP keepalives. The
 	// default is 5 s, and a negative value sends none. While there is a standby

@@ -180,6 +180,7 @@ func (c *Client) Answered(now Time, s *Stream, tag uint64, a Answer) {
 	if call == nil {
 		return
 	}
+	s.raiseCeiling(now - call.since)
 	c.judge(now, s, call, a.Problem)
 	switch {
 	case call.state == ended:

@@ -5,7 +5,7 @@
 // A client has four rules:
 //
 //  1. Repeat a request, after the hint and a random pause, until it has a lasting answer (call.go).
-//  2. Keep within the stream's window (window.go).
+//  2. Keep within the stream's window, and start less while its door is slow (window.go).
 //  3. Ping a server that owes an answer, and leave it if it stays silent or the standby answers first (watch.go).
 //  4. Move when told to, or when a server says only its own "unavailable" (stream.go).
 //
@@ -164,6 +164,9 @@ func (c *Client) Tick(now Time) {
 func (c *Client) settle(now Time) {
 	if now >= c.slowUntil {
 		c.slowness = 0
+	}
+	if c.slowness == 0 && c.main != nil && c.main.steps == 0 {
+		c.main.ceiling = 0
 	}
 	c.release(now)
 	if c.search != nil && c.search.stream != nil && c.urgent > 0 && c.search.secondAt == never {

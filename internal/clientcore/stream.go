@@ -28,6 +28,8 @@ type Stream struct {
 	inWindow, window int
 	// Of those, so many ask for the outcomes of the terminal's own calls, and of its votes.
 	awaitingOwn, awaitingVotes int
+	// So many start work. While the door is slow, no fresh call takes them past the ceiling, which is otherwise zero.
+	starting, ceiling int
 
 	watch
 
@@ -96,6 +98,9 @@ func (c *Client) Heard(now Time, s *Stream, b Batch) {
 	asked := s.steps > 0
 	if asked {
 		c.noteSlowness(now, s, lateMargin*(now-s.pingedAt))
+	}
+	if asked && lateMargin*(now-s.pingedAt) <= c.config.Silence {
+		s.ceiling = 0
 	}
 	if asked && s == c.standby && c.main.steps > 1 {
 		c.planSwap(now)

@@ -20,24 +20,42 @@ const (
 
 // A client that leaves a slow server makes work for the others: a handshake, an arrival at every leader, and every call
 // again. If they are slow too, that keeps them so. So for slowFor after a sign of slowness it bears more silence, in longer steps after the ping:
-// twice what it last left a server for, or lateMargin times what a ping took, up to maxStretch times Config.Silence.
-// While a call is urgent, it bears at most urgentStretch times.
+// twice what it last left a server for, up to guessStretch times Config.Silence. A late answer to a ping proves that a server is slow and
+// not dead, so then it bears lateMargin times what that took, up to maxStretch times. While a call is urgent, it bears at most urgentStretch times.
 const (
-	slowFor                   = 10 * time.Second
-	lateMargin                = 8
-	maxStretch, urgentStretch = 8, 2
+	slowFor       = 10 * time.Second
+	lateMargin    = 8
+	unreadMargin  = 2
+	urgentStretch = 2
+	guessStretch  = 8
+	maxStretch    = 16
 )
 
 // silence returns how long a server that owes an answer may now say nothing.
 func (c *Client) silence() time.Duration {
-	return min(max(c.config.Silence, c.slowness), c.longestSilence())
+	return min(max(c.config.Silence, c.slowness), c.stretched(maxStretch))
 }
 
-func (c *Client) longestSilence() time.Duration {
+func (c *Client) stretched(times time.Duration) time.Duration {
 	if c.urgent > 0 {
-		return urgentStretch * c.config.Silence
+		times = urgentStretch
 	}
-	return maxStretch * c.config.Silence
+	return times * c.config.Silence
+}
+
+// answerLimit allows for the time that an attempt lies unread at a slow door. Otherwise: each is given up just
+// before its answer comes, and made again; the door serves only attempts that nobody awaits; so it stays slow.
+func (c *Client) answerLimit() time.Duration {
+	return max(AnswerLimit, c.config.Silence) + unreadMargin*(c.silence()-c.config.Silence)
+}
+
+// pingDelay stretches the wait before a ping. Otherwise: thousands of clients wait for answers; each pings
+// as soon as its last ping is answered; so their doors have time for little else.
+func (c *Client) pingDelay(usual time.Duration) time.Duration {
+	if c.urgent > 0 {
+		return usual
+	}
+	return max(usual, stepsToPing*c.silence()/steps/2)
 }
 
 // noteSlowness heeds only a stream with a window. Without a window, nothing bounds what piles up unread on a slow stream, and only closing it discards that.
@@ -84,7 +102,7 @@ func (c *Client) nextLook(s *Stream) Time {
 	paired := s == c.main && c.hasStandby()
 	switch {
 	case s == c.standby && s.steps > 0:
-		return s.lookedAt + c.main.idleAfter/idleStep // at random, since a third of all standbys may be lost together
+		return s.lookedAt + max(c.main.idleAfter/idleStep, c.silence()/steps) // at random, since a third of all standbys may be lost together
 	case s == c.standby && c.hasStandby():
 		return s.quietSince + calmStandby*c.main.idleAfter
 	case s == c.standby:
@@ -93,7 +111,7 @@ func (c *Client) nextLook(s *Stream) Time {
 	case paired && s.steps < 2:
 		step /= 2
 	case paired && c.standby.steps > 0: // two servers are more often slow together than dead together
-		step = c.longestSilence() / steps
+		step = max(c.silence(), c.stretched(guessStretch)) / steps
 	case s.steps > 0:
 		step = c.silence() / steps
 	}
@@ -101,7 +119,7 @@ func (c *Client) nextLook(s *Stream) Time {
 	case s.owes() && s.steps > 0:
 		return s.lookedAt + step
 	case s.owes():
-		return s.quietSince + stepsToPing*step
+		return s.quietSince + c.pingDelay(stepsToPing*step)
 	case !c.config.Listens && len(s.following) == 0:
 		return never
 	case s.steps > 0:
@@ -114,7 +132,7 @@ func (c *Client) nextLook(s *Stream) Time {
 
 func (c *Client) watch(now Time, s *Stream) {
 	// An attempt is overdue by what has been read since, and not by the clock, for its answer may be unread.
-	for len(s.open) > 0 && s.quietSince-s.open[0].since > max(AnswerLimit, c.config.Silence) {
+	for len(s.open) > 0 && s.quietSince-s.open[0].since > c.answerLimit() {
 		c.lose(now, s, s.take(s.answeredTo+1))
 	}
 	c.closeIfDrained(now, s)
@@ -127,7 +145,7 @@ func (c *Client) watch(now Time, s *Stream) {
 	}
 	if s.steps == stepsToLeave {
 		if s == c.main {
-			c.noteSlowness(now, s, 2*c.silence())
+			c.noteSlowness(now, s, min(2*c.silence(), guessStretch*c.config.Silence))
 		}
 		c.closeStream(now, s)
 		return
@@ -138,6 +156,9 @@ func (c *Client) watch(now Time, s *Stream) {
 	}
 	s.steps++
 	s.lookedAt = now
+	if s.steps == 2 {
+		s.ceiling = max(s.starting, 1)
+	}
 	if s == c.main && s.steps == 2 && c.hasStandby() && c.standby.steps == 0 {
 		c.ping(now, c.standby)
 	}

@@ -57,10 +57,24 @@ func (c *Client) hasRoom(rank int) bool {
 		return false
 	case rank == finishing || s.window == 0:
 		return true
+	case rank == fresh && s.ceiling != 0 && s.starting >= s.ceiling:
+		return false
 	case rank == awaitsOwn && s.awaitingOwn >= max(s.window/2, 1), rank == awaitsVote && s.awaitingVotes >= max(s.window/4, 1):
 		return false
 	default:
 		return s.inWindow < s.window
+	}
+}
+
+// A door that is behind with its reading cannot narrow the window, or put votes first. So a ping that waits for
+// a step sets a ceiling on new work, at what is then under way. Otherwise: every terminal puts all its payments
+// into its socket; the door starts them all; their votes wait behind the rest, and they time out.
+// The ceiling rises by one for each answer that comes within promisedWithin, and goes with the slowness, or a prompt ping.
+const promisedWithin = 2 * time.Second
+
+func (s *Stream) raiseCeiling(answeredIn time.Duration) {
+	if s.ceiling != 0 && answeredIn <= promisedWithin {
+		s.ceiling++
 	}
 }
 
@@ -69,6 +83,8 @@ func (s *Stream) count(call *Call, n int) {
 	switch call.rank() {
 	case finishing:
 		return
+	case fresh, inDoubt:
+		s.starting += n
 	case awaitsOwn:
 		s.awaitingOwn += n
 	case awaitsVote:

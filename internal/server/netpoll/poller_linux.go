@@ -21,6 +21,10 @@ const (
 	// A pass reads untrusted connections for as long as all else took, within these bounds.
 	// With a fixed slice, a burst of answers to write would leave votes and pings unread.
 	minSlice, maxSlice = time.Millisecond, 25 * time.Millisecond
+	// A turn is charged to its share at no more than this, so that a pause of ours is not. Otherwise: the poller
+	// loses its processor for 300 ms while it reads one owner; that owner is not read again until each
+	// of twenty others has had as long; its votes lie unread until their payments have timed out.
+	maxTurnTime, maxTimePerByte = 50 * time.Microsecond, time.Microsecond
 )
 
 // A Poller runs tasks on one goroutine, in passes. A quiet one makes a pass as
@@ -46,6 +50,7 @@ type Task struct {
 	rank   Rank
 	share  *Share // nil for a deferred task
 	run    func()
+	got    int  // bytes that it read when it last ran; only the poller uses it
 	due    bool // under the poller's lock
 }
 
@@ -156,7 +161,7 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 		took := time.Since(began) - spent
 		spent += took
 		if sharing {
-			task.share.used += took
+			task.share.used += min(took, maxTurnTime+time.Duration(task.got)*maxTimePerByte)
 		}
 	}
 	if rank == Untrusted {

@@ -79,3 +79,32 @@ func TestOneOwnersCrowdDoesNotKeepAnothersConnectionWaiting(t *testing.T) {
 		t.Errorf("the other owner's connection spoke after 3 of the crowd, and was read after %d", n)
 	}
 }
+
+func TestAPauseOfThePollerIsNotChargedToTheOwnerThatItWasReading(t *testing.T) {
+	p := &Poller{behind: true}
+	unlucky, other := new(Share), new(Share)
+	var order []*Share
+	queue := func(owner *Share, takes time.Duration) {
+		task := &Task{poller: p, rank: Untrusted, share: owner}
+		task.run = func() {
+			task.got = 100
+			order = append(order, owner)
+			time.Sleep(takes)
+		}
+		task.queue()
+	}
+	queue(unlucky, 200*time.Millisecond)
+	for range 3 {
+		queue(other, time.Millisecond)
+	}
+	p.runDue(Untrusted, time.Hour)
+
+	p.behind = true
+	order = nil
+	queue(other, 0)
+	queue(unlucky, 0)
+	p.runDue(Untrusted, time.Hour)
+	if order[0] != unlucky {
+		t.Errorf("an owner that had one turn was charged %v, and one that had three %v", unlucky.used, other.used)
+	}
+}

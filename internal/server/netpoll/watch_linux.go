@@ -23,7 +23,6 @@ type watch struct {
 	// These are the poller's. Events come only on a change, so a read that left
 	// nothing is not repeated until the next, unless there is an end to be found.
 	readable, ending bool
-	allowed          int // bytes, in this turn
 
 	mu sync.RWMutex // shared by whoever uses the file
 	fd int          // -1 once closed
@@ -43,7 +42,7 @@ func (p *Poller) Watch(c *Conn, rank Rank, read func(*Task) (finished bool)) err
 	}
 	w, finished := &watch{conn: c, fd: fd, writable: make(chan struct{}, 1), readable: true}, false
 	w.Task = Task{poller: p, rank: rank, share: cmp.Or(c.Share, new(Share)), run: func() {
-		w.allowed = turn[rank]
+		w.got = 0
 		finished = finished || read(&w.Task)
 	}}
 	c.watched = w
@@ -120,16 +119,16 @@ func (w *watch) read(attempt func(uintptr) bool) error {
 		return net.ErrClosed
 	case !w.readable:
 		return ErrWouldBlock
-	case w.allowed <= 0:
+	case w.got >= turn[w.rank]:
 		w.Wake()
 		return ErrWouldBlock
 	case !attempt(uintptr(w.fd)):
 		w.readable = false
 		return ErrWouldBlock
 	}
-	got := &w.conn.read
-	w.readable = got.n == len(got.buf) || w.ending
-	w.allowed -= got.n
+	last := &w.conn.read
+	w.readable = last.n == len(last.buf) || w.ending
+	w.got += last.n
 	return nil
 }
 

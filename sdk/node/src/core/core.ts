@@ -112,11 +112,12 @@ const answerLimit = 4000; // servers promise an answer in 2 s
 
 // A client that leaves a slow server makes work for the others: a handshake, an arrival at every leader, and every call
 // again. If they are slow too, that keeps them so. So for slowFor after a sign of slowness it bears more silence, in longer steps after the ping:
-// twice what it last left a server for, or lateMargin times what a ping took, up to maxStretch times the usual.
-// While a call is urgent, it bears at most urgentStretch times.
+// twice what it last left a server for, up to guessStretch times the usual. A late answer to a ping proves that a server is slow and
+// not dead, so then it bears lateMargin times what that took, up to maxStretch times. While a call is urgent, it bears at most urgentStretch times.
 const slowFor = 10_000;
 const lateMargin = 8;
-const [maxStretch, urgentStretch] = [8, 2];
+const unreadMargin = 2;
+const [urgentStretch, guessStretch, maxStretch] = [2, 8, 16];
 
 // A server that says only its own "unavailable" may be cut off from the others, so the client
 // moves. If a shard is down, moving cures nothing, so each further move waits twice as long.
@@ -158,6 +159,9 @@ const [standbyFrom, standbyUntil] = [10_000, 30_000];
 const swapEvery = 3000;
 // A standby that takes over a step to answer a ping must be this many times faster than the main stream.
 const swapMargin = 4;
+// While the client bears over swapStretch times the usual silence, only take_over makes it swap. Slow doors read their sockets in
+// bursts, so the first answer proves nothing. Otherwise a voter goes to and fro, each time to the back of the line, and hears no invitation.
+const swapStretch = 2;
 // While there is a standby, keepalives are this many times further apart.
 const [calmMain, calmStandby] = [2, 6];
 
@@ -248,6 +252,7 @@ export class Core {
   /** Ends every event. It sends what there is now room for, and asks for the next tick. */
   #settle(now: number): void {
     if (now >= this.#slowUntil) this.#slowness = 0;
+    if (this.#slowness === 0 && this.#main?.steps === 0) this.#main.liftCeiling();
     this.#release(now);
     if (this.#search?.stream && this.#urgent > 0 && this.#search.secondAt === Infinity) this.#search.secondAt = now + usualSilence;
     let next = Math.min(this.#standbyAt, this.#returnAt, this.#nextSecondTry, this.#search?.at ?? Infinity, this.#timers.first?.due ?? Infinity);
@@ -315,6 +320,7 @@ export class Core {
   answered(now: number, s: Stream, tag: number, { problem, pending, more }: { problem?: Problem; pending?: boolean; more?: boolean }): void {
     const call = s.take(tag);
     if (!call) return;
+    s.raiseCeiling(now - call.since);
     this.#judge(now, s, call, problem);
     if (call.state !== "ended") {
       if (problem) this.#refused(now, call, problem);
@@ -457,11 +463,27 @@ export class Core {
 
   /** How long a server that owes an answer may now say nothing. */
   get #silence(): number {
-    return Math.min(Math.max(usualSilence, this.#slowness), this.#longestSilence);
+    return Math.min(Math.max(usualSilence, this.#slowness), this.#stretched(maxStretch));
   }
 
-  get #longestSilence(): number {
-    return (this.#urgent > 0 ? urgentStretch : maxStretch) * usualSilence;
+  #stretched(times: number): number {
+    return (this.#urgent > 0 ? urgentStretch : times) * usualSilence;
+  }
+
+  /**
+   * Allows for the time that an attempt lies unread at a slow door. Otherwise: each is given up just
+   * before its answer comes, and made again; the door serves only attempts that nobody awaits; so it stays slow.
+   */
+  get #answerLimit(): number {
+    return answerLimit + unreadMargin * (this.#silence - usualSilence);
+  }
+
+  /**
+   * Stretches the wait before a ping. Otherwise: thousands of clients wait for answers; each pings
+   * as soon as its last ping is answered; so their doors have time for little else.
+   */
+  #pingDelay(usual: number): number {
+    return this.#urgent > 0 ? usual : Math.max(usual, (stepsToPing * this.#silence) / steps / 2);
   }
 
   /** Heeds only a stream with a window. Without a window, nothing bounds what piles up unread on a slow stream, and only closing it discards that. */
@@ -474,7 +496,7 @@ export class Core {
   /** When a stream next needs watching. */
   #nextLook(s: Stream): number {
     if (s === this.#standby) {
-      if (s.steps > 0) return s.lookedAt + this.#main!.idleAfter / 5; // at random, since many may be lost together
+      if (s.steps > 0) return s.lookedAt + Math.max(this.#main!.idleAfter / 5, this.#silence / steps); // at random, since many may be lost together
       return s.welcome ? s.quietSince + calmStandby * this.#main!.idleAfter : Infinity;
     }
     const paired = s === this.#main && !!this.#standby?.welcome;
@@ -482,9 +504,9 @@ export class Core {
       let each = step;
       if (paired && s.steps < 2) each /= 2;
       // Two servers are more often slow together than dead together.
-      else if (paired && this.#standby!.steps > 0) each = this.#longestSilence / steps;
+      else if (paired && this.#standby!.steps > 0) each = Math.max(this.#silence, this.#stretched(guessStretch)) / steps;
       else if (s.steps > 0) each = this.#silence / steps;
-      return s.steps > 0 ? s.lookedAt + each : s.quietSince + stepsToPing * each;
+      return s.steps > 0 ? s.lookedAt + each : s.quietSince + this.#pingDelay(stepsToPing * each);
     }
     if (!this.settings.listens && s.following.size === 0) return Infinity;
     if (s.steps > 0) return s.lookedAt + idleStep;
@@ -495,14 +517,14 @@ export class Core {
   #watch(now: number, s: Stream): void {
     // An attempt is overdue by what has been read since, and not by the clock, for its answer may be unread.
     for (const [tag, call] of s.open) {
-      if (s.quietSince - call.since <= answerLimit) break;
+      if (s.quietSince - call.since <= this.#answerLimit) break;
       this.#lose(now, s, tag);
     }
     this.#closeIfDrained(now, s);
     if (s.closed || now < this.#nextLook(s)) return;
     if (s === this.#main && this.#swapIsDue(now)) return this.#swap(now, s, this.#standby!);
     if (s.steps === stepsToLeave) {
-      if (s === this.#main) this.#noteSlowness(now, s, 2 * this.#silence);
+      if (s === this.#main) this.#noteSlowness(now, s, Math.min(2 * this.#silence, guessStretch * usualSilence));
       return this.#closeStream(now, s);
     }
     if (s.steps === 0) {
@@ -511,6 +533,7 @@ export class Core {
     }
     s.steps++;
     s.lookedAt = now;
+    if (s.steps === 2) s.setCeiling();
     if (s === this.#main && s.steps === 2 && this.#standby?.welcome && this.#standby.steps === 0) this.#ping(now, this.#standby);
   }
 
@@ -529,6 +552,7 @@ export class Core {
   heard(now: number, s: Stream, { window, time, timeIsGuess, leave, takeOver, check, invited }: Batch): void {
     const asked = s.steps > 0;
     if (asked) this.#noteSlowness(now, s, lateMargin * (now - s.pingedAt));
+    if (asked && lateMargin * (now - s.pingedAt) <= usualSilence) s.liftCeiling();
     if (asked && s === this.#standby && this.#main!.steps > 1) this.#planSwap(now, this.#main!, s);
     s.heard(now);
     this.#hearTime(now, time, timeIsGuess);
@@ -868,6 +892,7 @@ export class Core {
   }
 
   #swapIsDue(now: number): boolean {
+    if (this.#silence > swapStretch * usualSilence) return false;
     return !!this.#standby?.welcome && now >= Math.max(this.#main!.swapAt, this.#maySwapAt);
   }
 

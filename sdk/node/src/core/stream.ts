@@ -1,6 +1,12 @@
 import type { Welcome } from "../gen/tollgate/v1/clearing_pb.js";
 import { type Call, Rank } from "./call.js";
 
+// A door that is behind with its reading cannot narrow the window, or put votes first. So a ping that waits for
+// a step sets a ceiling on new work, at what is then under way. Otherwise: every terminal puts all its payments
+// into its socket; the door starts them all; their votes wait behind the rest, and they time out.
+// The ceiling rises by one for each answer that comes within promisedWithin, and goes with the slowness, or a prompt ping.
+const promisedWithin = 2000;
+
 /** What the core knows of one connection to one server. */
 export class Stream {
   /** Set once it is open. */
@@ -16,6 +22,8 @@ export class Stream {
   #inWindow = 0; // the open attempts that are not finishing
   #awaitingOwn = 0; // those of them that ask for the outcomes of the terminal's own calls
   #awaitingVotes = 0; // and of its votes
+  #starting = 0; // those that start work
+  #ceiling = 0; // for those, while the door is slow; otherwise zero
   #lastTag = 0;
 
   /** When it last spoke, or came to owe an answer if that is later. */
@@ -58,12 +66,26 @@ export class Stream {
   /** Keeps the calls that ask for outcomes to a part of the window, since a door holds each for a second. */
   hasRoom(rank: Rank): boolean {
     if (rank === Rank.Finishing || this.window === 0) return true;
+    if (rank === Rank.Fresh && this.#ceiling !== 0 && this.#starting >= this.#ceiling) return false;
     if (rank === Rank.AwaitsOwn && this.#awaitingOwn >= Math.max(this.window >> 1, 1)) return false;
     if (rank === Rank.AwaitsVote && this.#awaitingVotes >= Math.max(this.window >> 2, 1)) return false;
     return this.#inWindow < this.window;
   }
 
+  setCeiling(): void {
+    this.#ceiling = Math.max(this.#starting, 1);
+  }
+
+  raiseCeiling(answeredIn: number): void {
+    if (this.#ceiling !== 0 && answeredIn <= promisedWithin) this.#ceiling++;
+  }
+
+  liftCeiling(): void {
+    this.#ceiling = 0;
+  }
+
   #count({ rank }: Call, n: number): void {
+    if (rank === Rank.Fresh || rank === Rank.InDoubt) this.#starting += n;
     if (rank !== Rank.Finishing) this.#inWindow += n;
     if (rank === Rank.AwaitsOwn) this.#awaitingOwn += n;
     if (rank === Rank.AwaitsVote) this.#awaitingVotes += n;
