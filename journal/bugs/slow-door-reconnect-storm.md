@@ -3,20 +3,48 @@
 **Kind:** broken promise. **State:** partly fixed. **Found by:** testers, in the first search for bugs.
 
 **How it showed.** Six servers on one core, and 6,000 terminals with a burst of three seconds. 1,055 clean payments failed, there were 22,390 resumed handshakes where 6,000 are due, and the median wait was still 4.4 s ten seconds later.
+After a first fix, a slower core still failed 35 to 281, and a busy machine thousands.
 
 **Cause.** Clients took a slow door for a dead one. They swapped after 200 ms and closed after a second, and each move brought a handshake or an arrival, and every open call again, to a door that was just as slow.
 
+The rest was no regression. With two busy loops on the servers' core, `7c2e87b` failed 127 and 0, and `e757cdc` 82 and 0. The histories showed that the queue was in the doors' unread sockets, where no window or priority applies.
+A vote lay there for up to 9 s, and four things kept it so:
+
+1. Each terminal put all its payments into its socket, and the door started them all, ahead of the votes for those that it had started before.
+2. A waiting terminal pinged again 150 ms after each answer. One run had 143,000 pings, for about 75,000 calls.
+3. An attempt was given up after 4 s, often just as it was read. It was made again, and its answer was thrown away. In a collapse, doors served little else.
+4. Terminals swapped to and fro between two slow doors, each time to the back of the line, and heard no invitation until the new door had read their hello.
+
+Besides, the poller charged its own pauses to the member that it was reading, which then waited until every other had had as long.
+
 **Fix.** A client looks for evidence that the silence is general. While its standby is silent too, it waits about 5 s. A standby that answers slowly must prove four times as fast as the main stream.
-For 10 s after a late ping, or after leaving a silent server, the client gives a ping up to eight times as long, or twice while a lease or a place in a queue is at stake. A standby that answers promptly still takes over after 200 ms.
-The same burst then failed no payment, with 6,149 handshakes and a median wait of 23 ms.
+For 10 s after leaving a silent server, the client gives a ping up to eight times as long, and after a late ping up to sixteen, or twice while a lease or a place in a queue is at stake.
+For those 10 s it also pings later, gives an attempt longer, and swaps only when told to if a ping took over 250 ms. A ping that waits sets a ceiling on new work, which answers in time raise again.
+The poller charges a turn no more than its bytes can have cost.
 
-**Test.** `slowness.txt` in `internal/clientcore/testdata`, which both clients run. `TestABriefBurstFailsNoPayment` is the burst itself, and is expected to fail.
+Each pair ran side by side, on a crowded machine, with busy loops on the servers' core:
 
-**Still open.** On a slower core, which commits about 2,500 a second, the burst still fails payments. Side by side, `bc22278` failed 6,252 and did not recover, `7c2e87b` failed none, and the code with all the later fixes failed 54.
-Two more runs of that failed 35 and 281. With the machine's other cores busy, two failed 675 and 2,153, and one with an earlier load generator collapsed, with 18,195 handshakes. What the later fixes added has not been traced.
-Without [the rules for a slow majority](slow-shard-never-answers-a-repeat.md), two runs on that busy machine failed 613 and 631.
+| Busy loops | Failed at `e757cdc` | Resumed handshakes | Failed with the fix | Resumed handshakes | Median wait 10 s later, with the fix |
+|---|---|---|---|---|---|
+| 3 | 444 | 6,927 | 0 | 6,101 | 33 ms |
+| 3 | 696 | 7,635 | 0 | 6,127 | 33 ms |
+| 6 | 9,592, and no recovery | 21,780 | 7 | 6,251 | 123 ms |
+| 6 | 16,890, and no recovery | 19,989 | 103 | 6,476 | 1.5 s |
 
-**Tried and dropped.** Putting off the ping too: an ignored attempt was then not noticed in time. Being as patient with a stream that has no window: in the simulation of overload its unread backlog only grew, and an impolite terminal was never answered in time again.
+**Test.** `slowness.txt` in `internal/clientcore/testdata`, which both clients run, and `TestAPauseOfThePollerIsNotChargedToTheOwnerThatItWasReading`.
+In `silence.txt`, the server that ignores an attempt now answers its pings at once, and the attempt is made again after 4.3 s. It answered them 600 ms late, and that case is now in `slowness.txt`.
+`TestABriefBurstFailsNoPayment` is the burst itself, and is expected to fail.
 
-**Cost.** A client with no working standby may stay up to 5.9 s with a server that dies soon after a slow spell, where it stayed for one.
-An attempt that a slow server ignores may be made again a little later: after 4.8 s in `silence.txt`, where it was 4.6 s.
+**Still open.** Three runs with no busy loop, on that crowded machine, failed 0, 0 and 137. The last had a median wait of 2.6 s ten seconds later.
+Below about 2,300 commits a second, the burst is more than can be worked off in that time, whatever clients do.
+In the failures that were traced, the invitation came 7 s late or more. The likely cause is a swap early in the burst: the old door stops listening when it reads its hello, which may be seconds before the new door reads its own.
+Listening at the old door until the new one has spoken has not been tried.
+
+**Tried and dropped.** Being as patient with a stream that has no window: in the simulation of overload its unread backlog only grew, and an impolite terminal was never answered in time again.
+Reading sockets in plain order, without members' shares, and capping the poller's charge with no other change: 557 and 295 failed. Spacing swaps further apart failed more than not swapping, in four pairs of four.
+Keeping eight times as the longest wait: on the slowest runs it left 13,550 and 12,915 handshakes.
+
+**Cost.** All of this is for 10 s after a sign of slowness. A client may stay about 11 s with a server that dies then, unless its standby's server tells it to swap. It stayed for one at first, and for 5.9 s after the first fix.
+If only its own path goes dark, its standby does not take over sooner. An attempt that a slow server ignores is made again after up to 34 s, or 6 s for a lease or a waiter.
+New work may wait at the client, so a payment's first attempt can be seconds late.
+`peak.yaml`, cut down to 7,000 a second on three cores, failed 12 and 19 payments with the fix, and 0 and 53 without. The load ran late in all four runs, so they show no difference either way.
