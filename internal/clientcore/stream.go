@@ -28,6 +28,8 @@ type Stream struct {
 	inWindow, window int
 	// Of those, so many ask for the outcomes of the terminal's own calls, and of its votes.
 	awaitingOwn, awaitingVotes int
+	// So many start work. While the door is slow, no fresh call takes them past the ceiling, which is otherwise zero.
+	starting, ceiling int
 
 	watch
 
@@ -97,6 +99,9 @@ func (c *Client) Heard(now Time, s *Stream, b Batch) {
 	if asked {
 		c.noteSlowness(now, s, lateMargin*(now-s.pingedAt))
 	}
+	if asked && lateMargin*(now-s.pingedAt) <= c.config.Silence {
+		s.ceiling = 0
+	}
 	if asked && s == c.standby && c.main.steps > 1 {
 		c.planSwap(now)
 	}
@@ -136,11 +141,9 @@ const (
 )
 
 // A server may be cut off from just one shard, and go on giving other calls useful answers. So an urgent call keeps
-// its own doubt. That lasts longer than an election, and leaves only so many doors, since the shard may be down.
-const (
-	ownDoubt        = 3500 * time.Millisecond
-	maxDoubtedDoors = 3
-)
+// its own doubt. At the first door that lasts longer than an election. At each further one it is firstDoubt, which the
+// leader counts on. It never stops moving: a door cannot tell a shard that is down from one that it is cut off from.
+const ownDoubt = 3500 * time.Millisecond
 
 // stranded notes a server's own outage, and reports whether the call should move for that, whatever other calls are told.
 func (call *Call) stranded(now Time, s *Stream) bool {
@@ -151,7 +154,10 @@ func (call *Call) stranded(now Time, s *Stream) bool {
 		call.doubted, call.doubtedAt = s, call.since
 		call.doubtedDoors++
 	}
-	return now-call.doubtedAt >= ownDoubt && call.doubtedDoors <= maxDoubtedDoors
+	if call.doubtedDoors > 1 {
+		return now-call.doubtedAt >= firstDoubt
+	}
+	return now-call.doubtedAt >= ownDoubt
 }
 
 func ownOutage(problem *pb.Problem) bool {
