@@ -191,6 +191,7 @@ type conn struct {
 	held         atomic.Int64 // bytes, in the door's holdings
 	free         atomic.Int64 // of those, how many are not counted
 	awaitedSince atomic.Int64 // when the last bytes of an unfinished frame came, or zero
+	claimsUntil  atomic.Int64 // until when it is taken to keep a place in a queue, or a lease
 	http2        *http2Conn   // if it carries gRPC
 
 	alive context.Context // until it is dropped

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/quota"
 	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
@@ -40,6 +41,8 @@ const (
 	// maxReceiving is how many plain calls of one caller are read at once. The
 	// others hold no more than their flow-control windows.
 	maxReceiving = 8
+	// claimsFor is how long a connection is taken to keep a place or a lease after it has asked to. It is a waiter's grace period.
+	claimsFor = 6 * time.Second
 )
 
 // A member is what one member's callers have in common at this door.
@@ -192,8 +195,7 @@ func (d *Door) connect(who identity.Identity, newest *conn) (others int) {
 	c.mu.Lock()
 	others = len(c.conns)
 	c.conns = append(c.conns, newest)
-	// The oldest goes, not the newest: it may be dead, and would lock its terminal out for minutes.
-	surplus := slices.Clone(c.conns[:max(len(c.conns)-c.limits.Connections, 0)])
+	surplus := c.surplus(d.now(), d.Limits.Shard.ClaimsPerTerminal)
 	c.mu.Unlock()
 	d.mu.Unlock()
 
@@ -202,6 +204,31 @@ func (d *Door) connect(who identity.Identity, newest *conn) (others int) {
 		old.drop()
 	}
 	return others
+}
+
+// surplus returns the connections that are beyond the limit. Its lock is held.
+// The oldest go, not the newest: they may be dead, and would lock their terminal out for minutes.
+//
+// Invariant (fairness): up to spared connections that keep a place or a lease are not counted. Otherwise: a terminal
+// runs a process for each of its waiters, each that reconnects evicts the next, and some go unheard until they are dropped.
+func (c *caller) surplus(now time.Duration, spared int) []*conn {
+	var counted []*conn
+	for _, conn := range c.conns {
+		if spared > 0 && now < time.Duration(conn.claimsUntil.Load()) {
+			spared--
+		} else {
+			counted = append(counted, conn)
+		}
+	}
+	return counted[:max(len(counted)-c.limits.Connections, 0)]
+}
+
+// noteClaim is told of each request that comes on a connection.
+func (c *conn) noteClaim(r call.Request) {
+	switch r.(type) {
+	case *call.Await, *call.Renew:
+		c.claimsUntil.Store(int64(c.under.door.now() + claimsFor))
+	}
 }
 
 // disconnect reports whether the connection was still filed.
@@ -230,14 +257,14 @@ func (c *caller) hangUp() {
 
 // open counts a stream or a plain call, until the returned function is called.
 func (c *caller) open(stream bool) (func(), *domain.Problem) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	count, most, what := &c.calls, min(c.limits.InFlight, maxOpenCalls), "plain calls"
 	if stream {
 		count = &c.streams
-		most = 2 * c.limits.Connections
+		most = c.limits.Connections + max(c.limits.Connections, len(c.conns)) // with one for each connection that is spared
 		what = "streams"
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	if *count >= most {
 		return nil, domain.Refuse(domain.Quota, "%s has %d %s open at this server: let one end first", c.id, most, what).After(admission.RetryAfter)
 	}

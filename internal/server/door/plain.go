@@ -130,7 +130,9 @@ func (d *Door) forward(ctx context.Context, c *caller, in proto.Message) (proto.
 	}
 	reply := make(chan call.Answer, 1)
 	r := &request{door: d, caller: c, call: k, reply: reply}
-	ctx.Value(visitKey{}).(*visit).submitted = true
+	v := ctx.Value(visitKey{}).(*visit)
+	v.submitted = true
+	v.conn.noteClaim(k)
 	r.submit(d.now())
 	d.Backend.Flush()
 	answer := <-reply

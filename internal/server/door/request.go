@@ -36,6 +36,7 @@ type request struct {
 var requests = sync.Pool{New: func() any { return new(request) }}
 
 func (s *session) newRequest(a wire.Ask) *request {
+	s.conn.noteClaim(a.Call)
 	r := requests.Get().(*request)
 	r.door = s.door
 	r.caller = s.conn.caller()

@@ -1,0 +1,60 @@
+package door
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// connectWaiter adds a connection of alice's that has asked for its place in a queue, and returns the door's end of it.
+// It dates that in the future, so that no delay of the test's own makes it a silent one.
+func (r *rig) connectWaiter() *conn {
+	r.connect(alice, false).do(&pb.Request{Body: &pb.Request_Await{Await: &pb.AwaitRequest{Resource: &pb.Resource{Account: 1}, Ticket: 1}}})
+	conns := r.connsOfAlice()
+	newest := conns[len(conns)-1]
+	if newest.claimsUntil.Load() != 0 {
+		newest.claimsUntil.Add(int64(time.Hour))
+	}
+	return newest
+}
+
+func (r *rig) connsOfAlice() []*conn {
+	c := r.door.caller(alice.Terminal)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.conns)
+}
+
+func TestATerminalsWaitersDoNotEvictEachOther(t *testing.T) {
+	const connections, claims = 2, 6 // which together are more than its streams
+	overBoth(t, func(t *testing.T, r *rig) {
+		var waiters []*conn
+		for range claims {
+			waiters = append(waiters, r.connectWaiter())
+		}
+		for range 3 * connections {
+			r.connect(alice, false)
+		}
+		if open := r.connsOfAlice(); len(open) != claims+connections || !slices.Equal(open[:claims], waiters) {
+			t.Fatalf("%d connections are open: want all %d waiters', and %d others", len(open), claims, connections)
+		}
+
+		waiters[3].claimsUntil.Store(1)
+		r.connect(alice, false)
+		if slices.Contains(r.connsOfAlice(), waiters[3]) {
+			t.Error("a waiter that has fallen silent is still spared")
+		}
+
+		for range 2 * claims {
+			r.connectWaiter()
+		}
+		if open := len(r.connsOfAlice()); open != claims+connections {
+			t.Errorf("a terminal that waits on every connection has %d, and not %d", open, claims+connections)
+		}
+	}, func(c *Config) {
+		c.Limits.Terminal.Connections = connections
+		c.Limits.Shard.ClaimsPerTerminal = claims
+	})
+}
