@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 )
 
 func TestAWaiterThatDiedJustBeforeItsTurnCostsOnlyAGracePeriod(t *testing.T) {
@@ -101,5 +102,44 @@ func TestADeadCrowdCostsOneGracePeriodAfterAnElection(t *testing.T) {
 	r.passInSteps(grace + time.Second)
 	if state := r.shard.Leases.Inspect(on.Resource); state.HolderCount+state.WaiterCount > 0 {
 		t.Errorf("7 s after the election, the dead still hold or wait: %+v", state)
+	}
+}
+
+func TestADeadCrowdCostsOneGracePeriodWhateverLeasesItAskedFor(t *testing.T) {
+	const s = time.Second
+	for _, ttls := range [][]time.Duration{{s}, {2 * s}, {4 * s}, {5 * s}, {6 * s}, {5 * s, time.Minute}, {2 * s, 3 * s, 6 * s}} {
+		for _, election := range []bool{false, true} {
+			r, on := newRig(), call.OnResource{Resource: domain.Resource{Account: 2}}
+			const live = 17 // after the holder and the crowd
+			for n := 1; n <= live; n++ {
+				ttl := time.Minute
+				if n > 1 && n < live {
+					ttl = ttls[(n-2)%len(ttls)]
+				}
+				r.ask(call.Call{Caller: honest, Request: &call.Acquire{OnResource: on, Ticket: domain.Ticket(n), Serial: domain.Serial(n), TTL: ttl, WaitLimit: time.Hour}}, s)
+			}
+			r.passInSteps(tickEvery)
+			r.ask(call.Call{Caller: honest, Request: &call.Release{OnResource: on, Token: 1}}, s)
+			r.passInSteps(tickEvery)
+			if election {
+				r.elect()
+			}
+			var promised domain.LeaseTime
+			var token domain.Token
+			for range (grace + s) / tickEvery {
+				r.ask(call.Call{Caller: honest, Request: &call.Await{OnResource: on, Ticket: live}}, s)
+				r.passInSteps(tickEvery)
+				for _, l := range r.shard.Leases.Inspect(on.Resource).Holders {
+					if l.Token != token && r.shard.Now.Lease < promised {
+						t.Fatalf("%v: token %d has ended at %d, and was promised until %d", ttls, token, r.shard.Now.Lease, promised)
+					}
+					token = l.Token
+					promised = r.shard.Now.Lease.Add(l.ValidFor)
+				}
+			}
+			if standing, _ := r.shard.Leases.Standing(lease.Key{Resource: on.Resource, Terminal: honest, Ticket: live}, 0); standing == nil || standing.Lease == nil {
+				t.Errorf("leases of %v, election %t: 7 s after the release, the live waiter has %+v", ttls, election, standing)
+			}
+		}
 	}
 }

@@ -134,7 +134,10 @@ func (l *Leader) holdForLease(a *ask, k lease.Key) {
 }
 
 func (l *Leader) waiterMoved(k lease.Key) {
-	l.heardFrom(k, l.waiters[k].door) // it has a new period in which to accept its lease, or may have queued again in the same entry
+	// A turn is no sign of life, so the silence of a waiter that has a lease to accept goes on counting.
+	if heard, timed := l.waiters[k]; !timed || !l.shard.Leases.Unaccepted(k) {
+		l.heardFrom(k, heard.door) // it may have queued again in the same entry
+	}
 	if a := l.onLease[k]; a != nil {
 		l.unpacedUntil = l.now().Add(unpacedFor)
 		l.answerAwait(a, k)
@@ -215,6 +218,9 @@ func (l *Leader) dropSilentWaiters(now domain.LeaseTime) {
 	for len(s.found) > 0 && len(l.next.entry.Silent) < maxDropped {
 		k := s.found[0]
 		s.found = s.found[1:]
+		if l.shard.Leases.Unaccepted(k) && l.shard.Leases.Firm(k) {
+			continue // the shard would refuse, so it is left for a later sweep
+		}
 		if heard, waits := l.waiters[k]; waits && l.isSilent(heard) {
 			delete(l.waiters, k)
 			l.next.entry.Silent = append(l.next.entry.Silent, k)
@@ -224,7 +230,7 @@ func (l *Leader) dropSilentWaiters(now domain.LeaseTime) {
 }
 
 // silentWaiters puts those that have leases to accept last. Otherwise: one is dropped, and
-// its lease goes to a waiter that is just as silent, which then has a new grace period.
+// its lease goes to a waiter that is just as silent, whose lease is then firm for a while.
 func (l *Leader) silentWaiters() []lease.Key {
 	var queued, granted []lease.Key
 	for k, heard := range l.waiters {

@@ -47,8 +47,9 @@ type claim struct {
 	granted domain.LeaseTime
 	slot    uint32
 	// A waiter may have died before its turn. So its lease is unaccepted until one of its calls has been logged since.
-	// Invariant (exclusion): nobody is told that such a lease lasts beyond firmFor, and Drop ends none sooner.
+	// Invariant (exclusion): nobody is told that such a lease lasts beyond firmUntil, and Drop ends none sooner.
 	unaccepted bool
+	firmUntil  domain.LeaseTime // zero unless it was granted from the queue
 	// A draining lease has ended, but keeps its slot until no payment that it
 	// fenced can land any more. Otherwise: the fence is on shard F and the debit
 	// on D; the commit reaches F first; F grants the next token; its holder
@@ -88,6 +89,7 @@ func (c *claim) Fields(d *codec.Coder) {
 	codec.Int(d, &c.granted)
 	codec.Uint(d, &c.slot)
 	d.Bool(&c.unaccepted)
+	codec.Int(d, &c.firmUntil)
 	d.Bool(&c.draining)
 	d.Bool(&c.sweeps)
 }

@@ -12,7 +12,7 @@ import (
 const (
 	// endlessWait is the timer of a wait with no limit. Every waiter needs a timer, and no sum of times may overflow.
 	endlessWait = 100 * 365 * 24 * time.Hour
-	// firmFor is how long a waiter's lease lasts at least, even if it is never accepted.
+	// firmFor is how long a waiter's lease lasts at least, even if it is never accepted. Those that run out in turn share that time.
 	firmFor = 6 * time.Second
 	// retryAfter is the hint that comes with a refusal for want of room.
 	retryAfter = 250 * time.Millisecond
@@ -149,7 +149,7 @@ func (t *Table) Withdraw(k Key, serial domain.Serial) (bool, *domain.Problem) {
 // Drop takes a silent waiter out of its queue. If it has been granted in the meantime
 // it keeps its lease for as long as anyone may have been told that it lasts.
 func (t *Table) Drop(k Key) {
-	if c := t.claim(k); c != nil && (c.token == 0 || c.promised() <= t.now.Lease) {
+	if c := t.claim(k); c != nil && !t.Firm(k) {
 		t.end(c)
 	}
 }
@@ -219,16 +219,27 @@ func (t *Table) handOver(c *claim) {
 	t.sweep(c)
 	t.forget(c)
 	t.payments.Unblock(c.pool.resource.Account)
-	t.promote(c.pool)
+	t.promote(c.pool, t.firmAfter(c))
 }
 
-// promote grants free slots to the waiters, in order of arrival.
-func (t *Table) promote(p *pool) {
+// firmAfter returns until when the lease that follows c is firm. If c ran out with no sign of its waiter's life, the next
+// has only what is left of c's time. Otherwise: a dead waiter's short lease runs out just before the crowd behind it
+// is found silent, and the next of that crowd has a whole firmFor.
+func (t *Table) firmAfter(c *claim) domain.LeaseTime {
+	if !c.draining && c.Due <= t.now.Lease && (c.unaccepted || c.Due <= c.firmUntil) {
+		return c.firmUntil
+	}
+	return t.now.Lease.Add(firmFor)
+}
+
+// promote grants free slots to the waiters, in order of arrival. A lease that would outlast firmUntil must be accepted.
+func (t *Table) promote(p *pool, firmUntil domain.LeaseTime) {
 	for p.hasRoom() && len(p.waiters) > 0 {
 		c := p.waiters[0]
 		t.leaveQueue(c)
 		if c.Due > t.now.Lease && t.permit(p, c.terminal) == nil && t.confined.MayLease(c.terminal, p.resource) {
-			c.unaccepted = c.ttl > firmFor
+			c.firmUntil = firmUntil
+			c.unaccepted = t.now.Lease.Add(c.ttl) > firmUntil
 			t.grant(c)
 		} else {
 			t.forget(c) // it has given up, or lost the right while it waited

@@ -62,7 +62,7 @@ func (c *claim) lease(asked domain.LeaseTime) *domain.Lease {
 // promised returns until when a lease is sure to last.
 func (c *claim) promised() domain.LeaseTime {
 	if c.unaccepted {
-		return c.granted.Add(firmFor)
+		return c.firmUntil
 	}
 	return c.Due
 }
@@ -103,6 +103,12 @@ func (t *Table) Waits(k Key) bool {
 func (t *Table) Unaccepted(k Key) bool {
 	c := t.claim(k)
 	return c != nil && c.unaccepted
+}
+
+// Firm reports whether a lease is sure to last for now, so that Drop would leave it.
+func (t *Table) Firm(k Key) bool {
+	c := t.claim(k)
+	return c != nil && c.token != 0 && c.promised() > t.now.Lease
 }
 
 // Waiters visits every waiter, with those that have yet to accept their leases.
