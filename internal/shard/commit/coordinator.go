@@ -266,6 +266,9 @@ func (c *Coordinator) Vote(voter domain.TerminalID, v *call.Vote) (*Payment, *do
 	case v.Yes && p.State == domain.Authorised:
 		c.capture(p, v.Amount)
 	case v.Yes:
+		if bit == p.sharedSeat() {
+			p.standIn = voter
+		}
 		c.invited.answered(p, p.parties[bits.TrailingZeros32(bit)])
 		c.agree(p, voter)
 	default:
@@ -351,6 +354,8 @@ func (c *Coordinator) advance(p *Payment) {
 	// Otherwise a thief could leave payments open, for an accomplice to finish after the revocation.
 	if i := slices.IndexFunc(p.parties, c.IsRevoked); i >= 0 {
 		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.parties[i]})
+	} else if p.standIn != 0 && c.IsRevoked(p.standIn) {
+		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.standIn})
 	} else if closing := c.clearing.countsOn(p); closing != 0 { // AbortCertain has yet to reach it
 		c.abort(p, domain.Outcome{Reason: domain.AccountClosed, Account: closing})
 	} else if c.Version == version.Trial && p.Terms.Memo == TrialMemo {

@@ -46,6 +46,8 @@ type Payment struct {
 	// Invariant (durability): nobody is told "committed" until each of these
 	// messages has been applied.
 	owed []decisionSent
+	// standIn said yes for a proposer that votes later, or is 0. It need be no party, but its revocation counts as one's.
+	standIn domain.TerminalID
 
 	// The rest follows from the terms.
 	digest      domain.Digest
@@ -81,6 +83,7 @@ func (p *Payment) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.prepared)
 	codec.Uint(c, &p.certain)
 	codec.Slice(c, &p.owed)
+	p.standIn.Fields(c)
 }
 
 func (p *Payment) derive(topology *domain.Topology) *Payment {
