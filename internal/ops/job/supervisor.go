@@ -75,7 +75,7 @@ func watch(command Command, orders <-chan order) (report, error) {
 		}
 		if current.Terminate && !terminated {
 			terminated = true
-			_, _ = signalDescendants(syscall.SIGTERM, nil) // if it fails, they are killed when time runs out
+			terminateDescendants()
 			continue
 		}
 		select {

@@ -49,14 +49,21 @@ func childLister() (func(parent int) []int, error) {
 
 // listedChildren ignores errors, which mean that a process or a thread has gone.
 func listedChildren(parent int) (children []int) {
-	tasks := fmt.Sprintf("/proc/%d/task/", parent)
-	threads, _ := os.ReadDir(tasks)
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", parent))
 	for _, thread := range threads {
-		list, _ := os.ReadFile(tasks + thread.Name() + "/children")
-		for field := range strings.FieldsSeq(string(list)) {
-			if pid, err := strconv.Atoi(field); err == nil {
-				children = append(children, pid)
-			}
+		children = append(children, threadsChildren(parent, thread.Name())...)
+	}
+	return children
+}
+
+// firstChildren returns those of a process's first thread, which takes one read.
+func firstChildren(parent int) []int { return threadsChildren(parent, strconv.Itoa(parent)) }
+
+func threadsChildren(parent int, thread string) (children []int) {
+	list, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", parent, thread)) // it may have gone
+	for field := range strings.FieldsSeq(string(list)) {
+		if pid, err := strconv.Atoi(field); err == nil {
+			children = append(children, pid)
 		}
 	}
 	return children

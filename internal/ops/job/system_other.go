@@ -17,6 +17,9 @@ func adoptOrphans() error { return nil }
 
 func dieWithParent(*syscall.SysProcAttr) {}
 
+// firstChildren has nothing to add here, where childLister's lists cost nothing to consult.
+func firstChildren(int) []int { return nil }
+
 func childLister() (func(parent int) []int, error) {
 	ps := exec.Command("ps", "-A", "-o", "pid=", "-o", "ppid=")
 	listing, err := ps.Output()

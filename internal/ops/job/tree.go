@@ -7,33 +7,50 @@ import (
 	"time"
 )
 
-// walkDescendants visits this process's descendants as it finds them, and returns them. It leaves out the spared
-// processes and everything below them. Parents come first, so that a shell does not see its child die and go on to its next command.
+// walk visits this process's descendants as it finds them, and returns them. It leaves out the spared processes
+// and everything below them. Parents come first, so that a shell does not see its child die and go on to its next command.
+//
+// A full list of a process's children takes a read for each of its threads, and nothing that can be found without it
+// waits for it. So if a process ends at its visit, its other threads' children may be left for the next walk.
+func walk(firstChildrenOf, childrenOf func(parent int) []int, spared []int, visit func(pid int)) []int {
+	var found []int
+	seen := map[int]bool{}
+	var add func(pids []int)
+	add = func(pids []int) {
+		for _, pid := range pids {
+			if seen[pid] || slices.Contains(spared, pid) {
+				continue
+			}
+			seen[pid] = true
+			found = append(found, pid)
+			first := firstChildrenOf(pid)
+			visit(pid)
+			add(first)
+		}
+	}
+	add(childrenOf(os.Getpid()))
+	for i := 0; i < len(found); i++ {
+		add(childrenOf(found[i]))
+	}
+	return found
+}
+
 func walkDescendants(spared []int, visit func(pid int)) ([]int, error) {
 	childrenOf, err := childLister()
 	if err != nil {
 		return nil, err
 	}
-	var found []int
-	add := func(parent int) {
-		for _, child := range childrenOf(parent) {
-			if !slices.Contains(spared, child) {
-				found = append(found, child)
-			}
-		}
-	}
-	add(os.Getpid())
-	for i := 0; i < len(found); i++ {
-		add(found[i])
-		visit(found[i])
-	}
-	return found, nil
+	return walk(firstChildren, childrenOf, spared, visit), nil
 }
 
 func descendants() ([]int, error) { return walkDescendants(nil, func(int) {}) }
 
-func signalDescendants(s syscall.Signal, spared []int) ([]int, error) {
-	return walkDescendants(spared, func(pid int) { _ = syscall.Kill(pid, s) }) // it may have exited
+// terminateDescendants lists them all first, since it makes only one walk.
+func terminateDescendants() {
+	pids, _ := descendants() // if it fails, they are killed when time runs out
+	for _, pid := range pids {
+		_ = syscall.Kill(pid, syscall.SIGTERM) // it may have exited
+	}
 }
 
 // killDescendants returns only when there are none, so it waits for any that it may not kill.
@@ -45,7 +62,7 @@ func signalDescendants(s syscall.Signal, spared []int) ([]int, error) {
 func killDescendants(spared []int) {
 	var last []int
 	for pause := time.Millisecond; ; {
-		pids, err := signalDescendants(syscall.SIGKILL, spared)
+		pids, err := walkDescendants(spared, func(pid int) { _ = syscall.Kill(pid, syscall.SIGKILL) }) // it may have exited
 		if err == nil && len(pids) == 0 {
 			return
 		}
