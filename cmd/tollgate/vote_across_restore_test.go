@@ -49,6 +49,21 @@ $ grep -c '^committed' said || true
 `)
 }
 
+// The status of an id says nothing of its terms. Terminal 3.1 never votes, so the command gives up.
+func TestAVoteThatGivesUpDoesNotAdviseAskingByTheIDAlone(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	localtest.Enrol(t, c, "1.1", "2.1")
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 10_000})
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
+$ id=$(tollgate payment new-id 1 --as 1.1)
+$ tollgate pay --as 1.1 --id $id --from 1 --to 2 --amount 50.00 --currency EUR --voter 2.1,3.1 --vote-timeout 2m --no-wait
+pending ...
+$ tollgate vote $id yes --as 2.1 --timeout 2s 2>&1 | grep -c 'payment status' || true
+0
+`)
+}
+
 // forward returns an address whose connections go on to whichever address is stored.
 func forward(t *testing.T, to *atomic.Value) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

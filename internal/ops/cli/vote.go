@@ -89,7 +89,8 @@ func (r *run) voteYes(id client.PaymentID, detail *client.Detail, consent client
 		if err != nil {
 			r.printUnknown(id, err)
 			if !errors.Is(err, client.WrongDigest) {
-				err = fmt.Errorf("%w\nThe yes is logged, and the payment may yet commit. Ask with: tollgate payment status %s --wait", err, id)
+				err = fmt.Errorf("%w\nThe yes is logged, and the payment may yet commit. Ask with: tollgate payment why %s\n"+
+					"Check that it shows the terms that you agreed to, since after a restore an id may have others", err, id)
 			}
 			return exit{exitUnknown, err}
 		}
