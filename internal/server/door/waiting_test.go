@@ -8,10 +8,22 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
+// connectAlice returns once the stream of any connection that it evicted has ended.
+func (r *rig) connectAlice() stream {
+	s := r.connect(alice, false)
+	r.eventually("each stream has a connection", func() bool {
+		c := r.door.caller(alice.Terminal)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.streams == len(c.conns)
+	})
+	return s
+}
+
 // connectWaiter adds a connection of alice's that has asked for its place in a queue, and returns the door's end of it.
 // It dates that in the future, so that no delay of the test's own makes it a silent one.
 func (r *rig) connectWaiter() *conn {
-	r.connect(alice, false).do(&pb.Request{Body: &pb.Request_Await{Await: &pb.AwaitRequest{Resource: &pb.Resource{Account: 1}, Ticket: 1}}})
+	r.connectAlice().do(&pb.Request{Body: &pb.Request_Await{Await: &pb.AwaitRequest{Resource: &pb.Resource{Account: 1}, Ticket: 1}}})
 	conns := r.connsOfAlice()
 	newest := conns[len(conns)-1]
 	if newest.claimsUntil.Load() != 0 {
@@ -35,14 +47,14 @@ func TestATerminalsWaitersDoNotEvictEachOther(t *testing.T) {
 			waiters = append(waiters, r.connectWaiter())
 		}
 		for range 3 * connections {
-			r.connect(alice, false)
+			r.connectAlice()
 		}
 		if open := r.connsOfAlice(); len(open) != claims+connections || !slices.Equal(open[:claims], waiters) {
 			t.Fatalf("%d connections are open: want all %d waiters', and %d others", len(open), claims, connections)
 		}
 
 		waiters[3].claimsUntil.Store(1)
-		r.connect(alice, false)
+		r.connectAlice()
 		if slices.Contains(r.connsOfAlice(), waiters[3]) {
 			t.Error("a waiter that has fallen silent is still spared")
 		}
