@@ -63,9 +63,15 @@ func (l *Leader) initLinks() {
 
 func (l *Leader) acknowledged(shard domain.ShardID) uint64 { return l.links[shard].acked }
 
+// linksRest reports whether the shard neither sends nor takes link messages.
+//
+// Otherwise: two shards are restored; one delivers a credit that was on its way in the backup, and forgets it;
+// the other is restored again before the activation, and never gets it.
+func (l *Leader) linksRest() bool { return l.shard.Catalogue.Dormant() }
+
 func (l *Leader) receiveLink(from domain.ShardID, m *peer.Link) {
 	k := &l.links[from]
-	if k.broken != "" {
+	if k.broken != "" || l.linksRest() {
 		return
 	}
 	// Whatever this packet puts in the log comes after the sender's cut, so it
@@ -157,6 +163,9 @@ func (l *Leader) takeAcks() (acks []link.Ack) {
 // tendLinks sends each other shard's leader its new messages, and acknowledges those from it. It sends
 // the unacknowledged ones again when that leader changes, or after resendAfter without progress.
 func (l *Leader) tendLinks(now domain.LeaseTime) {
+	if l.linksRest() {
+		return
+	}
 	for i := range l.links {
 		k, to := &l.links[i], domain.ShardID(i)
 		leader := l.Network.Leader(to)
@@ -279,7 +288,7 @@ func (l *Leader) HealthProblems() (problems []string) {
 	for i := range l.links {
 		if broken := l.links[i].broken; broken != "" {
 			problems = append(problems, broken)
-		} else if l.shard.Ends.Stalled(domain.ShardID(i), l.now()) > 0 {
+		} else if l.shard.Ends.Stalled(domain.ShardID(i), l.now()) > 0 && !l.linksRest() {
 			problems = append(problems, fmt.Sprintf("shard %d is not taking messages, so payments that need it are refused: check its servers", i))
 		}
 	}
