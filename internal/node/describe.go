@@ -23,6 +23,10 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 		status.HealthProblems = append(status.HealthProblems, fmt.Sprintf(
 			"its shard's log has stood still for %v while work waits: read the leader's log, and hand over or restart it", stalled.Round(time.Second)))
 	}
+	lostData := int64(0)
+	if n.leader != nil && n.leader.LostData() {
+		lostData = 1
+	}
 	diverged := int64(0)
 	if n.Shard.Diverged != 0 {
 		diverged = 1
@@ -52,6 +56,8 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 			Help: "A round trip to this server's peers and a sync of its disk, with a memory of trouble. A leader hands over to a replica with under half of its own."},
 		{Name: "diverged", Value: diverged,
 			Help: "1 if this replica's checksum has differed from its leader's, so that one of them has applied the log wrongly."},
+		{Name: "lost_data", Value: lostData,
+			Help: "1 if this server leads, and a link has shown that its shard or the one at the other end has lost confirmed data."},
 		{Name: "disk_free_bytes", Value: n.store.FreeBytes(),
 			Help: "The room left on the data folder's disk, or -1 if it is not known."},
 		{Name: "committed_total", Value: n.tally.Committed,

@@ -7,7 +7,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/leader"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
-	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -114,7 +113,7 @@ func (n machine) Pending() int             { return n.Shard.Pending() }
 func (n machine) Lead(term uint64) {
 	n.leader = leader.New(leader.Config{Clock: n.Clock, Suspended: n.Suspended, OtherClocks: n.Replica.OtherClocks, OtherClocksAtMost: n.Replica.OtherClocksAtMost, Network: n.Mesh,
 		Newest: n.Release.Newest, Limits: n.Limits, Pace: n.Pace, Threads: n.Threads, Tally: &n.tally, Deposits: n.deposits, Trace: n.Trace, Log: n.Log,
-		MayForget: replica.HasLeapt(term), LeftToHistory: n.readHistoryToo}, n.Shard, term)
+		LeftToHistory: n.readHistoryToo}, n.Shard, term)
 	n.Mesh.Lead(term)
 }
 

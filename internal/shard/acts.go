@@ -104,7 +104,7 @@ func (s *Shard) listActs(r *call.ListActs) call.Answer {
 	life := s.Catalogue.Lives.Current()
 	after, ok := r.Place(life)
 	if !ok {
-		return domain.Refuse(domain.Lost, "this cursor is from before a restore, which may have given its acts' numbers to others: read the list again from 0")
+		return domain.Refuse(domain.Lost, "this cursor is from before a restore or an accepted loss, which may have given its acts' numbers to others: read the list again from 0")
 	}
 	if r.List == call.ByMembers && after < s.Catalogue.Sealed.Acts {
 		return &call.InHistory{Acts: s.acts.count[r.List], Life: life}

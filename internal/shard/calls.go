@@ -141,6 +141,9 @@ func (s *Shard) carryOut(c call.Call) Result {
 		return answer(&domain.Done{}, s.closePeriod(r.Period))
 	case *call.CloseGap:
 		return answer(&domain.Done{}, s.closeGap())
+	case *call.Vouch:
+		s.noteVouch(r)
+		return Result{Answer: &domain.Done{}}
 	case call.ServerAct, *call.Upgrade: // the leader has raised the entry's version
 		return Result{Answer: &domain.Done{}}
 	case *call.Cut:

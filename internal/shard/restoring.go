@@ -63,6 +63,7 @@ func RestoreHistory(backup rows.Disk, w rows.Writer, first domain.Generation, kn
 	k.PastGap = nil
 	k.KeepsOut = true
 	k.marks = nil
+	k.Losses = Losses{}
 	// So no new id is in the gap, and no lost one is refused for being ahead, even before the activation.
 	k.IDClock = max(k.IDClock, start)
 	// The archive's copies are the old cluster's, and this one may not have its places. It makes its own.
@@ -146,8 +147,8 @@ func (s *Shard) checkCursor(cursor uint64) *domain.Problem {
 	case len(lives) == 0:
 		return domain.Refuse(domain.Malformed, "this is not a cursor of this cluster: send the last page's unchanged, or none to begin again")
 	}
-	return domain.Refuse(domain.Lost, "this cursor is from a time that a restore lost, whose postings' numbers have been given to others: "+
-		"go back to a cursor from before the backup, or to none, and discard what you have read since")
+	return domain.Refuse(domain.Lost, "this cursor is from a time that a restore or an accepted loss gave up, whose postings' numbers have been given to others: "+
+		"go back to a cursor from before that time, or to none, and discard what you have read since")
 }
 
 // announceGapPassed tells every shard, once, that no lost payment can start here any more.

@@ -109,6 +109,7 @@ type Catalogue struct {
 	// Archived is the number through which a replica may drop its files.
 	Archived uint64
 	Recovery
+	Losses
 
 	marks   []mark // since the floor's, oldest first
 	passed  mark   // the floor's
@@ -157,6 +158,7 @@ func (k *Catalogue) Fields(c *codec.Coder) {
 	codec.Slice(c, &k.stops)
 	codec.Uint(c, &k.madeAgain)
 	codec.Uints(c, &k.samples)
+	k.Losses.Fields(c)
 }
 
 // CatalogueOf returns the catalogue of the shard that is on a disk.

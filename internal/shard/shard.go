@@ -36,6 +36,10 @@ type Entry struct {
 	domain.Stamp
 	// NewLeader is set on the first entry of each leader.
 	NewLeader bool
+	// Term is that leader's, and zero in its other entries.
+	Term uint64
+	// Forgotten says that a link has shown the shard to lack what it once confirmed.
+	Forgotten bool
 	// Suspended is for how long the leader's machine has been since its last entry, which lease time leaves out.
 	Suspended time.Duration
 	Doubt     commit.Doubt
@@ -75,6 +79,8 @@ func (e *Entry) Fields(c *codec.Coder) {
 	codec.Slice(c, &e.Silent)
 	codec.Slice(c, &e.Calls)
 	codec.Uint(c, &e.ExtraSlices)
+	codec.Uint(c, &e.Term)
+	c.Bool(&e.Forgotten)
 }
 
 // A Shard is the state machine. Its leader may read the exported fields, and
@@ -208,6 +214,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	if e.Limits != nil {
 		s.Limits = *e.Limits
 	}
+	s.noteLosses(e)
 	s.advanceHistory(e)
 	if s.Catalogue.AwaitsActivation {
 		s.Ledger.NoteRestore()

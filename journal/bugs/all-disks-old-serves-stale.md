@@ -1,17 +1,17 @@
 # A shard whose disks had all gone back served stale balances, though another shard had the proof
 
-**Kind:** wrong answer (P21). **State:** partly fixed. **Found by:** a tester's lead.
+**Kind:** lost data (P1, P21, P39). **State:** partly fixed. **Found by:** a tester's lead, and a tester of the operator's tools, as all-old-disks-serve-beside-a-stopped-link.
 
-**How it showed.** In the simulator, all three of a shard's servers rebooted on copies of their disks from before three payments. Its link with the other shard stopped and said so, but the shard went on giving the old balances.
+**How it showed.** All three of a shard's servers rebooted on copies of their disks from before a payment to another shard. The link stopped and said so, but `tollgate status` exited with 0. The shard gave the old balances, and the money was paid again: the accounts held 21000 of 20000.
 
 **Cause.** No replica can tell such disks from true ones. A link's cursors can, but all that they did was stop the link, and neither shard was told which of them had lost the data.
 
-**Fix.** Only in part. A leader knows that its own shard has lost data if another has applied more than it has sent, or has had acknowledgements for more than it has applied. It then answers every member's call as `unavailable`, with the outcome unknown, and `tollgate status` says why. Operators are still served. A stopped link asks each new leader again, so that it finds out too.
+**Fix.** Only in part. A leader knows that its own shard has lost data if another has applied [messages that it does not know](stopped-link-restarts-at-an-election.md), or has had acknowledgements for more than it has applied. It logs that. From then on the shard answers every member's call as `unavailable`, with the outcome unknown, and uses no link. Operators are still served, and `tollgate status` says why and exits with 1, as it does for any stopped link. The true disks do not have that entry, so bringing them back ends it. So do a restore and `vouch --accept-loss`.
 
-**What is left.** Each new leader answers until it has heard from such a shard. Nothing shows a loss that no link had a part in. And a shard whose terms have leapt is exempt: after an accepted loss it must go on, and its terms do not tell that from a restore.
+**What is left.** The shard answers until it has first heard from such a shard. Nothing shows a loss that no link had a part in. And a shard that has accepted a loss since the last restore is exempt, since it must go on though its links show that one.
 
-**Test.** `TestAShardThatALinkShowsToBeOldAnswersNoMember` and `TestAShardThatAcceptedALossAnswersThoughALinkShowsIt` in the simulator. `TestAShardOfOldDisksAnswersNothingWhileTheOthersAreDown` is expected to fail.
+**Test.** `TestAShardThatALinkShowsToBeOldAnswersNoMember`, `TestAShardRemembersThatItIsOldUntilTheLossIsAccepted` and `TestAShardThatAcceptedALossAnswersThoughALinkShowsIt` in the simulator, and `TestAClusterWithAStoppedLinkIsNotServing`. `TestAShardOfOldDisksAnswersNothingWhileTheOthersAreDown` is expected to fail.
 
-**Tried and dropped.** On paper, having a shard that has rebooted wait for every other. One dead shard would then stop the rest after a blackout. And going by the record of acts for an accepted loss: that record comes late, and may be lost, which would stop a shard that an operator had told to go on.
+**Tried and dropped.** Keeping the proof in the leader's memory: each new leader answered until it had found out again, and every restored shard had to be exempt. On paper, having a shard that has rebooted wait for every other. One dead shard would then stop the rest after a blackout. And going only by the record of acts for an accepted loss: that record comes late, and may be lost, which would stop a shard that an operator had told to go on.
 
-**Cost.** One number in a packet.
+**Cost.** One number in a packet, a flag in each entry, the metric `tollgate_lost_data`, and `stopped` in `status --json`.

@@ -1,12 +1,13 @@
 package domain
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 )
 
-// A Life is a shard's history from one restore to the next. The same servers may be restored from the same
+// A Life is a shard's history from one restore, or one accepted loss, to the next. The same servers may be restored from the same
 // backup twice, so only the generation of the activation that follows tells two lives apart. The first life's is 0.
 // If an activation misses some shards, their lives are named by the next, so compare only those of one shard.
 type Life struct {
@@ -18,6 +19,23 @@ type Life struct {
 func (l *Life) Fields(c *codec.Coder) {
 	codec.Uint(c, &l.Generation)
 	codec.Uint(c, &l.After)
+}
+
+// TermLeap is more elections than a replica can have missed. A shard's terms rise by so much when a loss is accepted.
+const TermLeap = 1 << 20
+
+// An accepted loss takes no generation. Its life is named as the one before, plus lossStep. A cursor has room for maxLosses of those.
+const lossStep, maxLosses = 1000, 15
+
+// AfterLoss returns the name of the life that an accepted loss begins. It reports false if there is none left.
+func (g Generation) AfterLoss() (Generation, bool) { return g + lossStep, g/lossStep < maxLosses }
+
+// FollowsLoss reports whether the life of this name began with an accepted loss.
+func (g Generation) FollowsLoss() bool { return g >= lossStep }
+
+// LaterLife reports whether the life of this name began after another of the same shard.
+func (g Generation) LaterLife(than Generation) bool {
+	return cmp.Or(cmp.Compare(g%lossStep, than%lossStep), cmp.Compare(g, than)) > 0
 }
 
 // Lives are those that led to a shard, oldest first, without the first.

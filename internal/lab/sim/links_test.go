@@ -57,7 +57,7 @@ func TestALinkThatHasLostDataStopsAndSaysSo(t *testing.T) {
 	t.Parallel()
 	for rolledBack := range domain.ShardID(2) {
 		s := newStory(t, calm(2, 3))
-		old := map[*server]image{}
+		old, end := map[*server]image{}, s.leaderOf(rolledBack).node().Replica.Store.Log.End().Index
 		for _, server := range s.replicasOf(rolledBack) {
 			old[server] = server.disk.image()
 		}
@@ -72,6 +72,7 @@ func TestALinkThatHasLostDataStopsAndSaysSo(t *testing.T) {
 			server.swapDisk(old[server])
 			server.start()
 		}
+		s.loseEntriesAfter(rolledBack, end)
 		s.runFor(5 * time.Second)
 		if !s.says(s.leaderOf(0), "the link to shard 1 "+stopped) {
 			t.Fatalf("shard %d has lost data, and shard 0 does not say so", rolledBack)
@@ -89,20 +90,11 @@ func TestALinkThatHasLostDataStopsAndSaysSo(t *testing.T) {
 // putBack commits payments between two shards, and then gives all of one shard's servers their disks from before, with a reboot.
 // It leaves those servers off, and returns a read of an account that the payments changed there.
 func (s *story) putBack(shard domain.ShardID) *call.GetAccount {
-	old, end := map[*server]image{}, s.leaderOf(shard).node().Replica.Store.Log.End().Index
-	for _, server := range s.replicasOf(shard) {
-		old[server] = server.disk.image()
-	}
-	for range 3 {
-		s.expect("committed", s.once(s.alice, s.servers[0], s.transfer(s.alice, s.account(0, 1), s.account(1, 1))))
-	}
-	s.runFor(time.Second)
-	s.unchecked = true
-	for _, server := range s.replicasOf(shard) {
-		server.powerOff()
-		server.swapDisk(old[server])
-	}
-	s.loseEntriesAfter(shard, end)
+	s.losing(shard, func() {
+		for range 3 {
+			s.expect("committed", s.once(s.alice, s.servers[0], s.transfer(s.alice, s.account(0, 1), s.account(1, 1))))
+		}
+	})
 	return &call.GetAccount{OnAccount: call.OnAccount{Account: s.account(int(shard), 1)}}
 }
 
@@ -157,4 +149,92 @@ func TestAPartitionBetweenTwoLeadersLeavesNothingStuck(t *testing.T) {
 			t.Error("it took an election")
 		}
 	}
+}
+
+// acceptLossAt starts a shard that was put back with all its disks but the first emptied, and accepts the loss.
+func (s *story) acceptLossAt(shard domain.ShardID) {
+	s.t.Helper()
+	replicas := s.replicasOf(shard)
+	replicas[0].start()
+	for _, server := range replicas[1:] {
+		s.restartOn(server, nil)
+	}
+	s.runFor(5 * time.Second)
+	if !s.obeys(replicas[0], (*replica.Replica).AcceptLoss) {
+		s.t.Fatalf("the loss was not accepted: %+v", replicas[0].status())
+	}
+	s.within(5*time.Second, "it has a leader", func() bool { return s.leaderOf(shard) != nil })
+}
+
+// The shard gives its lost messages' numbers to more new ones before the other can tell it anything.
+func TestALinkIsNotFooledByNumbersThatAreGivenAgain(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	s.putBack(0)
+	applied := s.leaderOf(1).node().Shard.Ends.Applied(0)
+	heal := s.network.isolate(s.replicasOf(0)...)
+	for _, server := range s.replicasOf(0) {
+		server.start()
+	}
+	s.runFor(5 * time.Second)
+	for range 10 {
+		s.alice.send(s.leaderOf(0), s.transfer(s.alice, s.account(0, 2), s.account(1, 1)), ignore)
+	}
+	s.within(time.Second, "the outbox has outgrown the cursor", func() bool { return s.leaderOf(0).node().Shard.Ends.Last(1) > applied })
+	heal()
+	s.runFor(5 * time.Second)
+	s.expect("done", s.once(s.operator, s.servers[0], &call.Vouch{OnServer: call.OnServer{Server: s.servers[0].id}, AcceptLoss: true}))
+
+	for range 2 { // nor is the next leader
+		s.runFor(5 * time.Second)
+		if now := s.leaderOf(1).node().Shard.Ends.Applied(0); now != applied {
+			t.Fatalf("the link went on from message %d to %d", applied, now)
+		}
+		if trimmed := s.leaderOf(0).node().Shard.Ends.Trimmed(1); trimmed >= applied {
+			t.Fatalf("%d messages count as delivered", trimmed)
+		}
+		if !s.says(s.leaderOf(0), stopped) || !s.says(s.leaderOf(1), stopped) {
+			t.Fatal("a leader does not say that the link is stopped")
+		}
+		leader, followers := s.cast(0)
+		s.handTo(leader, followers[0])
+	}
+}
+
+func TestNeitherEndOfAStoppedLinkTakesAPaymentThatNeedsIt(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	s.putBack(0)
+	s.acceptLossAt(0)
+	s.runFor(5 * time.Second)
+	for from := range 2 {
+		door := s.leaderOf(domain.ShardID(from))
+		s.expect("refused", s.once(s.alice, door, s.transfer(s.alice, s.account(from, 1), s.account(1-from, 1))))
+		s.expect("committed", s.once(s.alice, door, s.transfer(s.alice, s.account(from, 1), s.account(from, 2))))
+	}
+}
+
+func TestAShardRemembersThatItIsOldUntilTheLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	stale := s.putBack(0)
+	for _, server := range s.replicasOf(0) {
+		server.start()
+	}
+	s.runFor(5 * time.Second)
+	for _, server := range s.servers { // the shard that has the proof stays down
+		server.kill()
+	}
+	for _, server := range s.replicasOf(0) {
+		server.start()
+	}
+	s.runFor(5 * time.Second)
+	s.expect("unknown", s.once(s.alice, s.servers[0], stale))
+
+	for _, server := range s.replicasOf(1) {
+		server.start()
+	}
+	s.expect("done", s.once(s.operator, s.servers[0], &call.Vouch{OnServer: call.OnServer{Server: s.servers[0].id}, AcceptLoss: true}))
+	s.runFor(5 * time.Second)
+	s.expect("done", s.once(s.alice, s.servers[0], stale))
 }

@@ -28,7 +28,7 @@ func TestAClosingIsConfirmedOnlyWhenEveryShardHasHeard(t *testing.T) {
 	hears := func(id domain.ShardID) {
 		there := shard.Load(id, topology, rows.Memory{})
 		there.Apply(&shard.Entry{Version: here.Version, Batches: []link.Batch{{First: 1, Messages: here.Ends.Unacknowledged(id, 1, 1)}}})
-		r.Receive(domain.ServerID(id+1), &peer.Link{Applied: 1, First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
+		r.Receive(domain.ServerID(id+1), &peer.Link{Applied: 1, AppliedSum: there.Ends.AppliedSum(0), First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
 		r.passInSteps(10 * time.Millisecond)
 	}
 

@@ -96,7 +96,7 @@ func TestALinksWindowIsBoundedInBytes(t *testing.T) {
 	}
 	expect("at first", windowBytes)
 	expect("with its window full", 0)
-	l.Receive(2, &peer.Link{Applied: 10})
+	l.Receive(2, &peer.Link{Applied: 10, AppliedSum: l.shard.Ends.SentSum(1, 10)})
 	expect("after an acknowledgement", 10*size)
 	r.time += 2 * resendAfter
 	expect("after a silence", windowBytes)

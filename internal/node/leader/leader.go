@@ -73,8 +73,6 @@ type Config struct {
 	Deposits *Deposits       // nil to start with full budgets
 	Trace    *trace.Recorder // may be nil
 	Log      *slog.Logger
-	// MayForget is set if an operator may have told the shard to go on without some of its history.
-	MayForget bool
 	// LeftToHistory, if set, is told of each call that its door is to take to history.
 	LeftToHistory func(door domain.ServerID, m *peer.HistoryAsk)
 }
@@ -123,8 +121,7 @@ type Leader struct {
 	// A vote's that was left behind would keep it out of the log for the rest of the term.
 	claims map[fingerprint]bool
 
-	// forgotten, unless it is empty, says why this shard is known to have lost data.
-	forgotten string
+	loggingForgotten bool // an entry that says Forgotten has yet to be applied
 
 	links    []linkState // by shard
 	presence presence
@@ -179,7 +176,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	}
 	l.meter = admission.NewMeter(cfg.Clock.Now())
 	l.calendar = calendar{at: s.Now, idClock: s.Catalogue.IDClock}
-	l.next.entry = shard.Entry{NewLeader: true, Cut: s.Cut}
+	l.next.entry = shard.Entry{NewLeader: true, Term: term, Cut: s.Cut}
 	if s.Limits != cfg.Limits.Shard {
 		l.next.entry.Limits = &l.Limits.Shard
 		l.urgent = true
@@ -354,6 +351,8 @@ func (l *Leader) serve(r *round, a *ask) {
 	} else if problem := l.checkRoom(a.call.Request); problem != nil {
 		l.Tally.NoRoom++
 		l.turnAway(a, problem)
+	} else if problem := l.checkLinks(a.call.Request); problem != nil {
+		l.turnAway(a, problem)
 	} else {
 		l.log(r, a)
 	}
@@ -390,6 +389,7 @@ func (l *Leader) Applied(results []shard.Result) {
 	l.pace.noteApplied(r, l.now(), timing && due <= l.shard.Now.Lease)
 	l.noteListening(l.now())
 	l.traceEntry(r, results)
+	l.loggingForgotten = l.loggingForgotten && !r.entry.Forgotten
 
 	// Calls about payments are held first, so that a party whose call decided
 	// its payment is not also sent a notice.

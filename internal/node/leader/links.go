@@ -2,9 +2,11 @@ package leader
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/shard/link"
@@ -20,6 +22,8 @@ const (
 	// resendAfter is how long a link may make no progress before it starts again
 	// from the last acknowledgement.
 	resendAfter = 400 * time.Millisecond
+	// queryEvery is the least between two queries of one link. Another's word that it has stopped the link holds for a few.
+	queryEvery, stoppedThereFor = time.Second, 3 * time.Second
 )
 
 // linkState is this term's progress on the two links with another shard.
@@ -36,19 +40,21 @@ type linkState struct {
 	// Incoming. Invariant (atomicity): told <= applied <= logged, where applied is the shard's.
 	// Otherwise: we acknowledge a message that is only logged, the sender forgets it,
 	// and an election here loses the entry.
-	logged uint64 // is in an entry, applied or not, or waits for the next few
-	told   uint64 // has been acknowledged
-	retell bool
+	logged    uint64 // is in an entry, applied or not, or waits for the next few
+	loggedSum link.Sum
+	told      uint64 // has been acknowledged
+	retell    bool
 
-	query      *query
-	reportedBy peer.Leader // the last that has answered one
-	broken     string
+	// Invariant (atomicity): an acknowledgement or a message is taken only if its checksum shows that both ends
+	// have the same messages before it. So nothing rests on these, which only stop the trying and tell the operator.
+	query             *query
+	broken            string
+	stoppedThereUntil domain.LeaseTime
 }
 
 // A query checks a cursor that looked impossible.
 type query struct {
 	nonce   uint64
-	to      peer.Leader
 	trimmed uint64 // when it was sent
 	sentAt  domain.LeaseTime
 }
@@ -56,18 +62,19 @@ type query struct {
 func (l *Leader) initLinks() {
 	l.links = make([]linkState, l.shard.Topology.Shards())
 	for i := range l.links {
-		trimmed := l.shard.Ends.Trimmed(domain.ShardID(i))
-		l.links[i] = linkState{sent: trimmed, acked: trimmed, ackLogged: trimmed, logged: l.shard.Ends.Applied(domain.ShardID(i))}
+		other, ends := domain.ShardID(i), l.shard.Ends
+		trimmed := ends.Trimmed(other)
+		l.links[i] = linkState{sent: trimmed, acked: trimmed, ackLogged: trimmed, logged: ends.Applied(other), loggedSum: ends.AppliedSum(other)}
 	}
 }
 
 func (l *Leader) acknowledged(shard domain.ShardID) uint64 { return l.links[shard].acked }
 
-// linksRest reports whether the shard neither sends nor takes link messages.
+// linksRest reports whether the shard neither sends nor takes link messages, since its history may yet be given up.
 //
 // Otherwise: two shards are restored; one delivers a credit that was on its way in the backup, and forgets it;
 // the other is restored again before the activation, and never gets it.
-func (l *Leader) linksRest() bool { return l.shard.Catalogue.Dormant() }
+func (l *Leader) linksRest() bool { return l.shard.Catalogue.Dormant() || l.forgotten() }
 
 func (l *Leader) receiveLink(from domain.ShardID, m *peer.Link) {
 	k := &l.links[from]
@@ -78,21 +85,27 @@ func (l *Leader) receiveLink(from domain.ShardID, m *peer.Link) {
 	// must come after ours too.
 	l.next.entry.Cut = max(l.next.entry.Cut, m.Cut)
 
-	if m.Applied < l.shard.Ends.Trimmed(from) || m.Applied > l.shard.Ends.Last(from) {
+	if m.Applied < l.shard.Ends.Trimmed(from) || l.neverSent(from, m.Applied, m.AppliedSum) {
 		l.doubt(from)
 	} else if m.Applied > k.acked {
 		l.acknowledge(from, m.Applied)
 	}
 
 	batch := link.Batch{From: from, First: m.First, Messages: m.Messages}
-	if fresh := batch.After(k.logged); len(fresh) > 0 {
+	if fresh := batch.After(k.logged); len(fresh) > 0 && m.Before.With(m.Messages[:len(m.Messages)-len(fresh)]...) == k.loggedSum {
 		l.next.entry.Batches = append(l.next.entry.Batches, link.Batch{From: from, First: k.logged + 1, Messages: fresh})
 		l.next.batchArrivals = append(l.next.batchArrivals, l.tracer.message)
 		k.logged += uint64(len(fresh))
+		k.loggedSum = k.loggedSum.With(fresh...)
 		l.urgent = true
 	} else if len(m.Messages) > 0 {
 		k.retell = true // the sender does not know where we are
 	}
+}
+
+// neverSent reports whether another shard has applied messages that are not this one's. Its cursor must be at least Trimmed.
+func (l *Leader) neverSent(to domain.ShardID, applied uint64, sum link.Sum) bool {
+	return applied > l.shard.Ends.Last(to) || sum != l.shard.Ends.SentSum(to, applied)
 }
 
 func (l *Leader) acknowledge(from domain.ShardID, through uint64) {
@@ -172,15 +185,16 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 		if to == l.shard.Self || leader.Server == 0 {
 			continue
 		}
-		if k.broken != "" { // the other shard may be the one that has lost data, and each of its leaders must find out
+		if k.broken != "" { // the other shard must find out too, and its true disks may come back
 			k.peer = leader
-			if k.reportedBy != leader {
-				l.doubt(to)
-			}
+			l.doubt(to)
 			continue
 		}
 		l.checkCursors(to)
 		if leader != k.peer {
+			if k.peer.Term != 0 && leader.Term > k.peer.Term+domain.TermLeap/2 { // it has accepted a loss, perhaps of accounts
+				l.known = knowledge{}
+			}
 			k.peer = leader
 			k.rewind()
 			k.retell = true
@@ -204,6 +218,8 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 		} else if m.Applied == k.told && !k.retell {
 			continue
 		}
+		m.AppliedSum = l.shard.Ends.AppliedSum(to)
+		m.Before = l.shard.Ends.SentSum(to, m.First-1)
 		k.told = m.Applied
 		k.retell = false
 		l.Network.Send(leader.Server, new(m))
@@ -225,11 +241,11 @@ func (l *Leader) checkCursors(shard domain.ShardID) {
 // is still wrong once both have proved that they lead.
 func (l *Leader) doubt(shard domain.ShardID) {
 	k, now := &l.links[shard], l.now()
-	if k.peer.Server == 0 || k.query != nil && now.Sub(k.query.sentAt) < time.Second {
+	if k.peer.Server == 0 || k.query != nil && now.Sub(k.query.sentAt) < queryEvery {
 		return
 	}
-	k.query = &query{nonce: l.term<<40 ^ uint64(now), to: k.peer, trimmed: l.shard.Ends.Trimmed(shard), sentAt: now}
-	l.Network.Send(k.peer.Server, &peer.LinkQuery{Nonce: k.query.nonce, Trimmed: k.query.trimmed})
+	k.query = &query{nonce: l.term<<40 ^ uint64(now), trimmed: l.shard.Ends.Trimmed(shard), sentAt: now}
+	l.Network.Send(k.peer.Server, &peer.LinkQuery{Nonce: k.query.nonce, Trimmed: k.query.trimmed, Stopped: k.broken != ""})
 }
 
 // whenProved runs f once an entry stamped from now on has been applied.
@@ -245,7 +261,10 @@ func (l *Leader) answerQuery(from domain.ServerID, m *peer.LinkQuery) {
 		if applied < m.Trimmed {
 			l.noteForgotten(asker)
 		}
-		l.Network.Send(from, &peer.LinkReport{Nonce: m.Nonce, Applied: applied})
+		if m.Stopped {
+			l.links[asker].stoppedThereUntil = l.now().Add(stoppedThereFor)
+		}
+		l.Network.Send(from, &peer.LinkReport{Nonce: m.Nonce, Applied: applied, AppliedSum: l.shard.Ends.AppliedSum(asker)})
 	})
 }
 
@@ -255,44 +274,111 @@ func (l *Leader) receiveReport(from domain.ShardID, m *peer.LinkReport) {
 	if q == nil || q.nonce != m.Nonce {
 		return
 	}
-	k.reportedBy = q.to
 	l.whenProved(func() {
-		last := l.shard.Ends.Last(from)
-		if m.Applied > last {
+		switch {
+		case m.Applied < q.trimmed:
+			l.stopLink(from, fmt.Sprintf("it has applied %d messages, but had acknowledged %d", m.Applied, q.trimmed))
+		case m.Applied < l.shard.Ends.Trimmed(from): // later acknowledgements have overtaken the report
+		case l.neverSent(from, m.Applied, m.AppliedSum):
 			l.noteForgotten(from)
-		}
-		if k.broken == "" && (m.Applied < q.trimmed || m.Applied > last) {
-			k.broken = fmt.Sprintf("the link to shard %d is stopped: it has applied %d messages, but %d to %d is all that is possible. "+
-				"One of the two shards has lost confirmed data: restore the cluster from a backup", from, m.Applied, q.trimmed, last)
-			l.Log.Error(k.broken)
+			l.stopLink(from, fmt.Sprintf("it has applied %d messages, and this shard does not know them all", m.Applied))
+		case k.broken != "":
+			l.Log.Info("a stopped link's ends agree again", "shard", from)
+			k.broken = ""
+			k.rewind()
+			k.retell = true
 		}
 	})
 }
 
-// noteForgotten is called when another shard proves that this one lacks what it once confirmed, as it does if
-// all its disks have gone back together. Its balances and outcomes are then stale, so it tells members nothing more.
-func (l *Leader) noteForgotten(witness domain.ShardID) {
-	if l.forgotten != "" || l.MayForget {
-		return
+func (l *Leader) stopLink(to domain.ShardID, why string) {
+	if k := &l.links[to]; k.broken == "" {
+		k.broken = fmt.Sprintf("the link to shard %d is stopped: %s. One of the two shards has lost confirmed data: restore the cluster from a backup", to, why)
+		l.Log.Error(k.broken)
 	}
-	l.forgotten = fmt.Sprintf("shard %d has lost confirmed data, as its link with shard %d shows, and answers no member: "+
-		"bring its true disks back, or restore the cluster from a backup", l.shard.Self, witness)
-	l.Log.Error(l.forgotten)
+}
+
+// stopped reports whether either end has stopped the link with a shard.
+func (l *Leader) stopped(to domain.ShardID) bool {
+	k := &l.links[to]
+	return k.broken != "" || k.stoppedThereUntil != 0 && l.now() < k.stoppedThereUntil
+}
+
+// checkLinks refuses a new payment that needs a stopped link, since it would take the payer's money and never end.
+func (l *Leader) checkLinks(request call.Request) *domain.Problem {
+	pay, ok := request.(*call.Pay)
+	if !ok {
+		return nil
+	}
+	for other := range l.shardsOf(&pay.Terms) {
+		if l.stopped(other) && !l.shard.InHistory(pay) && l.shard.Coordinator.Find(pay.ID) == nil { // a repeat is answered as ever
+			return domain.Refuse(domain.Unavailable, "the link between shards %d and %d is stopped: tell an operator, and ask again with the same id", l.shard.Self, other).After(stoppedThereFor)
+		}
+	}
+	return nil
+}
+
+// noteForgotten is called when another shard proves that this one lacks what it once confirmed, as it does if
+// all its disks have gone back together. The next entry says so, for later leaders.
+func (l *Leader) noteForgotten(witness domain.ShardID) {
+	if !l.forgotten() && !l.shard.Catalogue.Lives.Current().FollowsLoss() {
+		l.Log.Error("this shard has lost confirmed data, as its link with another shows", "other", witness)
+		l.next.entry.Forgotten = true
+		l.loggingForgotten = true
+		l.urgent = true
+	}
+}
+
+// forgotten reports whether the shard is known to have lost data, and no operator has accepted that.
+func (l *Leader) forgotten() bool { return l.loggingForgotten || l.shard.Catalogue.Forgotten }
+
+func (l *Leader) explainForgotten() string {
+	return fmt.Sprintf("shard %d has lost confirmed data, as a link shows, and answers no member: "+
+		"bring its true disks back, or restore the cluster from a backup", l.shard.Self)
+}
+
+// LostData reports whether the shard is known to have forgotten, or a link of its has stopped.
+func (l *Leader) LostData() bool {
+	for i := range l.links {
+		if l.stopped(domain.ShardID(i)) {
+			return true
+		}
+	}
+	return l.forgotten()
 }
 
 // HealthProblems says which links are stopped or stalled.
 func (l *Leader) HealthProblems() (problems []string) {
-	if l.forgotten != "" {
-		problems = append(problems, l.forgotten)
+	if l.forgotten() {
+		problems = append(problems, l.explainForgotten())
 	}
 	for i := range l.links {
-		if broken := l.links[i].broken; broken != "" {
-			problems = append(problems, broken)
-		} else if l.shard.Ends.Stalled(domain.ShardID(i), l.now()) > 0 && !l.linksRest() {
+		switch other := domain.ShardID(i); {
+		case l.links[i].broken != "":
+			problems = append(problems, l.links[i].broken)
+		case l.stopped(other):
+			problems = append(problems, fmt.Sprintf("the link to shard %d is stopped: that shard's leader says why", i))
+		case l.shard.Ends.Stalled(other, l.now()) > 0 && !l.linksRest():
 			problems = append(problems, fmt.Sprintf("shard %d is not taking messages, so payments that need it are refused: check its servers", i))
 		}
 	}
 	return problems
+}
+
+// shardsOf yields the other shards that a payment needs, some more than once.
+func (l *Leader) shardsOf(t *domain.Terms) iter.Seq[domain.ShardID] {
+	return func(yield func(domain.ShardID) bool) {
+		for _, leg := range t.Legs {
+			if to := l.shard.Topology.ShardOfAccount(leg.Account); to != l.shard.Self && !yield(to) {
+				return
+			}
+		}
+		for _, fence := range t.Fences {
+			if to := l.shard.Topology.ShardOfResource(fence.Resource); to != l.shard.Self && !yield(to) {
+				return
+			}
+		}
+	}
 }
 
 // linkPrice multiplies the cost of a payment that needs a link whose window is full. A link is first come, first
@@ -300,17 +386,9 @@ func (l *Leader) HealthProblems() (problems []string) {
 func (l *Leader) linkPrice(t *domain.Terms) int {
 	const unsentPerStep, highest = window / 8, 16
 	price := uint64(1)
-	needs := func(to domain.ShardID) {
-		if to != l.shard.Self {
-			unacknowledged := l.shard.Ends.Last(to) - l.links[to].acked
-			price = max(price, 1+(max(unacknowledged, window)-window)/unsentPerStep)
-		}
-	}
-	for _, leg := range t.Legs {
-		needs(l.shard.Topology.ShardOfAccount(leg.Account))
-	}
-	for _, fence := range t.Fences {
-		needs(l.shard.Topology.ShardOfResource(fence.Resource))
+	for to := range l.shardsOf(t) {
+		unacknowledged := l.shard.Ends.Last(to) - l.links[to].acked
+		price = max(price, 1+(max(unacknowledged, window)-window)/unsentPerStep)
 	}
 	return int(min(price, highest))
 }

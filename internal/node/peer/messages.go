@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/link"
 )
 
 // A Message is one of the pointer types below.
@@ -135,11 +136,20 @@ type (
 		Applied  uint64
 		First    uint64
 		Messages [][]byte
+		// The checksums through Applied, and of the messages before First.
+		AppliedSum, Before link.Sum
 	}
-	// LinkQuery asks for a cursor that is not stale. Trimmed is through which message the sender has had acknowledgements.
-	LinkQuery struct{ Nonce, Trimmed uint64 }
+	// LinkQuery asks for a cursor that is not stale.
+	LinkQuery struct {
+		Nonce   uint64
+		Trimmed uint64 // through which message the sender has had acknowledgements
+		Stopped bool   // the sender has stopped the link, and asks only in case it is mended
+	}
 	// LinkReport is the answer.
-	LinkReport struct{ Nonce, Applied uint64 }
+	LinkReport struct {
+		Nonce, Applied uint64
+		AppliedSum     link.Sum
+	}
 	// AccountLookup asks whether an account exists in a currency. A no is not answered.
 	AccountLookup struct {
 		Account  domain.AccountID
@@ -332,16 +342,20 @@ func (m *Link) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Applied)
 	codec.Uint(c, &m.First)
 	codec.Each(c, &m.Messages, (*codec.Coder).Bytes)
+	codec.Uint(c, &m.AppliedSum)
+	codec.Uint(c, &m.Before)
 }
 
 func (m *LinkQuery) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Uint(c, &m.Trimmed)
+	c.Bool(&m.Stopped)
 }
 
 func (m *LinkReport) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Uint(c, &m.Applied)
+	codec.Uint(c, &m.AppliedSum)
 }
 
 func (m *RevocationQuery) Fields(c *codec.Coder) {

@@ -10,11 +10,7 @@ import (
 // This is what a replica that waits tells an operator, and the two things that the operator can say in return.
 // Vouch stands in for the sync marker, and loses nothing if it is true. Only AcceptLoss lets a shard forget.
 
-// termLeap is more elections than a replica can have missed.
-const termLeap = 1 << 20
-
-// HasLeapt reports whether a term comes after an accepted loss or a restore.
-func HasLeapt(term uint64) bool { return term >= termLeap }
+const termLeap = domain.TermLeap
 
 // Vouch takes an operator's word that this is the disk on which the replica last took part, and no older
 // copy of it. It then need not hear from the others. That says nothing about what they have, so it keeps

@@ -30,12 +30,13 @@ type report struct {
 }
 
 type clusterStatus struct {
-	// Serving means that every shard has a leader, and a log that moves when there is work.
+	// Serving means that every shard has a leader, a log that moves when there is work, and no stopped link.
 	Serving    bool     `json:"serving"`
 	Shards     int      `json:"shards"`
 	Up         int      `json:"up"`
 	Leaderless []int    `json:"leaderless,omitempty"`
 	Stalled    []int    `json:"stalled,omitempty"`
+	Stopped    []int    `json:"stopped,omitempty"`
 	Servers    []report `json:"servers"`
 }
 
@@ -43,7 +44,7 @@ func statusCommand() *cobra.Command {
 	return configured(&cobra.Command{
 		Use:     "status",
 		Short:   "Show every server's role, lag and health problems",
-		Long:    "Show every server's role, lag and health problems. The exit code is 1 if a shard has no leader, or its log stands still while work waits.",
+		Long:    "Show every server's role, lag and health problems. The exit code is 1 if a shard has no leader, its log stands still while work waits, or a link has stopped.",
 		Example: "  tollgate status",
 		Args:    cobra.NoArgs,
 	}, func(r *run) error {
@@ -56,6 +57,9 @@ func statusCommand() *cobra.Command {
 		}
 		if s.Up == 0 {
 			return exit{exitFailed, errNoServer}
+		}
+		if len(s.Stopped) > 0 {
+			return exit{exitFailed, fmt.Errorf("a link of shard %s has stopped, since confirmed data was lost: see its leader's health problem", list(s.Stopped))}
 		}
 		if len(s.Leaderless) == 0 {
 			return exit{exitFailed, fmt.Errorf("the log of shard %s stands still, so its payments are not decided: see its leader's health problem", list(s.Stalled))}
@@ -182,11 +186,13 @@ func (s *clusterStatus) summarise(shards int) {
 	for shard := range s.Shards {
 		if leader, ok := leaders[uint32(shard)]; !ok {
 			s.Leaderless = append(s.Leaderless, shard)
+		} else if leader.Metrics["lost_data"] > 0 {
+			s.Stopped = append(s.Stopped, shard)
 		} else if leader.Metrics["log_stalled_ms"] > 0 {
 			s.Stalled = append(s.Stalled, shard)
 		}
 	}
-	s.Serving = s.Up > 0 && len(s.Leaderless) == 0 && len(s.Stalled) == 0
+	s.Serving = s.Up > 0 && len(s.Leaderless) == 0 && len(s.Stalled) == 0 && len(s.Stopped) == 0
 }
 
 func (s *clusterStatus) write(w io.Writer) {

@@ -19,3 +19,11 @@ func TestAShardWhoseLeadersLogStandsStillIsNotServing(t *testing.T) {
 		t.Errorf("serving is %v, and shards %v are stalled", s.Serving, s.Stalled)
 	}
 }
+
+func TestAClusterWithAStoppedLinkIsNotServing(t *testing.T) {
+	s := clusterStatus{Servers: []report{{ServerState: client.ServerState{Role: "leader", Shards: 1, Metrics: map[string]int64{"lost_data": 1}}}}}
+	s.summarise(0)
+	if s.Serving || !slices.Equal(s.Stopped, []int{0}) {
+		t.Errorf("serving is %v, and shards %v have a stopped link", s.Serving, s.Stopped)
+	}
+}

@@ -33,7 +33,7 @@ type Part struct {
 }
 
 // InArchive returns a cluster's segments among an archive's objects. cluster may be empty if there is only one. It follows
-// the links back from each shard's last in its newest life, so a restored cluster gets those that it inherited, and none that it lost.
+// the links back from each shard's last in its newest life, so after a restore or an accepted loss it gets those that it inherited, and none that it lost.
 func InArchive(objects []archive.Object, cluster string) ([]Part, error) {
 	type link struct {
 		shard domain.ShardID
@@ -43,19 +43,20 @@ func InArchive(objects []archive.Object, cluster string) ([]Part, error) {
 	lasts := map[string]map[domain.ShardID]archive.Label{}
 	for _, o := range objects {
 		l, ok := archive.ParseLabel(o.Name)
-		if !ok {
+		if ok {
+			at := link{l.Shard, l.Link}
+			labels[at] = l
+			holders[at] = append(holders[at], o)
+		} else {
 			l, ok = archive.ParseLife(o.Name)
 		}
 		if !ok {
 			continue
 		}
-		at := link{l.Shard, l.Link}
-		labels[at] = l
-		holders[at] = append(holders[at], o)
 		if lasts[l.Cluster] == nil {
 			lasts[l.Cluster] = map[domain.ShardID]archive.Label{}
 		}
-		if last := lasts[l.Cluster][l.Shard]; l.Life > last.Life || l.Life == last.Life && l.Number > last.Number {
+		if last := lasts[l.Cluster][l.Shard]; l.Life.LaterLife(last.Life) || l.Life == last.Life && l.Number > last.Number {
 			lasts[l.Cluster][l.Shard] = l
 		}
 	}

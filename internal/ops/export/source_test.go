@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment/segmenttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/archive"
@@ -64,6 +65,38 @@ func TestARestoredClusterSharesAnArchiveWithTheOneThatItReplaced(t *testing.T) {
 	if _, err := InArchive(slices.DeleteFunc(objects, func(o archive.Object) bool { return o == parts[0].Objects[0] }), "new"); err == nil {
 		t.Error("a history with a hole was taken for whole")
 	}
+}
+
+func TestAnExportFollowsTheLifeThatAnAcceptedLossBegan(t *testing.T) {
+	place, life := must(archive.Open(t.TempDir())), domain.Generation(0)
+	a := &archive.Segments{Cluster: "only", Life: func() domain.Generation { return life }, ByName: map[string]*archive.Place{"only": place}}
+	put := func(previous shard.Segment, payments int) shard.Segment {
+		file := segmenttest.Peak(payments).Bytes()
+		g := shard.Segment{Number: previous.Number + 1, Hash: open(t, file).Hash}
+		g.Chain = g.Link(previous.Chain)
+		must(a.Put(t.Context(), "only", g, previous, bytes.NewReader(file), int64(len(file))))
+		return g
+	}
+	expect := func(want ...shard.Segment) {
+		t.Helper()
+		parts := must(InArchive(must(place.List(t.Context())), ""))
+		if !slices.EqualFunc(parts, want, func(p Part, g shard.Segment) bool {
+			return p.Hash == hex.EncodeToString(g.Hash[:]) && len(p.Objects) == 1
+		}) {
+			t.Errorf("in life %d it has %+v", life, parts)
+		}
+	}
+	first := put(shard.Segment{}, 10)
+	put(put(first, 20), 30)
+	life, _ = life.AfterLoss()
+	if err := a.MarkLoss(t.Context(), life, first); err != nil {
+		t.Fatal(err)
+	}
+	expect(first)
+	expect(first, put(first, 21))
+
+	life = 1 // a restore comes later, though its name is lower
+	expect(put(shard.Segment{}, 11))
 }
 
 func TestAReplicasFolderIsExported(t *testing.T) {

@@ -47,7 +47,7 @@ func (l Label) stem() string {
 	return fmt.Sprintf("%s/shard-%d/%08d-%s-%s-%s%s.seg", l.Cluster, l.Shard, l.Number, l.Hash, l.Link, l.Previous, life)
 }
 
-var labelPattern = regexp.MustCompile(`^([^/]+)/shard-(\d{1,4})/(\d{1,18})-([0-9a-f]{64})-([0-9a-f]{16})-([0-9a-f]{16})(?:-g(\d{1,3}))?\.seg\.\w+$`)
+var labelPattern = regexp.MustCompile(`^([^/]+)/shard-(\d{1,4})/(\d{1,18})-([0-9a-f]{64})-([0-9a-f]{16})-([0-9a-f]{16})(?:-g(\d{1,5}))?\.seg\.\w+$`)
 
 // ParseLabel reports false for the name of any other object.
 func ParseLabel(name string) (Label, bool) {

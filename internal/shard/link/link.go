@@ -5,12 +5,17 @@
 // and the sender keeps each until it has logged that. So an abort cannot
 // overtake its prepare, nothing is applied twice, and recovery is one cursor
 // for each link, however many payments are in doubt.
+//
+// A shard that has lost data gives its lost messages' numbers to new ones. So each
+// cursor goes with a checksum of all the messages through it, which both ends keep.
 package link
 
 import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -53,6 +58,8 @@ type end struct {
 	applied uint64
 	// Invariant (durability): the other shard has applied every outgoing message through this one.
 	trimmed uint64
+	// The checksums through those two.
+	appliedSum, trimmedSum Sum
 
 	// The outgoing messages after trimmed. Adding one never blocks or fails, or
 	// two full shards would wait for each other. The outbox is bounded because
@@ -72,6 +79,19 @@ type end struct {
 type message struct {
 	queued domain.LeaseTime
 	body   []byte // which begins with its version
+	sum    Sum    // through this one. It is not saved.
+}
+
+// A Sum is a checksum of a link's messages, from the first through some other. It is zero for none.
+type Sum uint64
+
+// With returns the checksum through some further messages.
+func (s Sum) With(bodies ...[]byte) Sum {
+	const odd = 0x9e3779b97f4a7c15 // so that the order counts
+	for _, body := range bodies {
+		s = s*odd + Sum(xxhash.Sum64(body))
+	}
+	return s
 }
 
 func (m *message) version() (v version.Number) {
@@ -82,6 +102,8 @@ func (m *message) version() (v version.Number) {
 func (e *end) Fields(c *codec.Coder) {
 	codec.Uint(c, &e.applied)
 	codec.Uint(c, &e.trimmed)
+	codec.Uint(c, &e.appliedSum)
+	codec.Uint(c, &e.trimmedSum)
 }
 
 func (m *message) Fields(c *codec.Coder) {
@@ -90,6 +112,18 @@ func (m *message) Fields(c *codec.Coder) {
 }
 
 func (e *end) last() uint64 { return e.trimmed + uint64(len(e.outbox)) }
+
+func (e *end) sum(through uint64) Sum {
+	if through == e.trimmed {
+		return e.trimmedSum
+	}
+	return e.outbox[through-e.trimmed-1].sum
+}
+
+func (e *end) add(m message) {
+	m.sum = e.sum(e.last()).With(m.body)
+	e.outbox = append(e.outbox, m)
+}
 
 // Ends are one shard's ends of all its links.
 type Ends struct {
@@ -110,7 +144,7 @@ func Load(dirty *rows.DirtySet, shards int) *Ends {
 		dirty.Disk().Scan(rows.Outboxes.Key(uint64(shard)), func(key, value []byte) {
 			var m message
 			rows.Decode(key, slices.Clone(value), &m)
-			e.outbox = append(e.outbox, m)
+			e.add(m)
 		})
 		e.savedFrom = e.trimmed
 		e.savedThrough = e.last()
@@ -138,7 +172,7 @@ func (l *Ends) Checkpoint(w rows.Writer) {
 // Send queues a message and returns its number.
 func (l *Ends) Send(to domain.ShardID, body []byte, now domain.LeaseTime) uint64 {
 	e := &l.ends[to]
-	e.outbox = append(e.outbox, message{now, body})
+	e.add(message{queued: now, body: body})
 	return e.last()
 }
 
@@ -148,6 +182,7 @@ func (l *Ends) Receive(b Batch) [][]byte {
 	e := &l.ends[b.From]
 	fresh := b.After(e.applied)
 	e.applied += uint64(len(fresh))
+	e.appliedSum = e.appliedSum.With(fresh...)
 	return fresh
 }
 
@@ -167,6 +202,7 @@ func (l *Ends) Trim(a Ack) {
 	}
 	if a.Through > e.trimmed {
 		n := a.Through - e.trimmed
+		e.trimmedSum = e.sum(a.Through)
 		clear(e.outbox[:n])
 		e.outbox = e.outbox[n:]
 		e.trimmed = a.Through
@@ -175,6 +211,12 @@ func (l *Ends) Trim(a Ack) {
 
 // Applied returns the number of the last message applied from a shard.
 func (l *Ends) Applied(from domain.ShardID) uint64 { return l.ends[from].applied }
+
+// AppliedSum returns the checksum of the messages applied from a shard.
+func (l *Ends) AppliedSum(from domain.ShardID) Sum { return l.ends[from].appliedSum }
+
+// SentSum returns the checksum of the messages to a shard, through one from Trimmed to Last.
+func (l *Ends) SentSum(to domain.ShardID, through uint64) Sum { return l.ends[to].sum(through) }
 
 // Trimmed returns the number of the last message to a shard that is forgotten.
 func (l *Ends) Trimmed(to domain.ShardID) uint64 { return l.ends[to].trimmed }

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+)
+
+// losing has a shard lose, with most of its disks, whatever is done in between. It leaves the shard's servers off.
+func (s *story) losing(shard domain.ShardID, between func()) {
+	old, end := map[*server]image{}, s.leaderOf(shard).node().Replica.Store.Log.End().Index
+	for _, server := range s.replicasOf(shard) {
+		old[server] = server.disk.image()
+	}
+	between()
+	s.runFor(time.Second)
+	s.unchecked = true
+	for _, server := range s.replicasOf(shard) {
+		server.powerOff()
+		server.swapDisk(old[server])
+	}
+	s.loseEntriesAfter(shard, end)
+}
+
+func TestACursorIsRefusedIfAnAcceptedLossGaveUpItsPostings(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	cursor := func() uint64 {
+		return s.once(s.operator, s.servers[0], &call.Feed{Limit: domain.MaxPage}).(*domain.Postings).Cursor
+	}
+	pay := func() {
+		s.expect("committed", s.once(s.alice, s.servers[0], s.transfer(s.alice, s.account(0, 1), s.account(0, 2))))
+	}
+	kept, lost := cursor(), uint64(0)
+	s.losing(0, func() {
+		pay()
+		lost = cursor()
+	})
+	s.acceptLossAt(0)
+	s.runFor(time.Second)
+	pay()
+	pay()
+
+	for range 2 { // an election is no further loss
+		leader, followers := s.cast(0)
+		read := func(cursor uint64) call.Answer { // the oracle knows no cursors of another life
+			return leader.node().Shard.Read(call.Call{Caller: s.operator.id, Request: &call.Feed{Cursor: cursor}}).Answer
+		}
+		if problem, ok := read(lost).(*domain.Problem); !ok || problem.Reason != domain.Lost {
+			t.Errorf("a cursor from after the lost payment got %s", describe(read(lost)))
+		}
+		s.expect("done", read(kept))
+		if lives := leader.node().Shard.Catalogue.Lives; len(lives) != 1 {
+			t.Errorf("its lives are %v", lives)
+		}
+		s.handTo(leader, followers[0])
+	}
+}
+
+// Otherwise the credit would need no prepare, and would stop every replica that applied it.
+func TestAnAccountThatAnAcceptedLossForgotIsNotTakenForKnown(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	account := domain.AccountID(1 << 30)
+	for s.topology.ShardOfAccount(account) != 1 {
+		account++
+	}
+	settings := s.leaderOf(1).node().Shard.Ledger.Account(s.account(1, 1)).AccountSettings
+	s.losing(1, func() {
+		s.expect("done", s.once(s.operator, s.servers[0], &call.OpenAccounts{OnShard: call.OnShard{To: 1}, Runs: []domain.AccountRun{{First: account, Count: 1, AccountSettings: settings}}}))
+		s.leaderOf(1).node().Mesh.Send(s.leaderOf(0).id, &peer.AccountFound{AccountLookup: peer.AccountLookup{Account: account, Currency: settings.Currency}})
+	})
+	s.acceptLossAt(1)
+	s.runFor(time.Second)
+	s.expect("aborted", s.once(s.alice, s.servers[0], s.transfer(s.alice, s.account(0, 1), account)))
+}

@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// Losses is what a shard knows of data that it alone has lost. A restore, which takes all shards back together, clears it.
+type Losses struct {
+	// Term is that of the last leader, by which the next one's shows whether a loss was accepted in between.
+	Term uint64
+	// Forgotten lasts from a link's proof of a loss until an operator accepts it. The shard then answers no member, and uses no link.
+	Forgotten bool
+}
+
+func (k *Losses) Fields(c *codec.Coder) {
+	codec.Uint(c, &k.Term)
+	c.Bool(&k.Forgotten)
+}
+
+// FollowsLoss reports whether a loss was accepted between the last leader and that of a term.
+//
+// Half a leap is enough, since the replica that leapt may have been some terms behind. A restore makes the terms leap too.
+// It and the activation name the life that follows, whatever is lost between them.
+func (s *Shard) FollowsLoss(term uint64) bool {
+	return term > s.Catalogue.Term+domain.TermLeap/2 && !s.Catalogue.AwaitsActivation
+}
+
+func (s *Shard) noteLosses(e *Entry) {
+	k := &s.Catalogue
+	if s.FollowsLoss(e.Term) {
+		s.acceptLoss()
+	}
+	k.Term = max(k.Term, e.Term)
+	k.Forgotten = k.Forgotten || e.Forgotten && !k.Lives.Current().FollowsLoss()
+}
+
+// noteVouch lets a shard that has forgotten go on. It has a leader, so its replicas had nothing to accept.
+func (s *Shard) noteVouch(r *call.Vouch) {
+	if r.AcceptLoss && s.Catalogue.Forgotten && slices.Contains(s.Topology.Replicas(s.Self), r.Server) {
+		s.acceptLoss()
+	}
+}
+
+// acceptLoss begins a life, since the numbers of the lost postings, acts and segments will be given to others.
+func (s *Shard) acceptLoss() {
+	k, inherited := &s.Catalogue, s.Ledger.Recent().Count
+	if k.Forgotten { // it has served since it lost them, and cannot tell from when
+		inherited = 0
+	}
+	k.Forgotten = false
+	if name, ok := k.Lives.Current().AfterLoss(); ok && !k.AwaitsActivation {
+		k.Lives = append(k.Lives, domain.Life{Generation: name, After: inherited})
+	}
+}
