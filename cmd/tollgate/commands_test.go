@@ -90,6 +90,19 @@ account 7 is open
 `)
 }
 
+func TestAcceptingALossRepeatsTheFoldersRevocationsIfThereIsOneShard(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	noError(t, c.WaitReady(t.Context()))
+	noError(t, errors.Join(c.WipeDisk(2), c.WipeDisk(3), c.Restart(2, 3)))
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
+$ echo 7.2 >> "$TOLLGATE_CLUSTER/revoked.txt"
+$ eventually 'tollgate status | grep "^server 1: .*LOSE FOR GOOD"'
+$ eventually 'tollgate vouch 1 --accept-loss'
+$ eventually 'tollgate acts | grep "revoke.*7[.]2"'
+`)
+}
+
 func TestAcceptingALossIsASeparateAct(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})

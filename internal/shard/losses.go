@@ -14,11 +14,14 @@ type Losses struct {
 	Term uint64
 	// Forgotten lasts from a link's proof of a loss until an operator accepts it. The shard then answers no member, and uses no link.
 	Forgotten bool
+	// Recalls lasts from an accepted loss until other shards have told this one their Settings. Till then it serves nobody.
+	Recalls bool
 }
 
 func (k *Losses) Fields(c *codec.Coder) {
 	codec.Uint(c, &k.Term)
 	c.Bool(&k.Forgotten)
+	c.Bool(&k.Recalls)
 }
 
 // FollowsLoss reports whether a loss was accepted between the last leader and that of a term.
@@ -36,6 +39,15 @@ func (s *Shard) noteLosses(e *Entry) {
 	}
 	k.Term = max(k.Term, e.Term)
 	k.Forgotten = k.Forgotten || e.Forgotten && !k.Lives.Current().FollowsLoss()
+	for i := range e.Recalled {
+		s.recall(&e.Recalled[i])
+	}
+	k.Recalls = k.Recalls && !e.RecalledAll
+}
+
+// Recalls reports whether the leader of a term must hear other shards' Settings before it serves.
+func (s *Shard) Recalls(term uint64) bool {
+	return s.Catalogue.Recalls || s.FollowsLoss(term) && s.Topology.Shards() > 1
 }
 
 // noteVouch lets a shard that has forgotten go on. It has a leader, so its replicas had nothing to accept.
@@ -52,6 +64,7 @@ func (s *Shard) acceptLoss() {
 		inherited = 0
 	}
 	k.Forgotten = false
+	k.Recalls = s.Topology.Shards() > 1
 	if name, ok := k.Lives.Current().AfterLoss(); ok && !k.AwaitsActivation {
 		k.Lives = append(k.Lives, domain.Life{Generation: name, After: inherited})
 	}

@@ -40,6 +40,9 @@ type Entry struct {
 	Term uint64
 	// Forgotten says that a link has shown the shard to lack what it once confirmed.
 	Forgotten bool
+	// Recalled are other shards' pages, after an accepted loss. RecalledAll says that no more are needed.
+	Recalled    []Settings
+	RecalledAll bool
 	// Suspended is for how long the leader's machine has been since its last entry, which lease time leaves out.
 	Suspended time.Duration
 	Doubt     commit.Doubt
@@ -81,6 +84,8 @@ func (e *Entry) Fields(c *codec.Coder) {
 	codec.Uint(c, &e.ExtraSlices)
 	codec.Uint(c, &e.Term)
 	c.Bool(&e.Forgotten)
+	codec.Slice(c, &e.Recalled)
+	c.Bool(&e.RecalledAll)
 }
 
 // A Shard is the state machine. Its leader may read the exported fields, and

@@ -77,3 +77,44 @@ func TestAnAccountThatAnAcceptedLossForgotIsNotTakenForKnown(t *testing.T) {
 	s.runFor(time.Second)
 	s.expect("aborted", s.once(s.alice, s.servers[0], s.transfer(s.alice, s.account(0, 1), account)))
 }
+
+func TestAnAcceptedLossForgetsNoRevocationOrConfinement(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	s.losing(0, func() {
+		for shard := range domain.ShardID(2) {
+			on := call.OnShard{To: shard}
+			s.expect("done", s.once(s.operator, s.servers[0], &call.Revoke{OnShard: on, Terminal: s.bob.id}))
+			s.expect("done", s.once(s.operator, s.servers[0], &call.SetConfinement{OnShard: on, Terminal: s.carol.id, Restrictions: domain.Restrictions{Suspended: true}}))
+		}
+	})
+	heal := s.network.isolate(s.replicasOf(1)...)
+	s.acceptLossAt(0)
+	s.runFor(time.Second)
+	read := &call.GetAccount{OnAccount: call.OnAccount{Account: s.account(0, 1)}}
+	s.expect("unknown", s.once(s.alice, s.servers[0], read))
+	leader, followers := s.cast(0)
+	s.handTo(leader, followers[0])
+	s.runFor(time.Second)
+	s.expect("unknown", s.once(s.alice, s.servers[0], read))
+
+	heal()
+	s.runFor(3 * time.Second)
+	s.expect("done", s.once(s.alice, s.servers[0], read))
+	for _, server := range s.replicasOf(0) {
+		if state := server.node().Shard; !state.IsRevoked(s.bob.id) || !state.Confinements.Suspended(s.carol.id) {
+			t.Errorf("server %d has forgotten the revocation or the suspension", server.id)
+		}
+	}
+}
+
+func TestTwoShardsThatAcceptLossesDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	s.losing(0, func() {})
+	s.losing(1, func() {})
+	s.acceptLossAt(0)
+	s.acceptLossAt(1)
+	s.runFor(3 * time.Second)
+	s.expect("committed", s.clear(s.servers[0]))
+}

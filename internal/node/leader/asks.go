@@ -50,6 +50,10 @@ func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 		l.reply(a, problem)
 		return
 	}
+	if problem := l.checkRecalled(a.call); problem != nil {
+		l.reply(a, problem)
+		return
+	}
 	if l.forgotten() && !a.call.Caller.Operator() {
 		l.reply(a, domain.Refuse(domain.Unavailable, "%s", l.explainForgotten()).After(time.Second).InDoubt())
 		return

@@ -124,6 +124,7 @@ type Leader struct {
 	loggingForgotten bool // an entry that says Forgotten has yet to be applied
 
 	links    []linkState // by shard
+	recalls  []recall    // likewise, after an accepted loss
 	presence presence
 	known    knowledge
 	tracer   tracer
@@ -219,6 +220,10 @@ func (l *Leader) Receive(from domain.ServerID, message peer.Message) {
 		l.answerLookup(from, m)
 	case *peer.AccountFound:
 		l.receiveAccountFound(l.shard.Topology.ShardOfServer(from), m)
+	case *peer.SettingsQuery:
+		l.tellSettings(from, m)
+	case *peer.SettingsReport:
+		l.receiveSettings(l.shard.Topology.ShardOfServer(from), m)
 	case *peer.LinkQuery:
 		l.answerQuery(from, m)
 	case *peer.LinkReport:
@@ -436,6 +441,7 @@ func (l *Leader) Applied(results []shard.Result) {
 func (l *Leader) Tend() {
 	now := l.now()
 	l.tendLinks(now)
+	l.tendRecalls(now)
 	for a, ok := l.held.First(); ok && a.Due <= now; a, ok = l.held.First() {
 		l.holdEnded(a)
 	}

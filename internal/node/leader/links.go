@@ -352,6 +352,9 @@ func (l *Leader) HealthProblems() (problems []string) {
 	if l.forgotten() {
 		problems = append(problems, l.explainForgotten())
 	}
+	if l.recalling() {
+		problems = append(problems, "its shard has accepted a loss, and serves nobody until another has said who is revoked or confined: start the other shards")
+	}
 	for i := range l.links {
 		switch other := domain.ShardID(i); {
 		case l.links[i].broken != "":

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/link"
 )
 
@@ -28,6 +29,7 @@ var Messages = codec.NewUnion[Message](
 	&PiecesWanted{}, &Piece{},
 	&Check{},
 	&CopiesQuery{}, &CopiesSeen{}, &CopiesMended{},
+	&SettingsQuery{}, &SettingsReport{},
 )
 
 // Between the replicas of a shard.
@@ -149,6 +151,17 @@ type (
 	LinkReport struct {
 		Nonce, Applied uint64
 		AppliedSum     link.Sum
+	}
+	// SettingsQuery asks, after an accepted loss, for the page that begins at a terminal. Term is the asker's.
+	SettingsQuery struct {
+		Term  uint64
+		First domain.TerminalID
+	}
+	// SettingsReport is the answer.
+	SettingsReport struct {
+		SettingsQuery
+		Page  shard.Settings
+		Whole bool // the sender's shard is not known to lack any
 	}
 	// AccountLookup asks whether an account exists in a currency. A no is not answered.
 	AccountLookup struct {
@@ -356,6 +369,17 @@ func (m *LinkReport) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Uint(c, &m.Applied)
 	codec.Uint(c, &m.AppliedSum)
+}
+
+func (m *SettingsQuery) Fields(c *codec.Coder) {
+	codec.Uint(c, &m.Term)
+	m.First.Fields(c)
+}
+
+func (m *SettingsReport) Fields(c *codec.Coder) {
+	m.SettingsQuery.Fields(c)
+	m.Page.Fields(c)
+	c.Bool(&m.Whole)
 }
 
 func (m *RevocationQuery) Fields(c *codec.Coder) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -124,6 +126,9 @@ the lost disks had are then gone for good, and the shard may disagree with the o
 			if err := server.AcceptLoss(r.ctx); err != nil {
 				return err
 			}
+			if err := r.repeatRevocations(); err != nil {
+				return fmt.Errorf("the loss is accepted, but the folder's revocations were not all repeated, so run this again: %w", err)
+			}
 			return r.say(object{"loss_accepted": true}, "server %s's shard goes on with what is left: run tollgate audit", r.args[0])
 		}
 		if err := server.Vouch(r.ctx); err != nil {
@@ -135,6 +140,29 @@ the lost disks had are then gone for good, and the shard may disagree with the o
 	// go. Give it only when those disks are gone for good, and a backup would lose more. See journal/bugs/vouch-forgets.md.
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "let the shard go on without its lost disks, and lose whatever only they had")
 	return cmd
+}
+
+// repeatRevocations gives a cluster of one shard those in its folder, since no other shard can.
+func (r *run) repeatRevocations() error {
+	if r.chosen.shards() != 1 {
+		return nil
+	}
+	list, err := backup.ReadRevoked(filepath.Join(r.chosen.Cluster, backup.RevokedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if err := r.connect(r.ctx); err != nil {
+		return err
+	}
+	for _, terminal := range list.Terminals {
+		if err := r.Revoke(r.ctx, client.Terminal{Member: uint32(terminal.Member()), Number: terminal.Number()}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func revokeCommand() *cobra.Command {

@@ -1,0 +1,48 @@
+package shard_test
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
+)
+
+func TestSettingsAreRecalledInPagesAndUndoNothingLater(t *testing.T) {
+	topology, disk, till := domain.NewTopology([]domain.ShardID{0, 1}), rows.Memory{}, domain.Terminal(1, 1)
+	here, there := shard.Load(0, topology, disk), shard.Load(1, topology, rows.Memory{})
+	calls := []call.Call{
+		{Caller: till, Request: &call.SetInviters{Members: []domain.MemberID{2}}},
+		{Caller: shardtest.Operator, Request: &call.SetBudget{For: 1, Budget: domain.Budget{KeptBytes: 7}}},
+		{Caller: shardtest.Operator, Request: &call.SetConfinement{Terminal: till, Restrictions: domain.Restrictions{ReceiveOnly: true}}},
+	}
+	for n := range uint32(20_000) {
+		calls = append(calls, call.Call{Caller: shardtest.Operator, Request: &call.Revoke{Terminal: domain.Terminal(9, n+1)}})
+	}
+	there.Apply(&shard.Entry{Calls: calls})
+	here.Apply(&shard.Entry{Calls: []call.Call{
+		{Caller: shardtest.Operator, Request: &call.SetConfinement{Terminal: till, Restrictions: domain.Restrictions{Suspended: true}, Replaces: 1}}}})
+
+	pages := 0
+	for next := domain.TerminalID(0); pages == 0 || next != 0; pages++ {
+		sent, page := there.SettingsFrom(next), shard.Settings{}
+		if err := codec.Decode(codec.Append(nil, &sent), &page); err != nil {
+			t.Fatal(err)
+		}
+		here.Apply(&shard.Entry{Recalled: []shard.Settings{page}})
+		next = page.Next
+	}
+	here.Checkpoint(disk)
+	here = shard.Load(0, topology, disk)
+	if pages < 2 || !slices.Equal(here.Revoked(), there.Revoked()) {
+		t.Errorf("%d pages brought %d revocations", pages, len(here.Revoked()))
+	}
+	if !reflect.DeepEqual(here.Inviters(till), there.Inviters(till)) || here.Budgets.Get(1).Budget.KeptBytes != 7 || !here.Confinements.Suspended(till) {
+		t.Errorf("it has %+v, %+v and %+v", here.Inviters(till), here.Budgets.Get(1), here.Confinements[till])
+	}
+}

@@ -1,0 +1,17 @@
+# After an accepted loss, a revoked till paid again
+
+**Kind:** security (P86, P88, P107). **State:** fixed, but for a cluster of one shard. **Found by:** a tester of the operator's tools.
+
+**How it showed.** A till was revoked while one replica was down. The other two lost their disks, and the loss was accepted. The till committed five of six payments, though the other shard knew of the revocation, and `status` and `audit` found all well.
+
+**Cause.** Nothing gave the shard again what every shard keeps a copy of: revocations, confinements and suspensions, inviters, and budgets.
+
+**Fix.** From the leader that [follows an accepted loss](accepted-loss-forks-feed-and-export.md), the shard serves nobody until it has asked the others for those, and logged whatever is later than its own. One shard that lacks nothing is enough, since a change has succeeded only if all have it. If all the others have lost data too, it takes what each has. This does not use the links, which may have stopped. In a cluster of one shard, `tollgate vouch --accept-loss` repeats the revocations in the cluster's folder.
+
+**What is left.** With one shard, nothing else has the rest, and a revoked till is served until the command has repeated its revocation. A confinement whose lifting the other shards have since forgotten stays in force. The next three are from reading the code. A forgotten close of a period stops the links, since its markers are lost; with one shard, the period is open again. A shard that forgets a restore's activation serves nothing, and `activate` asks for another restore. One that forgets a later activation may give a token again, as the runbook says.
+
+**Test.** `TestAnAcceptedLossForgetsNoRevocationOrConfinement`, `TestTwoShardsThatAcceptLossesDoNotWaitForEachOther`, `TestSettingsAreRecalledInPagesAndUndoNothingLater` and `TestAcceptingALossRepeatsTheFoldersRevocationsIfThereIsOneShard`. `TestTheOnlyShardForgetsNoSuspensionAtAnAcceptedLoss` is expected to fail.
+
+**Tried and dropped.** On paper: leaving it all to the command, or to the audit. The shard would serve the revoked meanwhile, and the folder knows no confinements.
+
+**Cost.** Two packets, and two fields in an entry. After an accepted loss, a shard is unavailable until another has a leader.
