@@ -29,6 +29,7 @@ var Messages = codec.NewUnion[Message](
 	&PiecesWanted{}, &Piece{},
 	&Check{},
 	&CopiesQuery{}, &CopiesSeen{}, &CopiesMended{},
+	&Revoked{},
 	&SettingsQuery{}, &SettingsReport{},
 )
 
@@ -238,6 +239,11 @@ type (
 type Check struct{ Terminal domain.TerminalID }
 
 func (m *Check) Fields(c *codec.Coder) { m.Terminal.Fields(c) }
+
+// Revoked goes from a leader to a door that still serves a revoked terminal, as it does while its own replica is behind.
+type Revoked struct{ Terminal domain.TerminalID }
+
+func (m *Revoked) Fields(c *codec.Coder) { m.Terminal.Fields(c) }
 
 // From a leader to a door.
 type (
