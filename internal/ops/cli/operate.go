@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 )
 
 // onServer is like configured, for a command whose argument is a server's number or address.
