@@ -10,6 +10,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/link"
 )
 
 // A Message is one of the pointer types below.
@@ -28,6 +30,7 @@ var Messages = codec.NewUnion[Message](
 	&Check{},
 	&CopiesQuery{}, &CopiesSeen{}, &CopiesMended{},
 	&Revoked{},
+	&SettingsQuery{}, &SettingsReport{},
 )
 
 // Between the replicas of a shard.
@@ -136,11 +139,31 @@ type (
 		Applied  uint64
 		First    uint64
 		Messages [][]byte
+		// The checksums through Applied, and of the messages before First.
+		AppliedSum, Before link.Sum
 	}
-	// LinkQuery asks for a cursor that is not stale. Trimmed is through which message the sender has had acknowledgements.
-	LinkQuery struct{ Nonce, Trimmed uint64 }
+	// LinkQuery asks for a cursor that is not stale.
+	LinkQuery struct {
+		Nonce   uint64
+		Trimmed uint64 // through which message the sender has had acknowledgements
+		Stopped bool   // the sender has stopped the link, and asks only in case it is mended
+	}
 	// LinkReport is the answer.
-	LinkReport struct{ Nonce, Applied uint64 }
+	LinkReport struct {
+		Nonce, Applied uint64
+		AppliedSum     link.Sum
+	}
+	// SettingsQuery asks, after an accepted loss, for the page that begins at a terminal. Term is the asker's.
+	SettingsQuery struct {
+		Term  uint64
+		First domain.TerminalID
+	}
+	// SettingsReport is the answer.
+	SettingsReport struct {
+		SettingsQuery
+		Page  shard.Settings
+		Whole bool // the sender's shard is not known to lack any
+	}
 	// AccountLookup asks whether an account exists in a currency. A no is not answered.
 	AccountLookup struct {
 		Account  domain.AccountID
@@ -338,16 +361,31 @@ func (m *Link) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Applied)
 	codec.Uint(c, &m.First)
 	codec.Each(c, &m.Messages, (*codec.Coder).Bytes)
+	codec.Uint(c, &m.AppliedSum)
+	codec.Uint(c, &m.Before)
 }
 
 func (m *LinkQuery) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Uint(c, &m.Trimmed)
+	c.Bool(&m.Stopped)
 }
 
 func (m *LinkReport) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Uint(c, &m.Applied)
+	codec.Uint(c, &m.AppliedSum)
+}
+
+func (m *SettingsQuery) Fields(c *codec.Coder) {
+	codec.Uint(c, &m.Term)
+	m.First.Fields(c)
+}
+
+func (m *SettingsReport) Fields(c *codec.Coder) {
+	m.SettingsQuery.Fields(c)
+	m.Page.Fields(c)
+	c.Bool(&m.Whole)
 }
 
 func (m *RevocationQuery) Fields(c *codec.Coder) {
