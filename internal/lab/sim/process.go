@@ -52,8 +52,7 @@ type process struct {
 	missed         []func()
 
 	// A dead process runs on to its end, unseen, on a disk that nobody else has.
-	dead    bool
-	drained bool
+	dead bool
 }
 
 func newProcess(s *server) *process {

@@ -72,6 +72,10 @@ func (k *kept) forget(oldest int) {
 
 // acknowledged takes a header's word for what has arrived. The caller has locked the path.
 func (p *path) acknowledged(h *Header, now time.Duration) {
+	if h.Got != p.got {
+		p.got = h.Got
+		p.answersUntil = now + silence
+	}
 	k := &p.kept
 	if len(k.packets) == 0 || h.Got < k.packets[0].number || h.Got > p.sent { // the last is about an earlier boot
 		return

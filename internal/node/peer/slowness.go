@@ -71,7 +71,9 @@ func (m *Mesh) busy(now time.Duration) time.Duration {
 }
 
 // Slowness returns how long a replica may now take to answer this one: a round trip, and a round of its work.
-// It follows a change at once, which Fitness must not. alive is false if the server has not been heard lately.
+// It follows a change at once, which Fitness must not. alive is false unless the server has lately acknowledged something new, as
+// one does however slow the path. Otherwise: a leader hears its followers, and most do not hear it; the longer it waits, the slower
+// they seem; so its timeout never runs out, and those that do hear it vote for nobody else.
 func (m *Mesh) Slowness(id domain.ServerID) (slowness time.Duration, alive bool) {
 	p, now := m.path(id), m.clock.Now()
 	if id == m.self {
@@ -79,7 +81,7 @@ func (m *Mesh) Slowness(id domain.ServerID) (slowness time.Duration, alive bool)
 	}
 	p.sending.Lock()
 	defer p.sending.Unlock()
-	return max(p.lastRoundTrip, p.waited(now, 0)) + time.Duration(p.busyMillis.Load())*time.Millisecond, counts(&p.alive, now)
+	return max(p.lastRoundTrip, p.waited(now, 0)) + time.Duration(p.busyMillis.Load())*time.Millisecond, now < p.answersUntil
 }
 
 // Round is Slowness without the round trip.

@@ -60,6 +60,8 @@ type timing struct {
 	waitingSince   time.Duration
 	lateUntil      time.Duration // it has lately been late, one way or the other
 	foundLateUntil time.Duration // this end has lately found it late
+	got            uint64        // the last packet that the other end has acknowledged
+	answersUntil   time.Duration // that has lately changed
 }
 
 func (t *timing) patience() time.Duration { return leastPatience + 2*t.roundTrip }
