@@ -12,6 +12,7 @@ tell each other. Whatever lets them go on in the first loses the payment in the 
 
 **Fix.** None. It would take evidence that outlasts a reboot and cannot be copied back, such as a hardware counter. `tollgate vouch` is an operator giving that evidence.
 
-**Test.** `TestAShardGoesOnWhenOneRebootsWhileAnotherIsDown` is expected to fail. `TestAMajorityThatForgotRefuses` is the second run.
+**Test.** `TestAShardGoesOnWhenItsLeaderDiesJustAfterAnotherHasRejoined`, which is expected to fail, is the case that the seeds excuse in `cannotElect`.
+`TestAShardGoesOnWhenOneRebootsWhileAnotherIsDown` is expected to fail. `TestAMajorityThatForgotRefuses` is the second run.
 
 **Tried and dropped.** Going on only in the best case, when the one peer that answers has not restarted and has the very same term, vote and log. The model loses an entry: `ASK_ONE_THAT_AGREES`.
