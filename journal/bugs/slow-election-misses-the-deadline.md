@@ -1,20 +1,46 @@
 # An election among slow disks misses the 5 s
 
-**Kind:** broken promise (Termination). **State:** open. **Found by:** the simulator, once it held payments to the 5 s while faults last. It has not been shown on real processes.
+**Kind:** broken promise (Termination). **State:** partly fixed. **Found by:** the simulator, once it held payments to the 5 s while faults last. It has not been shown on real processes.
 
 **How it showed.** A shard's syncs began to take 0.72 to 0.80 s, its leader was replaced, and a payment was still open 5 s after its deadline. Nobody had died. That was 3 of 583 seeds that were all given such a spell, or slow round trips.
-One in 1,351 missed them in an election with quick disks and round trips of 0.9 s.
-One seed in 2,785 missed them with a leader that stayed, and syncs of 0.97 s. That was not traced. Probably the abort waited for entries in flight, and for the sync with which the log is compacted.
+One in 1,351 missed them in an election with round trips of 0.9 s, and one in 2,785 under a leader that stayed, with syncs of 0.97 s. Those seeds were not kept.
+Random stories with syncs or round trips of 0.9 to 0.99 s showed more. After a leader's death, the latest abort was over 5 s late in 25 of 52 with slow disks, and in all 23 with slow paths, by up to 13.1 s.
 
-**Cause.** The leader meets the first slow sync, while its followers still look quick, so they rightly replace it. But then the candidate's vote, the other's vote, the new leader's first entry and the abort
-each need a sync, one after another, and a sync that is under way comes first. If the candidate lacks an entry that was on its way, it loses, and the next waits for [a timeout that has grown](slow-syncs-endless-elections.md).
+**Cause.**
 
-**Fix.** None. In `load.crawl` the simulator excuses a shard whose disks or paths crawl while it elects, or if its writes take over 0.7 s, and still fails if its log stands still for 12 s. Otherwise, and with round trips of up to 1 s, it demands the 5 s.
+1. A rival's turn came while the first candidate was still in its sync, or its request on the way. So about half of the elections had split votes.
+2. When all paths turned slow, each follower found the leader dark and campaigned at every tick, which threw its answers away.
+3. A candidate's timeout counted from before its trial vote, so it could give up an election that it was winning.
+4. A dead leader was allowed as long as a slow one.
+5. Compacting the log took a sync of its own, before which entries and votes waited.
+6. A leader could give a handover up just after telling its successor to campaign. That one then deposed it, and lost.
 
-**Test.** `TestAShardThatElectsWhileSyncsAreSlowDecidesInTime`, which is expected to fail. It passes on the present code, as did 61 variants of its timing and fault, so it no longer shows the bug. Whether the bug remains is to be learnt by running seeds without the excuse. The misses under a leader that stayed, and on slow paths, have no test, and their seeds were not kept.
+**Fix.** In that order:
 
-**Tried and dropped.** Having the replica that refuses a vote campaign at once was worked through and not built. In that test it would still need six syncs of 0.9 s after the first campaign began.
-Waiting longer for a leader that is in a sync would make every shard bear a stalled disk for that long.
+1. A slow shard's replica that would vote for a rival stays out for two answers' time (`yieldTo`).
+2. A follower campaigns against a dark leader only while a majority is not late.
+3. The timeout starts again when the term is raised.
+4. A leader whose server has gone silent is allowed only the usual timeout.
+5. A slow replica compacts with its next write.
+6. A handover's timeout starts again, once, when the successor has caught up.
 
-**Cost.** The rule was new, and right, and these excuses were added after it failed. They stand for this open bug, and go with its fix. Until then the seeds are blind there:
-a write is often two syncs, so syncs of 0.4 s can be excused, and by its parameters about three in four spells of slow disks are. The limit of 0.7 s rests on the one seed that was not traced.
+Of 260 such deaths, one now took a second election. The latest abort was still over 5 s late in 85, by up to 9.1 s.
+
+**What is left.** A change of leader makes a decision wait for up to seven writes or round trips, one after another: two entries in flight, the candidate's vote, a write under way, the other's vote, the new leader's first entry, and the abort.
+Seven fit in 5 s only up to 0.7 s each. If the leader's disk hangs, its followers first wait for three more, so then the limit is 0.5 s, and less for a shard that is wholly drained, whose turns come later.
+Not all of those steps are needed in every safe protocol, so this is a bug and no law.
+
+**Test.** `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` fails without 1 or 2, `TestASlowShardWhoseLeaderDiesDecidesInTime` without 4, `TestASlowReplicaCompactsItsLogWithNoSyncOfItsOwn` without 5, and `TestASuccessorThatCatchesUpAtTheLastMomentWins` without 6.
+3 has no test of its own: without it, 4 of 156 random deaths among slow disks took a second election, and with it none of 162.
+`TestASlowShardThatChangesItsLeaderDecidesInTime` and `TestASlowShardWhoseLeadersDiskHangsDecidesInTime` are expected to fail.
+
+The seeds used to excuse a crawling shard whenever it elected, and also whenever its writes took over 0.7 s. `load.crawl` now excuses it only while both are so, counting round trips as writes. That is the first of those two tests.
+With no excuse at all, and before 6, 1 of 2,052 spells of 0.6 to 0.99 s that followed other faults failed, by cause 6. Five more came within a second of the limit, and the three of them that were traced were handovers.
+
+**Tried and dropped.** None of these was built:
+
+- Asking for votes before the candidate's own sync has ended would save one step. But a request also tells which sync of its sender's disk it follows, on which the detection of old disks rests.
+- A drained leader could stay while its shard is slow. But then nobody could drain a server to replace its slow disk.
+- Waiting less for a leader that is in a sync would depose slow leaders that work, and waiting longer would make every shard bear a stalled disk.
+
+**Cost.** A rival that cannot win may delay a slow shard's election by two answers. A failed handover may stop a shard for two timeouts instead of one. No format changed.

@@ -9,7 +9,8 @@ const (
 	crawlFor = 15 * time.Second
 	// slowestCrawl is the longest that a sync or a round trip then takes.
 	slowestCrawl = time.Second
-	// slowestInTime is the slowest write to the log with which a shard that keeps its leader is held to the 5 s. A decision may wait for about seven.
+	// slowestInTime is the slowest write to the log, or round trip, with which a shard is held to the 5 s while it changes its leader. A decision then waits
+	// for seven: two entries in flight, the candidate's vote, a write under way, the other's vote, the new leader's first entry, and its own.
 	slowestInTime = 700 * time.Millisecond
 	// crawlStillFor is the longest that the log may then stand still. A leader may be lost as the spell begins, and the next needs a timeout and five answers,
 	// each of which may wait for several syncs. TestAShardWhoseMajoritySyncsSlowlyStillDecides holds a settled shard to the promised 5 s.
@@ -46,8 +47,8 @@ func (l *load) crawl() {
 			l.payAcross()
 		}
 		l.runFor(200 * time.Millisecond)
-		tooSlow := slices.ContainsFunc(replicas, func(s *server) bool { return s.writeTime() > slowestInTime })
-		if tooSlow || !l.hasSettledLeader(t) {
+		tooSlow := !disks && by > slowestInTime || slices.ContainsFunc(replicas, func(s *server) bool { return s.writeTime() > slowestInTime })
+		if tooSlow && !l.hasSettledLeader(t) {
 			l.oracle.termination.excuse(replicas) // for the known issue slow-election-misses-the-deadline; crawlStillFor bounds it
 		}
 		if t.Progress.Entries > before {

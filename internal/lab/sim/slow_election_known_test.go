@@ -7,28 +7,25 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// Nobody dies. The leader's syncs begin to take 900 ms just before a deadline, and then its followers' do.
-func TestAShardThatElectsWhileSyncsAreSlowDecidesInTime(t *testing.T) {
-	s := newStory(t, calm(1, 3))
-	s.oracle.termination.start(s.oracle)
-	leader, followers := s.cast(0)
-	pay := s.transfer(s.alice, s.account(0, 0), s.account(0, 1))
-	pay.Terms.Voters = []domain.TerminalID{s.bob.id}
-	pay.Wait = false
-	s.expect("pending", s.once(s.alice, leader, pay))
-	slow := func(servers ...*server) {
-		for _, server := range servers {
-			server.slowness = 900 * time.Millisecond
-			server.quickFolders = true
-		}
+// The followers allow a leader three syncs, and the election and the abort take four more.
+func TestASlowShardWhoseLeadersDiskHangsDecidesInTime(t *testing.T) {
+	s := crawlingStory(t, 3, func(s *story) { s.slowDisks(900 * time.Millisecond) })
+	s.soleLeader().stalledTo = s.now + time.Hour
+	s.runFor(15 * time.Second)
+}
+
+// This is what load.crawl excuses. Nobody dies: the leader is drained, and hands over just as the others' disks turn slow.
+func TestASlowShardThatChangesItsLeaderDecidesInTime(t *testing.T) {
+	for phase := range time.Duration(10) {
+		crawlingStory(t, 5, func(s *story) {
+			leader := s.leaderOf(0)
+			s.runFor(2 * time.Second)
+			s.slowDisks(990 * time.Millisecond)
+			leader.slowness = 0
+			s.runFor(phase * 100 * time.Millisecond)
+			leader.setDrained(true)
+		})
 	}
-	s.runFor(pay.Terms.VoteTimeout - 300*time.Millisecond)
-	slow(leader)
-	s.runFor(300 * time.Millisecond)
-	slow(followers...)
-	s.runFor(20 * time.Second)
 }

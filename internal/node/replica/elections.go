@@ -53,6 +53,7 @@ type elections struct {
 	rivalIsBehind bool // so it cannot win, and there is no turn to wait for
 	attempts      int  // real elections since there was a leader
 	draining      bool
+	yieldsUntil   time.Duration // see yieldTo
 }
 
 func (r *Replica) startElections() {
@@ -113,7 +114,7 @@ func (r *Replica) replaceDarkLeader() {
 	status := r.raft.BasicStatus()
 	following := e.lastTerm != 0 && status.GetTerm() == e.lastTerm && status.RaftState != raft.StateLeader
 	itsTurn := lateness >= peer.Dark+r.place() || e.rivalIsBehind && !e.draining
-	if following && itsTurn && lateness > e.triedAt && r.caughtUp() {
+	if following && itsTurn && lateness > e.triedAt && r.caughtUp() && r.majorityIsPrompt() && !r.yielding() {
 		e.triedAt = lateness
 		_ = r.raft.Campaign() // it needs a majority's consent to raise the term, so a wrong guess disturbs nobody
 	}
@@ -171,6 +172,14 @@ func (r *Replica) noteForElections(m *raftpb.Message) {
 			r.elections.ledAt = r.Clock.Now()
 			r.postponeCampaign()
 		}
+	case raftpb.MsgAppResp:
+		r.noteSuccessorsProgress(domain.ServerID(m.GetFrom()))
+	case raftpb.MsgPreVote:
+		r.yieldTo(m)
+	case raftpb.MsgPreVoteResp:
+		if r.raft.BasicStatus().RaftState == raft.StateCandidate { // the votes get a whole timeout, however long the trial took
+			r.postponeCampaign()
+		}
 	case raftpb.MsgTimeoutNow:
 		r.elections.termBegan = -briefTerm
 		r.postponeCampaign()
@@ -211,12 +220,16 @@ func (r *Replica) tickElections(now time.Duration) {
 	if applying := r.Network.ApplyTime(e.lastLeader); applying >= heartbeatEvery && status.Lead != raft.None {
 		timeout = max(timeout, min(electionTimeout+2*applying, maxApplyWait))
 	}
+	longerTurn := (timeout - electionTimeout) / 3 // by about one answer
+	if r.leaderIsGone(status) {
+		timeout = electionTimeout
+	}
 	if now-e.ledAt >= timeout {
 		r.runOutTimeout()
 	}
-	extra := timeout - electionTimeout // and each turn is longer by a third of that, which is about one answer
 	switch {
-	case now < e.campaignAt+extra+time.Duration(e.place)*extra/3:
+	case now < e.campaignAt+timeout-electionTimeout+time.Duration(e.place)*longerTurn:
+	case r.yielding():
 	case !r.caughtUp():
 		_ = r.raft.ForgetLeader() // as campaigning would, so that it says what it waits for, and asks the others again
 	case r.ownDiskTurnedSlow(): // so the next tick allows the leader longer

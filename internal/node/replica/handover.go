@@ -30,6 +30,7 @@ const (
 type handovers struct {
 	term     uint64 // of the last attempt
 	ledSince time.Duration
+	ordered  bool // its successor has caught up, and so has been told to campaign
 	// worked is how long the shard has had a leader, and no handover by this replica, since the last attempt.
 	worked time.Duration
 	// Invariant (termination): a replica makes no attempt of its own accord while worked < rest.
@@ -86,6 +87,16 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 	r.raft.TransferLeader(uint64(best))
 	r.elections.unchecked = 0
 	return nil
+}
+
+// noteSuccessorsProgress starts an attempt's timeout again once the successor has been told to campaign. Otherwise: it catches
+// up just before the timeout; this leader gives up, and logs more; so the successor deposes it, and cannot win.
+func (r *Replica) noteSuccessorsProgress(id domain.ServerID) {
+	h := &r.handovers
+	if !h.ordered && r.raft.BasicStatus().LeadTransferee == uint64(id) && r.progress(id).Match >= r.Store.Log.End().Index {
+		h.ordered = true
+		r.elections.unchecked = 0
+	}
 }
 
 func (r *Replica) betterSuccessor(id, than domain.ServerID) bool {

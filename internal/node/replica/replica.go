@@ -220,6 +220,10 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 		r.announced = max(r.announced, m.GetCommit())
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.doubtLeader(m)
+	case raftpb.MsgPreVoteResp:
+		if !m.GetReject() && r.yielding() {
+			return
+		}
 	case raftpb.MsgSnap:
 		if r.fetchSnapshot(from, envelope) {
 			return

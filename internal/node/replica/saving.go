@@ -90,5 +90,9 @@ func (r *Replica) compactLog(durable uint64) {
 			through = min(through, index)
 		}
 	}
-	log.Compact(min(through, durable))
+	if r.elections.lastSync >= slowRound { // a sync of its own would keep entries and votes waiting
+		log.CompactWithNext(min(through, durable))
+	} else {
+		log.Compact(min(through, durable))
+	}
 }

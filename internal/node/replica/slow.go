@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
@@ -59,4 +60,51 @@ func (r *Replica) campaignIfDeposedForNothing(status raft.BasicStatus) {
 		_ = r.raft.Campaign() // it needs a majority's consent to raise the term
 		r.postponeCampaign()
 	}
+}
+
+// leaderIsGone reports whether a follower has stopped hearing its leader's server, while a majority answers. However slow
+// a server's disk or path is, its packets keep coming. So the time that a slow shard allows its leader would be wasted.
+func (r *Replica) leaderIsGone(status raft.BasicStatus) bool {
+	e := &r.elections
+	_, alive := r.Network.Round(e.lastLeader)
+	return !alive && status.RaftState == raft.StateFollower && status.GetTerm() == e.lastTerm && r.quickestMajority(r.Network.Slowness) > 0
+}
+
+// majorityIsPrompt reports whether the replicas that are not late are a majority. If not, a late leader is no worse than the rest.
+// Otherwise: all paths turn slow; each follower finds the leader dark, and campaigns at every tick; an old answer elects one, for nothing.
+func (r *Replica) majorityIsPrompt() bool {
+	prompt := 0
+	for _, id := range r.Replicas {
+		if r.Network.Lateness(id) == 0 {
+			prompt++
+		}
+	}
+	return 2*prompt > len(r.Replicas)
+}
+
+// yieldTo keeps a slow shard's replica out of an election for two answers' time, once it has told a rival that it would vote for it.
+// Otherwise: the rival takes a slow sync or round trip to ask for that vote; this one's turn comes meanwhile; the votes are split.
+// It does not yield again for a timeout after that, so a rival that cannot win does not keep it out.
+func (r *Replica) yieldTo(request *raftpb.Message) {
+	e, status, now := &r.elections, r.raft.BasicStatus(), r.Clock.Now()
+	rival, end := domain.ServerID(request.GetFrom()), r.Store.Log.End()
+	rivalsEnd := domain.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}
+	switch {
+	case e.timeout == electionTimeout || now < e.yieldsUntil+e.timeout:
+	case request.GetTerm() <= status.GetTerm() || rivalsEnd.Behind(end): // it has been refused
+	case status.RaftState == raft.StateLeader || status.Lead != raft.None && now-e.ledAt < e.timeout: // likewise
+	case status.RaftState == raft.StatePreCandidate && rivalsEnd == end && r.precedes(rival): // their requests have crossed, and the rival yields
+	default:
+		e.yieldsUntil = now + 2*r.quickestMajority(r.Network.Slowness)
+	}
+}
+
+func (r *Replica) yielding() bool { return r.Clock.Now() < r.elections.yieldsUntil }
+
+// precedes breaks a tie with a rival, which breaks it the same way.
+func (r *Replica) precedes(rival domain.ServerID) bool {
+	if r.willing() != r.others[rival].willing {
+		return r.willing()
+	}
+	return r.Self < rival
 }

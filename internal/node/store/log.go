@@ -40,6 +40,7 @@ type Log struct {
 
 	// The entries are those after start, through end.
 	start, end domain.Position
+	nextStart  uint64          // an index that the next Append compacts through, if it is after start
 	places     []place         // of each
 	recent     []*raftpb.Entry // they run through end
 	recentSize int
@@ -158,7 +159,21 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 		last := entries[len(entries)-1]
 		end = domain.Position{Term: last.GetTerm(), Index: last.GetIndex()}
 	}
-	l.write(l.start, end, entries)
+	start := l.start
+	if l.nextStart > start.Index {
+		term, err := l.Term(l.nextStart)
+		l.files.store.check("compact the log", err)
+		start = domain.Position{Term: term, Index: l.nextStart}
+	}
+	compacts := start != l.start
+	needed := l.write(start, end, entries)
+	if !compacts {
+		return
+	}
+	if len(l.places) > 0 {
+		needed = l.places[0].segment
+	}
+	l.files.removeBefore(needed)
 }
 
 // Reset empties the log, which goes on from a snapshot's position.
@@ -169,22 +184,20 @@ func (l *Log) Reset(at domain.Position) {
 	}
 	l.recent = nil
 	l.recentSize = 0
+	l.nextStart = 0
 	l.write(at, at, nil)
 }
 
 // Compact forgets the entries through index, whose effects must be durable.
 func (l *Log) Compact(index uint64) {
-	if index <= l.start.Index {
-		return
+	if index > l.start.Index {
+		l.CompactWithNext(index)
+		l.Append(nil)
 	}
-	term, err := l.Term(index)
-	l.files.store.check("compact the log", err)
-	needed := l.write(domain.Position{Term: term, Index: index}, l.end, nil)
-	if len(l.places) > 0 {
-		needed = l.places[0].segment
-	}
-	l.files.removeBefore(needed)
 }
+
+// CompactWithNext leaves that to the next Append, which saves a sync.
+func (l *Log) CompactWithNext(index uint64) { l.nextStart = index }
 
 func (l *Log) write(start, end domain.Position, entries []*raftpb.Entry) *segment {
 	oldEnd, c := l.end.Index, &l.coder
