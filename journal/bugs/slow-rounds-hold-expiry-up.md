@@ -17,6 +17,8 @@ With 200 ms added to each direction between three servers on four cores, 300,999
 
 **Tried and dropped.** Twice as many slices. That run took 4.3 s, since the processors were the limit. More than a second's work would have followers take the leader for dead.
 What is left to try is a leader that applies in time slices, as followers do, so that applying overlaps with waiting.
+That would help with slow paths, but not with slow disks, since one goroutine both syncs and applies. Heartbeats between entries would lift the limit of a second, and were worked through and not built.
+The test's pile would then take two rounds and 2.45 s of applying, during which no other call is answered. A full room of 500,000 would still take 5.5 s.
 
 **Cost.** The rules and the entry's format changed. With slow rounds, other calls wait behind up to a second of expiries.
 A vote that comes late is refused meanwhile, and [other members' timeouts take turns](saved-up-deadlines.md) with the pile.
