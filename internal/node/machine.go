@@ -113,7 +113,7 @@ func (n machine) Pending() int             { return n.Shard.Pending() }
 func (n machine) Lead(term uint64) {
 	n.leader = leader.New(leader.Config{Clock: n.Clock, Suspended: n.Suspended, OtherClocks: n.Replica.OtherClocks, OtherClocksAtMost: n.Replica.OtherClocksAtMost, Network: n.Mesh,
 		Newest: n.Release.Newest, Limits: n.Limits, Pace: n.Pace, Threads: n.Threads, Tally: &n.tally, Deposits: n.deposits, Trace: n.Trace, Log: n.Log,
-		LeftToHistory: n.readHistoryToo}, n.Shard, term)
+		Slow: n.Replica.MajorityIsSlow, LeftToHistory: n.readHistoryToo}, n.Shard, term)
 	n.Mesh.Lead(term)
 }
 
@@ -127,5 +127,6 @@ func (n machine) readHistoryToo(door domain.ServerID, m *peer.HistoryAsk) {
 
 func (n machine) Follow() {
 	n.leader = nil
+	n.batch = batch{}
 	n.Mesh.Lead(0)
 }

@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
@@ -110,6 +109,7 @@ type Node struct {
 	// formerVersion is the one that the shard was last raised from, since this process started.
 	formerVersion version.Number
 	encoded       []byte
+	batch         batch
 	applied       bool // an entry, since the mesh was flushed
 }
 
@@ -238,17 +238,7 @@ func (n *Node) work() time.Duration {
 	n.resting.Store(false)
 	n.receiveAll(n.inbox.take())
 	n.mustApply("the cluster", n.Mesh.Version())
-	for n.leader != nil && n.Replica.CanPropose() {
-		entry := n.leader.Propose()
-		if entry == nil {
-			break
-		}
-		if n.Proposing != nil {
-			n.Proposing(entry)
-		}
-		n.encoded = codec.Append(n.encoded[:0], entry)
-		n.Replica.Propose(slices.Clone(n.encoded))
-	}
+	n.propose()
 	wait := n.Replica.Work()
 	written := n.History.Work(n.Shard)
 	if n.leader != nil {
@@ -259,7 +249,7 @@ func (n *Node) work() time.Duration {
 	}
 	network{n}.Flush()
 	if n.leader != nil && n.Replica.CanPropose() {
-		wait = min(wait, n.leader.Due())
+		wait = min(wait, n.proposalDue())
 		if rest := n.leader.Resting(); rest > 0 {
 			wait = min(wait, rest)
 			n.resting.Store(true)

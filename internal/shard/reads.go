@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 )
 
@@ -79,6 +80,18 @@ func (s *Shard) Read(c call.Call) Result {
 		return Result{Answer: survey}
 	}
 	panic(fmt.Sprintf("shard: a %T is not a read", c.Request))
+}
+
+// Repeated returns the payment that a call would find if it were logged, if it is a repeat of a Pay that would change nothing. Otherwise it returns nil.
+func (s *Shard) Repeated(c call.Call) *commit.Payment {
+	r, pay := c.Request.(*call.Pay)
+	if !pay || s.Barred(c) != nil || s.checkConfinement(c) != nil {
+		return nil
+	}
+	if p := s.Coordinator.Find(r.ID); p != nil && p.CheckRepeat(&r.Terms) == nil {
+		return p
+	}
+	return nil
 }
 
 // listAccounts reads one page. After this shard's last account, the list goes on with the next shard's.

@@ -13,14 +13,20 @@ It needed an id below the floor, whose repeat is a read of history.
 
 **Fix.** While every majority has a replica whose rounds of work take 300 ms, the leader proposes no more until what it has synced has been applied (`awaitsSlowMajority`). So a call waits for two syncs.
 Such a leader also reads history itself, beside the follower that the door asks, and the first answer wins. Every replica starts its reads of history before it syncs.
-Each read still waits for an entry that was stamped after it arrived.
+
+That left every attempt unanswered from 1.5 s a sync. So such a leader now also proves that it leads by a round of heartbeats, before it appends a batch (`Leader.EarlyAnswers`).
+That answers reads of accounts, of history and of outcomes, and repeats of a finished payment. Calls about leases, and about payments that are open or unknown, depend on the time, and still wait for their entry.
+A batch also takes what is left in the queue, up to four entries. Those are the newest calls, and the only ones for which doors still wait.
 
 **Test.** `TestAShardThatSyncsSlowlyAnswersReadsAndRepeats`: 0 of 40 repeats were answered without the fix, and all 40 with it. `TestASlowLeaderThatIsCutOffAnswersNoRepeat` guards against the two short cuts below.
 On real processes, the scene that showed it left no payment unanswered in three runs.
-`TestAShardWhoseSyncsTakeSecondsStillTellsAnOutcome`, for slower disks, is expected to fail.
+`TestAShardWhoseSyncsTakeSecondsStillTellsAnOutcome` and `TestABusyShardWhoseSyncsTakeSecondsAnswersReadsAndRepeats` fail without the heartbeats, which have not been tried on real processes.
+`TestASlowLeaderThatWasReplacedAnswersNothingEarly` fails if the leader does not wait for their answers. `TestAShardWhoseSyncsTakeSecondsStillTellsWhoHoldsALock` is expected to fail.
 
 **Tried and dropped.** Two short cuts were considered and not built: to tell a finished payment's outcome with no proof of leadership, and to let a repeat use the entry that an earlier attempt waited for.
 With either, a deposed leader could serve a terminal whose revocation had been confirmed. With the second it could also give an old balance.
+Reads of leases were left out. Between entries a lease may have run out, and an answer that said so would rest on a time that no entry has, which the next leader could take back.
 
-**Cost.** While a majority is slow, entries do not overlap, and history is read twice. Two syncs must still fit in the door's 1.5 s. From 750 ms a sync only some attempts are answered, as when the log begins a new file,
-which takes a second sync. From 1.5 s none is: no leader can prove itself within the promised 2 s by an entry on such disks.
+**Cost.** While a majority is slow, entries do not overlap, history is read twice, and a batch with such calls waits a round trip, or at most 100 ms.
+A leader still reads no call while it syncs. So from 1.5 s a sync, a busy shard answers only the attempts that come in the last 1.5 s of one, and the rest are `unavailable` and must be repeated.
+Calls that need an entry need two syncs to fit in that time: from 750 ms only some attempts are answered, and from 1.5 s none. A new payment's outcome is then learnt by repeating it, but no lease can be used.

@@ -9,15 +9,16 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-func TestAShardWhoseSyncsTakeSecondsStillTellsAnOutcome(t *testing.T) {
+func TestAShardWhoseSyncsTakeSecondsStillTellsWhoHoldsALock(t *testing.T) {
 	s := steadilySyncing(t, 3)
-	pay := s.small()
-	s.expect("committed", s.alice.await(pay))
+	inspect := &call.Inspect{OnResource: on(domain.Resource{Owner: s.alice.id.Member(), Name: "lock"})}
+	s.expect("done", s.once(s.alice, s.servers[0], inspect))
 	for _, server := range s.servers {
 		server.slowness = 1600 * time.Millisecond
 	}
 	s.runFor(20 * time.Second)
-	s.expect("committed", s.once(s.alice, s.servers[0], &call.Status{ID: pay.ID}))
+	s.expect("done", s.once(s.alice, s.servers[0], inspect))
 }

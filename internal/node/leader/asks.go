@@ -160,6 +160,9 @@ func (l *Leader) reply(a *ask, answer call.Answer) {
 func (l *Leader) takeResult(a *ask, result shard.Result) {
 	l.forgetClaim(a)
 	l.settleDeposit(a, result)
+	if a.answered { // early
+		return
+	}
 	if result.Payment != nil {
 		l.holdForPayment(a, result.Payment)
 		return

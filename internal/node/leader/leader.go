@@ -73,6 +73,8 @@ type Config struct {
 	Deposits *Deposits       // nil to start with full budgets
 	Trace    *trace.Recorder // may be nil
 	Log      *slog.Logger
+	// Slow, if set, reports whether the shard logs one batch of entries at a time. What that leaves in the queue, the newest calls, would wait too long.
+	Slow func() bool
 	// LeftToHistory, if set, is told of each call that its door is to take to history.
 	LeftToHistory func(door domain.ServerID, m *peer.HistoryAsk)
 }
@@ -192,6 +194,8 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 
 func (l *Leader) now() domain.LeaseTime { return domain.LeaseTime(l.Clock.Now() + l.offset) }
 
+func (l *Leader) slow() bool { return l.Slow != nil && l.Slow() }
+
 func (l *Leader) entryCost() int { return maxCost * min(max(l.Threads, 1), maxThreads) }
 
 // Receive takes a message from a door or from another shard's leader.
@@ -237,7 +241,7 @@ func (l *Leader) Due() time.Duration {
 		return tickEvery
 	case l.handover && len(l.inFlight) <= 1:
 		return 0
-	case len(l.inFlight) < fullInFlight && queued == 0 && l.queue.Backlog() >= l.entryCost():
+	case len(l.inFlight) < fullInFlight && queued == 0 && (l.queue.Backlog() >= l.entryCost() || l.slow()):
 		return 0
 	case len(l.inFlight) < l.pace.overdueInFlight() && timing && due <= l.shard.Now.Lease:
 		return 0

@@ -24,6 +24,9 @@ type readiness struct {
 	next commitAnswer
 	// Invariant (readiness): the replica has applied all that was committed before readyUntil - readyFor.
 	readyUntil time.Duration
+	// confirmed waits for the answer to the last of the questions that ConfirmLeading has asked. It is nil unless the replica leads.
+	confirmed func()
+	questions uint64
 }
 
 // A commitAnswer says that nothing beyond index had been committed at askedAt.
@@ -37,8 +40,29 @@ func (r *Replica) askForCommit(now time.Duration) {
 		return
 	}
 	r.readiness.askAt = now + askCommitEvery
+	r.ask(now, 0)
+}
+
+func (r *Replica) ask(now time.Duration, number uint64) {
 	question := binary.BigEndian.AppendUint64(nil, r.readiness.life)
-	r.raft.ReadIndex(binary.BigEndian.AppendUint64(question, uint64(now)))
+	question = binary.BigEndian.AppendUint64(question, uint64(now))
+	r.raft.ReadIndex(binary.BigEndian.AppendUint64(question, number))
+}
+
+// ConfirmLeading calls confirmed once a majority has stood by this leader, and it has applied all that is committed now. That may be
+// never, and is not after the next such call. CanPropose must have said yes.
+func (r *Replica) ConfirmLeading(confirmed func()) {
+	r.readiness.questions++
+	r.readiness.confirmed = confirmed
+	r.ask(r.Clock.Now(), r.readiness.questions)
+}
+
+func (r *Replica) noteConfirmation(a raft.ReadState) {
+	d := &r.readiness
+	if confirmed := d.confirmed; confirmed != nil && binary.BigEndian.Uint64(a.RequestCtx[16:]) == d.questions && a.Index <= r.applied.Index {
+		d.confirmed = nil
+		confirmed()
+	}
 }
 
 func (r *Replica) noteCommits(answers []raft.ReadState) {
@@ -46,6 +70,7 @@ func (r *Replica) noteCommits(answers []raft.ReadState) {
 		if binary.BigEndian.Uint64(a.RequestCtx) != r.readiness.life {
 			continue
 		}
+		r.noteConfirmation(a)
 		r.announced = max(r.announced, a.Index)
 		if r.readiness.next.index == 0 {
 			r.readiness.next = commitAnswer{a.Index, time.Duration(binary.BigEndian.Uint64(a.RequestCtx[8:]))}

@@ -391,6 +391,7 @@ func (r *Replica) follow() {
 	if r.leading != 0 {
 		r.Log.Info("no longer leading", "term", r.leading)
 		r.leading = 0
+		r.readiness.confirmed = nil
 		r.Machine.Follow()
 	}
 }

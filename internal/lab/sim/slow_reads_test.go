@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+func TestAShardWhoseSyncsTakeSecondsStillTellsAnOutcome(t *testing.T) {
+	t.Parallel()
+	s := steadilySyncing(t, 3)
+	pay := s.small()
+	s.expect("committed", s.alice.await(pay))
+	for _, server := range s.servers {
+		server.slowness = 1600 * time.Millisecond
+	}
+	s.runFor(20 * time.Second)
+	s.expect("committed", s.once(s.alice, s.servers[0], &call.Status{ID: pay.ID}))
+}
+
+// A busy leader reads no call while it syncs. So an attempt is answered if the sync under way ends within the door's 1.5 s.
+func TestABusyShardWhoseSyncsTakeSecondsAnswersReadsAndRepeats(t *testing.T) {
+	t.Parallel()
+	const attempts = 100
+	for sync, wanted := range map[time.Duration]int{1300 * time.Millisecond: attempts, 2 * time.Second: attempts / 2, 4 * time.Second: attempts / 5} {
+		s := steadilySyncing(t, 3)
+		old := s.small()
+		s.expect("committed", s.alice.await(old))
+		s.sealPast(old.ID)
+		s.trickle(s.servers[0])
+		recent := s.small()
+		recent.ID.Time = recent.ID.Time.Add(50 * time.Second) // so that it stays above the floor
+		s.expect("committed", s.alice.await(recent))
+		for _, server := range s.servers {
+			server.slowness = sync
+		}
+		s.runFor(15 * time.Second)
+
+		read := &call.GetAccount{}
+		read.Account = s.account(0, 1)
+		requests := []call.Request{old, &call.Status{ID: old.ID}, recent, &call.Status{ID: recent.ID}, read}
+		answered := make([]int, len(requests))
+		for range attempts {
+			for i, request := range requests {
+				s.alice.send(pick(s.world, s.servers...), request, func(answer call.Answer) {
+					if _, failed := answer.(*domain.Problem); !failed {
+						answered[i]++
+					}
+				})
+			}
+			s.runFor(130 * time.Millisecond)
+		}
+		s.runFor(2 * time.Second)
+		for i, request := range requests {
+			if answered[i] < wanted {
+				t.Errorf("with syncs of %v, %d of %d attempts at request %d, a %T, were answered", sync, answered[i], attempts, i, request)
+			}
+		}
+	}
+}
+
+// The leader has not heard that the others have elected another, since it was frozen with its clock.
+func TestASlowLeaderThatWasReplacedAnswersNothingEarly(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(1, 3))
+	pay := s.small()
+	s.expect("committed", s.alice.await(pay))
+	slowDown(s.servers...)
+	s.runFor(time.Second)
+	s.clear(s.leaderOf(0))
+	s.runFor(6 * time.Second)
+	leader := s.leaderOf(0)
+	if !leader.node().Replica.MajorityIsSlow() || !leader.node().Replica.CanPropose() {
+		t.Fatal("the leader is not an idle one of a slow shard")
+	}
+	resume := leader.process.pause(true)
+	s.network.isolate(leader)
+	s.runFor(10 * time.Second)
+	resume()
+	read := &call.GetAccount{}
+	read.Account = s.account(0, 1)
+	for _, request := range []call.Request{pay, &call.Status{ID: pay.ID}, read} {
+		s.alice.send(leader, request, func(answer call.Answer) {
+			if _, failed := answer.(*domain.Problem); !failed {
+				t.Errorf("a leader that has been replaced answered %s", describe(answer))
+			}
+		})
+	}
+	s.runFor(3 * time.Second)
+}
