@@ -147,9 +147,10 @@ type path struct {
 	// When packets last arrived: by any way, directly, and directly from a
 	// server that hears us too. Each holds the time until which that counts.
 	alive, heard, good atomic.Int64
-	slow               atomic.Bool // its last round trip took as long as a silence
-	queued             atomic.Bool // messages are in body
-	written            atomic.Bool // packets are with the wire
+	hearsUs            atomic.Int64 // likewise, by any way, from a server that hears us directly
+	slow               atomic.Bool  // its last round trip took as long as a silence
+	queued             atomic.Bool  // messages are in body
+	written            atomic.Bool  // packets are with the wire
 
 	newest       atomic.Uint32 // the version that its release last said it has
 	shortOfRoom  atomic.Bool   // as it last said
@@ -277,6 +278,9 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		p.applyMillis.Store(h.ApplyMillis)
 	}
 	p.alive.Store(int64(now + silence))
+	if h.Hears {
+		p.hearsUs.Store(int64(now + silence))
+	}
 	d := Delivery{From: h.From, At: now, Size: len(packet), Lost: lost, NewLeader: m.noteLeader(h)}
 	for len(c.Buffer()) > 0 {
 		d.Messages = append(d.Messages, nil)
