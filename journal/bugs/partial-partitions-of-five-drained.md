@@ -1,6 +1,6 @@
 # A leader that most of its followers did not hear never stepped down
 
-**Kind:** broken promise (Termination). **State:** fixed. **Found by:** the simulator. It has not been shown on real processes.
+**Kind:** broken promise (Termination). **State:** partly fixed. **Found by:** the simulator. It has not been shown on real processes.
 
 **How it showed.** In 2 of 3,525 fresh seeds, a payment was undecided 5 s after its deadline, while three replicas of five were sound and reached each other. Both had every replica drained, and cuts at random around up to two replicas of each shard.
 Another seed, with drained shards of three, had a commit that was not on every shard after 5 s. Those seeds were not kept, so what was traced is a story made after them.
@@ -12,10 +12,13 @@ With none, it reached no other shard. It would have handed over as unfit, but in
 
 **Fix.** A replica counts towards the timeout only if it has acknowledged a new packet within 0.7 s. One on a slow path does so all the time, however late. One that hears nothing does not.
 A server with no better relay uses one that says it hears it, though the way back is broken.
-The seeds again hold drained shards to the 5 s under such cuts.
+The seeds again hold a drained shard's decisions to the 5 s under such cuts.
+
+**What is left.** After both fixes, 2 of 420 such stories still had a commit that was not on every shard. In both, the two leaders kept their majorities and had mostly one-way paths. Why no relay served them was not traced.
+Letting a drained leader that is unfit hand over to a drained replica is left to try. Until then `partitionsExcusingTheDrained` excuses postings, but not decisions.
 
 **Test.** `TestALeaderThatMostDoNotHearStepsDown` fails without the first fix, and `TestADrainedLeaderWithOnlyOneWayPathsReachesOtherShards` without the second.
-`TestAShardDecidesThoughMostDoNotHearItsLeader` and `TestDrainedShardsOfFiveDecideThroughPartialPartitions` fail without both.
+`TestAShardDecidesThoughMostDoNotHearItsLeader` and `TestDrainedShardsOfFiveDecideThroughPartialPartitions` fail without both. `TestDrainedLeadersWithOneWayPathsReachEachOther` is expected to fail.
 
 **Tried and dropped.** The cuts were at first taken out of the seeds altogether, and then drained shards were excused under them. Both hid the bug.
 A bound on how much an unanswered packet counts for was considered and not built: paths slower than the bound would have had endless elections again.

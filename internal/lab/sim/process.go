@@ -52,7 +52,8 @@ type process struct {
 	missed         []func()
 
 	// A dead process runs on to its end, unseen, on a disk that nobody else has.
-	dead bool
+	dead    bool
+	drained bool
 }
 
 func newProcess(s *server) *process {

@@ -183,8 +183,14 @@ func (s *server) post(f func(*node.Node)) {
 
 // setDrained is the operator's drain, or its undoing. A restart undoes it too.
 func (s *server) setDrained(drained bool) {
-	s.post(func(n *node.Node) { n.Replica.SetDraining(drained) })
+	p := s.process
+	s.post(func(n *node.Node) {
+		n.Replica.SetDraining(drained)
+		p.drained = drained
+	})
 }
+
+func (s *server) undrained() bool { return s.process != nil && !s.process.drained }
 
 func (s *server) receive(via domain.ServerID, packet []byte) {
 	if n := s.node(); n != nil {
