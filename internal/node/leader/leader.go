@@ -75,6 +75,8 @@ type Config struct {
 	Log      *slog.Logger
 	// Slow, if set, reports whether the shard logs one batch of entries at a time. What that leaves in the queue, the newest calls, would wait too long.
 	Slow func() bool
+	// MayForget is set if an operator may have told the shard to go on without some of its history.
+	MayForget bool
 	// LeftToHistory, if set, is told of each call that its door is to take to history.
 	LeftToHistory func(door domain.ServerID, m *peer.HistoryAsk)
 }
@@ -122,6 +124,9 @@ type Leader struct {
 	// Invariant (termination): a claim is here only while its call is queued or in flight.
 	// A vote's that was left behind would keep it out of the log for the rest of the term.
 	claims map[fingerprint]bool
+
+	// forgotten, unless it is empty, says why this shard is known to have lost data.
+	forgotten string
 
 	links    []linkState // by shard
 	presence presence
