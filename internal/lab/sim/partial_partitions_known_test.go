@@ -13,6 +13,12 @@ import (
 
 // Both leaders keep their majorities, over paths that work one way. Servers 2 to 5 all reach each other.
 func TestDrainedLeadersWithOneWayPathsReachEachOther(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 25 * time.Millisecond {
+		cutAroundDrainedLeaders(t, phase)
+	}
+}
+
+func cutAroundDrainedLeaders(t *testing.T, phase time.Duration) {
 	s := newStory(t, calm(2, 3))
 	for _, leader := range only(s.server(1), s.server(6)) {
 		if old := s.leaderOf(leader.shard); old != leader {
@@ -22,11 +28,13 @@ func TestDrainedLeadersWithOneWayPathsReachEachOther(t *testing.T) {
 	for _, server := range s.servers {
 		server.setDrained(true)
 	}
-	s.runFor(time.Second)
+	s.runFor(time.Second + phase)
 	s.oracle.termination.start(s.oracle)
 	for _, cut := range [][2]domain.ServerID{{1, 3}, {1, 5}, {1, 6}, {2, 1}, {3, 6}, {4, 1}, {5, 1}, {6, 1}, {6, 2}, {6, 5}} {
 		s.network.partitionOneWay(only(s.server(cut[0])), only(s.server(cut[1])))
 	}
-	s.repeat(200*time.Millisecond, s.payAcross)
-	s.runFor(2 * spellFor)
+	for range 8 {
+		s.soon(time.Second, s.payAcross)
+	}
+	s.runFor(spellFor)
 }
