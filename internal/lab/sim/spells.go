@@ -171,7 +171,7 @@ func (n *nemesis) partialPartitions(*server) func() {
 	return all(heal)
 }
 
-// partitionsExcusingTheDrained does not hold a wholly drained shard to the 5 s, for the known issue partial-partitions-of-five-drained.
+// partitionsExcusingTheDrained does not hold postings to the 5 s while a shard is wholly drained, but only decisions, for the known issue partial-partitions-of-five-drained.
 func (n *nemesis) partitionsExcusingTheDrained(s *server) func() {
 	heal, over := n.partialPartitions(s), false
 	var excuse func()
@@ -180,8 +180,8 @@ func (n *nemesis) partitionsExcusingTheDrained(s *server) func() {
 			return
 		}
 		for shard := range domain.ShardID(n.shards) {
-			if replicas := n.replicasOf(shard); !slices.ContainsFunc(replicas, (*server).undrained) {
-				n.oracle.termination.excuse(replicas)
+			if !slices.ContainsFunc(n.replicasOf(shard), (*server).undrained) {
+				n.oracle.termination.postingsExcusedAt = n.now
 			}
 		}
 		n.after(lookEvery, excuse)

@@ -221,6 +221,10 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 		r.announced = max(r.announced, m.GetCommit())
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.doubtLeader(m)
+	case raftpb.MsgPreVoteResp:
+		if !m.GetReject() && r.yielding() {
+			return
+		}
 	case raftpb.MsgSnap:
 		if r.fetchSnapshot(from, envelope) {
 			return
@@ -389,6 +393,7 @@ func (r *Replica) follow() {
 	if r.leading != 0 {
 		r.Log.Info("no longer leading", "term", r.leading)
 		r.leading = 0
+		r.readiness.confirmed = nil
 		r.Machine.Follow()
 	}
 }
