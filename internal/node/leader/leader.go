@@ -73,8 +73,8 @@ type Config struct {
 	Deposits *Deposits       // nil to start with full budgets
 	Trace    *trace.Recorder // may be nil
 	Log      *slog.Logger
-	// MayForget is set if an operator may have told the shard to go on without some of its history.
-	MayForget bool
+	// Slow, if set, reports whether the shard logs one batch of entries at a time. What that leaves in the queue, the newest calls, would wait too long.
+	Slow func() bool
 	// LeftToHistory, if set, is told of each call that its door is to take to history.
 	LeftToHistory func(door domain.ServerID, m *peer.HistoryAsk)
 }
@@ -123,10 +123,10 @@ type Leader struct {
 	// A vote's that was left behind would keep it out of the log for the rest of the term.
 	claims map[fingerprint]bool
 
-	// forgotten, unless it is empty, says why this shard is known to have lost data.
-	forgotten string
+	loggingForgotten bool // an entry that says Forgotten has yet to be applied
 
 	links    []linkState // by shard
+	recalls  []recall    // likewise, after an accepted loss
 	presence presence
 	known    knowledge
 	tracer   tracer
@@ -179,7 +179,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	}
 	l.meter = admission.NewMeter(cfg.Clock.Now())
 	l.calendar = calendar{at: s.Now, idClock: s.Catalogue.IDClock}
-	l.next.entry = shard.Entry{NewLeader: true, Cut: s.Cut}
+	l.next.entry = shard.Entry{NewLeader: true, Term: term, Cut: s.Cut}
 	if s.Limits != cfg.Limits.Shard {
 		l.next.entry.Limits = &l.Limits.Shard
 		l.urgent = true
@@ -196,6 +196,8 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 }
 
 func (l *Leader) now() domain.LeaseTime { return domain.LeaseTime(l.Clock.Now() + l.offset) }
+
+func (l *Leader) slow() bool { return l.Slow != nil && l.Slow() }
 
 func (l *Leader) entryCost() int { return maxCost * min(max(l.Threads, 1), maxThreads) }
 
@@ -222,6 +224,10 @@ func (l *Leader) Receive(from domain.ServerID, message peer.Message) {
 		l.answerLookup(from, m)
 	case *peer.AccountFound:
 		l.receiveAccountFound(l.shard.Topology.ShardOfServer(from), m)
+	case *peer.SettingsQuery:
+		l.tellSettings(from, m)
+	case *peer.SettingsReport:
+		l.receiveSettings(l.shard.Topology.ShardOfServer(from), m)
 	case *peer.LinkQuery:
 		l.answerQuery(from, m)
 	case *peer.LinkReport:
@@ -242,7 +248,7 @@ func (l *Leader) Due() time.Duration {
 		return tickEvery
 	case l.handover && len(l.inFlight) <= 1:
 		return 0
-	case len(l.inFlight) < fullInFlight && queued == 0 && l.queue.Backlog() >= l.entryCost():
+	case len(l.inFlight) < fullInFlight && queued == 0 && (l.queue.Backlog() >= l.entryCost() || l.slow()):
 		return 0
 	case len(l.inFlight) < l.pace.overdueInFlight() && timing && due <= l.shard.Now.Lease:
 		return 0
@@ -354,6 +360,8 @@ func (l *Leader) serve(r *round, a *ask) {
 	} else if problem := l.checkRoom(a.call.Request); problem != nil {
 		l.Tally.NoRoom++
 		l.turnAway(a, problem)
+	} else if problem := l.checkLinks(a.call.Request); problem != nil {
+		l.turnAway(a, problem)
 	} else {
 		l.log(r, a)
 	}
@@ -390,6 +398,7 @@ func (l *Leader) Applied(results []shard.Result) {
 	l.pace.noteApplied(r, l.now(), timing && due <= l.shard.Now.Lease)
 	l.noteListening(l.now())
 	l.traceEntry(r, results)
+	l.loggingForgotten = l.loggingForgotten && !r.entry.Forgotten
 
 	// Calls about payments are held first, so that a party whose call decided
 	// its payment is not also sent a notice.
@@ -436,6 +445,7 @@ func (l *Leader) Applied(results []shard.Result) {
 func (l *Leader) Tend() {
 	now := l.now()
 	l.tendLinks(now)
+	l.tendRecalls(now)
 	for a, ok := l.held.First(); ok && a.Due <= now; a, ok = l.held.First() {
 		l.holdEnded(a)
 	}

@@ -23,6 +23,8 @@ const (
 	tooSlowToHandOver = 2 * time.Second
 	// A call waits for two of its leader's syncs. From this time for each, a door gives up first.
 	tooSlowToLead = 700 * time.Millisecond
+	// tooSlowFor is how long that must last. A handover would otherwise chase disks whose times vary.
+	tooSlowFor = 5 * time.Second
 	// nearlyThere is how many entries the next leader may lack. Proposals stop while it catches up.
 	nearlyThere = 100
 )
@@ -32,6 +34,7 @@ const (
 type handovers struct {
 	term     uint64 // of the last attempt
 	ledSince time.Duration
+	ordered  bool // its successor has caught up, and so has been told to campaign
 	// worked is how long the shard has had a leader, and no handover by this replica, since the last attempt.
 	worked time.Duration
 	// Invariant (termination): a replica makes no attempt of its own accord while worked < rest.
@@ -90,6 +93,16 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 	return nil
 }
 
+// noteSuccessorsProgress starts an attempt's timeout again once the successor has been told to campaign. Otherwise: it catches
+// up just before the timeout; this leader gives up, and logs more; so the successor deposes it, and cannot win.
+func (r *Replica) noteSuccessorsProgress(id domain.ServerID) {
+	h := &r.handovers
+	if !h.ordered && r.raft.BasicStatus().LeadTransferee == uint64(id) && r.progress(id).Match >= r.Store.Log.End().Index {
+		h.ordered = true
+		r.elections.unchecked = 0
+	}
+}
+
 func (r *Replica) betterSuccessor(id, than domain.ServerID) bool {
 	if a, b := r.Network.Fitness(id), r.Network.Fitness(than); a.Fitter(b) || b.Fitter(a) {
 		return a.Fitter(b)
@@ -144,11 +157,25 @@ func (r *Replica) handOverIfUnfit() {
 	}
 }
 
+// slowSyncs are the syncs since the last that was quick enough for a leader.
+type slowSyncs struct{ total, least time.Duration }
+
+func (s *slowSyncs) note(took time.Duration) {
+	switch {
+	case took < tooSlowToLead:
+		*s = slowSyncs{}
+	case s.total == 0 || s.least < took/2: // it has turned slower still
+		*s = slowSyncs{took, took}
+	default:
+		*s = slowSyncs{s.total + took, min(s.least, took)}
+	}
+}
+
 // handOverIfTooSlow reports whether a leader that can hardly serve has given way to the quickest replica, which
 // must be twice as quick. Followers that are slow themselves would bear its silences for ever.
 func (r *Replica) handOverIfTooSlow() bool {
-	own := min(r.elections.lastSync, r.elections.syncBefore)
-	if own < tooSlowToLead {
+	own := r.slowSyncs.least
+	if r.slowSyncs.total < tooSlowFor {
 		return false
 	}
 	to, best := r.Self, own/2
