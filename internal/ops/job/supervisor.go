@@ -34,16 +34,20 @@ func Supervise(descriptor string) error {
 	return nil
 }
 
-// readOrders returns a channel that is closed when the holder has gone. It then
-// yields the zero order, whose time has passed.
+// readOrders returns a channel that keeps only the newest order, and is closed when the
+// holder has gone. It then yields the zero order, whose time has passed.
 func readOrders(decoder *gob.Decoder) <-chan order {
-	orders := make(chan order)
+	orders := make(chan order, 1)
 	go func() {
 		defer close(orders)
 		for {
 			var o order
 			if err := decoder.Decode(&o); err != nil {
 				return
+			}
+			select {
+			case <-orders:
+			default:
 			}
 			orders <- o
 		}
@@ -55,9 +59,13 @@ func readOrders(decoder *gob.Decoder) <-chan order {
 func watch(command Command, orders <-chan order) (report, error) {
 	childEnded := make(chan os.Signal, 1)
 	signal.Notify(childEnded, syscall.SIGCHLD)
+	// This process may have been slow to start, while the lease was renewed. With no job yet, it can safely wait to hear.
 	current := <-orders
-	if current.KillAt <= machineClock() {
-		return report{OutOfTime: true}, nil
+	for current.KillAt <= machineClock() {
+		if current.KillAt == 0 {
+			return report{OutOfTime: true}, nil
+		}
+		current = <-orders
 	}
 	pid, err := start(command)
 	if err != nil {
@@ -68,6 +76,10 @@ func watch(command Command, orders <-chan order) (report, error) {
 		status, ended := reapChildren(pid)
 		if ended {
 			return report{Status: status}, nil
+		}
+		select {
+		case current = <-orders: // it came while this process was busy or kept waiting
+		default:
 		}
 		left := current.KillAt - machineClock()
 		if left <= 0 {
