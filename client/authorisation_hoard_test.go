@@ -51,7 +51,7 @@ func TestRevokedHoardersLeaveRoomForAuthorisations(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := enrol(newcomer)(); err != nil {
+	if err := untilAnswered(t, enrol(newcomer)); err != nil {
 		t.Errorf("the hoarders took %v of %d, and are revoked and suspended. An honest member's first authorisation gets: %v", taken, room, err)
 	}
 }

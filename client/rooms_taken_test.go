@@ -19,6 +19,18 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
+// untilAnswered makes a call again only if its time ran out with no answer, which says nothing of the room. A refusal is returned.
+func untilAnswered(t *testing.T, call func() error) (err error) {
+	_ = localcluster.Poll(t.Context(), func() error { // err has the last word either way
+		err = call()
+		if errors.Is(err, client.Unavailable) {
+			return err
+		}
+		return nil
+	})
+	return err
+}
+
 // Members come one after another, and each takes all that it may of a shared room. A newcomer must still get one place.
 func TestMembersInTurnCannotTakeAWholeRoom(t *testing.T) {
 	const hoarders, newcomer, small = 16, 99, 256
@@ -93,9 +105,11 @@ func TestMembersInTurnCannotTakeAWholeRoom(t *testing.T) {
 				for range min(most, 64) {
 					group.Go(func() {
 						for taken.Load() < most {
-							ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-							err := room.take(ctx, g)
-							cancel()
+							err := untilAnswered(t, func() error {
+								ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+								defer cancel()
+								return room.take(ctx, g)
+							})
 							if err != nil {
 								first.Do(func() { refusal = err })
 								return

@@ -4,13 +4,16 @@ package examples
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"fmt"
-	"io"
+	"os"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
@@ -18,9 +21,9 @@ import (
 
 type worker struct {
 	*exec.Cmd
-	io.Writer
-	slot   int
-	stderr strings.Builder
+	*os.File // its input
+	slot     int
+	stderr   strings.Builder
 }
 
 func TestFrozenWorkerIsFencedByTheDatabase(t *testing.T) {
@@ -31,7 +34,7 @@ func TestFrozenWorkerIsFencedByTheDatabase(t *testing.T) {
 	program := build(t, c, "worker")
 	hire := func(terminal string) *worker { // returns once it has claimed a slot
 		w := &worker{Cmd: program(terminal, "-database", db.address, "-ttl", "3s")}
-		w.Writer = must(w.StdinPipe())
+		w.File = must(w.StdinPipe()).(*os.File)
 		w.Stderr = &w.stderr
 		out := bufio.NewReader(must(w.StdoutPipe()))
 		if err := w.Start(); err != nil {
@@ -46,13 +49,20 @@ func TestFrozenWorkerIsFencedByTheDatabase(t *testing.T) {
 	fmt.Fprintln(first, "first")
 	db.await(journal, "[first]")
 
-	time.Sleep(200 * time.Millisecond) // it has checked its lease again, and waits for a line
+	// Once it has read half a line, it has checked its lease again, and waits for the rest.
+	fmt.Fprint(first, "sta")
+	localtest.Eventually(t, func(context.Context) error {
+		if must(unix.IoctlGetInt(int(first.File.Fd()), unix.TIOCINQ)) > 0 {
+			return errors.New("the worker has not read its input")
+		}
+		return nil
+	})
 	first.Process.Signal(syscall.SIGSTOP)
 	successor := hire("1.3")
 	if successor.slot != first.slot {
 		t.Fatalf("the successor has slot %d, want the frozen worker's %d", successor.slot, first.slot)
 	}
-	fmt.Fprintln(first, "stale")
+	fmt.Fprintln(first, "le")
 	first.Process.Signal(syscall.SIGCONT)
 	if err := first.Wait(); err == nil || !strings.Contains(first.stderr.String(), "fenced") {
 		t.Fatalf("the stale write was not fenced: %v: %s", err, &first.stderr)

@@ -120,7 +120,10 @@ func TestLockKillsAJobThatKeepsChangingItsProcess(t *testing.T) {
 		})
 	}
 	newShell(t, "TOLLGATE_CLUSTER="+c.Dir, `STEP=[ -e stop ] || { echo >>log; sh -c "$STEP" & }`).play(`
-$ tollgate lock --as 1.1 job --ttl 2s -- sh -c 'sh -c "$STEP"; sleep 300' >/dev/null 2>&1 & until test -s log; do sleep 0.05; done; disown; kill -9 $!
+# On a busy machine so short a lease may be lost before the job begins, which shows nothing.
+$ hold() { tollgate lock --as 1.1 job --ttl 2s -- sh -c 'sh -c "$STEP"; sleep 300' >said 2>&1 & disown; }
+$ for try in {1..10}; do hold; until test -s log || ! kill -0 $! 2>/dev/null; do sleep 0.05; done; test -s log && break; done
+$ kill -9 $! 2>/dev/null; test -s log || cat said
 $ tollgate lock --as 1.2 job --wait 30s -- sh -c 'cp log before; sleep 0.5; touch stop; cmp log before' 2>/dev/null
 `)
 }

@@ -3,7 +3,6 @@ package bench_test
 import (
 	"context"
 	"errors"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -86,12 +85,10 @@ func TestTerminalsTellEveryLieWhenToldAndHurtNoCleanPayment(t *testing.T) {
 
 func TestACollectorMergesPartsFromElsewhere(t *testing.T) {
 	o := options(t)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	o.Listen = listener.Addr().String()
-	listener.Close()
+	// An idle cluster lends a port, which it keeps reserved. Any other could be taken before the collector listens.
+	spare := localtest.Start(t, localcluster.Options{Replicas: 1})
+	spare.Kill(1)
+	o.Listen = spare.Config.Server(1).Monitor
 	file := filepath.Join(t.TempDir(), "mixed.yaml")
 	if err := os.WriteFile(file, []byte(mixed), 0o644); err != nil {
 		t.Fatal(err)

@@ -66,7 +66,8 @@ func (d *Demo) startCrowd(ctx context.Context) (err error) {
 
 // verify ends the crowd, and checks all that it and the cast were told.
 func (d *Demo) verify(ctx context.Context) error {
-	if err := errors.Join(d.WaitReady(ctx), d.crowd.Stop()); err != nil {
+	// The crowd stops first. On a machine that it overloads, no replica is ever within a second of its leader, and so none is ready.
+	if err := errors.Join(d.crowd.Stop(), d.WaitReady(ctx)); err != nil {
 		return err
 	}
 	result, err := d.crowd.Finish(ctx)
