@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
 
 func TestAnAuthorisationIsCapturedLongAfterItsTimeIsSealed(t *testing.T) {
 	const month = 30 * 24 * time.Hour
 	ctx, f := t.Context(), startForgetful(t)
-	payee, till := f.voter, localtest.Dial(t, f.cluster, "2.2", client.Config{})
+	payee, till := f.voter, f.dial("2.2")
 	terms := client.Terms{CaptureWithin: month, VoteTimeout: 5 * time.Minute, Legs: []client.Leg{
 		{Account: 1, Amount: -50, Currency: "EUR", Signer: f.payer.Self()}, {Account: 2, Amount: 48, Currency: "EUR"}, {Account: 4, Amount: 2, Currency: "EUR"},
 	}}
@@ -39,7 +38,7 @@ func TestAnAuthorisationIsCapturedLongAfterItsTimeIsSealed(t *testing.T) {
 
 func TestASuspendedTillCannotVoidAnAuthorisation(t *testing.T) {
 	ctx, f := t.Context(), startForgetful(t)
-	shop, till := f.voter, localtest.Dial(t, f.cluster, "2.2", client.Config{})
+	shop, till := f.voter, f.dial("2.2")
 	terms := client.Transfer(1, 2, 50, "EUR")
 	terms.Legs[0].Signer = f.payer.Self()
 	terms.CaptureWithin = time.Hour

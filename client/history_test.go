@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // A forgetful cluster is one shard with a window of two seconds. Member n owns account n.
@@ -23,6 +25,9 @@ type forgetful struct {
 	*testing.T
 	cluster                *localcluster.Cluster
 	payer, voter, stranger *client.Client
+	// doubts counts the attempts that were lost, or answered as unavailable with an unknown fate, as in an election.
+	doubts atomic.Int64
+	term   uint64 // at the start
 }
 
 func startForgetful(t *testing.T) *forgetful {
@@ -35,8 +40,28 @@ func startForgetful(t *testing.T) *forgetful {
 		client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: opening},
 		client.AccountRun{First: 2, Count: 1, Owner: 2, Currency: "EUR"},
 		client.AccountRun{First: 3, Count: 2, Owner: 3, Currency: "EUR", OpeningBalance: opening})
-	dial := func(name string) *client.Client { return localtest.Dial(t, c, name, client.Config{}) }
-	return &forgetful{t, c, dial("1.1"), dial("2.1"), dial("3.1")}
+	f := &forgetful{T: t, cluster: c}
+	f.term = f.highestTerm()
+	f.payer = f.dial("1.1")
+	f.voter = f.dial("2.1")
+	f.stranger = f.dial("3.1")
+	return f
+}
+
+func (f *forgetful) highestTerm() (term uint64) {
+	for _, state := range f.cluster.States(f.Context(), f.cluster.Servers()...) {
+		term = max(term, state.GetTerm())
+	}
+	return term
+}
+
+func (f *forgetful) dial(name string) *client.Client {
+	return localtest.Dial(f, f.cluster, name, client.Config{Observer: client.Observer{Answered: func(a *client.Attempt) {
+		problem := a.Response.GetProblem()
+		if a.Response == nil || problem.GetCode() == pb.Code_CODE_UNAVAILABLE && problem.Fate != pb.Fate_FATE_REFUSED {
+			f.doubts.Add(1)
+		}
+	}}})
 }
 
 // propose takes another id if one expires on its way, as it may on a busy machine.
@@ -91,8 +116,10 @@ func (f *forgetful) awaitDeletion() {
 	})
 }
 
-// answers checks a call's outcome, or else the code of its refusal.
+// answers checks a call's outcome, or else the code of its refusal. The call's fate may be unknown only if it may have
+// been sent twice: by the client, after answers itself was called, or by its door, to a new leader.
 func (f *forgetful) answers(what, want string) func(client.Payment, error) {
+	doubts := f.doubts.Load()
 	return func(p client.Payment, err error) {
 		f.Helper()
 		got := p.State.String()
@@ -102,7 +129,7 @@ func (f *forgetful) answers(what, want string) func(client.Payment, error) {
 		if err != nil {
 			got = err.Error()
 		}
-		if e, ok := errors.AsType[*client.Error](err); ok && !e.Unknown {
+		if e, ok := errors.AsType[*client.Error](err); ok && (!e.Unknown || f.doubts.Load() > doubts || f.highestTerm() > f.term) {
 			got = "refused " + e.Code.String()
 		}
 		if got != want {
@@ -133,7 +160,7 @@ func TestASealedPaymentKeepsItsPromises(t *testing.T) {
 	f.answers("its yes", "committed")(f.voter.Vote(ctx, late, digest(late), true))
 	f.awaitDeletion()
 
-	sibling, operator := localtest.Dial(t, f.cluster, "1.2", client.Config{}), localtest.Operator(t, f.cluster)
+	sibling, operator := f.dial("1.2"), localtest.Operator(t, f.cluster)
 	for id, outcome := range map[client.PaymentID]string{paid: "committed", late: "committed", declined: "aborted declined"} {
 		for _, reader := range []*client.Client{f.payer, sibling, f.voter, operator} {
 			f.answers("status for "+reader.Self().String(), outcome)(reader.Status(ctx, id))
@@ -157,7 +184,7 @@ func TestAnIDThatIsKeptTooLongExpires(t *testing.T) {
 	ctx, f := t.Context(), startForgetful(t)
 	terms := client.Transfer(1, 2, 10, "EUR")
 	kept := f.payer.NewID(terms)
-	sibling := localtest.Dial(t, f.cluster, "1.2", client.Config{})
+	sibling := f.dial("1.2")
 	for _, wait := range []func(){f.awaitFloor, f.awaitDeletion} {
 		wait()
 		f.answers("pay", "aborted expired")(f.payer.Pay(ctx, kept, terms))

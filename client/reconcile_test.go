@@ -17,14 +17,14 @@ import (
 
 func TestOnlyThoseWithAPaymentOnAStatementReadItHoweverOldItIs(t *testing.T) {
 	ctx, f := t.Context(), startForgetful(t)
-	payee, delegate := f.voter, localtest.Dial(t, f.cluster, "4.1", client.Config{})
+	payee, delegate := f.voter, f.dial("4.1")
 	must(payee.SetDelegates(ctx, 2, 4))
 	terms := client.Transfer(1, 2, 10, "EUR")
 	terms.Reference = "order 7"
 	paid, short := f.propose(f.payer, terms), f.propose(f.payer, client.Transfer(1, 2, 2*opening, "EUR"))
 	relabelled := paid
 	relabelled.Proposer.Number++
-	sibling := localtest.Dial(t, f.cluster, relabelled.Proposer.String(), client.Config{})
+	sibling := f.dial(relabelled.Proposer.String())
 	want := must(f.payer.Explain(ctx, paid))
 
 	check := func() {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
@@ -63,14 +64,27 @@ func TestHostileBytesChangeNothingAndCrashNothing(t *testing.T) {
 	})
 
 	t.Run("as requests", func(t *testing.T) {
-		conn, err := client.Connect(t.Context(), door, client.Config{TLS: hostile, Silence: time.Minute})
-		noError(t, err)
-		defer conn.Close()
-		random, seen := rand.New(seed), map[client.Code]bool{}
+		var conn *client.Conn
+		connect := func(ctx context.Context) (err error) {
+			conn, err = client.Connect(ctx, door, client.Config{TLS: hostile, Silence: time.Minute})
+			if err == nil {
+				t.Cleanup(conn.Close)
+			}
+			return err
+		}
+		localtest.Eventually(t, connect)
+		random, seen, request := rand.New(seed), map[client.Code]bool{}, new(pb.Request)
 		for range 1500 {
-			request := new(pb.Request)
+			last := request
+			request = new(pb.Request)
 			fill(random, request.ProtoReflect())
 			_, err := conn.Do(t.Context(), request)
+			if conn.Err() != nil {
+				// A door that has been kept from running sends its terminals elsewhere. If a request ended the stream, it will end the next.
+				localtest.Eventually(t, connect)
+				_, _ = conn.Do(t.Context(), last)
+				_, err = conn.Do(t.Context(), request)
+			}
 			if e, ok := errors.AsType[*client.Error](err); ok {
 				seen[e.Code] = true
 				if e.Code == 0 || e.Message == "" || conn.Err() != nil {
