@@ -100,6 +100,26 @@ func checkEmpty(dir string) error {
 	return nil
 }
 
+// ClearForFirstRun fails unless a folder that has no cluster file is empty. It first removes what a run left
+// that was killed before it wrote that file, unless a server has data, since nothing else can have used that authority.
+func ClearForFirstRun(dir string) error {
+	folder := os.DirFS(dir)
+	left := []string{"." + FirstRunFile + "-*"}  // which is how a file is named while it is written
+	data, _ := fs.Glob(folder, "servers/*/data") // only a bad pattern fails
+	if _, err := fs.Stat(folder, FirstRunFile); err == nil && len(data) == 0 {
+		left = append(left, "authority", "operator", "servers", clusterfile.LocalArchive, pendingFile, unlistedFile, "."+unlistedFile+"-*", "."+clusterfile.FileName+"-*")
+	}
+	for _, pattern := range left {
+		names, _ := fs.Glob(folder, pattern) // as above
+		for _, name := range names {
+			if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return checkEmpty(dir)
+}
+
 // Open reads a folder that Init filled, unless its cluster has been replaced.
 func Open(dir string) (*Folder, error) {
 	if err := CheckNotReplaced(dir); err != nil {
@@ -159,7 +179,20 @@ func (f *Folder) EnrolRequest(id identity.Identity, request []byte) error {
 	if err != nil {
 		return fmt.Errorf("the request is refused: %w", err)
 	}
-	return certify(f.Authority, id, key, f.TerminalDir(id.Terminal))
+	dir := f.TerminalDir(id.Terminal)
+	return certify(f.Authority.For(f.Config.ID, f.enrolledIn(dir, key)), id, key, dir)
+}
+
+// enrolledIn returns the generation for a certificate. A key that an earlier cluster may have
+// enrolled stays one of those that a restore keeps out, since it may have been revoked in the gap.
+func (f *Folder) enrolledIn(dir string, key *ecdsa.PublicKey) domain.Generation {
+	switch old, err := f.Authority.HolderOf(dir); {
+	case err == nil && old.Key.Equal(key):
+		return old.EnrolledIn
+	case err != nil && f.has(unlistedFile):
+		return f.Config.FirstGeneration() - 1
+	}
+	return f.Config.FirstGeneration()
 }
 
 // checkEnrolment keeps an operator to one role. A forgotten flag would otherwise raise it, and lowering it would withdraw nothing.
