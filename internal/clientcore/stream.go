@@ -28,11 +28,15 @@ type Stream struct {
 	inWindow, window int
 	// Of those, so many ask for the outcomes of the terminal's own calls, and of its votes.
 	awaitingOwn, awaitingVotes int
+	// So many start work. While the door is slow, no fresh call takes them past the ceiling, which is otherwise zero.
+	starting, ceiling int
 
 	watch
 
 	usefulAt  Time // of its last useful answer
 	doubtedAt Time // since when it has said only its own "unavailable"
+	// How many useful answers it has given, and how many calls that are not urgent it has turned away for want of a leader.
+	useful, turnedAway int
 }
 
 // Hello returns what to say of the stream's role, for a client that listens or not.
@@ -97,6 +101,9 @@ func (c *Client) Heard(now Time, s *Stream, b Batch) {
 	if asked {
 		c.noteSlowness(now, s, lateMargin*(now-s.pingedAt))
 	}
+	if asked && lateMargin*(now-s.pingedAt) <= c.config.Silence {
+		s.ceiling = 0
+	}
 	if asked && s == c.standby && c.main.steps > 1 {
 		c.planSwap(now)
 	}
@@ -136,22 +143,42 @@ const (
 )
 
 // A server may be cut off from just one shard, and go on giving other calls useful answers. So an urgent call keeps
-// its own doubt. That lasts longer than an election, and leaves only so many doors, since the shard may be down.
-const (
-	ownDoubt        = 3500 * time.Millisecond
-	maxDoubtedDoors = 3
-)
+// its own doubt. At the first door that lasts longer than an election. At each further one it is firstDoubt, which the
+// leader counts on. It never stops moving: a door cannot tell a shard that is down from one that it is cut off from.
+const ownDoubt = 3500 * time.Millisecond
 
 // stranded notes a server's own outage, and reports whether the call should move for that, whatever other calls are told.
-func (call *Call) stranded(now Time, s *Stream) bool {
+func (c *Client) stranded(now Time, s *Stream, call *Call, problem *pb.Problem) bool {
 	if !call.Urgent {
-		return false
+		// One that was sent on and timed out shows a slow shard, which moving would only slow further.
+		return problem.Fate == pb.Fate_FATE_REFUSED && c.takesDetour(now, s, call)
 	}
 	if call.doubted != s {
 		call.doubted, call.doubtedAt = s, call.since
 		call.doubtedDoors++
 	}
-	return now-call.doubtedAt >= ownDoubt && call.doubtedDoors <= maxDoubtedDoors
+	if call.doubtedDoors > 1 {
+		return now-call.doubtedAt >= firstDoubt
+	}
+	return now-call.doubtedAt >= ownDoubt
+}
+
+// takesDetour is stranded for a call that is not urgent, at a server that is of use to others. The shard may be down, so such
+// moves come ever further apart. That does not hold a client at a server that turns most calls away, where one may have put it.
+func (c *Client) takesDetour(now Time, s *Stream, call *Call) bool {
+	if call.doubted != s {
+		call.doubted, call.doubtedAt = s, call.since
+		s.turnedAway++
+	}
+	if now-call.doubtedAt < ownDoubt || s.usefulAt <= call.doubtedAt || now < c.nextDetour && s.turnedAway <= s.useful {
+		return false
+	}
+	if now-c.nextDetour > ownDoubt<<maxDoublings {
+		c.detours = 0
+	}
+	c.detours++
+	c.nextDetour = now + ownDoubt<<min(c.detours, maxDoublings)
+	return true
 }
 
 func ownOutage(problem *pb.Problem) bool {
@@ -169,13 +196,14 @@ func (c *Client) judge(now Time, s *Stream, call *Call, problem *pb.Problem) {
 			since = max(call.since, s.usefulAt)
 		}
 		s.doubtedAt = min(s.doubtedAt, since)
-		stranded := call.stranded(now, s)
+		stranded := c.stranded(now, s, call, problem)
 		if doubt := now - s.doubtedAt; stranded || doubt >= firstDoubt<<min(c.moves, maxDoublings) || doubt >= firstDoubt && c.urgent > 0 {
 			c.moves++
 			c.retire(now)
 		}
 	case !Passing(problem.GetCode()) || problem.FromShard:
 		s.usefulAt, s.doubtedAt, c.moves = now, never, 0
+		s.useful++
 		call.doubted, call.doubtedDoors = nil, 0
 	}
 }

@@ -50,8 +50,12 @@ func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 		l.reply(a, problem)
 		return
 	}
-	if l.forgotten != "" && !a.call.Caller.Operator() {
-		l.reply(a, domain.Refuse(domain.Unavailable, "%s", l.forgotten).After(time.Second).InDoubt())
+	if problem := l.checkRecalled(a.call); problem != nil {
+		l.reply(a, problem)
+		return
+	}
+	if l.forgotten() && !a.call.Caller.Operator() {
+		l.reply(a, domain.Refuse(domain.Unavailable, "%s", l.explainForgotten()).After(time.Second).InDoubt())
 		return
 	}
 	if l.shard.InHistory(a.call.Request) { // it can change nothing
@@ -164,6 +168,9 @@ func (l *Leader) reply(a *ask, answer call.Answer) {
 func (l *Leader) takeResult(a *ask, result shard.Result) {
 	l.forgetClaim(a)
 	l.settleDeposit(a, result)
+	if a.answered { // early
+		return
+	}
 	if result.Payment != nil {
 		l.holdForPayment(a, result.Payment)
 		return

@@ -101,6 +101,7 @@ type Replica struct {
 	rejoining rejoining
 	elections elections
 	handovers handovers
+	slowSyncs slowSyncs
 	readiness readiness
 	snapshots snapshots
 	saving    saving
@@ -220,6 +221,10 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 		r.announced = max(r.announced, m.GetCommit())
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.doubtLeader(m)
+	case raftpb.MsgPreVoteResp:
+		if !m.GetReject() && r.yielding() {
+			return
+		}
 	case raftpb.MsgSnap:
 		if r.fetchSnapshot(from, envelope) {
 			return
@@ -339,9 +344,9 @@ func (r *Replica) sync(entries []*raftpb.Entry) {
 	r.writeSyncMarker()
 	r.commitAtSync = r.commitIndex()
 	r.elections.syncedAt = r.Clock.Now()
-	r.elections.syncBefore = r.elections.lastSync
 	r.elections.lastSync = r.elections.syncedAt - began
 	r.Network.NoteSync(r.elections.lastSync)
+	r.slowSyncs.note(r.elections.lastSync)
 }
 
 func (r *Replica) send(messages []*raftpb.Message) {
@@ -388,6 +393,7 @@ func (r *Replica) follow() {
 	if r.leading != 0 {
 		r.Log.Info("no longer leading", "term", r.leading)
 		r.leading = 0
+		r.readiness.confirmed = nil
 		r.Machine.Follow()
 	}
 }
