@@ -6,6 +6,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
 // Losses is what a shard knows of data that it alone has lost. A restore, which takes all shards back together, clears it.
@@ -68,4 +70,27 @@ func (s *Shard) acceptLoss() {
 	if name, ok := k.Lives.Current().AfterLoss(); ok && !k.AwaitsActivation {
 		k.Lives = append(k.Lives, domain.Life{Generation: name, After: inherited})
 	}
+}
+
+// Postable returns a link's messages up to the first with a credit that this shard cannot post, and that credit.
+// Only a shard that has lost an account is sent one. Its leader must not log it, since every replica would stop there.
+// Accounts are never removed and never change currency, so what is postable now will be when it is applied.
+func (s *Shard) Postable(messages [][]byte) ([][]byte, *domain.Leg) {
+	reader := codec.Reader(nil)
+	for i, body := range messages {
+		var m commit.Message
+		reader.Reset(body)
+		reader.Begin(new(version.Number))
+		commit.Messages.Fields(reader, &m)
+		decision, ok := m.(*commit.Decision)
+		if !ok {
+			continue
+		}
+		for j, credit := range decision.Credits {
+			if code := s.Ledger.Check(credit); code == domain.UnknownAccount || code == domain.WrongCurrency {
+				return messages[:i], &decision.Credits[j]
+			}
+		}
+	}
+	return messages, nil
 }

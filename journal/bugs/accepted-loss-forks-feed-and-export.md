@@ -8,7 +8,7 @@
 
 **Fix.** Each leader logs its term in its first entry. If that has leapt, and no restore explains it, the shard begins a life. Its name is the last one's plus 1000, since no generation can be taken without the cluster's folder. Cursors from the lost time are refused as `lost`, and earlier ones go on. New segments carry the life's name, and each server marks the archive with it and with the last sealed segment, so an export follows the right chain before there is a new one. Other shards' leaders see the leap too, and forget which of that shard's accounts exist: a credit that skipped its prepare for a lost account would have stopped every replica.
 
-**What is left.** If the disk that survives a second loss is from before the first, both lives get the same name. After fifteen losses with no restore there is no name left. A credit that was already on its way to a lost account still stops the shard, if the link shows no loss; that is from reading the code.
+**What is left.** If the disk that survives a second loss is from before the first, both lives get the same name. After fifteen losses with no restore there is no name left. A credit that was already on its way to a lost account [has its own entry](credit-to-a-lost-account-stops-the-shard.md).
 
 **Test.** `TestACursorIsRefusedIfAnAcceptedLossGaveUpItsPostings`, `TestAnExportFollowsTheLifeThatAnAcceptedLossBegan` and `TestAnAccountThatAnAcceptedLossForgotIsNotTakenForKnown`. `TestALossThatForgetsAnEarlierOneBeginsAnotherLife` is expected to fail.
 

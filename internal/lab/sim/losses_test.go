@@ -118,3 +118,48 @@ func TestTwoShardsThatAcceptLossesDoNotWaitForEachOther(t *testing.T) {
 	s.runFor(3 * time.Second)
 	s.expect("committed", s.clear(s.servers[0]))
 }
+
+// The credit needed no prepare, and is decided while the account's shard is down. No link had a part in the loss.
+func TestACreditToALostAccountWaitsUntilItIsOpenedAgain(t *testing.T) {
+	t.Parallel()
+	for _, accepted := range []bool{true, false} {
+		s := newStory(t, calm(2, 3))
+		account := domain.AccountID(1 << 30)
+		for s.topology.ShardOfAccount(account) != 1 {
+			account++
+		}
+		settings := s.leaderOf(1).node().Shard.Ledger.Account(s.account(1, 1)).AccountSettings
+		open := &call.OpenAccounts{OnShard: call.OnShard{To: 1}, Runs: []domain.AccountRun{{First: account, Count: 1, AccountSettings: settings}}}
+		s.losing(1, func() {
+			s.expect("done", s.once(s.operator, s.servers[0], open))
+			s.leaderOf(1).node().Mesh.Send(s.leaderOf(0).id, &peer.AccountFound{AccountLookup: peer.AccountLookup{Account: account, Currency: settings.Currency}})
+		})
+		pay := s.transfer(s.alice, s.account(0, 1), account)
+		s.alice.send(s.leaderOf(0), pay, ignore)
+		s.runFor(100 * time.Millisecond)
+		if accepted {
+			s.acceptLossAt(1)
+		} else {
+			for _, server := range s.replicasOf(1) {
+				server.start()
+			}
+		}
+		s.runFor(5 * time.Second)
+		if s.failure != nil {
+			return
+		}
+		if !s.says(s.leaderOf(1), "open the account again") {
+			t.Fatal("the shard does not say what its link waits for")
+		}
+
+		s.expect("done", s.once(s.operator, s.servers[0], open))
+		s.runFor(2 * time.Second)
+		s.expect("committed", s.once(s.alice, s.servers[0], &call.Status{ID: pay.ID}))
+		if got, want := s.leaderOf(1).node().Shard.Ledger.Account(account).Balance, domain.SumOf(settings.Opening+pay.Terms.Legs[1].Amount); got != want {
+			t.Errorf("the account has %v, and not %v", got, want)
+		}
+		if s.says(s.leaderOf(1), "open the account again") {
+			t.Error("the shard still says that its link waits")
+		}
+	}
+}

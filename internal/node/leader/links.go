@@ -44,6 +44,8 @@ type linkState struct {
 	loggedSum link.Sum
 	told      uint64 // has been acknowledged
 	retell    bool
+	// unpostable is a credit to an account that this shard has lost. The link waits at it until the account is opened again.
+	unpostable *domain.Leg
 
 	// Invariant (atomicity): an acknowledgement or a message is taken only if its checksum shows that both ends
 	// have the same messages before it. So nothing rests on these, which only stop the trying and tell the operator.
@@ -92,7 +94,13 @@ func (l *Leader) receiveLink(from domain.ShardID, m *peer.Link) {
 	}
 
 	batch := link.Batch{From: from, First: m.First, Messages: m.Messages}
-	if fresh := batch.After(k.logged); len(fresh) > 0 && m.Before.With(m.Messages[:len(m.Messages)-len(fresh)]...) == k.loggedSum {
+	fresh := batch.After(k.logged)
+	if len(fresh) > 0 && m.Before.With(m.Messages[:len(m.Messages)-len(fresh)]...) == k.loggedSum {
+		fresh, k.unpostable = l.shard.Postable(fresh)
+	} else {
+		fresh = nil
+	}
+	if len(fresh) > 0 {
 		l.next.entry.Batches = append(l.next.entry.Batches, link.Batch{From: from, First: k.logged + 1, Messages: fresh})
 		l.next.batchArrivals = append(l.next.batchArrivals, l.tracer.message)
 		k.logged += uint64(len(fresh))
@@ -356,6 +364,9 @@ func (l *Leader) HealthProblems() (problems []string) {
 		problems = append(problems, "its shard has accepted a loss, and serves nobody until another has said who is revoked or confined: start the other shards")
 	}
 	for i := range l.links {
+		if credit := l.links[i].unpostable; credit != nil {
+			problems = append(problems, fmt.Sprintf("shard %d has committed a credit to account %d, which this shard has lost, and their link waits: open the account again in %v, or restore the cluster from a backup", i, credit.Account, credit.Currency))
+		}
 		switch other := domain.ShardID(i); {
 		case l.links[i].broken != "":
 			problems = append(problems, l.links[i].broken)
