@@ -8,7 +8,7 @@
 
 **Fix.** From the leader that [follows an accepted loss](accepted-loss-forks-feed-and-export.md), the shard serves nobody until it has asked the others for those, and logged whatever is later than its own. One shard that lacks nothing is enough, since a change has succeeded only if all have it. If all the others have lost data too, it takes what each has. This does not use the links, which may have stopped. In a cluster of one shard, `tollgate vouch --accept-loss` repeats the revocations in the cluster's folder.
 
-**What is left.** With one shard, nothing else has the rest, and a revoked till is served until the command has repeated its revocation. A confinement whose lifting the other shards have since forgotten stays in force. The next three are from reading the code. A forgotten close of a period stops the links, since its markers are lost; with one shard, the period is open again. A shard that forgets a restore's activation serves nothing, and `activate` asks for another restore. One that forgets a later activation may give a token again, as the runbook says.
+**What is left.** With one shard, nothing else has the rest, and a revoked till is served until the command has repeated its revocation. A confinement whose lifting the other shards have since forgotten stays in force. A forgotten close of a period, or activation after a restore, [needs a restore](accepted-loss-needs-a-restore.md). From reading the code: with one shard the period is open again, and a shard that forgets a later activation may give a token again, as the runbook says.
 
 **Test.** `TestAnAcceptedLossForgetsNoRevocationOrConfinement`, `TestTwoShardsThatAcceptLossesDoNotWaitForEachOther`, `TestSettingsAreRecalledInPagesAndUndoNothingLater` and `TestAcceptingALossRepeatsTheFoldersRevocationsIfThereIsOneShard`. `TestTheOnlyShardForgetsNoSuspensionAtAnAcceptedLoss` is expected to fail.
 

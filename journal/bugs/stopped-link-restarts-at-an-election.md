@@ -8,7 +8,7 @@
 
 **Fix.** Both ends keep a running checksum of the link's messages. An acknowledgement counts only if its checksum is the sender's at that number, and a message is applied only if the checksum before it is the receiver's. So no election or race can join two histories. A leader that has stopped a link asks the other end again each second. That tells the other's leader, and starts the link again if the true disks come back. Both refuse new payments that need the link, which would otherwise take the payer's money and never end.
 
-**What it does not cover.** A payment that is decided between a leader's start and its first word from the other shard keeps its debit, and is never told as committed. Only a restore ends it.
+**What it does not cover.** A payment that is decided between a leader's start and its first word from the other shard keeps its debit, and is never told as committed. [Only a restore ends it](accepted-loss-needs-a-restore.md).
 
 **Test.** `TestALinkIsNotFooledByNumbersThatAreGivenAgain`, which has the race and an election, and `TestNeitherEndOfAStoppedLinkTakesAPaymentThatNeedsIt`.
 
