@@ -123,6 +123,60 @@ func TestNoFlippedBitInALastRecordsLengthPassesForATear(t *testing.T) {
 	}
 }
 
+// One in 128 markers used to begin with a byte that a single flip made zero, as a tear does.
+func TestNoFlippedBitInALastRecordsMarkerPassesForATear(t *testing.T) {
+	for range 2000 {
+		if l, err := logOn(lastRecordSpoilt(7)); err != nil || !l.Decayed() {
+			t.Fatalf("error %v, or it was taken for a tear", err)
+		}
+	}
+}
+
+// logOfOneRecord returns its disk, its file and its bytes. The record spans sectors, and many of its bytes look like an end.
+func logOfOneRecord() (vfs.FS, vfs.File, []byte) {
+	fs := vfs.NewMem()
+	l, _ := logOn(fs)
+	data := bytes.Repeat([]byte{endByte, 0, endByte, 7}, 150)
+	l.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1)), Data: data}, {Term: new(uint64(1)), Index: new(uint64(2)), Data: data}})
+	file, record := l.places[0].segment.file, make([]byte, l.files.offset)
+	file.ReadAt(record, 0)
+	return fs, file, record
+}
+
+func TestNoGarbageInALastRecordsFramePassesForATear(t *testing.T) {
+	for name, garbage := range map[string]struct {
+		at    int64
+		bytes string
+	}{
+		"a length beyond the file, and the checksum":   {4, "garbage!"},
+		"a length among the zeros, and the checksum":   {4, "\x00\x00\x04\xd0junk"},
+		"a length that is short, and some of the body": {4, "\x00\x00\x00\x0dlots of junk"},
+		"the marker, and some of the body":             {0, "not a frame\x00\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80"},
+	} {
+		fs, file, _ := logOfOneRecord()
+		file.WriteAt([]byte(garbage.bytes), garbage.at)
+		if l, err := logOn(fs); err != nil || !l.Decayed() {
+			t.Errorf("%s: error %v, or it was taken for a tear", name, err)
+		}
+	}
+}
+
+func TestNoTearPassesForDecay(t *testing.T) {
+	_, _, whole := logOfOneRecord()
+	tears := [][2]int{{sectorSize, 2 * sectorSize}}
+	for at := 1; at < len(whole); at++ {
+		tears = append(tears, [2]int{0, at}, [2]int{at, len(whole)})
+	}
+	for _, lost := range tears {
+		fs, file, record := logOfOneRecord()
+		clear(record[lost[0]:lost[1]])
+		file.WriteAt(record, 0)
+		if l, err := logOn(fs); err != nil || l.Decayed() {
+			t.Errorf("with bytes %d to %d lost: error %v, or it was taken for decay", lost[0], lost[1], err)
+		}
+	}
+}
+
 func TestADecayedRecordIsKeptUntilTheLogHasALaterOne(t *testing.T) {
 	fs := lastRecordSpoilt(8 * frameSize)
 	logOn(fs) // a start that ends before it has written anything

@@ -33,6 +33,7 @@ const (
 type segment struct {
 	number uint64
 	// marker is random, so that no memo or value can pass for a record.
+	// Its top two bits are set, so that no single flip leaves a record beginning with zero, as a tear does.
 	marker uint32
 	file   vfs.File
 }
@@ -120,21 +121,40 @@ func (s *segment) records(data []byte, visit func(*segment, int64, []byte)) erro
 // mayBeTorn reports whether a crash can explain what follows a file's last good record. What a crash loses still has its
 // zeros, at either end of the record or in a whole sector. One with no such gap was written whole, and may have been acknowledged.
 func (s *segment) mayBeTorn(data []byte, offset int) bool {
-	// Its length may be what has decayed. Then the checksum fits all that lies before the file's last endByte.
-	written := bytes.TrimRight(data[offset:], "\x00")
-	if last := len(written) - 1; last > frameSize && written[0] != 0 &&
-		crc32.Checksum(written[frameSize:last], castagnoli) == binary.BigEndian.Uint32(written[8:]) {
+	if s.wholeUpToTheZeros(data, offset) {
 		return false
 	}
 	end := offset + frameSize
 	if end <= len(data) && binary.BigEndian.Uint32(data[offset:]) == s.marker {
 		end += int(binary.BigEndian.Uint32(data[offset+4:])) + 1
 	}
-	if end > len(data) || data[offset] == 0 || data[end-1] == 0 {
+	return end > len(data) || data[offset] == 0 || data[end-1] == 0 || hasEmptySector(data, offset, end)
+}
+
+// wholeUpToTheZeros does not trust a last record's frame, which may be what has decayed. Only zeros follow a last
+// record, so it takes the file's last byte that is not zero for the record's end, and reports whether that must be so.
+func (s *segment) wholeUpToTheZeros(data []byte, offset int) bool {
+	written := bytes.TrimRight(data[offset:], "\x00")
+	last := len(written) - 1
+	if last <= frameSize || written[0] == 0 {
+		return false
+	}
+	body := written[frameSize:last]
+	if crc32.Checksum(body, castagnoli) == binary.BigEndian.Uint32(written[8:]) {
 		return true
 	}
-	for from := offset; from < end; from += sectorSize - from%sectorSize {
-		piece := data[from:min(end, from+sectorSize-from%sectorSize)]
+	if written[last] != endByte || hasEmptySector(data, offset, offset+len(written)) {
+		return false
+	}
+	// A tear may end at a byte of the body that looks like endByte. But it leaves the frame as it was, and the body cut short.
+	frameSaysMore := binary.BigEndian.Uint32(written) == s.marker && int64(binary.BigEndian.Uint32(written[4:])) > int64(len(body))
+	return !frameSaysMore || wellFormed(body)
+}
+
+// hasEmptySector reports whether all that some sector has of data[from:to] is zeros.
+func hasEmptySector(data []byte, from, to int) bool {
+	for ; from < to; from += sectorSize - from%sectorSize {
+		piece := data[from:min(to, from+sectorSize-from%sectorSize)]
 		if !slices.ContainsFunc(piece, func(b byte) bool { return b != 0 }) {
 			return true
 		}
@@ -193,7 +213,7 @@ func (g *segments) write(record []byte) (*segment, int64) {
 }
 
 func (g *segments) begin() {
-	s := &segment{number: 1, marker: rand.Uint32() | 1<<31}
+	s := &segment{number: 1, marker: rand.Uint32() | 3<<30}
 	if len(g.list) > 0 {
 		s.number = g.list[len(g.list)-1].number + 1
 	}
