@@ -497,13 +497,13 @@ func (c *checker) checkCalls() {
 		if o.Kind != "pay" || !o.Refused {
 			continue
 		}
-		// The same terminal may have sent the id meanwhile in another way, so this asks only for one refusal.
+		// The same terminal may have sent the id directly meanwhile, of which its client knows nothing.
 		var own []*Event
 		for _, e := range c.payment(o.ID.Proto()).events {
-			if isPay(e) && e.Who == o.Who && e.Sent >= o.Start && e.Sent <= o.End {
+			if isPay(e) && e.Who == o.Who && e.Tag != tagDirect && e.Sent >= o.Start && e.Sent <= o.End {
 				own = append(own, e)
 			}
 		}
-		c.expect(23, len(own) == 0 || slices.ContainsFunc(own, (*Event).refused), "the client said refused: %v, after %v", o, own)
+		c.expect(23, !slices.ContainsFunc(own, func(e *Event) bool { return !e.refused() }), "the client said refused: %v, after %v", o, own)
 	}
 }

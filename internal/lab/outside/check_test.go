@@ -135,6 +135,34 @@ func TestPlantedBreachesAreCaught(t *testing.T) {
 	}
 }
 
+func TestAClientThatSaysRefusedAnswersForEachOfItsOwnAttempts(t *testing.T) {
+	type attempt struct {
+		tag    string
+		answer *pb.Response
+	}
+	refused := refusal(pb.Code_CODE_REVOKED)
+	for name, test := range map[string]struct {
+		attempts []attempt
+		broken   int
+	}{
+		"its attempt was refused":                 {[]attempt{{"", refused}}, 0},
+		"it made none, and a direct one was lost": {[]attempt{{tagDirect, nil}}, 0},
+		"its attempt was lost":                    {[]attempt{{"", nil}}, 1},
+		"one was lost, and one refused":           {[]attempt{{"", nil}, {"", refused}}, 1},
+		"its own was lost, a direct one refused":  {[]attempt{{"", nil}, {tagDirect, refused}}, 1},
+	} {
+		s, who := new(script), term(2, 1)
+		id := client.PaymentID{Proposer: who, Anchor: 2, Time: 1}
+		for _, a := range test.attempts {
+			s.call(who, a.tag, payRequest(id, client.Transfer(2, 3, 1, "EUR"), true), a.answer)
+		}
+		s.Ops = []Op{{Kind: "pay", Who: who, ID: id, End: time.Second, Refused: true}}
+		if got := check(&s.Record).broken(23); got != test.broken {
+			t.Errorf("%s: %d breaches of P23, want %d", name, got, test.broken)
+		}
+	}
+}
+
 func TestEveryPromiseHasATitle(t *testing.T) {
 	list, err := os.ReadFile("PROMISES.md")
 	if err != nil {

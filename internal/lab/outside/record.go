@@ -32,6 +32,7 @@ const (
 	tagFinal    = "final"     // the state after all faults have healed
 	tagOldDisks = "old disks" // after most of a shard's disks have been rolled back
 	tagRestored = "restored"  // to the cluster that was made from a backup
+	tagDirect   = "direct"    // sent once to one door, and so no attempt of the terminal's client
 )
 
 // An Event is one attempt and its answer or, with no Request, something that was pushed.

@@ -214,7 +214,7 @@ func (w *world) once(rng *rand.Rand, who terminal, request *pb.Request) *pb.Resp
 	conn := w.conns[key]
 	w.lock.Unlock()
 	if conn == nil || conn.Err() != nil {
-		cfg := w.config(who, "")
+		cfg := w.config(who, tagDirect)
 		cfg.Silence = 15 * time.Second // so that a frozen server passes requests on when it wakes
 		fresh, err := client.Connect(within(time.Second), address, cfg)
 		if err != nil {
@@ -235,7 +235,7 @@ func (w *world) once(rng *rand.Rand, who terminal, request *pb.Request) *pb.Resp
 
 // forbidden sends a request that a promise says must be refused, with one of some codes.
 func (w *world) forbidden(rng *rand.Rand, promise int, who terminal, request *pb.Request, codes ...pb.Code) {
-	w.rec.heads.Store(request.Body, Head{Promise: promise, Codes: codes})
+	w.rec.heads.Store(request.Body, Head{Tag: tagDirect, Promise: promise, Codes: codes})
 	defer w.rec.heads.Delete(request.Body)
 	w.once(rng, who, request)
 }
