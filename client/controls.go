@@ -8,6 +8,7 @@ import (
 
 // Freeze makes an account take no new debit. What is held already may still commit, and credits arrive.
 // It is for operators, as are Unfreeze, SetFloor, CloseAccount and Reopen. Once one has succeeded, no attempt of an earlier one can take effect.
+// While some shard has yet to hear of the account's closing, it takes effect, but its outcome is unknown.
 func (c *Client) Freeze(ctx context.Context, account uint64) (Account, error) {
 	return c.changeControls(ctx, account, func(r *pb.SetControlsRequest) { r.Frozen = true })
 }
@@ -39,7 +40,9 @@ func (c *Client) Reopen(ctx context.Context, account uint64) (Account, error) {
 }
 
 func (c *Client) changeControls(ctx context.Context, account uint64, change func(*pb.SetControlsRequest)) (Account, error) {
-	read := func() (Account, error) { return c.Account(ctx, account) }
+	read := func() (Account, error) {
+		return c.account(ctx, &pb.Request{Body: &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: account, ToChange: true}}})
+	}
 	return replace(read, func(present Account) (Account, error) {
 		r := &pb.SetControlsRequest{Account: account, Frozen: present.Frozen, Closing: present.Closing, Floor: present.Floor, Replaces: present.ControlsVersion}
 		change(r)

@@ -13,4 +13,4 @@
 **Tried and dropped.** On paper: showing the old controls meanwhile. Their version would be refused by the next change, or one version would have two values.
 
 **Cost.** If a shard fails just as a closing begins, that account, and the page of a listing that has it, cannot be read until the shard is back.
-The clients read before they change controls, so then only a plain `SetControls` that names the version can freeze it.
+That [kept the clients from freezing it](freeze-waits-for-a-closing.md), until their read before a change was excepted.

@@ -23,7 +23,11 @@ func (r *OnShard) Shard(*domain.Topology) domain.ShardID { return r.To }
 
 type (
 	// GetAccount is answered with a *domain.Account.
-	GetAccount struct{ OnAccount }
+	GetAccount struct {
+		OnAccount
+		// ToChange asks for the controls that a SetControls would replace, whether or not every shard has heard of them.
+		ToChange bool
+	}
 	// SetDelegates is answered with a *domain.Account.
 	SetDelegates struct {
 		OnAccount
@@ -85,7 +89,10 @@ func pageLimit(asked int) int {
 	return min(asked, domain.MaxPage)
 }
 
-func (r *GetAccount) Fields(c *codec.Coder) { codec.Uint(c, &r.Account) }
+func (r *GetAccount) Fields(c *codec.Coder) {
+	codec.Uint(c, &r.Account)
+	c.Bool(&r.ToChange)
+}
 
 func (r *SetDelegates) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Account)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -118,6 +119,12 @@ func (s *setting) saw(ch change, everywhere bool) {
 	}
 }
 
+// readsToChange reports whether an event is the read before a change of controls, which may show a closing that is under way.
+// It goes by the field's name, since older checkouts lack the field.
+func readsToChange(e *Event) bool {
+	return strings.Contains(text(e.Request.GetGetAccount()), "to_change=true")
+}
+
 func (c *checker) gatherSettings() {
 	c.settings, c.revoked = map[settingKey]*setting{}, map[terminal]Span{}
 	for _, e := range c.events {
@@ -136,7 +143,7 @@ func (c *checker) gatherSettings() {
 			attempt(c.inviters(e.Who), uint64(r.Replaces), value{members: r.Members})
 		}
 		if a := e.Response.GetAccount(); a != nil {
-			c.controls(a.Id).saw(change{e, uint64(a.ControlsVersion), value{frozen: a.Frozen, closing: a.Closing, floor: a.Floor}}, true)
+			c.controls(a.Id).saw(change{e, uint64(a.ControlsVersion), value{frozen: a.Frozen, closing: a.Closing, floor: a.Floor}}, !readsToChange(e))
 			c.delegates(a.Id).saw(change{e, uint64(a.DelegatesVersion), value{members: a.Delegates}}, true)
 		} else if m := e.Response.GetConfinement(); m != nil && len(m.SilentShards) == 0 {
 			c.confinement(terminalOf(m.Terminal)).saw(change{e, m.Version, value{limits: m.Restrictions}}, e.Request.GetSetConfinement() != nil)

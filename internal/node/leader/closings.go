@@ -10,6 +10,7 @@ import (
 // Another shard credits an account without asking until it has heard of its closing. So no answer shows an account
 // as closing until every shard has answered: not that to the change, nor to its repeat, nor to a read.
 // Nor does any show it as opened again, since a shard that hears of the closing late aborts the payments that it has by then.
+// The exception is a read that says it is only for a change. Otherwise nobody could freeze the account while any shard is down.
 
 // A heldClosing is such an answer, and who waits for it.
 type heldClosing struct {
@@ -37,7 +38,7 @@ func (l *Leader) unconfirmedIn(answer call.Answer) domain.AccountID {
 
 func (l *Leader) replyOrHoldForClosing(a *ask, answer call.Answer) {
 	account := l.unconfirmedIn(answer)
-	if account == 0 {
+	if r, reads := a.call.Request.(*call.GetAccount); account == 0 || reads && r.ToChange {
 		l.reply(a, answer)
 		return
 	}

@@ -116,7 +116,7 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 		return setConfinementIn(m)
 
 	case *pb.GetAccountRequest:
-		return &call.GetAccount{OnAccount: account(m.Account)}, nil
+		return &call.GetAccount{OnAccount: account(m.Account), ToChange: m.ToChange}, nil
 	case *pb.SetDelegatesRequest:
 		return &call.SetDelegates{OnAccount: account(m.Account), Delegates: numbers[domain.MemberID](m.Delegates), Replaces: domain.Revision(m.Replaces)}, nil
 	case *pb.SetControlsRequest:

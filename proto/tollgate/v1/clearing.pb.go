@@ -913,8 +913,11 @@ func (x *Confinement) GetSilentShards() []uint32 {
 }
 
 type GetAccountRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// For the read before a SetControls. It does not wait until every shard has
+	// heard of a closing, so the answer's closing may not be in force yet.
+	ToChange      bool `protobuf:"varint,2,opt,name=to_change,json=toChange,proto3" json:"to_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -954,6 +957,13 @@ func (x *GetAccountRequest) GetAccount() uint64 {
 		return x.Account
 	}
 	return 0
+}
+
+func (x *GetAccountRequest) GetToChange() bool {
+	if x != nil {
+		return x.ToChange
+	}
+	return false
 }
 
 type ListAccountsRequest struct {
@@ -3965,9 +3975,10 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\frestrictions\x18\x02 \x01(\v2\x19.tollgate.v1.RestrictionsR\frestrictions\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
 	"\apartial\x18\x04 \x01(\bR\apartial\x12#\n" +
-	"\rsilent_shards\x18\x05 \x03(\rR\fsilentShards\"-\n" +
+	"\rsilent_shards\x18\x05 \x03(\rR\fsilentShards\"J\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\x04R\aaccount\"E\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1b\n" +
+	"\tto_change\x18\x02 \x01(\bR\btoChange\"E\n" +
 	"\x13ListAccountsRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\"k\n" +

@@ -325,7 +325,7 @@ export class Client {
     for (;;) {
       let present: Account | undefined;
       try {
-        present = await this.account(account, signal);
+        present = await this.call<Account>({ case: "getAccount", value: { account, toChange: true } }, signal);
         const { frozen = present.frozen, closing = present.closing, floor = closing ? 0n : present.floor } = change;
         const value = { account, frozen, closing, floor, replaces: present.controlsVersion };
         return await this.call<Account>({ case: "setControls", value }, signal);

@@ -66,6 +66,19 @@ test("a value that protobuf would take for another is refused", { timeout: 30_00
   }
 });
 
+test("a change of controls does not wait for a closing to be confirmed before it is sent", { timeout: 30_000 }, async (t) => {
+  const { client, say, next } = await play(t);
+  const answer = (tag: bigint, frozen: boolean) => say({ responses: [{ tag, body: { case: "account", value: { id: 7n, frozen, closing: true, controlsVersion: 1 } } }] });
+  const freezing = client.setControls(7n, { frozen: true }, t.signal);
+  const read = await next();
+  assert.ok(read.body.case === "getAccount" && read.body.value.toChange);
+  await answer(read.tag, false);
+  const change = await next();
+  assert.ok(change.body.case === "setControls" && change.body.value.frozen && change.body.value.closing && change.body.value.replaces === 1);
+  await answer(change.tag, true);
+  assert.ok((await freezing).frozen);
+});
+
 test("a further voter must consent to the time of an authorisation", () => {
   const terms = { voters: [self], captureWithinMs: 1000 };
   assert.equal(checkConsent({}, self, terms)?.code, Code.NOT_PERMITTED);
