@@ -1,6 +1,7 @@
 // Results writes the tables and draws the plots of the documents from the runs in docs/results.
 //
 //	go -C tools run ./results
+//	go -C tools run ./results -outside COMMIT LOG...   # first records these runs of the outside check
 //
 // A page marks a table with the lines "<!-- table NAME -->" and "<!-- end -->". What lies between them
 // is replaced by the template NAME from tables/. The rest of the page is written by hand.
@@ -8,6 +9,7 @@ package main
 
 import (
 	"embed"
+	"flag"
 	"fmt"
 	"log"
 	"os"
@@ -27,6 +29,13 @@ var marked = regexp.MustCompile(`(?s)<!-- table (\S+) -->\n(.*?)<!-- end -->`)
 
 func main() {
 	const docs = "../docs"
+	commit := flag.String("outside", "", "record the logs that follow, as runs of the outside check on this `commit`")
+	flag.Parse()
+	if *commit != "" {
+		if err := recordOutside(docs, *commit, flag.Args()); err != nil {
+			log.Fatal(err)
+		}
+	}
 	for _, page := range pages {
 		_, fresh, err := refresh(docs, page)
 		if err != nil {
@@ -86,5 +95,6 @@ func functions(docs string) template.FuncMap {
 	drill := func(name string) (runs, error) {
 		return newest("drills", "drill="+name, "full=true", "machine!~16 cores of")
 	}
-	return template.FuncMap{"all": all, "newest": newest, "drill": drill}
+	promises := func() ([]section, error) { return readPromises(docs) }
+	return template.FuncMap{"all": all, "newest": newest, "drill": drill, "promises": promises}
 }

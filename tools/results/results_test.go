@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -123,5 +124,59 @@ func TestOnlyRunsThatNameACurveAreDrawn(t *testing.T) {
 	}
 	if got := curves["a"][0].Figures; got.Offered != 1000 || got.waits != (waits{P50: 2, P99: 3}) {
 		t.Errorf("the figures are %+v", got)
+	}
+}
+
+func TestEachPromiseHasARowThatNamesACheck(t *testing.T) {
+	_, page, err := refresh(docs, "promises.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	rows := regexp.MustCompile(`(?m)^\| P\d+ \|.*$`).FindAllString(page, -1)
+	if len(rows) != 119 {
+		t.Errorf("there are %d rows", len(rows))
+	}
+	for _, row := range rows {
+		if strings.Contains(row, "| Not checked |  |") {
+			t.Errorf("nothing checks %s", row)
+		}
+	}
+}
+
+func TestAPromiseIsJudgedByTheLastCommitThatHadCasesOfIt(t *testing.T) {
+	dir := t.TempDir()
+	write := func(name, text string) string {
+		path := filepath.Join(dir, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(text), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	log := func(name, lines string) string {
+		return write(name, "Arguments: -seed 1\nSeed 1: 9 attempts and pushes, 2 episodes of faults\n"+lines+"1 held, 1 broken, 1 not checked.\n")
+	}
+	write("results/outside.jsonl", "")
+	old := log("old", "P1   BROKEN 1 of 4   a\nP2   held 7   b\n")
+	first := log("first", "P1   held 1200   a\nP2   not checked   b\nP3   held 5   c\n")
+	second := log("second", "P1   held 30   a\nP3   BROKEN 2 of 6   c\n")
+	if err := errors.Join(recordOutside(dir, "old", []string{old}), recordOutside(dir, "new", []string{first, second, first})); err != nil {
+		t.Fatal(err)
+	}
+	if recordOutside(dir, "new", []string{write("cut", "Arguments: -seed 1\n")}) == nil {
+		t.Error("a run that did not finish was recorded")
+	}
+	all, err := readRuns(filepath.Join(dir, "results"), "outside")
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := []string{all.Judged("P1"), all.Judged("P2"), all.Judged("P3"), all.Judged("P4")}
+	want := []string{
+		"Held in 1,230: [2 runs](results/runs.md#outside) at `new`",
+		"Held in 7: [1 run](results/runs.md#outside) at `old`",
+		"**Broken** in 2 of 11 cases: [2 runs](results/runs.md#outside) at `new`",
+		"Not checked",
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }

@@ -1,0 +1,179 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// An outsideRun is a line of outside.jsonl. A promise that it has no cases of was not checked.
+type outsideRun struct {
+	Commit    string         `json:"commit"`
+	Arguments string         `json:"arguments"`
+	Attempts  int            `json:"attempts"`
+	Faults    int            `json:"faults"`
+	Verdict   string         `json:"verdict"`
+	Cases     map[string]int `json:"cases"`
+	Broken    map[string]int `json:"broken"`
+}
+
+var (
+	argumentsLine = regexp.MustCompile(`(?m)^Arguments: ?(.*)$`)
+	seedLine      = regexp.MustCompile(`(?m)^Seed \d+: (\d+) attempts and pushes, (\d+) episodes`)
+	promiseLine   = regexp.MustCompile(`(?m)^(P\d+) +(?:held|BROKEN (\d+) of) (\d+)`)
+	lastLine      = regexp.MustCompile(`(?m)^(\d+ held, \d+ broken, \d+ not checked)\.$`)
+)
+
+// parseOutside reads what internal/lab/outside/run printed.
+func parseOutside(commit, log string) (outsideRun, error) {
+	arguments, seed, last := argumentsLine.FindStringSubmatch(log), seedLine.FindStringSubmatch(log), lastLine.FindStringSubmatch(log)
+	if arguments == nil || seed == nil || last == nil {
+		return outsideRun{}, errors.New("it is not the whole output of a run of the outside check")
+	}
+	number := func(digits string) int {
+		n, _ := strconv.Atoi(digits) // the patterns admit only digits
+		return n
+	}
+	run := outsideRun{commit, arguments[1], number(seed[1]), number(seed[2]), last[1], map[string]int{}, map[string]int{}}
+	var broken []string
+	for _, line := range promiseLine.FindAllStringSubmatch(log, -1) {
+		run.Cases[line[1]] = number(line[3])
+		if line[2] != "" {
+			run.Broken[line[1]] = number(line[2])
+			broken = append(broken, line[1])
+		}
+	}
+	if len(broken) > 0 {
+		run.Verdict += ". **Broken: " + strings.Join(broken, ", ") + "**"
+	}
+	return run, nil
+}
+
+// recordOutside appends the runs in some logs to outside.jsonl, but for those that it has already.
+func recordOutside(docs, commit string, logs []string) error {
+	path := filepath.Join(docs, "results", "outside.jsonl")
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	for _, name := range logs {
+		log, err := os.ReadFile(name)
+		if err != nil {
+			return err
+		}
+		run, err := parseOutside(commit, string(log))
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		line, err := json.Marshal(run)
+		if err != nil {
+			return err
+		}
+		if !strings.Contains(string(text), string(line)) {
+			text = append(append(text, line...), '\n')
+		}
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+// Judged sums up a promise over every run of the last commit whose runs had cases of it.
+func (rs runs) Judged(promise string) string {
+	count := func(r record, key string) float64 {
+		byPromise, _ := r[key].(map[string]any)
+		n, _ := byPromise[promise].(float64)
+		return n
+	}
+	rs.List = slices.DeleteFunc(slices.Clone(rs.List), func(r record) bool { return count(r, "cases") == 0 })
+	if len(rs.List) == 0 {
+		return "Not checked"
+	}
+	rs = rs.Newest()
+	var cases, broken float64
+	for _, r := range rs.List {
+		cases += count(r, "cases")
+		broken += count(r, "broken")
+	}
+	if broken > 0 {
+		return fmt.Sprintf("**Broken** in %s of %s cases: %s", formatNumber(broken), formatNumber(cases), rs.Source())
+	}
+	return fmt.Sprintf("Held in %s: %s", formatNumber(cases), rs.Source())
+}
+
+// A section is one table of the list of promises.
+type section struct {
+	Title    string
+	Promises []promise
+}
+
+type promise struct {
+	Name, Text string
+	Issues     string // links to the known issues that break it
+}
+
+// breaks says which promises each known issue breaks. One that the README no longer lists is ignored.
+var breaks = map[string]string{
+	"abort-shows-a-closing-early":               "P34 P78",
+	"accepted-loss-forks-feed-and-export":       "P47 P48 P49 P60",
+	"accepted-loss-readmits-the-revoked":        "P88 P107",
+	"all-disks-old-serves-stale":                "P4 P21 P42",
+	"busy-waiter-stays-at-a-cut-off-door":       "P14 P96",
+	"capture-after-revocation":                  "P89",
+	"disk-of-a-lost-life-wins":                  "P4 P21 P110",
+	"idle-till-makes-lost-ids":                  "P111",
+	"later-payment-in-an-earlier-period":        "P69",
+	"machine-restored-with-its-memory":          "P4 P19 P20",
+	"old-disk-brings-back-old-trust":            "P102 P104",
+	"old-disk-then-lost-disk":                   "P4 P20 P21",
+	"partial-partitions-of-five-drained":        "P7 P117",
+	"reboot-while-another-is-down":              "P7 P22",
+	"revocation-lost-with-its-disks":            "P88 P110",
+	"revoked-listens-at-a-lagging-door":         "P88",
+	"slow-door-reconnect-storm":                 "P105",
+	"slow-election-misses-the-deadline":         "P7 P64",
+	"slow-rounds-hold-expiry-up":                "P7 P16 P64",
+	"slow-shard-never-answers-a-repeat":         "P24 P117",
+	"stranger-delays-closing":                   "P80",
+	"terminal-with-a-wrong-date-cannot-connect": "P118",
+	"vouch-for-a-damaged-last-record":           "P4 P58",
+}
+
+var (
+	knownIssue = regexp.MustCompile(`(?m)^\| \[(\S+)\]\(journal/bugs/`)
+	// A promise's note in italics is about the documents of the commit at which the list was made.
+	listedPromise = regexp.MustCompile(`^\| (P\d+) \| (.*?)(?: \*[^|]*\*)? \| `)
+)
+
+// readPromises returns the list of promises, with the README's known issues.
+func readPromises(docs string) ([]section, error) {
+	list, listErr := os.ReadFile(filepath.Join(docs, "../internal/lab/outside/PROMISES.md"))
+	readme, readmeErr := os.ReadFile(filepath.Join(docs, "../README.md"))
+	if err := errors.Join(listErr, readmeErr); err != nil {
+		return nil, err
+	}
+	issues := map[string][]string{}
+	for _, match := range knownIssue.FindAllStringSubmatch(string(readme), -1) {
+		name := match[1]
+		if breaks[name] == "" {
+			return nil, fmt.Errorf("say in tools/results/outside.go which promises the known issue %s breaks", name)
+		}
+		for p := range strings.FieldsSeq(breaks[name]) {
+			issues[p] = append(issues[p], fmt.Sprintf("[%s](../journal/bugs/%[1]s.md)", name))
+		}
+	}
+	var sections []section
+	for line := range strings.SplitSeq(string(list), "\n") {
+		if title, found := strings.CutPrefix(line, "## "); found {
+			sections = append(sections, section{Title: title})
+		} else if row := listedPromise.FindStringSubmatch(line); row != nil {
+			last := &sections[len(sections)-1]
+			last.Promises = append(last.Promises, promise{row[1], row[2], strings.Join(issues[row[1]], ", ")})
+		}
+	}
+	return sections, nil
+}
