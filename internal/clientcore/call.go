@@ -80,7 +80,7 @@ type Call struct {
 	until  Time // when its patience ends
 	since  Time // when it was held, or its latest attempt was sent
 
-	doubted      *Stream // on which it has had only the server's own "unavailable"
+	doubted      *Stream // on which it has had only the server's own "unavailable", if it is urgent
 	doubtedAt    Time    // since when
 	doubtedDoors int     // how many streams it has doubted
 

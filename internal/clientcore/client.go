@@ -85,9 +85,6 @@ type Client struct {
 	home    home
 	search  *search // nil unless a server is being looked for
 
-	detours    int  // recent moves for the sake of one call that is not urgent
-	nextDetour Time // the earliest for another
-
 	// Invariant: a standby exists or is planned only beside a main stream, and stands by for that one.
 	standby       *Stream
 	standbyAt     Time

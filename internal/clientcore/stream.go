@@ -35,8 +35,6 @@ type Stream struct {
 
 	usefulAt  Time // of its last useful answer
 	doubtedAt Time // since when it has said only its own "unavailable"
-	// How many useful answers it has given, and how many calls that are not urgent it has turned away for want of a leader.
-	useful, turnedAway int
 }
 
 // Hello returns what to say of the stream's role, for a client that listens or not.
@@ -148,10 +146,9 @@ const (
 const ownDoubt = 3500 * time.Millisecond
 
 // stranded notes a server's own outage, and reports whether the call should move for that, whatever other calls are told.
-func (c *Client) stranded(now Time, s *Stream, call *Call, problem *pb.Problem) bool {
+func (call *Call) stranded(now Time, s *Stream) bool {
 	if !call.Urgent {
-		// One that was sent on and timed out shows a slow shard, which moving would only slow further.
-		return problem.Fate == pb.Fate_FATE_REFUSED && c.takesDetour(now, s, call)
+		return false
 	}
 	if call.doubted != s {
 		call.doubted, call.doubtedAt = s, call.since
@@ -161,24 +158,6 @@ func (c *Client) stranded(now Time, s *Stream, call *Call, problem *pb.Problem) 
 		return now-call.doubtedAt >= firstDoubt
 	}
 	return now-call.doubtedAt >= ownDoubt
-}
-
-// takesDetour is stranded for a call that is not urgent, at a server that is of use to others. The shard may be down, so such
-// moves come ever further apart. That does not hold a client at a server that turns most calls away, where one may have put it.
-func (c *Client) takesDetour(now Time, s *Stream, call *Call) bool {
-	if call.doubted != s {
-		call.doubted, call.doubtedAt = s, call.since
-		s.turnedAway++
-	}
-	if now-call.doubtedAt < ownDoubt || s.usefulAt <= call.doubtedAt || now < c.nextDetour && s.turnedAway <= s.useful {
-		return false
-	}
-	if now-c.nextDetour > ownDoubt<<maxDoublings {
-		c.detours = 0
-	}
-	c.detours++
-	c.nextDetour = now + ownDoubt<<min(c.detours, maxDoublings)
-	return true
 }
 
 func ownOutage(problem *pb.Problem) bool {
@@ -196,14 +175,13 @@ func (c *Client) judge(now Time, s *Stream, call *Call, problem *pb.Problem) {
 			since = max(call.since, s.usefulAt)
 		}
 		s.doubtedAt = min(s.doubtedAt, since)
-		stranded := c.stranded(now, s, call, problem)
+		stranded := call.stranded(now, s)
 		if doubt := now - s.doubtedAt; stranded || doubt >= firstDoubt<<min(c.moves, maxDoublings) || doubt >= firstDoubt && c.urgent > 0 {
 			c.moves++
 			c.retire(now)
 		}
 	case !Passing(problem.GetCode()) || problem.FromShard:
 		s.usefulAt, s.doubtedAt, c.moves = now, never, 0
-		s.useful++
 		call.doubted, call.doubtedDoors = nil, 0
 	}
 }

@@ -122,6 +122,7 @@ var breaks = map[string]string{
 	"accepted-loss-forks-feed-and-export":       "P47 P48 P49 P60",
 	"accepted-loss-readmits-the-revoked":        "P88 P107",
 	"all-disks-old-serves-stale":                "P4 P21 P42",
+	"busy-client-stays-at-a-cut-off-door":       "P117",
 	"busy-waiter-stays-at-a-cut-off-door":       "P14 P96",
 	"capture-after-revocation":                  "P89",
 	"disk-of-a-lost-life-wins":                  "P4 P21 P110",

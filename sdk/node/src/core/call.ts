@@ -76,7 +76,7 @@ export class Call {
   pauses = 0;
   until = Infinity; // when its patience ends
   due = Infinity;
-  doubted?: Stream; // on which it has had only the server's own "unavailable"
+  doubted?: Stream; // on which it has had only the server's own "unavailable", if it is urgent
   doubtedAt = 0; // since when
   doubtedDoors = 0; // how many streams it has doubted
   stream?: Stream; // of its latest attempt

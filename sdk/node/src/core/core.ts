@@ -130,8 +130,9 @@ const maxDoublings = 4;
 // leader counts on. It never stops moving: a door cannot tell a shard that is down from one that it is cut off from.
 const ownDoubt = 3500;
 
-/** Notes a server's own outage, and reports whether an urgent call should move for that, whatever other calls are told. */
+/** Notes a server's own outage, and reports whether the call should move for that, whatever other calls are told. */
 function isStranded(now: number, s: Stream, call: Call): boolean {
+  if (!call.urgent) return false;
   if (call.doubted !== s) {
     call.doubted = s;
     call.doubtedAt = call.since;
@@ -199,8 +200,6 @@ export class Core {
   readonly #held = Array.from({ length: Rank.AwaitsVote + 1 }, () => new Held("turn")); // by rank
   readonly #timers = new Queue("due"); // the calls that have something to do at a set time
   #urgent = 0; // how many such calls have not ended
-  #detours = 0; // recent moves for the sake of one call that is not urgent
-  #nextDetour = 0; // the earliest for another
   #slowness = 0; // until slowUntil, it takes the place of usualSilence if it is longer
   #slowUntil = 0;
   #count = 0; // of starts and holds
@@ -583,8 +582,7 @@ export class Core {
       // A place in a queue, a lease or a vote is running out, and has been since it was sent.
       const since = call.rank === Rank.Finishing ? Math.max(call.since, s.usefulAt) : now;
       s.doubtedAt = Math.min(s.doubtedAt, since);
-      // A call that was sent on and timed out shows a slow shard, which moving would only slow further.
-      const stranded = call.urgent ? isStranded(now, s, call) : problem?.fate === Fate.REFUSED && this.#takesDetour(now, s, call);
+      const stranded = isStranded(now, s, call);
       if (!stranded && now - s.doubtedAt < firstDoubt << (this.#urgent > 0 ? 0 : Math.min(this.#moves, maxDoublings))) return;
       this.#moves++;
       this.#retire(now, s);
@@ -592,28 +590,9 @@ export class Core {
       s.usefulAt = now;
       s.doubtedAt = Infinity;
       this.#moves = 0;
-      s.useful++;
       call.doubted = undefined;
       call.doubtedDoors = 0;
     }
-  }
-
-  /**
-   * This is isStranded for a call that is not urgent, at a server that is of use to others. The shard may be down, so such moves
-   * come ever further apart. That does not hold a client at a server that turns most calls away, where one may have put it.
-   */
-  #takesDetour(now: number, s: Stream, call: Call): boolean {
-    if (call.doubted !== s) {
-      call.doubted = s;
-      call.doubtedAt = call.since;
-      s.turnedAway++;
-    }
-    if (now - call.doubtedAt < ownDoubt || s.usefulAt <= call.doubtedAt) return false;
-    if (now < this.#nextDetour && s.turnedAway <= s.useful) return false;
-    if (now - this.#nextDetour > ownDoubt << maxDoublings) this.#detours = 0;
-    this.#detours++;
-    this.#nextDetour = now + (ownDoubt << Math.min(this.#detours, maxDoublings));
-    return true;
   }
 
   /** Stops using the main stream, which may still answer what it has taken. */

@@ -46,10 +46,6 @@ export class Stream {
   usefulAt = 0;
   /** Since when it has said only its own "unavailable". */
   doubtedAt = Infinity;
-  /** How many useful answers it has given. */
-  useful = 0;
-  /** How many calls that are not urgent it has turned away for want of a leader. */
-  turnedAway = 0;
 
   constructor(
     readonly address: string,
