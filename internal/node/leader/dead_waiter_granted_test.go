@@ -107,7 +107,7 @@ func TestADeadCrowdCostsOneGracePeriodAfterAnElection(t *testing.T) {
 
 func TestADeadCrowdCostsOneGracePeriodWhateverLeasesItAskedFor(t *testing.T) {
 	const s = time.Second
-	for _, ttls := range [][]time.Duration{{s}, {2 * s}, {4 * s}, {5 * s}, {6 * s}, {5 * s, time.Minute}, {2 * s, 3 * s, 6 * s}} {
+	for _, ttls := range [][]time.Duration{{s}, {2 * s}, {4 * s}, {5 * s}, {6 * s}, {5 * s, time.Minute}, {2 * s, 3 * s, 6 * s}, {s / 2}, {s / 2, 5 * s}, {5*s + s*3/4, s / 2, time.Minute}} {
 		for _, election := range []bool{false, true} {
 			r, on := newRig(), call.OnResource{Resource: domain.Resource{Account: 2}}
 			const live = 17 // after the holder and the crowd
@@ -141,5 +141,31 @@ func TestADeadCrowdCostsOneGracePeriodWhateverLeasesItAskedFor(t *testing.T) {
 				t.Errorf("leases of %v, election %t: 7 s after the release, the live waiter has %+v", ttls, election, standing)
 			}
 		}
+	}
+}
+
+func TestABriefLeaseNeedsNoAcceptingOnceTheFirmTimeIsSpent(t *testing.T) {
+	const s, waiters = time.Second, 20
+	r, on := newRig(), call.OnResource{Resource: domain.Resource{Account: 2}}
+	for n := 1; n <= waiters; n++ {
+		r.ask(call.Call{Caller: honest, Request: &call.Acquire{OnResource: on, Ticket: domain.Ticket(n), Serial: domain.Serial(n), TTL: s / 2, WaitLimit: time.Hour}}, s)
+	}
+	r.passInSteps(tickEvery)
+	granted := map[domain.Ticket]bool{}
+	for range 2 * waiters * s / tickEvery {
+		for n := domain.Ticket(1); n <= waiters; n++ {
+			switch k := (lease.Key{Resource: on.Resource, Terminal: honest, Ticket: n}); {
+			case r.shard.Leases.Unaccepted(k):
+				t.Fatalf("waiter %d must call again to accept a lease that may be over by then", n)
+			case r.shard.Leases.Firm(k):
+				granted[n] = true
+			case r.shard.Leases.Waits(k):
+				r.ask(call.Call{Caller: honest, Request: &call.Await{OnResource: on, Ticket: n}}, s)
+			}
+		}
+		r.passInSteps(tickEvery)
+	}
+	if len(granted) != waiters {
+		t.Errorf("%d of %d waiters were granted", len(granted), waiters)
 	}
 }

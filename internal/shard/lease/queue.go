@@ -14,6 +14,9 @@ const (
 	endlessWait = 100 * 365 * 24 * time.Hour
 	// firmFor is how long a waiter's lease lasts at least, even if it is never accepted. Those that run out in turn share that time.
 	firmFor = 6 * time.Second
+	// A lease of briefLease or less needs no accepting. Otherwise: it ends before its waiter's next call can come,
+	// and so does each that follows it, so live waiters are all told that they do not wait.
+	briefLease = 500 * time.Millisecond
 	// retryAfter is the hint that comes with a refusal for want of room.
 	retryAfter = 250 * time.Millisecond
 )
@@ -226,20 +229,21 @@ func (t *Table) handOver(c *claim) {
 // has only what is left of c's time. Otherwise: a dead waiter's short lease runs out just before the crowd behind it
 // is found silent, and the next of that crowd has a whole firmFor.
 func (t *Table) firmAfter(c *claim) domain.LeaseTime {
-	if !c.draining && c.Due <= t.now.Lease && (c.unaccepted || c.Due <= c.firmUntil) {
+	noSign := c.unaccepted || c.firmUntil != 0 && c.Due <= max(c.firmUntil, c.granted.Add(briefLease))
+	if noSign && !c.draining && c.Due <= t.now.Lease {
 		return c.firmUntil
 	}
 	return t.now.Lease.Add(firmFor)
 }
 
-// promote grants free slots to the waiters, in order of arrival. A lease that would outlast firmUntil must be accepted.
+// promote grants free slots to the waiters, in order of arrival. A lease that would outlast firmUntil must be accepted, unless it is brief.
 func (t *Table) promote(p *pool, firmUntil domain.LeaseTime) {
 	for p.hasRoom() && len(p.waiters) > 0 {
 		c := p.waiters[0]
 		t.leaveQueue(c)
 		if c.Due > t.now.Lease && t.permit(p, c.terminal) == nil && t.confined.MayLease(c.terminal, p.resource) {
 			c.firmUntil = firmUntil
-			c.unaccepted = t.now.Lease.Add(c.ttl) > firmUntil
+			c.unaccepted = c.ttl > briefLease && t.now.Lease.Add(c.ttl) > firmUntil
 			t.grant(c)
 		} else {
 			t.forget(c) // it has given up, or lost the right while it waited
