@@ -8,7 +8,7 @@
 
 **Fix.** A leader whose syncs have each taken 0.7 s, for 5 s in all, hands over to the quickest replica, if that is twice as quick. In the same case 22 payments were then told, and the longest wait was 5.2 s.
 
-**Test.** `TestALeaderWhoseDiskIsFarTheSlowestHandsOver`, and `TestALeaderWhoseDiskIsBrieflyTheSlowestStays`.
+**Test.** `TestALeaderWhoseDiskIsFarTheSlowestHandsOver`, and `TestALeaderWhoseDiskIsBrieflyTheSlowestStays`. `TestALeaderWhoseSlowSyncsVaryHandsOver` is for a version that began its 5 s again at each much slower sync.
 
 **Tried and dropped.** Going by fitness, which rises too slowly: the longest wait was still 13.1 s. And going by the last two syncs. A tester varied every disk between 50 and 900 ms: there were 5 to 8 handovers in 70 s, and the longest wait rose from 3 s to as much as 10. With the 5 s, three such runs had two handovers each, and no wait over 3 s.
 

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 // The followers are slow enough to bear the leader's silences, and quick enough to serve.
@@ -52,5 +55,49 @@ func TestALeaderWhoseDiskIsBrieflyTheSlowestStays(t *testing.T) {
 	}
 	if now := leader.status().Term; now != term {
 		t.Errorf("the term went from %d to %d", term, now)
+	}
+}
+
+func TestALeaderWhoseSlowSyncsVaryHandsOver(t *testing.T) {
+	t.Parallel()
+	s := steadilySyncing(t, 3)
+	leader, followers := s.cast(0)
+	s.trickle(followers[0])
+	for _, each := range s.servers {
+		each.slowness = 550 * time.Millisecond
+	}
+	s.runFor(3 * time.Second)
+	for range 8 {
+		for _, sync := range []time.Duration{750 * time.Millisecond, 1600 * time.Millisecond} {
+			leader.slowness = sync
+			s.runFor(sync + 100*time.Millisecond)
+		}
+	}
+	if next := s.leaderOf(0); next == nil || next == leader {
+		t.Error("no other replica has taken over")
+	}
+}
+
+// Only an outcome is told early, so a stranger who was told anything early would know that the id has one.
+func TestASlowShardTellsAStrangerNoSoonerThatAPaymentIsNotItsOwn(t *testing.T) {
+	t.Parallel()
+	s := steadilySyncing(t, 3)
+	leader := s.leaderOf(0)
+	pay := s.transfer(s.alice, s.account(0, 1), s.account(0, 2))
+	s.once(s.alice, leader, &call.Cancel{ID: pay.ID})
+	slowDown(s.servers...)
+	s.trickle(leader)
+	s.runFor(2 * time.Second)
+	for range 10 {
+		answered := map[domain.PaymentID]time.Duration{}
+		absent := pay.ID
+		absent.Key[0]++
+		for _, id := range []domain.PaymentID{pay.ID, absent} {
+			s.bob.send(leader, &call.Status{ID: id}, func(call.Answer) { answered[id] = s.now })
+		}
+		s.runFor(2130 * time.Millisecond)
+		if sooner := answered[absent] - answered[pay.ID]; sooner > 100*time.Millisecond {
+			t.Fatalf("it was answered %v sooner than for an absent id", sooner)
+		}
 	}
 }

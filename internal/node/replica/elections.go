@@ -170,6 +170,7 @@ func (r *Replica) noteForElections(m *raftpb.Message) {
 			r.noteTerm(r.raft.BasicStatus().GetTerm())
 			r.elections.attempts = 0
 			r.elections.ledAt = r.Clock.Now()
+			r.elections.yieldsUntil = min(r.elections.yieldsUntil, r.elections.ledAt) // that election is over
 			r.postponeCampaign()
 		}
 	case raftpb.MsgAppResp:
@@ -196,6 +197,7 @@ func (r *Replica) tickElections(now time.Duration) {
 	missed := (now - e.tickAt) / tick
 	e.tickAt += (missed + 1) * tick
 	e.timeout = max(r.neededTimeout(), e.timeout-e.timeout/timeoutFall)
+	e.yieldsUntil = min(e.yieldsUntil, now+e.timeout) // the disks may have turned quick, and the rival have died
 	e.majorityRound = r.quickestMajority(r.Network.Round)
 	if status.RaftState == raft.StateLeader {
 		// One tick however many were missed: followers must have time to answer.

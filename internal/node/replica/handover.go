@@ -158,23 +158,23 @@ func (r *Replica) handOverIfUnfit() {
 }
 
 // slowSyncs are the syncs since the last that was quick enough for a leader.
-type slowSyncs struct{ total, least time.Duration }
+type slowSyncs struct{ total, lately time.Duration }
 
 func (s *slowSyncs) note(took time.Duration) {
 	switch {
 	case took < tooSlowToLead:
 		*s = slowSyncs{}
-	case s.total == 0 || s.least < took/2: // it has turned slower still
+	case s.total == 0:
 		*s = slowSyncs{took, took}
 	default:
-		*s = slowSyncs{s.total + took, min(s.least, took)}
+		*s = slowSyncs{s.total + took, (s.lately + took) / 2}
 	}
 }
 
 // handOverIfTooSlow reports whether a leader that can hardly serve has given way to the quickest replica, which
 // must be twice as quick. Followers that are slow themselves would bear its silences for ever.
 func (r *Replica) handOverIfTooSlow() bool {
-	own := r.slowSyncs.least
+	own := r.slowSyncs.lately
 	if r.slowSyncs.total < tooSlowFor {
 		return false
 	}
