@@ -181,6 +181,7 @@ func (c *Client) Answered(now Time, s *Stream, tag uint64, a Answer) {
 		return
 	}
 	s.raiseCeiling(now - call.since)
+	c.roundTrip = min(c.roundTrip, now-call.since)
 	c.judge(now, s, call, a.Problem)
 	switch {
 	case call.state == ended:

@@ -101,6 +101,8 @@ type Client struct {
 	// slowness, until slowUntil, takes the place of Config.Silence if it is longer.
 	slowness  time.Duration
 	slowUntil Time
+	// roundTrip is the part of any wait that is put down to the path, and not to a slow door.
+	roundTrip time.Duration
 
 	started    uint64 // calls so far
 	lastSerial uint64
@@ -146,10 +148,10 @@ func (c *Client) Tick(now Time) {
 		c.attempt(now, c.timers[0])
 	}
 	if c.search != nil && c.search.at <= now {
-		c.tryServer(c.nextAddress())
+		c.tryServer(now, c.nextAddress())
 	}
 	if c.nextSecondTry() <= now {
-		c.trySecondServer()
+		c.trySecondServer(now)
 	}
 	if c.standbyAt <= now {
 		c.connectStandby()

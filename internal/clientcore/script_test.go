@@ -170,7 +170,7 @@ func (p *player) play(words []string) {
 	case "random":
 		p.random = must(strconv.ParseFloat(subject, 64))
 	case "connect":
-		p.client.Connect()
+		p.client.Connect(p.now)
 	case "opened":
 		welcome := &pb.Welcome{Server: uint32(must(strconv.Atoi(subject[1:]))), Servers: servers, Leaders: o.numbers("leaders"), Standbys: o.numbers("standbys"),
 			Draining: o.has("draining")}

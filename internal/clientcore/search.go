@@ -73,19 +73,19 @@ func (c *Client) nextSecondTry() Time {
 	return never
 }
 
-func (c *Client) trySecondServer() {
+func (c *Client) trySecondServer(now Time) {
 	c.tried = c.nextAddress()
 	if c.tried == c.search.stream.Address {
 		c.tried = c.nextAddress()
 	}
-	c.search.second = &Stream{Address: c.tried}
+	c.search.second = &Stream{Address: c.tried, dialledAt: now}
 	c.out.Connect(c.search.second, c.secondLimit())
 }
 
 // Connect looks for a server now, if there is none, without waiting for a call to need one.
-func (c *Client) Connect() {
+func (c *Client) Connect(now Time) {
 	if c.main == nil && !c.closed {
-		c.needServer()
+		c.needServer(now)
 	}
 }
 
@@ -108,7 +108,7 @@ func (c *Client) searchForTime(now Time) {
 }
 
 // needServer starts a search, or hurries one that was idle. One that was for the time is too slow for a call.
-func (c *Client) needServer() {
+func (c *Client) needServer(now Time) {
 	if c.search != nil && c.search.forTime {
 		if s := c.search.stream; s != nil {
 			s.closed = true
@@ -124,13 +124,13 @@ func (c *Client) needServer() {
 	}
 	c.search.idle = false
 	if c.search.stream == nil {
-		c.tryServer(c.nextAddress())
+		c.tryServer(now, c.nextAddress())
 	}
 }
 
-func (c *Client) tryServer(address string) {
+func (c *Client) tryServer(now Time, address string) {
 	c.tried = address
-	c.search.stream, c.search.at = &Stream{Address: address}, never
+	c.search.stream, c.search.at = &Stream{Address: address, dialledAt: now}, never
 	c.out.Connect(c.search.stream, c.search.limit)
 }
 
@@ -220,6 +220,7 @@ func (c *Client) Opened(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 	case c.welcome == nil && c.leaveLeader(now, s):
 	default:
 		c.endSearch(now, s)
+		c.roundTrip = min((now-s.dialledAt)/2, maxRoundTrip)
 		first := !c.used
 		c.use(now, s)
 		c.planStandby(now, first)
@@ -253,7 +254,7 @@ func (c *Client) leaveLeader(now Time, s *Stream) bool {
 		return false
 	}
 	c.closeStream(now, s)
-	c.tryServer(c.pick(followers))
+	c.tryServer(now, c.pick(followers))
 	return true
 }
 
@@ -286,7 +287,7 @@ func (c *Client) Failed(now Time, s *Stream, problem *pb.Problem, timedOut bool)
 		c.search.secondAt = now + c.backoff(c.search.failures, maxPause)
 	case c.search.refusedBy[s.Address] && c.search.failures < len(c.config.Servers):
 		c.search.failures++ // with no pause, so that wrong credentials are soon reported
-		c.tryServer(c.nextAddress())
+		c.tryServer(now, c.nextAddress())
 	default:
 		c.searchOn(now, timedOut)
 	}

@@ -16,8 +16,9 @@ type Stream struct {
 	// Data is the driver's own.
 	Data any
 
-	welcome *pb.Welcome // nil until it is open
-	closed  bool
+	welcome   *pb.Welcome // nil until it is open
+	closed    bool
+	dialledAt Time // if a search opened it
 
 	// open[i] is the call whose attempt has the tag answeredTo+1+i, or nil once that is answered.
 	// Invariant: open[0] is not nil.
@@ -97,10 +98,7 @@ type Batch struct {
 func (c *Client) Heard(now Time, s *Stream, b Batch) {
 	asked := s.steps > 0
 	if asked {
-		c.noteSlowness(now, s, lateMargin*(now-s.pingedAt))
-	}
-	if asked && lateMargin*(now-s.pingedAt) <= c.config.Silence {
-		s.ceiling = 0
+		c.notePing(now, s, now-s.pingedAt-c.roundTrip)
 	}
 	if asked && s == c.standby && c.main.steps > 1 {
 		c.planSwap(now)

@@ -66,6 +66,17 @@ func (c *Client) noteSlowness(now Time, s *Stream, silence time.Duration) {
 	}
 }
 
+// A handshake takes at least two round trips, and a call at least one. But a handshake may have been slow at the door, so no more than this is put down to the path.
+const maxRoundTrip = 400 * time.Millisecond
+
+// notePing takes how much longer than the round trip a ping has taken.
+func (c *Client) notePing(now Time, s *Stream, late time.Duration) {
+	c.noteSlowness(now, s, lateMargin*late)
+	if lateMargin*late <= c.config.Silence {
+		s.ceiling = 0
+	}
+}
+
 // A watch notices a server that is frozen, or dead without having said so.
 type watch struct {
 	quietSince Time          // when it last spoke, or came to owe an answer if that is later
@@ -154,11 +165,11 @@ func (c *Client) watch(now Time, s *Stream) {
 		c.out.Ping(s)
 		s.pingedAt = now
 	}
-	s.steps++
-	s.lookedAt = now
-	if s.steps == 2 {
+	if due := s.pingedAt + c.roundTrip; s.lookedAt <= due && due < now { // the first look at a ping that is late
 		s.ceiling = max(s.starting, 1)
 	}
+	s.steps++
+	s.lookedAt = now
 	if s == c.main && s.steps == 2 && c.hasStandby() && c.standby.steps == 0 {
 		c.ping(now, c.standby)
 	}

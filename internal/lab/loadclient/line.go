@@ -84,8 +84,7 @@ func New(config Config) *Line {
 // Dial returns a line that is connected. It tries every door until the context ends, and then returns a closed line.
 func Dial(ctx context.Context, config Config) (*Line, error) {
 	l := New(config)
-	l.lock()
-	l.core.Connect()
+	l.core.Connect(l.lock())
 	l.unlock()
 	l.await(ctx, func() bool { return l.core.Main() != nil })
 	if ctx.Err() == nil {

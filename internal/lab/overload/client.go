@@ -49,7 +49,7 @@ func (c *client) start(door int) {
 		c.leader.shard.Ledger.Open(c.account()+account, settings, nil, 1, 0)
 	}
 	c.core = clientcore.New(clientcore.Config{Servers: addresses, First: addresses[door], Listens: true, Random: c.random.Float64}, c)
-	c.core.Connect()
+	c.core.Connect(c.now)
 	c.at(c.crowd.During.From, c.arrive)
 }
 

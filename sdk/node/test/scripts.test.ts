@@ -65,7 +65,7 @@ class Player implements Effects {
         this.#random = Number(subject);
         return;
       case "connect":
-        return core.connect();
+        return core.connect(now);
       case "opened": {
         const welcome = { server: Number(subject.slice(1)), servers: ["s1", "s2", "s3", "s4"], leaders: numbers(o.leaders), standbys: numbers(o.standbys), draining: "draining" in o };
         return core.opened(now, stream, create(WelcomeSchema, welcome), { window, leave: "leave" in o });

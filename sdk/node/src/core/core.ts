@@ -118,6 +118,8 @@ const slowFor = 10_000;
 const lateMargin = 8;
 const unreadMargin = 2;
 const [urgentStretch, guessStretch, maxStretch] = [2, 8, 16];
+// A handshake takes at least two round trips, and a call at least one. But a handshake may have been slow at the door, so no more than this is put down to the path.
+const maxRoundTrip = 400;
 
 // A server that says only its own "unavailable" may be cut off from the others, so the client
 // moves. If a shard is down, moving cures nothing, so each further move waits twice as long.
@@ -202,6 +204,7 @@ export class Core {
   #urgent = 0; // how many such calls have not ended
   #slowness = 0; // until slowUntil, it takes the place of usualSilence if it is longer
   #slowUntil = 0;
+  #roundTrip = 0; // the part of any wait that is put down to the path, and not to a slow door
   #count = 0; // of starts and holds
   #lastSerial = 0n;
 
@@ -231,8 +234,8 @@ export class Core {
     if (this.#standby) this.#watch(now, this.#standby);
     this.#release(now);
     while (this.#timers.first && this.#timers.first.due <= now) this.#attempt(now, this.#timers.first);
-    if (this.#search && this.#search.at <= now) this.#tryServer(this.#nextAddress());
-    if (this.#nextSecondTry <= now) this.#trySecondServer(this.#search!);
+    if (this.#search && this.#search.at <= now) this.#tryServer(now, this.#nextAddress());
+    if (this.#nextSecondTry <= now) this.#trySecondServer(now, this.#search!);
     if (this.#standbyAt <= now) this.#connectStandby();
     if (this.#returnAt <= now) this.#connectHome();
     this.#settle(now);
@@ -321,6 +324,7 @@ export class Core {
     const call = s.take(tag);
     if (!call) return;
     s.raiseCeiling(now - call.since);
+    this.#roundTrip = Math.min(this.#roundTrip, now - call.since);
     this.#judge(now, s, call, problem);
     if (call.state !== "ended") {
       if (problem) this.#refused(now, call, problem);
@@ -437,7 +441,7 @@ export class Core {
       const newestFirst = (oldest.rank === Rank.Fresh || oldest.rank === Rank.Reading) && now - oldest.since > queue.patience / 2;
       this.#attempt(now, newestFirst ? queue.last! : oldest);
     }
-    if (this.#held.some((queue) => queue.first)) this.connect();
+    if (this.#held.some((queue) => queue.first)) this.connect(now);
   }
 
   /** The rank whose call goes next, if any can. */
@@ -493,6 +497,12 @@ export class Core {
     this.#slowUntil = now + slowFor;
   }
 
+  /** Takes how much longer than the round trip a ping has taken. */
+  #notePing(now: number, s: Stream, late: number): void {
+    this.#noteSlowness(now, s, lateMargin * late);
+    if (lateMargin * late <= usualSilence) s.liftCeiling();
+  }
+
   /** When a stream next needs watching. */
   #nextLook(s: Stream): number {
     if (s === this.#standby) {
@@ -531,9 +541,10 @@ export class Core {
       this.out.ping(s);
       s.pingedAt = now;
     }
+    const due = s.pingedAt + this.#roundTrip;
+    if (s.lookedAt <= due && due < now) s.setCeiling(); // the first look at a ping that is late
     s.steps++;
     s.lookedAt = now;
-    if (s.steps === 2) s.setCeiling();
     if (s === this.#main && s.steps === 2 && this.#standby?.welcome && this.#standby.steps === 0) this.#ping(now, this.#standby);
   }
 
@@ -551,8 +562,7 @@ export class Core {
   /** Takes each batch after a stream's first, even an empty one. */
   heard(now: number, s: Stream, { window, time, timeIsGuess, leave, takeOver, check, invited }: Batch): void {
     const asked = s.steps > 0;
-    if (asked) this.#noteSlowness(now, s, lateMargin * (now - s.pingedAt));
-    if (asked && lateMargin * (now - s.pingedAt) <= usualSilence) s.liftCeiling();
+    if (asked) this.#notePing(now, s, now - s.pingedAt - this.#roundTrip);
     if (asked && s === this.#standby && this.#main!.steps > 1) this.#planSwap(now, this.#main!, s);
     s.heard(now);
     this.#hearTime(now, time, timeIsGuess);
@@ -629,7 +639,7 @@ export class Core {
   // Finding a server.
 
   /** Starts a search if there is no server, or hurries one that was idle. One that was for the time is too slow for a call. */
-  connect(): void {
+  connect(now: number): void {
     if (this.#main || this.#closed || this.#search?.idle === false) return;
     if (this.#search?.forTime) {
       if (this.#search.stream) {
@@ -640,7 +650,7 @@ export class Core {
     }
     this.#search ??= this.#newSearch();
     this.#search.idle = false;
-    if (!this.#search.stream) this.#tryServer(this.#nextAddress());
+    if (!this.#search.stream) this.#tryServer(now, this.#nextAddress());
   }
 
   /** Takes a stream's first batch, which has a welcome. */
@@ -693,17 +703,19 @@ export class Core {
     return search?.stream && this.#urgent > 0 && !search.second && search.limit > secondLimit ? search.secondAt : Infinity;
   }
 
-  #trySecondServer(search: Search): void {
+  #trySecondServer(now: number, search: Search): void {
     this.#tried = this.#nextAddress();
     if (this.#tried === search.stream!.address) this.#tried = this.#nextAddress();
     search.second = new Stream(this.#tried);
+    search.second.dialledAt = now;
     this.out.connect(search.second, secondLimit);
   }
 
-  #tryServer(address: string): void {
+  #tryServer(now: number, address: string): void {
     const search = this.#search!;
     this.#tried = address;
     search.stream = new Stream(address);
+    search.stream.dialledAt = now;
     search.at = Infinity;
     this.out.connect(search.stream, search.limit);
   }
@@ -742,9 +754,10 @@ export class Core {
     const followers = this.#addresses((server) => !welcome.leaders.includes(server));
     if (choosy && welcome.leaders.includes(welcome.server) && followers.length > 0) {
       this.#closeStream(now, s);
-      return this.#tryServer(this.#pick(followers));
+      return this.#tryServer(now, this.#pick(followers));
     }
     this.#endSearch(now, s);
+    this.#roundTrip = Math.min((now - s.dialledAt) / 2, maxRoundTrip);
     const first = !this.#used;
     this.#use(now, s);
     this.#planStandby(now, first);
@@ -771,7 +784,7 @@ export class Core {
       search.secondAt = now + this.#backoff(search.failures, maxPause);
     } else if (search.refusedBy.get(s.address) && search.failures < this.settings.servers.length) {
       search.failures++; // with no pause, so that wrong credentials are soon reported
-      this.#tryServer(this.#nextAddress());
+      this.#tryServer(now, this.#nextAddress());
     } else {
       this.#searchOn(now, timedOut);
     }

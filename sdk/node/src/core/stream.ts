@@ -2,7 +2,7 @@ import type { Welcome } from "../gen/tollgate/v1/clearing_pb.js";
 import { type Call, Rank } from "./call.js";
 
 // A door that is behind with its reading cannot narrow the window, or put votes first. So a ping that waits for
-// a step sets a ceiling on new work, at what is then under way. Otherwise: every terminal puts all its payments
+// a step, and longer than the round trip, sets a ceiling on new work, at what is then under way. Otherwise: every terminal puts all its payments
 // into its socket; the door starts them all; their votes wait behind the rest, and they time out.
 // The ceiling rises by one for each answer that comes within promisedWithin, and goes with the slowness, or a prompt ping.
 const promisedWithin = 2000;
@@ -26,6 +26,8 @@ export class Stream {
   #ceiling = 0; // for those, while the door is slow; otherwise zero
   #lastTag = 0;
 
+  /** Set if a search opened it. */
+  dialledAt = 0;
   /** When it last spoke, or came to owe an answer if that is later. */
   quietSince = 0;
   /** How long it may be silent while it owes nothing. */
