@@ -15,5 +15,5 @@ At each further door it waits 1.5 s, as a client with no other work does. That i
 
 **Tried and dropped.** Moving at most three times for one call, after 3.5 s each, since the shard may be down. A waiter then stayed at a fourth such door, and lost its place.
 
-**Cost.** A busy client that waits for a shard that is down reconnects for nothing, after each 1.5 s at a door, for as long as it waits. Its new calls wait for each handshake, which takes a second or more if it tries a frozen server. If that shard is only cut off, the client may land at one of its doors, and its other calls fail there for as long as it waits.
+**Cost.** A busy client that waits for a shard that is down reconnects for nothing, after each 1.5 s at a door, for as long as it waits. Its new calls wait for each handshake, which takes a second or more if it tries a frozen server. If that shard is only cut off, the client may land at one of its doors, and its other calls fail there for as long as it waits: see [detour-leaves-the-sound-shards](detour-leaves-the-sound-shards.md).
 No format changed.

@@ -125,6 +125,7 @@ var breaks = map[string]string{
 	"busy-client-stays-at-a-cut-off-door":       "P117",
 	"busy-waiter-stays-at-a-cut-off-door":       "P14 P96",
 	"capture-after-revocation":                  "P89",
+	"detour-leaves-the-sound-shards":            "P117",
 	"disk-of-a-lost-life-wins":                  "P4 P21 P110",
 	"idle-till-makes-lost-ids":                  "P111",
 	"later-payment-in-an-earlier-period":        "P69",
