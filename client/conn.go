@@ -136,7 +136,7 @@ func (c *Conn) runPlain(call *call, tag uint64) {
 	c.client.step(func(now clientcore.Time) {
 		if open, _ := c.state.Call(tag); open != nil {
 			call.result = result
-			c.client.core.Answered(now, c.state, tag, clientcore.Answer{Problem: err.problem()})
+			c.client.core.Answered(now, c.state, tag, clientcore.Answer{Problem: err.problem(), OffStream: true})
 		}
 	})
 }

@@ -172,6 +172,8 @@ type Answer struct {
 	Problem *pb.Problem
 	// Pending is set for a payment that is not decided, and More if a second response will follow.
 	Pending, More bool
+	// OffStream says that it did not come on the stream, so its time shows nothing of the path.
+	OffStream bool
 }
 
 // Answered takes a response. The driver reports Heard for its batch first.
@@ -181,7 +183,9 @@ func (c *Client) Answered(now Time, s *Stream, tag uint64, a Answer) {
 		return
 	}
 	s.raiseCeiling(now - call.since)
-	c.roundTrip = min(c.roundTrip, now-call.since)
+	if !a.OffStream {
+		c.roundTrip = min(c.roundTrip, now-call.since)
+	}
 	c.judge(now, s, call, a.Problem)
 	switch {
 	case call.state == ended:

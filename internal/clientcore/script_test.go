@@ -193,7 +193,7 @@ func (p *player) play(words []string) {
 	case "answer":
 		a := p.attempts[subject]
 		p.client.Heard(p.now, a.stream, Batch{})
-		p.client.Answered(p.now, a.stream, a.tag, Answer{Problem: o.problem(), Pending: o.has("pending"), More: o.has("more")})
+		p.client.Answered(p.now, a.stream, a.tag, Answer{Problem: o.problem(), Pending: o.has("pending"), More: o.has("more"), OffStream: o.has("off_stream")})
 	case "cancel":
 		p.client.Cancel(p.now, p.calls[subject])
 	case "close":

@@ -17,7 +17,7 @@ const (
 	swapEvery = 3 * time.Second
 	// A standby that takes over a step to answer a ping must be this many times faster than the main stream.
 	swapMargin = 4
-	// While the client bears over swapStretch times the usual silence, only take_over makes it swap. Slow doors read their sockets in
+	// While the client bears over swapStretch times the usual silence, only take_over or a prompt standby makes it swap. Slow doors read their sockets in
 	// bursts, so the first answer proves nothing. Otherwise a voter goes to and fro, each time to the back of the line, and hears no invitation.
 	swapStretch = 2
 	// While there is a standby, keepalives are this many times further apart. Those of the main stream
@@ -77,7 +77,10 @@ func (c *Client) planSwap(now Time) {
 }
 
 func (c *Client) swapIsDue(now Time) bool {
-	return c.hasStandby() && c.silence() <= swapStretch*c.config.Silence && c.main.swapAt != 0 && now >= max(c.main.swapAt, c.maySwapAt)
+	if !c.hasStandby() || !c.standby.prompt && c.silence() > swapStretch*c.config.Silence {
+		return false
+	}
+	return c.main.swapAt != 0 && now >= max(c.main.swapAt, c.maySwapAt)
 }
 
 // swap makes the standby the main stream, and the main stream the standby, which is closed unless it speaks soon.

@@ -33,6 +33,7 @@ type Stream struct {
 	starting, ceiling int
 
 	watch
+	prompt bool // it answered its last ping within half a step, besides the round trip
 
 	usefulAt  Time // of its last useful answer
 	doubtedAt Time // since when it has said only its own "unavailable"
@@ -97,6 +98,9 @@ type Batch struct {
 // Heard takes each batch after a stream's first, even an empty one.
 func (c *Client) Heard(now Time, s *Stream, b Batch) {
 	asked := s.steps > 0
+	if asked && len(s.open) == 0 && len(s.following) == 0 && !b.Invited { // with nothing else to come, this is the ping's own answer
+		c.roundTrip = min(c.roundTrip, now-s.pingedAt)
+	}
 	if asked {
 		c.notePing(now, s, now-s.pingedAt-c.roundTrip)
 	}

@@ -50,17 +50,19 @@ func (c *Client) answerLimit() time.Duration {
 }
 
 // pingDelay stretches the wait before a ping. Otherwise: thousands of clients wait for answers; each pings
-// as soon as its last ping is answered; so their doors have time for little else.
+// as soon as its last ping is answered; so their doors have time for little else. One slow stream beside a prompt one is no sign of that.
 func (c *Client) pingDelay(usual time.Duration) time.Duration {
-	if c.urgent > 0 {
+	if c.urgent > 0 || c.hasStandby() && (c.main.prompt || c.standby.prompt) {
 		return usual
 	}
 	return max(usual, stepsToPing*c.silence()/steps/2)
 }
 
 // noteSlowness heeds only a stream with a window. Without a window, nothing bounds what piles up unread on a slow stream, and only closing it discards that.
+// A much milder sign does not prolong a worse one, or that might never lapse.
 func (c *Client) noteSlowness(now Time, s *Stream, silence time.Duration) {
-	if silence > c.config.Silence && s.window != 0 {
+	silence = min(silence, maxStretch*c.config.Silence)
+	if silence > c.config.Silence && 2*silence >= c.slowness && s.window != 0 {
 		c.slowness = max(c.slowness, silence)
 		c.slowUntil = now + slowFor
 	}
@@ -72,6 +74,7 @@ const maxRoundTrip = 400 * time.Millisecond
 // notePing takes how much longer than the round trip a ping has taken.
 func (c *Client) notePing(now Time, s *Stream, late time.Duration) {
 	c.noteSlowness(now, s, lateMargin*late)
+	s.prompt = late <= c.config.Silence/steps/2 && (s.prompt || len(s.open) == 0) // a call's answer may come just after a ping by chance
 	if lateMargin*late <= c.config.Silence {
 		s.ceiling = 0
 	}
@@ -123,6 +126,7 @@ func (c *Client) nextLook(s *Stream) Time {
 		step /= 2
 	case paired && c.standby.steps > 0: // two servers are more often slow together than dead together
 		step = max(c.silence(), c.stretched(guessStretch)) / steps
+	case paired && s.swapAt != 0 && c.standby.prompt: // the swap will soon be due
 	case s.steps > 0:
 		step = c.silence() / steps
 	}

@@ -6,10 +6,12 @@
 
 **Cause.** Any ping that waited 100 ms set a ceiling on new work, and only one under 125 ms lifted it.
 
-**Fix.** Both clients take their round trip off the time of a ping. They put it at the least of 400 ms, half of the handshake, and any call since.
+**Fix.** Both clients take their round trip off the time of a ping. They put it at the least of 400 ms, half of the handshake, and any call or idle ping since. The same payments then took 2.2 and 2.3 s.
 
-**Test.** The two scripts about handshakes in `internal/clientcore/testdata/slowness.txt`, which both clients run.
+**Test.** The three scripts about handshakes in `internal/clientcore/testdata/slowness.txt`, which both clients run.
 
 **Tried and dropped.** On paper: the quickest ping. Any batch answers a ping, so that can be far less than a round trip.
+Counting every answer: both clients make one up when they dial, which put the round trip at nothing.
+Leaving idle pings out: terminals that had connected to crowded doors, and made no call since, kept the whole 400 ms. The burst then failed 3,955 payments, beside 269 before this fix.
 
-**Cost.** A client whose handshake was slow at the door sees slowness up to 400 ms later, until a call is answered sooner. One that is over half a second away still holds work back. No format changed.
+**Cost.** A client whose handshake was slow at the door sees slowness up to 400 ms later, until a call or an idle ping is answered sooner. One that is over half a second away still holds work back. No format changed.

@@ -19,7 +19,7 @@ Besides, the poller charged its own pauses to the member that it was reading, wh
 
 **Fix.** A client looks for evidence that the silence is general. While its standby is silent too, it waits about 5 s. A standby that answers slowly must prove four times as fast as the main stream.
 For 10 s after leaving a silent server, the client gives a ping up to eight times as long, and after a late ping up to sixteen, or twice while a lease or a place in a queue is at stake.
-For those 10 s it also pings later, gives an attempt longer, and swaps only when told to if a ping took over 250 ms. A ping that waits sets a ceiling on new work, which answers in time raise again.
+For those 10 s it also pings later, gives an attempt longer, and, if a ping took over 250 ms, swaps only when told to or for [a prompt standby](slowness-never-ends-on-a-long-path.md). A ping that waits sets a ceiling on new work, which answers in time raise again.
 The poller charges a turn no more than its bytes can have cost.
 
 Each pair ran side by side, on a crowded machine, with busy loops on the servers' core:
@@ -45,6 +45,6 @@ Reading sockets in plain order, without members' shares, and capping the poller'
 Keeping eight times as the longest wait: on the slowest runs it left 13,550 and 12,915 handshakes.
 
 **Cost.** All of this is for 10 s after a sign of slowness. A client may stay about 11 s with a server that dies then, unless its standby's server tells it to swap. It stayed for one at first, and for 5.9 s after the first fix.
-If only its own path goes dark, its standby does not take over sooner. An attempt that a slow server ignores is made again after up to 34 s, or 6 s for a lease or a waiter.
+If only its own path goes dark, a standby that is slow too does not take over sooner. An attempt that a slow server ignores is made again after up to 34 s, or 6 s for a lease or a waiter.
 New work may wait at the client, so a payment's first attempt can be seconds late.
 `peak.yaml`, cut down to 7,000 a second on three cores, failed 12 and 19 payments with the fix, and 0 and 53 without. The load ran late in all four runs, so they show no difference either way.

@@ -207,7 +207,7 @@ export class Session {
     job.sentWall = Date.now();
     job.askedStatus = job.pending;
     if (job.request) this.#connections.get(s)!.send(tag, job.message);
-    else queueMicrotask(() => this.#core.answered(performance.now(), s, tag, {}));
+    else queueMicrotask(() => this.#core.answered(performance.now(), s, tag, { offStream: true }));
   }
 
   #receive(s: Stream, batch: ServerBatch): void {

@@ -81,7 +81,7 @@ class Player implements Effects {
       case "answer": {
         const { stream, tag } = call;
         core.heard(now, stream!, {});
-        return core.answered(now, stream!, tag, { problem: problemOf(o), pending: "pending" in o, more: "more" in o });
+        return core.answered(now, stream!, tag, { problem: problemOf(o), pending: "pending" in o, more: "more" in o, offStream: "off_stream" in o });
       }
       case "cancel":
         return core.cancel(now, call);

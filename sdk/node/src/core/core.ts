@@ -161,7 +161,7 @@ const [standbyFrom, standbyUntil] = [10_000, 30_000];
 const swapEvery = 3000;
 // A standby that takes over a step to answer a ping must be this many times faster than the main stream.
 const swapMargin = 4;
-// While the client bears over swapStretch times the usual silence, only take_over makes it swap. Slow doors read their sockets in
+// While the client bears over swapStretch times the usual silence, only take_over or a prompt standby makes it swap. Slow doors read their sockets in
 // bursts, so the first answer proves nothing. Otherwise a voter goes to and fro, each time to the back of the line, and hears no invitation.
 const swapStretch = 2;
 // While there is a standby, keepalives are this many times further apart.
@@ -320,11 +320,11 @@ export class Core {
   }
 
   /** Takes a response. The driver reports heard for its batch first. */
-  answered(now: number, s: Stream, tag: number, { problem, pending, more }: { problem?: Problem; pending?: boolean; more?: boolean }): void {
+  answered(now: number, s: Stream, tag: number, { problem, pending, more, offStream }: { problem?: Problem; pending?: boolean; more?: boolean; offStream?: boolean }): void {
     const call = s.take(tag);
     if (!call) return;
     s.raiseCeiling(now - call.since);
-    this.#roundTrip = Math.min(this.#roundTrip, now - call.since);
+    if (!offStream) this.#roundTrip = Math.min(this.#roundTrip, now - call.since); // an answer that the driver made up shows nothing of the path
     this.#judge(now, s, call, problem);
     if (call.state !== "ended") {
       if (problem) this.#refused(now, call, problem);
@@ -484,14 +484,17 @@ export class Core {
 
   /**
    * Stretches the wait before a ping. Otherwise: thousands of clients wait for answers; each pings
-   * as soon as its last ping is answered; so their doors have time for little else.
+   * as soon as its last ping is answered; so their doors have time for little else. One slow stream beside a prompt one is no sign of that.
    */
   #pingDelay(usual: number): number {
-    return this.#urgent > 0 ? usual : Math.max(usual, (stepsToPing * this.#silence) / steps / 2);
+    const eitherIsPrompt = this.#standby?.welcome && (this.#main!.prompt || this.#standby.prompt);
+    return this.#urgent > 0 || eitherIsPrompt ? usual : Math.max(usual, (stepsToPing * this.#silence) / steps / 2);
   }
 
   /** Heeds only a stream with a window. Without a window, nothing bounds what piles up unread on a slow stream, and only closing it discards that. */
   #noteSlowness(now: number, s: Stream, silence: number): void {
+    silence = Math.min(silence, maxStretch * usualSilence);
+    if (2 * silence < this.#slowness) return; // a much milder sign does not prolong a worse one, or that might never lapse
     if (silence <= usualSilence || s.window === 0) return;
     this.#slowness = Math.max(this.#slowness, silence);
     this.#slowUntil = now + slowFor;
@@ -500,6 +503,7 @@ export class Core {
   /** Takes how much longer than the round trip a ping has taken. */
   #notePing(now: number, s: Stream, late: number): void {
     this.#noteSlowness(now, s, lateMargin * late);
+    s.prompt = late <= step / 2 && (s.prompt || s.open.size === 0); // a call's answer may come just after a ping by chance
     if (lateMargin * late <= usualSilence) s.liftCeiling();
   }
 
@@ -515,6 +519,7 @@ export class Core {
       if (paired && s.steps < 2) each /= 2;
       // Two servers are more often slow together than dead together.
       else if (paired && this.#standby!.steps > 0) each = Math.max(this.#silence, this.#stretched(guessStretch)) / steps;
+      else if (paired && s.swapAt !== Infinity && this.#standby!.prompt) each = step; // the swap will soon be due
       else if (s.steps > 0) each = this.#silence / steps;
       return s.steps > 0 ? s.lookedAt + each : s.quietSince + this.#pingDelay(stepsToPing * each);
     }
@@ -562,6 +567,8 @@ export class Core {
   /** Takes each batch after a stream's first, even an empty one. */
   heard(now: number, s: Stream, { window, time, timeIsGuess, leave, takeOver, check, invited }: Batch): void {
     const asked = s.steps > 0;
+    // With nothing else to come, this is the ping's own answer.
+    if (asked && s.open.size === 0 && s.following.size === 0 && !invited) this.#roundTrip = Math.min(this.#roundTrip, now - s.pingedAt);
     if (asked) this.#notePing(now, s, now - s.pingedAt - this.#roundTrip);
     if (asked && s === this.#standby && this.#main!.steps > 1) this.#planSwap(now, this.#main!, s);
     s.heard(now);
@@ -905,7 +912,7 @@ export class Core {
   }
 
   #swapIsDue(now: number): boolean {
-    if (this.#silence > swapStretch * usualSilence) return false;
+    if (!this.#standby?.prompt && this.#silence > swapStretch * usualSilence) return false;
     return !!this.#standby?.welcome && now >= Math.max(this.#main!.swapAt, this.#maySwapAt);
   }
 

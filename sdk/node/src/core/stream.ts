@@ -41,6 +41,8 @@ export class Stream {
   steps = 0;
   pingedAt = 0;
   lookedAt = 0;
+  /** It answered its last ping within half a step, besides the round trip. */
+  prompt = false;
   /** When the standby will have proved faster than this stream. */
   swapAt = Infinity;
 
