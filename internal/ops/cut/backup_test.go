@@ -174,7 +174,7 @@ func TestDamagedBackupsAreRefused(t *testing.T) {
 		{"manifest.json", nil, "never finished"},
 		{"manifest.json", func(b []byte) []byte { return b[:len(b)/2] }, "is damaged"},
 		{"manifest.json", replace(`"cut": 1`, `"cut": 2`), "is damaged"},
-		{"manifest.json", replace(`"layout": 4`, `"layout": 5`), "run the release that wrote it"},
+		{"manifest.json", replace(`"layout": `, `"layout": 9`), "run the release that wrote it"},
 		{"shard-1.cut-1.rows.zst", nil, "not complete"},
 		{"shard-1.cut-1.rows.zst", func(b []byte) []byte { return b[:len(b)-1] }, "bytes and should have"},
 		{"shard-1.cut-1.rows.zst", func(b []byte) []byte { b[len(b)/2] ^= 1; return b }, "is damaged"},
@@ -333,5 +333,36 @@ func TestAnAuthorisationIsCapturedInPartAfterARestore(t *testing.T) {
 	payer, payee := c.Shard(0).Ledger.Account(from), c.Shard(1).Ledger.Account(to)
 	if payer.Available() != domain.SumOf(40) || payee.Balance != domain.SumOf(60) || payee.Incoming != (domain.Sum{}) {
 		t.Errorf("the payer has %+v, and the payee %+v", payer, payee)
+	}
+}
+
+// The folder has the backup that the alarm says to restore.
+func TestABackupOfShardsThatDisagreeFailsAndLeavesTheEarlierOne(t *testing.T) {
+	pay := func(c *shardtest.Cluster, n uint64, amount int64) []rows.Memory {
+		c.Call(shardtest.Transfer(alice, n, c.Account(0, 1), c.Account(1, 1), amount))
+		c.Flow()
+		return c.Rows()
+	}
+	old, later, forked := busy(t).Rows(), pay(busy(t), 20, 1), pay(busy(t), 20, 2)
+	forgetful := busy(t)
+	forgetful.Apply(0, shard.Entry{Forgotten: true})
+	for name, disks := range map[string][]rows.Memory{
+		"the sender is old":        {old[0], later[1]},
+		"the receiver is old":      {later[0], old[1]},
+		"numbers were given again": {forked[0], later[1]},
+		"a shard knows its loss":   forgetful.Rows(),
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := take(t, busy(t))
+			taken, _ := cuttest.New(disks, 1)
+			taken.Number++
+			_, err := taken.BackUp(t.Context(), dir)
+			refuses(t, err, "lost confirmed data")
+			m, err := backup.Verify(dir)
+			check(t, err)
+			if files, _ := filepath.Glob(filepath.Join(dir, "shard-*")); m.Cut == taken.Number || len(files) != 2 {
+				t.Errorf("the folder has cut %d, and the files %v", m.Cut, files)
+			}
+		})
 	}
 }

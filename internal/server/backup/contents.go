@@ -2,8 +2,10 @@ package backup
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 	"github.com/tollgate-clearing/tollgate/internal/shard/link"
@@ -28,6 +30,26 @@ func (c *Contents) Note(key, value []byte) {
 func (c *Contents) segments() (sealed []shard.Segment) {
 	rows.Load(c.kept, rows.Segments, func(g *shard.Segment) { sealed = append(sealed, *g) })
 	return sealed
+}
+
+// checkAgreement fails if the rows show that a shard has lost data. It asks no leader, since a new one learns that late.
+func checkAgreement(shards []Contents) error {
+	var ends []*link.Ends
+	for id, c := range shards {
+		if shard.CatalogueOf(c.kept).Forgotten {
+			return fmt.Errorf("shard %d has lost confirmed data", id)
+		}
+		ends = append(ends, link.Load(rows.NewDirtySet(c.kept), len(shards)))
+	}
+	for from := range domain.ShardID(len(ends)) {
+		for to := range domain.ShardID(len(ends)) {
+			sender, applied := ends[from], ends[to].Applied(from)
+			if applied < sender.Trimmed(to) || applied > sender.Last(to) || sender.SentSum(to, applied) != ends[to].AppliedSum(from) {
+				return fmt.Errorf("shard %d or shard %d has lost confirmed data, as their link shows", from, to)
+			}
+		}
+	}
+	return nil
 }
 
 // describe sets the versions, the generation and the gaps, from every shard's contents.

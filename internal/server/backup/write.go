@@ -247,8 +247,12 @@ func (w *Writer) encrypt(to io.Writer, write func(io.Writer) error) error {
 	return errors.Join(write(plain), plain.Close())
 }
 
-// Finish puts the backup in the place of the earlier one.
+// Finish puts the backup in the place of the earlier one, or abandons it if its shards do not belong together.
 func (w *Writer) Finish() (err error) {
+	if err := checkAgreement(w.contents); err != nil {
+		w.Abandon()
+		return fmt.Errorf("%w, so no backup was taken, and any earlier one is kept: see tollgate status", err)
+	}
 	defer func() { err = errors.Join(err, w.lock.Close()) }()
 	w.manifest.describe(w.contents)
 	if err := syncDir(w.dir); err != nil {
