@@ -22,6 +22,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
@@ -65,13 +67,22 @@ func TestFormats(t *testing.T) {
 		lines = append(lines, describe(found[name])+"\n")
 	}
 
+	numbers := fmt.Sprintf("version %d, folder layout %d, backup layout %d\n", version.This.Newest, store.Layout, backup.Layout)
+	lines = slices.Insert(lines, 0, numbers)
+
 	const path = "testdata/formats"
-	if *rewrite {
-		must(t, os.WriteFile(path, []byte(strings.Join(lines, "")), 0o644))
-	}
 	golden, err := os.ReadFile(path)
 	must(t, err)
 	recorded := slices.Collect(strings.Lines(string(golden)))
+	if *rewrite {
+		changed := slices.DeleteFunc(without(recorded, lines), func(line string) bool { return strings.HasPrefix(line, "peer.") })
+		if len(changed) > 0 && slices.Contains(recorded, numbers) {
+			t.Fatalf("data with these would be taken for this build's: add a version, or raise store.Layout and backup.Layout. "+
+				"If no stored byte has changed, empty %s first.\n%s", path, strings.Join(changed, ""))
+		}
+		must(t, os.WriteFile(path, []byte(strings.Join(lines, "")), 0o644))
+		return
+	}
 	for _, line := range without(recorded, lines) {
 		t.Errorf("format was: %s", line)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // Layout is the version of the folder and its files. The entries and rows in them carry their own.
-const Layout = 3
+const Layout = 4
 
 // A Label says whose a data folder is.
 type Label struct {

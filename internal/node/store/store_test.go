@@ -2,8 +2,10 @@ package store_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"maps"
@@ -150,6 +152,16 @@ func TestAnotherServersFolderIsLeftAlone(t *testing.T) {
 func TestAnotherFormatIsRefused(t *testing.T) {
 	fs := formatted(t, nil)
 	rewrite(t, fs, "/data/label.json", func(b []byte) []byte { return bytes.Replace(b, []byte(`"version":`), []byte(`"version":9`), 1) })
+	_, _, _, err := reopen(on(fs))
+	refuses(t, err, "run the release that wrote it")
+}
+
+// Layout 3 had other rows and entries under the same version.
+func TestAFolderFromBeforeTheRowsChangedIsRefused(t *testing.T) {
+	fs := formatted(t, nil)
+	label, _ := json.Marshal(on(fs).Label)
+	checksum := crc32.Update(1, crc32.MakeTable(crc32.Castagnoli), label)
+	rewrite(t, fs, "/data/label.json", func([]byte) []byte { return fmt.Appendf(nil, `{"version":3,"checksum":%d,%s`, checksum, label[1:]) })
 	_, _, _, err := reopen(on(fs))
 	refuses(t, err, "run the release that wrote it")
 }

@@ -29,7 +29,7 @@ import (
 
 const (
 	// Layout is the version of the files. The rows in them carry their own.
-	Layout       = 4
+	Layout       = 5
 	manifestFile = "manifest.json"
 )
 

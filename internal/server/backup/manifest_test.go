@@ -22,3 +22,14 @@ func TestABackupFromBeforeTheRowsChangedIsRefused(t *testing.T) {
 		t.Errorf("reading it gave error %v", err)
 	}
 }
+
+// So had layout 4, whose links had no checksums.
+func TestABackupFromBeforeTheLinksChangedIsRefused(t *testing.T) {
+	dir, m := t.TempDir(), &Manifest{Layout: 4, Version: version.First, OldestVersion: version.First}
+	if err := m.write(dir); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := readManifest(dir); err == nil || !strings.Contains(err.Error(), "run the release that wrote it") {
+		t.Errorf("reading it gave error %v", err)
+	}
+}
