@@ -6,7 +6,7 @@
 
 **Cause.** No replica can tell such disks from true ones. A link's cursors can, but all that they did was stop the link, and neither shard was told which of them had lost the data.
 
-**Fix.** Only in part. A leader knows that its own shard has lost data if another has applied [messages that it does not know](stopped-link-restarts-at-an-election.md), or has had acknowledgements for more than it has applied. It logs that. From then on the shard answers every member's call as `unavailable`, with the outcome unknown, and uses no link. Operators are still served, and `tollgate status` says why and exits with 1, as it does for any stopped link. The true disks do not have that entry, so bringing them back ends it. So do a restore and `vouch --accept-loss`.
+**Fix.** Only in part. A leader knows that its own shard has lost data if another has applied [messages that it does not know](stopped-link-restarts-at-an-election.md), or has had acknowledgements for more than it has applied. It logs that. From then on the shard answers every member's call as `unavailable`, with the outcome unknown, and uses no link. Operators can still [look into it](forgotten-shard-confirms-operators-acts.md), and `tollgate status` says why and exits with 1, as it does for any stopped link. The true disks do not have that entry, so bringing them back ends it. So do a restore and `vouch --accept-loss`.
 
 **What is left.** The shard answers until it has first heard from such a shard. Nothing shows a loss that no link had a part in. And a shard that has accepted a loss since the last restore is exempt, since it must go on though its links show that one.
 

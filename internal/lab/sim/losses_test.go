@@ -163,3 +163,24 @@ func TestACreditToALostAccountWaitsUntilItIsOpenedAgain(t *testing.T) {
 		}
 	}
 }
+
+// The true disks would undo what it confirmed.
+func TestAShardThatKnowsItIsOldConfirmsNoOperatorsAct(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	stale := s.putBack(0)
+	for _, server := range s.replicasOf(0) {
+		server.start()
+	}
+	s.runFor(5 * time.Second)
+	for _, request := range []call.Request{
+		&call.Revoke{Terminal: s.bob.id},
+		&call.SetConfinement{Terminal: s.carol.id, Restrictions: domain.Restrictions{Suspended: true}},
+		stale,
+	} {
+		s.expect("unknown", s.once(s.operator, s.servers[0], request))
+	}
+	for _, request := range []call.Request{&call.Survey{}, &call.ListActs{}, &call.LastCut{}} {
+		s.expect("done", s.once(s.operator, s.servers[0], request))
+	}
+}

@@ -54,8 +54,8 @@ func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 		l.reply(a, problem)
 		return
 	}
-	if l.forgotten() && !a.call.Caller.Operator() {
-		l.reply(a, domain.Refuse(domain.Unavailable, "%s", l.explainForgotten()).After(time.Second).InDoubt())
+	if problem := l.checkForgotten(a.call); problem != nil {
+		l.reply(a, problem)
 		return
 	}
 	if l.shard.InHistory(a.call.Request) { // it can change nothing

@@ -340,6 +340,21 @@ func (l *Leader) noteForgotten(witness domain.ShardID) {
 // forgotten reports whether the shard is known to have lost data, and no operator has accepted that.
 func (l *Leader) forgotten() bool { return l.loggingForgotten || l.shard.Catalogue.Forgotten }
 
+// checkForgotten leaves an operator only the calls that look into a loss, or accept it.
+// Otherwise: it confirms a revocation; its true disks come back, as it asks; the revoked terminal pays.
+func (l *Leader) checkForgotten(c call.Call) *domain.Problem {
+	if !l.forgotten() {
+		return nil
+	}
+	switch c.Request.(type) {
+	case call.ServerAct, *call.Survey, *call.ListActs, *call.LastCut, *call.Cut:
+		if c.Caller.Operator() {
+			return nil
+		}
+	}
+	return domain.Refuse(domain.Unavailable, "%s", l.explainForgotten()).After(time.Second).InDoubt()
+}
+
 func (l *Leader) explainForgotten() string {
 	return fmt.Sprintf("shard %d has lost confirmed data, as a link shows, and answers no member: "+
 		"bring its true disks back, or restore the cluster from a backup", l.shard.Self)
