@@ -14,4 +14,4 @@
 
 **Tried and dropped.** On paper: refusing a cursor beyond the last posting, which lasts only until new postings pass it. And naming the life by its term: a cursor has 14 bits for the name, and the archive must put names in order.
 
-**Cost.** A number in each entry and in the catalogue, and a second kind of mark in the archive. After a loss, an export fails until the segment that a mark names is archived. A term can also leap when a replica that was restored much later than the others first joins them. The life that begins then has all the postings, so their cursors go on.
+**Cost.** A number in each entry and in the catalogue, and a second kind of mark in the archive. After a loss, an export fails until the segment that a mark names is archived. A replica that was restored much later than the others [made the term leap too](late-restored-replica-passes-for-a-loss.md).

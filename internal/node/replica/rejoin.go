@@ -318,9 +318,30 @@ func (r *Replica) setRecoveryPoint(found finding) {
 	r.memory.Replicated = found.replicated
 }
 
+// late reports whether a disk is as a restore left it, while the shard has gone on. Its term is only the time of that restore,
+// and it has promised nothing in it. If the shard took that term, it would take the leap for an accepted loss.
+func (f finding) late(report *peer.RejoinAnswer) bool {
+	return report.Rejoining && report.Life == 0 && report.LogEnd == store.Origin && store.Origin.Behind(f.best) && !f.lossAccepted
+}
+
+// dropLateTerm gives a late disk the others' term in place of its own. It must come before joinLife.
+func (r *Replica) dropLateTerm(found finding) {
+	if !found.late(r.report()) {
+		return
+	}
+	life, _ := presentLife(r.reports())
+	r.Store.Log.Head.Term = found.best.Term
+	for _, answer := range r.rejoining.answers {
+		if !found.late(answer) && !differ(answer.Life, life) {
+			r.Store.Log.Head.Term = max(r.Store.Log.Head.Term, answer.Term)
+		}
+	}
+}
+
 func (r *Replica) finishRejoining(found finding) {
 	log := r.Store.Log
 	r.setRecoveryPoint(found)
+	r.dropLateTerm(found)
 	r.joinLife()
 	maps.DeleteFunc(r.rejoining.answers, func(_ domain.ServerID, m *peer.RejoinAnswer) bool { return differ(m.Life, r.memory.Life) })
 	for id, answer := range r.rejoining.answers {
@@ -329,7 +350,9 @@ func (r *Replica) finishRejoining(found finding) {
 		}
 	}
 	for _, answer := range r.rejoining.answers {
-		log.Head.Term = max(log.Head.Term, answer.Term)
+		if !found.late(answer) {
+			log.Head.Term = max(log.Head.Term, answer.Term)
+		}
 		for i, number := range answer.Incarnations {
 			if known := &r.memory.Known[i]; number > known.Number && r.Replicas[i] != r.Self {
 				*known = peer.Incarnation{Number: number}

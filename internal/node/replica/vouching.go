@@ -26,6 +26,7 @@ func (r *Replica) Vouch() *domain.Problem {
 		return domain.Refuse(domain.Unavailable, "most of server %d's shard must be up and within its reach: start some of servers %v", r.Self, r.silent())
 	case r.raft == nil:
 		r.Log.Warn("an operator has vouched for this disk")
+		r.dropLateTerm(r.weighReports())
 		r.joinLife()
 		r.resume()
 	}
@@ -50,7 +51,7 @@ func (r *Replica) AcceptLoss() *domain.Problem {
 	r.rejoining.lossAccepted = true
 	r.stopRaft()
 
-	// The lost disks may have seen terms that no other has. Doors remember those, and follow no leader of a lower one.
+	// The lost disks may have seen terms that no other has. Doors remember those, and are slow to follow a leader of a lower one.
 	// The clock covers a replica that has missed an earlier leap too.
 	log := r.Store.Log
 	log.Head.Term = max(log.Head.Term+termLeap, TermAt(time.Unix(0, int64(r.Clock.Wall()))))
