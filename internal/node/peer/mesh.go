@@ -22,6 +22,9 @@ const (
 	pingEvery = 250 * time.Millisecond
 	// silence is how long without a packet makes a path, or a server, suspect.
 	silence = 700 * time.Millisecond
+	// termLasts is how long a shard's highest term rules out lower ones once its leader no longer claims it.
+	// A deposed leader has stepped down by then, so a lower term is that of disks that were put back.
+	termLasts = 5 * time.Second
 	// fullPacket is the size at which a packet leaves without waiting for Flush.
 	fullPacket = 256 << 10
 )
@@ -133,6 +136,7 @@ type Mesh struct {
 	leads   atomic.Uint64
 	paths   []path                   // by server - 1
 	leaders []atomic.Pointer[Leader] // by shard; Server is 0 once it has stepped down
+	claimed []atomic.Int64           // by shard: when that leader last said so
 	credit  credit
 	sync    atomic.Int64 // how long the disk takes, smoothed
 	// Its last sync took lastSync, and ended at syncedAt.
@@ -186,7 +190,7 @@ type bootCursor struct {
 // NewMesh returns a mesh. boot must be random.
 func NewMesh(self domain.ServerID, boot uint32, topology *domain.Topology, clock domain.Clock, wire Wire) *Mesh {
 	m := &Mesh{Release: version.This, self: self, boot: boot, topology: topology, clock: clock, wire: wire, replicas: topology.Replicas(topology.ShardOfServer(self)),
-		paths: make([]path, topology.Servers()), leaders: make([]atomic.Pointer[Leader], topology.Shards())}
+		paths: make([]path, topology.Servers()), leaders: make([]atomic.Pointer[Leader], topology.Shards()), claimed: make([]atomic.Int64, topology.Shards())}
 	for i := range m.leaders {
 		m.leaders[i].Store(&Leader{})
 	}
@@ -281,7 +285,7 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	if h.Hears {
 		p.hearsUs.Store(int64(now + silence))
 	}
-	d := Delivery{From: h.From, At: now, Size: len(packet), Lost: lost, NewLeader: m.noteLeader(h)}
+	d := Delivery{From: h.From, At: now, Size: len(packet), Lost: lost, NewLeader: m.noteLeader(h, now)}
 	for len(c.Buffer()) > 0 {
 		d.Messages = append(d.Messages, nil)
 		Messages.Fields(c, &d.Messages[len(d.Messages)-1])
@@ -315,13 +319,19 @@ func (p *path) admit(h Header) (fresh, lost, reborn bool) {
 	return h.Number > last, h.Number > last+1, false
 }
 
-func (m *Mesh) noteLeader(h Header) (isNew bool) {
-	known := &m.leaders[m.topology.ShardOfServer(h.From)]
+func (m *Mesh) noteLeader(h Header, now time.Duration) (isNew bool) {
+	shard := m.topology.ShardOfServer(h.From)
+	known, claimed := &m.leaders[shard], &m.claimed[shard]
 	for {
 		old := known.Load()
 		var next Leader
 		switch {
-		case h.Leads > old.Term, h.Leads != 0 && h.Leads == old.Term && old.Server == 0:
+		case h.From == old.Server && h.Leads == old.Term:
+			claimed.Store(int64(now))
+			return false
+		case h.Leads > old.Term, h.Leads != 0 && h.Leads == old.Term && old.Server == 0,
+			h.Leads != 0 && now-time.Duration(claimed.Load()) > termLasts:
+			claimed.Store(int64(now))
 			next = Leader{h.From, h.Leads}
 		case h.Leads == 0 && old.Server == h.From:
 			next = Leader{0, old.Term}
