@@ -3,7 +3,6 @@ package leader
 import (
 	"fmt"
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -60,20 +59,6 @@ func TestFullLinksDoNotMakeAnEntryTooLargeToSend(t *testing.T) {
 		if applied := l.shard.Ends.Applied(other); applied != window {
 			t.Errorf("%d of shard %d's messages were applied", applied, other)
 		}
-	}
-}
-
-// A linkNetwork has a leader for every shard, and counts the bytes that links send.
-type linkNetwork struct {
-	rigNetwork
-	sent *int
-}
-
-func (linkNetwork) Leader(domain.ShardID) peer.Leader { return peer.Leader{Server: 2, Term: 1} }
-
-func (n linkNetwork) Send(_ domain.ServerID, message peer.Message) {
-	if m, ok := message.(*peer.Link); ok {
-		*n.sent += len(slices.Concat(m.Messages...))
 	}
 }
 
