@@ -12,4 +12,4 @@
 
 **Tried and dropped.** On paper: a freeze that names no version. An attempt that arrived late could then undo a later unfreeze.
 
-**Cost.** One field in the API, and one byte in that call between servers. The outside check does not take such a read as proof that a closing is in force.
+**Cost.** One field in the API, and one byte in that call between servers. The outside check does not take such a read as proof that a closing is in force, but does for the version, the freeze and the floor.

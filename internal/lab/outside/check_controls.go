@@ -15,8 +15,10 @@ import (
 // A setting is anything that is replaced by version: an account's controls or delegates, or a terminal's confinement or inviters.
 type setting struct {
 	changes []change // attempts that were not refused, each with the version that it would make
-	sights  []change // versions that were in force on every shard by the time of an answer
+	sights  []change // versions that were in force on every shard by the time of an answer, except perhaps for their closing
 	reads   []change // answers, which for a setting that every shard keeps may be of a change that is under way
+
+	proofsOfClosing []change // sights whose closing was in force too
 }
 
 type settingKey struct {
@@ -112,17 +114,35 @@ func (s *setting) saw(ch change, everywhere bool) {
 	if !everywhere {
 		return
 	}
-	if i := slices.IndexFunc(s.sights, func(seen change) bool { return seen.version == ch.version }); i < 0 {
-		s.sights = append(s.sights, ch)
-	} else if ch.Got < s.sights[i].Got {
-		s.sights[i] = ch
+	s.sights = withEarliest(s.sights, ch)
+	if !ch.closingInDoubt() {
+		s.proofsOfClosing = withEarliest(s.proofsOfClosing, ch)
 	}
 }
 
-// readsToChange reports whether an event is the read before a change of controls, which may show a closing that is under way.
+// withEarliest adds a sight, keeping only the earliest of each version.
+func withEarliest(sights []change, ch change) []change {
+	i := slices.IndexFunc(sights, func(seen change) bool { return seen.version == ch.version })
+	if i < 0 {
+		return append(sights, ch)
+	}
+	if ch.Got < sights[i].Got {
+		sights[i] = ch
+	}
+	return sights
+}
+
+// closingInDoubt reports whether a sight is the read before a change of controls. Its closing may be under way, but all else in it is in force.
 // It goes by the field's name, since older checkouts lack the field.
-func readsToChange(e *Event) bool {
-	return strings.Contains(text(e.Request.GetGetAccount()), "to_change=true")
+func (ch change) closingInDoubt() bool {
+	r := ch.Request.GetGetAccount()
+	return r != nil && strings.Contains(text(r), "to_change=true")
+}
+
+// surelyClosing is surely for an account's closing, which only some sights prove.
+func (s *setting) surelyClosing(span Span) bool {
+	proven := setting{changes: s.changes, sights: s.proofsOfClosing}
+	return proven.surely(span, func(v value) bool { return v.closing })
 }
 
 func (c *checker) gatherSettings() {
@@ -143,7 +163,7 @@ func (c *checker) gatherSettings() {
 			attempt(c.inviters(e.Who), uint64(r.Replaces), value{members: r.Members})
 		}
 		if a := e.Response.GetAccount(); a != nil {
-			c.controls(a.Id).saw(change{e, uint64(a.ControlsVersion), value{frozen: a.Frozen, closing: a.Closing, floor: a.Floor}}, !readsToChange(e))
+			c.controls(a.Id).saw(change{e, uint64(a.ControlsVersion), value{frozen: a.Frozen, closing: a.Closing, floor: a.Floor}}, true)
 			c.delegates(a.Id).saw(change{e, uint64(a.DelegatesVersion), value{members: a.Delegates}}, true)
 		} else if m := e.Response.GetConfinement(); m != nil && len(m.SilentShards) == 0 {
 			c.confinement(terminalOf(m.Terminal)).saw(change{e, m.Version, value{limits: m.Restrictions}}, e.Request.GetSetConfinement() != nil)
@@ -237,7 +257,7 @@ func (c *checker) checkControls(p *payment) {
 	proposer := terminalOf(p.terms.Proposer)
 	for _, l := range p.terms.Legs {
 		if !isDebit(l) {
-			forbid(78, c.controls(l.Account).surely(Span{p.sent, end}, func(v value) bool { return v.closing }), "a credited account was closing:", l.Account)
+			forbid(78, c.controls(l.Account).surelyClosing(Span{p.sent, end}), "a credited account was closing:", l.Account)
 			continue
 		}
 		signer, owner := terminalOf(l.Signer), c.Accounts[l.Account].Owner

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/tollgate-clearing/tollgate/client"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -159,6 +161,26 @@ func TestAClientThatSaysRefusedAnswersForEachOfItsOwnAttempts(t *testing.T) {
 		s.Ops = []Op{{Kind: "pay", Who: who, ID: id, End: time.Second, Refused: true}}
 		if got := check(&s.Record).broken(23); got != test.broken {
 			t.Errorf("%s: %d breaches of P23, want %d", name, got, test.broken)
+		}
+	}
+}
+
+func TestAReadBeforeAChangeProvesAllButAClosing(t *testing.T) {
+	s, plain, toChange := new(script), accountRequest(2), accountRequest(2)
+	r := toChange.GetGetAccount().ProtoReflect()
+	field := r.Descriptor().Fields().ByName("to_change")
+	if field == nil {
+		t.Skip("this checkout has no such read")
+	}
+	r.Set(field, protoreflect.ValueOf(true))
+	for _, read := range []*pb.Request{toChange, plain} {
+		s.call(term(2, 1), "", read, &pb.Response{Body: &pb.Response_Account{Account: &pb.Account{Id: 2, ControlsVersion: 1, Frozen: true, Closing: true}}})
+		c := &checker{Record: &s.Record, events: s.Events}
+		c.gatherSettings()
+		after := Span{s.now + time.Second, s.now + 2*time.Second}
+		frozen, closing := c.controls(2).surely(after, func(v value) bool { return v.frozen }), c.controls(2).surelyClosing(after)
+		if !frozen || closing != (read == plain) {
+			t.Errorf("after %v it is surely frozen: %v, and surely closing: %v", read, frozen, closing)
 		}
 	}
 }
