@@ -50,6 +50,56 @@ func fetch(ctx context.Context, url string) error {
 	return nil
 }
 
+// flood keeps strangers of every kind at all of a server's ports, so many of each kind that stalls, until it is stopped.
+func flood(t *testing.T, victim clusterfile.Server, each int) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var attackers sync.WaitGroup
+	for _, address := range []string{victim.Door, victim.Peer, victim.Monitor} {
+		attackers.Go(func() { Silence(ctx, address, each, "") })
+		attackers.Go(func() { Silence(ctx, address, each, "\x16\x03\x01") })
+		attackers.Go(func() { Chain(ctx, address, 10, 10) })
+	}
+	attackers.Go(func() { Silence(ctx, victim.Monitor, each, "GET /healthz HTTP/1.1\r\n") })
+	return func() {
+		cancel()
+		attackers.Wait()
+	}
+}
+
+// This is the part of TestStrangersUseUpNeitherFilesNorPorts that holds however slow the machine is, and so under the race detector.
+func TestAServerOutlastsAFloodOfStrangers(t *testing.T) {
+	const files = 512
+	c := start(t, files)
+	victim, newcomer := c.Config.Server(3), must(client.LoadCredentials(localtest.Enrol(t, c, "1.2")))
+	visit := func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		conn, err := client.Connect(ctx, victim.Door, client.Config{TLS: newcomer})
+		if err != nil {
+			return err
+		}
+		conn.Close()
+		return fetch(ctx, "http://"+victim.Monitor+"/readyz")
+	}
+	selfMade() // or the flood might be over first
+	stop, most := flood(t, victim, files/4), 0
+	for range 10 {
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		_ = visit(ctx) // a caller that is starved may be taken for a staller
+		<-ctx.Done()
+		cancel()
+		most = max(most, openFiles(c.Pid(3)))
+	}
+	stop()
+	if most > files*3/4 {
+		t.Errorf("%d of %d files were open", most, files)
+	}
+	localtest.Eventually(t, visit)
+	if err := c.Crashes(); err != nil {
+		t.Error(err)
+	}
+}
+
 // BenchmarkUnderAttack aims each attack at all three servers for 10 s, and counts what honest users get done
 // meanwhile, each one call after another. A call that takes over 3 s has failed. Run it with -benchtime 1x.
 func BenchmarkUnderAttack(b *testing.B) {

@@ -5,7 +5,6 @@ package attack
 import (
 	"context"
 	"errors"
-	"sync"
 	"testing"
 	"time"
 
@@ -18,16 +17,7 @@ func TestStrangersUseUpNeitherFilesNorPorts(t *testing.T) {
 	const files = 512
 	c := start(t, files)
 	victim := c.Config.Server(3)
-	ctx, stop := context.WithCancel(t.Context())
-	var attackers sync.WaitGroup
-	defer attackers.Wait()
-	defer stop()
-	for _, address := range []string{victim.Door, victim.Peer, victim.Monitor} {
-		attackers.Go(func() { Silence(ctx, address, files/2, "") })
-		attackers.Go(func() { Silence(ctx, address, files/2, "\x16\x03\x01") })
-		attackers.Go(func() { Chain(ctx, address, 10, 10) })
-	}
-	attackers.Go(func() { Silence(ctx, victim.Monitor, files/2, "GET /healthz HTTP/1.1\r\n") })
+	defer flood(t, victim, files/2)()
 	if err := c.Restart(3); err != nil {
 		t.Fatal(err)
 	}

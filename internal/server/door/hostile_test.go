@@ -333,6 +333,19 @@ func TestACertificateExpiresByTheDateAsItIsNow(t *testing.T) {
 	}
 }
 
+func TestTheDoorSweepsByItself(t *testing.T) {
+	var off atomic.Int64
+	r := newSweepingRig(t, 10*time.Millisecond, func(c *Config) {
+		c.Date = func() time.Time { return time.Now().Add(time.Duration(off.Load())) }
+	})
+	r.frames = true // since gRPC would connect again
+	s := r.connect(alice, false)
+	off.Store(int64(identity.DefaultValidity + time.Hour))
+	r.eventually("the expired connection is dropped", func() bool { return r.metric("connections_dropped_total") > 0 })
+	s.end()
+	r.eventually("its caller is forgotten", func() bool { return r.door.caller(alice.Terminal) == nil })
+}
+
 func TestIgnoringTheWindowIsCharged(t *testing.T) {
 	r := newRig(t, func(c *Config) {
 		c.Limits.Terminal.InFlight = 1
