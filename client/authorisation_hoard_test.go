@@ -27,13 +27,14 @@ func TestRevokedHoardersLeaveRoomForAuthorisations(t *testing.T) {
 		till, terms := localtest.Dial(t, c, fmt.Sprint(member, ".1"), client.Config{}), client.Transfer(first, first+1, 1, "EUR")
 		terms.CaptureWithin = domain.MaxCaptureWithin
 		return func() error {
-			ctx, cancel := context.WithTimeout(ctx, time.Second)
-			defer cancel()
-			p, err := till.Pay(ctx, till.NewID(terms), terms)
-			if err == nil && p.State != client.Authorised {
-				err = fmt.Errorf("it is %v: %v", p.State, p.Reason)
-			}
-			return err
+			id := till.NewID(terms)
+			return untilAnswered(t, time.Second, func(ctx context.Context) error {
+				p, err := till.Pay(ctx, id, terms)
+				if err == nil && p.State != client.Authorised {
+					err = fmt.Errorf("it is %v: %v", p.State, p.Reason)
+				}
+				return err
+			})
 		}
 	}
 
@@ -51,7 +52,7 @@ func TestRevokedHoardersLeaveRoomForAuthorisations(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := untilAnswered(t, enrol(newcomer)); err != nil {
+	if err := enrol(newcomer)(); err != nil {
 		t.Errorf("the hoarders took %v of %d, and are revoked and suspended. An honest member's first authorisation gets: %v", taken, room, err)
 	}
 }

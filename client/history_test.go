@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -27,7 +28,6 @@ type forgetful struct {
 	payer, voter, stranger *client.Client
 	// doubts counts the attempts that were lost, or answered as unavailable with an unknown fate, as in an election.
 	doubts atomic.Int64
-	term   uint64 // at the start
 }
 
 func startForgetful(t *testing.T) *forgetful {
@@ -41,18 +41,18 @@ func startForgetful(t *testing.T) *forgetful {
 		client.AccountRun{First: 2, Count: 1, Owner: 2, Currency: "EUR"},
 		client.AccountRun{First: 3, Count: 2, Owner: 3, Currency: "EUR", OpeningBalance: opening})
 	f := &forgetful{T: t, cluster: c}
-	f.term = f.highestTerm()
 	f.payer = f.dial("1.1")
 	f.voter = f.dial("2.1")
 	f.stranger = f.dial("3.1")
 	return f
 }
 
-func (f *forgetful) highestTerm() (term uint64) {
+// terms returns the term of each replica.
+func (f *forgetful) terms() (terms []uint64) {
 	for _, state := range f.cluster.States(f.Context(), f.cluster.Servers()...) {
-		term = max(term, state.GetTerm())
+		terms = append(terms, state.GetTerm())
 	}
-	return term
+	return terms
 }
 
 func (f *forgetful) dial(name string) *client.Client {
@@ -117,8 +117,13 @@ func (f *forgetful) awaitDeletion() {
 }
 
 // answers checks a call's outcome, or else the code of its refusal. The call's fate may be unknown only if it may have
-// been sent twice: by the client, after answers itself was called, or by its door, to a new leader.
+// been sent twice since answers itself was called: by the client, or by its door, to a new leader.
 func (f *forgetful) answers(what, want string) func(client.Payment, error) {
+	var term uint64
+	wantsRefusal := strings.HasPrefix(want, "refused ")
+	if wantsRefusal {
+		term = slices.Min(f.terms()) // the lowest, since the door may not yet have heard of an election
+	}
 	doubts := f.doubts.Load()
 	return func(p client.Payment, err error) {
 		f.Helper()
@@ -129,7 +134,7 @@ func (f *forgetful) answers(what, want string) func(client.Payment, error) {
 		if err != nil {
 			got = err.Error()
 		}
-		if e, ok := errors.AsType[*client.Error](err); ok && (!e.Unknown || f.doubts.Load() > doubts || f.highestTerm() > f.term) {
+		if e, ok := errors.AsType[*client.Error](err); ok && wantsRefusal && (!e.Unknown || f.doubts.Load() > doubts || slices.Max(f.terms()) > term) {
 			got = "refused " + e.Code.String()
 		}
 		if got != want {

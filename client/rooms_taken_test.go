@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,17 +15,21 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/clientcore"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// untilAnswered makes a call again only if its time ran out with no answer, which says nothing of the room. A refusal is returned.
-func untilAnswered(t *testing.T, call func() error) (err error) {
+// untilAnswered makes a call again only if the client gave up for want of an answer, which says nothing of the room.
+// Whatever a server said is returned. The call must use the same id each time, so that it takes one place at most.
+func untilAnswered(t *testing.T, limit time.Duration, call func(context.Context) error) (err error) {
 	_ = localcluster.Poll(t.Context(), func() error { // err has the last word either way
-		err = call()
-		if errors.Is(err, client.Unavailable) {
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		defer cancel()
+		err = call(ctx)
+		if hadNoAnswer(err) {
 			return err
 		}
 		return nil
@@ -31,20 +37,34 @@ func untilAnswered(t *testing.T, call func() error) (err error) {
 	return err
 }
 
+// hadNoAnswer knows the client's own words for a call whose time ran out: before it was sent, on its way, or while it waited for an outcome.
+func hadNoAnswer(err error) bool {
+	e, ok := errors.AsType[*client.Error](err)
+	if !ok || !errors.Is(e, context.DeadlineExceeded) {
+		return false
+	}
+	own := []string{"not sent", clientcore.NoServer.Message, clientcore.Unanswered.Message + " from ", clientcore.StillPending.Message}
+	return slices.ContainsFunc(own, func(words string) bool { return strings.HasPrefix(e.Message, words) })
+}
+
 // Members come one after another, and each takes all that it may of a shared room. A newcomer must still get one place.
 func TestMembersInTurnCannotTakeAWholeRoom(t *testing.T) {
 	const hoarders, newcomer, small = 16, 99, 256
+	const limit = 500 * time.Millisecond
 	shop := client.Terminal{Member: 50, Number: 1}
 	own := func(c *client.Client) uint64 { return 2 * uint64(c.Self().Member) }
-	propose := func(ctx context.Context, c *client.Client, change func(*client.Terms)) error {
+	propose := func(c *client.Client, change func(*client.Terms)) error {
 		terms := client.Transfer(own(c), own(c)+1, 1, "EUR")
 		terms.VoteTimeout = 5 * time.Minute
 		change(&terms)
-		p, err := c.Propose(ctx, c.NewID(terms), terms)
-		if err == nil && p.State == client.Aborted {
-			err = fmt.Errorf("aborted as %v", p.Reason)
-		}
-		return err
+		id := c.NewID(terms)
+		return untilAnswered(t, limit, func(ctx context.Context) error {
+			p, err := c.Propose(ctx, id, terms)
+			if err == nil && p.State == client.Aborted {
+				err = fmt.Errorf("aborted as %v", p.Reason)
+			}
+			return err
+		})
 	}
 	var leases sync.Map
 	var tickets atomic.Uint64
@@ -52,29 +72,31 @@ func TestMembersInTurnCannotTakeAWholeRoom(t *testing.T) {
 		name   string
 		shrink func(*domain.ShardLimits)
 		lease  bool
-		take   func(context.Context, *client.Client) error
+		take   func(*client.Client) error
 	}{
-		{"fences, with the default limits", func(*domain.ShardLimits) {}, true, func(ctx context.Context, c *client.Client) error {
+		{"fences, with the default limits", func(*domain.ShardLimits) {}, true, func(c *client.Client) error {
 			lease, _ := leases.Load(c)
-			return propose(ctx, c, func(terms *client.Terms) {
+			return propose(c, func(terms *client.Terms) {
 				terms.Fences = []client.Fence{lease.(*client.Lease).Fence()}
 				terms.VoteLater = c.Self().Member != newcomer
 			})
 		}},
-		{"open_payments", func(l *domain.ShardLimits) { l.OpenPayments = small }, false, func(ctx context.Context, c *client.Client) error {
-			return propose(ctx, c, func(terms *client.Terms) { terms.VoteLater = c.Self().Member != newcomer })
+		{"open_payments", func(l *domain.ShardLimits) { l.OpenPayments = small }, false, func(c *client.Client) error {
+			return propose(c, func(terms *client.Terms) { terms.VoteLater = c.Self().Member != newcomer })
 		}},
-		{"invitations_per_voter", func(l *domain.ShardLimits) { l.InvitationsPerVoter = small }, false, func(ctx context.Context, c *client.Client) error {
-			return propose(ctx, c, func(terms *client.Terms) { terms.Voters = []client.Terminal{shop} })
+		{"invitations_per_voter", func(l *domain.ShardLimits) { l.InvitationsPerVoter = small }, false, func(c *client.Client) error {
+			return propose(c, func(terms *client.Terms) { terms.Voters = []client.Terminal{shop} })
 		}},
-		{"claims", func(l *domain.ShardLimits) { l.Claims = small }, false, func(ctx context.Context, c *client.Client) error {
+		{"claims", func(l *domain.ShardLimits) { l.Claims = small }, false, func(c *client.Client) error {
 			n := tickets.Add(1)
-			r, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{
-				Resource: client.Resource{Name: fmt.Sprint(n)}.Proto(), Ticket: n, TtlMs: 60_000}}})
-			if err == nil && r.GetStanding().GetLease() == nil {
-				err = errors.New("no lease")
-			}
-			return err
+			return untilAnswered(t, limit, func(ctx context.Context) error {
+				r, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{
+					Resource: client.Resource{Name: fmt.Sprint(n)}.Proto(), Ticket: n, TtlMs: 60_000}}})
+				if err == nil && r.GetStanding().GetLease() == nil {
+					err = errors.New("no lease")
+				}
+				return err
+			})
 		}},
 	} {
 		t.Run(room.name, func(t *testing.T) {
@@ -105,11 +127,7 @@ func TestMembersInTurnCannotTakeAWholeRoom(t *testing.T) {
 				for range min(most, 64) {
 					group.Go(func() {
 						for taken.Load() < most {
-							err := untilAnswered(t, func() error {
-								ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-								defer cancel()
-								return room.take(ctx, g)
-							})
+							err := room.take(g)
 							if err != nil {
 								first.Do(func() { refusal = err })
 								return

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,28 +67,43 @@ func TestHostileBytesChangeNothingAndCrashNothing(t *testing.T) {
 	t.Run("as requests", func(t *testing.T) {
 		var conn *client.Conn
 		connect := func(ctx context.Context) (err error) {
-			conn, err = client.Connect(ctx, door, client.Config{TLS: hostile, Silence: time.Minute})
+			conn, err = client.Connect(ctx, door, client.Config{TLS: hostile, Silence: time.Hour})
 			if err == nil {
 				t.Cleanup(conn.Close)
 			}
 			return err
 		}
+		do := func(request *pb.Request) error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err := conn.Do(ctx, request)
+			if ctx.Err() != nil {
+				t.Fatalf("%v got no answer", request)
+			}
+			return err
+		}
 		localtest.Eventually(t, connect)
 		random, seen, request := rand.New(seed), map[client.Code]bool{}, new(pb.Request)
+		leaves := 0
 		for range 1500 {
 			last := request
 			request = new(pb.Request)
 			fill(random, request.ProtoReflect())
-			_, err := conn.Do(t.Context(), request)
-			if conn.Err() != nil {
-				// A door that has been kept from running sends its terminals elsewhere. If a request ended the stream, it will end the next.
+			err := do(request)
+			for conn.Err() != nil {
+				// A door that has been kept from running says leave. With so long a Silence, nothing else makes the client leave it.
+				// If a request was the cause, it will be again.
+				leaves++
+				if leaves > 2 || !strings.Contains(conn.Err().Error(), "was left for another") {
+					t.Fatalf("stream %d ended at %v, after %v: %v", leaves, request, last, conn.Err())
+				}
 				localtest.Eventually(t, connect)
-				_, _ = conn.Do(t.Context(), last)
-				_, err = conn.Do(t.Context(), request)
+				_ = do(last)
+				err = do(request)
 			}
 			if e, ok := errors.AsType[*client.Error](err); ok {
 				seen[e.Code] = true
-				if e.Code == 0 || e.Message == "" || conn.Err() != nil {
+				if e.Code == 0 || e.Message == "" {
 					t.Fatalf("%v got %v", request, err)
 				}
 			}

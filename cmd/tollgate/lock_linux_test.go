@@ -120,10 +120,11 @@ func TestLockKillsAJobThatKeepsChangingItsProcess(t *testing.T) {
 		})
 	}
 	newShell(t, "TOLLGATE_CLUSTER="+c.Dir, `STEP=[ -e stop ] || { echo >>log; sh -c "$STEP" & }`).play(`
-# On a busy machine so short a lease may be lost before the job begins, which shows nothing.
-$ hold() { tollgate lock --as 1.1 job --ttl 2s -- sh -c 'sh -c "$STEP"; sleep 300' >said 2>&1 & disown; }
-$ for try in {1..10}; do hold; until test -s log || ! kill -0 $! 2>/dev/null; do sleep 0.05; done; test -s log && break; done
-$ kill -9 $! 2>/dev/null; test -s log || cat said
+# On a busy machine so short a lease may run out, even before the job begins. The lock may end for no other reason.
+$ hold() { tollgate lock --as 1.1 job --ttl 2s -- sh -c 'sh -c "$STEP"; sleep 300' >said 2>&1 & until test -s log || ! kill -0 $! 2>/dev/null; do sleep 0.05; done; }
+$ ranOut() { test $1 = 5 && grep -qE 'lease lost: it (ran out before it could be renewed|was about to run out); the command was stopped$' said || { echo "exit $1"; cat said; false; }; }
+$ for try in {1..5}; do hold; test -s log && break; wait $!; ranOut $? || break; done; test -s log || cat said
+$ { kill -9 $!; wait $!; code=$?; } 2>/dev/null; test $code = 137 || ranOut $code
 $ tollgate lock --as 1.2 job --wait 30s -- sh -c 'cp log before; sleep 0.5; touch stop; cmp log before' 2>/dev/null
 `)
 }

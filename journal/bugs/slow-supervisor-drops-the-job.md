@@ -13,3 +13,4 @@
 **Tried and dropped.** Nothing.
 
 **Cost.** None. A running job is never left to run past the newest order that has been read.
+After a stall, `watch` can still run before the goroutine that reads the orders, and kill a job while a renewal sits unread in the socket. That is safe: the job ends early, never late, and the lock says that its lease is lost.
