@@ -18,7 +18,16 @@ Each entry has its own cost. These are the largest.
 | Clean payments that failed | 0; 0; 0 | 0; 0; 0 |
 | The same without standbys | 3,796; 3,793; 3,790 | 51; 51; 45 |
 
-So a full machine still tips over at the peak, and did worse in the two pairs in which it tipped. That has not been traced. The first of the later drills was invalid, since its load ran 523 ms late.
+The first of the later drills was invalid, since its load ran 523 ms late. The peak was run again, in turns, on quieter hosts:
+
+| `peak.yaml` for 12 s | p99, ms | Servers' µs for a commit |
+|---|---|---|
+| `bc22278` | 246; 136; 85; 97 | 481; 467; 460; 459 |
+| `e757cdc`, in turn with that | 3,707; 738; 338; 881 | 496; 487; 476; 485 |
+| `e757cdc`, an hour later | 4,059; 9,001; 2,844 | 526; 542; 491 |
+| `88cbd71`, in turn with that | 2,323; 1,385; 605 | 489; 487; 470 |
+
+So the fixes cost about 4% more processor time, and a machine that was just able to carry the peak now queues. Which fix costs most has not been traced.
 
 **Availability.**
 
@@ -27,6 +36,8 @@ So a full machine still tips over at the peak, and did worse in the two pairs in
 - While a shard is down, [a closing account](credit-after-a-read-showed-closing.md) cannot be read, nor [the settlements](open-period-read-too-soon.md) if a period was just being closed.
 - While most of a shard's disks are slow, [its leader is replaced later](slow-syncs-endless-elections.md), and has [one batch in flight](slow-shard-never-answers-a-repeat.md).
 - A waiter's lease takes [one more call and one more round of the log](dead-waiter-costs-a-lease.md). That was not measured.
+- After an accepted loss a shard [needs another](accepted-loss-readmits-the-revoked.md) before it serves. With a stopped link there is [no backup](backup-of-a-lost-shard-replaces-the-sound-one.md).
+- For 10 s after a sign of slowness, a client [is slower to leave a server](slow-door-reconnect-storm.md), and holds new work back.
 
 **Formats.** Version 1 is unreleased, and changed: the rules, the rows, the log's records, the packets between servers and the backups. [No data carries over](earlier-release-backup-whole-but-unreadable.md) from `bc22278`.
 The public API only gained fields, but a plain `Await` [returns after about a second](plain-await-keeps-dead-waiters.md), and `settle --csv` has one more column.
@@ -36,18 +47,23 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | Bug | State | A test |
 |---|---|---|
 | [abandoned-disk-returns](abandoned-disk-returns.md) | fixed | `TestADiskThatComesBackAfterAnAcceptedLossIsSetAside` |
+| [all-disks-old-serves-stale](all-disks-old-serves-stale.md) | **partly fixed** | `TestAShardThatALinkShowsToBeOldAnswersNoMember` |
 | [backup-folder-not-synced](backup-folder-not-synced.md) | fixed | `TestABackupSyncsTheFoldersAboveItsOwn` |
 | [backup-harms-the-earlier-one](backup-harms-the-earlier-one.md) | fixed | `TestAPassingErrorCostsTheEarlierBackupNothing` |
+| [backup-of-a-lost-shard-replaces-the-sound-one](backup-of-a-lost-shard-replaces-the-sound-one.md) | fixed | `TestABackupOfShardsThatDisagreeFailsAndLeavesTheEarlierOne` |
 | [backup-saves-the-wrong-shard](backup-saves-the-wrong-shard.md) | fixed | `TestNoServerIsTakenForTheOneThatHadItsAddress` |
 | [disk-of-a-lost-life-wins](disk-of-a-lost-life-wins.md) | **partly fixed** | `TestADiskOfAnEarlierLife…` |
+| [dormant-shards-talk](dormant-shards-talk.md) | fixed | `TestARestoredShardUsesNoLinkUntilItIsActivated` |
 | [drop-last-sound-copy](drop-last-sound-copy.md) | fixed | `TestCopiesThatHaveDecayedAreReplacedBeforeADrop` |
 | [failed-fsync-believed-after-restart](failed-fsync-believed-after-restart.md) | fixed | `TestAnEntryWhoseSyncFailedIsDurableOnceItIsBelieved` |
 | [flipped-length-passes-for-a-tear](flipped-length-passes-for-a-tear.md) | fixed | `TestNoFlippedBitInALastRecordsLengthPassesForATear` |
+| [garbled-frame-passes-for-a-tear](garbled-frame-passes-for-a-tear.md) | fixed | `TestNoGarbageInALastRecordsFramePassesForATear` |
 | [last-generation-ruins-backups](last-generation-ruins-backups.md) | fixed | `TestOneActivationCannotMakeEveryBackupUseless` |
 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | **partly fixed** | `TestAPeerShowsUpAMachineThatWentBackWithItsMemory` |
 | [old-disk-then-lost-disk](old-disk-then-lost-disk.md) | **open** | `TestAQuietReplicaKeepsTheProofOfAnOldDisk` |
 | [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md) | fixed | `TestARestoreThatCannotWriteItsFolderLeavesTheOldOneUsable` |
 | [restored-bit-flip-wins](restored-bit-flip-wins.md) | fixed | `TestPartOfTheRowsNeverPassesForAll` |
+| [stopped-link-restarts-at-an-election](stopped-link-restarts-at-an-election.md) | fixed | `TestALinkIsNotFooledByNumbersThatAreGivenAgain` |
 | [two-old-disks-outrun-their-proof](two-old-disks-outrun-their-proof.md) | fixed | `TestAWitnessShowsUpTwoOldDisks` |
 | [unmounted-archive-taken-for-the-real-one](unmounted-archive-taken-for-the-real-one.md) | fixed | `TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed` |
 | [vouch-for-a-damaged-last-record](vouch-for-a-damaged-last-record.md) | **partly fixed** | `TestLogTellsADecayedLastRecordFromATornOne` |
@@ -57,8 +73,12 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 
 | Bug | State | A test |
 |---|---|---|
+| [abort-shows-a-closing-early](abort-shows-a-closing-early.md) | **open** | `TestNoCreditCommitsAfterAnAbortHasShownTheAccountAsClosing` |
+| [accepted-loss-forks-feed-and-export](accepted-loss-forks-feed-and-export.md) | **partly fixed** | `TestACursorIsRefusedIfAnAcceptedLossGaveUpItsPostings` |
+| [acts-skipped-after-restore](acts-skipped-after-restore.md) | fixed | `TestACursorOfTheRecordOfActsIsRefusedInAnotherLife` |
 | [audit-passes-an-empty-place](audit-passes-an-empty-place.md) | fixed | `TestAFullAuditFailsUntilANewPlaceIsFilled` |
 | [backup-keeps-a-rewritten-segment](backup-keeps-a-rewritten-segment.md) | fixed | `TestABackupKeepsNoSegmentThatAnUnfinishedOneWroteAgain` |
+| [backup-layout-not-raised-again](backup-layout-not-raised-again.md) | fixed | `TestABackupFromBeforeTheLinksChangedIsRefused` |
 | [backup-stuck-on-decayed-place](backup-stuck-on-decayed-place.md) | fixed | `TestABackupGetsPastOneDecayedPlace` |
 | [capture-of-unproposed-id](capture-of-unproposed-id.md) | fixed | `TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted` |
 | [committed-then-expired](committed-then-expired.md) | fixed | `TestAPaymentFromBeforeTheFirstActivationIsLostAndNotExpired` |
@@ -83,22 +103,29 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [grant-that-ran-out-unheard](grant-that-ran-out-unheard.md) | fixed | `TestAWaiterIsToldThatItsLeaseMayHaveRunOutUnheard` |
 | [idle-till-makes-lost-ids](idle-till-makes-lost-ids.md) | **partly fixed** | `TestAnIdleClientHearsTheTimeOfTheNextServer` |
 | [keys-wait-passes-at-once](keys-wait-passes-at-once.md) | fixed | `TestTheWaitsOfARotationWaitForAnOperatorWithItsOwnFolder` |
+| [kill-waits-for-threads](kill-waits-for-threads.md) | **partly fixed** | `TestAProcessIsKilledBeforeItsThreadsAreRead` |
 | [late-capture-after-restore](late-capture-after-restore.md) | fixed | `TestALateCaptureOfAnAuthorisationFromTheBackupMarksItsPeriod` |
+| [late-restored-replica-passes-for-a-loss](late-restored-replica-passes-for-a-loss.md) | fixed | `TestAReplicaThatIsRestoredLateIsNoAcceptedLoss` |
 | [leading-zero-pays-another-account](leading-zero-pays-another-account.md) | fixed | `TestEveryIntegerFlagIsDecimal` |
 | [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md) | fixed | `TestNoLeaseIsGrantedUntilThoseOfTheLostLifeHaveEnded` |
 | [lock-job-outruns-the-kill](lock-job-outruns-the-kill.md) | fixed | `TestLockKillsAJobThatKeepsChangingItsProcess` |
 | [lock-misses-hidden-daemons](lock-misses-hidden-daemons.md) | fixed | `TestAChildThatProcHidesIsStillFound` |
+| [lock-reads-another-namespaces-proc](lock-reads-another-namespaces-proc.md) | fixed | `TestAnotherNamespacesProcIsRefused` |
 | [lost-life-wins-one-shard](lost-life-wins-one-shard.md) | fixed | `TestARestoreThatMissesOneDiskWaitsForIt` |
 | [merchant-agrees-with-a-lost-period](merchant-agrees-with-a-lost-period.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
 | [node-consent-bypassed-by-strings](node-consent-bypassed-by-strings.md) | fixed | See the entry |
+| [node-drops-a-fence-that-is-no-list](node-drops-a-fence-that-is-no-list.md) | fixed | See the entry |
 | [node-lease-after-suspension](node-lease-after-suspension.md) | fixed | See the entry |
 | [one-bad-server-refuses-new-clients](one-bad-server-refuses-new-clients.md) | fixed | See the entry |
 | [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | fixed | `TestOneWrongClockMovesNoDeadlineAcrossAnOutage` |
 | [open-period-read-too-soon](open-period-read-too-soon.md) | fixed | `TestNoPeriodIsSaidToBeOpenUntilItIsOnEveryShard` |
 | [paid-into-a-closed-period](paid-into-a-closed-period.md) | fixed | `TestAPeriodIsSaidToBeClosedOnlyWhenEveryShardHasClosedIt` |
+| [pending-call-told-of-other-terms](pending-call-told-of-other-terms.md) | **partly fixed** | `TestAPendingPayIsNotToldTheOutcomeOfOtherTerms` |
 | [ready-with-an-expired-certificate](ready-with-an-expired-certificate.md) | fixed | `TestAServerWhoseCertificateHasExpiredIsNotReady` |
 | [rehearsal-takes-over-the-context](rehearsal-takes-over-the-context.md) | fixed | `TestARehearsalLeavesTheCurrentContextAlone` |
 | [remembered-yes-after-restore](remembered-yes-after-restore.md) | fixed | `TestAVoteAndItsOutcomeAreForOneDigest` |
+| [reopened-account-aborts-as-closed](reopened-account-aborts-as-closed.md) | fixed | `TestAReopeningIsConfirmedOnlyWhenEveryShardHasHeardOfTheClosing` |
+| [resource-name-reads-as-another](resource-name-reads-as-another.md) | fixed | `TestAResourceSurvivesBeingPrintedAndParsed` |
 | [restore-misses-a-shard](restore-misses-a-shard.md) | fixed | `TestARestoreThatMissedAShardIsNotActivated` |
 | [restored-door-guesses-an-old-id](restored-door-guesses-an-old-id.md) | fixed | `TestARestoredDoorThatKnowsNothingGivesNoIDFromTheGap` |
 | [settled-twice-after-restore](settled-twice-after-restore.md) | fixed | `TestNoPeriodClosesUntilEveryShardHasLeftTheGap` |
@@ -107,6 +134,7 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [status-misses-dead-shard](status-misses-dead-shard.md) | fixed | `TestADeadLastShardIsNotLeftOutInSilence` |
 | [two-periods-marked-restored](two-periods-marked-restored.md) | fixed | `TestAPeriodThatWasClosingAtTheBackupIsMarkedOnlyIfItMayHaveLostPayments` |
 | [vote-command-told-of-other-terms](vote-command-told-of-other-terms.md) | fixed | `TestAVoteIsNotToldTheOutcomeOfOtherTerms` |
+| [yes-without-consent-to-a-decided-payment](yes-without-consent-to-a-decided-payment.md) | fixed | `TestNoYesWithoutConsentIsSentForAPaymentThatIsDecided` |
 | [young-cluster-pays-any-old-id](young-cluster-pays-any-old-id.md) | fixed | `TestANewShardTakesNoIDFromBeforeItsFirstWindow` |
 
 ## Security
@@ -114,6 +142,7 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | Bug | State | A test |
 |---|---|---|
 | [abandoned-json-waits](abandoned-json-waits.md) | fixed | `TestAJSONWaitIsCountedAndEndsWithItsConnection` |
+| [accepted-loss-readmits-the-revoked](accepted-loss-readmits-the-revoked.md) | **partly fixed** | `TestAnAcceptedLossForgetsNoRevocationOrConfinement` |
 | [account-values-uncounted](account-values-uncounted.md) | fixed | `TestValuesOnAccountsCountAsStored` |
 | [authorisation-room-hoarded](authorisation-room-hoarded.md) | fixed | `TestRevokedHoardersLeaveRoomForAuthorisations` |
 | [budget-fixed-for-ever](budget-fixed-for-ever.md) | fixed | `TestTheHighestVersionThatAThiefCanNameHasASuccessor` |
@@ -121,11 +150,15 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [confinement-room-never-freed](confinement-room-never-freed.md) | fixed | `TestAConfinementTakesRoomOnlyWhileItCanRestrict` |
 | [door-misjudges-certificate-expiry](door-misjudges-certificate-expiry.md) | fixed | `TestACertificateExpiresByTheDateAsItIsNow` |
 | [empty-key-backup-in-clear](empty-key-backup-in-clear.md) | fixed | `TestABackupThatWasToBeEncryptedIsNeverInTheClear` |
+| [enrolling-again-admits-an-unlisted-key](enrolling-again-admits-an-unlisted-key.md) | fixed | `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut` |
+| [enrolling-again-admits-the-kept-out](enrolling-again-admits-the-kept-out.md) | fixed | `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut` |
 | [forged-archive-copy](forged-archive-copy.md) | fixed | `TestAForgedCopyIsNotBelieved` |
+| [forgotten-shard-confirms-operators-acts](forgotten-shard-confirms-operators-acts.md) | fixed | `TestAShardThatKnowsItIsOldConfirmsNoOperatorsAct` |
 | [half-sent-grpc-exhausts-memory](half-sent-grpc-exhausts-memory.md) | fixed | `TestEveryTransportDrawsOnOneAccount` |
 | [health-watches-hold-gigabytes](health-watches-hold-gigabytes.md) | fixed | `TestOnlyTheWholeServersHealthCanBeWatched` |
 | [http2-control-frames](http2-control-frames.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
 | [kept-out-operator-takes-profiles](kept-out-operator-takes-profiles.md) | fixed | `TestAnOperatorWhoIsKeptOutGetsNoProfile` |
+| [later-payment-in-an-earlier-period](later-payment-in-an-earlier-period.md) | **conflict** | `TestAPaymentIsInNoEarlierPeriodThanOneThatEndedBeforeItBegan` |
 | [old-disk-brings-back-old-trust](old-disk-brings-back-old-trust.md) | **partly fixed** | `TestAServerThatStartsWithAnOldFileLearnsOfARevocation` |
 | [plain-calls-unmetered](plain-calls-unmetered.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
 | [pool-deletions-stall-shard](pool-deletions-stall-shard.md) | fixed | `TestADeletionReadsOnlySlotsThatWereFilledAndIsChargedForThem` |
@@ -135,9 +168,12 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [replaced-server-unrevocable](replaced-server-unrevocable.md) | fixed | `TestAReplacedClustersServerCanBeRevoked` |
 | [restore-forgets-the-enrolled](restore-forgets-the-enrolled.md) | fixed | `TestARotationAfterARestoreKeepsThoseEnrolledBeforeIt` |
 | [revocation-lost-with-its-disks](revocation-lost-with-its-disks.md) | **open** | `TestARevocationOutlastsEveryDiskThatHadIt` |
+| [revocations-at-once-miss-the-bundles](revocations-at-once-miss-the-bundles.md) | fixed | `TestRevocationsAtOnceReachEveryBundle` |
 | [revoke-notes-it-in-the-replaced-folder](revoke-notes-it-in-the-replaced-folder.md) | fixed | `TestNoCommandTakesTheFolderOfAReplacedCluster` |
 | [revoked-keys-return-after-restore](revoked-keys-return-after-restore.md) | fixed | `TestKeysThatWereRevokedAfterTheBackupStayShutOut` |
+| [revoked-listens-at-a-lagging-door](revoked-listens-at-a-lagging-door.md) | **partly fixed** | `TestARevokedTerminalIsSentNothingAndItsDoorsAreTold` |
 | [revoked-operator-reads-top](revoked-operator-reads-top.md) | fixed | `TestAnUnconfirmedOperatorLearnsOfNoMemberOrPayment` |
+| [revoked-served-until-activation](revoked-served-until-activation.md) | fixed | `TestARevocationHoldsWhileTheSameServersAreRestoredAgain` |
 | [revoked-server-resumes-session](revoked-server-resumes-session.md) | fixed | `TestNoTicketIsUsedWhoseKeyARevokedServerMayHave` |
 | [revoked-waiter-granted](revoked-waiter-granted.md) | fixed | See the entry |
 | [rooms-taken-in-turn](rooms-taken-in-turn.md) | fixed | `TestHoardersThatComeInTurnEachGetAPart` |
@@ -145,6 +181,8 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [slowly-read-answers](slowly-read-answers.md) | fixed | `TestSlowlyReadAnswersAreCountedByTheirSize` |
 | [stolen-authority-forges-receipts](stolen-authority-forges-receipts.md) | fixed | `TestARetiredAuthorityVouchesOnlyForTheServersThatItHadCertified` |
 | [stranger-delays-closing](stranger-delays-closing.md) | **open** | `TestAStrangersAuthorisationDoesNotKeepAnAccountFromClosing` |
+| [stranger-learns-an-id-exists](stranger-learns-an-id-exists.md) | **partly fixed** | `TestASlowShardTellsAStrangerNoSoonerThatAPaymentIsNotItsOwn` |
+| [suspended-member-kills-lost-ids](suspended-member-kills-lost-ids.md) | fixed | `TestASuspendedMembersTerminalsCannotKillItsLostPayments` |
 | [suspended-till-kills-ids](suspended-till-kills-ids.md) | fixed | `TestASuspendedTillCannotKillIDsThatAreYetToArrive` |
 | [thief-relabels-a-ticket](thief-relabels-a-ticket.md) | fixed | `TestAThiefCannotKeepASessionByRelabellingItsTicket` |
 | [unread-grpc-answers](unread-grpc-answers.md) | fixed | `TestAnUnreadAnswerKeepsItsPlaceAndItsBytes` |
@@ -162,9 +200,11 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [entry-too-large-to-send](entry-too-large-to-send.md) | fixed | `TestFullLinksDoNotMakeAnEntryTooLargeToSend` |
 | [five-replicas-reboot](five-replicas-reboot.md) | fixed | `TestFiveReplicasOutliveRebootsWhileOneIsDead` |
 | [flipped-layout-digit](flipped-layout-digit.md) | fixed | `TestDamageIsSetAside` |
+| [freeze-waits-for-a-closing](freeze-waits-for-a-closing.md) | fixed | `TestAClosingAccountCanBeFrozenWhileAShardIsCutOff` |
 | [giant-segment-blocks-archive](giant-segment-blocks-archive.md) | fixed | `TestTheSegmentAfterAGapCanBeArchived` |
 | [idle-voter-stays-on-lost-servers](idle-voter-stays-on-lost-servers.md) | fixed | `TestAnIdleVoterRecoversWhenItsStandbyIsLostToo` |
 | [invitations-starve-voter](invitations-starve-voter.md) | fixed | `TestOneMembersPaymentsLeaveWatchesForAnothers` |
+| [largest-limit-overflows](largest-limit-overflows.md) | fixed | `TestTheLargestIntegerIsNoLimit` |
 | [leader-cut-off-from-other-shard-stays](leader-cut-off-from-other-shard-stays.md) | fixed | `TestLeadersThatAreCutOffAreReachedThroughTheirFollowers` |
 | [leader-with-few-or-slow-paths](leader-with-few-or-slow-paths.md) | fixed | `TestALeaderWithFewOrSlowPathsServesEveryDoor` |
 | [long-open-payment-unreadable](long-open-payment-unreadable.md) | fixed | `TestAnAuthorisationThatWasLongOpenCanBeReadFromTheArchive` |
@@ -173,7 +213,7 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [one-slow-sync-delays-election](one-slow-sync-delays-election.md) | fixed | `TestOneSlowSyncDoesNotHoldUpAnElection` |
 | [ping-merged-with-a-request](ping-merged-with-a-request.md) | fixed | `TestAPingHasABatchToItself` |
 | [polling-till-never-recovers](polling-till-never-recovers.md) | fixed | See the entry |
-| [reboot-while-another-is-down](reboot-while-another-is-down.md) | **open** | `TestAShardGoesOnWhenOneRebootsWhileAnotherIsDown` |
+| [reboot-while-another-is-down](reboot-while-another-is-down.md) | **open** | `TestAShardGoesOnWhenItsLeaderDiesJustAfterAnotherHasRejoined` |
 | [refilled-place-never-recognised](refilled-place-never-recognised.md) | fixed | `TestAPlaceThatIsRefilledFromAnotherIsUsedAgain` |
 | [restore-during-a-rotation-shuts-terminals-out](restore-during-a-rotation-shuts-terminals-out.md) | fixed | `TestServersKeepToTheOldAuthorityUntilTheyAreRenewed` |
 | [restored-door-hides-from-its-operators](restored-door-hides-from-its-operators.md) | fixed | `TestAnEarlierOperatorCanHelpARestoredServerThatWaits` |
@@ -184,22 +224,31 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [slow-sync-shields-a-hung-leader](slow-sync-shields-a-hung-leader.md) | fixed | `TestOneSlowSyncDoesNotShieldAHungLeader` |
 | [slow-syncs-begin-with-an-election](slow-syncs-begin-with-an-election.md) | fixed | `TestDisksThatTurnSlowOneAfterAnotherDoNotStopAShard` |
 | [slow-syncs-endless-elections](slow-syncs-endless-elections.md) | fixed | `TestAShardWhoseMajoritySyncsSlowlyStillDecides` |
+| [slowest-disk-keeps-the-lead](slowest-disk-keeps-the-lead.md) | fixed | `TestALeaderWhoseDiskIsFarTheSlowestHandsOver` |
 | [stale-marker-stops-shard](stale-marker-stops-shard.md) | fixed | `TestStaleMarker…` |
 | [stalled-log-stops-door-timers](stalled-log-stops-door-timers.md) | fixed | `TestADoorWhoseLogHasStalledStillAnswersInTime` |
+| [true-disks-return-at-a-lower-term](true-disks-return-at-a-lower-term.md) | fixed | `TestTrueDisksAreFollowedThoughTheOldCopiesHadMoreElections` |
 | [unit-makes-folders-read-only](unit-makes-folders-read-only.md) | fixed | `TestTheUnitLetsAServerWriteWhereThePagesSay` |
+| [up-killed-before-its-cluster-file](up-killed-before-its-cluster-file.md) | fixed | `TestAFirstRunThatWasKilledBeforeItsClusterFileCanBeRunAgain` |
 | [up-stuck-after-failed-first-run](up-stuck-after-failed-first-run.md) | fixed | `TestUpCanBeRunAgainAfterItsRestoreFailed` |
+| [up-stuck-once-first-operator-is-revoked](up-stuck-once-first-operator-is-revoked.md) | fixed | `TestALocalClusterIsRestoredAlthoughItsFirstOperatorIsRevoked` |
+| [voter-deaf-at-an-empty-restored-door](voter-deaf-at-an-empty-restored-door.md) | fixed | `TestAVoterLeavesADoorThatCannotLetItListen` |
 | [vouched-shard-ignored-by-others](vouched-shard-ignored-by-others.md) | fixed | `TestOtherShardsFollowAShardThatAcceptedALoss` |
+| [yield-outlasts-its-election](yield-outlasts-its-election.md) | fixed | `TestAnElectionThatWaitedForADiskDoesNotHoldUpTheNext` |
 
 ## Other promises, and the rest
 
 | Bug | State | A test |
 |---|---|---|
+| [accepted-loss-needs-a-restore](accepted-loss-needs-a-restore.md) | **open** | `TestAPaymentDecidedBeforeItsLinkStopsEnds` |
 | [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md) | fixed | `TestAnActIsRecordedThoughItsServerStopsFirst` |
 | [authorisations-end-tracing](authorisations-end-tracing.md) | fixed | `TestOpenAuthorisationsDoNotStopPaymentsBeingTimed` |
 | [backoff-outlasts-grace](backoff-outlasts-grace.md) | fixed | See the entry |
-| [busy-waiter-stays-at-a-cut-off-door](busy-waiter-stays-at-a-cut-off-door.md) | **partly fixed** | `TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard` |
+| [busy-client-stays-at-a-cut-off-door](busy-client-stays-at-a-cut-off-door.md) | fixed | See the entry |
+| [busy-waiter-stays-at-a-cut-off-door](busy-waiter-stays-at-a-cut-off-door.md) | fixed | `TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard` |
 | [close-gap-not-recorded](close-gap-not-recorded.md) | fixed | `TestEachClosingOfAGapIsAnAct` |
 | [closing-a-period-deposes-its-leader](closing-a-period-deposes-its-leader.md) | fixed | `TestAHeavyEntryDeposesNobodyUnlessItsLeaderIsStuckInIt` |
+| [credit-to-a-lost-account-stops-the-shard](credit-to-a-lost-account-stops-the-shard.md) | fixed | `TestACreditToALostAccountWaitsUntilItIsOpenedAgain` |
 | [cut-off-shard-drops-waiters](cut-off-shard-drops-waiters.md) | fixed | `TestAWaiterIsNotBlamedForADoorThatIsCutOff` |
 | [dead-crowd-costs-two-periods](dead-crowd-costs-two-periods.md) | fixed | `TestADeadCrowdCostsOneGracePeriodAfterAnElection` |
 | [dead-waiter-costs-a-lease](dead-waiter-costs-a-lease.md) | fixed | `TestAWaiterThatDiedJustBeforeItsTurnCostsOnlyAGracePeriod` |
@@ -211,29 +260,39 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [id-clock-falls-at-restart](id-clock-falls-at-restart.md) | fixed | `TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart` |
 | [idle-terminals-fill-the-account](idle-terminals-fill-the-account.md) | fixed | `TestThousandsOfOneMembersIdleGRPCTerminalsKeepTheirConnections` |
 | [kept-out-terminal-not-told-why](kept-out-terminal-not-told-why.md) | fixed | `TestATerminalThatIsKeptOutIsToldWhyAndHearsNothingUntilItIsLetIn` |
-| [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | fixed | `TestACrowdComputesItsHandshakesInTurns` |
+| [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | **partly fixed** | `TestACrowdComputesItsHandshakesInTurns` |
 | [lock-hangs-up-stopped-bystanders](lock-hangs-up-stopped-bystanders.md) | fixed | `TestTheEndOfALocksCommandHangsUpOnNobody` |
+| [locks-of-one-terminal-evict-each-other](locks-of-one-terminal-evict-each-other.md) | fixed | `TestATerminalsWaitersDoNotEvictEachOther` |
 | [long-backup-loses-its-cut](long-backup-loses-its-cut.md) | fixed | `TestReplicasThatAreNotBeingReadKeepACutThatIsOpen` |
 | [lost-payment-to-a-lost-account](lost-payment-to-a-lost-account.md) | fixed | None |
 | [no-receipt-after-clock-jump](no-receipt-after-clock-jump.md) | fixed | `TestADecisionThatIsDatedBeyondTheCertificateIsDatedAtTheSigning` |
+| [node-ignores-a-repeated-invitation](node-ignores-a-repeated-invitation.md) | fixed | See the entry |
 | [oracle-misplaces-a-waiter-queued-afresh](oracle-misplaces-a-waiter-queued-afresh.md) | fixed | `TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace` |
-| [partial-partitions-of-five-drained](partial-partitions-of-five-drained.md) | **open** | `TestDrainedShardsOfFiveDecideThroughPartialPartitions` |
+| [partial-partitions-of-five-drained](partial-partitions-of-five-drained.md) | **partly fixed** | `TestALeaderThatMostDoNotHearStepsDown` |
 | [paused-leader-drops-waiters](paused-leader-drops-waiters.md) | fixed | `TestAnOutageIsNotAWaitersSilence` |
 | [plain-await-keeps-dead-waiters](plain-await-keeps-dead-waiters.md) | fixed | `TestAPlainAwaitIsAskedOnce` |
 | [quiet-shard-floor](quiet-shard-floor.md) | fixed | `TestTheFloorOfAQuietShardRises` |
 | [relays-skip-far-followers](relays-skip-far-followers.md) | fixed | `TestALeaderCutOffFromOtherShardsIsReachedThroughItsFollowers` |
 | [resends-fill-a-stalled-leader](resends-fill-a-stalled-leader.md) | fixed | `TestResendsToAStalledReplicaAreBoundedInBytes` |
+| [revoked-stand-ins-yes-stands](revoked-stand-ins-yes-stands.md) | fixed | See the entry |
 | [saved-up-deadlines](saved-up-deadlines.md) | fixed | `TestMembersTakeTurnsAtExpiring` |
-| [slow-door-reconnect-storm](slow-door-reconnect-storm.md) | **partly fixed** | `TestABriefBurstFailsNoPayment` |
-| [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | **open** | `TestAShardThatElectsWhileSyncsAreSlowDecidesInTime` |
+| [short-lease-crowd-costs-two-leases](short-lease-crowd-costs-two-leases.md) | fixed | `TestADeadCrowdCostsOneGracePeriodWhateverLeasesItAskedFor` |
+| [slow-door-reconnect-storm](slow-door-reconnect-storm.md) | **partly fixed** | `TestAPauseOfThePollerIsNotChargedToTheOwnerThatItWasReading` |
+| [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | **partly fixed** | `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` |
 | [slow-rounds-hold-expiry-up](slow-rounds-hold-expiry-up.md) | **partly fixed** | `TestSlowRoundsHaveMoreOverdueEntriesInFlight` |
+| [slow-supervisor-drops-the-job](slow-supervisor-drops-the-job.md) | fixed | `TestASupervisorThatStartsLateGoesByTheNewestOrder` |
 | [small-client-slips](small-client-slips.md) | fixed | `TestScriptsGetJSONAndTheDocumentedExitCodes` |
 | [small-doubt-excuses-a-long-outage](small-doubt-excuses-a-long-outage.md) | fixed | `TestAPaymentIsGivenBackNoMoreThanWasInDoubtWhenItBegan` |
 | [stalls-keep-dead-waiters](stalls-keep-dead-waiters.md) | fixed | `TestALeaderThatKeepsStallingStillDropsTheSilent` |
+| [start-clears-a-gibibyte](start-clears-a-gibibyte.md) | fixed | `TestAskingForHugePagesTouchesNone` |
 | [statement-between-comment](statement-between-comment.md) | fixed | `TestARangeOfDatesHasExactlyItsPostingsWhateverClocksDid` |
-| [suspended-hides-id-ahead](suspended-hides-id-ahead.md) | **open** | `TestAnIDThatIsAheadIsRefusedAsSuchWhoeverSendsIt` |
+| [suspended-hides-id-ahead](suspended-hides-id-ahead.md) | fixed | `TestAnIDThatIsAheadIsRefusedAsSuchWhoeverSendsIt` |
 | [suspended-shard-stretches-deadlines](suspended-shard-stretches-deadlines.md) | fixed | `TestASuspensionCountsTowardsDeadlines` |
 | [terminal-with-a-wrong-date-cannot-connect](terminal-with-a-wrong-date-cannot-connect.md) | **partly fixed** | `TestATerminalWhoseDateIsAYearSlowConnects` |
+| [tests-that-race-at-the-clients](tests-that-race-at-the-clients.md) | fixed | See the entry |
+| [tests-that-race-at-the-server](tests-that-race-at-the-server.md) | fixed | `TestAFailedSyncIsNotBelievedAfterARestart` |
+| [up-forgets-an-unfinished-restore](up-forgets-an-unfinished-restore.md) | fixed | `TestARestoreThatWasCutShortIsNotTakenForANewCluster` |
+| [vote-advises-asking-by-the-id](vote-advises-asking-by-the-id.md) | fixed | `TestAVoteThatGivesUpDoesNotAdviseAskingByTheIDAlone` |
 
 ## The leads
 
@@ -286,11 +345,11 @@ The first search also left forty suspicions that had no test.
 
 Testers suspected these, mostly from reading, and had no time to try them.
 
-- After a restore: a pending `Capture` may return "authorised", or another till's amount. A client skips the consent for a decided payment, which a restore could open again. Node ignores a repeated invitation for 10 s.
-  Cursors of the record of acts carry no life. The empty lists of a cluster that was wholly wiped may be taken for complete. A debit without a fence is not held back while a lost lease may still run.
-- A shard whose disks are all old and rebooted serves stale balances, although other shards' links could show that up. It was seen once, with one replica.
-- The id clock gained about 3 s while clocks were stepped, which could expire an id early.
-- After an accepted loss, the archive may fork within one life. An export cannot tell that a place lacks its newest segments. Three newer cuts evict a running backup's.
-- The terminals of a member that is suspended as a whole can still abort its ids before they arrive.
-- Repeated elections restart the grace of dead waiters. The simulator's leases are too short to reach the acceptance of a grant.
-- The largest integer, as a limit on connections, overflows. A resource named `2027/x` does not survive being printed and parsed. `up` refuses a folder in which it was killed before it wrote the cluster file.
+- An export cannot tell that a place lacks its newest segments. Three newer cuts evict a running backup's. An export of a running cluster's folder archive can be refused during an upload.
+- A loss that is accepted in a rehearsal begins no life. A shard applies link messages while it recalls the revocations. A loss that no link shows is still backed up over a sound backup.
+- Repeated elections restart the grace of dead waiters, as leases.md says. The simulator's leases are too short to reach the acceptance of a grant.
+- Garbage that spares a record's marker, raises its length and spoils the lengths in its body passes for a torn write.
+- Nobody has tried S3 archives or a company's authority across a restore, or a power cut while a log's compaction waits for the next entry.
+
+These were refuted. The empty lists of a cluster that was wholly wiped let nobody in. A debit without a fence needs no holding back after a restore, which ends every lease.
+An id clock that gains expires no id early, as `TestAnIDClockThatGainsExpiresNoIDEarly` shows.

@@ -1,6 +1,6 @@
 # After an accepted loss, feeds skipped new payments and an export gave the lost ones
 
-**Kind:** wrong answer (P47 to P49, P60). **State:** fixed, but for a loss that forgets another. **Found by:** a tester of the operator's tools.
+**Kind:** wrong answer (P47 to P49, P60). **State:** partly fixed: all but a loss that forgets another. **Found by:** a tester of the operator's tools.
 
 **How it showed.** A shard accepted the loss of 1,285 payments that had been read and archived, and 504 more committed. A feed from the stored cursor gave none of the 504, and no error. `tollgate export` gave all 1,285 and none of the 504.
 

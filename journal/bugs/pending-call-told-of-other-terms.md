@@ -1,6 +1,6 @@
 # After a restore, a pending Pay or Capture was told the outcome of other terms
 
-**Kind:** wrong answer. **State:** fixed, but for an accepted loss. **Found by:** a tester's lead.
+**Kind:** wrong answer. **State:** partly fixed: all but an accepted loss. **Found by:** a tester's lead.
 
 **How it showed.** A `Pay` was pending when a restore lost it, and another of its member's tills gave the id other terms. The call returned "committed". A pending `Capture` returned "authorised", or what another till had captured.
 
