@@ -184,7 +184,7 @@ func (c *Client) Answered(now Time, s *Stream, tag uint64, a Answer) {
 	}
 	s.raiseCeiling(now - call.since)
 	if !a.OffStream {
-		c.roundTrip = min(c.roundTrip, now-call.since)
+		s.roundTrip = min(s.roundTrip, now-call.since)
 	}
 	c.judge(now, s, call, a.Problem)
 	switch {

@@ -101,8 +101,6 @@ type Client struct {
 	// slowness, until slowUntil, takes the place of Config.Silence if it is longer.
 	slowness  time.Duration
 	slowUntil Time
-	// roundTrip is the part of any wait that is put down to the path, and not to a slow door.
-	roundTrip time.Duration
 
 	started    uint64 // calls so far
 	lastSerial uint64
@@ -154,10 +152,10 @@ func (c *Client) Tick(now Time) {
 		c.trySecondServer(now)
 	}
 	if c.standbyAt <= now {
-		c.connectStandby()
+		c.connectStandby(now)
 	}
 	if c.home.at <= now {
-		c.connectHome()
+		c.connectHome(now)
 	}
 	c.settle(now)
 }

@@ -37,11 +37,11 @@ func (c *Client) planReturn(now Time) {
 	}
 }
 
-func (c *Client) connectHome() {
+func (c *Client) connectHome(now Time) {
 	c.home.at = never
 	choices := c.addresses(func(server uint32) bool { return server == c.home.server || c.welcome.Draining })
 	if len(choices) > 0 {
-		c.home.stream = &Stream{Address: c.pick(choices)}
+		c.home.stream = &Stream{Address: c.pick(choices), dialledAt: now}
 		c.out.Connect(c.home.stream, queuedLimit)
 	}
 }

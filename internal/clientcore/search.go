@@ -211,6 +211,10 @@ func (c *Client) Opened(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 		return
 	}
 	s.welcome, s.window = welcome, int(first.Window)
+	s.roundTrip = min((now-s.dialledAt)/2, maxRoundTrip)
+	if c.spare(s) { // until it shows otherwise, it is no nearer than the server in use
+		s.roundTrip = max(s.roundTrip, c.main.roundTrip)
+	}
 	c.idClock.hear(now, first)
 	switch {
 	case s == c.standby:
@@ -220,7 +224,6 @@ func (c *Client) Opened(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 	case c.welcome == nil && c.leaveLeader(now, s):
 	default:
 		c.endSearch(now, s)
-		c.roundTrip = min((now-s.dialledAt)/2, maxRoundTrip)
 		first := !c.used
 		c.use(now, s)
 		c.planStandby(now, first)

@@ -30,13 +30,13 @@ func (c *Client) planStandby(now Time, calm bool) {
 	switch {
 	case !c.config.Standby || len(c.otherSites()) == 0:
 	case calm:
-		c.connectStandby()
+		c.connectStandby(now)
 	default:
 		c.standbyAt = now + c.between(standbyFrom, standbyUntil)
 	}
 }
 
-func (c *Client) connectStandby() {
+func (c *Client) connectStandby(now Time) {
 	c.standbyAt = never
 	choices := c.addresses(func(server uint32) bool {
 		return slices.Contains(c.welcome.Standbys, server) && !slices.Contains(c.welcome.Leaders, server) // leaders have enough to do
@@ -44,7 +44,7 @@ func (c *Client) connectStandby() {
 	if len(choices) == 0 || c.standbyFailed {
 		choices = c.otherSites()
 	}
-	c.standby = &Stream{Address: c.pick(choices), StandbyFor: c.welcome.Server}
+	c.standby = &Stream{Address: c.pick(choices), StandbyFor: c.welcome.Server, dialledAt: now}
 	c.out.Connect(c.standby, maxLimit)
 }
 

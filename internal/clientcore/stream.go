@@ -18,7 +18,9 @@ type Stream struct {
 
 	welcome   *pb.Welcome // nil until it is open
 	closed    bool
-	dialledAt Time // if a search opened it
+	dialledAt Time
+	// roundTrip is the part of any wait that is put down to the path, and not to a slow door. Sites differ in it.
+	roundTrip time.Duration
 
 	// open[i] is the call whose attempt has the tag answeredTo+1+i, or nil once that is answered.
 	// Invariant: open[0] is not nil.
@@ -99,10 +101,10 @@ type Batch struct {
 func (c *Client) Heard(now Time, s *Stream, b Batch) {
 	asked := s.steps > 0
 	if asked && len(s.open) == 0 && len(s.following) == 0 && !b.Invited { // with nothing else to come, this is the ping's own answer
-		c.roundTrip = min(c.roundTrip, now-s.pingedAt)
+		s.roundTrip = min(s.roundTrip, now-s.pingedAt)
 	}
 	if asked {
-		c.notePing(now, s, now-s.pingedAt-c.roundTrip)
+		c.notePing(now, s, now-s.pingedAt-s.roundTrip)
 	}
 	if asked && s == c.standby && c.main.steps > 1 {
 		c.planSwap(now)

@@ -169,7 +169,7 @@ func (c *Client) watch(now Time, s *Stream) {
 		c.out.Ping(s)
 		s.pingedAt = now
 	}
-	if due := s.pingedAt + c.roundTrip; s.lookedAt <= due && due < now { // the first look at a ping that is late
+	if due := s.pingedAt + s.roundTrip; s.lookedAt <= due && due < now { // the first look at a ping that is late
 		s.ceiling = max(s.starting, 1)
 	}
 	s.steps++

@@ -48,6 +48,7 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 |---|---|---|
 | [abandoned-disk-returns](abandoned-disk-returns.md) | fixed | `TestADiskThatComesBackAfterAnAcceptedLossIsSetAside` |
 | [all-disks-old-serves-stale](all-disks-old-serves-stale.md) | **partly fixed** | `TestAShardThatALinkShowsToBeOldAnswersNoMember` |
+| [backup-at-a-held-link-replaces-the-sound-one](backup-at-a-held-link-replaces-the-sound-one.md) | fixed | `TestABackupThatOwesACreditToALostAccountFails` |
 | [backup-folder-not-synced](backup-folder-not-synced.md) | fixed | `TestABackupSyncsTheFoldersAboveItsOwn` |
 | [backup-harms-the-earlier-one](backup-harms-the-earlier-one.md) | fixed | `TestAPassingErrorCostsTheEarlierBackupNothing` |
 | [backup-of-a-lost-shard-replaces-the-sound-one](backup-of-a-lost-shard-replaces-the-sound-one.md) | fixed | `TestABackupOfShardsThatDisagreeFailsAndLeavesTheEarlierOne` |
@@ -205,6 +206,7 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [idle-voter-stays-on-lost-servers](idle-voter-stays-on-lost-servers.md) | fixed | `TestAnIdleVoterRecoversWhenItsStandbyIsLostToo` |
 | [invitations-starve-voter](invitations-starve-voter.md) | fixed | `TestOneMembersPaymentsLeaveWatchesForAnothers` |
 | [largest-limit-overflows](largest-limit-overflows.md) | fixed | `TestTheLargestIntegerIsNoLimit` |
+| [late-restore-vouched-alone-splits-the-life](late-restore-vouched-alone-splits-the-life.md) | fixed | `TestAReplicaThatIsRestoredLateAndVouchedForAloneJoinsTheOthers` |
 | [leader-cut-off-from-other-shard-stays](leader-cut-off-from-other-shard-stays.md) | fixed | `TestLeadersThatAreCutOffAreReachedThroughTheirFollowers` |
 | [leader-with-few-or-slow-paths](leader-with-few-or-slow-paths.md) | fixed | `TestALeaderWithFewOrSlowPathsServesEveryDoor` |
 | [long-open-payment-unreadable](long-open-payment-unreadable.md) | fixed | `TestAnAuthorisationThatWasLongOpenCanBeReadFromTheArchive` |
@@ -231,6 +233,7 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [unit-makes-folders-read-only](unit-makes-folders-read-only.md) | fixed | `TestTheUnitLetsAServerWriteWhereThePagesSay` |
 | [up-killed-before-its-cluster-file](up-killed-before-its-cluster-file.md) | fixed | `TestAFirstRunThatWasKilledBeforeItsClusterFileCanBeRunAgain` |
 | [up-stuck-after-failed-first-run](up-stuck-after-failed-first-run.md) | fixed | `TestUpCanBeRunAgainAfterItsRestoreFailed` |
+| [up-stuck-on-a-backup-without-its-operator](up-stuck-on-a-backup-without-its-operator.md) | fixed | `TestABackupIsRestoredLocallyAlthoughItHasTheFirstOperatorRevoked` |
 | [up-stuck-once-first-operator-is-revoked](up-stuck-once-first-operator-is-revoked.md) | fixed | `TestALocalClusterIsRestoredAlthoughItsFirstOperatorIsRevoked` |
 | [voter-deaf-at-an-empty-restored-door](voter-deaf-at-an-empty-restored-door.md) | fixed | `TestAVoterLeavesADoorThatCannotLetItListen` |
 | [vouched-shard-ignored-by-others](vouched-shard-ignored-by-others.md) | fixed | `TestOtherShardsFollowAShardThatAcceptedALoss` |
@@ -258,6 +261,7 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [draining-slot-shields-holders](draining-slot-shields-holders.md) | fixed | See the entry |
 | [endless-wait-ends](endless-wait-ends.md) | fixed | `TestAWaitWithNoLimitOutlastsALongLivedLeader` |
 | [full-disk-start-panics](full-disk-start-panics.md) | fixed | `TestAStartThatFailsLeavesNoCompactionRunning` |
+| [further-standby-never-takes-over](further-standby-never-takes-over.md) | fixed | See the entry |
 | [grant-longer-than-the-hold](grant-longer-than-the-hold.md) | refuted | None |
 | [id-clock-falls-at-restart](id-clock-falls-at-restart.md) | fixed | `TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart` |
 | [idle-terminals-fill-the-account](idle-terminals-fill-the-account.md) | fixed | `TestThousandsOfOneMembersIdleGRPCTerminalsKeepTheirConnections` |
@@ -352,6 +356,7 @@ Testers suspected these, mostly from reading, and had no time to try them.
 - An export cannot tell that a place lacks its newest segments. Three newer cuts evict a running backup's. An export of a running cluster's folder archive can be refused during an upload.
 - A loss that is accepted in a rehearsal begins no life. A shard applies link messages while it recalls the revocations. A loss that no link shows is still backed up over a sound backup.
 - Repeated elections restart the grace of dead waiters, as leases.md says. The simulator's leases are too short to reach the acceptance of a grant.
+- With 80 ms to every door, a voter that thinks for 300 ms seems to swap its streams for nothing.
 - Garbage that spares a record's marker, raises its length and spoils the lengths in its body passes for a torn write.
 - Nobody has tried S3 archives or a company's authority across a restore, or a power cut while a log's compaction waits for the next entry.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Once the shared firm time was spent, each lease had to be accepted, and ended before its waiter's next call could come. So it passed the spent time on to the next.
 
-**Fix.** A lease of 0.5 s or less never needs accepting. If it runs out unrenewed it still passes on only what is left of the firm time, so a dead crowd gains nothing by it. The same clients were then granted 171 times, and refused never.
+**Fix.** A lease of 0.5 s or less never needs accepting. If it runs out unrenewed it still passes on only what is left of the firm time, so a dead crowd gains nothing by it. The same clients were then granted 171 times, and refused never. A lease that is no longer than the round trip is of course over when its answer comes.
 
 **Test.** `TestABriefLeaseNeedsNoAcceptingOnceTheFirmTimeIsSpent` in `internal/node/leader`. `TestADeadCrowdCostsOneGracePeriodWhateverLeasesItAskedFor` has three more crowds, with such leases.
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
@@ -129,6 +130,12 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.Restart(c.Servers()...); err != nil {
 		return err
 	}
+	if first && c.Config.Restore != nil {
+		operator, err = c.avoidRevoked(ctx, operator)
+		if err != nil {
+			return err
+		}
+	}
 	if err := c.WaitReady(ctx); err != nil {
 		return err
 	}
@@ -141,6 +148,36 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		}
 	}
 	return c.endFirstRun()
+}
+
+// avoidRevoked chooses the operator again, once a restored server has listed whom its backup has as revoked.
+func (c *Cluster) avoidRevoked(ctx context.Context, was identity.Identity) (identity.Identity, error) {
+	if err := Poll(ctx, func() error {
+		if c.down(1) != nil {
+			return nil // WaitReady says why
+		}
+		_, err := os.Stat(filepath.Join(c.DataDir(1), backup.RevokedFile))
+		return err
+	}); err != nil {
+		return was, err
+	}
+	operator, err := c.SpareOperator()
+	if err != nil || operator == was {
+		return was, err
+	}
+	c.Operator, err = c.Authority.Issue(operator)
+	if err != nil {
+		return was, err
+	}
+	c.HangUp()
+	for i, s := range c.servers {
+		s.conn, err = c.dial(c.Config.Servers[i].Door)
+		if err != nil {
+			return was, err
+		}
+		c.held = append(c.held, s.conn)
+	}
+	return operator, nil
 }
 
 func (c *Cluster) activateAs(ctx context.Context, operator identity.Identity) error {

@@ -360,10 +360,10 @@ func (l *Leader) explainForgotten() string {
 		"bring its true disks back, or restore the cluster from a backup", l.shard.Self)
 }
 
-// LostData reports whether the shard is known to have forgotten, or a link of its has stopped.
+// LostData reports whether the shard is known to have forgotten, or a link of its has stopped or waits for a lost account.
 func (l *Leader) LostData() bool {
 	for i := range l.links {
-		if l.stopped(domain.ShardID(i)) {
+		if l.stopped(domain.ShardID(i)) || l.links[i].unpostable != nil {
 			return true
 		}
 	}

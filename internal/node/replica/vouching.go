@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 )
 
 // This is what a replica that waits tells an operator, and the two things that the operator can say in return.
@@ -21,8 +22,9 @@ func (r *Replica) Vouch() *domain.Problem {
 		return nil
 	case r.raft != nil && !r.caughtUp(), r.memory.Lost, r.refusesToForget(), r.torn():
 		return domain.Refuse(domain.NotPermitted, "vouching for server %d's disk cannot help: %s", r.Self, r.waitingFor())
-	case r.raft == nil && r.mayLeaveOneUnasked() && len(r.standingAnswers()) < len(r.Replicas)/2:
+	case r.raft == nil && (r.mayLeaveOneUnasked() || r.newlyRestored()) && len(r.standingAnswers()) < len(r.Replicas)/2:
 		// Otherwise a later rejoin could ask only replicas that never heard of this incarnation, and not supersede it.
+		// Or a disk that was restored late would begin a life of its own, beside the one that the others have gone on with.
 		return domain.Refuse(domain.Unavailable, "most of server %d's shard must be up and within its reach: start some of servers %v", r.Self, r.silent())
 	case r.raft == nil:
 		r.Log.Warn("an operator has vouched for this disk")
@@ -31,6 +33,11 @@ func (r *Replica) Vouch() *domain.Problem {
 		r.resume()
 	}
 	return nil
+}
+
+// newlyRestored reports whether the disk is as a restore left it, with a term from the clock.
+func (r *Replica) newlyRestored() bool {
+	return r.memory.Life == 0 && r.Store.Log.End() == store.Origin && r.Store.Log.Head.Term > termLeap
 }
 
 // AcceptLoss lets a shard that refuses to forget go on from the best log that is left, whichever replica has it.

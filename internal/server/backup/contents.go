@@ -8,16 +8,26 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/shard/link"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // Contents keeps the few of a shard's rows that a manifest describes. Nothing but the rows can be
 // trusted for that: shards change version and generation one by one, and a cut may fall in between.
-type Contents struct{ kept rows.Memory }
+type Contents struct {
+	kept     rows.Memory
+	accounts []domain.AccountID
+}
 
 // Note is given each row of the shard.
 func (c *Contents) Note(key, value []byte) {
+	var page ledger.AccountPage
+	if rows.Table(key[0]) == rows.Accounts && rows.Reader(value).All(&page) == nil {
+		for i := range page {
+			c.accounts = append(c.accounts, page[i].ID)
+		}
+	}
 	if table := rows.Table(key[0]); table != rows.Globals && table != rows.Outboxes && table != rows.Segments {
 		return
 	}
@@ -32,6 +42,12 @@ func (c *Contents) segments() (sealed []shard.Segment) {
 	return sealed
 }
 
+// lacks needs the accounts sorted.
+func (c *Contents) lacks(credit domain.Leg) bool {
+	_, found := slices.BinarySearch(c.accounts, credit.Account)
+	return !found
+}
+
 // checkAgreement fails if the rows show that a shard has lost data. It asks no leader, since a new one learns that late.
 func checkAgreement(shards []Contents) error {
 	var ends []*link.Ends
@@ -39,6 +55,7 @@ func checkAgreement(shards []Contents) error {
 		if shard.CatalogueOf(c.kept).Forgotten {
 			return fmt.Errorf("shard %d has lost confirmed data", id)
 		}
+		slices.Sort(c.accounts)
 		ends = append(ends, link.Load(rows.NewDirtySet(c.kept), len(shards)))
 	}
 	for from := range domain.ShardID(len(ends)) {
@@ -46,6 +63,9 @@ func checkAgreement(shards []Contents) error {
 			sender, applied := ends[from], ends[to].Applied(from)
 			if applied < sender.Trimmed(to) || applied > sender.Last(to) || sender.SentSum(to, applied) != ends[to].AppliedSum(from) {
 				return fmt.Errorf("shard %d or shard %d has lost confirmed data, as their link shows", from, to)
+			}
+			if _, credit := shard.UpToCredit(sender.Unacknowledged(to, applied+1, sender.Last(to)), shards[to].lacks); credit != nil {
+				return fmt.Errorf("shard %d has lost account %d, to which shard %d has committed a credit", to, credit.Account, from)
 			}
 		}
 	}

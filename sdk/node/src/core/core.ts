@@ -204,7 +204,6 @@ export class Core {
   #urgent = 0; // how many such calls have not ended
   #slowness = 0; // until slowUntil, it takes the place of usualSilence if it is longer
   #slowUntil = 0;
-  #roundTrip = 0; // the part of any wait that is put down to the path, and not to a slow door
   #count = 0; // of starts and holds
   #lastSerial = 0n;
 
@@ -236,8 +235,8 @@ export class Core {
     while (this.#timers.first && this.#timers.first.due <= now) this.#attempt(now, this.#timers.first);
     if (this.#search && this.#search.at <= now) this.#tryServer(now, this.#nextAddress());
     if (this.#nextSecondTry <= now) this.#trySecondServer(now, this.#search!);
-    if (this.#standbyAt <= now) this.#connectStandby();
-    if (this.#returnAt <= now) this.#connectHome();
+    if (this.#standbyAt <= now) this.#connectStandby(now);
+    if (this.#returnAt <= now) this.#connectHome(now);
     this.#settle(now);
   }
 
@@ -324,7 +323,7 @@ export class Core {
     const call = s.take(tag);
     if (!call) return;
     s.raiseCeiling(now - call.since);
-    if (!offStream) this.#roundTrip = Math.min(this.#roundTrip, now - call.since); // an answer that the driver made up shows nothing of the path
+    if (!offStream) s.roundTrip = Math.min(s.roundTrip, now - call.since); // an answer that the driver made up shows nothing of the path
     this.#judge(now, s, call, problem);
     if (call.state !== "ended") {
       if (problem) this.#refused(now, call, problem);
@@ -546,7 +545,7 @@ export class Core {
       this.out.ping(s);
       s.pingedAt = now;
     }
-    const due = s.pingedAt + this.#roundTrip;
+    const due = s.pingedAt + s.roundTrip;
     if (s.lookedAt <= due && due < now) s.setCeiling(); // the first look at a ping that is late
     s.steps++;
     s.lookedAt = now;
@@ -568,8 +567,8 @@ export class Core {
   heard(now: number, s: Stream, { window, time, timeIsGuess, leave, takeOver, check, invited }: Batch): void {
     const asked = s.steps > 0;
     // With nothing else to come, this is the ping's own answer.
-    if (asked && s.open.size === 0 && s.following.size === 0 && !invited) this.#roundTrip = Math.min(this.#roundTrip, now - s.pingedAt);
-    if (asked) this.#notePing(now, s, now - s.pingedAt - this.#roundTrip);
+    if (asked && s.open.size === 0 && s.following.size === 0 && !invited) s.roundTrip = Math.min(s.roundTrip, now - s.pingedAt);
+    if (asked) this.#notePing(now, s, now - s.pingedAt - s.roundTrip);
     if (asked && s === this.#standby && this.#main!.steps > 1) this.#planSwap(now, this.#main!, s);
     s.heard(now);
     this.#hearTime(now, time, timeIsGuess);
@@ -666,6 +665,8 @@ export class Core {
     if (leave && !this.#settlesFor(s, welcome)) return this.failed(now, s, undefined, false);
     s.welcome = welcome;
     s.window = window;
+    s.roundTrip = Math.min((now - s.dialledAt) / 2, maxRoundTrip);
+    if (this.#spare(s)) s.roundTrip = Math.max(s.roundTrip, this.#main!.roundTrip); // until it shows otherwise, it is no nearer than the server in use
     this.#hearTime(now, time, timeIsGuess);
     if (s === this.#standby) this.#openedStandby(now, s);
     else if (s === this.#returning) this.#openedHome(now, s);
@@ -764,7 +765,6 @@ export class Core {
       return this.#tryServer(now, this.#pick(followers));
     }
     this.#endSearch(now, s);
-    this.#roundTrip = Math.min((now - s.dialledAt) / 2, maxRoundTrip);
     const first = !this.#used;
     this.#use(now, s);
     this.#planStandby(now, first);
@@ -839,11 +839,12 @@ export class Core {
     else this.#returnAt = server === this.#home ? Infinity : now + this.#between(homeFrom, homeUntil);
   }
 
-  #connectHome(): void {
+  #connectHome(now: number): void {
     this.#returnAt = Infinity;
     const choices = this.#addresses((server) => server === this.#home || this.welcome!.draining);
     if (choices.length === 0) return;
     this.#returning = new Stream(this.#pick(choices));
+    this.#returning.dialledAt = now;
     this.out.connect(this.#returning, queuedLimit);
   }
 
@@ -877,15 +878,16 @@ export class Core {
   /** It is calm unless a fault has forced a move, which others may be making too. */
   #planStandby(now: number, calm: boolean): void {
     if (!this.settings.standby || this.#otherSites().length === 0) return;
-    if (calm) this.#connectStandby();
+    if (calm) this.#connectStandby(now);
     else this.#standbyAt = now + this.#between(standbyFrom, standbyUntil);
   }
 
-  #connectStandby(): void {
+  #connectStandby(now: number): void {
     this.#standbyAt = Infinity;
     const { server, standbys, leaders } = this.welcome!;
     const followers = this.#addresses((other) => standbys.includes(other) && !leaders.includes(other)); // leaders have enough to do
     this.#standby = new Stream(this.#pick(followers.length > 0 && !this.#standbyFailed ? followers : this.#otherSites()), server);
+    this.#standby.dialledAt = now;
     this.out.connect(this.#standby, maxLimit);
   }
 

@@ -26,8 +26,9 @@ export class Stream {
   #ceiling = 0; // for those, while the door is slow; otherwise zero
   #lastTag = 0;
 
-  /** Set if a search opened it. */
   dialledAt = 0;
+  /** The part of any wait that is put down to the path, and not to a slow door. Sites differ in it. */
+  roundTrip = 0;
   /** When it last spoke, or came to owe an answer if that is later. */
   quietSince = 0;
   /** How long it may be silent while it owes nothing. */
