@@ -23,3 +23,6 @@
 **Tried and dropped.** At first `answers` excused only the client's own repeats. It failed again, since a door also sends a call again to a new leader. The first repairs of the lock's test, `answers`, the hostile requests and the rooms forgave more than their causes. A reviewer found that, and they were narrowed.
 
 **Cost.** The demo's check of readiness under load. Tests with leases of 2 or 3 s, `TestWithoutAMajorityEveryRequestIsAnswered`, and scripts and Node tests that expect a plain refusal from three replicas still depend on no long stall or election at that moment. None of them was seen to fail. The drill `old-disk` did fail once under the race detector, with about a quarter of the cores that CI gives it: its replicas stood still for seconds at a time.
+
+**The storm drill's first search could run away.** Under the race detector, beside other heavy work, it was still in its steep rise after ten minutes, and one load process had 12 GB.
+The rise stayed at its top rate until it was stopped, and a load makes every payment that fell due. It now falls back after its top, at which the search had always given up. Why the stop came so late was not traced, and the runaway was not repeated.

@@ -140,6 +140,9 @@ func (r *run) roughCapacity() float64 {
 		at := time.Duration(len(w.Payments.Rate)) * time.Second
 		w.Payments.Rate = append(w.Payments.Rate, workload.Point{At: at, PerSecond: rate})
 	}
+	// A starved load may be stopped late, and then still makes every payment that was due. So the top rate does not last.
+	top := w.Payments.Rate[len(w.Payments.Rate)-1]
+	w.Payments.Rate = append(w.Payments.Rate, workload.Point{At: top.At, PerSecond: first})
 	r.startLoad(w, 0)
 	for behind := 0; behind < 2; {
 		began, before := r.now(), r.cluster.Sum(r.ctx, "committed_total")
