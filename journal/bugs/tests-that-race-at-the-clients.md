@@ -26,3 +26,6 @@
 
 **The storm drill's first search could run away.** Under the race detector, beside other heavy work, it was still in its steep rise after ten minutes, and one load process had 12 GB.
 The rise stayed at its top rate until it was stopped, and a load makes every payment that fell due. It now falls back after its top, at which the search had always given up. Why the stop came so late was not traced, and the runaway was not repeated.
+
+**The late-calls drill once waited in vain for a call at its trap.** The client must have moved to another server first, as it should if a starved door tells it to leave. Telling it so on purpose gave the same wait.
+It can now reach no other server until the trap has caught its call, and that run then passed.

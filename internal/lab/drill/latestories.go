@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
@@ -82,6 +83,14 @@ func (r *run) newStraggler(story lateStory, n int, operator *client.Client, serv
 func (s *straggler) dialTrap() *client.Client {
 	config := s.trap.config
 	config.Silence = patience
+	// A starved door may tell it to leave, or say only "unavailable". It must then come back.
+	config.Servers = append([]string{s.trap.address}, config.Servers...)
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		if address != s.trap.address && !s.trap.sprung.Load() {
+			return nil, errors.New("the trap has caught nothing yet")
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
 	return s.dial(config)
 }
 
