@@ -29,3 +29,5 @@ The rise stayed at its top rate until it was stopped, and a load makes every pay
 
 **The late-calls drill once waited in vain for a call at its trap.** The client must have moved to another server first, as it should if a starved door tells it to leave. Telling it so on purpose gave the same wait.
 It can now reach no other server until the trap has caught its call, and that run then passed.
+
+**The race detector once stopped the long-life drill,** which read its sample of payments without the lock. It had waited for the last by a channel's length, which orders nothing. It now takes the lock.

@@ -209,9 +209,11 @@ func (f *filler) checkBalances() {
 		accounts = append(accounts, firstFillerAccount+uint64(i))
 	}
 	for _, p := range f.payers {
+		p.mu.Lock()
 		for _, old := range p.sample {
 			accounts = append(accounts, old.terms.Legs[0].Account, old.terms.Legs[1].Account)
 		}
+		p.mu.Unlock()
 	}
 	operator := f.dial(client.Config{Servers: f.cluster.Config.Doors(), TLS: f.cluster.Operator.ClientTLS()})
 	f.each(len(accounts), 32, func(i int) {
