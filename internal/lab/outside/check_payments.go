@@ -468,7 +468,9 @@ func (c *checker) checkReason(p *payment) {
 		found = anyParty(func(t terminal) bool { return suspended(t) || suspended(term(t.Member, 0)) }) ||
 			anyLeg(func(l *pb.Leg) bool { return isDebit(l) && suspended(term(c.Accounts[l.Account].Owner, 0)) })
 	case pb.Code_CODE_REVOKED:
-		found = anyParty(func(t terminal) bool { s, ok := c.revoked[t]; return ok && s.From < p.told })
+		revoked := func(t terminal) bool { s, ok := c.revoked[t]; return ok && s.From < p.told }
+		stoodIn := p.terms.VoteLater && p.first(func(e *Event) bool { return e.Who == culprit && p.standsIn(e) }) < p.told
+		found = anyParty(revoked) || stoodIn && revoked(culprit)
 	case pb.Code_CODE_NOT_PERMITTED:
 		found = anyLeg(func(l *pb.Leg) bool {
 			member := cmp.Or(l.Signer, p.terms.Proposer).Member

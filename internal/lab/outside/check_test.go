@@ -165,6 +165,33 @@ func TestAClientThatSaysRefusedAnswersForEachOfItsOwnAttempts(t *testing.T) {
 	}
 }
 
+func TestARevocationExplainsAnAbortOnlyOfWhatThatTerminalAgreedTo(t *testing.T) {
+	proposer, colleague, stranger := term(2, 1), term(2, 10), term(3, 10)
+	for name, test := range map[string]struct {
+		voter, revoked, culprit terminal
+		broken                  int
+	}{
+		"the proposer was revoked":        {colleague, proposer, proposer, 0},
+		"its stand-in was revoked":        {colleague, colleague, colleague, 0},
+		"a colleague that never voted":    {proposer, colleague, colleague, 1},
+		"a stranger that cannot stand in": {stranger, stranger, stranger, 1},
+		"a stand-in that was not revoked": {colleague, stranger, colleague, 1},
+	} {
+		s, terms := new(script), client.Transfer(2, 3, 1, "EUR")
+		terms.VoteLater, terms.VoteTimeout = true, time.Second
+		id := client.PaymentID{Proposer: proposer, Anchor: 2, Time: 1}
+		open := paymentResponse(&pb.Payment{Id: id.Proto(), State: pending})
+		s.call(proposer, "", payRequest(id, terms, false), open)
+		s.call(test.voter, "", voteRequest(id.Proto(), nil, true, 0), open)
+		s.Ops = []Op{{Kind: "revoke", Who: test.revoked, Start: s.now, End: s.now + time.Millisecond, OK: true}}
+		s.call(proposer, "", statusRequest(id.Proto(), true), paymentResponse(&pb.Payment{Id: id.Proto(), State: aborted,
+			Reason: pb.Code_CODE_REVOKED, Culprit: test.culprit.Proto(), Detail: &pb.PaymentDetail{Terms: filled(terms.Proto(), proposer)}}))
+		if got := check(&s.Record).broken(34); got != test.broken {
+			t.Errorf("%s: %d breaches of P34, want %d", name, got, test.broken)
+		}
+	}
+}
+
 func TestAReadBeforeAChangeProvesAllButAClosing(t *testing.T) {
 	s, plain, toChange := new(script), accountRequest(2), accountRequest(2)
 	r := toChange.GetGetAccount().ProtoReflect()
