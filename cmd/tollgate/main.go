@@ -21,6 +21,8 @@ const flushLogWithin = 5 * time.Second
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A closed pipe is a failure to print, with its exit code. The signal is not ignored, since a lock's command would inherit that.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	// Results, errors and logs may all hold text that a terminal wrote.
 	root := rootCommand()
 	root.SetOut(printable.Writer(os.Stdout))
