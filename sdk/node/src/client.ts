@@ -19,6 +19,7 @@ import {
 import { formatId, type ResourceInit, type TermsInit } from "./ids.js";
 import { acquire, type Lease, type LeaseOptions } from "./lease.js";
 import { Session } from "./session.js";
+import { strayName } from "./shape.js";
 
 /** What an operator can change about an account. Whatever is left out stays as it is. */
 export interface Controls {
@@ -211,7 +212,7 @@ export class Client {
 
   /** Yields an account's postings that have a reference, newest first. The cluster looks through the statement, so give dates if the account is busy. */
   async *find(account: bigint, reference: string, { from, until, signal }: Omit<StatementOptions, "cursor" | "limit"> = {}): AsyncGenerator<Posting> {
-    if (reference === "") throw new TollgateError(Code.MALFORMED, false, "the reference is empty: give the one to look for");
+    if ((reference ?? "") === "") throw new TollgateError(Code.MALFORMED, false, "the reference is empty: give the one to look for");
     for (let cursor = "", more = true; more; ) {
       const value = { account, reference, cursor, fromUs: dateBound(from), untilUs: dateBound(until) };
       const page = await this.call<PostingPage>({ case: "statement", value }, signal);
@@ -322,12 +323,15 @@ export class Client {
 
   /** Freezes or closes an account, or changes its floor. It is for operators. */
   async setControls(account: bigint, change: Controls, signal?: AbortSignal): Promise<Account> {
+    const stray = strayName(change, ["frozen", "closing", "floor"]);
+    if (stray !== undefined) throw new TollgateError(Code.MALFORMED, false, `an account has no control called ${stray}`);
     for (;;) {
       let present: Account | undefined;
       try {
         present = await this.call<Account>({ case: "getAccount", value: { account, toChange: true } }, signal);
-        const { frozen = present.frozen, closing = present.closing, floor = closing ? 0n : present.floor } = change;
-        const value = { account, frozen, closing, floor, replaces: present.controlsVersion };
+        const closing = change.closing ?? present.closing;
+        const floor = change.floor ?? (closing ? 0n : present.floor);
+        const value = { account, frozen: change.frozen ?? present.frozen, closing, floor, replaces: present.controlsVersion };
         return await this.call<Account>({ case: "setControls", value }, signal);
       } catch (error) {
         if (!(error instanceof TollgateError)) throw error;

@@ -6,9 +6,12 @@ type Fields = Record<string, unknown>;
 /**
  * Throws if protobuf would quietly send something else than a value says. It takes what is no array
  * for an empty list, so `fences: lease.fence` would pay with no fence, and it takes "" for 0 and "false" for true.
+ * It ignores a name that it does not know, so `fence: lease.fence` would pay with none too.
  */
 export function checkShape(schema: DescMessage, init: unknown): void {
   if (Object.prototype.toString.call(init) !== "[object Object]") throw new TypeError(`a ${schema.name} must be a plain object`);
+  const stray = strayName(init as Fields, ["$typeName", "$unknown", ...schema.members.map((member) => member.localName)]);
+  if (stray !== undefined) throw new TypeError(`a ${schema.name} has no ${stray}`);
   for (const field of schema.fields) {
     const value = valueOf(field, init as Fields);
     if (value === undefined || value === null) continue;
@@ -16,6 +19,11 @@ export function checkShape(schema: DescMessage, init: unknown): void {
     else if (Array.isArray(value)) value.forEach((item) => checkItem(field, item));
     else throw new TypeError(`${field.localName} must be an array`);
   }
+}
+
+/** Returns a name that has a value, and is none of those that are known. */
+export function strayName(init: object, known: string[]): string | undefined {
+  return Object.entries(init).find(([name, value]) => value !== undefined && !known.includes(name))?.[0];
 }
 
 function valueOf(field: DescField, init: Fields): unknown {

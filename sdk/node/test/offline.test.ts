@@ -53,7 +53,7 @@ test("a value that protobuf would take for another is refused", { timeout: 30_00
   const terms = transfer(2n, 1n, 5n, "EUR");
   const fence = { resource: { name: "job" }, token: 1n };
   const refused = { code: Code.MALFORMED, unknown: false };
-  for (const slip of [{ fences: fence }, { voters: new Set([self]) }, { voters: self }, { captureWithinMs: "" }, { fences: [{ ...fence, holder: [self] }] }]) {
+  for (const slip of [{ fences: fence }, { voters: new Set([self]) }, { voters: self }, { captureWithinMs: "" }, { fences: [{ ...fence, holder: [self] }] }, { fence }, { vote_later: true }]) {
     const slipped = { ...terms, ...slip } as never;
     await assert.rejects(client.pay(client.newId(terms), slipped, t.signal), refused);
     assert.equal(checkConsent({}, { member: 9, number: 9 }, slipped)?.code, Code.MALFORMED);
@@ -62,6 +62,7 @@ test("a value that protobuf would take for another is refused", { timeout: 30_00
     { case: "setInviters", value: { members: 3 } },
     { case: "put", value: { ...fence, data: new Float64Array(2) } },
     { case: "vote", value: { yes: "false" } },
+    { case: "setConfinement", value: { restrictions: { receive_only: true } } },
     { case: "pay", value: { terms: Promise.resolve(terms) } },
   ]) {
     assert.throws(() => encodeRequest(body as never), refused);
@@ -81,6 +82,20 @@ test("a change of controls does not wait for a closing to be confirmed before it
   assert.ok(change.body.case === "setControls" && change.body.value.frozen && change.body.value.closing && change.body.value.replaces === 1);
   await answer(change.tag, true);
   assert.ok((await freezing).frozen);
+});
+
+test("what is left out or misspelt is not taken for a search of everything, or for a thaw", { timeout: 30_000 }, async (t) => {
+  const { client, say, next } = await play(t);
+  const refused = { code: Code.MALFORMED, unknown: false };
+  await assert.rejects(client.find(7n, undefined as never, { signal: t.signal }).next(), refused);
+  await assert.rejects(client.setControls(7n, { freeze: true } as never, t.signal), refused);
+  const changing = client.setControls(7n, { frozen: null, floor: -5n } as never, t.signal);
+  const account = { case: "account", value: { id: 7n, frozen: true } } as const;
+  await say({ responses: [{ tag: (await next()).tag, body: account }] });
+  const change = await next();
+  assert.ok(change.body.case === "setControls" && change.body.value.frozen && change.body.value.floor === -5n);
+  await say({ responses: [{ tag: change.tag, body: account }] });
+  await changing;
 });
 
 test("a further voter must consent to the time of an authorisation", () => {
