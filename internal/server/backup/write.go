@@ -42,6 +42,7 @@ type Writer struct {
 	recipients []age.Recipient
 	contents   []Contents
 	lock       io.Closer
+	wasEmpty   bool // otherwise the lock's file may be all that marks the folder as a backup's
 
 	mu      sync.Mutex
 	created []string
@@ -71,6 +72,7 @@ func Begin(dir string, m *Manifest) (_ *Writer, err error) {
 	if ours := func(e fs.DirEntry) bool { return e.Name() == lockFile || e.Name() == manifestFile }; len(entries) > 0 && !slices.ContainsFunc(entries, ours) {
 		return nil, fmt.Errorf("%s is not empty, and holds no backup: name a new folder, or that of an earlier backup", dir)
 	}
+	w.wasEmpty = len(entries) == 0
 	w.lock, err = vfs.Default.Lock(filepath.Join(dir, lockFile))
 	if err != nil {
 		return nil, fmt.Errorf("another backup may be writing to %s: %w", dir, err)
@@ -275,7 +277,7 @@ func (w *Writer) Abandon() {
 	for id := range domain.ShardID(len(w.contents)) {
 		_ = os.Remove(historyDir(w.dir, id)) // if it is empty
 	}
-	if w.earlier == nil {
+	if w.wasEmpty {
 		_ = os.Remove(filepath.Join(w.dir, lockFile))
 	}
 	_ = w.lock.Close()
