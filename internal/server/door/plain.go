@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"iter"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -176,7 +177,7 @@ func (d *Door) awaitOutcome(ctx context.Context, c *caller, payment *domain.Paym
 		if !ok {
 			return answer
 		}
-		if now.State == domain.Pending && (now.Detail == nil || len(now.Detail.AwaitedVoters) == 0) {
+		if now.State == domain.Pending && !awaitsVoter(now.Detail) {
 			select {
 			case answer = <-held:
 				return answer
@@ -195,6 +196,13 @@ func (d *Door) awaitOutcome(ctx context.Context, c *caller, payment *domain.Paym
 		}
 	}
 	return payment
+}
+
+// awaitsVoter is for a pending payment. An authorisation's payee has yet to say yes, but cannot until it is authorised.
+func awaitsVoter(d *domain.PaymentDetail) bool {
+	return d != nil && slices.ContainsFunc(d.AwaitedVoters, func(voter domain.TerminalID) bool {
+		return voter != d.Terms.Proposer || !d.Terms.Authorisation()
+	})
 }
 
 // ask submits a request that needs no admission.

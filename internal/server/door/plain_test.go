@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
@@ -20,21 +21,28 @@ import (
 )
 
 func TestPlainPayWaitsOnlyForVoters(t *testing.T) {
+	proposer, voter := []domain.TerminalID{alice.Terminal}, []domain.TerminalID{bob.Terminal}
+	committed, authorisation := payment(paymentID(alice, 1), domain.Committed), domain.Terms{Proposer: alice.Terminal, CaptureWithin: time.Hour}
 	for name, c := range map[string]struct {
 		awaited []domain.TerminalID
+		terms   domain.Terms
 		finally call.Answer // on the fifth held status
 		want    pb.State
 	}{
-		"a voter":           {[]domain.TerminalID{bob.Terminal}, payment(paymentID(alice, 1), domain.Committed), pb.State_STATE_COMMITTED},
-		"only shards":       {nil, payment(paymentID(alice, 1), domain.Committed), pb.State_STATE_PENDING},
-		"a shard then dies": {[]domain.TerminalID{bob.Terminal}, domain.Refuse(domain.Unavailable, "no majority"), 0},
+		"a voter":           {voter, domain.Terms{}, committed, pb.State_STATE_COMMITTED},
+		"only shards":       {nil, domain.Terms{}, committed, pb.State_STATE_PENDING},
+		"a shard then dies": {voter, domain.Terms{}, domain.Refuse(domain.Unavailable, "no majority"), 0},
+
+		"a proposer that votes later": {proposer, domain.Terms{Proposer: alice.Terminal, VoteLater: true}, committed, pb.State_STATE_COMMITTED},
+		"an authorisation's payer":    {append(proposer, voter...), authorisation, committed, pb.State_STATE_COMMITTED},
+		"only shards, and its payee":  {proposer, authorisation, committed, pb.State_STATE_PENDING},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, holds := newRig(t), 0
 			r.backend.answerWith(func(k call.Call) call.Answer {
 				pending := payment(paymentID(alice, 1), domain.Pending)
 				if status, ok := k.Request.(*call.Status); ok && status.Detail {
-					pending.Detail = &domain.PaymentDetail{AwaitedVoters: c.awaited}
+					pending.Detail = &domain.PaymentDetail{Terms: c.terms, AwaitedVoters: c.awaited}
 				} else if ok {
 					holds++
 					if holds == 5 {
