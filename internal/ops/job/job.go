@@ -22,7 +22,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -42,6 +44,8 @@ const (
 	maxKillLead = 250 * time.Millisecond
 	// minOrderGap keeps the holder from spinning as the lease runs out.
 	minOrderGap = 5 * time.Millisecond
+	// spareThreads is more than a holder or a supervisor ever has running or blocked at once.
+	spareThreads = 12
 )
 
 // A Lease is the time for which a job may run.
@@ -88,6 +92,7 @@ func Run(ctx context.Context, lease Lease, command Command) (syscall.WaitStatus,
 	if err != nil {
 		return 0, err
 	}
+	reserveThreads()
 	supervisor, socket, err := startSupervisor()
 	if err != nil {
 		return 0, fmt.Errorf("start the command's supervisor: %w", err)
@@ -112,6 +117,23 @@ func Run(ctx context.Context, lease Lease, command Command) (syscall.WaitStatus,
 		return 0, ErrOutOfTime
 	}
 	return r.Status, nil
+}
+
+// reserveThreads makes now every thread that this process may come to need. A job can reach the limit
+// on processes, which counts threads too, and the runtime dies if it cannot make one. It never ends an idle one.
+func reserveThreads() {
+	runtime.GOMAXPROCS(2)
+	var holding, done sync.WaitGroup
+	holding.Add(spareThreads)
+	for range spareThreads {
+		done.Go(func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			holding.Done()
+			holding.Wait()
+		})
+	}
+	done.Wait()
 }
 
 func startSupervisor() (*exec.Cmd, *os.File, error) {
@@ -151,12 +173,14 @@ func sendOrders(until, interrupt context.Context, socket *os.File, supervisor *o
 		_ = encoder.Encode(message)
 	}
 	send(command)
-	lead := min(maxKillLead, time.Until(lease.Expiry())/10)
+	var lead time.Duration
 	interrupted := interrupt.Done()
 	for until.Err() == nil {
 		// The clock is read first, so that a pause between the two readings makes the time earlier.
 		now := machineClock()
-		left := time.Until(lease.Expiry()) - lead
+		left := time.Until(lease.Expiry())
+		lead = max(lead, min(maxKillLead, left/10)) // a grant that came late had little left until it was renewed
+		left -= lead
 		send(order{KillAt: now + left, Terminate: interrupt.Err() != nil})
 		select {
 		case <-time.After(max(left/8, minOrderGap)):

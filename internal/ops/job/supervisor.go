@@ -59,6 +59,7 @@ func readOrders(decoder *gob.Decoder) <-chan order {
 func watch(command Command, orders <-chan order) (report, error) {
 	childEnded := make(chan os.Signal, 1)
 	signal.Notify(childEnded, syscall.SIGCHLD)
+	reserveThreads()
 	// This process may have been slow to start, while the lease was renewed. With no job yet, it can safely wait to hear.
 	current := <-orders
 	for current.KillAt <= machineClock() {
