@@ -7,12 +7,12 @@ So was one with garbage over its marker and a zero at the end of its frame, and 
 
 **Cause.** A record's end was found by its length, or else by its checksum, so one of them had to be sound. And a first byte of zero is what a tear leaves.
 
-**Fix.** If the file's last byte that is not zero looks like a record's end, and no sector before it is empty, a tear must have left the marker, a greater length and a body that is cut short.
-Anything else is decay. New markers have their top two bits set.
+**Fix.** A frame has a checksum of its own. If that is wrong, though the frame has its first byte and something follows it, only an empty sector at its end passes for a tear.
+If it is right, the length says where the record ends. New markers have their top two bits set.
 
-**Test.** `TestNoGarbageInALastRecordsFramePassesForATear` and `TestNoFlippedBitInALastRecordsMarkerPassesForATear`. `TestNoTearPassesForDecay` tears a record at every byte, from either end.
+**Test.** `TestNoGarbageInALastRecordsFramePassesForATear`, `TestNoGarbageAfterALastRecordsMarkerPassesForATear` and `TestNoFlippedBitInALastRecordsMarkerPassesForATear`. `TestNoTearPassesForDecay` tears a record at every byte, from either end.
 
-**Tried and dropped.** On paper: a checksum of the frame. It changes the log's format, for the one case below.
+**Tried and dropped.** The first fix kept the format. It took the last byte that was not zero for the record's end, and asked whether the body parsed.
+Garbage that spared the marker, raised the length and spoilt the body's own lengths still passed for a tear, as the second test shows.
 
-**Cost.** A tear just after the first byte of an entry's term passes for decay, if that byte is 0xff. That replica then rejoins as lost, which is safe.
-Garbage that spares the marker, gives a greater length and spoils the body's own lengths too still [passes for a tear](vouch-for-a-damaged-last-record.md). Files that were begun before the fix keep their markers.
+**Cost.** Four bytes in each record, and folder layout 5. Damage that leaves zeros where a crash would still [passes for a tear](vouch-for-a-damaged-last-record.md).

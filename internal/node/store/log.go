@@ -103,17 +103,6 @@ func (l *Log) replay(in *segment, offset int64, body []byte) {
 	l.index(oldEnd, added)
 }
 
-// wellFormed reports whether a body is a head and whole entries, with nothing left over.
-func wellFormed(body []byte) bool {
-	c := codec.Reader(body)
-	new(Log).Fields(c)
-	for len(c.Buffer()) > 0 {
-		codec.Uint(c, new(uint64))
-		c.Bytes(new([]byte))
-	}
-	return c.Err() == nil
-}
-
 func placeOf(term uint64, data []byte, in *segment, end int64) place {
 	return place{term, in, end - int64(len(data)), uint32(len(data)), crc32.Checksum(data, castagnoli), 0}
 }

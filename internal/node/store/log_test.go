@@ -209,3 +209,15 @@ func TestLogTellsATornTailFromDamage(t *testing.T) {
 		}
 	}
 }
+
+// Each piece of garbage spares the marker and raises the length, as if the record had been cut short.
+func TestNoGarbageAfterALastRecordsMarkerPassesForATear(t *testing.T) {
+	_, _, whole := logOfOneRecord()
+	for end := 5; end <= len(whole); end++ {
+		fs, file, _ := logOfOneRecord()
+		file.WriteAt(bytes.Repeat([]byte{0x7e}, end-4), 4)
+		if l, err := logOn(fs); err != nil || !l.Decayed() {
+			t.Fatalf("with bytes 4 to %d spoilt: error %v, or it was taken for a tear", end, err)
+		}
+	}
+}

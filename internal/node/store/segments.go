@@ -16,13 +16,13 @@ import (
 
 // The log is a series of segment files, each a series of records:
 //
-//	marker (4 bytes)  length (4)  checksum of the body (4)  body  endByte
+//	marker (4 bytes)  length (4)  checksum of the body (4)  checksum of those three (4)  body  endByte
 //
 // A record is written and synced before the next is begun, and a segment is
 // never changed once its process has ended. Files are grown ahead with
 // zeros, so that nearly every sync has only data to write and no size.
 const (
-	frameSize      = 12
+	frameSize      = 16
 	endByte        = 0xff
 	sectorSize     = 512
 	defaultSegment = 16 << 20
@@ -84,7 +84,7 @@ func (g *segments) replay(visit func(s *segment, offset int64, body []byte)) {
 			to = min(offset+int64(len(body))+1, int64(len(data)))
 			visit(s, offset, body)
 		}))
-		decayed := !s.mayBeTorn(data, int(to))
+		decayed := !mayBeTorn(data, int(to))
 		g.decayed = g.decayed && to == 0 || decayed
 		switch {
 		case i < len(names)-1:
@@ -120,36 +120,22 @@ func (s *segment) records(data []byte, visit func(*segment, int64, []byte)) erro
 
 // mayBeTorn reports whether a crash can explain what follows a file's last good record. What a crash loses still has its
 // zeros, at either end of the record or in a whole sector. One with no such gap was written whole, and may have been acknowledged.
-func (s *segment) mayBeTorn(data []byte, offset int) bool {
-	if s.wholeUpToTheZeros(data, offset) {
-		return false
-	}
-	end := offset + frameSize
-	if end <= len(data) && binary.BigEndian.Uint32(data[offset:]) == s.marker {
-		end += int(binary.BigEndian.Uint32(data[offset+4:])) + 1
-	}
-	return end > len(data) || data[offset] == 0 || data[end-1] == 0 || hasEmptySector(data, offset, end)
-}
-
-// wholeUpToTheZeros does not trust a last record's frame, which may be what has decayed. Only zeros follow a last
-// record, so it takes the file's last byte that is not zero for the record's end, and reports whether that must be so.
-func (s *segment) wholeUpToTheZeros(data []byte, offset int) bool {
-	written := bytes.TrimRight(data[offset:], "\x00")
-	last := len(written) - 1
-	if last <= frameSize || written[0] == 0 {
-		return false
-	}
-	body := written[frameSize:last]
-	if crc32.Checksum(body, castagnoli) == binary.BigEndian.Uint32(written[8:]) {
+func mayBeTorn(data []byte, offset int) bool {
+	written := bytes.TrimRight(data[offset:], "\x00") // only zeros follow a last record
+	if len(written) <= frameSize || written[0] == 0 {
 		return true
 	}
-	if written[last] != endByte || hasEmptySector(data, offset, offset+len(written)) {
-		return false
+	if frameChecksum(written) != binary.BigEndian.Uint32(written[12:]) {
+		// Its length means nothing. It has its start, and something follows it, so only the loss of the sector that it ends in would explain that.
+		last := offset + frameSize - 1
+		sector := last - last%sectorSize
+		return sector > offset && hasEmptySector(data, sector, min(sector+sectorSize, len(data)))
 	}
-	// A tear may end at a byte of the body that looks like endByte. But it leaves the frame as it was, and the body cut short.
-	frameSaysMore := binary.BigEndian.Uint32(written) == s.marker && int64(binary.BigEndian.Uint32(written[4:])) > int64(len(body))
-	return !frameSaysMore || wellFormed(body)
+	size := frameSize + int64(binary.BigEndian.Uint32(written[4:])) + 1
+	return size > int64(len(written)) || hasEmptySector(data, offset, offset+int(size))
 }
+
+func frameChecksum(frame []byte) uint32 { return crc32.Checksum(frame[:12], castagnoli) }
 
 // hasEmptySector reports whether all that some sector has of data[from:to] is zeros.
 func hasEmptySector(data []byte, from, to int) bool {
@@ -200,6 +186,7 @@ func (g *segments) write(record []byte) (*segment, int64) {
 	binary.BigEndian.PutUint32(record, s.marker)
 	binary.BigEndian.PutUint32(record[4:], uint32(len(body)))
 	binary.BigEndian.PutUint32(record[8:], crc32.Checksum(body, castagnoli))
+	binary.BigEndian.PutUint32(record[12:], frameChecksum(record))
 	record = append(record, endByte)
 	g.offset += int64(len(record))
 	if g.offset > g.size {
