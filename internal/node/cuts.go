@@ -15,7 +15,7 @@ const (
 	keepCutFor = 10 * time.Minute
 	// keepReleasedFor replaces that once a reader has finished. Two operators may have been given the same cut.
 	keepReleasedFor = 5 * time.Second
-	// maxCuts lets an audit run beside a backup. Beyond it, the oldest goes.
+	// maxCuts lets an audit run beside a backup. Beyond it, the oldest goes that is not being read. If all are, the newest goes, whose reader has least to lose.
 	maxCuts = 3
 )
 
@@ -29,6 +29,14 @@ type cut struct {
 	usedAt  time.Duration
 	reads   int64
 	keepFor time.Duration
+	// readsAtRelease is how often it had been read when a reader last finished.
+	readsAtRelease int64
+}
+
+// beingRead reports whether a reader that has not finished has lately used the cut, as each does every few seconds.
+func (c *cut) beingRead(now time.Duration) bool {
+	reads := c.view.Reads.Load()
+	return reads > c.readsAtRelease && (reads != c.reads || now-c.usedAt <= keepReleasedFor)
 }
 
 // A CutView is the rows of a cut, and the segments that they name.
@@ -56,10 +64,21 @@ func (cs *cuts) drop(unwanted func(*cut) bool) {
 	})
 }
 
+func (cs *cuts) leastNeeded(now time.Duration) *cut {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for _, c := range cs.kept {
+		if !c.beingRead(now) {
+			return c
+		}
+	}
+	return cs.kept[len(cs.kept)-1]
+}
+
 func (n *Node) keepCut(number uint64) {
 	if len(n.cuts.kept) == maxCuts {
-		oldest := n.cuts.kept[0]
-		n.cuts.drop(func(c *cut) bool { return c == oldest })
+		spare := n.cuts.leastNeeded(n.Clock.Now())
+		n.cuts.drop(func(c *cut) bool { return c == spare })
 	}
 	c := &cut{number: number, view: CutView{n.Replica.View(), n.History.Lender(), n.History.Sources()}, usedAt: n.Clock.Now(), keepFor: keepCutFor}
 	n.cuts.mu.Lock()
@@ -84,6 +103,7 @@ func (n *Node) ReleaseCut(number uint64) {
 	for _, c := range n.cuts.kept {
 		if c.number == number {
 			c.keepFor = keepReleasedFor
+			c.readsAtRelease = c.view.Reads.Load()
 		}
 	}
 }

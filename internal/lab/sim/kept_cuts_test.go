@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// Cut 1 is a backup's, and is read throughout. Each of the others must last until the next is taken.
+func TestNewerCutsDoNotEvictOneThatIsBeingRead(t *testing.T) {
+	t.Parallel()
+	for _, others := range []string{"released", "never read", "still read"} {
+		s := newStory(t, calm(1, 3))
+		read := func(number uint64) {
+			for _, server := range s.servers {
+				view, err := server.node().Cut(number)
+				if err != nil {
+					t.Fatalf("while the others are %s, server %d has let cut %d go", others, server.id, number)
+				}
+				view.Get(rows.Globals.Key('s'))
+			}
+		}
+		for number := uint64(1); number <= 6; number++ {
+			s.expect("done", s.once(s.operator, s.servers[0], &call.Cut{Number: number}))
+			s.runFor(time.Second)
+			read(1)
+			if others != "never read" {
+				read(number)
+			}
+			if others == "released" && number > 1 {
+				for _, server := range s.servers {
+					server.node().ReleaseCut(number)
+				}
+			}
+		}
+		read(6)
+		if others != "still read" {
+			read(5)
+		}
+	}
+}
