@@ -34,21 +34,36 @@ func (f folder) put(_ context.Context, o Object, _ []byte, content io.Reader) er
 	return err
 }
 
-// create needs no temporary name: a crash may leave half a file, but under a name that nobody was given.
+// create gives a file its name only once it is whole, since an export reads whatever it finds. A crash may leave half a draft.
+// Only the one who has made a name's draft looks for that name and takes it, so nothing is written over.
 func create(root *os.Root, name string, content io.Reader) error {
 	if err := root.MkdirAll(path.Dir(name), 0o750); err != nil {
 		return err
 	}
-	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o440)
+	draft := name + ".draft"
+	file, err := root.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o440)
 	if err != nil {
 		return err
 	}
 	_, err = io.Copy(file, content)
 	err = errors.Join(err, file.Sync(), file.Close())
+	if err == nil {
+		err = renameUnlessTaken(root, draft, name)
+	}
 	if err != nil {
-		_ = root.Remove(name) // only to give the room back
+		_ = root.Remove(draft) // only to give the room back
 	}
 	return err
+}
+
+func renameUnlessTaken(root *os.Root, draft, name string) error {
+	switch _, err := root.Lstat(name); {
+	case err == nil:
+		return fs.ErrExist
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
+	return root.Rename(draft, name)
 }
 
 func syncFolder(root *os.Root, name string) error {
