@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
@@ -44,5 +45,24 @@ func TestSettingsAreRecalledInPagesAndUndoNothingLater(t *testing.T) {
 	}
 	if !reflect.DeepEqual(here.Inviters(till), there.Inviters(till)) || here.Budgets.Get(1).Budget.KeptBytes != 7 || !here.Confinements.Suspended(till) {
 		t.Errorf("it has %+v, %+v and %+v", here.Inviters(till), here.Budgets.Get(1), here.Confinements[till])
+	}
+}
+
+// The lease runs out before the shard has heard again that the debit's member was suspended.
+func TestADebitThatWaitedForALeaseIsNotMadeWhileItsShardRecalls(t *testing.T) {
+	c, till := shardtest.New(t, 2), domain.Terminal(1, 1)
+	from, to := c.Account(0, 1), c.Account(0, 2)
+	c.Open(from, shardtest.Euros(1, 100))
+	c.Open(to, shardtest.Euros(1, 0))
+	c.Call(call.Call{Caller: domain.Terminal(1, 2), Request: &call.Acquire{OnResource: call.OnResource{Resource: domain.Resource{Account: from}}, Ticket: 1, Serial: 1, TTL: time.Second}})
+	pay := shardtest.Transfer(till, 1, from, to, 1)
+	c.Call(pay)
+	if c.Shard(0).Participant.Blocked(from) != 1 {
+		t.Fatal("the debit does not wait")
+	}
+	c.Apply(0, shard.Entry{Term: domain.TermLeap})
+	c.Advance(2 * time.Second)
+	if got := c.Shard(0).Ledger.Account(from); got.Available() != domain.SumOf(100) || c.Shard(0).Participant.Open() != 0 {
+		t.Errorf("the payer has %+v", got)
 	}
 }

@@ -149,6 +149,7 @@ func VersionOf(disk rows.Disk) version.Number { return rows.Reader(disk.Get(shar
 func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk) *Shard {
 	s := &Shard{dirty: rows.NewDirtySet(disk), revoked: map[domain.TerminalID]bool{}, belows: map[uint64]domain.IDTime{}, reader: codec.Reader(nil)}
 	s.Env = commit.Env{Self: self, Topology: topology, Links: links{s}, Accepts: s.accepts, LateSegment: s.lateSegment, IsRevoked: func(t domain.TerminalID) bool { return s.revoked[t] }}
+	s.Recalling = func() bool { return s.Catalogue.Recalls }
 	s.dirty.Get(shardKey, s)
 	s.dirty.Version = s.Version
 	s.remember()

@@ -184,3 +184,26 @@ func TestAShardThatKnowsItIsOldConfirmsNoOperatorsAct(t *testing.T) {
 		s.expect("done", s.once(s.operator, s.servers[0], request))
 	}
 }
+
+// Only the account's shard knows whose money a delegate's debit is, so the coordinator cannot refuse it.
+func TestAShardTakesNoLinkMessageWhileItRecalls(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	s.losing(0, func() {})
+	healIn := s.network.partitionOneWay(s.replicasOf(1), s.replicasOf(0))
+	s.acceptLossAt(0)
+	s.runFor(time.Second) // shard 1 learns who leads, and its answers are lost
+	healOut := s.network.partitionOneWay(s.replicasOf(0), s.replicasOf(1))
+	s.runFor(4 * time.Second) // and forgotten, so no relay brings them
+	healIn()
+	applied := func() uint64 { return s.leaderOf(0).node().Shard.Ends.Applied(1) }
+	before := applied()
+	pay := s.transfer(s.alice, s.account(1, 1), s.account(0, 1))
+	s.alice.send(s.leaderOf(1), pay, ignore)
+	s.throughout(time.Second, "it takes nothing", func() bool { return applied() == before })
+	if s.leaderOf(1).node().Shard.Ends.Last(0) == before {
+		t.Fatal("nothing was sent")
+	}
+	healOut()
+	s.within(3*time.Second, "it takes what was sent", func() bool { return applied() > before })
+}

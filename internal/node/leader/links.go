@@ -95,7 +95,8 @@ func (l *Leader) receiveLink(from domain.ShardID, m *peer.Link) {
 
 	batch := link.Batch{From: from, First: m.First, Messages: m.Messages}
 	fresh := batch.After(k.logged)
-	if len(fresh) > 0 && m.Before.With(m.Messages[:len(m.Messages)-len(fresh)]...) == k.loggedSum {
+	// A shard that recalls takes none. Otherwise: it has forgotten a member's suspension; a delegate's debit comes by a link, and is made.
+	if len(fresh) > 0 && !l.recalling() && m.Before.With(m.Messages[:len(m.Messages)-len(fresh)]...) == k.loggedSum {
 		fresh, k.unpostable = l.shard.Postable(fresh)
 	} else {
 		fresh = nil

@@ -34,7 +34,9 @@ func (s *Participant) Unblock(account domain.AccountID) {
 		p.waiting &^= 1 << i
 		s.ties.Add(p.ID.Member(), -1)
 		s.dirty.Touch(p)
-		if s.hold(p, i) {
+		if s.Recalling() { // it cannot tell whether the debit is still allowed
+			s.reject(p.ID, domain.Overloaded, 0)
+		} else if s.hold(p, i) {
 			s.answerIfPrepared(p)
 		}
 	}

@@ -42,6 +42,8 @@ type Env struct {
 	Limits      domain.ShardLimits
 	// IsRevoked reports whether an operator has barred a terminal.
 	IsRevoked func(domain.TerminalID) bool
+	// Recalling reports whether the shard may have forgotten revocations and confinements, and has yet to hear them again.
+	Recalling func() bool
 	// Accepts reports whether a terminal lets a member invite it.
 	Accepts func(domain.TerminalID, domain.MemberID) bool
 	// Confinements are bounded by Limits.Confinements, shared out by member. Operators may add more.
