@@ -29,9 +29,11 @@ func (k *Losses) Fields(c *codec.Coder) {
 // FollowsLoss reports whether a loss was accepted between the last leader and that of a term.
 //
 // Half a leap is enough, since the replica that leapt may have been some terms behind. A restore makes the terms leap too.
-// It and the activation name the life that follows, whatever is lost between them.
+// It and the activation name the life that follows, whatever is lost between them. A rehearsal serves with no activation, from its first leader on.
 func (s *Shard) FollowsLoss(term uint64) bool {
-	return term > s.Catalogue.Term+domain.TermLeap/2 && !s.Catalogue.AwaitsActivation
+	k := &s.Catalogue
+	served := !k.AwaitsActivation || k.Rehearsal && k.Term != 0
+	return served && term > k.Term+domain.TermLeap/2
 }
 
 func (s *Shard) noteLosses(e *Entry) {
@@ -67,7 +69,7 @@ func (s *Shard) acceptLoss() {
 	}
 	k.Forgotten = false
 	k.Recalls = s.Topology.Shards() > 1
-	if name, ok := k.Lives.Current().AfterLoss(); ok && !k.AwaitsActivation {
+	if name, ok := k.Lives.Current().AfterLoss(); ok && !k.Dormant() {
 		k.Lives = append(k.Lives, domain.Life{Generation: name, After: inherited})
 	}
 }

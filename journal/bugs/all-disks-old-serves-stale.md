@@ -8,9 +8,9 @@
 
 **Fix.** Only in part. A leader knows that its own shard has lost data if another has applied [messages that it does not know](stopped-link-restarts-at-an-election.md), or has had acknowledgements for more than it has applied. It logs that. From then on the shard answers every member's call as `unavailable`, with the outcome unknown, and uses no link. Operators can still [look into it](forgotten-shard-confirms-operators-acts.md), and `tollgate status` says why and exits with 1, as it does for any stopped link. The true disks do not have that entry, so bringing them back ends it. So do a restore and `vouch --accept-loss`.
 
-**What is left.** The shard answers until it has first heard from such a shard. Nothing shows a loss that no link had a part in. And a shard that has accepted a loss since the last restore is exempt, since it must go on though its links show that one.
+**What is left.** The shard answers until it has first heard from such a shard. Nothing shows a loss that no link had a part in, so once the shard has made as many postings again, [its backup can replace a sound one](backup-after-a-loss-that-no-link-shows.md). And a shard that has accepted a loss since the last restore is exempt, since it must go on though its links show that one.
 
-**Test.** `TestAShardThatALinkShowsToBeOldAnswersNoMember`, `TestAShardRemembersThatItIsOldUntilTheLossIsAccepted` and `TestAShardThatAcceptedALossAnswersThoughALinkShowsIt` in the simulator, and `TestAClusterWithAStoppedLinkIsNotServing`. `TestAShardOfOldDisksAnswersNothingWhileTheOthersAreDown` is expected to fail.
+**Test.** `TestAShardThatALinkShowsToBeOldAnswersNoMember`, `TestAShardRemembersThatItIsOldUntilTheLossIsAccepted` and `TestAShardThatAcceptedALossAnswersThoughALinkShowsIt` in the simulator, and `TestAClusterWithAStoppedLinkIsNotServing`. `TestAShardOfOldDisksAnswersNothingWhileTheOthersAreDown` and `TestABackupAfterAnUnnoticedLossAndMorePaymentsLeavesTheEarlierOne` are expected to fail.
 
 **Tried and dropped.** Keeping the proof in the leader's memory: each new leader answered until it had found out again, and every restored shard had to be exempt. On paper, having a shard that has rebooted wait for every other. One dead shard would then stop the rest after a blackout. And going only by the record of acts for an accepted loss: that record comes late, and may be lost, which would stop a shard that an operator had told to go on.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing in taking a backup looked at the links, or at whether a shard knew that it had lost data.
 
-**Fix.** Before the manifest is written, the copied rows are compared: each link's receiver must have applied no fewer messages than were acknowledged and no more than were sent, with the sender's checksum. And no shard may have logged a loss that is not yet accepted. Otherwise the backup fails, and leaves the folder as it was. A loss that no link had a part in does not show, and its backup is taken.
+**Fix.** Before the manifest is written, the copied rows are compared: each link's receiver must have applied no fewer messages than were acknowledged and no more than were sent, with the sender's checksum. And no shard may have logged a loss that is not yet accepted. Otherwise the backup fails, and leaves the folder as it was. A loss that no link had a part in [has its own entry](backup-after-a-loss-that-no-link-shows.md).
 
 **Test.** `TestABackupOfShardsThatDisagreeFailsAndLeavesTheEarlierOne`.
 

@@ -53,7 +53,7 @@ func (l *Leader) tendRecalls(now domain.LeaseTime) {
 
 func (l *Leader) tellSettings(to domain.ServerID, m *peer.SettingsQuery) {
 	l.whenProved(func() {
-		whole := !l.recalling() && !l.forgotten() && !l.shard.Catalogue.AwaitsActivation
+		whole := !l.recalling() && !l.forgotten() && !l.shard.Catalogue.Dormant()
 		l.Network.Send(to, &peer.SettingsReport{SettingsQuery: *m, Page: l.shard.SettingsFrom(m.First), Whole: whole})
 	})
 }

@@ -72,7 +72,25 @@ func checkAgreement(shards []Contents) error {
 	return nil
 }
 
-// describe sets the versions, the generation and the gaps, from every shard's contents.
+// end returns the shard's life and the number of its last posting.
+func (c *Contents) end() uint64 {
+	return domain.CursorAt(shard.CatalogueOf(c.kept).Lives.Current(), ledger.PostingsOn(c.kept))
+}
+
+// checkFollows fails if a shard may lack something that this backup has. No link need have had a part in that.
+func (m *Manifest) checkFollows(shards []Contents) error {
+	for id, earlier := range m.Ends {
+		switch end := shards[id].end(); {
+		case !domain.SameLife(end, earlier):
+			return fmt.Errorf("shard %d has been restored, or has accepted a loss", id)
+		case end < earlier:
+			return fmt.Errorf("shard %d has lost confirmed postings", id)
+		}
+	}
+	return nil
+}
+
+// describe sets the versions, the generation, the gaps and the ends, from every shard's contents.
 func (m *Manifest) describe(shards []Contents) {
 	for _, c := range shards {
 		m.Generation = max(m.Generation, lease.GenerationOf(c.kept))
@@ -80,6 +98,7 @@ func (m *Manifest) describe(shards []Contents) {
 		k := shard.CatalogueOf(c.kept)
 		m.Floors = append(m.Floors, k.Floor)
 		m.Gaps = append(m.Gaps, k.Gaps)
+		m.Ends = append(m.Ends, c.end())
 		current := shard.VersionOf(c.kept)
 		if current == 0 {
 			continue // it has applied nothing, so any rules will do

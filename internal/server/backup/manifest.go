@@ -57,6 +57,8 @@ type Manifest struct {
 	// By shard: its floor, from which a restore's gap starts, and the gaps of earlier restores.
 	Floors []domain.IDTime `json:"floors"`
 	Gaps   []domain.Gaps   `json:"gaps"`
+	// Ends has each shard's life and the number of its last posting, as a cursor.
+	Ends []uint64 `json:"ends,omitempty"`
 
 	// ID is the checksum of all the above, and so of the whole backup.
 	ID string `json:"id"`

@@ -247,11 +247,17 @@ func (w *Writer) encrypt(to io.Writer, write func(io.Writer) error) error {
 	return errors.Join(write(plain), plain.Close())
 }
 
-// Finish puts the backup in the place of the earlier one, or abandons it if its shards do not belong together.
+// Finish puts the backup in the place of the earlier one, or abandons it if its shards do not belong together, or do not follow from that one.
 func (w *Writer) Finish() (err error) {
 	if err := checkAgreement(w.contents); err != nil {
 		w.Abandon()
 		return fmt.Errorf("%w, so no backup was taken, and any earlier one is kept: see tollgate status", err)
+	}
+	if w.earlier != nil {
+		if err := w.earlier.checkFollows(w.contents); err != nil {
+			w.Abandon()
+			return fmt.Errorf("since the backup in %s was taken, %w. That backup is kept, and no other was taken: name a new folder", w.dir, err)
+		}
 	}
 	defer func() { err = errors.Join(err, w.lock.Close()) }()
 	w.manifest.describe(w.contents)
