@@ -133,7 +133,6 @@ var breaks = map[string]string{
 	"machine-restored-with-its-memory":          "P4 P19 P20",
 	"old-disk-brings-back-old-trust":            "P102 P104",
 	"old-disk-then-lost-disk":                   "P4 P20 P21",
-	"partial-partitions-of-five-drained":        "P7 P117",
 	"reboot-while-another-is-down":              "P7 P22",
 	"revocation-lost-with-its-disks":            "P88 P110",
 	"revoked-listens-at-a-lagging-door":         "P88",

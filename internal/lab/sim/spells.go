@@ -19,8 +19,8 @@ var spells = append([]fault{
 	{"stall of a shard's disks", func(n *nemesis, s *server) func() { return n.stallAll(n.replicasOf(s.shard)) }},
 	{"crawling disk", (*nemesis).crawlingDisk},
 	{"crawling paths", (*nemesis).crawlingPaths},
-	{"partial partitions", (*nemesis).partitionsExcusingTheDrained},
-	{"partial partitions", (*nemesis).partitionsExcusingTheDrained}, // there are many kinds
+	{"partial partitions", (*nemesis).partialPartitions},
+	{"partial partitions", (*nemesis).partialPartitions}, // there are many kinds
 	{"partition from another shard", func(n *nemesis, s *server) func() {
 		return n.network.partition(only(s), n.replicasOf(n.victim().shard))
 	}},
@@ -169,26 +169,4 @@ func (n *nemesis) partialPartitions(*server) func() {
 		}
 	}
 	return all(heal)
-}
-
-// partitionsExcusingTheDrained does not hold postings to the 5 s while a shard is wholly drained, but only decisions, for the known issue partial-partitions-of-five-drained.
-func (n *nemesis) partitionsExcusingTheDrained(s *server) func() {
-	heal, over := n.partialPartitions(s), false
-	var excuse func()
-	excuse = func() {
-		if over {
-			return
-		}
-		for shard := range domain.ShardID(n.shards) {
-			if !slices.ContainsFunc(n.replicasOf(shard), (*server).undrained) {
-				n.oracle.termination.postingsExcusedAt = n.now
-			}
-		}
-		n.after(lookEvery, excuse)
-	}
-	excuse()
-	return func() {
-		over = true
-		heal()
-	}
 }

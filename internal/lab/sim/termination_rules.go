@@ -22,8 +22,6 @@ type terminationRules struct {
 	// troubledAt is when a path, by its two ends, was last seen to be at fault. A server's own troubles are those of its path to itself.
 	troubledAt map[[2]*server]time.Duration
 	seen       map[*server]*process
-	// postingsExcusedAt is the earliest from which the time counts for a commit to reach every shard.
-	postingsExcusedAt time.Duration
 }
 
 func (r *terminationRules) start(o *oracle) {
@@ -104,9 +102,6 @@ func (r *terminationRules) check(p *payment) {
 		needed, lacks = r.truths, "not on every shard"
 	}
 	sound := r.soundSince(needed, nil)
-	if p.outcome.State == domain.Committed {
-		sound = max(sound, r.postingsExcusedAt)
-	}
 	from := max(due, sound)
 	if t.clocks.wrong > 0 { // Clocks that disagree may be unable to tell how long an outage was.
 		from = max(due, sound+allowed)

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -131,8 +130,8 @@ func (m *Mesh) sendCopies(to domain.ServerID, now time.Duration) {
 	}
 }
 
-// nextRelay returns a replica of either shard that answers promptly, or 0. Each has its turn. But if the path
-// is broken or slow, and some say that they reach the other side, only they do. The last resort is one that hears this server, though the way back is broken.
+// nextRelay returns a replica of either shard that answers promptly, or 0. Each has its turn. But if the path is broken or slow, and some say that they
+// reach the other side, only they do. If none says so, those that hear this server have their turns too, though the way back is broken.
 func (m *Mesh) nextRelay(to, last domain.ServerID, now time.Duration) domain.ServerID {
 	relays := slices.Clone(m.replicas)
 	if !slices.Contains(relays, to) {
@@ -140,23 +139,19 @@ func (m *Mesh) nextRelay(to, last domain.ServerID, now time.Duration) domain.Ser
 	}
 	usual, first := m.route(to, now), slices.Index(relays, last)+1
 	poor := m.poor(to, now)
-	var untold, oneWay domain.ServerID // the first that may know a way, and the first that only hears
+	var untold domain.ServerID // the first that may know a way
 	for i := range relays {
 		id := relays[(first+i)%len(relays)]
 		usable := id == to || counts(&m.path(id).good, now) && m.Lateness(id) == 0
 		switch {
 		case id == m.self || id == usual:
-		case !usable:
-			if oneWay == 0 && poor && counts(&m.path(id).hearsUs, now) && m.Lateness(id) == 0 {
-				oneWay = id
-			}
-		case !poor || m.carries(id, to, now):
+		case usable && (!poor || m.carries(id, to, now)):
 			return id
-		case untold == 0:
+		case untold == 0 && (usable || poor && counts(&m.path(id).hearsUs, now) && m.Lateness(id) == 0):
 			untold = id
 		}
 	}
-	return cmp.Or(untold, oneWay)
+	return untold
 }
 
 // A credit is what may be spent on copies. Goroutines that race may overrun its bounds by a packet each.

@@ -59,6 +59,8 @@ type Header struct {
 	ShortOfRoom  bool          // the sender's disk is nearly full
 	Fitness      Fitness
 	Reach        string // a bit for each server that the sender reaches directly
+	AlsoHears    string // and for each other whose packets reach it directly
+	Detours      uint32 // how many relays have handed this packet to another relay
 	BusyMillis   uint32 // the sender's longest recent round of work
 	ApplyMillis  uint32 // and its longest recent spell of applying entries
 }
@@ -81,6 +83,8 @@ func (h *Header) Fields(c *codec.Coder) {
 	c.Bool(&h.ShortOfRoom)
 	h.Fitness.Fields(c)
 	c.String(&h.Reach)
+	c.String(&h.AlsoHears)
+	codec.Uint(c, &h.Detours)
 	codec.Uint(c, &h.BusyMillis)
 	codec.Uint(c, &h.ApplyMillis)
 }
@@ -161,6 +165,7 @@ type path struct {
 	darkReplicas atomic.Uint32 // likewise
 	fitness      sharedFitness // likewise
 	reach        reach         // likewise
+	alsoHears    reach         // likewise
 	busyMillis   atomic.Uint32 // likewise
 	applyMillis  atomic.Uint32 // likewise
 	lateness     atomic.Int32
@@ -215,7 +220,8 @@ func (m *Mesh) header(to domain.ServerID, now time.Duration) []byte {
 	p, own := m.path(to), m.path(m.self)
 	h := Header{Version: p.body.Version, Newest: m.Release.Newest, From: m.self, To: to, Boot: m.boot, Number: p.sent,
 		Leads: m.leads.Load(), DarkReplicas: own.darkReplicas.Load(), Hears: counts(&p.heard, now), Current: m.IDTimeIsCurrent(), Time: m.idClock.read(now),
-		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self), Reach: own.reach.load(), BusyMillis: own.busyMillis.Load(), ApplyMillis: own.applyMillis.Load(),
+		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self), Reach: own.reach.load(), AlsoHears: own.alsoHears.load(),
+		BusyMillis: own.busyMillis.Load(), ApplyMillis: own.applyMillis.Load(),
 		Echo: now < p.lateUntil && now >= p.foundLateUntil}
 	p.receipt.take(&h, now)
 	p.head.Reset(p.head.Buffer()[:0])
@@ -239,7 +245,11 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		return fmt.Errorf("a packet from server %d has header %+v: %w", via, h, codec.ErrMalformed)
 	}
 	if h.To != m.self {
-		m.write(m.onward(via, &h, now), nil, packet)
+		if next := m.onward(&h, now); next == h.To {
+			m.write(next, nil, packet)
+		} else {
+			m.detour(next, h, c.Buffer())
+		}
 		deliver(Delivery{From: h.From, Relayed: true})
 		return nil
 	}
@@ -278,6 +288,7 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		p.darkReplicas.Store(h.DarkReplicas)
 		p.fitness.store(h.Fitness)
 		p.reach.store(h.Reach)
+		p.alsoHears.store(h.AlsoHears)
 		p.busyMillis.Store(h.BusyMillis)
 		p.applyMillis.Store(h.ApplyMillis)
 	}

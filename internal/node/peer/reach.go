@@ -1,9 +1,12 @@
 package peer
 
 import (
+	"bytes"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
@@ -23,20 +26,33 @@ func (r *reach) store(bits string) {
 	}
 }
 
-// Reaches reports whether one server last said that it exchanges packets directly with another.
-func (m *Mesh) Reaches(from, to domain.ServerID) bool {
-	bits, i := m.path(from).reach.load(), int(to-1)
+func (r *reach) has(id domain.ServerID) bool {
+	bits, i := r.load(), int(id-1)
 	return i/8 < len(bits) && bits[i/8]&(1<<(i%8)) != 0
 }
 
+// Reaches reports whether one server last said that it exchanges packets directly with another.
+func (m *Mesh) Reaches(from, to domain.ServerID) bool { return m.path(from).reach.has(to) }
+
+// hears reports whether a server has lately said that another's packets reach it directly, whether or not it can answer them.
+func (m *Mesh) hears(receiver, sender domain.ServerID, now time.Duration) bool {
+	p := m.path(receiver)
+	return counts(&p.alive, now) && (p.reach.has(sender) || p.alsoHears.has(sender))
+}
+
 func (m *Mesh) measureReach(now time.Duration) {
-	bits := make([]byte, (len(m.paths)+7)/8)
+	size := (len(m.paths) + 7) / 8
+	reached, heard := make([]byte, size), make([]byte, size)
 	for i := range m.paths {
 		if m.paths[i].prompt(now) {
-			bits[i/8] |= 1 << (i % 8)
+			reached[i/8] |= 1 << (i % 8)
+		} else if counts(&m.paths[i].heard, now) {
+			heard[i/8] |= 1 << (i % 8)
 		}
 	}
-	m.path(m.self).reach.store(string(bits))
+	own := m.path(m.self)
+	own.reach.store(string(reached))
+	own.alsoHears.store(string(bytes.TrimRight(heard, "\x00"))) // usually nothing
 }
 
 // carries reports whether both halves of the way through a relay are known to work.
@@ -81,16 +97,36 @@ func (m *Mesh) broken(to domain.ServerID, now time.Duration) bool {
 	return !counts(&m.path(to).good, now) && m.route(to, now) == to
 }
 
-// onward returns the server to hand another's packet to. The first relay may use a second, and the second
-// may not, so no packet goes round in a circle. Two are enough for leaders that reach only their own followers.
-func (m *Mesh) onward(via domain.ServerID, h *Header, now time.Duration) domain.ServerID {
-	if via != h.From || !m.poor(h.To, now) {
+// onward returns the server to hand another's packet to. Relays may disagree about the way, so a packet's detours are
+// counted, and none goes round for ever. There are enough for a way from each leader to its shard's majority, and one step between those.
+func (m *Mesh) onward(h *Header, now time.Duration) domain.ServerID {
+	if !m.poor(h.To, now) || int(h.Detours) >= len(m.replicas) {
 		return h.To
 	}
-	for _, id := range m.topology.Replicas(m.topology.ShardOfServer(h.To)) {
+	theirs := m.topology.Replicas(m.topology.ShardOfServer(h.To))
+	for _, id := range theirs {
 		if id != m.self && id != h.From && m.carries(id, h.To, now) && m.Lateness(id) == 0 {
 			return id
 		}
 	}
+	// It looks for the shortest way within the two shards, back from the far end. Each step need work only one way.
+	relays := slices.Concat(theirs, m.topology.Replicas(m.topology.ShardOfServer(h.From)))
+	found := []domain.ServerID{h.To}
+	for i := 0; i < len(found); i++ {
+		if m.hears(found[i], m.self, now) {
+			return found[i]
+		}
+		for _, id := range relays {
+			if id != h.From && m.hears(found[i], id, now) && !slices.Contains(found, id) {
+				found = append(found, id)
+			}
+		}
+	}
 	return h.To
+}
+
+// detour hands another's packet to a further relay.
+func (m *Mesh) detour(relay domain.ServerID, h Header, body []byte) {
+	h.Detours++
+	m.write(relay, codec.Append(nil, &h), body)
 }
