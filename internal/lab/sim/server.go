@@ -190,8 +190,6 @@ func (s *server) setDrained(drained bool) {
 	})
 }
 
-func (s *server) undrained() bool { return s.process != nil && !s.process.drained }
-
 func (s *server) receive(via domain.ServerID, packet []byte) {
 	if n := s.node(); n != nil {
 		s.process.whenAwake(func() {
