@@ -80,9 +80,8 @@ type Call struct {
 	until  Time // when its patience ends
 	since  Time // when it was held, or its latest attempt was sent
 
-	doubted      *Stream // on which it has had only the server's own "unavailable", if it is urgent
-	doubtedAt    Time    // since when
-	doubtedDoors int     // how many streams it has doubted
+	refusedBy *Stream // the last to give it a server's own "unavailable", or nil
+	refusedAt Time    // when the first did
 
 	stream *Stream // of its latest attempt
 	tag    uint64
@@ -120,7 +119,7 @@ func (c *Client) StartOnce(now Time, s *Stream, call *Call) bool {
 		return false
 	}
 	call.once = true
-	c.send(now, call)
+	c.send(now, s, call)
 	c.settle(now)
 	return true
 }
@@ -148,23 +147,25 @@ func (c *Client) attempt(now Time, call *Call) {
 	switch {
 	case c.closed || now >= call.until:
 		c.giveUp(now, call)
+	case c.goesAside(call):
+		c.send(now, c.side.stream, call)
 	case c.hasRoom(call.rank()):
-		c.send(now, call)
+		c.send(now, c.main, call)
 	default:
 		c.hold(now, call)
 	}
 }
 
-func (c *Client) send(now Time, call *Call) {
+func (c *Client) send(now Time, s *Stream, call *Call) {
 	c.unqueue(call)
 	if call.Numbered {
 		// Serials follow the clock, so that a terminal that restarts goes on above its old ones.
 		c.lastSerial = max(c.lastSerial+1, c.config.Epoch+uint64(now.Microseconds()))
 		call.Serial = c.lastSerial
 	}
-	call.state, call.since, call.stream = sent, now, c.main
-	call.tag = c.main.add(now, call)
-	c.out.Send(c.main, call.tag, call)
+	call.state, call.since, call.stream = sent, now, s
+	call.tag = s.add(now, call)
+	c.out.Send(s, call.tag, call)
 }
 
 // An Answer is what a Client needs to know of a response.
@@ -219,10 +220,21 @@ func (c *Client) refused(now Time, call *Call, problem *pb.Problem) {
 		// Another process with this identity and a faster clock may raise the mark during the pause.
 		c.lastSerial = max(c.lastSerial, problem.Current+2*uint64(pause.Microseconds()))
 	}
-	if call.stream == c.main || !ownOutage(problem) { // the next server may have no such outage
+	if !ownOutage(problem) || !c.hasBetterStream(call) {
 		pause += time.Duration(problem.RetryAfterMs) * time.Millisecond
 	}
 	c.pause(call, problem, now+pause)
+}
+
+// hasBetterStream reports whether a call's next attempt goes to a server that may not share the outage of its last.
+func (c *Client) hasBetterStream(call *Call) bool {
+	switch {
+	case call.stream.aside:
+		return false
+	case call.stream == c.main:
+		return c.goesAside(call) && c.side.stream.doubtedAt == never
+	}
+	return true
 }
 
 // follow waits for the outcome of a payment that is pending.
@@ -249,6 +261,9 @@ func (c *Client) lose(now Time, s *Stream, call *Call) {
 		return
 	}
 	call.Unknown = true
+	if s.aside {
+		call.refusedBy = s // so that the main stream has the next turn
+	}
 	if call.once {
 		c.end(call, Unanswered)
 	} else {

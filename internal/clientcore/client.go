@@ -9,7 +9,8 @@
 //  3. Ping a server that owes an answer, and leave it if it stays silent or the standby answers first (watch.go).
 //  4. Move when told to, or when a server says only its own "unavailable" (stream.go).
 //
-// search.go finds a server, standby.go keeps a second one in reserve, and home.go returns to the first.
+// search.go finds a server, standby.go keeps a second one in reserve, home.go returns to the first,
+// and side.go takes to another server the calls that the one in use cannot serve.
 // The scripts in testdata pin all of this, in a form that a client in any language can run.
 package clientcore
 
@@ -83,6 +84,7 @@ type Client struct {
 	used    bool        // there has been a main stream
 	moves   int         // away from "unavailable", since the last useful answer
 	home    home
+	side    side
 	search  *search // nil unless a server is being looked for
 
 	// Invariant: a standby exists or is planned only beside a main stream, and stands by for that one.
@@ -141,6 +143,12 @@ func (c *Client) Tick(now Time) {
 	if c.standby != nil {
 		c.watch(now, c.standby)
 	}
+	if c.side.until <= now {
+		c.endSide(now)
+	}
+	if c.side.stream != nil {
+		c.watch(now, c.side.stream)
+	}
 	c.release(now)
 	for len(c.timers) > 0 && c.timers[0].due <= now {
 		c.attempt(now, c.timers[0])
@@ -173,6 +181,9 @@ func (c *Client) settle(now Time) {
 		c.search.secondAt = now + c.config.Silence
 	}
 	next := min(c.standbyAt, c.home.at, c.nextSecondTry())
+	if c.side.stream != nil {
+		next = min(next, c.side.until, c.nextLook(c.side.stream))
+	}
 	if c.search != nil {
 		next = min(next, c.search.at)
 	}
@@ -198,6 +209,7 @@ func (c *Client) settle(now Time) {
 func (c *Client) Close(now Time) {
 	c.closed = true
 	c.dropStandby()
+	c.endSide(now)
 	c.endSearch(now, nil)
 	for len(c.retired) > 0 {
 		c.closeStream(now, c.retired[0])

@@ -2,17 +2,96 @@ package clientcore
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
-func TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard(t *testing.T) {
-	const doors = 4
-	script := "client servers=s1,s2 only_these\ncall a await\n"
-	for i := range doors {
-		script += fmt.Sprintf("opened s%d\nidle 3500\ncall p%[2]d pay\nanswer p%[2]d\nanswer a unknown=unavailable\nidle 500\n", 1+i%2, i)
+func TestABusyClientLeavesADoorThatIsCutOffFromACallsShard(t *testing.T) {
+	for _, kind := range []string{"acquire", "release_token", "vote", "pay"} {
+		script := "client servers=s1,s2 only_these\ncall a " + kind + "\nopened s1\n"
+		for i := 0; i < 20 && !strings.Contains(runScript(script), " connect s2 "); i++ {
+			script += fmt.Sprintf("call p%d pay\nanswer p%[1]d\nanswer a refused=unavailable\nidle 500\n", i)
+		}
+		if !strings.Contains(runScript(script), " connect s2 ") {
+			t.Errorf("%s: it tried no other door in 10 s of refusals", kind)
+		}
 	}
-	if left := strings.Count(runScript(script), " close "); left != doors {
-		t.Errorf("it left %d of %d such doors", left, doors)
+}
+
+// A caller makes one call after another, to a shard that only some doors reach.
+type caller struct {
+	kind    string
+	through []string
+	pause   time.Duration // after each answer
+
+	call    *Call
+	at      Time          // when that started, or when the next is due
+	longest time.Duration // that any call has taken, or has waited so far
+}
+
+// playCut runs a client that starts at s1 for a minute, and returns how many more streams it asked for.
+func playCut(callers ...*caller) (handshakes int) {
+	var p player
+	do := func(format string, args ...any) { p.play(strings.Fields(fmt.Sprintf(format, args...))) }
+	do("client servers=s1,s2,s3,s4 first=s1")
+	for ; p.now < time.Minute; do("idle 10") {
+		for _, address := range servers {
+			if s := p.streams[address]; s != nil && s.welcome == nil {
+				do("opened %s", address)
+			}
+		}
+		for name, c := range callers {
+			if c.call == nil && p.now >= c.at {
+				do("call %d %s", name, c.kind)
+				c.call, c.at = p.calls[fmt.Sprint(name)], p.now
+			}
+			if c.call == nil {
+				continue
+			}
+			c.longest = max(c.longest, p.now-c.at)
+			switch {
+			case c.call.state != sent:
+			case slices.Contains(c.through, c.call.stream.Address):
+				do("answer %d", name)
+				c.call, c.at = nil, p.now+c.pause
+			default:
+				do("answer %d refused=unavailable hint=100", name)
+			}
+		}
+	}
+	return strings.Count(p.text.String(), " connect ") - 1
+}
+
+// The waiter's leader excuses 1.5 s at each door, and the client's first.
+func TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard(t *testing.T) {
+	waiter := &caller{kind: "await", through: []string{"s4"}}
+	playCut(waiter, &caller{kind: "pay", through: servers, pause: 200 * time.Millisecond})
+	if waiter.longest > 6*time.Second {
+		t.Errorf("it took %v to find the fourth door", waiter.longest)
+	}
+}
+
+// s2 reaches only the waiter's shard, and the others every shard but that.
+func TestAWaiterDoesNotKeepItsClientsPaymentsAtACutOffDoor(t *testing.T) {
+	for _, c := range []struct{ pause, limit time.Duration }{{500 * time.Millisecond, 100 * time.Millisecond}, {5 * time.Second, 3 * time.Second}} {
+		waiter := &caller{kind: "await", through: []string{"s2"}, pause: 500 * time.Millisecond}
+		payer := &caller{kind: "pay", through: []string{"s1", "s3", "s4"}, pause: c.pause}
+		playCut(waiter, payer)
+		if payer.longest > c.limit || waiter.longest > 3*time.Second {
+			t.Errorf("paying every %v: a payment waited %v, and the waiter %v", c.pause, payer.longest, waiter.longest)
+		}
+	}
+}
+
+// However many calls wait for it, a waiter tries a door every 1.5 s, and any other call ever more seldom.
+func TestADeadShardCostsABusyClientFewHandshakes(t *testing.T) {
+	for kind, limit := range map[string]int{"pay": 6, "await": 40} {
+		payer := &caller{kind: "pay", through: servers, pause: 200 * time.Millisecond}
+		handshakes := playCut(payer, &caller{kind: kind}, &caller{kind: kind}, &caller{kind: kind})
+		if handshakes > limit || payer.longest > 100*time.Millisecond {
+			t.Errorf("%s: %d handshakes in a minute, and a payment elsewhere waited %v", kind, handshakes, payer.longest)
+		}
 	}
 }

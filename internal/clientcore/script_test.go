@@ -231,6 +231,8 @@ func (p *player) Connect(s *Stream, limit time.Duration) {
 	p.streams[s.Address] = s
 	if s.StandbyFor != 0 {
 		p.say("connect %s limit=%d standby_for=%d", s.Address, limit.Milliseconds(), s.StandbyFor)
+	} else if !s.Hello(true).Listen {
+		p.say("connect %s limit=%d aside", s.Address, limit.Milliseconds())
 	} else {
 		p.say("connect %s limit=%d", s.Address, limit.Milliseconds())
 	}

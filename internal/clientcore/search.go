@@ -221,6 +221,8 @@ func (c *Client) Opened(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 		c.openedStandby(now)
 	case s == c.home.stream:
 		c.openedHome(now, s)
+	case s.aside:
+		c.openedSide(now)
 	case c.welcome == nil && c.leaveLeader(now, s):
 	default:
 		c.endSearch(now, s)
@@ -233,7 +235,7 @@ func (c *Client) Opened(now Time, s *Stream, welcome *pb.Welcome, first Batch) {
 
 // settlesFor learns the addresses in a welcome that says leave, and reports whether to stay all the same.
 func (c *Client) settlesFor(s *Stream, welcome *pb.Welcome) bool {
-	if c.spare(s) {
+	if c.spare(s) || s.aside {
 		return false
 	}
 	if !c.used {
@@ -276,7 +278,7 @@ func (c *Client) Failed(now Time, s *Stream, problem *pb.Problem, timedOut bool)
 	spare := c.spare(s)
 	c.closeStream(now, s)
 	switch {
-	case spare:
+	case spare, s.aside:
 	case problem.GetCode() == pb.Code_CODE_REVOKED:
 		c.endSearch(now, nil)
 		c.endHeld(problem)

@@ -18,6 +18,7 @@ type Stream struct {
 
 	welcome   *pb.Welcome // nil until it is open
 	closed    bool
+	aside     bool // it is, or was, the side stream
 	dialledAt Time
 	// roundTrip is the part of any wait that is put down to the path, and not to a slow door. Sites differ in it.
 	roundTrip time.Duration
@@ -43,7 +44,7 @@ type Stream struct {
 
 // Hello returns what to say of the stream's role, for a client that listens or not.
 func (s *Stream) Hello(listens bool) *pb.Hello {
-	return &pb.Hello{Listen: listens && s.StandbyFor == 0, StandbyFor: s.StandbyFor, StandbyAt: s.StandbyAt}
+	return &pb.Hello{Listen: listens && s.StandbyFor == 0 && !s.aside, StandbyFor: s.StandbyFor, StandbyAt: s.StandbyAt}
 }
 
 // Call returns the call that a response is for, or nil, and whether this is the attempt's first response.
@@ -121,6 +122,8 @@ func (c *Client) Heard(now Time, s *Stream, b Batch) {
 		c.swap(now)
 	case s == c.standby && b.Check && c.main.steps == 0:
 		c.ping(now, c.main)
+	case s == c.side.stream && b.Leave:
+		c.retireSide(now)
 	case s == c.main && b.Leave:
 		c.retire(now)
 		c.closeIfDrained(now, s)
@@ -144,33 +147,18 @@ const (
 	maxDoublings = 4
 )
 
-// A server may be cut off from just one shard, and go on giving other calls useful answers. So an urgent call keeps
-// its own doubt. At the first door that lasts longer than an election. At each further one it is firstDoubt, which the
-// leader counts on. It never stops moving: a door cannot tell a shard that is down from one that it is cut off from.
-const ownDoubt = 3500 * time.Millisecond
-
-// stranded notes a server's own outage, and reports whether the call should move for that, whatever other calls are told.
-func (call *Call) stranded(now Time, s *Stream) bool {
-	if !call.Urgent {
-		return false
-	}
-	if call.doubted != s {
-		call.doubted, call.doubtedAt = s, call.since
-		call.doubtedDoors++
-	}
-	if call.doubtedDoors > 1 {
-		return now-call.doubtedAt >= firstDoubt
-	}
-	return now-call.doubtedAt >= ownDoubt
-}
-
 func ownOutage(problem *pb.Problem) bool {
 	return problem.GetCode() == pb.Code_CODE_UNAVAILABLE && !problem.FromShard
 }
 
+// useful reports whether an answer shows that its server is in touch with a shard.
+func useful(problem *pb.Problem) bool { return !Passing(problem.GetCode()) || problem.FromShard }
+
 // judge decides, from an answer, whether to stay with the server in use.
 func (c *Client) judge(now Time, s *Stream, call *Call, problem *pb.Problem) {
 	switch {
+	case s == c.side.stream:
+		c.judgeSide(now, s, call, problem)
 	case s != c.main || call.once:
 	case ownOutage(problem):
 		since := now
@@ -179,15 +167,27 @@ func (c *Client) judge(now Time, s *Stream, call *Call, problem *pb.Problem) {
 			since = max(call.since, s.usefulAt)
 		}
 		s.doubtedAt = min(s.doubtedAt, since)
-		stranded := call.stranded(now, s)
-		if doubt := now - s.doubtedAt; stranded || doubt >= firstDoubt<<min(c.moves, maxDoublings) || doubt >= firstDoubt && c.urgent > 0 {
-			c.moves++
-			c.retire(now)
+		if !c.mustMove(now, call, problem) {
+			c.stranded(now, s, call, problem)
+			return
 		}
-	case !Passing(problem.GetCode()) || problem.FromShard:
+		c.moves++
+		c.retire(now)
+		if now >= c.side.keptUntil { // the main stream does the searching now
+			c.endSide(now)
+		}
+	case useful(problem):
 		s.usefulAt, s.doubtedAt, c.moves = now, never, 0
-		call.doubted, call.doubtedDoors = nil, 0
+		call.refusedBy = nil
 	}
+}
+
+func (c *Client) mustMove(now Time, call *Call, problem *pb.Problem) bool {
+	if problem.Fate == pb.Fate_FATE_REFUSED && c.servedAside(now, call) {
+		return false
+	}
+	doubt := now - c.main.doubtedAt
+	return doubt >= firstDoubt<<min(c.moves, maxDoublings) || doubt >= firstDoubt && c.urgent > 0
 }
 
 // retire stops using the main stream, which may still answer what it has taken.
@@ -212,7 +212,7 @@ func (c *Client) retire(now Time) {
 }
 
 func (c *Client) closeIfDrained(now Time, s *Stream) {
-	if s != c.main && s != c.standby && len(s.open) == 0 {
+	if s != c.main && s != c.standby && s != c.side.stream && len(s.open) == 0 {
 		c.closeStream(now, s)
 	}
 }
@@ -228,6 +228,8 @@ func (c *Client) closeStream(now Time, s *Stream) {
 		c.lostStandby(now)
 	case c.home.stream:
 		c.planReturn(now)
+	case c.side.stream:
+		c.forgetSideStream()
 	case c.main:
 		c.retire(now)
 	}

@@ -135,7 +135,7 @@ func (c *Client) nextLook(s *Stream) Time {
 		return s.lookedAt + step
 	case s.owes():
 		return s.quietSince + c.pingDelay(stepsToPing*step)
-	case !c.config.Listens && len(s.following) == 0:
+	case s.aside, !c.config.Listens && len(s.following) == 0:
 		return never
 	case s.steps > 0:
 		return s.lookedAt + idleStep*step

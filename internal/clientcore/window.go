@@ -50,11 +50,11 @@ func (call *Call) rank() int {
 	return fresh
 }
 
+func (c *Client) hasRoom(rank int) bool { return c.main != nil && c.main.hasRoom(rank) }
+
 // hasRoom keeps the calls that ask for outcomes to a part of the window, since a door holds each for a second.
-func (c *Client) hasRoom(rank int) bool {
-	switch s := c.main; {
-	case s == nil:
-		return false
+func (s *Stream) hasRoom(rank int) bool {
+	switch {
 	case rank == finishing || s.window == 0:
 		return true
 	case rank == fresh && s.ceiling != 0 && s.starting >= s.ceiling:

@@ -7,13 +7,13 @@ Nine were told `not_waiting`, in both of two runs. Without the reads none was. A
 
 **Cause.** A client left a door only if it gave no useful answer at all. The reads succeeded, so the client stayed, and the lock's leader [excuses a door](stalls-keep-dead-waiters.md) for only 18 s.
 
-**Fix.** In both clients, an `Await` or a `Renew` that has had only the door's own `unavailable` for 3.5 s moves the client, whatever other calls are told. Then no waiter was dropped, and the holder kept its lease.
-At each further door it waits 1.5 s, as a client with no other work does. That is the pace which the leader counts on.
+**Fix.** In both clients, an `Await` or a `Renew` that has had only the door's own `unavailable` tries another door, whatever other calls are told. Then no waiter was dropped, and the holder kept its lease.
+At each further door it waits 1.5 s, as a client with no other work does. That is the pace which the leader counts on. At first it moved the whole client, and now it takes [a side stream](detour-leaves-the-sound-shards.md).
 
-**Test.** The last script of `internal/clientcore/testdata/moving.txt`, which both clients run.
+**Test.** The waiter's script in `internal/clientcore/testdata/side.txt`, which both clients run.
 `TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard` has the fourth door.
 
 **Tried and dropped.** Moving at most three times for one call, after 3.5 s each, since the shard may be down. A waiter then stayed at a fourth such door, and lost its place.
 
-**Cost.** A busy client that waits for a shard that is down reconnects for nothing, after each 1.5 s at a door, for as long as it waits. Its new calls wait for each handshake, which takes a second or more if it tries a frozen server. If that shard is only cut off, the client may land at one of its doors, and its other calls fail there for as long as it waits: see [detour-leaves-the-sound-shards](detour-leaves-the-sound-shards.md).
+**Cost.** A busy client that waits for a shard that is down reconnects for nothing, after each 1.5 s at a door, for as long as it waits.
 No format changed.

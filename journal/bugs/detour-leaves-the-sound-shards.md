@@ -1,20 +1,21 @@
 # One call for a cut-off shard took a client away from all the sound ones
 
-**Kind:** broken promise (payments that avoid a dead shard go on). **State:** partly fixed. **Found by:** a tester of the fix for [busy-client-stays-at-a-cut-off-door](busy-client-stays-at-a-cut-off-door.md).
+**Kind:** broken promise (payments that avoid a dead shard go on). **State:** fixed. **Found by:** a tester of a first fix for [busy-client-stays-at-a-cut-off-door](busy-client-stays-at-a-cut-off-door.md).
 
-**How it showed.** One shard was cut from the other servers for 35 s, but not from terminals. Clients held a lease and paid on another. Of 18 that also read an account of the cut-off shard, 7 to 14 lost their leases, and payments took up to 27 s.
-Clients that waited for a lock there fared as badly.
+**How it showed.** One shard was cut from the other servers for 35 s, but not from terminals. 72 clients, in clusters of two and four shards, held a lease and paid on another shard, and waited for a lock on that one.
+57 lost their leases, 13 lost their places, and payments took up to 34 s. Under that first fix, clients that only read an account there fared as badly.
 
-**Cause.** The refused call moved the client until it found a door of that shard. There that call succeeded again and again, so the client stayed, although all its other calls were refused.
+**Cause.** The refused call moved the client until it found a door of that shard. There that call succeeded again and again, so the client stayed, although all its other calls were refused. One stream cannot serve both sides of a cut.
 
-**Fix.** The move for a call other than an `Await` or a `Renew` is undone. Then none of 36 such readers lost its lease, and their slowest payment took 27 ms.
+**Fix.** No call moves a busy client's main stream any more. [A side stream](busy-client-stays-at-a-cut-off-door.md) looks for the waiter's door, at the 1.5 s a door that the leader counts on.
+While it serves the waiter, it stays there, unless an `Await` or a `Renew` has been refused at both doors for 3.5 s, and a lull in other calls does not move the main stream.
+A client with few other calls may still move to that shard's door before it has a side stream. Then the side stream carries the other calls.
+None of the 72 then lost a lease or a place. The slowest payment took 0.41 s for those that paid twice a second, and 2.9 s for those that paid every 5 s.
 
-**Test.** `internal/clientcore/testdata/detours.txt`, which both clients run. `TestAWaiterDoesNotKeepItsClientsPaymentsAtACutOffDoor` is expected to fail.
+**Test.** `detours.txt` and `side.txt` in `internal/clientcore/testdata`, which both clients run, and `TestAWaiterDoesNotKeepItsClientsPaymentsAtACutOffDoor`.
+That test's first form took it for granted that the main stream moves. It now plays the doors, and times the payments and the waiter.
 
-**Still open.** A waiter still takes its client there. Of 36, 27 lost their other lease, and 26 had a payment wait over 10 s, up to the end of the cut.
-Before the last fix for [busy-waiter-stays-at-a-cut-off-door](busy-waiter-stays-at-a-cut-off-door.md) those were 24 and 24, and the longest wait was the same. A first count gave 6.5 s for that, but left out payments that had not ended.
-One stream cannot serve both sides of a cut. A second, for the waiter alone, has not been tried.
+**Tried and dropped.** Undoing the move for calls other than an `Await` or a `Renew` cured only the readers.
+On paper: leaving such a door again when it refuses other calls. The leader hears that door, so it would count the waiter's silence and drop it, which breaks Fairness. Never moving for a waiter breaks it too.
 
-**Tried and dropped.** On paper: leaving such a door again when it refuses other calls. The leader hears that door, so it would count the waiter's silence and drop it, which breaks Fairness. Never moving for a waiter breaks it too.
-
-**Cost.** [busy-client-stays-at-a-cut-off-door](busy-client-stays-at-a-cut-off-door.md) is open again. No format changed.
+**Cost.** That of the side stream. It carries calls and not invitations: see [listener-stays-at-a-cut-off-door](listener-stays-at-a-cut-off-door.md).

@@ -14,4 +14,4 @@ Only a sign that is at least half as bad prolongs the slowness. All those votes 
 **Tried and dropped.** Taking a stream for prompt when a call's answer came just after a ping. Slow doors do that by chance: the burst failed 7 and 531 payments.
 
 **Cost.** None was seen in the burst. Side by side, on a crowded machine and with three busy loops on the servers' core, it failed 4 and 0 payments with this fix, and 27 and 666 without. Such runs vary widely.
-For 10 s after *both* streams were slow, the first ping may still come up to 2.4 s late. No format changed.
+For 10 s after *both* streams were slow, the first ping may still come up to 2.4 s late: see [standby-late-after-slowness](standby-late-after-slowness.md). No format changed.

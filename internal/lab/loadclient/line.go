@@ -199,11 +199,11 @@ func (l *Line) Do(request Request) *pb.Response {
 	return <-answered
 }
 
-// Drop breaks the connection, and the standby's. The line finds a server again and carries on.
+// Drop breaks every connection in use. The line finds a server again and carries on.
 func (l *Line) Drop() {
 	now := l.lock()
 	defer l.unlock()
-	for _, s := range []*clientcore.Stream{l.core.Standby(), l.core.Main()} {
+	for _, s := range []*clientcore.Stream{l.core.Side(), l.core.Standby(), l.core.Main()} {
 		if s != nil {
 			l.core.Broken(now, s)
 		}

@@ -129,7 +129,8 @@ class Player implements Effects {
 
   connect(s: Stream, limit: number): void {
     this.#streams.set(s.address, s);
-    this.#say(`connect ${s.address} limit=${Math.floor(limit)}${s.standbyFor ? ` standby_for=${s.standbyFor}` : ""}`);
+    const role = s.standbyFor ? ` standby_for=${s.standbyFor}` : s.hello(true).listen ? "" : " aside";
+    this.#say(`connect ${s.address} limit=${Math.floor(limit)}${role}`);
   }
 
   send(s: Stream, _: number, call: Call): void {

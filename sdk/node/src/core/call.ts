@@ -76,9 +76,8 @@ export class Call {
   pauses = 0;
   until = Infinity; // when its patience ends
   due = Infinity;
-  doubted?: Stream; // on which it has had only the server's own "unavailable", if it is urgent
-  doubtedAt = 0; // since when
-  doubtedDoors = 0; // how many streams it has doubted
+  refusedBy?: Stream; // the last to give it a server's own "unavailable"
+  refusedAt = 0; // when the first did
   stream?: Stream; // of its latest attempt
   tag = 0;
 

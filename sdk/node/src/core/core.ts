@@ -79,6 +79,21 @@ interface Search {
   refusal?: Problem; // the last such
 }
 
+/** A side lasts from a server's own "unavailable" until sideFor after the last one. */
+class Side {
+  until = 0;
+
+  stream?: Stream; // none unless one is open or being opened
+  wantedBy?: Call; // whose refusal led to that stream
+  keptUntil = 0;
+
+  tried = ""; // the last address
+  triedAt = 0;
+  tries = 0;
+
+  constructor(readonly since = 0) {}
+}
+
 /** The held calls of one rank, oldest first. */
 class Held extends Queue {
   patience = usualPatience; // of their callers
@@ -127,21 +142,11 @@ const maxRoundTrip = 400;
 const firstDoubt = 1500;
 const maxDoublings = 4;
 
-// A server may be cut off from just one shard, and go on giving other calls useful answers. So an urgent call keeps
-// its own doubt. At the first door that lasts longer than an election. At each further one it is firstDoubt, which the
-// leader counts on. It never stops moving: a door cannot tell a shard that is down from one that it is cut off from.
-const ownDoubt = 3500;
-
-/** Notes a server's own outage, and reports whether the call should move for that, whatever other calls are told. */
-function isStranded(now: number, s: Stream, call: Call): boolean {
-  if (!call.urgent) return false;
-  if (call.doubted !== s) {
-    call.doubted = s;
-    call.doubtedAt = call.since;
-    call.doubtedDoors++;
-  }
-  return now - call.doubtedAt >= (call.doubtedDoors > 1 ? firstDoubt : ownDoubt);
-}
+// The side stream is closed once no call has been refused for this long.
+const sideFor = 30_000;
+// A stream that has answered an urgent call within keptFor may be a waiter's only way to its leader, which hears that
+// server and so counts the waiter's silence. Only an urgent call that has been refused for longer than an election moves it.
+const [keptFor, pastElection] = [3000, 3500];
 
 // This spreads out the idle listeners that lose a server together.
 const idleSpread = 200;
@@ -185,6 +190,7 @@ export class Core {
   #used = false; // there has been a main stream
   #moves = 0; // away from "unavailable", since the last useful answer
   #search?: Search;
+  #side = new Side();
 
   // Invariant: a standby exists or is planned only beside a main stream, and stands by for that one.
   #standby?: Stream;
@@ -231,6 +237,8 @@ export class Core {
     for (const s of [...this.#retired]) this.#watch(now, s);
     if (this.#main) this.#watch(now, this.#main);
     if (this.#standby) this.#watch(now, this.#standby);
+    if (this.#side.until <= now) this.#endSide(now);
+    if (this.#side.stream) this.#watch(now, this.#side.stream);
     this.#release(now);
     while (this.#timers.first && this.#timers.first.due <= now) this.#attempt(now, this.#timers.first);
     if (this.#search && this.#search.at <= now) this.#tryServer(now, this.#nextAddress());
@@ -244,6 +252,7 @@ export class Core {
   close(now: number): void {
     this.#closed = true;
     this.#dropStandby();
+    this.#endSide(now);
     this.#endSearch(now);
     for (const s of this.#retired) this.#closeStream(now, s);
     if (this.#main) this.#closeStream(now, this.#main);
@@ -258,6 +267,7 @@ export class Core {
     this.#release(now);
     if (this.#search?.stream && this.#urgent > 0 && this.#search.secondAt === Infinity) this.#search.secondAt = now + usualSilence;
     let next = Math.min(this.#standbyAt, this.#returnAt, this.#nextSecondTry, this.#search?.at ?? Infinity, this.#timers.first?.due ?? Infinity);
+    if (this.#side.stream) next = Math.min(next, this.#side.until, this.#nextLook(this.#side.stream));
     if (this.#main) next = Math.min(next, this.#nextLook(this.#main));
     if (this.#standby) next = Math.min(next, this.#nextLook(this.#standby));
     for (const s of this.#retired) next = Math.min(next, this.#nextLook(s));
@@ -336,6 +346,7 @@ export class Core {
 
   #attempt(now: number, call: Call): void {
     if (this.#closed || now >= call.until) this.cancel(now, call);
+    else if (this.#goesAside(call)) this.#send(now, this.#side.stream!, call);
     else if (this.#main?.hasRoom(call.rank)) this.#send(now, this.#main, call);
     else this.#hold(now, call);
   }
@@ -361,8 +372,15 @@ export class Core {
     let pause = this.#nextPause(call);
     // Another process with this identity and a faster clock may raise the mark during the pause.
     if (stale) this.#lastSerial = higher(this.#lastSerial, problem.current + 2n * micros(pause));
-    if (call.stream === this.#main || !ownOutage(problem)) pause += problem.retryAfterMs; // the next server may have no such outage
+    if (!ownOutage(problem) || !this.#hasBetterStream(call)) pause += problem.retryAfterMs;
     this.#pause(call, problem, now + pause);
+  }
+
+  /** Whether a call's next attempt goes to a server that may not share the outage of its last. */
+  #hasBetterStream(call: Call): boolean {
+    if (call.stream!.aside) return false;
+    if (call.stream === this.#main) return this.#goesAside(call) && this.#side.stream!.doubtedAt === Infinity;
+    return true;
   }
 
   /** Waits for the outcome of a payment that is pending. */
@@ -386,6 +404,7 @@ export class Core {
     this.out.lost?.(s, call);
     if (call.state === "ended") return;
     call.unknown = true;
+    if (s.aside) call.refusedBy = s; // so that the main stream has the next turn
     if (call.once) this.#end(call, unanswered);
     else this.#pause(call, unanswered, now + this.#nextPause(call));
   }
@@ -522,7 +541,7 @@ export class Core {
       else if (s.steps > 0) each = this.#silence / steps;
       return s.steps > 0 ? s.lookedAt + each : s.quietSince + this.#pingDelay(stepsToPing * each);
     }
-    if (!this.settings.listens && s.following.size === 0) return Infinity;
+    if (s.aside || (!this.settings.listens && s.following.size === 0)) return Infinity;
     if (s.steps > 0) return s.lookedAt + idleStep;
     const calm = paired || (!this.#standby && this.#standbyAt === Infinity && s.following.size === 0);
     return s.quietSince + s.idleAfter + (calm ? calmMore : 0); // the standby's server should tell of a fault, but may be lost itself
@@ -576,6 +595,7 @@ export class Core {
     if (s === this.#standby && leave) this.#closeStream(now, s);
     else if (s === this.#standby && (takeOver || this.#swapIsDue(now))) this.#swap(now, this.#main!, s);
     else if (s === this.#standby && check && this.#main!.steps === 0) this.#ping(now, this.#main!);
+    else if (s === this.#side.stream && leave) this.#retireSide(now);
     else if (s === this.#main && leave) {
       this.#retire(now, s);
       this.#closeIfDrained(now, s);
@@ -593,22 +613,27 @@ export class Core {
 
   /** Decides, from an answer, whether to stay with the server in use. */
   #judge(now: number, s: Stream, call: Call, problem?: Problem): void {
+    if (s === this.#side.stream) return this.#judgeSide(now, s, call, problem);
     if (s !== this.#main || call.once) return;
     if (ownOutage(problem)) {
       // A place in a queue, a lease or a vote is running out, and has been since it was sent.
       const since = call.rank === Rank.Finishing ? Math.max(call.since, s.usefulAt) : now;
       s.doubtedAt = Math.min(s.doubtedAt, since);
-      const stranded = isStranded(now, s, call);
-      if (!stranded && now - s.doubtedAt < firstDoubt << (this.#urgent > 0 ? 0 : Math.min(this.#moves, maxDoublings))) return;
+      if (!this.#mustMove(now, s, call, problem!)) return this.#stranded(now, s, call, problem!);
       this.#moves++;
       this.#retire(now, s);
-    } else if (!passing(problem?.code) || problem?.fromShard) {
+      if (now >= this.#side.keptUntil) this.#endSide(now); // the main stream does the searching now
+    } else if (useful(problem)) {
       s.usefulAt = now;
       s.doubtedAt = Infinity;
       this.#moves = 0;
-      call.doubted = undefined;
-      call.doubtedDoors = 0;
+      call.refusedBy = undefined;
     }
+  }
+
+  #mustMove(now: number, main: Stream, call: Call, problem: Problem): boolean {
+    if (problem.fate === Fate.REFUSED && this.#servedAside(now, call)) return false;
+    return now - main.doubtedAt >= firstDoubt << (this.#urgent > 0 ? 0 : Math.min(this.#moves, maxDoublings));
   }
 
   /** Stops using the main stream, which may still answer what it has taken. */
@@ -628,7 +653,7 @@ export class Core {
   }
 
   #closeIfDrained(now: number, s: Stream): void {
-    if (s !== this.#main && s !== this.#standby && s.open.size === 0) this.#closeStream(now, s);
+    if (s !== this.#main && s !== this.#standby && s !== this.#side.stream && s.open.size === 0) this.#closeStream(now, s);
   }
 
   #closeStream(now: number, s: Stream): void {
@@ -637,9 +662,114 @@ export class Core {
     this.out.close(s);
     if (s === this.#standby) this.#lostStandby(now, s);
     else if (s === this.#returning) this.#planReturn(now);
+    else if (s === this.#side.stream) this.#forgetSideStream();
     else if (s === this.#main) this.#retire(now, s);
     this.#retired.delete(s);
     for (const tag of s.open.keys()) this.#lose(now, s, tag);
+  }
+
+  // A server may be cut off from some shards, and go on serving the others. Moving is no cure: if it is a shard that is
+  // cut off, only its own servers reach it, and they reach no other. So the main stream stays, and a side stream
+  // to another server carries the calls that it refuses. The side stream never listens.
+
+  /** Whether a call's next attempt is for the side stream. One that both streams refuse tries them by turns. */
+  #goesAside(call: Call): boolean {
+    const s = this.#side.stream;
+    return !!s?.welcome && !!call.refusedBy && call.refusedBy !== s && s.hasRoom(call.rank);
+  }
+
+  /**
+   * Whether the side stream serves a waiter, and has yet to refuse this call.
+   * Then the main stream stays. Otherwise a lull in other calls would let the waiter draw it across the cut.
+   */
+  #servedAside(now: number, call: Call): boolean {
+    return now < this.#side.keptUntil && call.refusedBy !== this.#side.stream;
+  }
+
+  /** Takes a server's own "unavailable" that has not moved the main stream. */
+  #stranded(now: number, s: Stream, call: Call, problem: Problem): void {
+    if (!call.refusedBy) call.refusedAt = now;
+    call.refusedBy = s;
+    if (problem.fate !== Fate.REFUSED && !call.urgent) return; // it timed out at the door: overload causes that, and handshakes add to it
+    if (this.#side.until <= now && !this.#side.stream) this.#side = new Side(now);
+    this.#side.until = now + sideFor;
+    if (!this.#needsAnotherSide(now, s, call)) return;
+    this.#retireSide(now);
+    this.#connectSide(now, this.#main!, call);
+  }
+
+  /** Keeps to the pace at which a client with no other work would move, since the shard may be down for everybody. */
+  #needsAnotherSide(now: number, s: Stream, call: Call): boolean {
+    const side = this.#side;
+    const wait = firstDoubt << (side.tries > 0 && !call.urgent ? Math.min(side.tries - 1, maxDoublings) : 0);
+    if (!this.#main || now < Math.max(side.since, side.triedAt) + wait) return false;
+    if (!side.stream) return this.#mainStays(this.#main);
+    if (s !== side.stream) return false;
+    return now >= side.keptUntil || (call.urgent && now - call.refusedAt >= pastElection);
+  }
+
+  /**
+   * Whether something has ended the main stream's doubt during the outage. If not, it will move, and needs no side.
+   * A useful answer does that, and so does a swap: two servers that are cut off from each other both say take_over, every second.
+   */
+  #mainStays(main: Stream): boolean {
+    const swappedAt = this.#maySwapAt - swapEvery;
+    return Math.max(main.usefulAt, swappedAt) > this.#side.since;
+  }
+
+  /** Takes the servers in the order of a search, from the one after the main stream's. */
+  #connectSide(now: number, main: Stream, call: Call): void {
+    const side = this.#side;
+    const all = scattered(this.#allAddresses());
+    const after = (address: string) => all[(all.indexOf(address) + 1) % all.length];
+    if (side.tries === 0) side.tried = main.address;
+    side.tried = after(side.tried);
+    if (side.tried === main.address) side.tried = after(side.tried);
+    side.tries++;
+    side.triedAt = now;
+    side.wantedBy = call;
+    side.stream = new Stream(side.tried);
+    side.stream.aside = true;
+    side.stream.dialledAt = now;
+    this.out.connect(side.stream, secondLimit + 4 * main.roundTrip);
+  }
+
+  /** Cuts short the pause of one call, which shows whether the stream is of use. The others come in their own time. */
+  #openedSide(now: number, s: Stream): void {
+    s.quietSince = now;
+    const call = this.#side.wantedBy!;
+    if (call.state === "pausing" && this.#goesAside(call)) this.#attempt(now, call);
+  }
+
+  /** Is judge for an answer on the side stream. */
+  #judgeSide(now: number, s: Stream, call: Call, problem?: Problem): void {
+    if (ownOutage(problem)) {
+      s.doubtedAt = Math.min(s.doubtedAt, now);
+      this.#stranded(now, s, call, problem!);
+    } else if (useful(problem)) {
+      s.doubtedAt = Infinity;
+      if (call.urgent) this.#side.keptUntil = now + keptFor;
+    }
+  }
+
+  /** Stops using the side stream, which may still answer what it has taken. */
+  #retireSide(now: number): void {
+    const s = this.#side.stream;
+    this.#forgetSideStream();
+    if (!s) return;
+    this.#retired.add(s);
+    this.#closeIfDrained(now, s);
+  }
+
+  #forgetSideStream(): void {
+    this.#side.stream = undefined;
+    this.#side.keptUntil = 0;
+  }
+
+  /** Leaves no side stream, and forgets the outage. */
+  #endSide(now: number): void {
+    this.#retireSide(now);
+    this.#side = new Side();
   }
 
   // Finding a server.
@@ -670,6 +800,7 @@ export class Core {
     this.#hearTime(now, time, timeIsGuess);
     if (s === this.#standby) this.#openedStandby(now, s);
     else if (s === this.#returning) this.#openedHome(now, s);
+    else if (s.aside) this.#openedSide(now, s);
     else this.#found(now, s, welcome);
     this.#settle(now);
   }
@@ -679,13 +810,13 @@ export class Core {
     if (s.closed) return;
     const spare = this.#spare(s);
     this.#closeStream(now, s);
-    if (!spare) this.#attemptFailed(now, s, problem, timedOut);
+    if (!spare && !s.aside) this.#attemptFailed(now, s, problem, timedOut);
     this.#settle(now);
   }
 
   /** Learns the addresses in a welcome that says leave, and says whether to stay all the same. */
   #settlesFor(s: Stream, welcome: Welcome): boolean {
-    if (this.#spare(s)) return false;
+    if (this.#spare(s) || s.aside) return false;
     if (!this.#used) this.welcome = welcome;
     return welcome.draining && this.#search!.failures >= Math.min(this.#allAddresses().length - 1, drainedAfter);
   }
@@ -777,6 +908,7 @@ export class Core {
     this.welcome = s.welcome;
     s.quietSince = now;
     s.idleAfter = this.#between(idleFrom, idleUntil);
+    s.doubtedAt = Infinity;
     this.#planReturn(now);
   }
 
@@ -983,6 +1115,11 @@ function scattered(all: string[]): string[] {
 
 function ownOutage(problem?: Problem): boolean {
   return problem?.code === Code.UNAVAILABLE && !problem.fromShard;
+}
+
+/** Whether an answer shows that its server is in touch with a shard. */
+function useful(problem?: Problem): boolean {
+  return !passing(problem?.code) || !!problem?.fromShard;
 }
 
 function micros(ms: number): bigint {

@@ -12,6 +12,8 @@ export class Stream {
   /** Set once it is open. */
   welcome?: Welcome;
   closed = false;
+  /** It is, or was, the side stream. */
+  aside = false;
 
   /** The unanswered attempts by tag, oldest first. */
   readonly open = new Map<number, Call>();
@@ -65,7 +67,7 @@ export class Stream {
 
   /** What to say of its role, for a client that listens or not. */
   hello(listens: boolean): { listen: boolean; standbyFor: number; standbyAt: number } {
-    return { listen: listens && !this.standbyFor, standbyFor: this.standbyFor, standbyAt: this.standbyAt };
+    return { listen: listens && !this.standbyFor && !this.aside, standbyFor: this.standbyFor, standbyAt: this.standbyAt };
   }
 
   /** Keeps the calls that ask for outcomes to a part of the window, since a door holds each for a second. */
