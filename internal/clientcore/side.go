@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// A stream that has answered an urgent call within keptFor may be a waiter's only way to its leader, which hears that
 	// server and so counts the waiter's silence. Only an urgent call that has been refused for longer than an election moves it.
 	keptFor, pastElection = 3 * time.Second, 3500 * time.Millisecond
+	// backWithin is how long a leader bears a waiter's silence.
+	backWithin = 6 * time.Second
 )
 
 // A side lasts from a server's own "unavailable" until sideFor after the last one.
@@ -27,9 +30,10 @@ type side struct {
 	wantedBy  *Call   // whose refusal led to that stream
 	keptUntil Time
 
-	tried   string // the last address
-	triedAt Time
-	tries   int
+	tried    string // the last address that was taken in turn
+	triedAt  Time
+	tries    int
+	wentBack bool // the last try was out of turn, so the next is not
 }
 
 // Side returns the side stream, which may still be connecting, or nil.
@@ -88,27 +92,44 @@ func (c *Client) needsAnotherSide(now Time, s *Stream, call *Call) bool {
 // mainStays reports whether something has ended the main stream's doubt during the outage. If not, it will move, and needs no side.
 // A useful answer does that, and so does a swap: two servers that are cut off from each other both say take_over, every second.
 func (c *Client) mainStays() bool {
-	swappedAt := c.maySwapAt - swapEvery
-	return max(c.main.usefulAt, swappedAt) > c.side.since
+	return max(c.main.usefulAt, c.swappedAt()) > c.side.since
 }
 
-// connectSide takes the servers in the order of a search, from the one after the main stream's.
+// swappedAt is negative until the first swap.
+func (c *Client) swappedAt() Time { return c.maySwapAt - swapEvery }
+
 func (c *Client) connectSide(now Time, call *Call) {
 	side := &c.side
-	all := scattered(c.allAddresses())
-	after := func(address string) string { return all[(slices.Index(all, address)+1)%len(all)] }
-	if side.tries == 0 {
-		side.tried = c.main.Address
-	}
-	side.tried = after(side.tried)
-	if side.tried == c.main.Address {
-		side.tried = after(side.tried)
+	side.wentBack = c.goesBack(now, call)
+	var address string
+	if side.wentBack {
+		address = c.standby.Address
+	} else {
+		address = c.nextSideAddress()
 	}
 	side.tries++
 	side.triedAt = now
 	side.wantedBy = call
-	side.stream = &Stream{Address: side.tried, aside: true, dialledAt: now, doubtedAt: never}
+	side.stream = &Stream{Address: address, aside: true, dialledAt: now, doubtedAt: never}
 	c.out.Connect(side.stream, c.secondLimit()+4*c.main.roundTrip)
+}
+
+// goesBack reports whether to try the server that a swap has just left. Otherwise: a waiter is at its cut-off shard's
+// door; the standby takes over across the cut; the leader hears that door, and so drops the waiter before the side stream finds it.
+func (c *Client) goesBack(now Time, call *Call) bool {
+	return call.Urgent && c.hasStandby() && !c.side.wentBack && c.swappedAt() > max(c.side.triedAt, now-backWithin)
+}
+
+// nextSideAddress takes the servers in the order of a search, from the one after the main stream's.
+func (c *Client) nextSideAddress() string {
+	side := &c.side
+	all := scattered(c.allAddresses())
+	after := func(address string) string { return all[(slices.Index(all, address)+1)%len(all)] }
+	side.tried = after(cmp.Or(side.tried, c.main.Address))
+	if side.tried == c.main.Address {
+		side.tried = after(side.tried)
+	}
+	return side.tried
 }
 
 // openedSide cuts short the pause of one call, which shows whether the stream is of use. The others come in their own time.

@@ -8,7 +8,7 @@
 
 **Fix.** In both clients, the main stream stays, and a *side stream* to another server carries the calls that it refuses. It is opened when a door has refused calls for 1.5 s and served others meanwhile. It never listens, so invitations come as before.
 A call tries the main stream first, and then the two by turns. If the side stream refuses too, it is replaced at the pace at which an idle client would move, and it is closed 30 s after the last refusal.
-The slowest of those payments then took 5.5 s. If the cut was one way only, it took 11.1 s, and most under 9 s.
+The slowest of those payments then took 5.5 s in one run, and 9.4 s in another. If the cut was one way only, it took 11.1 and 11.9 s.
 
 **Test.** `internal/clientcore/testdata/side.txt`, which both clients run. `TestABusyClientLeavesADoorThatIsCutOffFromACallsShard` and `TestADeadShardCostsABusyClientFewHandshakes`.
 

@@ -87,9 +87,10 @@ class Side {
   wantedBy?: Call; // whose refusal led to that stream
   keptUntil = 0;
 
-  tried = ""; // the last address
+  tried = ""; // the last address that was taken in turn
   triedAt = 0;
   tries = 0;
+  wentBack = false; // the last try was out of turn, so the next is not
 
   constructor(readonly since = 0) {}
 }
@@ -147,6 +148,8 @@ const sideFor = 30_000;
 // A stream that has answered an urgent call within keptFor may be a waiter's only way to its leader, which hears that
 // server and so counts the waiter's silence. Only an urgent call that has been refused for longer than an election moves it.
 const [keptFor, pastElection] = [3000, 3500];
+// This is how long a leader bears a waiter's silence.
+const backWithin = 6000;
 
 // This spreads out the idle listeners that lose a server together.
 const idleSpread = 200;
@@ -713,25 +716,43 @@ export class Core {
    * A useful answer does that, and so does a swap: two servers that are cut off from each other both say take_over, every second.
    */
   #mainStays(main: Stream): boolean {
-    const swappedAt = this.#maySwapAt - swapEvery;
-    return Math.max(main.usefulAt, swappedAt) > this.#side.since;
+    return Math.max(main.usefulAt, this.#swappedAt) > this.#side.since;
   }
 
-  /** Takes the servers in the order of a search, from the one after the main stream's. */
+  /** It is negative until the first swap. */
+  get #swappedAt(): number {
+    return this.#maySwapAt - swapEvery;
+  }
+
   #connectSide(now: number, main: Stream, call: Call): void {
     const side = this.#side;
-    const all = scattered(this.#allAddresses());
-    const after = (address: string) => all[(all.indexOf(address) + 1) % all.length];
-    if (side.tries === 0) side.tried = main.address;
-    side.tried = after(side.tried);
-    if (side.tried === main.address) side.tried = after(side.tried);
+    side.wentBack = this.#goesBack(now, call);
+    const address = side.wentBack ? this.#standby!.address : this.#nextSideAddress(main);
     side.tries++;
     side.triedAt = now;
     side.wantedBy = call;
-    side.stream = new Stream(side.tried);
+    side.stream = new Stream(address);
     side.stream.aside = true;
     side.stream.dialledAt = now;
     this.out.connect(side.stream, secondLimit + 4 * main.roundTrip);
+  }
+
+  /**
+   * Whether to try the server that a swap has just left. Otherwise: a waiter is at its cut-off shard's door; the standby
+   * takes over across the cut; the leader hears that door, and so drops the waiter before the side stream finds it.
+   */
+  #goesBack(now: number, call: Call): boolean {
+    return call.urgent && !!this.#standby?.welcome && !this.#side.wentBack && this.#swappedAt > Math.max(this.#side.triedAt, now - backWithin);
+  }
+
+  /** Takes the servers in the order of a search, from the one after the main stream's. */
+  #nextSideAddress(main: Stream): string {
+    const side = this.#side;
+    const all = scattered(this.#allAddresses());
+    const after = (address: string) => all[(all.indexOf(address) + 1) % all.length];
+    side.tried = after(side.tried || main.address);
+    if (side.tried === main.address) side.tried = after(side.tried);
+    return side.tried;
   }
 
   /** Cuts short the pause of one call, which shows whether the stream is of use. The others come in their own time. */
