@@ -17,7 +17,7 @@ None of the 72 then lost a lease or a place. The slowest payment took 0.41 s for
 That test's first form took it for granted that the main stream moves. It now plays the doors, and times the payments and the waiter.
 
 **Tried and dropped.** Undoing the move for calls other than an `Await` or a `Renew` cured only the readers.
-A side stream that always took servers in turn: of 288 quiet waiters with standbys, 9 lost their places after such a swap. With the try out of turn, none of 288 did.
+A side stream that always took servers in turn: of 288 quiet waiters with standbys, 9 lost their places after such a swap. With the try out of turn, none did in either of two runs.
 On paper: leaving such a door again when it refuses other calls. The leader hears that door, so it would count the waiter's silence and drop it, which breaks Fairness. Never moving for a waiter breaks it too.
 
 **Cost.** That of the side stream. It carries calls and not invitations: see [listener-stays-at-a-cut-off-door](listener-stays-at-a-cut-off-door.md).
