@@ -15,11 +15,12 @@ None of these options was timed. They lost on the argument.
 | Every shard keeps a list of all closed accounts | It grows for ever, on every server |
 | **Tell every shard, and wait for its answer on the same link as its credits** | Chosen |
 
-The account's shard stops preparing credits and sends `Closing` down each link. The receiver aborts its undecided payments that count on the account, [a slice in each entry](bugs/closing-stalls-other-shards.md), and then answers `Cleared`.
+The account's shard sends `Closing` down each link. The receiver asks for a prepare of the credits of its undecided payments that count on the account, [a slice in each entry](bugs/closing-stalls-other-shards.md), and then answers `Cleared`.
 A link keeps its order, so every credit that it had committed arrives before that answer. Closed then means: closing, every answer in, and balance, held and incoming all zero.
 That is worked out when the account is read, so the payment that empties it has nothing extra to do.
 
 The operator is answered only when every `Cleared` has come. I first answered at once, and [new credits committed after that](bugs/credit-after-closing-was-confirmed.md).
+Credits are refused only from then, too. At first each shard aborted them as soon as it had heard, and [a later one could still commit elsewhere](bugs/abort-shows-a-closing-early.md).
 
 **Stale knowledge** can come back in three ways, and each needed its own rule. The simulator catches a planted bug in each of the first two, and the third has a test.
 

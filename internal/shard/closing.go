@@ -11,9 +11,10 @@ import (
 // Other shards credit an account without a prepare, once their leaders know that it takes credits, and
 // such a credit cannot be refused. So an account is closed in steps:
 //
-//  1. Its shard stops preparing credits to it, and sends Closing to every other shard.
-//  2. Each of those stops counting on the account, aborts its undecided payments that do, a slice in each entry, and then answers Cleared.
+//  1. Its shard sends Closing to every other shard, and for now goes on preparing credits to it.
+//  2. Each of those stops counting on the account, has the credits prepared of its undecided payments that do, a slice in each entry, and then answers Cleared.
 //  3. Links keep their order. So when the last Cleared has come, so has every credit that was committed unprepared.
+//     Only now does its shard refuse credits, so no abort shows a closing while another shard could still credit the account.
 //
 // The account is closed when it is empty too. No shard keeps a list of other shards' closed accounts.
 
@@ -98,7 +99,7 @@ func (s *Shard) answerClosings(limit int) {
 		s.closings.lastHeardIn = s.Progress.Entries + 1
 		s.Coordinator.NoteClosing(m.Account)
 	}
-	cleared := s.Coordinator.AbortCertain(limit)
+	cleared := s.Coordinator.PrepareCertain(limit)
 	s.drainLocal()
 	for _, account := range cleared {
 		s.Links.Send(s.Topology.ShardOfAccount(account), &commit.Cleared{Account: account})

@@ -154,7 +154,7 @@ func TestAPaymentTakesAPlaceForEachOtherShard(t *testing.T) {
 	}
 }
 
-func TestAClosingAbortsItsPaymentsInSlices(t *testing.T) {
+func TestAClosingPreparesItsPaymentsInSlices(t *testing.T) {
 	c := shardtest.New(t, 2)
 	c.KnowsAccounts = true
 	from, merchant, voter := c.Account(0, 1), c.Account(1, 1), domain.Terminal(3, 1)
@@ -168,23 +168,32 @@ func TestAClosingAbortsItsPaymentsInSlices(t *testing.T) {
 	makeAll(c, nth)
 	c.Call(call.Call{Caller: shardtest.Operator, Request: &call.SetControls{OnAccount: call.OnAccount{Account: merchant},
 		Controls: domain.Controls{Closing: true}, Replaces: c.Shard(1).Ledger.Account(merchant).ControlsVersion}})
-	closed := func() bool {
+	prepared := func() int {
 		c.Deliver(shardtest.Link{From: 0, To: 1})
-		return c.Shard(1).Ledger.Account(merchant).Closed
+		return c.Shard(1).Participant.Open()
+	}
+	confirmed := func() bool { return c.Shard(1).Ledger.Awaited(merchant) == 0 }
+	yes := func(n uint64) call.Call {
+		pay := nth(n).Request.(*call.Pay)
+		pay.Check(payer)
+		return call.Call{Caller: voter, Request: &call.Vote{ID: pay.ID, Digest: pay.Terms.Digest(pay.ID), Yes: true}}
 	}
 
 	c.Deliver(shardtest.Link{From: 1, To: 0})
-	if due, _ := c.Shard(0).NextDue(); c.Shard(0).Coordinator.Open() != crowd-1024 || due > c.Now.Lease || closed() {
-		t.Fatalf("one entry left %d payments, due at %d, and the account is closed: %v", c.Shard(0).Coordinator.Open(), due, closed())
+	if due, _ := c.Shard(0).NextDue(); prepared() != 1024 || due > c.Now.Lease || confirmed() {
+		t.Fatalf("one entry prepared %d credits, the next is due at %d, and the closing is confirmed: %v", prepared(), due, confirmed())
 	}
-	last := nth(crowd - 1).Request.(*call.Pay)
-	last.Check(payer)
-	p := c.Call(call.Call{Caller: voter, Request: &call.Vote{ID: last.ID, Digest: last.Terms.Digest(last.ID), Yes: true}}).(*domain.Payment)
-	if p.Reason != domain.AccountClosed || closed() {
-		t.Fatalf("a yes ahead of its slice gave %+v, and the account is closed: %v", p.Outcome, closed())
+	p := c.Call(yes(crowd - 1)).(*domain.Payment)
+	if p.State != domain.Committed || prepared() != 2*1024 || confirmed() {
+		t.Fatalf("a yes ahead of its slice gave %+v, %d are prepared, and the closing is confirmed: %v", p.Outcome, prepared(), confirmed())
 	}
 	c.Advance(0)
-	if _, timing := c.Shard(0).NextDue(); c.Shard(0).Coordinator.Open() != 0 || timing || !closed() {
-		t.Errorf("a third entry left %d payments, and the account is closed: %v", c.Shard(0).Coordinator.Open(), closed())
+	if due, _ := c.Shard(0).NextDue(); prepared() != crowd-1 || due <= c.Now.Lease || !confirmed() {
+		t.Fatalf("three entries prepared %d credits, the next is due at %d, and the closing is confirmed: %v", prepared(), due, confirmed())
+	}
+	makeAll(c, yes)
+	c.Flow()
+	if a := c.Shard(1).Ledger.Account(merchant); a.Balance != domain.SumOf(crowd) || c.Shard(0).Coordinator.Open() != 0 {
+		t.Errorf("every voter has said yes, the account is %+v, and %d payments are open", a, c.Shard(0).Coordinator.Open())
 	}
 }

@@ -1,19 +1,22 @@
 # An abort showed an account as closing, and a later payment credited it
 
-**Kind:** wrong answer (minor). **State:** open. **Found by:** a tester of the fix for [credit-after-a-read-showed-closing](credit-after-a-read-showed-closing.md), by reading.
+**Kind:** wrong answer (minor). **State:** fixed. **Found by:** a tester of the fix for [credit-after-a-read-showed-closing](credit-after-a-read-showed-closing.md), by reading.
 
 **How it showed.** In a script. An account was set to close, and one shard had not heard yet. A payment to it was aborted as `account_closed`. A later one, on that shard, credited it.
-The closing was not yet confirmed, and the account closes only once that credit has arrived and been paid out, so no money is lost.
+The closing was not yet confirmed, and the account closes only once that credit has arrived and been paid out, so no money was lost.
 
-**Cause.** Each shard stops crediting the account when it hears of the closing. Reads and changes wait until all have heard, but an outcome is told at once.
+**Cause.** Each shard stopped crediting the account when it heard of the closing. Reads and changes wait until all have heard, but an outcome is told at once.
 
-**Fix.** None. One is possible, and there was no time to make and check it: the account's shard would take credits until every shard has answered, and a coordinator that hears of
-a closing would prepare the credits that it had counted on, in place of aborting their payments. That changes the commit protocol and its model.
+**Fix.** A closing comes into force at one moment, when the last shard has answered. Until then the account's shard prepares credits as before. A coordinator that hears of a closing no longer
+aborts the payments that count on the account. It has their credits prepared, and those requests precede its answer on the link. So only the account's shard says `account_closed`, and only when no other can credit it.
 
-**Tried and dropped.** The first half alone. The first test below then passed, and the second still failed. A closing would also stop no credit while any shard is down.
+**Test.** `TestNoCreditCommitsAfterAnAbortHasShownTheAccountAsClosing`, `TestNoCreditCommitsAfterAnotherShardHasAbortedOneForTheClosing` and `TestAClosingPreparesItsPaymentsInSlices`.
+[The model](../../spec/closing.pml) fails without either half. The simulator has the rule too, and catches the planted bug `closing-refuses-too-soon`.
+
+**Tried and dropped.** The first half alone, with which the second test still failed.
 On paper: holding the outcome back until every shard has heard. A payment whose own shards are sound would then get no answer while another is down, which breaks Termination.
-And having a coordinator wait for those payments: anyone could then hold a closing, and every read of the account, for the longest vote timeout, which is 5 minutes.
+Having a coordinator wait for those payments: anyone could then hold a closing, and every read of the account, for the longest vote timeout, which is 5 minutes.
+And aborting them for some other reason, which would not be the true one.
 
-**Test.** `TestNoCreditCommitsAfterAnAbortHasShownTheAccountAsClosing` and `TestNoCreditCommitsAfterAnotherShardHasAbortedOneForTheClosing` are expected to fail.
-
-**Cost.** None.
+**Cost.** The rules changed, and no format. If a shard fails just as a closing begins, credits go on arriving until it is back. The closing is unconfirmed for that long, as it was.
+A payment that was open when the closing began can now commit, and the account closes only when it has ended. It takes a prepare, and so a place in the room of the account's shard, and aborts as `overloaded` if there is none.

@@ -4,7 +4,7 @@
 
 **How it showed.** Two shards were cut apart. An account was set to close, and was reopened 100 ms later, which was confirmed. A payment to it was then proposed on the other shard, and aborted as `account_closed` when the cut healed.
 
-**Cause.** A shard that hears of a closing aborts the open payments that count on the account. [Answers waited for that](credit-after-a-read-showed-closing.md) only if they showed it as closing.
+**Cause.** A shard that heard of a closing aborted the open payments that counted on the account, as it [no longer does](abort-shows-a-closing-early.md). [Answers waited for that](credit-after-a-read-showed-closing.md) only if they showed it as closing.
 
 **Fix.** No answer shows the account until every shard has heard of its closings.
 

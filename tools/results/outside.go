@@ -118,7 +118,6 @@ type promise struct {
 
 // breaks says which promises each known issue breaks. One that the README no longer lists is ignored.
 var breaks = map[string]string{
-	"abort-shows-a-closing-early":               "P34 P78",
 	"accepted-loss-forks-feed-and-export":       "P47 P48 P49 P60",
 	"accepted-loss-readmits-the-revoked":        "P88 P107",
 	"all-disks-old-serves-stale":                "P4 P21 P42",

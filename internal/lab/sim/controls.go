@@ -138,7 +138,8 @@ func (c *controlLoad) confine() {
 	}
 }
 
-// controlRules check that a closed account stays empty, that a frozen one takes no new debit, and that the thief keeps to its confinement.
+// controlRules check that a closed account stays empty, that no credit follows an abort for a closing,
+// that a frozen one takes no new debit, and that the thief keeps to its confinement.
 type controlRules struct {
 	*oracle
 	accounts    map[domain.AccountID]*domain.Account // as of the last entry
@@ -146,11 +147,23 @@ type controlRules struct {
 	// forbidden has each payment that the thief has agreed to, and whether its confinement forbade that.
 	forbidden map[domain.PaymentID]bool
 	judged    map[*grant]bool // of the thief's leases
+	// credits has each undecided payment to a controlled account.
+	credits map[domain.PaymentID]credit
+	// shownClosing has the version of each account's controls under which a payment to it last aborted as account_closed.
+	shownClosing map[domain.AccountID]domain.Revision
+}
+
+// A credit is how a payment found the account that it pays, when it was proposed.
+type credit struct {
+	account      domain.AccountID
+	version      domain.Revision
+	shownClosing bool
 }
 
 func newControlRules(o *oracle) controlRules {
 	return controlRules{oracle: o, accounts: map[domain.AccountID]*domain.Account{},
-		confinement: map[domain.ShardID]domain.Confinement{}, forbidden: map[domain.PaymentID]bool{}, judged: map[*grant]bool{}}
+		confinement: map[domain.ShardID]domain.Confinement{}, forbidden: map[domain.PaymentID]bool{}, judged: map[*grant]bool{},
+		credits: map[domain.PaymentID]credit{}, shownClosing: map[domain.AccountID]domain.Revision{}}
 }
 
 func (r *controlRules) applied(t *truth, entry *shard.Entry, results []shard.Result) {
@@ -160,6 +173,7 @@ func (r *controlRules) applied(t *truth, entry *shard.Entry, results []shard.Res
 			r.accounts[id] = now
 		}
 	}
+	r.checkCredits(t)
 	before := r.confinement[t.Self]
 	for i, c := range entry.Calls {
 		if set, ok := results[i].Answer.(*domain.Confinement); ok {
@@ -184,6 +198,28 @@ func (r *controlRules) applied(t *truth, entry *shard.Entry, results []shard.Res
 		before.Restrictions = domain.Restrictions{}
 	}
 	r.checkObstruction(t, before.Restrictions)
+}
+
+// checkCredits judges the payments during which their account's controls did not change. Once one has aborted for a closing, no later one may commit.
+func (r *controlRules) checkCredits(t *truth) {
+	for _, p := range t.Coordinator.Proposed {
+		for _, leg := range p.Terms.Legs {
+			if a := r.accounts[leg.Account]; a != nil && !leg.Debit() {
+				r.credits[p.ID] = credit{a.ID, a.ControlsVersion, a.Closing && r.shownClosing[a.ID] == a.ControlsVersion}
+			}
+		}
+	}
+	for _, p := range t.Coordinator.Decided {
+		c, found := r.credits[p.ID]
+		delete(r.credits, p.ID)
+		switch {
+		case !found || r.accounts[c.account].ControlsVersion != c.version:
+		case p.Reason == domain.AccountClosed:
+			r.shownClosing[c.account] = c.version
+		case p.State == domain.Committed && c.shownClosing:
+			r.world.fail("closed accounts", "%v credited account %d, though it was proposed after another had aborted for the closing", p.ID, c.account)
+		}
+	}
 }
 
 // checkObstruction judges what the thief has cancelled, and been granted, in an entry that left its restrictions alone.

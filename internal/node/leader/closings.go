@@ -9,7 +9,7 @@ import (
 
 // Another shard credits an account without asking until it has heard of its closing. So no answer shows an account
 // as closing until every shard has answered: not that to the change, nor to its repeat, nor to a read.
-// Nor does any show it as opened again, since a shard that hears of the closing late aborts the payments that it has by then.
+// The same wait holds for an account that has been opened again meanwhile.
 // The exception is a read that says it is only for a change. Otherwise nobody could freeze the account while any shard is down.
 
 // A heldClosing is such an answer, and who waits for it.

@@ -57,7 +57,6 @@ func TestAClosingIsConfirmedOnlyWhenEveryShardHasHeard(t *testing.T) {
 	}
 }
 
-// A shard that hears of the closing only later would abort a payment that was proposed after the answer.
 func TestAReopeningIsConfirmedOnlyWhenEveryShardHasHeardOfTheClosing(t *testing.T) {
 	r, topology := newRig(), domain.NewTopology([]domain.ShardID{0, 1})
 	here, account := shard.Load(0, topology, rows.Memory{}), call.OnAccount{Account: 1}

@@ -9,16 +9,16 @@ import (
 )
 
 // clearing is the closings that a coordinator has heard of and has yet to answer. Hundreds of
-// thousands of payments may count on one account, so they are aborted over many entries.
+// thousands of payments may count on one account, so their credits are prepared over many entries.
 type clearing struct {
 	// Invariant (atomicity): a closing stays here until no undecided payment counts on its account.
 	// Otherwise: Cleared is sent; the account closes; a vote commits a credit that cannot be refused.
 	unanswered []unanswered
 
 	// The rest follows from that and the open payments.
-	through map[domain.AccountID]uint64 // the highest of each account's closings
-	doomed  []doomed                    // in order of arrival; some may have been decided since
-	listed  bool                        // doomed covers every closing
+	through  map[domain.AccountID]uint64 // the highest of each account's closings
+	counting []counting                  // in order of arrival; some may have been decided since
+	listed   bool                        // counting covers every closing
 }
 
 // An unanswered closing concerns the payments that had arrived when it was heard of. Later ones count on the account only if it was reopened.
@@ -27,7 +27,8 @@ type unanswered struct {
 	through uint64
 }
 
-type doomed struct {
+// A counting payment would credit a closing account without a prepare.
+type counting struct {
 	arrival uint64
 	payment *Payment
 }
@@ -55,40 +56,39 @@ func (k *clearing) load() {
 	}
 }
 
-// countsOn returns a closing account that a payment would credit without a prepare, or 0.
-func (k *clearing) countsOn(p *Payment) domain.AccountID {
-	if len(k.unanswered) == 0 || p.certain == 0 {
-		return 0
-	}
+// concerns reports whether a payment would credit a closing account without a prepare.
+func (k *clearing) concerns(p *Payment) bool {
 	for i, leg := range p.Terms.Legs {
 		if p.certain.has(i) && p.Arrival <= k.through[leg.Account] {
-			return leg.Account
+			return true
 		}
 	}
-	return 0
+	return false
 }
 
-// NoteClosing dooms the undecided payments that would credit an account without a prepare.
+// NoteClosing begins to look for the undecided payments that would credit an account without a prepare.
 func (c *Coordinator) NoteClosing(account domain.AccountID) {
 	c.clearing.add(unanswered{account, c.arrivals})
 }
 
-// AbortCertain aborts at most limit of those payments. Once none is left, it returns the accounts whose closings may be answered.
-func (c *Coordinator) AbortCertain(limit int) (cleared []domain.AccountID) {
+// PrepareCertain asks for the credits of at most limit of those payments to be prepared. Once none is left, it returns the
+// accounts whose closings may be answered. One that commits before its turn is safe too, since its decision precedes that answer.
+func (c *Coordinator) PrepareCertain(limit int) (cleared []domain.AccountID) {
 	k := &c.clearing
 	if len(k.unanswered) == 0 {
 		return nil
 	}
 	if !k.listed {
-		c.listDoomed()
+		c.listCounting()
 	}
-	for ; len(k.doomed) > 0; k.doomed = k.doomed[1:] {
-		if p := k.doomed[0].payment; !p.Final() {
+	for ; len(k.counting) > 0; k.counting = k.counting[1:] {
+		if p := k.counting[0].payment; !p.Final() {
 			if limit == 0 {
 				return nil
 			}
 			limit--
-			c.abort(p, domain.Outcome{Reason: domain.AccountClosed, Account: k.countsOn(p)})
+			p.certain = 0
+			c.advance(p)
 		}
 	}
 	for _, u := range k.unanswered {
@@ -98,15 +98,15 @@ func (c *Coordinator) AbortCertain(limit int) (cleared []domain.AccountID) {
 	return cleared
 }
 
-// listDoomed looks at every open payment.
-func (c *Coordinator) listDoomed() {
+// listCounting looks at every open payment.
+func (c *Coordinator) listCounting() {
 	k := &c.clearing
-	k.doomed = nil
+	k.counting = nil
 	for p := range c.open.all() {
-		if !p.Final() && k.countsOn(p) != 0 {
-			k.doomed = append(k.doomed, doomed{p.Arrival, p})
+		if !p.Final() && k.concerns(p) {
+			k.counting = append(k.counting, counting{p.Arrival, p})
 		}
 	}
-	slices.SortFunc(k.doomed, func(a, b doomed) int { return cmp.Compare(a.arrival, b.arrival) })
+	slices.SortFunc(k.counting, func(a, b counting) int { return cmp.Compare(a.arrival, b.arrival) })
 	k.listed = true
 }

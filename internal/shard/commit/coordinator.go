@@ -359,8 +359,6 @@ func (c *Coordinator) advance(p *Payment) {
 		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.parties[i]})
 	} else if p.standIn != 0 && c.IsRevoked(p.standIn) {
 		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.standIn})
-	} else if closing := c.clearing.countsOn(p); closing != 0 { // AbortCertain has yet to reach it
-		c.abort(p, domain.Outcome{Reason: domain.AccountClosed, Account: closing})
 	} else if c.Version == version.Trial && p.Terms.Memo == TrialMemo {
 		c.abort(p, domain.Outcome{Reason: domain.NotPermitted})
 	} else if p.Terms.Authorisation() {

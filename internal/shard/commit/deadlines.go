@@ -34,7 +34,7 @@ func (c *Coordinator) expireIfDue(p *Payment) {
 	c.abort(p, why)
 }
 
-// NextDue returns the lease time of the nearest deadline, if there is one. Payments that a closing has doomed are due now.
+// NextDue returns the lease time of the nearest deadline, if there is one. A closing that has yet to be answered is due now.
 func (c *Coordinator) NextDue() (domain.LeaseTime, bool) {
 	if len(c.clearing.unanswered) > 0 {
 		return c.Now.Lease, true

@@ -99,7 +99,7 @@ type (
 
 // Between the shard of an account that is closing, and every other.
 type (
-	// Closing says that the account takes no new credits.
+	// Closing says that every credit to the account must be prepared from now on.
 	Closing struct {
 		Account  domain.AccountID
 		Currency domain.Currency

@@ -50,6 +50,12 @@ func (a *account) closed(row ControlRow) bool {
 	return a.marks&closing != 0 && row.Awaited == 0 && a.balance == zero && a.held == zero && a.incoming == zero
 }
 
+// tooSoonToRefuse reports whether a credit was found wanting only for a closing that some shard has yet to answer.
+// Otherwise: a payment aborts as account_closed; a later one, on a shard that has not heard, credits the account.
+func (l *Ledger) tooSoonToRefuse(a *account, code domain.Code) bool {
+	return code == domain.AccountClosed && l.controlRow(a).Awaited > 0
+}
+
 // SetControls replaces the controls of an existing account, whose available amount must not be below the new floor.
 // It adds to the number of Cleared calls that must come before the account can be closed.
 func (l *Ledger) SetControls(id domain.AccountID, controls domain.Controls, await int) {

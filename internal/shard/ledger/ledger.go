@@ -126,7 +126,7 @@ func (l *Ledger) SetDelegates(id domain.AccountID, delegates []domain.MemberID) 
 	l.noteChanged(l.placeOf(id))
 }
 
-// Check says whether a leg is allowed, funds apart.
+// Check says whether a leg is allowed, funds apart. It counts a closing from its start, so that no other shard learns to rely on the account.
 func (l *Ledger) Check(leg domain.Leg) domain.Code { return l.check(l.find(leg.Account), leg) }
 
 func (l *Ledger) check(a *account, leg domain.Leg) domain.Code {
@@ -149,7 +149,7 @@ func (l *Ledger) check(a *account, leg domain.Leg) domain.Code {
 // be committed whatever else happens. Any code but OK means that nothing changed.
 func (l *Ledger) Prepare(leg domain.Leg) domain.Code {
 	a := l.find(leg.Account)
-	if code := l.check(a, leg); code != domain.OK {
+	if code := l.check(a, leg); code != domain.OK && !l.tooSoonToRefuse(a, code) {
 		return code
 	}
 	if leg.Debit() && a.balance.Minus(a.held).Plus(domain.SumOf(leg.Amount)).Less(domain.SumOf(a.Floor)) {

@@ -1,7 +1,3 @@
-//go:build knownissue
-
-// Known issue: abort-shows-a-closing-early
-
 package shard_test
 
 import (
