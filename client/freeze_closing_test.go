@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // No change of the controls is confirmed during the cut, so the test watches what becomes of payments.
@@ -37,28 +38,38 @@ func TestAClosingAccountCanBeFrozenWhileAShardIsCutOff(t *testing.T) {
 		return connected
 	}
 	operator, till := dial(c.OperatorDir()), dial(localtest.Enrol(t, c, "1.1"))
-	// change begins one, and waits until it makes a payment end for a reason. It returns what the call comes to.
-	change := func(call func(context.Context, uint64) (client.Account, error), from, to uint64, reason client.Code) <-chan error {
-		t.Helper()
+	// begin starts a change, and returns what the call comes to.
+	begin := func(call func(context.Context, uint64) (client.Account, error)) <-chan error {
 		ended := make(chan error, 1)
 		go func() {
 			_, err := call(ctx, account)
 			ended <- err
 		}()
-		for terms := client.Transfer(from, to, 1, "EUR"); ; time.Sleep(20 * time.Millisecond) {
-			p, err := till.Pay(ctx, till.NewID(terms), terms)
-			if err != nil {
-				t.Fatalf("no payment ended for the reason %q: %v", reason, err)
-			}
-			if p.Reason == reason {
-				return ended
-			}
-		}
+		return ended
 	}
 
 	c.Partition(1, 2)
-	change(operator.CloseAccount, other, account, client.AccountClosed)
-	freeze := change(operator.Freeze, account, other, client.AccountFrozen)
+	begin(operator.CloseAccount)
+	read := &pb.Request{Body: &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: account, ToChange: true}}}
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		response, err := operator.Do(ctx, read)
+		if err != nil {
+			t.Fatalf("the closing never began: %v", err)
+		}
+		if response.GetAccount().Closing {
+			break
+		}
+	}
+	freeze := begin(operator.Freeze)
+	for terms := client.Transfer(account, other, 1, "EUR"); ; time.Sleep(20 * time.Millisecond) {
+		p, err := till.Pay(ctx, till.NewID(terms), terms)
+		if err != nil {
+			t.Fatalf("no payment ended for the freeze: %v", err)
+		}
+		if p.Reason == client.AccountFrozen {
+			break
+		}
+	}
 	c.Heal()
 	if err := <-freeze; err != nil {
 		t.Fatal(err)
