@@ -20,6 +20,7 @@ type call struct {
 	conn     *Conn        // of the latest attempt
 	attempt  *Attempt     // the latest, unless the call is plain
 	response *pb.Response // the latest
+	digest   []byte       // of the payment in the answer to the request itself, and not to a later question about its id
 	result   any          // of plain
 	err      *Error
 	done     chan struct{}

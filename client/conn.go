@@ -237,6 +237,9 @@ func (c *Conn) receive(batch *pb.ServerBatch, received time.Time) {
 			}
 			if response.GetProblem() == nil && call.err == nil {
 				call.response = response
+				if !call.Pending {
+					call.digest = response.GetPayment().GetDigest()
+				}
 			}
 			client.core.Answered(now, c.state, response.Tag, clientcore.Answer{Problem: response.GetProblem(), Pending: pending, More: response.More})
 		}

@@ -152,7 +152,7 @@ func TestAVoteAndItsOutcomeAreForOneDigest(t *testing.T) {
 		f.config.Outcome = func(i client.Invitation, p client.Payment) { told <- string(i.Digest) + " " + p.State.String() }
 		f.dial()
 		f.invite()
-		f.next("vote").state(client.Pending)
+		f.next("vote").payment(withDigest(client.Pending, "digest"))
 		following := f.next("status")
 
 		f.newest().send(&pb.ServerBatch{Invitations: []*pb.Invitation{{Id: id.Proto(), Terms: charge.Proto(), Digest: []byte("other"), RemainingMs: 10_000}}})
@@ -162,9 +162,7 @@ func TestAVoteAndItsOutcomeAreForOneDigest(t *testing.T) {
 		f.equal(<-told, "other aborted")
 
 		// Had other terms committed, the first invitation must not be told that it has.
-		following.state(client.Committed)
-		f.next("status").reply(&pb.Response{Body: &pb.Response_Payment{Payment: &pb.Payment{
-			Id: id.Proto(), State: pb.State_STATE_COMMITTED, Detail: &pb.PaymentDetail{Terms: charge.Proto(), Digest: []byte("other")}}}})
+		following.payment(withDigest(client.Committed, "other"))
 		f.quietFor(time.Second)
 		f.equal(len(told), 0)
 	})

@@ -155,40 +155,28 @@ func (c *Client) decide(ctx context.Context, id PaymentID, request *pb.Request) 
 	if err := c.run(ctx, call); err != nil {
 		return Payment{ID: id}, err
 	}
-	p := paymentFrom(call.response.GetPayment())
-	if p.State == Aborted || call.attempt.Request.GetStatus() == nil {
-		return p, nil
+	last := call.response.GetPayment()
+	if last.GetState() == pb.State_STATE_ABORTED || request.GetStatus() != nil || bytes.Equal(last.GetDigest(), call.digest) {
+		return paymentFrom(last), nil
 	}
-	p, err = c.confirm(ctx, id, request, p)
+	p, err := c.afterOtherTerms(ctx, id, request)
 	if err != nil {
 		return Payment{ID: id}, afterEffect(err)
 	}
 	return p, nil
 }
 
-// generationShift is where an id's time has its generation, which each restore raises.
-const generationShift = 48
-
-// confirm is for a request that was pending, and has learnt an outcome by asking about the id alone.
-// If a restore came between, that may be the outcome of other terms.
-func (c *Client) confirm(ctx context.Context, id PaymentID, request *pb.Request, p Payment) (Payment, error) {
-	switch vote := request.GetVote(); {
-	case request.GetPay() != nil && id.Time>>generationShift < c.Time()>>generationShift:
-		return c.decide(ctx, id, request) // the cluster holds a repeat to the terms
-	case len(vote.GetDigest()) > 0:
-		return p, c.checkDigest(ctx, id, vote.Digest)
-	case vote != nil && (p.State == Authorised || p.Captured != 0): // no capture of an authorisation is ever pending
-		return p, refusal(IDReused, "a restore lost payment %s, and its id is now an authorisation's: ask the operator whether the first committed", id)
+// afterOtherTerms is for a request that was pending, followed its id, and came to an outcome with another digest.
+// A restore or an accepted loss took its payment, and the id has been proposed again.
+func (c *Client) afterOtherTerms(ctx context.Context, id PaymentID, request *pb.Request) (Payment, error) {
+	if request.GetPay() != nil { // another till may have repeated it, which changes the digest too. The cluster compares the terms.
+		return c.decide(ctx, id, request)
 	}
-	return p, nil
-}
-
-func (c *Client) checkDigest(ctx context.Context, id PaymentID, digest []byte) error {
-	p, err := c.Explain(ctx, id)
-	if err == nil && p.Detail != nil && !bytes.Equal(p.Detail.Digest, digest) {
-		return refusal(WrongDigest, "a restore lost payment %s, and its id now has other terms: ask the operator whether the first committed", id)
+	code := IDReused
+	if len(request.GetVote().GetDigest()) > 0 {
+		code = WrongDigest
 	}
-	return err
+	return Payment{}, refusal(code, "payment %s was lost, and its id now has other terms: ask the operator whether the first committed", id)
 }
 
 func (c *Client) payment(ctx context.Context, request *pb.Request) (Payment, error) {

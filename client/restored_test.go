@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -15,28 +16,70 @@ func (r request) payment(p *pb.Payment) {
 	r.reply(&pb.Response{Body: &pb.Response_Payment{Payment: p}})
 }
 
+func withDigest(state client.State, digest string) *pb.Payment {
+	return &pb.Payment{Id: id.Proto(), State: pb.State(state), Digest: []byte(digest)}
+}
+
 func TestAPendingPayIsNotToldTheOutcomeOfOtherTerms(t *testing.T) {
 	withFake(t, func(f *fake) {
 		result := pay(f.Context(), f.dial())
-		f.next("pay").state(client.Pending)
+		f.next("pay").payment(withDigest(client.Pending, "first"))
 		following := f.next("status")
 		following.send(&pb.ServerBatch{Time: uint64(domain.IDTimeAt(1, 0))})
-		following.state(client.Committed)
+		following.payment(withDigest(client.Committed, "other"))
 		f.next("pay").refuse(client.IDReused)
 		_, err := result()
 		f.is(err, client.ErrUnknown, client.IDReused)
 	})
 }
 
-func TestAPendingCaptureIsNotToldOfAnAuthorisation(t *testing.T) {
-	for _, other := range []*pb.Payment{
-		{Id: id.Proto(), State: pb.State_STATE_AUTHORISED},
-		{Id: id.Proto(), State: pb.State_STATE_COMMITTED, Captured: 1},
-	} {
+// An accepted loss forgets the pending payment, and another till gives its id other terms. The cluster's generation stays the same.
+func TestAPendingPayIsNotToldOfOtherTermsAfterAnAcceptedLoss(t *testing.T) {
+	withFake(t, func(f *fake) {
+		result := pay(f.Context(), f.dial())
+		f.next("pay").payment(withDigest(client.Pending, "first"))
+		f.next("status").payment(withDigest(client.Pending, "other"))
+		f.next("status").payment(withDigest(client.Committed, "other"))
+		f.next("pay").refuse(client.IDReused)
+		_, err := result()
+		f.is(err, client.ErrUnknown, client.IDReused)
+	})
+}
+
+// The digest covers the proposer, so it differs if another till has sent the same terms.
+func TestAPendingPayIsToldTheOutcomeOfItsRepeatByAnotherTill(t *testing.T) {
+	withFake(t, func(f *fake) {
+		result := pay(f.Context(), f.dial())
+		f.next("pay").payment(withDigest(client.Pending, "first"))
+		f.next("status").payment(withDigest(client.Committed, "other"))
+		f.next("pay").payment(withDigest(client.Committed, "other"))
+		f.equal(must(result()).State, client.Committed)
+	})
+}
+
+// The door outlives a loss on another shard, and so does its wait for the outcome.
+func TestASecondResponseIsHeldToTheDigestOfTheFirst(t *testing.T) {
+	for digest, want := range map[string]error{"first": nil, "other": client.IDReused} {
 		withFake(t, func(f *fake) {
 			c := f.dial()
 			result := start(func() (client.Payment, error) { return c.Capture(f.Context(), id) })
-			f.next("vote").state(client.Pending)
+			vote := f.next("vote")
+			vote.reply(&pb.Response{More: true, Body: &pb.Response_Payment{Payment: withDigest(client.Pending, "first")}})
+			vote.payment(withDigest(client.Committed, digest))
+			_, err := result()
+			f.equal(errors.Is(err, want), true)
+		})
+	}
+}
+
+func TestAPendingCaptureIsNotToldOfOtherTerms(t *testing.T) {
+	captured := withDigest(client.Committed, "other")
+	captured.Captured = 1
+	for _, other := range []*pb.Payment{withDigest(client.Authorised, "other"), captured, withDigest(client.Committed, "other")} {
+		withFake(t, func(f *fake) {
+			c := f.dial()
+			result := start(func() (client.Payment, error) { return c.Capture(f.Context(), id) })
+			f.next("vote").payment(withDigest(client.Pending, "first"))
 			f.next("status").payment(other)
 			_, err := result()
 			f.is(err, client.ErrUnknown, client.IDReused)

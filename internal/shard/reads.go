@@ -75,7 +75,9 @@ func (s *Shard) Read(c call.Call) Result {
 			open = s.Coordinator.AuthorisedBy(r.AuthorisedBy, r.Limit)
 		}
 		for _, p := range open {
-			survey.Open = append(survey.Open, domain.Payment{ID: p.ID, Outcome: p.Outcome, Detail: p.Detail(s.Ends.Trimmed)})
+			view := p.View()
+			view.Detail = p.Detail(s.Ends.Trimmed)
+			survey.Open = append(survey.Open, *view)
 		}
 		return Result{Answer: survey}
 	}

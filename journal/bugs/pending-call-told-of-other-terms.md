@@ -1,17 +1,20 @@
-# After a restore, a pending Pay or Capture was told the outcome of other terms
+# After a restore or an accepted loss, a pending Pay or Capture was told the outcome of other terms
 
-**Kind:** wrong answer. **State:** partly fixed: all but an accepted loss. **Found by:** a tester's lead.
+**Kind:** wrong answer. **State:** fixed. **Found by:** a tester's lead.
 
 **How it showed.** A `Pay` was pending when a restore lost it, and another of its member's tills gave the id other terms. The call returned "committed". A pending `Capture` returned "authorised", or what another till had captured.
 
-**Cause.** Both clients follow a pending payment by its id alone. The fix of [remembered-yes-after-restore](remembered-yes-after-restore.md) checked the terms only for a vote that has a digest.
+**Cause.** Both clients follow a pending payment by its id alone, and so does a door for a plain call. The fix of [remembered-yes-after-restore](remembered-yes-after-restore.md) checked the terms only for a vote that has a digest.
 
-**Fix.** A `Pay` that has asked for its outcome, and whose id is from an earlier generation than the cluster's time, is sent once more, so the cluster compares the terms. No capture of an authorisation is ever pending, so a pending one that finds an authorisation knows that the terms are others. Both then fail as `id_reused`, with the outcome unknown.
+**Fix.** Every answer about a payment carries the digest of its terms. Both clients, and a door that waits for a plain call, compare the outcome's with the pending answer's.
+If they differ, a `Pay` is sent once more, so the cluster compares the terms: another till's repeat has another digest too. A `Capture` fails as `id_reused`, and a client's vote as `wrong_digest`, with the outcome unknown.
+An abort is told whatever its digest, since no money moves under that id.
 
-**What is left.** `vouch --accept-loss` does not raise the generation in the cluster's time. So a pending `Pay` that it forgets can still be told the outcome of other terms.
+**Test.** `TestAPendingPayIsNotToldTheOutcomeOfOtherTerms`, `TestAPendingPayIsNotToldOfOtherTermsAfterAnAcceptedLoss`, `TestAPendingCaptureIsNotToldOfOtherTerms` and `TestASecondResponseIsHeldToTheDigestOfTheFirst` in `client`, and their twins in `sdk/node/test/offline.test.ts`.
+`TestAnswersAboutAPaymentCarryItsDigest` there too, and `TestAPlainCallIsNotToldTheOutcomeOfOtherTerms` in the door.
 
-**Test.** `TestAPendingPayIsNotToldTheOutcomeOfOtherTerms` and `TestAPendingCaptureIsNotToldOfAnAuthorisation` in `client`, and their twins in `sdk/node/test/offline.test.ts`. `TestAPendingPayIsNotToldOfOtherTermsAfterAnAcceptedLoss` is expected to fail.
+**Tried and dropped.** The first fix repeated a `Pay` whose id was from an earlier generation than the cluster's time, and failed a `Capture` that found an authorisation. But `vouch --accept-loss` raises no generation, and other terms need be no authorisation.
+Repeating every `Pay` that had to ask. It adds a logged call to each pending payment just when a server has failed, and a caller whose payment is known to have committed waits for that call: `TestLongWaitAsksOnceForEachStream` never ended. And on paper, repeating the capture, which would take money on terms that its caller never saw.
 
-**Tried and dropped.** Repeating every `Pay` that had to ask, which would also cover `vouch --accept-loss`. It adds a logged call to each pending payment just when a server has failed, and a caller whose payment is known to have committed waits for that call: `TestLongWaitAsksOnceForEachStream` never ended. And on paper, repeating the capture, which would take money on terms that its caller never saw.
-
-**Cost.** One more call for such a `Pay`. A `Capture` names no terms, so other terms that are no authorisation still pass for its own.
+**Cost.** One field in the API. Each answer or notice about a payment grows by 34 bytes to a terminal, and by 32 between servers. Nothing stored has changed. A voter no longer needs a further read.
+`Wait` and `Status` name only an id, so they still tell of whatever terms it has now. So does a `Capture` that first arrives after the id was given others.

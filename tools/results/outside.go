@@ -142,7 +142,6 @@ var breaks = map[string]string{
 	"slow-shard-never-answers-a-repeat":         "P24 P117",
 	"stranger-delays-closing":                   "P80",
 	"stranger-learns-an-id-exists":              "P100",
-	"pending-call-told-of-other-terms":          "P1 P110",
 	"accepted-loss-needs-a-restore":             "P2 P7 P70",
 	"kill-waits-for-threads":                    "P99",
 	"terminal-with-a-wrong-date-cannot-connect": "P118",

@@ -73,6 +73,7 @@ func (o *Outcome) Fields(c *codec.Coder) {
 func (p *Payment) Fields(c *codec.Coder) {
 	p.ID.Fields(c)
 	p.Outcome.Fields(c)
+	c.Fixed(p.Digest[:])
 	codec.Optional(c, &p.Detail)
 }
 

@@ -37,6 +37,8 @@ type Outcome struct {
 type Payment struct {
 	ID PaymentID
 	Outcome
+	// Digest is that of its terms, or zero if it has none. It tells a caller that follows an id whether the id has since been given others.
+	Digest Digest
 	Detail *PaymentDetail
 }
 

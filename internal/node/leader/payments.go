@@ -88,7 +88,7 @@ func (l *Leader) view(p *commit.Payment, detail bool) *domain.Payment {
 	if p.Final() && !l.tellable(p) {
 		panic(fmt.Sprintf("leader: payment %s would be told as committed before shards %v have applied it", p.ID, p.Detail(l.acknowledged).AwaitedShards))
 	}
-	v := &domain.Payment{ID: p.ID, Outcome: p.Outcome}
+	v := p.View()
 	if detail {
 		v.Detail = p.Detail(l.acknowledged)
 	}

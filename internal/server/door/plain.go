@@ -151,11 +151,25 @@ func (d *Door) keepWaiting(ctx context.Context, c *caller, first call.Request, a
 	if payment, ok := answer.(*domain.Payment); ok {
 		status, _ := first.(*call.Status)
 		answer = d.awaitOutcome(ctx, c, payment, status != nil && status.Detail)
-		if p, ok := answer.(*domain.Problem); ok && status == nil {
+		if status != nil {
+			return answer // it names only the id
+		}
+		if now, ok := answer.(*domain.Payment); ok && now.State != domain.Aborted && now.Digest != payment.Digest {
+			answer = otherTerms(first, payment.ID)
+		}
+		if p, ok := answer.(*domain.Problem); ok {
 			return p.InDoubt() // the first attempt had effect
 		}
 	}
 	return answer
+}
+
+// otherTerms is for a call whose pending payment was lost by its shard, and whose id has been proposed again.
+func otherTerms(first call.Request, id domain.PaymentID) *domain.Problem {
+	if _, pays := first.(*call.Pay); pays { // another till may have repeated it, which changes the digest too
+		return domain.Refuse(domain.Unavailable, "payment %s was lost, and has been proposed again: ask again with the same id and terms", id)
+	}
+	return domain.Refuse(domain.IDReused, "payment %s was lost, and its id now has other terms: ask the operator whether the first committed", id)
 }
 
 func (d *Door) awaitOutcome(ctx context.Context, c *caller, payment *domain.Payment, detail bool) call.Answer {

@@ -56,6 +56,25 @@ func TestPlainPayWaitsOnlyForVoters(t *testing.T) {
 	}
 }
 
+// The door follows a pending payment by its id, which can be given other terms once its shard has lost it.
+func TestAPlainCallIsNotToldTheOutcomeOfOtherTerms(t *testing.T) {
+	r := newRig(t)
+	r.backend.answerWith(func(k call.Call) call.Answer {
+		p := payment(paymentID(alice, 1), domain.Pending)
+		p.Digest = domain.Digest{1}
+		if _, follows := k.Request.(*call.Status); follows {
+			p.State, p.Digest = domain.Committed, domain.Digest{2}
+		}
+		return p
+	})
+	request := pay(1)
+	request.Wait = true
+	_, err := r.clearing(alice).Pay(t.Context(), request)
+	wantProblem(t, problemIn(err), pb.Fate_FATE_UNKNOWN, pb.Code_CODE_UNAVAILABLE)
+	_, err = r.clearing(alice).Vote(t.Context(), &pb.VoteRequest{Id: request.Id, Yes: true, Wait: true})
+	wantProblem(t, problemIn(err), pb.Fate_FATE_UNKNOWN, pb.Code_CODE_ID_REUSED)
+}
+
 // If the door asked again, it would keep a dead waiter's place, and could spin outside the quotas.
 func TestAPlainAwaitIsAskedOnce(t *testing.T) {
 	r := newRig(t)

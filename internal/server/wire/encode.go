@@ -90,6 +90,9 @@ func (e *Encoder) payment(field byte, p *domain.Payment) {
 	e.terminal(4, p.Culprit)
 	e.uint(5, uint64(p.Account))
 	e.uint(7, uint64(p.Captured))
+	if p.Digest != (domain.Digest{}) {
+		appendBytes(e, 8, p.Digest[:])
+	}
 }
 
 func (e *Encoder) invitation(field byte, i *domain.Invitation) {

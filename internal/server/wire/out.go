@@ -122,6 +122,9 @@ func fateOut(p *domain.Problem) pb.Fate {
 func paymentOut(p *domain.Payment) *pb.Payment {
 	out := &pb.Payment{Id: IDOut(&p.ID), State: pb.State(p.State), Reason: pb.Code(p.Reason),
 		Culprit: TerminalOut(p.Culprit), CulpritAccount: uint64(p.Account), Captured: p.Captured}
+	if p.Digest != (domain.Digest{}) {
+		out.Digest = p.Digest[:]
+	}
 	if d := p.Detail; d != nil {
 		out.Detail = &pb.PaymentDetail{
 			AwaitedVoters: each(d.AwaitedVoters, TerminalOut), AwaitedShards: numbers[uint32](d.AwaitedShards),

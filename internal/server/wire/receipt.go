@@ -19,6 +19,7 @@ type Receipt struct {
 // ReceiptStatement returns the bytes that a receipt attests, for a payment that is final and has its detail.
 func ReceiptStatement(p *domain.Payment, signed time.Time) ([]byte, error) {
 	statement := &pb.ReceiptStatement{Payment: paymentOut(p), SignedAtUs: signed.UnixMicro()}
+	statement.Payment.Digest = nil // the detail has it
 	// These may still change.
 	detail := statement.Payment.Detail
 	detail.AwaitedVoters = nil

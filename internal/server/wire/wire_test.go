@@ -98,7 +98,7 @@ func TestEncodingMatchesTheGeneratedCode(t *testing.T) {
 	e.Welcome(want.Welcome)
 	e.Signals(want.Leave, want.TakeOver, want.Check, want.Window, domain.IDTime(want.Time))
 	e.TimeIsGuess(want.TimeIsGuess)
-	for _, p := range []*domain.Payment{aborted, {ID: id, Outcome: domain.Outcome{State: domain.Committed}}} {
+	for _, p := range []*domain.Payment{aborted, {ID: id, Outcome: domain.Outcome{State: domain.Committed}, Digest: domain.Digest{1}}} {
 		e.Outcome(p)
 		want.Outcomes = append(want.Outcomes, paymentOut(p))
 	}

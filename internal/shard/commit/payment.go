@@ -243,6 +243,15 @@ func (p *Payment) Delivered(acknowledged func(domain.ShardID) uint64) bool {
 	return p.Final()
 }
 
+// View returns the payment as terminals are shown it, without its detail.
+func (p *Payment) View() *domain.Payment {
+	v := &domain.Payment{ID: p.ID, Outcome: p.Outcome}
+	if len(p.Terms.Legs) > 0 {
+		v.Digest = p.digest
+	}
+	return v
+}
+
 // Detail says what the payment is and what it waits for.
 func (p *Payment) Detail(acknowledged func(domain.ShardID) uint64) *domain.PaymentDetail {
 	d := &domain.PaymentDetail{Terms: p.Terms, Digest: p.digest, PaymentTimes: p.PaymentTimes}

@@ -120,7 +120,7 @@ func (r *Reader) actRow(number uint64) ([]byte, error) {
 
 func answerFrom(p *commit.Payment, c call.Call, asked domain.PaymentID) call.Answer {
 	problem := p.CheckReader(c.Caller, asked)
-	answer := &domain.Payment{ID: p.ID, Outcome: p.Outcome}
+	answer := p.View()
 	switch request := c.Request.(type) {
 	case *call.Pay:
 		problem = p.CheckRepeat(&request.Terms)

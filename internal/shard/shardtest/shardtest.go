@@ -230,7 +230,9 @@ func (c *Cluster) agreed(r *replicas, steady, restless shard.Result) call.Answer
 
 func answerOf(s *shard.Shard, result shard.Result) call.Answer {
 	if p := result.Payment; p != nil {
-		return &domain.Payment{ID: p.ID, Outcome: p.Outcome, Detail: p.Detail(s.Ends.Trimmed)}
+		view := p.View()
+		view.Detail = p.Detail(s.Ends.Trimmed)
+		return view
 	}
 	return result.Answer
 }

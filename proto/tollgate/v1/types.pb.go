@@ -768,7 +768,10 @@ type Payment struct {
 	Detail *PaymentDetail `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
 	// What the payer of a committed authorisation was charged. If that is less than
 	// the debit in the terms, the first credit was posted with as much less.
-	Captured      int64 `protobuf:"varint,7,opt,name=captured,proto3" json:"captured,omitempty"`
+	Captured int64 `protobuf:"varint,7,opt,name=captured,proto3" json:"captured,omitempty"`
+	// Of its terms, if it has any. After a restore or an accepted loss an id can have other terms. So compare
+	// this between a pending answer and the outcome that follows. A receipt has it only in the detail.
+	Digest        []byte `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,6 +853,13 @@ func (x *Payment) GetCaptured() int64 {
 		return x.Captured
 	}
 	return 0
+}
+
+func (x *Payment) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 // Times are the coordinator's wall clock, in microseconds since 1970.
@@ -1468,7 +1478,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\treference\x18\b \x01(\tR\treference\x120\n" +
 	"\arefunds\x18\t \x01(\v2\x16.tollgate.v1.PaymentIdR\arefunds\x12*\n" +
 	"\x11capture_within_ms\x18\n" +
-	" \x01(\rR\x0fcaptureWithinMs\"\xb0\x02\n" +
+	" \x01(\rR\x0fcaptureWithinMs\"\xc8\x02\n" +
 	"\aPayment\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.tollgate.v1.StateR\x05state\x12)\n" +
@@ -1476,7 +1486,8 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\aculprit\x18\x04 \x01(\v2\x15.tollgate.v1.TerminalR\aculprit\x12'\n" +
 	"\x0fculprit_account\x18\x05 \x01(\x04R\x0eculpritAccount\x122\n" +
 	"\x06detail\x18\x06 \x01(\v2\x1a.tollgate.v1.PaymentDetailR\x06detail\x12\x1a\n" +
-	"\bcaptured\x18\a \x01(\x03R\bcaptured\"\xc5\x02\n" +
+	"\bcaptured\x18\a \x01(\x03R\bcaptured\x12\x16\n" +
+	"\x06digest\x18\b \x01(\fR\x06digest\"\xc5\x02\n" +
 	"\rPaymentDetail\x12(\n" +
 	"\x05terms\x18\x01 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12<\n" +

@@ -10,8 +10,6 @@ import type { Invitation, Response, ServerBatch, Welcome } from "./gen/tollgate/
 import { Code, type Payment, type Problem, ProblemSchema, State } from "./gen/tollgate/v1/types_pb.js";
 
 const renewalCheckMs = 2000;
-// An id's time has its generation above these bits, and each restore raises that.
-const generationShift = 48n;
 
 /** A result, with the serial of its attempt and when that was sent, by performance.now() and by Date.now(). */
 export interface Answer {
@@ -26,7 +24,7 @@ class Job extends Call {
   readonly #encoded: Uint8Array;
   result: Response["body"] = { case: undefined }; // the latest
   sentWall = 0; // of the latest attempt
-  askedStatus = false; // in place of the request
+  digest: Uint8Array = new Uint8Array(); // of the payment in the answer to the request itself, and not to a later question about its id
   finish!: () => void;
 
   constructor(readonly request?: RequestBody) {
@@ -109,32 +107,18 @@ export class Session {
     const job = new Job(body);
     job.follows = true;
     const payment = (await this.#run(job, signal)).body.value as Payment;
-    if (payment.state === State.ABORTED || !job.askedStatus) return payment;
-    return this.#confirm(body, payment, signal).catch((error) => {
+    if (payment.state === State.ABORTED || body?.case === "status" || Buffer.from(payment.digest).equals(job.digest)) return payment;
+    return this.#afterOtherTerms(body, signal).catch((error) => {
       throw error instanceof TollgateError ? error.withFate(true) : error;
     });
   }
 
-  /** Is for a request that was pending, and has learnt an outcome by asking about the id alone. If a restore came between, that may be the outcome of other terms. */
-  async #confirm(body: RequestBody, payment: Payment, signal?: AbortSignal): Promise<Payment> {
-    if (body?.case === "pay" && payment.id!.time >> generationShift < this.idTime >> generationShift) {
-      return this.decide(body, signal); // the cluster holds a repeat to the terms
-    }
-    if (body?.case !== "vote") return payment;
-    if (body.value.digest?.length) {
-      await this.#checkDigest(payment, body.value.digest, signal);
-    } else if (payment.state === State.AUTHORISED || payment.captured !== 0n) {
-      // No capture of an authorisation is ever pending.
-      throw new TollgateError(Code.ID_REUSED, true, "a restore lost the payment, and its id is now an authorisation's: ask the operator whether the first committed");
-    }
-    return payment;
-  }
-
-  async #checkDigest({ id }: Payment, digest: Uint8Array, signal?: AbortSignal): Promise<void> {
-    const { body } = await this.call({ case: "status", value: { id, detail: true } }, signal);
-    const { detail } = body.value as Payment;
-    if (!detail || Buffer.from(detail.digest).equals(digest)) return;
-    throw new TollgateError(Code.WRONG_DIGEST, true, "a restore lost the payment, and its id now has other terms: ask the operator whether the first committed");
+  /** Is for a request that was pending, followed its id, and came to an outcome with another digest. A restore or an accepted loss took its payment, and the id has been proposed again. */
+  async #afterOtherTerms(body: RequestBody, signal?: AbortSignal): Promise<Payment> {
+    // Another till may have repeated it, which changes the digest too. The cluster compares the terms.
+    if (body?.case === "pay") return this.decide(body, signal);
+    const code = body?.case === "vote" && body.value.digest?.length ? Code.WRONG_DIGEST : Code.ID_REUSED;
+    throw new TollgateError(code, true, "the payment was lost, and its id now has other terms: ask the operator whether the first committed");
   }
 
   async #run(job: Job, signal?: AbortSignal): Promise<Answer> {
@@ -205,7 +189,6 @@ export class Session {
 
   #send(s: Stream, tag: number, job: Job): void {
     job.sentWall = Date.now();
-    job.askedStatus = job.pending;
     if (job.request) this.#connections.get(s)!.send(tag, job.message);
     else queueMicrotask(() => this.#core.answered(performance.now(), s, tag, { offStream: true }));
   }
@@ -223,6 +206,7 @@ export class Session {
       const job = s.call(Number(tag)) as Job | undefined;
       const problem = body.case === "problem" ? body.value : undefined;
       if (job && !problem) job.result = body;
+      if (job && !job.pending && body.case === "payment") job.digest = body.value.digest;
       const pending = body.case === "payment" && body.value.state === State.PENDING;
       this.#core.answered(now, s, Number(tag), { problem, pending, more });
     }

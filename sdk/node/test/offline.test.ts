@@ -105,9 +105,9 @@ test("a vote and its outcome are for one digest", { timeout: 30_000 }, async (t)
   const { say, next } = await play(t, { vote: () => true, outcome: ({ digest }) => void told.push(digest[0]), error() {} });
   const id = { proposer: { member: 1, number: 1 }, key: new Uint8Array(16) };
   const answer = (tag: bigint, state: State, digest?: Uint8Array) =>
-    say({ responses: [{ tag, body: { case: "payment", value: { id, state, detail: digest && { digest } } } }] });
+    say({ responses: [{ tag, body: { case: "payment", value: { id, state, digest } } }] });
   await say({ invitations: [{ id, terms: {}, digest: Uint8Array.of(1), remainingMs: 10_000 }] });
-  await answer((await next()).tag, State.PENDING);
+  await answer((await next()).tag, State.PENDING, Uint8Array.of(1));
   const following = await next();
 
   await say({ invitations: [{ id, terms: transfer(2n, 1n, 5n, "EUR"), digest: Uint8Array.of(2), remainingMs: 10_000 }] });
@@ -116,32 +116,49 @@ test("a vote and its outcome are for one digest", { timeout: 30_000 }, async (t)
   await answer(vote.tag, State.ABORTED);
 
   // Had other terms committed, the first invitation must not be told that it has.
-  await answer(following.tag, State.COMMITTED);
-  await answer((await next()).tag, State.COMMITTED, Uint8Array.of(2));
+  await answer(following.tag, State.COMMITTED, Uint8Array.of(2));
   assert.deepEqual(told, [2]);
 });
 
-test("a pending pay is not told the outcome of other terms", { timeout: 30_000 }, async (t) => {
-  const { client, say, next } = await play(t);
-  const terms = transfer(2n, 1n, 5n, "EUR");
-  const id = client.newId(terms);
-  const paying = assert.rejects(client.pay(id, terms), { code: Code.ID_REUSED, unknown: true });
-  await say({ responses: [{ tag: (await next()).tag, body: { case: "payment", value: { id, state: State.PENDING } } }] });
-  await say({ time: 1n << 48n, responses: [{ tag: (await next()).tag, body: { case: "payment", value: { id, state: State.COMMITTED } } }] });
-  const repeat = await next();
-  assert.equal(repeat.body.case, "pay");
-  await say({ responses: [{ tag: repeat.tag, body: { case: "problem", value: { code: Code.ID_REUSED, fate: Fate.REFUSED } } }] });
-  await paying;
-});
+const [firstDigest, otherDigest] = [Uint8Array.of(1), Uint8Array.of(2)];
 
-test("a pending capture is not told of an authorisation", { timeout: 30_000 }, async (t) => {
+// A restore raises the generation in the cluster's time, and an accepted loss does not.
+for (const [after, time] of [["a restore", 1n << 48n], ["an accepted loss", 0n]] as const) {
+  test(`a pending pay is not told the outcome of other terms after ${after}`, { timeout: 30_000 }, async (t) => {
+    const { client, say, next } = await play(t);
+    const terms = transfer(2n, 1n, 5n, "EUR");
+    const id = client.newId(terms);
+    const paying = assert.rejects(client.pay(id, terms), { code: Code.ID_REUSED, unknown: true });
+    await say({ responses: [{ tag: (await next()).tag, body: { case: "payment", value: { id, state: State.PENDING, digest: firstDigest } } }] });
+    await say({ responses: [{ tag: (await next()).tag, body: { case: "payment", value: { id, state: State.PENDING, digest: otherDigest } } }] });
+    await say({ time, responses: [{ tag: (await next()).tag, body: { case: "payment", value: { id, state: State.COMMITTED, digest: otherDigest } } }] });
+    const repeat = await next();
+    assert.equal(repeat.body.case, "pay");
+    await say({ responses: [{ tag: repeat.tag, body: { case: "problem", value: { code: Code.ID_REUSED, fate: Fate.REFUSED } } }] });
+    await paying;
+  });
+}
+
+test("a pending capture is not told of other terms", { timeout: 30_000 }, async (t) => {
   const { client, say, next } = await play(t);
   const id = client.newId({});
-  for (const other of [{ state: State.AUTHORISED }, { state: State.COMMITTED, captured: 1n }]) {
+  for (const other of [{ state: State.AUTHORISED }, { state: State.COMMITTED, captured: 1n }, { state: State.COMMITTED }]) {
     const capturing = assert.rejects(client.capture(id), { code: Code.ID_REUSED, unknown: true });
-    await say({ responses: [{ tag: (await next()).tag, body: { case: "payment", value: { id, state: State.PENDING } } }] });
-    await say({ responses: [{ tag: (await next()).tag, body: { case: "payment", value: { id, ...other } } }] });
+    await say({ responses: [{ tag: (await next()).tag, body: { case: "payment", value: { id, state: State.PENDING, digest: firstDigest } } }] });
+    await say({ responses: [{ tag: (await next()).tag, body: { case: "payment", value: { id, digest: otherDigest, ...other } } }] });
     await capturing;
+  }
+});
+
+test("a second response is held to the digest of the first", { timeout: 30_000 }, async (t) => {
+  const { client, say, next } = await play(t);
+  const id = client.newId({});
+  for (const [digest, want] of [[firstDigest, "told"], [otherDigest, Code.ID_REUSED]] as const) {
+    const capturing = client.capture(id).then(() => "told", (error) => error.code);
+    const { tag } = await next();
+    await say({ responses: [{ tag, more: true, body: { case: "payment", value: { id, state: State.PENDING, digest: firstDigest } } }] });
+    await say({ responses: [{ tag, body: { case: "payment", value: { id, state: State.COMMITTED, digest } } }] });
+    assert.equal(await capturing, want);
   }
 });
 
