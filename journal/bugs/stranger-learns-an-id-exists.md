@@ -10,6 +10,15 @@
 
 **Test.** `TestASlowShardTellsAStrangerNoSoonerThatAPaymentIsNotItsOwn`. `TestAStrangerIsToldTheSameOfACommittedPaymentAsOfAnAbsentOne` is expected to fail.
 
-**Tried and dropped.** On paper, saying `not_found` if a read fails. A true payee would be told that its money never came. Or saying `unavailable` of every absent id while any shard is down or slow, which stops sound shards' answers. Keeping each leg's owner with the payment would do, and changes the links' messages, the rows and the archive. It has not been tried.
+**Tried and dropped.** The two answers can be made alike in two ways. Both were built, and each was worse than the leak.
+
+- The door said `not_found` if a read failed. The test above passed. But a true payee whose shard was down or silent was told that its money never came: `TestACallerThatIsNoPartyIsAnsweredByWhatTheAccountsShardsSay` failed in both cases.
+- Before it said `not_found` of another member's id, the door made a read on every shard, and said `unavailable` if one failed. The two answers were then the same, word for word.
+  But with three shards, and the one down that the payment did not touch, a `Status` at a sound shard got no answer in the 5 s that it was given. Without the change that whole test takes under a second.
+  So any outage would stop whoever asks about another member's payment that has not arrived, as a payee or a voter may. And each such question would cost a read on every shard.
+
+Keeping each leg's owner with the payment, which this entry once proposed, would not do. A delegate may read the payment too, and can be added after the commit, on the account's shard alone.
+While that shard is down, no other can tell such a delegate from a stranger, so both get one answer. If it is `not_found`, that is the first attempt's fault. If it is not, an absent id must get it too, which is the second's.
+What is left is a new feature: every shard would keep every account's owner and delegates, or a caller that is no party would have to name its account.
 
 **Cost.** A payee that is no party waits for the log on a slow shard, as it did before.
