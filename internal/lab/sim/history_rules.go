@@ -2,12 +2,14 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node"
+	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/past"
@@ -276,6 +278,12 @@ func (r *historyRules) readThrough(n *node.Node) {
 	operator, through := domain.Terminal(0, 1), &call.InHistory{Through: reader.Recent.Count}
 	ask := func(request call.Request) call.Answer {
 		answer, err := reader.Answer(call.Call{Caller: operator, Request: request}, through)
+		// This lender reads once, and goes to another place only at the next attempt. A caller's read makes those attempts by itself.
+		for range r.world.counts["archived copies that decayed"] {
+			if errors.Is(err, segment.ErrDamaged) {
+				answer, err = reader.Answer(call.Call{Caller: operator, Request: request}, through)
+			}
+		}
 		if err != nil && !r.world.server(n.Self).corrupted && store.Collected(view) == uint64(len(reader.Sealed)) {
 			r.world.fail("history", "server %d cannot answer %s: %v", n.Self, describe(request), err)
 		}
