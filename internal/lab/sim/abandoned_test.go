@@ -202,17 +202,21 @@ func TestTwoDisksOfAnEarlierLifeDoNotOutvoteTheThird(t *testing.T) {
 	s.expect("committed", s.alice.await(status))
 }
 
-// The third server of a new shard is away, and the others are vouched for before they have met.
+// Two servers of a new shard are vouched for before they have met. Each has heard only the third, which is then away.
 func TestReplicasOfANewShardThatAreVouchedForApartShareALife(t *testing.T) {
 	t.Parallel()
 	w := emptyWorld(t, calm(1, 3))
 	s := &story{load: &load{world: w}, t: t}
-	for _, server := range w.servers {
+	third := w.servers[2]
+	for _, server := range only(third, w.servers[0], w.servers[1]) { // so that each names its life after its own format
 		server.format()
+		w.runFor(time.Minute)
 	}
 	for _, server := range w.servers[:2] {
 		server.start()
+		third.start()
 		w.runFor(time.Second)
+		third.kill()
 		if !s.obeys(server, (*replica.Replica).Vouch) {
 			t.Fatal("the vouch was refused")
 		}

@@ -83,17 +83,22 @@ func (r *Replica) sharesLife(m *peer.Raft) bool {
 	return true
 }
 
+// explainLives says how much each life has, since their order does not show which to keep: the later may never have served.
 func (r *Replica) explainLives() string {
-	byLife := map[uint64][]domain.ServerID{}
+	byLife, ends := map[uint64][]domain.ServerID{}, map[uint64]uint64{}
 	for i, report := range r.reports() {
 		if report != nil && report.Life != 0 {
 			byLife[report.Life] = append(byLife[report.Life], r.Replicas[i])
+			ends[report.Life] = max(ends[report.Life], report.LogEnd.Index, store.Origin.Index)
 		}
 	}
 	var groups [][]domain.ServerID
+	var logged []uint64
 	for _, life := range slices.Sorted(maps.Keys(byLife)) {
 		groups = append(groups, byLife[life])
+		logged = append(logged, ends[life]-store.Origin.Index)
 	}
 	return fmt.Sprintf("this shard has been restored or formatted more than once, and its disks are from different times. "+
-		"By their clocks, oldest first, they are those of servers %v: start all its servers, each on its present disk, or on an empty folder if that is gone for good", groups)
+		"By their clocks, oldest first, they are those of servers %v, which have logged %v entries. Erase none, since even the oldest may have the only copy of confirmed payments: "+
+		"start all its servers, each on its present disk, and see ShardHasNoLeader in the runbook", groups, logged)
 }

@@ -70,7 +70,9 @@ func (m *memory) Fields(c *codec.Coder) {
 // rejoining is what a replica learns from the others while it has no leader.
 type rejoining struct {
 	answers map[domain.ServerID]*peer.RejoinAnswer // the latest from each, to this incarnation
-	askAt   time.Duration
+	// answeredAt is when each of them came.
+	answeredAt map[domain.ServerID]time.Duration
+	askAt      time.Duration
 	// askUntil keeps a replica asking while it is asked, so that it too can tell an operator what is wrong.
 	askUntil time.Duration
 	// lossAccepted lasts until the shard has a leader, or any replica has a new incarnation, which may be a further loss.
@@ -388,8 +390,10 @@ func (r *Replica) receiveAnswer(from domain.ServerID, m *peer.RejoinAnswer) {
 	case m.Accepted, foreign, !r.memory.Rejoining && number == m.Number: // it may have the number at second hand, without the nonce
 		if r.rejoining.answers == nil {
 			r.rejoining.answers = map[domain.ServerID]*peer.RejoinAnswer{}
+			r.rejoining.answeredAt = map[domain.ServerID]time.Duration{}
 		}
 		r.rejoining.answers[from] = m
+		r.rejoining.answeredAt[from] = r.Clock.Now()
 	default: // an incarnation that this disk does not remember had the number
 		r.drain()
 		r.beginRejoining(number + 1)

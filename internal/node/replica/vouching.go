@@ -2,10 +2,10 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/node/store"
 )
 
 // This is what a replica that waits tells an operator, and the two things that the operator can say in return.
@@ -22,9 +22,10 @@ func (r *Replica) Vouch() *domain.Problem {
 		return nil
 	case r.raft != nil && !r.caughtUp(), r.memory.Lost, r.refusesToForget(), r.torn():
 		return domain.Refuse(domain.NotPermitted, "vouching for server %d's disk cannot help: %s", r.Self, r.waitingFor())
-	case r.raft == nil && (r.mayLeaveOneUnasked() || r.newlyRestored()) && len(r.standingAnswers()) < len(r.Replicas)/2:
+	case r.raft == nil && r.mayHaveMissedLife():
+		return domain.Refuse(domain.Unavailable, "server %d cannot be vouched for yet: %s", r.Self, r.waitingFor())
+	case r.raft == nil && r.mayLeaveOneUnasked() && len(r.standingAnswers()) < len(r.Replicas)/2:
 		// Otherwise a later rejoin could ask only replicas that never heard of this incarnation, and not supersede it.
-		// Or a disk that was restored late would begin a life of its own, beside the one that the others have gone on with.
 		return domain.Refuse(domain.Unavailable, "most of server %d's shard must be up and within its reach: start some of servers %v", r.Self, r.silent())
 	case r.raft == nil:
 		r.Log.Warn("an operator has vouched for this disk")
@@ -35,9 +36,18 @@ func (r *Replica) Vouch() *domain.Problem {
 	return nil
 }
 
-// newlyRestored reports whether the disk is as a restore left it, with a term from the clock.
-func (r *Replica) newlyRestored() bool {
-	return r.memory.Life == 0 && r.Store.Log.End() == store.Origin && r.Store.Log.Head.Term > termLeap
+// mayHaveMissedLife reports whether the disk is as a format or a restore left it, and a majority may have gone on without it.
+// It would then begin a life of its own, beside theirs. Only recent answers from disks that are not lost can rule that out,
+// and it could not serve without those replicas anyway.
+func (r *Replica) mayHaveMissedLife() bool {
+	witnesses := 0
+	standing := r.standingAnswers()
+	for id, answer := range r.rejoining.answers {
+		if !answer.Lost && slices.Contains(standing, answer) && r.Clock.Now() < r.rejoining.answeredAt[id]+keepAskingFor {
+			witnesses++
+		}
+	}
+	return r.memory.Life == 0 && witnesses < len(r.Replicas)/2
 }
 
 // AcceptLoss lets a shard that refuses to forget go on from the best log that is left, whichever replica has it.
@@ -86,6 +96,9 @@ func (r *Replica) waitingFor() string {
 		return r.explainRefusal()
 	case r.raft == nil && r.memory.Lost:
 		return fmt.Sprintf("its disk is empty or old, and it must hear from servers %v before it can catch up: %s", silent, start)
+	case r.raft == nil && r.mayHaveMissedLife():
+		return fmt.Sprintf("its disk is new, and the others may have gone on without it, so most of its shard must be up on their own disks and within its reach. "+
+			"It waits to hear from servers %v: %s", silent, start)
 	case r.raft == nil:
 		return fmt.Sprintf("it cannot prove that its disk is current, and waits to hear from servers %v: start them or, "+
 			"if its disk has certainly not been restored, copied or replaced since it last took part, run: tollgate vouch %d", silent, r.Self)
