@@ -39,6 +39,9 @@ Each segment is verified first. Those that TO has already are skipped, so run it
 		if cmd.Flags().Changed("shard") {
 			parts, err = export.InFolder(objects, domain.ShardID(*shard))
 			if err == nil {
+				err = export.CheckShard(from, domain.ShardID(*shard))
+			}
+			if err == nil {
 				err = export.CheckNoGap(parts, args[1])
 			}
 		} else {

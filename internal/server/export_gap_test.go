@@ -1,15 +1,21 @@
 package server_test
 
 import (
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment/segmenttest"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 )
 
 // exportSegments exports a history folder that has some of the segments 1 to 3.
@@ -57,5 +63,36 @@ func TestAnExportOfAReplicasFolderRefusesWhatItCannotCompare(t *testing.T) {
 	}
 	if output, err := exportSegments(t, to, 3); err == nil {
 		t.Errorf("the replica has no segment in common with the folder, and the export succeeded:\n%s", output)
+	}
+}
+
+func TestAnExportRefusesTheWrongShard(t *testing.T) {
+	data, rows := t.TempDir(), segmenttest.Rows{Postings: segmenttest.Peak(10).Postings}
+	topology := domain.NewTopology([]domain.ShardID{0, 1})
+	check(t, store.Format(store.Options{FS: vfs.Default, Dir: data, Label: store.LabelOf("test", topology, 2), Log: slog.New(slog.DiscardHandler)}, nil))
+	hasher := segment.NewHasher(1)
+	for _, posting := range rows.Postings {
+		hasher.AddPosting(posting)
+	}
+	own, copied, link := filepath.Join(data, history.Folder), filepath.Join(t.TempDir(), "copy"), filepath.Join(t.TempDir(), "link")
+	for _, folder := range []string{own, copied} {
+		check(t, os.MkdirAll(folder, 0o700))
+		check(t, os.WriteFile(filepath.Join(folder, history.Name(1, hasher.Sum())), rows.Bytes(), 0o600))
+	}
+	check(t, os.Symlink(own, link))
+
+	to := t.TempDir()
+	for _, step := range []struct{ from, shard, want string }{
+		{own, "0", "give --shard 1"},
+		{"file://" + own, "7", "give --shard 1"},
+		{link, "0", "give --shard 1"},
+		{own, "1", "Exported 1 segments"},
+		{copied, "0", "wrong --shard"},
+		{copied, "1", "Exported 0 segments"},
+	} {
+		output, err := exec.Command(localtest.Binary(t), "export", step.from, to, "--shard", step.shard).CombinedOutput()
+		if !strings.Contains(string(output), step.want) || (err == nil) != strings.HasPrefix(step.want, "Exported") {
+			t.Errorf("%s as shard %s: want %q, got %v: %s", step.from, step.shard, step.want, err, output)
+		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -57,6 +59,20 @@ func (s *Store) writeLabel() {
 	s.check("write the label", errors.Join(err, f.Sync(), f.Close()))
 	s.check("write the label", s.FS.Rename(draft, s.path(labelFile)))
 	s.syncDir(s.Dir)
+}
+
+// ReadLabel returns the label of a data folder, which may be in use.
+func ReadLabel(dir string) (Label, error) {
+	path := filepath.Join(dir, labelFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Label{}, err
+	}
+	var found labelOnDisk
+	if json.Unmarshal(text, &found) != nil || found.Version == 0 || found.Version == Layout && found.Checksum != found.checksum() {
+		return Label{}, fmt.Errorf("%s is damaged", path)
+	}
+	return found.Label, nil
 }
 
 func (s *Store) checkLabel() error {

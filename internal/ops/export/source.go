@@ -13,9 +13,11 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/archive"
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 )
@@ -100,6 +102,29 @@ func InFolder(objects []archive.Object, shard domain.ShardID) (parts []Part, _ e
 	}
 	slices.SortFunc(parts, func(a, b Part) int { return cmp.Compare(a.Number, b.Number) })
 	return parts, nil
+}
+
+// CheckShard fails if a history folder lies in the data folder of another shard. A segment does not name its own,
+// so for a copy that lies elsewhere there is only Export's check, that it is not exported as two shards'.
+func CheckShard(from *archive.Place, shard domain.ShardID) error {
+	folder := from.Folder()
+	if folder == "" {
+		return nil
+	}
+	target, err := filepath.EvalSymlinks(folder)
+	if err != nil {
+		return err
+	}
+	for _, history := range []string{folder, target} { // a link may lead out of a data folder, or into one
+		switch label, err := store.ReadLabel(filepath.Join(history, "..")); {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			return err
+		case label.Shard != shard:
+			return fmt.Errorf("it is the history of %s: give --shard %d", label, label.Shard)
+		}
+	}
+	return nil
 }
 
 // CheckNoGap fails unless one shard's parts, with those that dir has already, run from segment 1 to the last of them.
@@ -200,12 +225,34 @@ func (p Part) Export(ctx context.Context, from *archive.Place, dir string) (wrot
 	if err != nil {
 		return false, err
 	}
+	if s.Postings > 0 { // or else it may be the same as another shard's
+		if err := p.checkNoTwin(dir); err != nil {
+			return false, err
+		}
+	}
 	for table, path := range paths {
 		if err := writeWhole(path, func(w io.Writer) error { return tables[table](w, p.Shard, s) }); err != nil {
 			return false, err
 		}
 	}
 	return true, nil
+}
+
+// checkNoTwin fails if dir has the part as another shard's.
+func (p Part) checkNoTwin(dir string) error {
+	for table := range tables {
+		folder := filepath.Join(dir, table)
+		same, err := fs.Glob(os.DirFS(folder), fmt.Sprintf("shard-*-%08d-%s.parquet", p.Number, p.Hash[:16]))
+		if err != nil {
+			return err
+		}
+		for _, name := range same {
+			if !strings.HasPrefix(name, p.stem()) {
+				return fmt.Errorf("%s has segment %d of shard %d already, as %s, so one export had the wrong --shard: if it was the earlier, export to a new folder", folder, p.Number, p.Shard, name)
+			}
+		}
+	}
+	return nil
 }
 
 // fetch returns the first of the objects whose rows have the part's hash.

@@ -91,6 +91,12 @@ func Open(address string) (*Place, error) {
 	return p, nil
 }
 
+// Folder returns the place's path, or nothing if it is a bucket.
+func (p *Place) Folder() string {
+	path, _ := p.store.(folder)
+	return string(path)
+}
+
 func (p *Place) configure(u *url.URL) error {
 	settings, err := url.ParseQuery(u.RawQuery)
 	if err != nil {
