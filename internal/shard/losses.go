@@ -78,14 +78,6 @@ func (s *Shard) acceptLoss() {
 // Only a shard that has lost an account is sent one. Its leader must not log it, since every replica would stop there.
 // Accounts are never removed and never change currency, so what is postable now will be when it is applied.
 func (s *Shard) Postable(messages [][]byte) ([][]byte, *domain.Leg) {
-	return UpToCredit(messages, func(credit domain.Leg) bool {
-		code := s.Ledger.Check(credit)
-		return code == domain.UnknownAccount || code == domain.WrongCurrency
-	})
-}
-
-// UpToCredit returns a link's messages up to the first with an unprepared credit that matches, and that credit.
-func UpToCredit(messages [][]byte, matches func(domain.Leg) bool) ([][]byte, *domain.Leg) {
 	reader := codec.Reader(nil)
 	for i, body := range messages {
 		var m commit.Message
@@ -97,7 +89,7 @@ func UpToCredit(messages [][]byte, matches func(domain.Leg) bool) ([][]byte, *do
 			continue
 		}
 		for j, credit := range decision.Credits {
-			if matches(credit) {
+			if s.Ledger.Lacks(credit) {
 				return messages[:i], &decision.Credits[j]
 			}
 		}

@@ -12,4 +12,4 @@
 
 **Tried and dropped.** Nothing.
 
-**Cost.** Taking or reading a backup keeps 8 bytes for each account. An account that was opened again in another currency is not noticed.
+**Cost.** Taking or reading a backup keeps 8 bytes for each account. It missed [an account that was opened again in another currency](backup-at-a-held-link-other-currency.md).

@@ -24,6 +24,8 @@ const (
 	maxBadCopies = 20
 	// maxHoldsSent keeps a request to one coordinator within the door's limit.
 	maxHoldsSent = 16 * cutpart.MaxHolds
+	// maxCreditedSent does the same for the accounts that a shard is asked for. The rest go in further requests.
+	maxCreditedSent = 32 << 10
 )
 
 type auditor struct {
@@ -71,6 +73,7 @@ func (c *Cut) audit(ctx context.Context, full bool) *AuditReport {
 			a.onEach(a.checkSegments)
 			a.lookCloser()
 		}
+		a.onEach(a.checkLosses)
 		a.compareLinks()
 		a.compareOutcomes()
 		a.addUp()
@@ -270,6 +273,30 @@ func (a *auditor) sum(s *shard) bool {
 	return true
 }
 
+// checkLosses sees that a shard knows of no loss, and has every account that payments count on. With compareLinks, that is what a backup checks.
+func (a *auditor) checkLosses(s *shard) bool {
+	if s.summary.Forgotten {
+		a.differ("shard %d has lost confirmed data", s.id)
+	}
+	var credited []*pb.CreditedAccount
+	for i := range a.shards {
+		for _, c := range a.shards[i].summary.Credited {
+			if a.Topology.ShardOfAccount(domain.AccountID(c.Account)) == s.id {
+				credited = append(credited, c)
+			}
+		}
+	}
+	for some := range slices.Chunk(credited, maxCreditedSent) {
+		lost, err := a.Server(s.speaker).SumCut(a.ctx, &pb.SumCutRequest{Cut: a.Number, Delivered: s.request.Delivered, Credited: some})
+		if !a.answered(s.speaker, err) {
+			return false
+		}
+		s.sums.Findings = append(s.sums.Findings, lost.Findings...)
+		s.sums.FindingCount += lost.FindingCount
+	}
+	return true
+}
+
 func (a *auditor) compareLinks() {
 	for _, from := range a.shards {
 		for _, to := range a.shards {
@@ -277,6 +304,8 @@ func (a *auditor) compareLinks() {
 			if applied < sent.Acknowledged || applied > sent.Queued {
 				a.differ("shard %d has applied %d messages from shard %d, which has sent %d and seen %d acknowledged",
 					to.id, applied, from.id, sent.Queued, sent.Acknowledged)
+			} else if sums := from.sums.SentSums; len(sums) != len(a.shards) || sums[to.id] != to.summary.Links[from.id].AppliedSum {
+				a.differ("the %d messages that shard %d has applied from shard %d are not those that it has sent", applied, to.id, from.id)
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/shard/link"
@@ -17,24 +18,42 @@ import (
 // trusted for that: shards change version and generation one by one, and a cut may fall in between.
 type Contents struct {
 	kept     rows.Memory
-	accounts []domain.AccountID
+	accounts []account
+	// countsOn has the accounts to which its open payments will send credits unasked.
+	countsOn []account
 }
+
+// An account's number is not enough to know it by: once lost, it may be opened again in another currency.
+type account struct {
+	id       domain.AccountID
+	currency domain.Currency
+}
+
+func (a account) compare(b account) int { return cmp.Compare(a.id, b.id) }
 
 // Note is given each row of the shard.
 func (c *Contents) Note(key, value []byte) {
-	var page ledger.AccountPage
-	if rows.Table(key[0]) == rows.Accounts && rows.Reader(value).All(&page) == nil {
-		for i := range page {
-			c.accounts = append(c.accounts, page[i].ID)
+	switch rows.Table(key[0]) {
+	case rows.Accounts:
+		var page ledger.AccountPage
+		if rows.Reader(value).All(&page) == nil {
+			for i := range page {
+				c.accounts = append(c.accounts, account{page[i].ID, page[i].Currency})
+			}
 		}
+	case rows.Open:
+		var p commit.Payment
+		if rows.Reader(value).All(&p) == nil {
+			for _, credit := range p.CountsOn() {
+				c.countsOn = append(c.countsOn, account{credit.Account, credit.Currency})
+			}
+		}
+	case rows.Globals, rows.Outboxes, rows.Segments:
+		if c.kept == nil {
+			c.kept = rows.Memory{}
+		}
+		c.kept.Set(key, slices.Clone(value))
 	}
-	if table := rows.Table(key[0]); table != rows.Globals && table != rows.Outboxes && table != rows.Segments {
-		return
-	}
-	if c.kept == nil {
-		c.kept = rows.Memory{}
-	}
-	c.kept.Set(key, slices.Clone(value))
 }
 
 func (c *Contents) segments() (sealed []shard.Segment) {
@@ -42,20 +61,21 @@ func (c *Contents) segments() (sealed []shard.Segment) {
 	return sealed
 }
 
-// lacks needs the accounts sorted.
-func (c *Contents) lacks(credit domain.Leg) bool {
-	_, found := slices.BinarySearch(c.accounts, credit.Account)
-	return !found
+// has needs the accounts sorted.
+func (c *Contents) has(a account) bool {
+	i, found := slices.BinarySearchFunc(c.accounts, a, account.compare)
+	return found && c.accounts[i] == a
 }
 
 // checkAgreement fails if the rows show that a shard has lost data. It asks no leader, since a new one learns that late.
+// An audit makes the same checks, in package cut.
 func checkAgreement(shards []Contents) error {
 	var ends []*link.Ends
 	for id, c := range shards {
 		if shard.CatalogueOf(c.kept).Forgotten {
 			return fmt.Errorf("shard %d has lost confirmed data", id)
 		}
-		slices.Sort(c.accounts)
+		slices.SortFunc(c.accounts, account.compare)
 		ends = append(ends, link.Load(rows.NewDirtySet(c.kept), len(shards)))
 	}
 	for from := range domain.ShardID(len(ends)) {
@@ -64,8 +84,22 @@ func checkAgreement(shards []Contents) error {
 			if applied < sender.Trimmed(to) || applied > sender.Last(to) || sender.SentSum(to, applied) != ends[to].AppliedSum(from) {
 				return fmt.Errorf("shard %d or shard %d has lost confirmed data, as their link shows", from, to)
 			}
-			if _, credit := shard.UpToCredit(sender.Unacknowledged(to, applied+1, sender.Last(to)), shards[to].lacks); credit != nil {
-				return fmt.Errorf("shard %d has lost account %d, to which shard %d has committed a credit", to, credit.Account, from)
+		}
+	}
+	return checkCredits(shards)
+}
+
+// checkCredits fails if a payment counts on an account that is missing. It needs the accounts sorted.
+func checkCredits(shards []Contents) error {
+	ids := make([]domain.ShardID, len(shards))
+	for i := range ids {
+		ids[i] = domain.ShardID(i)
+	}
+	topology := domain.NewTopology(ids)
+	for from, c := range shards {
+		for _, a := range c.countsOn {
+			if to := topology.ShardOfAccount(a.id); !shards[to].has(a) {
+				return fmt.Errorf("shard %d has lost account %d in %s, which a payment of shard %d is to credit", to, a.id, a.currency, from)
 			}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/shard/link"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -42,14 +43,31 @@ type Part struct {
 func (p Part) Summary() *pb.CutSummary {
 	out, ends := new(pb.CutSummary), link.Load(rows.NewDirtySet(p.Disk), p.Topology.Shards())
 	for other := range domain.ShardID(p.Topology.Shards()) {
-		out.Links = append(out.Links, &pb.LinkCursors{Applied: ends.Applied(other), Acknowledged: ends.Trimmed(other), Queued: ends.Last(other)})
+		out.Links = append(out.Links, &pb.LinkCursors{Applied: ends.Applied(other), AppliedSum: uint64(ends.AppliedSum(other)),
+			Acknowledged: ends.Trimmed(other), Queued: ends.Last(other)})
 	}
+	out.Forgotten = shard.CatalogueOf(p.Disk).Forgotten
+	out.Credited = p.credited()
 	commit.ScanHolds(p.Disk, func(id domain.PaymentID) {
 		if len(out.Holds) < MaxHolds {
 			out.Holds = append(out.Holds, &pb.Hold{Shard: uint32(p.Shard), Payment: codec.Append(nil, &id)})
 		}
 	})
 	return out
+}
+
+// credited lists the accounts that open payments count on, each once.
+func (p Part) credited() (accounts []*pb.CreditedAccount) {
+	listed := map[domain.Leg]bool{}
+	rows.Load(p.Disk, rows.Open, func(payment *commit.Payment) {
+		for _, credit := range payment.CountsOn() {
+			if account := (domain.Leg{Account: credit.Account, Currency: credit.Currency}); !listed[account] {
+				listed[account] = true
+				accounts = append(accounts, &pb.CreditedAccount{Account: uint64(credit.Account), Currency: credit.Currency.String()})
+			}
+		}
+	})
+	return accounts
 }
 
 // sums is the answer to a SumCutRequest in the making.
@@ -77,6 +95,9 @@ func (p Part) Sum(in *pb.SumCutRequest) (*pb.CutSums, error) {
 	}
 	s := &sums{Part: p, money: map[string]*money{}, withSealed: in.WithSealed,
 		CutSums: new(pb.CutSums)}
+	if len(in.Credited) > 0 {
+		return s.CutSums, s.findLost(in.Credited)
+	}
 	if !in.WithSealed {
 		s.unread = shard.CatalogueOf(p.Disk).Sealed.Postings
 		rows.Load(p.Disk, rows.Segments, func(g *shard.Segment) { s.tally.Add(g.Tally) })
@@ -94,6 +115,7 @@ func (p Part) Sum(in *pb.SumCutRequest) (*pb.CutSums, error) {
 		s.checkChain()
 		s.sumAccounts()
 	} else {
+		s.sumLinks(in.Delivered)
 		s.sumPayments(in.Delivered)
 	}
 	for _, currency := range slices.Sorted(maps.Keys(s.money)) {
@@ -129,6 +151,32 @@ func (s *sums) in(currency domain.Currency) *money {
 		s.money[currency.String()] = m
 	}
 	return m
+}
+
+// findLost looks for accounts that other shards know this one to have had.
+func (s *sums) findLost(credited []*pb.CreditedAccount) error {
+	accounts := ledger.Load(rows.NewDirtySet(s.Disk))
+	for _, c := range credited {
+		credit := domain.Leg{Account: domain.AccountID(c.Account)}
+		if len(c.Currency) != len(credit.Currency) {
+			return malformed("credited")
+		}
+		copy(credit.Currency[:], c.Currency)
+		if accounts.Lacks(credit) {
+			s.find("it has lost account %d in %s, which a payment of another shard is to credit", credit.Account, credit.Currency)
+		}
+	}
+	return nil
+}
+
+func (s *sums) sumLinks(delivered []uint64) {
+	ends := link.Load(rows.NewDirtySet(s.Disk), len(delivered))
+	s.SentSums = make([]uint64, len(delivered))
+	for to := range domain.ShardID(len(delivered)) {
+		if ends.Trimmed(to) <= delivered[to] && delivered[to] <= ends.Last(to) {
+			s.SentSums[to] = uint64(ends.SentSum(to, delivered[to]))
+		}
+	}
 }
 
 func (s *sums) sumPayments(delivered []uint64) {

@@ -44,3 +44,12 @@ func ScanHolds(disk rows.Disk, visit func(domain.PaymentID)) {
 		}
 	})
 }
+
+// CountsOn returns the credits of an open payment whose accounts were known to exist, and so are not prepared.
+// Unless it aborts, their shards must post them. One that lacks such an account, in that currency, has lost it.
+func (p *Payment) CountsOn() []domain.Leg {
+	if p.State == domain.Aborted {
+		return nil
+	}
+	return p.legs(p.certain)
+}

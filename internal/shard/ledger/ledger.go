@@ -129,6 +129,12 @@ func (l *Ledger) SetDelegates(id domain.AccountID, delegates []domain.MemberID) 
 // Check says whether a leg is allowed, funds apart.
 func (l *Ledger) Check(leg domain.Leg) domain.Code { return l.check(l.find(leg.Account), leg) }
 
+// Lacks reports whether a leg's account does not exist in its currency.
+func (l *Ledger) Lacks(leg domain.Leg) bool {
+	a := l.find(leg.Account)
+	return a == nil || a.Currency != leg.Currency
+}
+
 func (l *Ledger) check(a *account, leg domain.Leg) domain.Code {
 	switch {
 	case leg.Debit() && !l.permits(a, leg.Signer.Member()):

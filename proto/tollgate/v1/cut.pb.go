@@ -439,7 +439,11 @@ type CutSummary struct {
 	// By the shard at the other end.
 	Links []*LinkCursors `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
 	// The oldest of the payments for which this shard holds something.
-	Holds         []*Hold `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
+	Holds []*Hold `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
+	// The accounts to which this shard's open payments send credits that are not prepared.
+	Credited []*CreditedAccount `protobuf:"bytes,3,rep,name=credited,proto3" json:"credited,omitempty"`
+	// Whether the shard knows that it has lost confirmed data, and no operator has accepted that.
+	Forgotten     bool `protobuf:"varint,4,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,19 +492,87 @@ func (x *CutSummary) GetHolds() []*Hold {
 	return nil
 }
 
+func (x *CutSummary) GetCredited() []*CreditedAccount {
+	if x != nil {
+		return x.Credited
+	}
+	return nil
+}
+
+func (x *CutSummary) GetForgotten() bool {
+	if x != nil {
+		return x.Forgotten
+	}
+	return false
+}
+
+type CreditedAccount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Currency      string                 `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreditedAccount) Reset() {
+	*x = CreditedAccount{}
+	mi := &file_tollgate_v1_cut_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreditedAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreditedAccount) ProtoMessage() {}
+
+func (x *CreditedAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_cut_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreditedAccount.ProtoReflect.Descriptor instead.
+func (*CreditedAccount) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CreditedAccount) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *CreditedAccount) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
 type LinkCursors struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts of incoming messages, and of outgoing ones.
-	Applied       uint64 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	Acknowledged  uint64 `protobuf:"varint,2,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	Queued        uint64 `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
+	Applied      uint64 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	Acknowledged uint64 `protobuf:"varint,2,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Queued       uint64 `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
+	// The checksum of the incoming ones.
+	AppliedSum    uint64 `protobuf:"fixed64,4,opt,name=applied_sum,json=appliedSum,proto3" json:"applied_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkCursors) Reset() {
 	*x = LinkCursors{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[8]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +584,7 @@ func (x *LinkCursors) String() string {
 func (*LinkCursors) ProtoMessage() {}
 
 func (x *LinkCursors) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[8]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +597,7 @@ func (x *LinkCursors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkCursors.ProtoReflect.Descriptor instead.
 func (*LinkCursors) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkCursors) GetApplied() uint64 {
@@ -549,6 +621,13 @@ func (x *LinkCursors) GetQueued() uint64 {
 	return 0
 }
 
+func (x *LinkCursors) GetAppliedSum() uint64 {
+	if x != nil {
+		return x.AppliedSum
+	}
+	return 0
+}
+
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -559,7 +638,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[9]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +650,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[9]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +663,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Hold) GetShard() uint32 {
@@ -612,14 +691,16 @@ type SumCutRequest struct {
 	WithSealed bool `protobuf:"varint,4,opt,name=with_sealed,json=withSealed,proto3" json:"with_sealed,omitempty"`
 	// Whether to sum the accounts and their postings, or else the holds and the
 	// payments. Two replicas can then share the work.
-	Ledger        bool `protobuf:"varint,5,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Ledger bool `protobuf:"varint,5,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// If there are any, nothing is summed, and the findings are those that this shard lacks.
+	Credited      []*CreditedAccount `protobuf:"bytes,6,rep,name=credited,proto3" json:"credited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SumCutRequest) Reset() {
 	*x = SumCutRequest{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[10]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +712,7 @@ func (x *SumCutRequest) String() string {
 func (*SumCutRequest) ProtoMessage() {}
 
 func (x *SumCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[10]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +725,7 @@ func (x *SumCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SumCutRequest.ProtoReflect.Descriptor instead.
 func (*SumCutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SumCutRequest) GetCut() uint64 {
@@ -682,6 +763,13 @@ func (x *SumCutRequest) GetLedger() bool {
 	return false
 }
 
+func (x *SumCutRequest) GetCredited() []*CreditedAccount {
+	if x != nil {
+		return x.Credited
+	}
+	return nil
+}
+
 type CutSums struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Accounts  uint64                 `protobuf:"varint,1,opt,name=accounts,proto3" json:"accounts,omitempty"`
@@ -699,14 +787,16 @@ type CutSums struct {
 	Segments uint64 `protobuf:"varint,10,opt,name=segments,proto3" json:"segments,omitempty"`
 	Chain    []byte `protobuf:"bytes,11,opt,name=chain,proto3" json:"chain,omitempty"`
 	// The fingerprint of the sealed legs that were not read, less that of the sealed postings.
-	SealedLegs    uint64 `protobuf:"fixed64,12,opt,name=sealed_legs,json=sealedLegs,proto3" json:"sealed_legs,omitempty"`
+	SealedLegs uint64 `protobuf:"fixed64,12,opt,name=sealed_legs,json=sealedLegs,proto3" json:"sealed_legs,omitempty"`
+	// By shard: the checksum of the messages that were delivered to it, if this one can still tell.
+	SentSums      []uint64 `protobuf:"fixed64,13,rep,packed,name=sent_sums,json=sentSums,proto3" json:"sent_sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutSums) Reset() {
 	*x = CutSums{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[11]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +808,7 @@ func (x *CutSums) String() string {
 func (*CutSums) ProtoMessage() {}
 
 func (x *CutSums) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[11]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +821,7 @@ func (x *CutSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutSums.ProtoReflect.Descriptor instead.
 func (*CutSums) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CutSums) GetAccounts() uint64 {
@@ -818,6 +908,13 @@ func (x *CutSums) GetSealedLegs() uint64 {
 	return 0
 }
 
+func (x *CutSums) GetSentSums() []uint64 {
+	if x != nil {
+		return x.SentSums
+	}
+	return nil
+}
+
 // Money is one currency's totals, as decimal integers.
 type Money struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -832,7 +929,7 @@ type Money struct {
 
 func (x *Money) Reset() {
 	*x = Money{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[12]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +941,7 @@ func (x *Money) String() string {
 func (*Money) ProtoMessage() {}
 
 func (x *Money) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[12]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +954,7 @@ func (x *Money) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Money.ProtoReflect.Descriptor instead.
 func (*Money) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Money) GetCurrency() string {
@@ -902,7 +999,7 @@ type Created struct {
 
 func (x *Created) Reset() {
 	*x = Created{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[13]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1011,7 @@ func (x *Created) String() string {
 func (*Created) ProtoMessage() {}
 
 func (x *Created) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[13]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1024,7 @@ func (x *Created) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Created.ProtoReflect.Descriptor instead.
 func (*Created) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Created) GetOperator() uint32 {
@@ -976,7 +1073,7 @@ type ChecksumCutRequest struct {
 
 func (x *ChecksumCutRequest) Reset() {
 	*x = ChecksumCutRequest{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[14]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1085,7 @@ func (x *ChecksumCutRequest) String() string {
 func (*ChecksumCutRequest) ProtoMessage() {}
 
 func (x *ChecksumCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[14]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1098,7 @@ func (x *ChecksumCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumCutRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumCutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChecksumCutRequest) GetCut() uint64 {
@@ -1059,7 +1156,7 @@ type CutChecksums struct {
 
 func (x *CutChecksums) Reset() {
 	*x = CutChecksums{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[15]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1168,7 @@ func (x *CutChecksums) String() string {
 func (*CutChecksums) ProtoMessage() {}
 
 func (x *CutChecksums) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[15]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1181,7 @@ func (x *CutChecksums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutChecksums.ProtoReflect.Descriptor instead.
 func (*CutChecksums) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CutChecksums) GetBuckets() []uint64 {
@@ -1118,7 +1215,7 @@ type CutItem struct {
 
 func (x *CutItem) Reset() {
 	*x = CutItem{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[16]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1227,7 @@ func (x *CutItem) String() string {
 func (*CutItem) ProtoMessage() {}
 
 func (x *CutItem) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[16]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1240,7 @@ func (x *CutItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutItem.ProtoReflect.Descriptor instead.
 func (*CutItem) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CutItem) GetHash() uint64 {
@@ -1172,7 +1269,7 @@ type CheckSegmentRequest struct {
 
 func (x *CheckSegmentRequest) Reset() {
 	*x = CheckSegmentRequest{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[17]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1281,7 @@ func (x *CheckSegmentRequest) String() string {
 func (*CheckSegmentRequest) ProtoMessage() {}
 
 func (x *CheckSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[17]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1294,7 @@ func (x *CheckSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSegmentRequest.ProtoReflect.Descriptor instead.
 func (*CheckSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckSegmentRequest) GetCut() uint64 {
@@ -1233,7 +1330,7 @@ type SegmentCheck struct {
 
 func (x *SegmentCheck) Reset() {
 	*x = SegmentCheck{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[18]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1342,7 @@ func (x *SegmentCheck) String() string {
 func (*SegmentCheck) ProtoMessage() {}
 
 func (x *SegmentCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[18]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1355,7 @@ func (x *SegmentCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentCheck.ProtoReflect.Descriptor instead.
 func (*SegmentCheck) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SegmentCheck) GetFinding() string {
@@ -1289,7 +1386,7 @@ type ReadSegmentRequest struct {
 
 func (x *ReadSegmentRequest) Reset() {
 	*x = ReadSegmentRequest{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[19]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1398,7 @@ func (x *ReadSegmentRequest) String() string {
 func (*ReadSegmentRequest) ProtoMessage() {}
 
 func (x *ReadSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[19]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1411,7 @@ func (x *ReadSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSegmentRequest.ProtoReflect.Descriptor instead.
 func (*ReadSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadSegmentRequest) GetCut() uint64 {
@@ -1357,7 +1454,7 @@ type SegmentPiece struct {
 
 func (x *SegmentPiece) Reset() {
 	*x = SegmentPiece{}
-	mi := &file_tollgate_v1_cut_proto_msgTypes[20]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1466,7 @@ func (x *SegmentPiece) String() string {
 func (*SegmentPiece) ProtoMessage() {}
 
 func (x *SegmentPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_cut_proto_msgTypes[20]
+	mi := &file_tollgate_v1_cut_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1479,7 @@ func (x *SegmentPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentPiece.ProtoReflect.Descriptor instead.
 func (*SegmentPiece) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_cut_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SegmentPiece) GetContent() []byte {
@@ -1430,25 +1527,33 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\x11ReleaseCutRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\"'\n" +
 	"\x13SummariseCutRequest\x12\x10\n" +
-	"\x03cut\x18\x01 \x01(\x04R\x03cut\"e\n" +
+	"\x03cut\x18\x01 \x01(\x04R\x03cut\"\xbd\x01\n" +
 	"\n" +
 	"CutSummary\x12.\n" +
 	"\x05links\x18\x01 \x03(\v2\x18.tollgate.v1.LinkCursorsR\x05links\x12'\n" +
-	"\x05holds\x18\x02 \x03(\v2\x11.tollgate.v1.HoldR\x05holds\"c\n" +
+	"\x05holds\x18\x02 \x03(\v2\x11.tollgate.v1.HoldR\x05holds\x128\n" +
+	"\bcredited\x18\x03 \x03(\v2\x1c.tollgate.v1.CreditedAccountR\bcredited\x12\x1c\n" +
+	"\tforgotten\x18\x04 \x01(\bR\tforgotten\"G\n" +
+	"\x0fCreditedAccount\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1a\n" +
+	"\bcurrency\x18\x02 \x01(\tR\bcurrency\"\x84\x01\n" +
 	"\vLinkCursors\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\"\n" +
 	"\facknowledged\x18\x02 \x01(\x04R\facknowledged\x12\x16\n" +
-	"\x06queued\x18\x03 \x01(\x04R\x06queued\"6\n" +
+	"\x06queued\x18\x03 \x01(\x04R\x06queued\x12\x1f\n" +
+	"\vapplied_sum\x18\x04 \x01(\x06R\n" +
+	"appliedSum\"6\n" +
 	"\x04Hold\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\apayment\x18\x02 \x01(\fR\apayment\"\xa1\x01\n" +
+	"\apayment\x18\x02 \x01(\fR\apayment\"\xdb\x01\n" +
 	"\rSumCutRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\tdelivered\x18\x02 \x03(\x04R\tdelivered\x12'\n" +
 	"\x05holds\x18\x03 \x03(\v2\x11.tollgate.v1.HoldR\x05holds\x12\x1f\n" +
 	"\vwith_sealed\x18\x04 \x01(\bR\n" +
 	"withSealed\x12\x16\n" +
-	"\x06ledger\x18\x05 \x01(\bR\x06ledger\"\xf9\x02\n" +
+	"\x06ledger\x18\x05 \x01(\bR\x06ledger\x128\n" +
+	"\bcredited\x18\x06 \x03(\v2\x1c.tollgate.v1.CreditedAccountR\bcredited\"\x96\x03\n" +
 	"\aCutSums\x12\x1a\n" +
 	"\baccounts\x18\x01 \x01(\x04R\baccounts\x12\x1a\n" +
 	"\bpayments\x18\x02 \x01(\x04R\bpayments\x12\x1c\n" +
@@ -1463,7 +1568,8 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	" \x01(\x04R\bsegments\x12\x14\n" +
 	"\x05chain\x18\v \x01(\fR\x05chain\x12\x1f\n" +
 	"\vsealed_legs\x18\f \x01(\x06R\n" +
-	"sealedLegs\"\x8d\x01\n" +
+	"sealedLegs\x12\x1b\n" +
+	"\tsent_sums\x18\r \x03(\x06R\bsentSums\"\x8d\x01\n" +
 	"\x05Money\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12.\n" +
 	"\acreated\x18\x02 \x03(\v2\x14.tollgate.v1.CreatedR\acreated\x12\x1a\n" +
@@ -1525,7 +1631,7 @@ func file_tollgate_v1_cut_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_cut_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tollgate_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tollgate_v1_cut_proto_goTypes = []any{
 	(CutList)(0),                // 0: tollgate.v1.CutList
 	(*TakeCutRequest)(nil),      // 1: tollgate.v1.TakeCutRequest
@@ -1536,34 +1642,37 @@ var file_tollgate_v1_cut_proto_goTypes = []any{
 	(*ReleaseCutRequest)(nil),   // 6: tollgate.v1.ReleaseCutRequest
 	(*SummariseCutRequest)(nil), // 7: tollgate.v1.SummariseCutRequest
 	(*CutSummary)(nil),          // 8: tollgate.v1.CutSummary
-	(*LinkCursors)(nil),         // 9: tollgate.v1.LinkCursors
-	(*Hold)(nil),                // 10: tollgate.v1.Hold
-	(*SumCutRequest)(nil),       // 11: tollgate.v1.SumCutRequest
-	(*CutSums)(nil),             // 12: tollgate.v1.CutSums
-	(*Money)(nil),               // 13: tollgate.v1.Money
-	(*Created)(nil),             // 14: tollgate.v1.Created
-	(*ChecksumCutRequest)(nil),  // 15: tollgate.v1.ChecksumCutRequest
-	(*CutChecksums)(nil),        // 16: tollgate.v1.CutChecksums
-	(*CutItem)(nil),             // 17: tollgate.v1.CutItem
-	(*CheckSegmentRequest)(nil), // 18: tollgate.v1.CheckSegmentRequest
-	(*SegmentCheck)(nil),        // 19: tollgate.v1.SegmentCheck
-	(*ReadSegmentRequest)(nil),  // 20: tollgate.v1.ReadSegmentRequest
-	(*SegmentPiece)(nil),        // 21: tollgate.v1.SegmentPiece
+	(*CreditedAccount)(nil),     // 9: tollgate.v1.CreditedAccount
+	(*LinkCursors)(nil),         // 10: tollgate.v1.LinkCursors
+	(*Hold)(nil),                // 11: tollgate.v1.Hold
+	(*SumCutRequest)(nil),       // 12: tollgate.v1.SumCutRequest
+	(*CutSums)(nil),             // 13: tollgate.v1.CutSums
+	(*Money)(nil),               // 14: tollgate.v1.Money
+	(*Created)(nil),             // 15: tollgate.v1.Created
+	(*ChecksumCutRequest)(nil),  // 16: tollgate.v1.ChecksumCutRequest
+	(*CutChecksums)(nil),        // 17: tollgate.v1.CutChecksums
+	(*CutItem)(nil),             // 18: tollgate.v1.CutItem
+	(*CheckSegmentRequest)(nil), // 19: tollgate.v1.CheckSegmentRequest
+	(*SegmentCheck)(nil),        // 20: tollgate.v1.SegmentCheck
+	(*ReadSegmentRequest)(nil),  // 21: tollgate.v1.ReadSegmentRequest
+	(*SegmentPiece)(nil),        // 22: tollgate.v1.SegmentPiece
 }
 var file_tollgate_v1_cut_proto_depIdxs = []int32{
 	3,  // 0: tollgate.v1.Cut.servers:type_name -> tollgate.v1.CutHolder
-	9,  // 1: tollgate.v1.CutSummary.links:type_name -> tollgate.v1.LinkCursors
-	10, // 2: tollgate.v1.CutSummary.holds:type_name -> tollgate.v1.Hold
-	10, // 3: tollgate.v1.SumCutRequest.holds:type_name -> tollgate.v1.Hold
-	13, // 4: tollgate.v1.CutSums.money:type_name -> tollgate.v1.Money
-	14, // 5: tollgate.v1.Money.created:type_name -> tollgate.v1.Created
-	0,  // 6: tollgate.v1.ChecksumCutRequest.list:type_name -> tollgate.v1.CutList
-	17, // 7: tollgate.v1.CutChecksums.items:type_name -> tollgate.v1.CutItem
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 1: tollgate.v1.CutSummary.links:type_name -> tollgate.v1.LinkCursors
+	11, // 2: tollgate.v1.CutSummary.holds:type_name -> tollgate.v1.Hold
+	9,  // 3: tollgate.v1.CutSummary.credited:type_name -> tollgate.v1.CreditedAccount
+	11, // 4: tollgate.v1.SumCutRequest.holds:type_name -> tollgate.v1.Hold
+	9,  // 5: tollgate.v1.SumCutRequest.credited:type_name -> tollgate.v1.CreditedAccount
+	14, // 6: tollgate.v1.CutSums.money:type_name -> tollgate.v1.Money
+	15, // 7: tollgate.v1.Money.created:type_name -> tollgate.v1.Created
+	0,  // 8: tollgate.v1.ChecksumCutRequest.list:type_name -> tollgate.v1.CutList
+	18, // 9: tollgate.v1.CutChecksums.items:type_name -> tollgate.v1.CutItem
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_cut_proto_init() }
@@ -1577,7 +1686,7 @@ func file_tollgate_v1_cut_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_cut_proto_rawDesc), len(file_tollgate_v1_cut_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
