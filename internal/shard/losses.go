@@ -47,6 +47,9 @@ func (s *Shard) noteLosses(e *Entry) {
 		s.recall(&e.Recalled[i])
 	}
 	k.Recalls = k.Recalls && !e.RecalledAll
+	if e.RecalledAll || e.NewLeader { // a restore ends a recall too, and a new leader follows it
+		s.Participant.UnblockUnleased()
+	}
 }
 
 // Recalls reports whether the leader of a term must hear other shards' Settings before it serves.

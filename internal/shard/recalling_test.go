@@ -50,6 +50,14 @@ func TestSettingsAreRecalledInPagesAndUndoNothingLater(t *testing.T) {
 
 // The lease runs out before the shard has heard again that the debit's member was suspended.
 func TestADebitThatWaitedForALeaseIsNotMadeWhileItsShardRecalls(t *testing.T) {
+	suspension := domain.Confinement{Terminal: domain.Terminal(1, 0), Restrictions: domain.Restrictions{Suspended: true}, Version: 1}
+	t.Run("suspended", func(t *testing.T) {
+		recallWithABlockedDebit(t, shard.Settings{Confinements: []domain.Confinement{suspension}}, 100)
+	})
+	t.Run("allowed", func(t *testing.T) { recallWithABlockedDebit(t, shard.Settings{}, 99) })
+}
+
+func recallWithABlockedDebit(t *testing.T, recalled shard.Settings, left int64) {
 	c, till := shardtest.New(t, 2), domain.Terminal(1, 1)
 	from, to := c.Account(0, 1), c.Account(0, 2)
 	c.Open(from, shardtest.Euros(1, 100))
@@ -62,7 +70,11 @@ func TestADebitThatWaitedForALeaseIsNotMadeWhileItsShardRecalls(t *testing.T) {
 	}
 	c.Apply(0, shard.Entry{Term: domain.TermLeap})
 	c.Advance(2 * time.Second)
-	if got := c.Shard(0).Ledger.Account(from); got.Available() != domain.SumOf(100) || c.Shard(0).Participant.Open() != 0 {
-		t.Errorf("the payer has %+v", got)
+	if got := c.Shard(0).Ledger.Account(from); got.Available() != domain.SumOf(100) || c.Shard(0).Participant.Blocked(from) != 1 {
+		t.Fatalf("the payer has %+v, or the debit no longer waits", got)
+	}
+	c.Apply(0, shard.Entry{Term: domain.TermLeap, Recalled: []shard.Settings{recalled}, RecalledAll: true})
+	if got := c.Shard(0).Ledger.Account(from); got.Available() != domain.SumOf(left) || c.Shard(0).Participant.Open() != 0 {
+		t.Errorf("after the recall the payer has %+v, or the payment is open", got)
 	}
 }

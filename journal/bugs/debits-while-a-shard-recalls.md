@@ -7,10 +7,10 @@ In a test of the shard, a debit that had waited for a lease committed in that ti
 
 **Cause.** Only calls were refused. A debit is also prepared when a link brings it, and when the lease that blocked it ends.
 
-**Fix.** A leader takes no link message while it recalls, and the sender sends them again. A blocked debit whose turn comes in that time aborts its payment as `overloaded`.
+**Fix.** A leader takes no link message while it recalls, and the sender sends them again. A blocked debit whose turn comes in that time waits until the recall ends.
 
 **Test.** `TestAShardTakesNoLinkMessageWhileItRecalls` and `TestADebitThatWaitedForALeaseIsNotMadeWhileItsShardRecalls`.
 
-**Tried and dropped.** Resting the links altogether. A link that must stop would then be found later, after the shard had begun to serve.
+**Tried and dropped.** Resting the links altogether. A link that must stop would then be found later, after the shard had begun to serve. Aborting the blocked debit, which [split a committed payment](recall-rejects-a-committed-debit.md).
 
 **Cost.** A rule changes. Payments that need the shard wait for the recall, as its own calls do.

@@ -207,3 +207,77 @@ func TestAShardTakesNoLinkMessageWhileItRecalls(t *testing.T) {
 	healOut()
 	s.within(3*time.Second, "it takes what was sent", func() bool { return applied() > before })
 }
+
+// Shard 0 forgets that a lease ended and that it prepared the debit which waited, and shard 1 has committed on its word.
+func TestACommitWaitsUntilAForgottenDebitIsPreparedAgain(t *testing.T) {
+	t.Parallel()
+	for _, endsInRecall := range []bool{false, true} {
+		s := newStory(t, calm(2, 3))
+		from := s.account(0, 1)
+		lock := on(domain.Resource{Account: from})
+		balance := func() domain.Sum { return s.leaderOf(0).node().Shard.Ledger.Account(from).Balance }
+		before := balance()
+		s.expect("lease", s.once(s.alice, s.leaderOf(0), &call.Acquire{OnResource: lock, Ticket: 1, TTL: 30 * time.Second}))
+		pay := s.transfer(s.alice, from, s.account(1, 1))
+		pay.ID.Anchor = s.account(1, 1)
+		pay.Terms.VoteTimeout = time.Minute
+		s.alice.send(s.leaderOf(1), pay, ignore)
+		s.runFor(time.Second)
+		var heal func()
+		s.losing(0, func() {
+			heal = s.network.partitionOneWay(s.replicasOf(1), s.replicasOf(0)) // so the commit stays in its outbox
+			s.expect("done", s.once(s.alice, s.leaderOf(0), &call.Release{OnResource: lock, Ticket: 1}))
+		})
+		if p := s.leaderOf(1).node().Shard.Coordinator.Find(pay.ID); p == nil || p.State != domain.Committed {
+			t.Fatalf("the payment is %+v", p)
+		}
+		s.acceptLossAt(0)
+		if endsInRecall {
+			s.runFor(40 * time.Second)
+			heal()
+		} else {
+			heal()
+			for range 2 { // no leader may log the commit
+				s.runFor(3 * time.Second)
+				if s.failure != nil {
+					return
+				}
+				leader, followers := s.cast(0)
+				s.handTo(leader, followers[0])
+			}
+			s.runFor(40 * time.Second)
+		}
+		s.runFor(5 * time.Second)
+		if s.failure != nil {
+			return
+		}
+		if got, want := balance(), before.Plus(domain.SumOf(pay.Terms.Legs[0].Amount)); got != want || s.says(s.leaderOf(0), "is stopped") {
+			t.Errorf("the payer has %v, and not %v, or the link is stopped (the lease ended in the recall: %t)", got, want, endsInRecall)
+		}
+	}
+}
+
+// Shard 1's yes answers a Prepare that shard 0 has forgotten, and its number will be given to another.
+func TestAShardTakesNoAnswerToAMessageThatItHasForgotten(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	applied := s.leaderOf(0).node().Shard.Ends.Applied(1)
+	var heal func()
+	s.losing(0, func() {
+		pay := s.transfer(s.alice, s.account(1, 1), s.account(0, 1))
+		pay.ID.Anchor = s.account(0, 1)
+		heal = s.network.partitionOneWay(s.replicasOf(1), s.replicasOf(0))
+		s.alice.send(s.leaderOf(0), pay, ignore)
+	})
+	if s.leaderOf(1).node().Shard.Ends.Last(0) == applied {
+		t.Fatal("nothing was sent")
+	}
+	heal()
+	s.acceptLossAt(0)
+	for range 2 {
+		s.runFor(3 * time.Second)
+		leader, followers := s.cast(0)
+		s.handTo(leader, followers[0])
+	}
+	s.throughout(3*time.Second, "it takes nothing", func() bool { return s.leaderOf(0).node().Shard.Ends.Applied(1) == applied })
+}

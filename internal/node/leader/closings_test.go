@@ -77,7 +77,7 @@ func TestAReopeningIsConfirmedOnlyWhenEveryShardHasHeardOfTheClosing(t *testing.
 
 	there := shard.Load(1, topology, rows.Memory{})
 	there.Apply(&shard.Entry{Version: here.Version, Batches: []link.Batch{{First: 1, Messages: here.Ends.Unacknowledged(1, 1, 1)}}})
-	r.Receive(2, &peer.Link{Applied: 1, First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
+	r.Receive(2, &peer.Link{Applied: 1, AppliedSum: there.Ends.AppliedSum(0), First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
 	r.passInSteps(10 * time.Millisecond)
 	if !r.served(reopening) || !r.served(read) {
 		t.Errorf("shard 1 has heard, and the answers are %+v and %+v", r.answers[reopening], r.answers[read])

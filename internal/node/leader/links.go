@@ -48,7 +48,8 @@ type linkState struct {
 	unpostable *domain.Leg
 
 	// Invariant (atomicity): an acknowledgement or a message is taken only if its checksum shows that both ends
-	// have the same messages before it. So nothing rests on these, which only stop the trying and tell the operator.
+	// have the same messages before it, and a message only if this shard knows all that its sender has applied.
+	// So nothing rests on these, which only stop the trying and tell the operator.
 	query             *query
 	broken            string
 	stoppedThereUntil domain.LeaseTime
@@ -87,7 +88,11 @@ func (l *Leader) receiveLink(from domain.ShardID, m *peer.Link) {
 	// must come after ours too.
 	l.next.entry.Cut = max(l.next.entry.Cut, m.Cut)
 
-	if m.Applied < l.shard.Ends.Trimmed(from) || l.neverSent(from, m.Applied, m.AppliedSum) {
+	// A doubted packet's messages may answer ones that this shard has forgotten, so none is taken. If neither end has
+	// lost data, the packet was overtaken or this leader is deposed, and they come again with a cursor that passes.
+	// Otherwise: it forgets that it prepared a debit; the commit comes, and is logged; every replica stops at it.
+	doubted := m.Applied < l.shard.Ends.Trimmed(from) || l.neverSent(from, m.Applied, m.AppliedSum)
+	if doubted {
 		l.doubt(from)
 	} else if m.Applied > k.acked {
 		l.acknowledge(from, m.Applied)
@@ -96,7 +101,7 @@ func (l *Leader) receiveLink(from domain.ShardID, m *peer.Link) {
 	batch := link.Batch{From: from, First: m.First, Messages: m.Messages}
 	fresh := batch.After(k.logged)
 	// A shard that recalls takes none. Otherwise: it has forgotten a member's suspension; a delegate's debit comes by a link, and is made.
-	if len(fresh) > 0 && !l.recalling() && m.Before.With(m.Messages[:len(m.Messages)-len(fresh)]...) == k.loggedSum {
+	if len(fresh) > 0 && !doubted && !l.recalling() && m.Before.With(m.Messages[:len(m.Messages)-len(fresh)]...) == k.loggedSum {
 		fresh, k.unpostable = l.shard.Postable(fresh)
 	} else {
 		fresh = nil

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -28,19 +29,32 @@ func (s *Participant) Recall(token domain.Token) {
 func (s *Participant) Blocked(account domain.AccountID) int { return len(s.blocked[account]) }
 
 // Unblock prepares the debits that waited for an account's lease to end, in order.
+//
+// A shard that recalls cannot tell whether they are still allowed, so they wait on. Nor may it reject
+// them: its lost disks may have prepared them, and their payments may have committed.
 func (s *Participant) Unblock(account domain.AccountID) {
+	if s.Recalling() {
+		return
+	}
 	for _, p := range s.blocked[account] {
 		i := p.leg(account)
 		p.waiting &^= 1 << i
 		s.ties.Add(p.ID.Member(), -1)
 		s.dirty.Touch(p)
-		if s.Recalling() { // it cannot tell whether the debit is still allowed
-			s.reject(p.ID, domain.Overloaded, 0)
-		} else if s.hold(p, i) {
+		if s.hold(p, i) {
 			s.answerIfPrepared(p)
 		}
 	}
 	delete(s.blocked, account)
+}
+
+// UnblockUnleased prepares the debits whose leases ended while the shard recalled. Those of an account that has been leased again wait for that lease.
+func (s *Participant) UnblockUnleased() {
+	for _, account := range slices.Sorted(maps.Keys(s.blocked)) {
+		if !s.Leases.Leased(account) {
+			s.Unblock(account)
+		}
+	}
 }
 
 // mayTie rejects a part whose member has its share of ties.

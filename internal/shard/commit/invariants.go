@@ -102,7 +102,7 @@ func (s *Participant) CheckInvariants() error {
 			if !p.waiting.has(i) {
 				continue
 			}
-			if !s.Leases.Leased(leg.Account) {
+			if !s.Leases.Leased(leg.Account) && !s.Recalling() {
 				return fmt.Errorf("payment %s is blocked on account %d, which is not leased", p.ID, leg.Account)
 			}
 			blocked[leg.Account] = append(blocked[leg.Account], p)

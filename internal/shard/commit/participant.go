@@ -34,7 +34,7 @@ type Participant struct {
 	rooms rooms
 
 	// Both are in order of arrival, and list exactly the parts' pinned fences and waiting legs.
-	// Invariant (termination): a debit is blocked only while its account is leased, so a hand-over will free it.
+	// Invariant (termination): a debit is blocked only while its account is leased or its shard recalls, and the end of both frees it.
 	pins    map[domain.Token][]*part
 	blocked map[domain.AccountID][]*part
 	ties    quota.Tally[domain.MemberID] // the entries of both, by proposing member; see maxTies
