@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -164,8 +166,18 @@ do not name. Those limits are for each payment, and anyone may send any number o
 		}
 		r.config.Consent = func(context.Context, client.Invitation) (client.Consent, error) { return consent, nil }
 		r.config.Overruled = func(i client.Invitation, why error) { r.note("voting no on %s: %v\n%s", i.ID, why, consentRemedy) }
+		// A full disk may come right, but a closed pipe cannot. A listener that stayed would take invitations that nobody answers.
+		printing, stop := context.WithCancelCause(context.Background())
+		defer stop(nil)
+		say := func(value any, line string) error {
+			err := r.write(value, func(w io.Writer) { fmt.Fprintln(w, line) })
+			if errors.Is(err, syscall.EPIPE) {
+				stop(unprinted(err))
+			}
+			return err
+		}
 		r.config.Vote = func(_ context.Context, i client.Invitation) (bool, error) {
-			if err := r.say(object{"invitation": i}, "invited %s: %s", i.ID, summary(i.Terms)); err != nil {
+			if err := say(object{"invitation": i}, fmt.Sprintf("invited %s: %s", i.ID, summary(i.Terms))); err != nil {
 				r.note("not voting on %s: %v", i.ID, err)
 				return false, err
 			}
@@ -174,13 +186,17 @@ do not name. Those limits are for each payment, and anyone may send any number o
 			}
 			return yes, nil
 		}
-		r.config.Outcome = func(_ client.Invitation, p client.Payment) { _ = r.say(object{"outcome": p}, "%s", headline(p)) } // the outcome stands, and there is nowhere else to say it
+		r.config.Outcome = func(_ client.Invitation, p client.Payment) { _ = say(object{"outcome": p}, headline(p)) } // the outcome stands, and there is nowhere else to say it
 		if err := r.connect(r.ctx); err != nil {
 			return err
 		}
 		r.note("listening as %s", r.Self())
-		<-r.cmd.Context().Done()
-		return nil
+		select {
+		case <-r.cmd.Context().Done():
+			return nil
+		case <-printing.Done():
+			return context.Cause(printing)
+		}
 	})
 	named.addFlags(cmd)
 	cmd.Flags().StringVar(&vote, "vote", "", "answer every invitation with yes or no")
