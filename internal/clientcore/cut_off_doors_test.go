@@ -93,5 +93,8 @@ func TestADeadShardCostsABusyClientFewHandshakes(t *testing.T) {
 		if handshakes > limit || payer.longest > 100*time.Millisecond {
 			t.Errorf("%s: %d handshakes in a minute, and a payment elsewhere waited %v", kind, handshakes, payer.longest)
 		}
+		if kind == "await" && handshakes < 25 { // a door cannot tell a dead shard from one that it is cut off from
+			t.Errorf("the waiters stopped looking after %d handshakes", handshakes)
+		}
 	}
 }
