@@ -15,7 +15,8 @@ const (
 	keepCutFor = 10 * time.Minute
 	// keepReleasedFor replaces that once a reader has finished. Two operators may have been given the same cut.
 	keepReleasedFor = 5 * time.Second
-	// maxCuts lets an audit run beside a backup. Beyond it, the oldest goes that is not being read. If all are, the newest goes, whose reader has least to lose.
+	// maxCuts lets an audit run beside a backup. Beyond it, the oldest goes that is not being read, and a released one before any whose reader
+	// may yet come. If all are being read, the newest goes, whose reader has least to lose.
 	maxCuts = 3
 )
 
@@ -67,12 +68,12 @@ func (cs *cuts) drop(unwanted func(*cut) bool) {
 func (cs *cuts) leastNeeded(now time.Duration) *cut {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	for _, c := range cs.kept {
-		if !c.beingRead(now) {
-			return c
-		}
+	idle := slices.DeleteFunc(slices.Clone(cs.kept), func(c *cut) bool { return c.beingRead(now) })
+	if len(idle) == 0 {
+		return cs.kept[len(cs.kept)-1]
 	}
-	return cs.kept[len(cs.kept)-1]
+	released := slices.IndexFunc(idle, func(c *cut) bool { return c.keepFor == keepReleasedFor })
+	return idle[max(released, 0)]
 }
 
 func (n *Node) keepCut(number uint64) {

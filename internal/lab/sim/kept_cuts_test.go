@@ -41,3 +41,21 @@ func TestNewerCutsDoNotEvictOneThatIsBeingRead(t *testing.T) {
 		}
 	}
 }
+
+// A backup reads one replica at first, and needs the others if that one fails.
+func TestCutsThatWereReleasedGoBeforeOneThatHasYetToBeRead(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(1, 3))
+	for number := uint64(1); number <= 5; number++ {
+		s.expect("done", s.once(s.operator, s.servers[0], &call.Cut{Number: number}))
+		s.runFor(300 * time.Millisecond)
+		for _, server := range s.servers {
+			if _, err := server.node().Cut(1); err != nil {
+				t.Fatalf("at cut %d, server %d has let cut 1 go", number, server.id)
+			}
+			if number > 1 {
+				server.node().ReleaseCut(number)
+			}
+		}
+	}
+}
