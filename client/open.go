@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
+	"math"
 	"slices"
 	"sync"
 
@@ -44,8 +46,23 @@ func (c *Client) OpenInBulk(ctx context.Context, runs iter.Seq[AccountRun], prog
 		mu     sync.Mutex
 		opened uint64
 		calls  int
+		beyond error
 	)
-	for request, accounts := range openRequests(runs) {
+	// A server sees only a part of a long run, so could not tell that its numbers had wrapped round.
+	inRange := func(yield func(AccountRun) bool) {
+		for run := range runs {
+			if run.First > math.MaxUint64-run.Count {
+				beyond = refusal(Malformed, "%d accounts from %d are out of range: the last number is %d", run.Count, run.First, uint64(math.MaxUint64-1))
+			}
+			if beyond != nil || !yield(run) {
+				return
+			}
+		}
+	}
+	for request, accounts := range openRequests(inRange) {
+		if beyond != nil {
+			break
+		}
 		calls++
 		group.Go(func() error {
 			if _, err := operate(ctx, c, pb.OperatorClient.OpenAccounts, request); err != nil {
@@ -64,8 +81,8 @@ func (c *Client) OpenInBulk(ctx context.Context, runs iter.Seq[AccountRun], prog
 			break
 		}
 	}
-	err := group.Wait()
-	if err != nil && calls > 1 {
+	err := cmp.Or(beyond, group.Wait())
+	if err != nil && calls > 1 || beyond != nil && calls > 0 {
 		return afterEffect(err)
 	}
 	return err

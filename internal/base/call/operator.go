@@ -84,7 +84,7 @@ func (r *OpenAccounts) Check(caller domain.TerminalID) *domain.Problem {
 	var total uint64
 	for _, run := range r.Runs {
 		total += uint64(run.Count)
-		if p := checkRun(run); p != nil {
+		if p := CheckRun(run); p != nil {
 			return p
 		}
 	}
@@ -115,7 +115,8 @@ func (r *OpenAccounts) Accounts(t *domain.Topology, on domain.ShardID) iter.Seq2
 	}
 }
 
-func checkRun(run domain.AccountRun) *domain.Problem {
+// CheckRun refuses a run that no shard would open.
+func CheckRun(run domain.AccountRun) *domain.Problem {
 	return cmp.Or(
 		refuseIf(run.First == 0 || run.Count == 0 || uint64(run.First) > math.MaxUint64-uint64(run.Count), domain.Malformed,
 			"a run of accounts is empty or out of range: number them from 1, with a count of at least 1"),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -16,6 +17,8 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/amount"
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 func openCommand() *cobra.Command {
@@ -29,7 +32,7 @@ func openCommand() *cobra.Command {
 		Use:   "open [FIRST]",
 		Short: "Open one account or millions (for operators)",
 		Long: `Open one account or millions. An account that exists with the same settings is left
-alone, so a command that was interrupted can be repeated.
+alone, so a command that was interrupted can be repeated. Numbers go from 1 to 2^64-2.
 
 A file has a line for each run of consecutive accounts with the same settings:
 FIRST,COUNT,OWNER,CURRENCY,BALANCE[,FLOOR[,DELEGATE...]]. Lines that start with # are skipped.
@@ -162,5 +165,30 @@ func parseRun(fields []string) (run client.AccountRun, err error) {
 		run.Floor, errs[4] = amount.Parse(fields[5], run.Currency)
 		run.Delegates, errs[5] = parseAll(fields[6:], parseMember)
 	}
-	return run, errors.Join(errs[:]...)
+	if err := errors.Join(errs[:]...); err != nil {
+		return run, err
+	}
+	return run, checkRun(run)
+}
+
+// checkRun applies the servers' rules, which would refuse a line only once those before it had been opened.
+func checkRun(run client.AccountRun) error {
+	if run.First > math.MaxUint64-run.Count {
+		return fmt.Errorf("the accounts are out of range: the last number is %d", uint64(math.MaxUint64-1))
+	}
+	if run.Count == 0 {
+		return nil
+	}
+	first := domain.AccountRun{First: domain.AccountID(run.First), Count: 1}
+	first.Owner = domain.MemberID(run.Owner)
+	first.Currency = domain.CurrencyOf(run.Currency)
+	first.Floor = run.Floor
+	first.Opening = run.OpeningBalance
+	for _, member := range run.Delegates {
+		first.Delegates = append(first.Delegates, domain.MemberID(member))
+	}
+	if problem := call.CheckRun(first); problem != nil {
+		return errors.New(problem.Message)
+	}
+	return nil
 }
