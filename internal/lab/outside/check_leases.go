@@ -189,11 +189,14 @@ func (c *checker) checkWaiters() {
 		acquire *Event
 		last    *Event
 	}
-	waiters, withdrawn := map[string]*state{}, map[string]bool{}
+	waiters, withdrawn := map[string]*state{}, map[string]Time{}
 	for _, e := range c.events {
 		if n := e.Request.GetRelease().GetTicket(); n != 0 {
-			withdrawn[fmt.Sprint(e.Who, n)] = true
+			key := fmt.Sprint(e.Who, n)
+			withdrawn[key] = min(cmp.Or(withdrawn[key], never), e.Sent)
 		}
+	}
+	for _, e := range c.events {
 		n := cmp.Or(e.Request.GetAcquire().GetTicket(), e.Request.GetAwait().GetTicket())
 		if n == 0 {
 			continue
@@ -203,7 +206,8 @@ func (c *checker) checkWaiters() {
 			waiters[key] = &state{acquire: e}
 		}
 		w := waiters[key]
-		if a := w.acquire.Request.GetAcquire(); e.Request.GetAwait() != nil && w.last != nil && !withdrawn[key] &&
+		// A withdrawal that was sent before the answer came may have overtaken the Await.
+		if a := w.acquire.Request.GetAcquire(); e.Request.GetAwait() != nil && w.last != nil && e.Got < cmp.Or(withdrawn[key], never) &&
 			e.Got < w.last.Sent+millis(a.GetTtlMs()) && e.Got < w.acquire.Sent+millis(a.GetWaitLimitMs())-clockSlack {
 			span := Span{w.acquire.Sent, e.Got}
 			if !c.confinement(e.Who).possibly(span, value.confined) && !c.confinement(term(e.Who.Member, 0)).possibly(span, value.suspended) {

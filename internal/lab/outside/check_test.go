@@ -227,3 +227,27 @@ func TestEveryPromiseHasATitle(t *testing.T) {
 		}
 	}
 }
+
+func TestAWithdrawalExplainsNotWaitingOnlyIfItWasSentBeforeTheAnswer(t *testing.T) {
+	for name, test := range map[string]struct {
+		ticket uint64
+		after  Time // the Await was sent, which takes a millisecond
+		broken int
+	}{
+		"it was sent first":        {1, -time.Microsecond, 0},
+		"it overtook the Await":    {1, time.Millisecond / 2, 0},
+		"it followed the answer":   {1, time.Millisecond + time.Microsecond, 1},
+		"it was of another ticket": {2, time.Millisecond / 2, 1},
+	} {
+		s, who := new(script), term(1, 1)
+		acquire := &pb.AcquireRequest{Resource: lock.Proto(), Ticket: 1, TtlMs: 10_000, WaitLimitMs: 60_000}
+		s.call(who, "", &pb.Request{Body: &pb.Request_Acquire{Acquire: acquire}}, &pb.Response{Body: &pb.Response_Standing{Standing: &pb.Standing{Position: 1}}})
+		s.call(who, "", &pb.Request{Body: &pb.Request_Await{Await: &pb.AwaitRequest{Resource: lock.Proto(), Ticket: 1}}}, refusal(pb.Code_CODE_NOT_WAITING))
+		sent := s.now + test.after
+		s.call(who, "", &pb.Request{Body: &pb.Request_Release{Release: &pb.ReleaseRequest{Resource: lock.Proto(), Ticket: test.ticket}}}, &pb.Response{})
+		s.Events[2].Sent = sent
+		if got := check(&s.Record).broken(14); got != test.broken {
+			t.Errorf("%s: %d breaches of P14, want %d", name, got, test.broken)
+		}
+	}
+}
