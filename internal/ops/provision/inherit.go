@@ -65,6 +65,9 @@ func (f *Folder) inherit(old *Folder) error {
 	if err := f.inheritRevoked(old); err != nil || !f.keptAuthority() {
 		return err
 	}
+	if err := f.Authority.CopyRequest(old.AuthorityDir(), f.AuthorityDir()); err != nil {
+		return err
+	}
 	dirs, err := old.enrolled()
 	if err != nil {
 		return err

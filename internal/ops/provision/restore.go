@@ -82,6 +82,11 @@ func InitFromBackup(dir string, config *clusterfile.Config, r Restore) (*Folder,
 		if err := errors.Join(atomicfile.MakeFolder(dir), folderOf(dir, config, authority).inherit(nil)); err != nil {
 			return nil, err
 		}
+		if r.Authority != "" {
+			if err := authority.CopyRequest(r.Authority, authorityDir(dir)); err != nil {
+				return nil, err
+			}
+		}
 		return fill(dir, config, authority)
 	}
 	return replace(old, dir, config, authority)
@@ -219,6 +224,8 @@ func (r Restore) generation(m *backup.Manifest) (domain.Generation, *Folder, err
 			r.Generation, domain.MaxGeneration, m.Generation)
 	case given:
 		return r.Generation, nil, nil
+	case m.Rehearsal:
+		return 0, nil, fmt.Errorf("%s is a backup of a rehearsal, whose payments would become real: give --restore a backup of the cluster itself", r.Backup)
 	}
 	old, err := Open(r.Replaces)
 	if err != nil {

@@ -121,7 +121,13 @@ func TestNoSeriesOfRestoresRepeatsAToken(t *testing.T) {
 				t.Fatalf("step %d: a cluster that did not run last was replaced", step)
 			}
 		}
-		running = must(restoreTiny(t, Restore{Backup: from, Replaces: running.Dir}))
+		if must(backup.Verify(from)).Rehearsal { // only the operator's word restores that
+			last := running
+			running = must(restoreTiny(t, Restore{Backup: from, Generation: must(last.lastTaken("")) + 1}))
+			do(t, markReplaced(last.Dir, running.Dir, running.Config))
+		} else {
+			running = must(restoreTiny(t, Restore{Backup: from, Replaces: running.Dir}))
+		}
 		folders = append(folders, running.Dir)
 		for again := range step % 3 {
 			highest = max(highest, running.grant(100+again))

@@ -96,6 +96,7 @@ func (m *Manifest) describe(shards []Contents) {
 		m.Generation = max(m.Generation, lease.GenerationOf(c.kept))
 		m.MaxLease = max(m.MaxLease, shard.MaxLeaseOf(c.kept))
 		k := shard.CatalogueOf(c.kept)
+		m.Rehearsal = m.Rehearsal || k.Rehearsal
 		m.Floors = append(m.Floors, k.Floor)
 		m.Gaps = append(m.Gaps, k.Gaps)
 		m.Ends = append(m.Ends, c.end())

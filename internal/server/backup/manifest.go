@@ -54,6 +54,8 @@ type Manifest struct {
 	Origin     string            `json:"origin"`
 	Generation domain.Generation `json:"generation"`
 	MaxLease   time.Duration     `json:"max_lease_ns,omitempty"`
+	// Rehearsal means that the cluster was one, so what it committed was not in earnest.
+	Rehearsal bool `json:"rehearsal,omitempty"`
 	// By shard: its floor, from which a restore's gap starts, and the gaps of earlier restores.
 	Floors []domain.IDTime `json:"floors"`
 	Gaps   []domain.Gaps   `json:"gaps"`

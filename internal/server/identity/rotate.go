@@ -65,6 +65,20 @@ func (a *Authority) RequestSuccessor(dir string) ([]byte, error) {
 	return signingRequest(key, authoritySubject(a.trust.cluster, a.nextNumber()))
 }
 
+// CopyRequest copies the key that RequestSuccessor has kept, if it has, to another folder of this authority.
+func (a *Authority) CopyRequest(from, to string) error {
+	key, err := readKey(keyPath(from, a.nextNumber()))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := atomicfile.MakeFolder(to); err != nil {
+		return err
+	}
+	return writeKey(keyPath(to, a.nextNumber()), key)
+}
+
 // SignedSuccessor is Successor for the certificate that answers RequestSuccessor. Any that follow it in the text are ignored.
 func (a *Authority) SignedSuccessor(dir string, text []byte) (*Authority, error) {
 	key, err := readKey(keyPath(dir, a.nextNumber()))
