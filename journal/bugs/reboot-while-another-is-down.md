@@ -5,6 +5,7 @@
 **How it showed.** A is down. B reboots, on its true disk. B and C are a majority, and decide nothing until A is back or an operator vouches for B.
 
 The same holds if A is lost after B has rejoined, while neither B nor C has the entry that B waits for. The simulator does not count those two as a majority.
+`vouch` is refused there, since it says nothing of that entry: see [vouch-forgets](vouch-forgets.md). A must be started, on an empty folder if its disk is gone for good.
 
 **Cause.** Two promises meet: a minority may come back on an old disk, and a majority makes progress. Take two runs. In one, A dies and B reboots. In the other, A and B first commit a payment that C does not hear of;
 then A is cut off, and B reboots on a copy of its disk from before. Only one disk has failed there, so the payment must survive. B's disk, C's disk and C's memory are the same in both runs, and so is all that they can
