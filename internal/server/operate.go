@@ -140,7 +140,7 @@ func (s *server) record(operator domain.TerminalID, act call.ServerAct, tried ch
 	for attempt := 0; ; attempt++ {
 		where.To = domain.ShardID((int(s.self.Shard) + attempt) % s.topology.Shards())
 		answer := make(chan call.Answer, 1)
-		s.Submit(call.Call{Caller: operator, Request: act}, func(a call.Answer, _ bool) { answer <- a })
+		s.Submit(call.Call{Caller: operator, Request: act}, 0, func(a call.Answer, _ bool) { answer <- a })
 		s.Flush()
 		_, recorded := (<-answer).(*domain.Done)
 		if attempt == 0 {

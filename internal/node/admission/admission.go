@@ -18,8 +18,8 @@ const (
 	// dropAfter is the wait beyond which a call is refused. It leaves time to log the
 	// call and answer it before its door gives up.
 	dropAfter = 700 * time.Millisecond
-	// ParkFor is how long a call may wait at a door and still be sent on. With the router's
-	// 1.5 s, that is within the 2 s in which an answer is promised.
+	// ParkFor is how long a call may wait at a door and still be sent on. The router
+	// counts that towards the 2 s in which an answer is promised.
 	ParkFor = 300 * time.Millisecond
 	// RefuseAfter is when a call that was parked in vain is refused: as late as that promise allows,
 	// since a client that ignores its window asks again at once, and each try costs the door time.

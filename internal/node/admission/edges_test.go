@@ -180,3 +180,16 @@ func TestMarksThatComeTogetherTakeOnlyHalfACallEach(t *testing.T) {
 		t.Errorf("600 marks left %d of a window of 1000", w.Size())
 	}
 }
+
+func TestTheTimeThatACallLayUnreadBringsItsRefusalForward(t *testing.T) {
+	for unread, want := range map[time.Duration]time.Duration{0: RefuseAfter, time.Second: RefuseAfter - time.Second, time.Minute: ParkFor} {
+		w := NewWindow[int](10, 1)
+		w.Offer(1, 0)
+		w.OfferLate(2, unread, 0)
+		_, before := w.Next(want - 1)
+		_, then := w.Next(want)
+		if before != None || then != Refuse {
+			t.Errorf("a call that lay unread for %v had step %d just before %v, and then %d", unread, before, want, then)
+		}
+	}
+}

@@ -46,8 +46,9 @@ type Window[T any] struct {
 }
 
 type waiting[T any] struct {
-	item  T
-	until time.Duration
+	item   T
+	until  time.Duration
+	unread time.Duration // before it was offered
 }
 
 // A Step is what a door must do with a call.
@@ -81,7 +82,10 @@ func (w *Window[T]) Size() int { return int(w.size) }
 func (w *Window[T]) Held() int { return w.underWay + w.parked.len() + w.late.len() }
 
 // Offer takes a new call.
-func (w *Window[T]) Offer(item T, now time.Duration) Step {
+func (w *Window[T]) Offer(item T, now time.Duration) Step { return w.OfferLate(item, 0, now) }
+
+// OfferLate is Offer for a call that has lain unread. It may be parked for as long as any other, but its refusal is that much sooner.
+func (w *Window[T]) OfferLate(item T, unread, now time.Duration) Step {
 	switch {
 	case w.Held() >= w.limit:
 		return Refuse
@@ -89,7 +93,7 @@ func (w *Window[T]) Offer(item T, now time.Duration) Step {
 		w.underWay++
 		return Send
 	}
-	w.parked.push(waiting[T]{item, now + ParkFor})
+	w.parked.push(waiting[T]{item: item, until: now + ParkFor, unread: unread})
 	return None
 }
 
@@ -109,7 +113,7 @@ func (w *Window[T]) Answered(marked bool) {
 // place until ParkFor after it arrived, or else its caller could ask again at once, for ever.
 func (w *Window[T]) Delay(item T, arrived time.Duration) {
 	w.resize(true)
-	w.delayed.push(waiting[T]{item, arrived + ParkFor})
+	w.delayed.push(waiting[T]{item: item, until: arrived + ParkFor})
 }
 
 func (w *Window[T]) resize(marked bool) {
@@ -124,7 +128,7 @@ func (w *Window[T]) resize(marked bool) {
 func (w *Window[T]) Next(now time.Duration) (item T, _ Step) {
 	for w.parked.len() > 0 && w.parked.first().until <= now {
 		missed := w.parked.pop()
-		missed.until += RefuseAfter - ParkFor
+		missed.until += RefuseAfter - ParkFor - missed.unread
 		w.late.push(missed)
 	}
 	switch {

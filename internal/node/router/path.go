@@ -72,7 +72,7 @@ func (r *Router) send(p *pending, now time.Duration) {
 	s := &r.shards[p.shard]
 	p.due = false
 	p.sends++
-	r.mesh.Send(s.leader.Server, &peer.Ask{Term: s.leader.Term, Tag: p.tag, Hold: min(maxHold, p.deadline-now-holdMargin), Call: p.call})
+	r.mesh.Send(s.leader.Server, &peer.Ask{Term: s.leader.Term, Tag: p.tag, Hold: p.holdUntil - now, Call: p.call})
 	s.sent += uint64(admission.Cost(p.call.Request))
 	if s.sent-s.wanted >= receiptEvery {
 		s.wanted = s.sent
@@ -110,9 +110,8 @@ func (r *Router) receipt(from domain.ServerID, m *peer.Receipt) {
 }
 
 func (r *Router) take(p *pending, verdict admission.Verdict, now time.Duration) {
-	i := p.tag - r.firstTag
 	switch {
-	case i >= uint64(len(r.calls)) || r.calls[i] == nil: // it has been answered
+	case !r.unanswered(p):
 	case verdict == admission.Dropped:
 		p.giveUp()
 	default:

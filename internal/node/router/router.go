@@ -19,10 +19,11 @@ import (
 const (
 	// answerWithin leaves room, under the promised 2 s, for ticks and the way back.
 	answerWithin = 1500 * time.Millisecond
-	// A leader may hold a call for maxHold, and must leave holdMargin for its reply to arrive.
-	maxHold    = 1200 * time.Millisecond
-	holdMargin = 300 * time.Millisecond
-	retryAfter = 100 * time.Millisecond
+	// A leader may hold a call for maxHold, which leaves time for its reply to arrive. What the call has waited at its door comes off that.
+	minHold, maxHold = 100 * time.Millisecond, 1200 * time.Millisecond
+	// Such a call is answered within lastAnswer of when it came to the door, if that leaves it minAnswerWithin.
+	lastAnswer, minAnswerWithin = 1700 * time.Millisecond, 200 * time.Millisecond
+	retryAfter                  = 100 * time.Millisecond
 	// askNextAfter is how long one replica has to answer from history before the next is asked too.
 	askNextAfter = 500 * time.Millisecond
 	// isolatedAfter counts from when the mesh has given the last leader up.
@@ -53,6 +54,7 @@ type Router struct {
 	// door bounds how many there are. calls[i] has tag firstTag+i.
 	calls    []*pending
 	firstTag uint64
+	hurried  []*pending // those of them that have less than answerWithin
 	shards   []shardState
 	everLed  bool // some shard has had a leader within reach
 
@@ -64,16 +66,20 @@ type Router struct {
 }
 
 type pending struct {
-	call     call.Call
-	done     Done
-	shard    domain.ShardID
-	deadline time.Duration
-	tag      uint64
-	due      bool // to be sent, or sent again
-	sends    int
-	marked   bool // by its leader, or for its wait on the way there
-	asked    int  // how many replicas it has been taken to, if it was left to history
+	call      call.Call
+	done      Done
+	shard     domain.ShardID
+	submitted time.Duration
+	deadline  time.Duration
+	holdUntil time.Duration // its leader may keep it so long
+	tag       uint64
+	due       bool // to be sent, or sent again
+	sends     int
+	marked    bool // by its leader, or for its wait on the way there
+	asked     int  // how many replicas it has been taken to, if it was left to history
 }
+
+func (p *pending) hurried() bool { return p.deadline-p.submitted < answerWithin }
 
 // A historyAsk is one sending of a call to a replica, which may be alive and yet never answer, as when its disk stalls.
 type historyAsk struct {
@@ -105,8 +111,11 @@ func New(topology *domain.Topology, clock domain.Clock, mesh *peer.Mesh, termina
 
 // Submit checks a call and queues it for its leader until the mesh is flushed.
 // done is called exactly once.
-func (r *Router) Submit(c call.Call, done Done) {
-	if problem := r.submit(c, done); problem != nil {
+func (r *Router) Submit(c call.Call, done Done) { r.SubmitLate(c, 0, done) }
+
+// SubmitLate is Submit for a call that has already waited at its door.
+func (r *Router) SubmitLate(c call.Call, waited time.Duration, done Done) {
+	if problem := r.submit(c, waited, done); problem != nil {
 		done(problem, false)
 	} else if _, release := c.Request.(*call.Release); release {
 		// A queue moves one place for each release, so a moment's gathering would slow all of it.
@@ -116,7 +125,22 @@ func (r *Router) Submit(c call.Call, done Done) {
 	}
 }
 
-func (r *Router) submit(c call.Call, done Done) *domain.Problem {
+// HoldFor returns for how long a call that has waited at its door may still be held, in the hope of a better answer.
+func HoldFor(waited time.Duration) time.Duration { return max(maxHold-waited, minHold) }
+
+// timeLeft returns how soon the router gives up on a call that has waited at its door.
+//
+// One that has waited too long to be both tried and answered in time is given the usual time. Otherwise: a door is
+// far behind; it gives up on each call before its leader can answer; each is made again; so it stays behind.
+func timeLeft(waited time.Duration) time.Duration {
+	left := lastAnswer - waited
+	if left < minAnswerWithin {
+		return answerWithin
+	}
+	return min(left, answerWithin)
+}
+
+func (r *Router) submit(c call.Call, waited time.Duration, done Done) *domain.Problem {
 	if problem := c.Request.Check(c.Caller); problem != nil {
 		return problem
 	}
@@ -134,8 +158,12 @@ func (r *Router) submit(c call.Call, done Done) *domain.Problem {
 		}
 		return leaderless(shard) // votes, renewals and waiters must be back as soon as the shard is
 	}
-	p := &pending{call: c, done: done, shard: shard, deadline: now + answerWithin, tag: r.firstTag + uint64(len(r.calls)), due: true}
+	p := &pending{call: c, done: done, shard: shard, submitted: now, deadline: now + timeLeft(waited), holdUntil: now + HoldFor(waited),
+		tag: r.firstTag + uint64(len(r.calls)), due: true}
 	r.calls = append(r.calls, p)
+	if p.hurried() {
+		r.hurried = append(r.hurried, p)
+	}
 	if r.led(shard) {
 		r.offer(p, now)
 	} else {
@@ -303,6 +331,8 @@ func (r *Router) Tick() {
 			p.done(domain.Refuse(domain.Overloaded, "your member has its share of the way to shard %d: wait, then ask again", p.shard).After(admission.RetryAfter), true)
 		} else if p.sends == 0 {
 			p.done(leaderless(p.shard), false)
+		} else if p.hurried() { // "unavailable" would make its caller move, and so make more work for busy doors
+			p.done(domain.Refuse(domain.Overloaded, "this server was too busy to get shard %d's answer in time: ask again with the same id", p.shard).InDoubt(), false)
 		} else {
 			p.done(domain.Refuse(domain.Unavailable, "shard %d did not answer in time: ask again with the same id", p.shard).InDoubt(), false)
 		}
@@ -313,6 +343,7 @@ func (r *Router) tick() (overdue []*pending) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.clock.Now()
+	overdue = r.takeHurried(now)
 	for len(r.calls) > 0 && (r.calls[0] == nil || r.calls[0].deadline <= now) {
 		if r.calls[0] != nil {
 			overdue = append(overdue, r.calls[0])
@@ -338,6 +369,23 @@ func (r *Router) tick() (overdue []*pending) {
 	r.askPastSilentReplicas(now)
 	r.tellPresence()
 	return overdue
+}
+
+// takeHurried returns the calls whose time has run out ahead of earlier ones'.
+func (r *Router) takeHurried(now time.Duration) (overdue []*pending) {
+	r.hurried = slices.DeleteFunc(r.hurried, func(p *pending) bool { return !r.unanswered(p) })
+	for _, p := range r.hurried {
+		if p.deadline <= now {
+			overdue = append(overdue, p)
+			r.calls[p.tag-r.firstTag] = nil
+		}
+	}
+	return overdue
+}
+
+func (r *Router) unanswered(p *pending) bool {
+	i := p.tag - r.firstTag
+	return i < uint64(len(r.calls)) && r.calls[i] != nil
 }
 
 // SetPresent says whether a terminal listens at this door.

@@ -15,7 +15,6 @@ func (r *Router) traceTrip(p *pending, m *peer.Reply) {
 		return
 	}
 	traced := trace.Payment{ID: pay.ID, Ended: r.clock.Now()}
-	submitted := p.deadline - answerWithin
-	traced.Stages[trace.Door] = max(traced.Ended-submitted-m.Held, 0)
+	traced.Stages[trace.Door] = max(traced.Ended-p.submitted-m.Held, 0)
 	r.Trace.Record(&traced, func() []domain.ShardID { return []domain.ShardID{p.shard} })
 }

@@ -3,6 +3,8 @@
 package door
 
 import (
+	"time"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/router"
@@ -13,8 +15,8 @@ import (
 type Backend interface {
 	// Submit checks a call and queues it for its shard's leader. done is called
 	// exactly once, within 2 s, perhaps before Submit returns. It must not block
-	// or call Submit.
-	Submit(c call.Call, done router.Done)
+	// or call Submit. The time that the call has waited already counts towards the 2 s.
+	Submit(c call.Call, waited time.Duration, done router.Done)
 	// Watch is router.Router's.
 	Watch(caller domain.TerminalID, id domain.PaymentID, done func(*domain.Payment))
 	// AwaitPostings is router.Router's.

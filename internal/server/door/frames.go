@@ -86,6 +86,7 @@ func (f *frames) read(task *netpoll.Task) (finished bool) {
 	}
 	var rest func()
 	if f.session != nil {
+		f.session.unread = task.Unread()
 		rest = f.takeBatches()
 	} else if f.drain() {
 		return true
@@ -137,7 +138,9 @@ func (f *frames) step() (rest func()) {
 
 // stepAside takes a long batch.
 func (f *frames) stepAside() {
+	asked := time.Now()
 	turn := f.conn.turnFor(len(f.message))
+	f.session.unread += time.Since(asked)
 	rest := f.step()
 	turn.Give()
 	if rest != nil {

@@ -206,7 +206,7 @@ func (d *Door) ask(c *caller, r call.Request) <-chan call.Answer {
 func (d *Door) askNoting(c *caller, r call.Request, anyMarked *atomic.Bool) <-chan call.Answer {
 	reply := make(chan call.Answer, 1)
 	d.counts.inFlight.Add(1)
-	d.Backend.Submit(c.makes(r), func(a call.Answer, marked bool) {
+	d.Backend.Submit(c.makes(r), 0, func(a call.Answer, marked bool) {
 		if marked {
 			anyMarked.Store(true)
 		}

@@ -19,8 +19,11 @@ type request struct {
 	door    *Door
 	caller  *caller
 	call    call.Request
-	arrived time.Duration
-	cost    int // that its member's credit may get back
+	arrived time.Duration // when it was read
+	// Invariant (termination): the time in which it must be answered includes how long it lay unread before that.
+	// Otherwise: a door falls a second behind; a leader holds the call for 1.2 s, while a voter is away; the answer is late.
+	unread time.Duration
+	cost   int // that its member's credit may get back
 
 	// The answer goes to session under tag, or else to reply.
 	session *session
@@ -43,6 +46,7 @@ func (s *session) newRequest(a wire.Ask) *request {
 	r.call = a.Call
 	r.session = s
 	r.tag = a.Tag
+	r.unread = s.unread
 	return r
 }
 
@@ -81,7 +85,7 @@ func (r *request) submit(now time.Duration) {
 	r.window = c.windowFor(r.call)
 
 	c.mu.Lock()
-	step := r.window.Offer(r, now)
+	step := r.window.OfferLate(r, r.unread, now)
 	if step == admission.None {
 		d.counts.parked.Add(1)
 		d.tendLater(c, now)
@@ -125,7 +129,7 @@ func (r *request) send() {
 	case *call.SetConfinement:
 		go func() { r.answered(r.door.setConfinement(r.caller, *asked)) }()
 	default:
-		r.door.Backend.Submit(r.caller.makes(r.call), r.done)
+		r.door.Backend.Submit(r.caller.makes(r.call), r.unread+r.door.now()-r.arrived, r.done)
 	}
 }
 

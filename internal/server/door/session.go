@@ -32,6 +32,7 @@ type session struct {
 	decode     func([]byte) *domain.Problem // into batch
 	batch      wire.Batch                   // the one being taken
 	batchBytes int
+	unread     time.Duration // how long it lay in its socket, if the carrier can tell
 	out        outbox
 	begun      bool
 	standbyFor domain.ServerID // or zero; only the reader uses it

@@ -38,6 +38,8 @@ type Poller struct {
 	due     [ranks][]*Task
 	watches map[int32]*watch // by file
 	stopped bool
+	// collected is when the epoll sets were last emptied. Whatever they have now has come since.
+	collected time.Time
 
 	// Shares count only while the poller is behind: the last pass left untrusted connections unread.
 	behind bool
@@ -52,7 +54,12 @@ type Task struct {
 	run    func()
 	got    int  // bytes that it read when it last ran; only the poller uses it
 	due    bool // under the poller's lock
+
+	unreadSince time.Time // only the poller uses it
 }
+
+// Unread returns for how long, at most, what a watched connection now has to read has lain there. Only the task itself may ask.
+func (t *Task) Unread() time.Duration { return time.Since(t.unreadSince) }
 
 // NewPoller returns a poller, which must be Run.
 func NewPoller(interval time.Duration) (*Poller, error) {
@@ -60,7 +67,7 @@ func NewPoller(interval time.Duration) (*Poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Poller{interval: interval, notifier: notifier, watches: map[int32]*watch{}}
+	p := &Poller{interval: interval, notifier: notifier, watches: map[int32]*watch{}, collected: time.Now()}
 	for range deferred {
 		set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 		if err != nil {
@@ -128,13 +135,22 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 func (p *Poller) collect(events []unix.EpollEvent) (due bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	now := time.Now()
 	for _, set := range p.sets {
-		for _, event := range takeEvents(set.Fd, events) {
-			if w := p.watches[event.Fd]; w != nil {
-				w.note(event.Events)
+		// A set gives its oldest news first, and at most one event for each connection. So this is enough, however fast more comes.
+		for taken := 0; taken < len(p.watches); taken += len(events) {
+			news := takeEvents(set.Fd, events)
+			for _, event := range news {
+				if w := p.watches[event.Fd]; w != nil {
+					w.note(event.Events, p.collected)
+				}
+			}
+			if len(news) < len(events) {
+				break
 			}
 		}
 	}
+	p.collected = now
 	for _, tasks := range p.due {
 		due = due || len(tasks) > 0
 	}

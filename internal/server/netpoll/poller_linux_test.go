@@ -3,9 +3,12 @@
 package netpoll
 
 import (
+	"io"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 type writerFunc func([]byte)
@@ -106,5 +109,48 @@ func TestAPauseOfThePollerIsNotChargedToTheOwnerThatItWasReading(t *testing.T) {
 	p.runDue(Untrusted, time.Hour)
 	if order[0] != unlucky {
 		t.Errorf("an owner that had one turn was charged %v, and one that had three %v", unlucky.used, other.used)
+	}
+}
+
+func TestUnreadCountsFromWhenTheBytesCame(t *testing.T) {
+	p := must(NewPoller(time.Millisecond))
+	defer p.close()
+	events := make([]unix.EpollEvent, 2) // fewer than there are connections
+	sinks, unread := make([]*sink, 5), make([]time.Duration, 5)
+	for i := range sinks {
+		sinks[i] = connect(t)
+		must(0, p.Watch(sinks[i].Conn, Untrusted, func(task *Task) bool {
+			unread[i] = task.Unread()
+			_, err := io.Copy(&sinks[i].got, sinks[i].Conn)
+			return err != ErrWouldBlock
+		}))
+	}
+	p.runDue(Untrusted, time.Hour)
+	const pause = 20 * time.Millisecond
+	time.Sleep(pause) // idle, which does not count
+
+	lastLook := time.Now()
+	p.collect(events)
+	for range 2 { // later bytes do not make the first younger
+		for _, s := range sinks {
+			s.far.Write([]byte{1})
+			s.awaitBytes()
+		}
+		time.Sleep(pause)
+		p.collect(events)
+	}
+	p.runDue(Untrusted, time.Hour)
+	for i, got := range unread {
+		if most := time.Since(lastLook); got < 2*pause || got > most {
+			t.Errorf("connection %d was unread for %v, want %v to %v", i, got, 2*pause, most)
+		}
+	}
+}
+
+// awaitBytes returns once the kernel has something for a watched connection.
+func (s *sink) awaitBytes() {
+	files := []unix.PollFd{{Fd: int32(s.watched.(*watch).fd), Events: unix.POLLIN}}
+	for files[0].Revents == 0 {
+		unix.Poll(files, -1)
 	}
 }

@@ -75,6 +75,9 @@ func newTask() *Task {
 // Wake makes the task run once more. It does not block.
 func (t *Task) Wake() { t.notifier.Notify() }
 
+// Unread is zero, since no connection waits for a turn.
+func (t *Task) Unread() time.Duration { return 0 }
+
 // Deferred returns a task that runs at most once each poll interval.
 func (p *Poller) Deferred(run func()) *Task {
 	task := newTask()

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -41,7 +42,7 @@ func (p *Poller) Watch(c *Conn, rank Rank, read func(*Task) (finished bool)) err
 		return err
 	}
 	w, finished := &watch{conn: c, fd: fd, writable: make(chan struct{}, 1), readable: true}, false
-	w.Task = Task{poller: p, rank: rank, share: cmp.Or(c.Share, new(Share)), run: func() {
+	w.Task = Task{poller: p, rank: rank, share: cmp.Or(c.Share, new(Share)), unreadSince: time.Now(), run: func() {
 		w.got = 0
 		finished = finished || read(&w.Task)
 	}}
@@ -92,13 +93,16 @@ func (p *Poller) remove(w *watch) {
 	p.notifier.Notify()
 }
 
-// note takes an event. The poller's lock is held.
-func (w *watch) note(events uint32) {
+// note takes an event that came after the given time. The poller's lock is held.
+func (w *watch) note(events uint32, after time.Time) {
 	w.ending = w.ending || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
 	if events != unix.EPOLLIN {
 		w.wakeWriter()
 	}
 	if events != unix.EPOLLOUT {
+		if !w.readable {
+			w.unreadSince = after
+		}
 		w.readable = true
 		w.queue()
 	}
