@@ -25,6 +25,9 @@ const (
 	// loses its processor for 300 ms while it reads one owner; that owner is not read again until each
 	// of twenty others has had as long; its votes lie unread until their payments have timed out.
 	maxTurnTime, maxTimePerByte = 50 * time.Microsecond, time.Microsecond
+	// What has lain unread for longWait goes ahead of the shares, for up to half of the reading time. Otherwise: the poller is
+	// a little behind; one owner's gateway has much to say; all the delay falls on that owner, whose calls lie unread for seconds.
+	longWait = 500 * time.Millisecond
 )
 
 // A Poller runs tasks on one goroutine, in passes. A quiet one makes a pass as
@@ -44,6 +47,8 @@ type Poller struct {
 	// Shares count only while the poller is behind: the last pass left untrusted connections unread.
 	behind bool
 	least  time.Duration // what the first in line had used; no share saves up by being idle
+	// owed is how long the shares alone must decide, to make up for the last pass that took the oldest first.
+	owed time.Duration
 }
 
 // A Task is work for a poller. It must not block.
@@ -166,6 +171,10 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 	if sharing {
 		p.orderByShare(*due)
 	}
+	byAge := sharing && p.owed <= 0
+	if byAge {
+		p.putOldestFirst(*due)
+	}
 	began := time.Now()
 	ran, n := 0, len(*due)
 	for spent := time.Duration(0); ran < n && spent < within; ran++ {
@@ -179,6 +188,11 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 		if sharing {
 			task.share.used += min(took, maxTurnTime+time.Duration(task.got)*maxTimePerByte)
 		}
+	}
+	if byAge {
+		p.owed = time.Since(began)
+	} else if sharing {
+		p.owed -= time.Since(began)
 	}
 	if rank == Untrusted {
 		p.behind = ran < n
@@ -195,6 +209,12 @@ func (p *Poller) orderByShare(due []*Task) {
 	}
 	slices.SortStableFunc(due, func(a, b *Task) int { return cmp.Compare(a.share.used, b.share.used) })
 	p.least = due[0].share.used
+}
+
+// putOldestFirst moves only the tasks that have waited long.
+func (p *Poller) putOldestFirst(due []*Task) {
+	waited := func(t *Task) time.Duration { return max(p.collected.Sub(t.unreadSince), longWait) }
+	slices.SortStableFunc(due, func(a, b *Task) int { return cmp.Compare(waited(b), waited(a)) })
 }
 
 func (p *Poller) close() {

@@ -154,3 +154,33 @@ func (s *sink) awaitBytes() {
 		unix.Poll(files, -1)
 	}
 }
+
+func TestWhatHasLongLainUnreadGoesFirstForHalfOfTheTime(t *testing.T) {
+	p := &Poller{behind: true, collected: time.Now()}
+	heavy, light := &Share{used: time.Hour}, new(Share)
+	var order string
+	queue := func(name string, owner *Share, unread time.Duration) {
+		task := &Task{poller: p, rank: Untrusted, share: owner, unreadSince: p.collected.Add(-unread)}
+		task.run = func() {
+			order += name
+			time.Sleep(time.Millisecond)
+		}
+		task.queue()
+	}
+	queue("c", heavy, longWait)
+	queue("b", heavy, 2*longWait)
+	queue("a", heavy, 3*longWait)
+	for range 3 {
+		queue("-", light, 0)
+	}
+	p.runDue(Untrusted, 1) // one turn
+	if p.owed < time.Millisecond {
+		t.Errorf("a turn of a millisecond left the shares owed %v", p.owed)
+	}
+	p.owed = time.Millisecond // however long it really took
+	p.runDue(Untrusted, 1)
+	p.runDue(Untrusted, time.Hour)
+	if want := "a-b--c"; order != want {
+		t.Errorf("the order was %s, want %s", order, want)
+	}
+}

@@ -3,7 +3,8 @@ package netpoll
 import "time"
 
 // A Share is the reading time of the connections that have one owner. While more wait than a pass
-// can read, the owner that has had least goes first. So an owner gains nothing by having many.
+// can read, the owner that has had least goes first. So an owner gains nothing by having many,
+// except in the time that is kept for connections which have waited long: at most half.
 // Its zero value is ready, and only the poller looks inside.
 type Share struct {
 	used time.Duration
