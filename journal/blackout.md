@@ -36,7 +36,7 @@ The whole drill needs 32 cores, and was run only on 16 of a busy machine, where 
 
 ## What it leaves
 
-- **More answers were late in those runs.** That was [the load, which read them late](bugs/late-answers-after-a-blackout.md).
+- **More answers were late in those runs.** That was [the load, which read them late, and doors that did so too](bugs/late-answers-after-a-blackout.md).
 - None of this has been run on separate machines. A server now logs when it has read its log, and how long its start took, so that a slow one can be explained.
 - A payment that was open when the power went still times out if its voter is not back by its deadline. Termination demands that.
 - An idle voter learns of a short blackout only from [its keepalives](idle-clients.md), up to 13 s after it began.

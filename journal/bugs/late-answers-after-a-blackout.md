@@ -1,37 +1,41 @@
 # Answers take over 2 s after a blackout
 
-**Kind:** broken promise (Termination), and a fault of the load. **State:** partly fixed. **Found by:** `drill blackout --full`.
+**Kind:** broken promise (Termination), and a fault of the load. **State:** fixed. **Found by:** `drill blackout --full`.
 
-**How it showed.** `drill blackout --full` counted 60 to 3,811 answers over 2 s in six runs. The load ran late too, so nobody knew whose fault that was.
+**How it showed.** `drill blackout --full` counted 60 to 3,811 answers over 2 s in six runs. The load ran late too. Once it kept time, there were still up to 1,626, on 32 cores that ran nothing else.
 
-**Cause.** In part the load's. A patched build stamped every call six times: when the load recorded it and wrote it, when the door read it, had its answer and wrote that, and when the load read it.
-It ran an eighth of the drill on 4 cores of a busy machine: one shard, 7,800 terminals in three processes, and 1,250 payments a second. The runs alternated.
+**Cause.** A patched build stamped every call six times: when the load recorded it and wrote it, when the door read it, had its answer and wrote that, and when the load read it. There were three causes.
 
-| | Answers over 2 s, as the load saw them | The door's longest, from the request's write to the answer's | The longest that an answer lay unread | The load's lag, p99 | Dials |
-|---|---|---|---|---|---|
-| Before | 403; 0; 0; 385 | 1.39; 1.32; 1.33; 1.35 s | 1.35; 0.54; 0.61; 1.21 s | 940; 97; 31; 487 ms | 121,531 to 127,385 |
-| After | 0; 0; 0; 0 | 1.52; 1.60; 1.35; 1.33 s | 0.12; 0.18; 0.32; 0.21 s | 18; 31; 22; 21 ms | 122,406 to 126,200 |
+1. **The load read late.** A load process has one thread, and Go runs what is ready in order, so its readers waited behind handshakes, for up to 1.35 s. [The limit of 128 dials](../connecting-the-load.md) leaked just when the process was behind.
+2. **A door began to count when it read a call.** A quarter of the drill on 8 cores showed this. In the rush, one poller had 0.6 s of processor time in 2 s, and its server's handshakes had 1.4 s. Calls lay unread for up to 1.3 s,
+   and were then held on purpose for as long as any other: 1.2 s while a voter was away, or 1.7 s before a refusal.
+3. **Members' shares put most of the delay on a few calls.** With the second cause mended, and a fifth more load, those lay unread for 1.7 to 2.4 s.
 
-No door was late at that size. That was wrongly taken to hold for the whole drill: its runs on 32 quiet cores had 488 to 5,387 late answers, and were not timed in this way. A door holds a call for 1.2 s on purpose while a voter is away, so a load that reads 0.8 s late sees a breach. A load process has one thread, and Go runs what is ready in order, so readers
-and writers waited behind handshakes. [The limit of 128 dials](../connecting-the-load.md) leaked just when the process was behind.
+**Fix.**
 
-**Fix.** A crowded load's handshakes compute two at a time, in the turns that a door uses for its own. One holds no turn while it waits for its server, and its time limit begins with its first turn.
-Standbys take no turns. There is no limit on dials any more, so a slow server is spared nothing: the load dials as often as before.
-A drill [now fails](../../docs/drills.md) for an answer over 2 s, and is invalid if its load ran late.
+1. A crowded load's handshakes compute two at a time, in the turns that a door uses for its own. There is no limit on dials any more, so a slow server is spared nothing.
+2. The poller takes all the kernel's news on each pass, and so knows since when a socket has had something to read. That time comes off the leader's hold, down to 100 ms, and off the wait for a refusal.
+   The router gives up 1.7 s after the call came, with `overloaded` and the fate unknown, since `unavailable` would make the client move.
+3. Sockets that have lain unread for half a second go first, for up to half of the reading time.
 
-**Still open.** At full size, on 32 cores that ran nothing else, the load now keeps time and answers are still late. Most of those that were printed took 2.05 to 3.3 s.
+| Late answers, in each run | Before (`43b0987`) | With the second fix (`4d5a5a6`) | With the third too (`fdf4546`) |
+|---|---|---|---|
+| [Full size](../../docs/results/runs.md#drills-blackout), in turns | 0, 0, 38; 478, 8, 65 | 0, 0, 0 | 0, 0, 0 |
+| A quarter, at a fifth more than its rate, on a crowded machine | 1,103, 69, 5, 983 | 0, 296, 38, 41 | 0, 0, 3, 0 |
 
-| Commit | Late answers, in each run |
-|---|---|
-| `e757cdc` | 0, 125, 2 and 0; and three runs that kept only their 165, 97 and 51 violations |
-| `88cbd71`, with [the clients' second fix for slow doors](slow-door-reconnect-storm.md) | 325, 890 and 1,302 |
-| `2d34348` | 111, 133 and 1,626 |
+The second fix made [a burst on starved servers](slow-door-reconnect-storm.md) fail more payments. Clients allowed themselves more new work for each answer that came within 2 s, and a slow door now says "pending" within that time.
+So only a lasting answer counts now. The runs above are from before that change.
 
-So that fix may have made it worse. Twelve servers share the machine with the load, and with 125,000 handshakes. Whether the time passes in a door or in the load has not been traced at this size.
+**Test.** `TestACrowdComputesItsHandshakesInTurns`, `TestUnreadCountsFromWhenTheBytesCame`, `TestTheBackendIsToldHowLongACallLayUnread`, `TestTheTimeThatACallWaitedAtItsDoorCounts`,
+`TestTheTimeThatACallLayUnreadBringsItsRefusalForward`, `TestWhatHasLongLainUnreadGoesFirstForHalfOfTheTime`, and `slowness.txt` for both clients. The whole case is `tollgate drill blackout --full`, which needs 32 cores, and fails for a late answer.
 
-**Test.** `TestACrowdComputesItsHandshakesInTurns`. `TestEveryCallIsAnsweredInTimeAfterAFullBlackout` is expected to fail.
+**Tried and dropped.** Refusing a parked call after 1.5 s, to leave more room: in the simulation of overload, goodput among impolite terminals fell below its bound.
+Taking back the cap on what the poller charges for a turn: 259, 130 and 117 were late. A firmer limit on dials had been [tried and undone](../connecting-the-load.md#the-choice), because it made the load gentle.
 
-**Tried and dropped.** Taking back the cap on what the poller charges for a turn: 259, 130 and 117 were late, in turn with the runs of `2d34348`. A firmer limit on dials had been [tried and undone](../connecting-the-load.md#the-choice), because it made the load gentle.
+**What it leaves.** A door so short of processor time that a call lies unread for over 1.5 s may still answer it late, as [the promises say](../../docs/promises.md). Only streams of frames on Linux know how long a call lay unread.
+Calls that a door puts together from several shards, and a feed's wait, still count from when they were read.
 
-**Cost.** None was measured. With twice that load on the same cores, in one run each, the load saw 1,183 late answers before and 5 after, and the door's longest was 1.99 and 1.76 s.
-So a door that is much shorter of processor time would be late itself. A load of thousands of Go clients in one process has no such turns, and was not timed.
+**Cost.** At full size, recovery took 4.75 s against 4.5 to 7.5, and 1 to 7 payments failed against 2 to 143. A flood can now have half of a poller's reading time while it is behind.
+In `drill hostile --full --attacks flap,repeats` no honest payment failed, before or after. Under ten members' `repeats` their p99 was 415 to 552 ms, against 237 to 757.
+The burst may still fail more than it did. With six busy loops on the servers' core, on a very crowded machine whose load often ran late, it failed 9 to 93 payments in six runs before,
+398 and 1,958 without the change to the clients, and 0, 2, 5, 23, 348 and 939 with it.

@@ -19,7 +19,7 @@ Besides, the poller charged its own pauses to the member that it was reading, wh
 
 **Fix.** A client looks for evidence that the silence is general. While its standby is silent too, it waits about 5 s. A standby that answers slowly must prove four times as fast as the main stream.
 For 10 s after leaving a silent server, the client gives a ping up to eight times as long, and after a late ping up to sixteen, or twice while a lease or a place in a queue is at stake.
-For those 10 s it also pings later, gives an attempt longer, and, if a ping took over 250 ms, swaps only when told to or for [a prompt standby](slowness-never-ends-on-a-long-path.md). A ping that waits sets a ceiling on new work, which answers in time raise again.
+For those 10 s it also pings later, gives an attempt longer, and, if a ping took over 250 ms, swaps only when told to or for [a prompt standby](slowness-never-ends-on-a-long-path.md). A ping that waits sets a ceiling on new work, which lasting answers in time raise again.
 The poller charges a turn no more than its bytes can have cost.
 
 Each pair ran side by side, on a crowded machine, with busy loops on the servers' core:
@@ -39,6 +39,7 @@ In `silence.txt`, the server that ignores an attempt now answers its pings at on
 Below about 2,300 commits a second, the burst is more than can be worked off in that time, whatever clients do.
 In the failures that were traced, the invitation came 7 s late or more. The likely cause is a swap early in the burst: the old door stops listening when it reads its hello, which may be seconds before the new door reads its own.
 Listening at the old door until the new one has spoken has not been tried.
+[The fix for late answers](late-answers-after-a-blackout.md) may have made the worst runs worse: its entry has the figures.
 
 **Tried and dropped.** Being as patient with a stream that has no window: in the simulation of overload its unread backlog only grew, and an impolite terminal was never answered in time again.
 Reading sockets in plain order, without members' shares, and capping the poller's charge with no other change: 557 and 295 failed. Spacing swaps further apart failed more than not swapping, in four pairs of four.

@@ -128,7 +128,6 @@ var breaks = map[string]string{
 	"detour-leaves-the-sound-shards":            "P117",
 	"disk-of-a-lost-life-wins":                  "P4 P21 P110",
 	"idle-till-makes-lost-ids":                  "P111",
-	"late-answers-after-a-blackout":             "P9",
 	"later-payment-in-an-earlier-period":        "P69",
 	"machine-restored-with-its-memory":          "P4 P19 P20",
 	"old-disk-brings-back-old-trust":            "P102 P104",

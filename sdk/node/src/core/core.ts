@@ -322,7 +322,7 @@ export class Core {
   answered(now: number, s: Stream, tag: number, { problem, pending, more, offStream }: { problem?: Problem; pending?: boolean; more?: boolean; offStream?: boolean }): void {
     const call = s.take(tag);
     if (!call) return;
-    s.raiseCeiling(now - call.since);
+    if (!pending && !passing(problem?.code)) s.raiseCeiling(now - call.since); // a door gives those in time however far behind it is
     if (!offStream) s.roundTrip = Math.min(s.roundTrip, now - call.since); // an answer that the driver made up shows nothing of the path
     this.#judge(now, s, call, problem);
     if (call.state !== "ended") {
