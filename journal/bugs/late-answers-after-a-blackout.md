@@ -24,7 +24,7 @@
 | A quarter, at a fifth more than its rate, on a crowded machine | 1,103, 69, 5, 983 | 0, 296, 38, 41 | 0, 0, 3, 0 |
 
 The second fix made [a burst on starved servers](slow-door-reconnect-storm.md) fail more payments. Clients allowed themselves more new work for each answer that came within 2 s, and a slow door now says "pending" within that time.
-So only a lasting answer counts now. The runs above are from before that change.
+So only a lasting answer counts now. The runs above are from before that change. With it, two more of the quarter had no late answer.
 
 **Test.** `TestACrowdComputesItsHandshakesInTurns`, `TestUnreadCountsFromWhenTheBytesCame`, `TestTheBackendIsToldHowLongACallLayUnread`, `TestTheTimeThatACallWaitedAtItsDoorCounts`,
 `TestTheTimeThatACallLayUnreadBringsItsRefusalForward`, `TestWhatHasLongLainUnreadGoesFirstForHalfOfTheTime`, and `slowness.txt` for both clients. The whole case is `tollgate drill blackout --full`, which needs 32 cores, and fails for a late answer.
