@@ -188,6 +188,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l.Trace = cmp.Or(cfg.Trace, new(trace.Recorder))
 	l.tracer = tracer{open: map[*commit.Payment]*milestones{}, message: cfg.Clock.Now()}
 	l.presence.init(s.Topology.Servers())
+	l.presence.alive = l.hears
 	l.initLinks()
 	for waiter := range s.Leases.Waiters() {
 		l.waiters[waiter] = lastHeard{}
@@ -196,6 +197,11 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 }
 
 func (l *Leader) now() domain.LeaseTime { return domain.LeaseTime(l.Clock.Now() + l.offset) }
+
+// hears reports whether a server is in reach. A server need not hear from itself.
+func (l *Leader) hears(id domain.ServerID) bool {
+	return id == l.Network.Leader(l.shard.Self).Server || l.Network.Alive(id)
+}
 
 func (l *Leader) slow() bool { return l.Slow != nil && l.Slow() }
 

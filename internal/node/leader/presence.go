@@ -28,6 +28,10 @@ type presence struct {
 	// cannot tell which is true. Otherwise: door A is cut off; a voter moves to B;
 	// A comes back, and reports a connection that it does not know to be dead.
 	places map[domain.TerminalID][maxPlaces]place
+	// The rest, newest first, of the few terminals that have more: at most one for each server.
+	// Otherwise: a voter listens at A; three more of its processes come and go; it is nowhere.
+	older map[domain.TerminalID][]place
+	alive func(domain.ServerID) bool
 	// A door's era ends when it reports afresh. That voids its places without a search.
 	eras []uint16 // by server
 	// A new leader hears of every terminal at once, and filing them all would stop it
@@ -80,6 +84,7 @@ type place struct {
 }
 
 func (p *presence) init(servers int) {
+	p.older = map[domain.TerminalID][]place{}
 	p.places = map[domain.TerminalID][maxPlaces]place{}
 	p.eras = make([]uint16, servers+1)
 	p.reinviting = map[domain.TerminalID]*reinvitation{}
@@ -93,9 +98,12 @@ func (p *presence) move(terminal domain.TerminalID, door domain.ServerID, here b
 	if here {
 		kept = append(kept, place{door, p.eras[door]})
 	}
-	for _, old := range p.places[terminal] {
-		if old.door != 0 && old.door != door && old.era == p.eras[old.door] && len(kept) < len(places) {
-			kept = append(kept, old)
+	latest := p.places[terminal]
+	for _, some := range [][]place{latest[:], p.older[terminal]} {
+		for _, old := range some {
+			if old.door != door && p.current(old) {
+				kept = append(kept, old)
+			}
 		}
 	}
 	if len(kept) == 0 {
@@ -103,9 +111,29 @@ func (p *presence) move(terminal domain.TerminalID, door domain.ServerID, here b
 	} else {
 		p.places[terminal] = places
 	}
+	if len(kept) > maxPlaces {
+		p.older[terminal] = slices.Clone(kept[maxPlaces:])
+	} else {
+		delete(p.older, terminal)
+	}
 }
 
-// doors visits the doors at which a terminal seems to be, even silent ones: they may only be slow.
+func (p *presence) current(at place) bool { return at.door != 0 && at.era == p.eras[at.door] }
+
+// liveFirst returns some places, with those at silent doors last.
+func (p *presence) liveFirst(places []place) []place {
+	var live, silent []place
+	for _, at := range places {
+		if p.alive(at.door) {
+			live = append(live, at)
+		} else {
+			silent = append(silent, at)
+		}
+	}
+	return append(live, silent...)
+}
+
+// doors visits up to maxPlaces doors at which a terminal seems to be. Silent ones come last, but count: they may only be slow.
 func (p *presence) doors(terminal domain.TerminalID) iter.Seq[domain.ServerID] {
 	return func(yield func(domain.ServerID) bool) {
 		left := maxPlaces
@@ -113,8 +141,13 @@ func (p *presence) doors(terminal domain.TerminalID) iter.Seq[domain.ServerID] {
 			left--
 			return yield(door) && left > 0
 		}
-		for _, at := range p.places[terminal] {
-			if at.door != 0 && at.era == p.eras[at.door] && !visit(at.door) {
+		latest := p.places[terminal]
+		places := latest[:]
+		if older := p.older[terminal]; older != nil {
+			places = p.liveFirst(slices.Concat(places, older))
+		}
+		for _, at := range places {
+			if p.current(at) && !visit(at.door) {
 				return
 			}
 		}
@@ -165,7 +198,24 @@ func (p *presence) note(door domain.ServerID, m *peer.Presence) {
 	}
 }
 
+// uncovered returns, in order, the terminals for which a door's news may bring an older place into use.
+func (p *presence) uncovered(door domain.ServerID, m *peer.Presence) (terminals []domain.TerminalID) {
+	if !m.Afresh {
+		return slices.DeleteFunc(slices.Clone(m.Departed), func(t domain.TerminalID) bool { return p.older[t] == nil })
+	}
+	for terminal := range p.older {
+		if slices.Contains(slices.Collect(p.doors(terminal)), door) {
+			terminals = append(terminals, terminal)
+		}
+	}
+	slices.Sort(terminals)
+	return terminals
+}
+
 func (l *Leader) receivePresence(door domain.ServerID, m *peer.Presence) {
+	for _, terminal := range l.presence.uncovered(door, m) {
+		l.inviteAgain(terminal)
+	}
 	l.presence.note(door, m)
 	for _, terminal := range m.Arrived {
 		if !l.turnsAway(terminal, door) {

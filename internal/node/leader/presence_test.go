@@ -103,3 +103,37 @@ func TestARevokedTerminalIsSentNothingAndItsDoorsAreTold(t *testing.T) {
 		t.Errorf("by door, invitations are %v, notices %v, and revocations %v", r.invitations, r.notices, r.barred)
 	}
 }
+
+// A voter listens at door 1 throughout, and three more of its processes at doors 2 to 4 for a while.
+func TestTheOnlyListenerLeftIsInvited(t *testing.T) {
+	here := []domain.TerminalID{honest}
+	for how, test := range map[string]struct {
+		goes func(*rig, domain.ServerID)
+		open int // invitations that it is sent for a payment that was open by then
+	}{
+		"close":             {func(r *rig, door domain.ServerID) { r.Receive(door, &peer.Presence{Term: 1, Departed: here}) }, 1},
+		"lose their doors":  {func(r *rig, door domain.ServerID) { r.Receive(door, &peer.Presence{Term: 1, Afresh: true}) }, 1},
+		"die with the site": {func(r *rig, door domain.ServerID) { r.Network.(darkNetwork).dark[door] = true }, 0},
+	} {
+		r := newRig()
+		r.Network = darkNetwork{rigNetwork{r}, map[domain.ServerID]bool{}}
+		r.presence.init(4)
+		for door := range domain.ServerID(4) {
+			r.Receive(door+1, &peer.Presence{Term: 1, Arrived: here})
+		}
+		r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
+		r.pass(tickEvery)
+		if len(r.invitations) != maxPlaces || r.invitations[1] != 0 {
+			t.Fatalf("invitations by door are %v, want them at the newest three", r.invitations)
+		}
+		for door := range domain.ServerID(3) {
+			test.goes(r, door+2)
+		}
+		r.pass(tickEvery)
+		r.ask(shardtest.Transfer(hostile, 2, 1, 2, 1, honest), time.Second)
+		r.pass(tickEvery)
+		if r.invitations[1] != test.open+1 {
+			t.Errorf("when the others %s, invitations by door are %v, want %d at door 1", how, r.invitations, test.open+1)
+		}
+	}
+}
