@@ -60,6 +60,10 @@ type Entry struct {
 	Calls   []call.Call
 	// ExtraSlices is how many more slices of what is overdue it ends, since rounds of the log are slow.
 	ExtraSlices uint8
+	// Unheard are waiters that have leases to accept, and whose doors the leader cannot hear.
+	Unheard []lease.Key
+	// CutOff says that the leader cannot hear half of the servers.
+	CutOff bool
 }
 
 // expiries returns the most payments, and the most leases, that it may end for being due.
@@ -86,6 +90,8 @@ func (e *Entry) Fields(c *codec.Coder) {
 	c.Bool(&e.Forgotten)
 	codec.Slice(c, &e.Recalled)
 	c.Bool(&e.RecalledAll)
+	codec.Slice(c, &e.Unheard)
+	c.Bool(&e.CutOff)
 }
 
 // A Shard is the state machine. Its leader may read the exported fields, and
@@ -216,6 +222,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 
 	s.Coordinator.Advance(e.Stamp, e.NewLeader, e.Suspended, e.Doubt)
 	s.Now = e.Stamp
+	s.Leases.CutOff = e.CutOff
 	s.Cut = max(s.Cut, e.Cut)
 	if e.Limits != nil {
 		s.Limits = *e.Limits
@@ -229,6 +236,9 @@ func (s *Shard) Apply(e *Entry) []Result {
 	// The silent go first, so that an expiry in this entry does not grant to one.
 	for _, waiter := range e.Silent {
 		s.Leases.Drop(waiter)
+	}
+	for _, waiter := range e.Unheard {
+		s.Leases.Prolong(waiter)
 	}
 	s.Leases.Expire(e.expiries())
 	s.Coordinator.Expire(e.expiries())

@@ -331,6 +331,7 @@ func (l *Leader) Propose() *shard.Entry {
 	l.handover = false
 	r.entry.Lease = l.stamped
 	l.date(&r.entry)
+	r.entry.CutOff = l.silence.cutOff
 	r.entry.Acks = l.takeAcks()
 	r.entry.ExtraSlices = l.pace.extraSlices()
 	l.queue.Take(l.Clock.Now(), l.entryCost(), func(a *ask, verdict admission.Verdict) { l.take(r, a, verdict) })

@@ -35,6 +35,8 @@ type silenceClock struct {
 	appliedAt domain.LeaseTime
 	sweptAt   domain.LeaseTime
 	found     []lease.Key // by the last sweep, and not yet in an entry
+	unheard   []lease.Key // likewise, those that it excused and that have leases to accept
+	cutOff    bool        // it found half of the servers out of reach
 }
 
 // lastHeard is when, on the silenceClock, and where a waiter was last heard from.
@@ -182,38 +184,49 @@ func (l *Leader) isSilent(heard lastHeard) bool {
 
 // excuseWaiters gives a new period to those whose doors are out of reach. A client spends 1.5 s at each door that cannot
 // reach this leader, so if half of them cannot, it may never find one. Then its silence does not count at all.
+// One whose turn has come gets a new lease time too. Otherwise: it keeps its place, and its lease runs out while it looks for a door.
 func (l *Leader) excuseWaiters() {
 	servers, dark := l.shard.Topology.Servers(), map[domain.ServerID]bool{}
 	for id := domain.ServerID(1); int(id) <= servers; id++ {
-		if id != l.Network.Leader(l.shard.Self).Server && !l.Network.Alive(id) { // a server need not hear from itself
+		if !l.hears(id) {
 			dark[id] = true
 		}
 	}
+	s := &l.silence
+	s.cutOff = 2*len(dark) >= servers
 	if len(dark) == 0 {
 		return
 	}
-	cutOff := 2*len(dark) >= servers
 	for k, heard := range l.waiters {
 		switch {
-		case cutOff && (heard.door == 0 || dark[heard.door]):
-			heard.at = l.silence.listened
+		case s.cutOff && (heard.door == 0 || dark[heard.door]):
+			heard.at = s.listened
 		case dark[heard.door]:
-			heard.excused = l.silence.listened
+			heard.excused = s.listened
 		default:
 			continue
 		}
 		l.waiters[k] = heard
+		if l.shard.Leases.Unaccepted(k) {
+			s.unheard = append(s.unheard, k)
+		}
 	}
+	slices.SortFunc(s.unheard, compareKeys)
 }
 
 // dropSilentWaiters has the next entry remove the waiters that were not heard from in the grace period.
 // Those that do not fit go in the entries that follow it, and the next sweep waits for them.
 func (l *Leader) dropSilentWaiters(now domain.LeaseTime) {
 	s := &l.silence
-	if len(s.found) == 0 && now.Sub(s.sweptAt) >= sweepEvery {
+	if len(s.found)+len(s.unheard) == 0 && now.Sub(s.sweptAt) >= sweepEvery {
 		s.sweptAt = now
 		l.excuseWaiters()
 		s.found = l.silentWaiters()
+	}
+	if n := min(len(s.unheard), maxDropped-len(l.next.entry.Unheard)); n > 0 {
+		l.next.entry.Unheard = append(l.next.entry.Unheard, s.unheard[:n]...)
+		s.unheard = s.unheard[n:]
+		l.urgent = true
 	}
 	for len(s.found) > 0 && len(l.next.entry.Silent) < maxDropped {
 		k := s.found[0]

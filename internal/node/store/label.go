@@ -13,7 +13,7 @@ import (
 )
 
 // Layout is the version of the folder and its files. The entries and rows in them carry their own.
-const Layout = 5
+const Layout = 6
 
 // A Label says whose a data folder is.
 type Label struct {

@@ -47,7 +47,7 @@ type claim struct {
 	granted domain.LeaseTime
 	slot    uint32
 	// A waiter may have died before its turn. So its lease is unaccepted until one of its calls has been logged since.
-	// Invariant (exclusion): nobody is told that such a lease lasts beyond firmUntil, and Drop ends none sooner.
+	// Invariant (exclusion): nobody is told that such a lease lasts beyond firmUntil or Due, and Drop ends none before one of them.
 	unaccepted bool
 	firmUntil  domain.LeaseTime // zero unless it was granted from the queue
 	// A draining lease has ended, but keeps its slot until no payment that it

@@ -157,6 +157,15 @@ func (t *Table) Drop(k Key) {
 	}
 }
 
+// Prolong starts a lease's time again, unless it has been accepted. Its waiter has not been told of it, and could not have been.
+func (t *Table) Prolong(k Key) {
+	if t.Unaccepted(k) {
+		c := t.claim(k)
+		t.timers.Set(c, t.now.Lease.Add(c.ttl))
+		t.dirty.Touch(c)
+	}
+}
+
 // Expire ends at most limit leases and waits that are due.
 func (t *Table) Expire(limit int) {
 	for range limit {
@@ -237,13 +246,14 @@ func (t *Table) firmAfter(c *claim) domain.LeaseTime {
 }
 
 // promote grants free slots to the waiters, in order of arrival. A lease that would outlast firmUntil must be accepted, unless it is brief.
+// So must a shorter one while the leader is cut off, so that it can be prolonged.
 func (t *Table) promote(p *pool, firmUntil domain.LeaseTime) {
 	for p.hasRoom() && len(p.waiters) > 0 {
 		c := p.waiters[0]
 		t.leaveQueue(c)
 		if c.Due > t.now.Lease && t.permit(p, c.terminal) == nil && t.confined.MayLease(c.terminal, p.resource) {
 			c.firmUntil = firmUntil
-			c.unaccepted = c.ttl > briefLease && t.now.Lease.Add(c.ttl) > firmUntil
+			c.unaccepted = c.ttl > briefLease && (t.CutOff || t.now.Lease.Add(c.ttl) > firmUntil)
 			t.grant(c)
 		} else {
 			t.forget(c) // it has given up, or lost the right while it waited

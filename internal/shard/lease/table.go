@@ -76,6 +76,8 @@ type Table struct {
 
 	// IsRevoked must be set before anything is granted.
 	IsRevoked func(domain.TerminalID) bool
+	// CutOff says that waiters may be unable to reach the leader. The shard sets it for each entry.
+	CutOff bool
 	// Moved lists the waiters that have left their queues, granted or not. The
 	// shard empties it before each entry.
 	Moved []Key

@@ -62,7 +62,7 @@ func (c *claim) lease(asked domain.LeaseTime) *domain.Lease {
 // promised returns until when a lease is sure to last.
 func (c *claim) promised() domain.LeaseTime {
 	if c.unaccepted {
-		return c.firmUntil
+		return min(c.firmUntil, c.Due)
 	}
 	return c.Due
 }

@@ -1,0 +1,98 @@
+package leader
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
+)
+
+var (
+	onAccount = call.OnResource{Resource: domain.Resource{Account: 2}}
+	itsDoor   = map[domain.ServerID]bool{1: true}
+	mostDoors = map[domain.ServerID]bool{1: true, 2: true}
+)
+
+// rigAtATurnInACut returns a rig in which ticket 2 has just been granted, a second into a cut. Tickets 3 and 4 wait, and all came by door 1.
+func rigAtATurnInACut(ttl time.Duration, dark map[domain.ServerID]bool) *rig {
+	r := newRig()
+	for n, ttl := range []time.Duration{time.Second, ttl, ttl, ttl} {
+		r.ask(call.Call{Caller: honest, Request: &call.Acquire{OnResource: onAccount, Ticket: domain.Ticket(1 + n), Serial: domain.Serial(1 + n),
+			TTL: ttl, WaitLimit: time.Hour}}, time.Second)
+	}
+	r.pass(time.Millisecond)
+	r.Network = darkNetwork{rigNetwork{r}, dark}
+	r.passInSteps(time.Second + tickEvery)
+	return r
+}
+
+func TestATurnDoesNotRunOutWhileItsWaiterCannotBeHeard(t *testing.T) {
+	const s = time.Second
+	for name, test := range map[string]struct {
+		ttl, lasts time.Duration
+		dark       map[domain.ServerID]bool
+		election   bool
+	}{
+		"most doors":                   {ttl: 10 * s, lasts: 30 * s, dark: mostDoors},
+		"most doors, and a new leader": {ttl: 10 * s, lasts: 30 * s, dark: mostDoors, election: true},
+		"most doors, and a short one":  {ttl: 2 * s, lasts: 30 * s, dark: mostDoors},
+		"its door":                     {ttl: 10 * s, lasts: 14 * s, dark: itsDoor},
+	} {
+		r := rigAtATurnInACut(test.ttl, test.dark)
+		if test.election {
+			r.elect()
+		}
+		r.passInSteps(test.lasts)
+		r.Network = rigNetwork{r}
+		tag := r.ask(call.Call{Caller: honest, Request: &call.Await{OnResource: onAccount, Ticket: 2, Wait: true}}, s)
+		r.passInSteps(tickEvery)
+		told, _ := r.answers[tag].(*domain.Standing)
+		if told == nil || told.Lease == nil || told.Lease.ValidFor < test.ttl-s || told.Lease.ValidFor > test.ttl {
+			t.Errorf("%s: after the cut, the waiter is told %+v", name, r.answers[tag])
+			continue
+		}
+		// Now it is a holder, and no cut keeps its lease.
+		r.Network = darkNetwork{rigNetwork{r}, test.dark}
+		r.passInSteps(test.ttl)
+		if r.shard.Leases.Arrival(lease.Key{Resource: onAccount.Resource, Terminal: honest, Ticket: 2}) != 0 {
+			t.Errorf("%s: the lease was accepted, and has not run out", name)
+		}
+	}
+}
+
+func TestADeadCrowdCostsOneGracePeriodAfterACut(t *testing.T) {
+	const s = time.Second
+	for _, ttl := range []time.Duration{s, 2 * s, 5 * s, 6 * s, 10 * s, time.Minute} {
+		for name, test := range map[string]struct {
+			dark        map[domain.ServerID]bool
+			heals, gone time.Duration
+		}{
+			"most doors":         {mostDoors, 30 * s, 30*s + grace + s},
+			"its door, for good": {itsDoor, time.Hour, longestSilence},
+		} {
+			r := rigAtATurnInACut(ttl, test.dark)
+			var promised domain.LeaseTime
+			var token domain.Token
+			for passed := time.Duration(0); passed < test.gone; passed += tickEvery {
+				if passed == test.heals {
+					r.Network = rigNetwork{r}
+				}
+				var holder domain.Lease
+				for _, l := range r.shard.Leases.Inspect(onAccount.Resource).Holders {
+					holder = l
+				}
+				if holder.Token != token && r.shard.Now.Lease < promised {
+					t.Fatalf("%s, %v: token %d has ended at %d, and was promised until %d", name, ttl, token, r.shard.Now.Lease, promised)
+				}
+				token = holder.Token
+				promised = max(promised, r.shard.Now.Lease.Add(holder.ValidFor))
+				r.passInSteps(tickEvery)
+			}
+			if state := r.shard.Leases.Inspect(onAccount.Resource); state.HolderCount+state.WaiterCount > 0 {
+				t.Errorf("%s, %v: the dead still hold or wait: %+v", name, ttl, state)
+			}
+		}
+	}
+}
