@@ -9,7 +9,7 @@ In 7 of 7 runs a waiter that never stopped asking was told `not_waiting`, and th
 
 **Fix.** Each time that the leader excuses a waiter that has a lease to accept, it logs that, and the shard starts the lease's time again. While the leader cannot hear half of the servers its entries say so,
 and then a lease of 6 s or less must be accepted too, unless it lasts 0.5 s or less. Exclusion holds because a lease's end only moves later, and only while its waiter has not been told of it.
-The leader drops a silent waiter by the same rule as before. While it hears every server, nothing has changed.
+The leader drops a silent waiter by the same rule as before. While it hears every server, nothing has changed. On real processes all twelve were then served, in 5 of 5 runs.
 
 **Test.** `TestATurnDoesNotRunOutWhileItsWaiterCannotBeHeard` in `internal/node/leader`. `TestADeadCrowdCostsOneGracePeriodAfterACut` checks the bound on the dead, and what `Inspect` promised.
 
