@@ -25,6 +25,9 @@ const (
 	// loses its processor for 300 ms while it reads one owner; that owner is not read again until each
 	// of twenty others has had as long; its votes lie unread until their payments have timed out.
 	maxTurnTime, maxTimePerByte = 50 * time.Microsecond, time.Microsecond
+	// What has lain unread for longWait goes ahead of the shares, for up to half of the reading time. Otherwise: the poller is
+	// a little behind; one owner's gateway has much to say; all the delay falls on that owner, whose calls lie unread for seconds.
+	longWait = 500 * time.Millisecond
 )
 
 // A Poller runs tasks on one goroutine, in passes. A quiet one makes a pass as
@@ -38,10 +41,14 @@ type Poller struct {
 	due     [ranks][]*Task
 	watches map[int32]*watch // by file
 	stopped bool
+	// collected is when the epoll sets were last emptied. Whatever they have now has come since.
+	collected time.Time
 
 	// Shares count only while the poller is behind: the last pass left untrusted connections unread.
 	behind bool
 	least  time.Duration // what the first in line had used; no share saves up by being idle
+	// owed is how long the shares alone must decide, to make up for the last pass that took the oldest first.
+	owed time.Duration
 }
 
 // A Task is work for a poller. It must not block.
@@ -52,7 +59,12 @@ type Task struct {
 	run    func()
 	got    int  // bytes that it read when it last ran; only the poller uses it
 	due    bool // under the poller's lock
+
+	unreadSince time.Time // only the poller uses it
 }
+
+// Unread returns for how long, at most, what a watched connection now has to read has lain there. Only the task itself may ask.
+func (t *Task) Unread() time.Duration { return time.Since(t.unreadSince) }
 
 // NewPoller returns a poller, which must be Run.
 func NewPoller(interval time.Duration) (*Poller, error) {
@@ -60,7 +72,7 @@ func NewPoller(interval time.Duration) (*Poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Poller{interval: interval, notifier: notifier, watches: map[int32]*watch{}}
+	p := &Poller{interval: interval, notifier: notifier, watches: map[int32]*watch{}, collected: time.Now()}
 	for range deferred {
 		set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 		if err != nil {
@@ -128,13 +140,22 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 func (p *Poller) collect(events []unix.EpollEvent) (due bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	now := time.Now()
 	for _, set := range p.sets {
-		for _, event := range takeEvents(set.Fd, events) {
-			if w := p.watches[event.Fd]; w != nil {
-				w.note(event.Events)
+		// A set gives its oldest news first, and at most one event for each connection. So this is enough, however fast more comes.
+		for taken := 0; taken < len(p.watches); taken += len(events) {
+			news := takeEvents(set.Fd, events)
+			for _, event := range news {
+				if w := p.watches[event.Fd]; w != nil {
+					w.note(event.Events, p.collected)
+				}
+			}
+			if len(news) < len(events) {
+				break
 			}
 		}
 	}
+	p.collected = now
 	for _, tasks := range p.due {
 		due = due || len(tasks) > 0
 	}
@@ -150,6 +171,10 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 	if sharing {
 		p.orderByShare(*due)
 	}
+	byAge := sharing && p.owed <= 0
+	if byAge {
+		p.putOldestFirst(*due)
+	}
 	began := time.Now()
 	ran, n := 0, len(*due)
 	for spent := time.Duration(0); ran < n && spent < within; ran++ {
@@ -163,6 +188,11 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 		if sharing {
 			task.share.used += min(took, maxTurnTime+time.Duration(task.got)*maxTimePerByte)
 		}
+	}
+	if byAge {
+		p.owed = time.Since(began)
+	} else if sharing {
+		p.owed -= time.Since(began)
 	}
 	if rank == Untrusted {
 		p.behind = ran < n
@@ -179,6 +209,12 @@ func (p *Poller) orderByShare(due []*Task) {
 	}
 	slices.SortStableFunc(due, func(a, b *Task) int { return cmp.Compare(a.share.used, b.share.used) })
 	p.least = due[0].share.used
+}
+
+// putOldestFirst moves only the tasks that have waited long.
+func (p *Poller) putOldestFirst(due []*Task) {
+	waited := func(t *Task) time.Duration { return max(p.collected.Sub(t.unreadSince), longWait) }
+	slices.SortStableFunc(due, func(a, b *Task) int { return cmp.Compare(waited(b), waited(a)) })
 }
 
 func (p *Poller) close() {
