@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -16,6 +15,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -59,10 +59,7 @@ type fakeServer struct {
 var addresses = []string{"s1", "s2", "s3"}
 
 func withFake(t *testing.T, test func(*fake)) {
-	// The race detector itself can crash in a bubble (golang/go#78156), whose timers share one context of the detector's and may
-	// fire on two threads at once. It finds races on one processor too. So a test that uses a fake must not be parallel.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		f := &fake{T: t, requests: make(chan request, 10_000), down: map[string]bool{}, frozen: map[uint32]bool{}}
 		authority := must(identity.NewAuthority("test"))
 		listeners := map[string]*bufconn.Listener{}

@@ -12,12 +12,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -126,7 +126,7 @@ func TestOnlyAServerInGoodStandingMakesAReceipt(t *testing.T) {
 }
 
 func TestAReceiptOutlivesItsCertificateAndItsAuthority(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		authority := must(identity.NewAuthority("ours"))
 		keeper, then := must(authority.Issue(identity.Server(1))).Keeper(), time.Now()
 		receipt := client.Receipt{Statement: statementAt(then, then, pb.State_STATE_COMMITTED)}

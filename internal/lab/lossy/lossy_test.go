@@ -4,9 +4,9 @@ import (
 	"io"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
@@ -42,7 +42,7 @@ func TestWhatIsSentInTheDarkArrivesInOrderAtARetransmission(t *testing.T) {
 		{name: "a new connection", dark: ms, writes: 1, opening: true, want: time.Second},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubbletest.Run(t, func(t *testing.T) {
 				began, far := time.Now(), new(receiver)
 				l := &line{
 					loses:   func() bool { return time.Since(began) < c.dark },

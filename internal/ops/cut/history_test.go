@@ -9,12 +9,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
@@ -234,7 +234,7 @@ func TestALaterBackupCopiesOnlyNewSegments(t *testing.T) {
 	check(t, err)
 
 	s.age()
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		c, servers = s.cut()
 		flipBit(t, servers[5], 3)
 		_, err = c.BackUp(t.Context(), dir)

@@ -13,6 +13,8 @@ import (
 	"testing/iotest"
 	"testing/synctest"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 )
 
 func TestAFullFolderSaysSoAndKeepsNothing(t *testing.T) {
@@ -40,7 +42,7 @@ func (h *hung) get(_ context.Context, _ string, _, _ int64, to io.Writer) error 
 }
 
 func TestAFolderThatHangsHoldsFewThreadsAndNoCaller(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		place, _ := Open("/hung")
 		folder := &hung{until: make(chan struct{})}
 		place.store = folder

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
@@ -69,7 +70,7 @@ func TestSigningIsChargedAndHoldsUpOnlyOtherReceipts(t *testing.T) {
 }
 
 func TestMembersTakeTurnsAtSigning(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		keys := stuckKeys{must(must(identity.NewAuthority("test")).Issue(identity.Server(1))).Keeper(), make(chan struct{}, 100), make(chan struct{})}
 		d := &Door{Config: Config{Keys: keys, Limits: domain.DefaultLimits()}, started: time.Now(), signing: make(chan struct{}, 1)}
 		signed := make(chan identity.Identity, 100)

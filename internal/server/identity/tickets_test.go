@@ -8,11 +8,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
@@ -103,7 +103,7 @@ func TestATicketIsGoodAtEveryDoorAndAfterARestart(t *testing.T) {
 }
 
 func TestAnExpiredCertificateCannotResume(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		ca := must(NewAuthority("c1"))
 		door := ticketsOf(t, ca, 1)
 		ca.Validity = time.Hour
@@ -117,7 +117,7 @@ func TestAnExpiredCertificateCannotResume(t *testing.T) {
 }
 
 func TestAStolenKeyLastsAWeek(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		ca := must(NewAuthority("c1"))
 		door, thief := ticketsOf(t, ca, 1), ticketsOf(t, ca, 2)
 		thief.ring.Store(door.ring.Load())

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 )
 
 type stalled struct {
@@ -19,7 +21,7 @@ func (s *stalled) Write(line []byte) (int, error) {
 }
 
 func TestAStalledLogStopsNobodyAndSaysWhatItLost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		log := &stalled{until: make(chan struct{})}
 		w := New(log)
 		w.Dropped = func(lines int) { fmt.Fprintf(w, "dropped %d\n", lines) }

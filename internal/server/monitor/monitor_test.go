@@ -9,11 +9,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
@@ -160,7 +160,7 @@ func TestARequestWithABodyIsRefused(t *testing.T) {
 }
 
 func TestAFloodOfCallersSharesFewAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		made := 0
 		ask := shared(func() (int, error) {
 			made++

@@ -4,10 +4,12 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 )
 
 func TestBegunHandshakeOvertakesAllButOneNewOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		turns := NewTurns(1)
 		begun, holder := Turn{Of: turns}, Turn{Of: turns}
 		begun.Take()
@@ -36,7 +38,7 @@ func TestBegunHandshakeOvertakesAllButOneNewOne(t *testing.T) {
 }
 
 func TestEntrancesTakeTurns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		flooded := NewTurns(1)
 		holder := Turn{Of: flooded}
 		holder.Take()

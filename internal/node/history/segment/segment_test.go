@@ -12,8 +12,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
@@ -402,7 +402,7 @@ func TestWriteRefusesWhatWouldNotBeAWholeSegment(t *testing.T) {
 }
 
 func TestASourceThatPanicsLeavesNoGoroutine(t *testing.T) {
-	synctest.Test(t, func(*testing.T) { // which fails if one is left
+	bubbletest.Run(t, func(*testing.T) { // which fails if one is left
 		defer func() { recover() }()
 		segment.Write(io.Discard, version.First, func(func(segment.Posting, error) bool) { panic(errAway) }, nil)
 	})
