@@ -61,6 +61,7 @@ type Door struct {
 	Config
 	started    time.Time
 	sweepEvery time.Duration
+	linger     time.Duration
 
 	port     *accept.Port
 	parking  parking
@@ -101,6 +102,7 @@ func New(config Config) *Door {
 		Config:     config,
 		started:    time.Now(),
 		sweepEvery: 5 * time.Second,
+		linger:     linger,
 		signing:    make(chan struct{}, 1),
 		port:       config.Gate.Port(accept.Door),
 		health:     health.NewServer(),
@@ -155,7 +157,7 @@ func (d *Door) Stop(ctx context.Context) {
 	gone.Go(d.grpc.GracefulStop)
 	gone.Go(func() { _ = d.http.Shutdown(ctx) }) // fails only if ctx ends first
 	pollUntil(ctx, func() bool { return d.counts.inFlight.Load() == 0 })
-	defer time.AfterFunc(linger, cancel).Stop()
+	defer time.AfterFunc(d.linger, cancel).Stop()
 	pollUntil(ctx, func() bool { return d.counts.connections.Load() == 0 })
 
 	for _, c := range d.allCallers() {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
@@ -88,7 +89,10 @@ func TestStopAnswersWhatItTook(t *testing.T) {
 		s.send(payRequest(1))
 		r.eventually("the request is taken", func() bool { return r.backend.holding() == 1 })
 
-		go r.door.Stop(context.Background())
+		r.door.linger = time.Hour // or a stall could use it up before the answer is written
+		ctx, giveUp := context.WithCancel(t.Context())
+		defer giveUp()
+		go r.door.Stop(ctx)
 		if got := must(s.Recv()); !got.Leave {
 			t.Fatalf("got {%v}, want leave", got)
 		}
@@ -97,6 +101,23 @@ func TestStopAnswersWhatItTook(t *testing.T) {
 		if got := s.responses(1)[0]; got.Tag != 1 || got.GetPayment() == nil {
 			t.Errorf("got {%v}", got)
 		}
+		giveUp()
+		s.end()
+	})
+}
+
+func TestStopHangsUpByItselfButOnlyOnceAllIsAnswered(t *testing.T) {
+	overBoth(t, func(t *testing.T, r *rig) {
+		r.backend.answerWith(hold)
+		s := r.connect(alice, false)
+		s.send(payRequest(1))
+		r.eventually("the request is taken", func() bool { return r.backend.holding() == 1 })
+
+		go r.door.Stop(context.Background())
+		must(s.Recv()) // it says leave
+		time.Sleep(2 * linger)
+		wantRefusal(t, s.do(payRequest(2)).GetProblem(), pb.Code_CODE_UNAVAILABLE)
+		r.backend.release(payment(paymentID(alice, 1), domain.Committed))
 		s.end()
 	})
 }
