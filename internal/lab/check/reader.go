@@ -24,7 +24,7 @@ const (
 type reader struct {
 	doors    []pb.ClearingClient
 	record   *recording.Writer
-	patience time.Duration // how long one batch is asked again
+	patience time.Duration // how long a batch is asked again for answers that settle it, and how long it may make no progress
 	weary    atomic.Bool   // patience ran out once, so any definite answer will now do
 }
 
@@ -69,13 +69,15 @@ type stream struct {
 	hangUp context.CancelFunc
 }
 
-// read asks until every request of a batch is settled.
+// read asks until every request of a batch is settled. It gives up once none has been for all its patience.
 func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict) error {
 	began, size := time.Now(), len(batch)
+	progressed := began
 	for {
 		asked := batch[:min(size, len(batch))]
 		responses, lastErr := s.exchange(ctx, asked)
-		late := time.Since(began) > s.patience
+		now := time.Now()
+		late := now.Sub(began) > s.patience
 		again, unanswered := slices.Clone(batch[len(asked):]), 0
 		for i, request := range asked {
 			switch problem := responses[i].GetProblem(); {
@@ -98,11 +100,14 @@ func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict)
 		} else if unanswered == 0 {
 			size = min(2*size, readsPerBatch)
 		}
+		if len(again) < len(batch) {
+			progressed = now
+		}
 		batch = again
 		if len(batch) == 0 {
 			return nil
 		}
-		if late {
+		if now.Sub(progressed) > s.patience {
 			return fmt.Errorf("no answer to %s in %v: %w", brief(batch[0]), s.patience, lastErr)
 		}
 		select {

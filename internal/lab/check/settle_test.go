@@ -5,11 +5,11 @@ import (
 	"errors"
 	"sync"
 	"testing"
-	"testing/synctest"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -60,7 +60,7 @@ func (s *scriptedStream) Recv() (*pb.ServerBatch, error) {
 }
 
 func TestTheReaderAsksASlowClusterForLessAndStillGivesUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		door := &scriptedDoor{answers: map[uint64][]*pb.Response{21: {shed}}}
 		var accounts []uint64
 		for n := range 20 {
@@ -79,6 +79,27 @@ func TestTheReaderAsksASlowClusterForLessAndStillGivesUp(t *testing.T) {
 		}
 		if r.readAll(t.Context(), requests(append(accounts, 21), accountRequest), nothingHeld) == nil {
 			t.Error("one account was never read, and the reader did not say so")
+		}
+	})
+}
+
+// The cluster answers every question that it is asked alone, but a whole batch takes longer than the reader's patience.
+func TestTheReaderDoesNotGiveUpOnAClusterThatKeepsAnswering(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		door := &scriptedDoor{answers: map[uint64][]*pb.Response{}, most: 1}
+		var accounts []uint64
+		for n := range uint64(100) {
+			accounts = append(accounts, n+1)
+			door.answers[n+1] = []*pb.Response{balance(100, 0)}
+		}
+		record, err := recording.Create(t.TempDir(), "final")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer record.Close()
+		r := &reader{doors: []pb.ClearingClient{door}, record: record, patience: 50 * rereadAfter}
+		if err := r.readAll(t.Context(), requests(accounts, accountRequest), nothingHeld); err != nil {
+			t.Error(err)
 		}
 	})
 }
