@@ -153,6 +153,8 @@ func (r *run) roughCapacity() float64 {
 			behind = 0
 		}
 	}
+	// Finishing first waits for a commit. Meanwhile the rise would go on, and make that wait ever longer.
+	r.must(r.load.Stop())
 	return r.finishForBest()
 }
 

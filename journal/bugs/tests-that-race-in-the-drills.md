@@ -1,0 +1,23 @@
+# Drills and bubbles that could fail by chance
+
+**Kind:** faulty tests. **State:** fixed. **Found by:** a tester of the tests.
+
+**How it showed.** The drills were run with and without the race detector on four cores, beside other tests and at times sixteen busy loops.
+
+**Cause** and **Fix.**
+
+| Test | What it depended on | What it does now |
+|---|---|---|
+| The drill `storm` | A commit soon after the cluster fell behind in the steep rise. The load was stopped only after one, and rose meanwhile. With busy loops the stop came 8 and 16 s late, and neither run had finished its first load after 110 s. So [ending the rise at its top](tests-that-race-at-the-clients.md) was not enough | It stops the rise as soon as the cluster has fallen behind, and then waits for the commit. With the same busy loops the first load finished |
+| The drill `long-life`, and any that reads a final state | 500 statuses being read in about a minute, by each of 24 streams at once. Under the detector the archive is slower than that. The reader gave up with "no answer", though its last questions had all been answered | It gives up when a batch has made no progress for that long. A payment has no longer than before to be decided |
+| Every test in a bubble of `testing/synctest` | Two of its timers not firing on two threads at once, which crashes the race detector. Only `withFake` was guarded | All use `bubbletest.Run`, which has one processor |
+| `TestStopAnswersWhatItTook` | The answer being written within the 250 ms for which a stopping door lingers. It was not seen to fail | The time is a field of the door, and this test ends it itself. `TestStopHangsUpByItselfButOnlyOnceAllIsAnswered` checks the real time, and that it does not begin early |
+
+**Test.** `TestTheReaderDoesNotGiveUpOnAClusterThatKeepsAnswering` fails without the reader's change.
+`TestManyTimersMayFireAtOnce` crashed the detector in 28 of 30 runs on four processors, and in none of 30 on one.
+
+**Tried and dropped.** Letting `TestHostileBytesChangeNothingAndCrashNothing` be sent away any number of times, if not thrice by one request.
+That would also forgive hostile requests that stall the door only now and then.
+
+**Cost.** The storm no longer asks for a commit while its first search is still rising. It does under each later load.
+A cluster that is slow but keeps answering may now take longer to be read.
