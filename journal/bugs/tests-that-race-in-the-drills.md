@@ -18,6 +18,10 @@
 
 **Tried and dropped.** Letting `TestHostileBytesChangeNothingAndCrashNothing` be sent away any number of times, if not thrice by one request.
 That would also forgive hostile requests that stall the door only now and then.
+Letting `impatient` wait for as long as any of a terminal's backlog is paid. In its one run, which was very starved, it failed all the same.
 
 **Cost.** The storm no longer asks for a commit while its first search is still rising. It does under each later load.
-A cluster that is slow but keeps answering may now take longer to be read.
+A cluster that is slow but keeps answering may now take longer to be read: starved, `long-life` passed in 435 s.
+
+**Still so.** Under the race detector, `impatient` needs its four cores. With them, its backlog was paid in 10 and 18 s, of the 120 that it may take.
+In three runs that shared them with another drill, it was not paid in time.
