@@ -8,7 +8,7 @@
 
 | Test | What it depended on | What it does now |
 |---|---|---|
-| The drill `storm` | A commit soon after the cluster fell behind in the steep rise. The load was stopped only after one, and rose meanwhile. With busy loops the stop came 8 and 16 s late, and neither run had finished its first load after 110 s. So [ending the rise at its top](tests-that-race-at-the-clients.md) was not enough | It stops the rise as soon as the cluster has fallen behind, and then waits for the commit. With the same busy loops the first load finished |
+| The drill `storm` | A commit soon after the cluster fell behind in the steep rise. The load was stopped only after one, and rose meanwhile. With busy loops the stop came 8 and 16 s late, and neither run had finished its first load after 110 s. So [ending the rise at its top](tests-that-race-at-the-clients.md) was not enough | It stops the rise a second after the cluster has fallen behind, and then waits for the commit. With the same busy loops, and without that second, the first load finished |
 | The drill `long-life`, and any that reads a final state | 500 statuses being read in about a minute, by each of 24 streams at once. Under the detector the archive is slower than that. The reader gave up with "no answer", though its last questions had all been answered | It gives up when a batch has made no progress for that long. A payment has no longer than before to be decided |
 | Every test in a bubble of `testing/synctest` | Two of its timers not firing on two threads at once, which crashes the race detector. Only `withFake` was guarded | All use `bubbletest.Run`, which has one processor |
 | `TestStopAnswersWhatItTook` | The answer being written within the 250 ms for which a stopping door lingers. It was not seen to fail | The time is a field of the door, and this test ends it itself. `TestStopHangsUpByItselfButOnlyOnceAllIsAnswered` checks the real time, and that it does not begin early |
@@ -18,6 +18,7 @@
 
 **Tried and dropped.** Letting `TestHostileBytesChangeNothingAndCrashNothing` be sent away any number of times, if not thrice by one request.
 That would also forgive hostile requests that stall the door only now and then.
+Stopping the storm's rise at once. It found a best rate of 14,006, 10,827 and 13,982 a second, against 23,738, 12,351 and 14,330 before, so the storm may have been lighter.
 Letting `impatient` wait for as long as any of a terminal's backlog is paid. In its one run, which was very starved, it failed all the same.
 
 **Cost.** The storm no longer asks for a commit while its first search is still rising. It does under each later load.

@@ -153,6 +153,7 @@ func (r *run) roughCapacity() float64 {
 			behind = 0
 		}
 	}
+	r.sleep(time.Second) // so that the cluster has two whole seconds at its limit
 	// Finishing first waits for a commit. Meanwhile the rise would go on, and make that wait ever longer.
 	r.must(r.load.Stop())
 	return r.finishForBest()
