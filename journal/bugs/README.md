@@ -26,8 +26,10 @@ The first of the later drills was invalid, since its load ran 523 ms late. The p
 | `e757cdc`, in turn with that | 3,707; 738; 338; 881 | 496; 487; 476; 485 |
 | `e757cdc`, an hour later | 4,059; 9,001; 2,844 | 526; 542; 491 |
 | `88cbd71`, in turn with that | 2,323; 1,385; 605 | 489; 487; 470 |
+| `43b0987`, a day later | 10,901; 621; 328 | 607; 494; 481 |
+| `6ff51c5`, in turn with that | 991; 392; 350 | 486; 486; 489 |
 
-So the fixes cost about 4% more processor time, and a machine that was just able to carry the peak now queues. Which fix costs most has not been traced.
+The first run of `43b0987` waited 66 core-seconds for its host. So the fixes cost about 4% more processor time, and a machine that was just able to carry the peak now queues. Which fix costs most has not been traced.
 
 **Availability.**
 
@@ -37,10 +39,13 @@ So the fixes cost about 4% more processor time, and a machine that was just able
 - While most of a shard's disks are slow, [its leader is replaced later](slow-syncs-endless-elections.md), and has [one batch in flight](slow-shard-never-answers-a-repeat.md).
 - A waiter's lease takes [one more call and one more round of the log](dead-waiter-costs-a-lease.md). That was not measured.
 - After an accepted loss a shard [needs another](accepted-loss-readmits-the-revoked.md) before it serves. With a stopped link there is [no backup](backup-of-a-lost-shard-replaces-the-sound-one.md).
+- If a shard dies just as an account begins to close, [credits go on arriving](abort-shows-a-closing-early.md) until it is back.
+- A queue [waits longer for a waiter whose door is out of reach](turn-runs-out-during-a-cut.md), and a busy client [keeps one more connection](detour-leaves-the-sound-shards.md) while a shard is down.
+- A new disk [cannot be vouched for alone](late-replica-vouched-still-splits.md). After an accepted loss, backups [need a new folder](backup-after-a-loss-that-no-link-shows.md).
 - For 10 s after a sign of slowness, a client [is slower to leave a server](slow-door-reconnect-storm.md), and holds new work back.
 
-**Formats.** Version 1 is unreleased, and changed: the rules, the rows, the log's records, the packets between servers and the backups. [No data carries over](earlier-release-backup-whole-but-unreadable.md) from `bc22278`.
-The public API only gained fields, but a plain `Await` [returns after about a second](plain-await-keeps-dead-waiters.md), and `settle --csv` has one more column.
+**Formats.** Version 1 is unreleased, and changed: the rules, the rows, the log's records, the packets between servers and the backups. [No data carries over](earlier-release-backup-whole-but-unreadable.md) from `bc22278`, and no data folder from `43b0987`.
+The public API only gained fields, of which [a payment's digest](pending-call-told-of-other-terms.md) adds 34 bytes to each answer. But a plain `Await` [returns after about a second](plain-await-keeps-dead-waiters.md), and `settle --csv` has one more column.
 
 ## Lost data
 
@@ -48,6 +53,8 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 |---|---|---|
 | [abandoned-disk-returns](abandoned-disk-returns.md) | fixed | `TestADiskThatComesBackAfterAnAcceptedLossIsSetAside` |
 | [all-disks-old-serves-stale](all-disks-old-serves-stale.md) | **partly fixed** | `TestAShardThatALinkShowsToBeOldAnswersNoMember` |
+| [backup-after-a-loss-that-no-link-shows](backup-after-a-loss-that-no-link-shows.md) | fixed | `TestABackupAfterALossThatNoLinkShowsLeavesTheEarlierOne` |
+| [backup-at-a-held-link-other-currency](backup-at-a-held-link-other-currency.md) | fixed | `TestAuditsAndBackupsSeeALostAccountThatAPaymentCountsOn` |
 | [backup-at-a-held-link-replaces-the-sound-one](backup-at-a-held-link-replaces-the-sound-one.md) | fixed | `TestABackupThatOwesACreditToALostAccountFails` |
 | [backup-folder-not-synced](backup-folder-not-synced.md) | fixed | `TestABackupSyncsTheFoldersAboveItsOwn` |
 | [backup-harms-the-earlier-one](backup-harms-the-earlier-one.md) | fixed | `TestAPassingErrorCostsTheEarlierBackupNothing` |
@@ -63,6 +70,7 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | **partly fixed** | `TestAPeerShowsUpAMachineThatWentBackWithItsMemory` |
 | [old-disk-then-lost-disk](old-disk-then-lost-disk.md) | **open** | `TestAQuietReplicaKeepsTheProofOfAnOldDisk` |
 | [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md) | fixed | `TestARestoreThatCannotWriteItsFolderLeavesTheOldOneUsable` |
+| [restore-drops-a-requested-key](restore-drops-a-requested-key.md) | fixed | `TestARestoreKeepsTheKeyOfAPendingRequestWithItsAuthority` |
 | [restored-bit-flip-wins](restored-bit-flip-wins.md) | fixed | `TestPartOfTheRowsNeverPassesForAll` |
 | [stopped-link-restarts-at-an-election](stopped-link-restarts-at-an-election.md) | fixed | `TestALinkIsNotFooledByNumbersThatAreGivenAgain` |
 | [two-old-disks-outrun-their-proof](two-old-disks-outrun-their-proof.md) | fixed | `TestAWitnessShowsUpTwoOldDisks` |
@@ -74,13 +82,15 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 
 | Bug | State | A test |
 |---|---|---|
-| [abort-shows-a-closing-early](abort-shows-a-closing-early.md) | **open** | `TestNoCreditCommitsAfterAnAbortHasShownTheAccountAsClosing` |
+| [abort-shows-a-closing-early](abort-shows-a-closing-early.md) | fixed | `TestNoCreditCommitsAfterAnAbortHasShownTheAccountAsClosing` |
 | [accepted-loss-forks-feed-and-export](accepted-loss-forks-feed-and-export.md) | **partly fixed** | `TestACursorIsRefusedIfAnAcceptedLossGaveUpItsPostings` |
 | [acts-skipped-after-restore](acts-skipped-after-restore.md) | fixed | `TestACursorOfTheRecordOfActsIsRefusedInAnotherLife` |
+| [audit-passes-a-held-link](audit-passes-a-held-link.md) | fixed | `TestAuditsAndBackupsSeeALostAccountThatAPaymentCountsOn` |
 | [audit-passes-an-empty-place](audit-passes-an-empty-place.md) | fixed | `TestAFullAuditFailsUntilANewPlaceIsFilled` |
 | [backup-keeps-a-rewritten-segment](backup-keeps-a-rewritten-segment.md) | fixed | `TestABackupKeepsNoSegmentThatAnUnfinishedOneWroteAgain` |
 | [backup-layout-not-raised-again](backup-layout-not-raised-again.md) | fixed | `TestABackupFromBeforeTheLinksChangedIsRefused` |
 | [backup-stuck-on-decayed-place](backup-stuck-on-decayed-place.md) | fixed | `TestABackupGetsPastOneDecayedPlace` |
+| [bad-run-opens-other-accounts](bad-run-opens-other-accounts.md) | fixed | `TestABadRunOfAccountsOpensNothing` |
 | [capture-of-unproposed-id](capture-of-unproposed-id.md) | fixed | `TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted` |
 | [committed-then-expired](committed-then-expired.md) | fixed | `TestAPaymentFromBeforeTheFirstActivationIsLostAndNotExpired` |
 | [credit-after-a-read-showed-closing](credit-after-a-read-showed-closing.md) | fixed | `TestAClosingIsConfirmedOnlyWhenEveryShardHasHeard` |
@@ -97,6 +107,7 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [export-folder-keeps-lost-history](export-folder-keeps-lost-history.md) | fixed | `TestAnExportRefusesAFolderWithSegmentsThatWereLost` |
 | [export-of-lost-history](export-of-lost-history.md) | fixed | `TestAnExportAfterASecondRestoreHasNothingThatWasLost` |
 | [export-skips-missing-segment](export-skips-missing-segment.md) | fixed | `TestAnExportOfAReplicasFolderRefusesAGap` |
+| [export-takes-a-wrong-shard](export-takes-a-wrong-shard.md) | fixed | `TestAnExportRefusesTheWrongShard` |
 | [feed-cursor-after-restore](feed-cursor-after-restore.md) | fixed | `TestACursorHoldsAcrossARestoreOnlyWithinTheBackup` |
 | [find-believes-strangers-account](find-believes-strangers-account.md) | fixed | `TestFindIsNotFooledByAnUnaskedDelegation` |
 | [fresh-id-expired-after-outage](fresh-id-expired-after-outage.md) | fixed | `TestAnIdleStreamIsToldWhenTheIDClockLeaps` |
@@ -109,21 +120,26 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [late-restored-replica-passes-for-a-loss](late-restored-replica-passes-for-a-loss.md) | fixed | `TestAReplicaThatIsRestoredLateIsNoAcceptedLoss` |
 | [leading-zero-pays-another-account](leading-zero-pays-another-account.md) | fixed | `TestEveryIntegerFlagIsDecimal` |
 | [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md) | fixed | `TestNoLeaseIsGrantedUntilThoseOfTheLostLifeHaveEnded` |
+| [lock-job-outlives-process-limit](lock-job-outlives-process-limit.md) | fixed | `TestASupervisorNeedsNoNewThreadOnceItsJobHasStarted` |
 | [lock-job-outruns-the-kill](lock-job-outruns-the-kill.md) | fixed | `TestLockKillsAJobThatKeepsChangingItsProcess` |
 | [lock-misses-hidden-daemons](lock-misses-hidden-daemons.md) | fixed | `TestAChildThatProcHidesIsStillFound` |
 | [lock-reads-another-namespaces-proc](lock-reads-another-namespaces-proc.md) | fixed | `TestAnotherNamespacesProcIsRefused` |
+| [loss-in-a-rehearsal-begins-no-life](loss-in-a-rehearsal-begins-no-life.md) | fixed | `TestALossThatIsAcceptedInARehearsalBeginsALife` |
 | [lost-life-wins-one-shard](lost-life-wins-one-shard.md) | fixed | `TestARestoreThatMissesOneDiskWaitsForIt` |
 | [merchant-agrees-with-a-lost-period](merchant-agrees-with-a-lost-period.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
+| [missed-shard-after-a-failed-activation](missed-shard-after-a-failed-activation.md) | **open** | `TestARestoreThatMissedAShardIsNotActivatedAfterAnActivationWithNoAnswer` |
 | [node-consent-bypassed-by-strings](node-consent-bypassed-by-strings.md) | fixed | See the entry |
 | [node-drops-a-fence-that-is-no-list](node-drops-a-fence-that-is-no-list.md) | fixed | See the entry |
+| [node-drops-unknown-fields](node-drops-unknown-fields.md) | fixed | See the entry |
 | [node-lease-after-suspension](node-lease-after-suspension.md) | fixed | See the entry |
 | [one-bad-server-refuses-new-clients](one-bad-server-refuses-new-clients.md) | fixed | See the entry |
 | [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | fixed | `TestOneWrongClockMovesNoDeadlineAcrossAnOutage` |
 | [open-period-read-too-soon](open-period-read-too-soon.md) | fixed | `TestNoPeriodIsSaidToBeOpenUntilItIsOnEveryShard` |
 | [paid-into-a-closed-period](paid-into-a-closed-period.md) | fixed | `TestAPeriodIsSaidToBeClosedOnlyWhenEveryShardHasClosedIt` |
-| [pending-call-told-of-other-terms](pending-call-told-of-other-terms.md) | **partly fixed** | `TestAPendingPayIsNotToldTheOutcomeOfOtherTerms` |
+| [pending-call-told-of-other-terms](pending-call-told-of-other-terms.md) | fixed | `TestAPendingPayIsNotToldTheOutcomeOfOtherTerms` |
 | [ready-with-an-expired-certificate](ready-with-an-expired-certificate.md) | fixed | `TestAServerWhoseCertificateHasExpiredIsNotReady` |
 | [rehearsal-takes-over-the-context](rehearsal-takes-over-the-context.md) | fixed | `TestARehearsalLeavesTheCurrentContextAlone` |
+| [rehearsals-backup-replaces-the-cluster](rehearsals-backup-replaces-the-cluster.md) | fixed | `TestARehearsalsBackupReplacesNoCluster` |
 | [remembered-yes-after-restore](remembered-yes-after-restore.md) | fixed | `TestAVoteAndItsOutcomeAreForOneDigest` |
 | [reopened-account-aborts-as-closed](reopened-account-aborts-as-closed.md) | fixed | `TestAReopeningIsConfirmedOnlyWhenEveryShardHasHeardOfTheClosing` |
 | [resource-name-reads-as-another](resource-name-reads-as-another.md) | fixed | `TestAResourceSurvivesBeingPrintedAndParsed` |
@@ -149,6 +165,7 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [budget-fixed-for-ever](budget-fixed-for-ever.md) | fixed | `TestTheHighestVersionThatAThiefCanNameHasASuccessor` |
 | [capture-after-revocation](capture-after-revocation.md) | **conflict** | `TestAnOperatorCanFindAndStopWhatAThiefAuthorised` |
 | [confinement-room-never-freed](confinement-room-never-freed.md) | fixed | `TestAConfinementTakesRoomOnlyWhileItCanRestrict` |
+| [debits-while-a-shard-recalls](debits-while-a-shard-recalls.md) | fixed | `TestAShardTakesNoLinkMessageWhileItRecalls` |
 | [door-misjudges-certificate-expiry](door-misjudges-certificate-expiry.md) | fixed | `TestACertificateExpiresByTheDateAsItIsNow` |
 | [empty-key-backup-in-clear](empty-key-backup-in-clear.md) | fixed | `TestABackupThatWasToBeEncryptedIsNeverInTheClear` |
 | [enrolling-again-admits-an-unlisted-key](enrolling-again-admits-an-unlisted-key.md) | fixed | `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut` |
@@ -201,21 +218,27 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [entry-too-large-to-send](entry-too-large-to-send.md) | fixed | `TestFullLinksDoNotMakeAnEntryTooLargeToSend` |
 | [five-replicas-reboot](five-replicas-reboot.md) | fixed | `TestFiveReplicasOutliveRebootsWhileOneIsDead` |
 | [flipped-layout-digit](flipped-layout-digit.md) | fixed | `TestDamageIsSetAside` |
+| [fourth-listener-deafens-the-first](fourth-listener-deafens-the-first.md) | fixed | `TestTheOnlyListenerLeftIsInvited` |
 | [freeze-waits-for-a-closing](freeze-waits-for-a-closing.md) | fixed | `TestAClosingAccountCanBeFrozenWhileAShardIsCutOff` |
 | [giant-segment-blocks-archive](giant-segment-blocks-archive.md) | fixed | `TestTheSegmentAfterAGapCanBeArchived` |
 | [idle-voter-stays-on-lost-servers](idle-voter-stays-on-lost-servers.md) | fixed | `TestAnIdleVoterRecoversWhenItsStandbyIsLostToo` |
 | [invitations-starve-voter](invitations-starve-voter.md) | fixed | `TestOneMembersPaymentsLeaveWatchesForAnothers` |
 | [largest-limit-overflows](largest-limit-overflows.md) | fixed | `TestTheLargestIntegerIsNoLimit` |
+| [late-replica-vouched-still-splits](late-replica-vouched-still-splits.md) | fixed | `TestANewDiskIsNotVouchedForWhileTheOthersMayHaveGoneOn` |
 | [late-restore-vouched-alone-splits-the-life](late-restore-vouched-alone-splits-the-life.md) | fixed | `TestAReplicaThatIsRestoredLateAndVouchedForAloneJoinsTheOthers` |
 | [leader-cut-off-from-other-shard-stays](leader-cut-off-from-other-shard-stays.md) | fixed | `TestLeadersThatAreCutOffAreReachedThroughTheirFollowers` |
 | [leader-with-few-or-slow-paths](leader-with-few-or-slow-paths.md) | fixed | `TestALeaderWithFewOrSlowPathsServesEveryDoor` |
+| [listen-outlives-its-pipe](listen-outlives-its-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [long-open-payment-unreadable](long-open-payment-unreadable.md) | fixed | `TestAnAuthorisationThatWasLongOpenCanBeReadFromTheArchive` |
 | [lost-lifes-disk-ignores-the-leader](lost-lifes-disk-ignores-the-leader.md) | fixed | `TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation` |
 | [no-generation-to-admit](no-generation-to-admit.md) | fixed | `TestTerminalsCanBeLetInAmongTheLastGenerations` |
+| [old-machine-returns-after-a-move](old-machine-returns-after-a-move.md) | **open** | `TestAMovedServerCountsThoughItsOldMachineHasReturned` |
 | [one-slow-sync-delays-election](one-slow-sync-delays-election.md) | fixed | `TestOneSlowSyncDoesNotHoldUpAnElection` |
 | [ping-merged-with-a-request](ping-merged-with-a-request.md) | fixed | `TestAPingHasABatchToItself` |
+| [plain-wait-hangs-on-an-authorisation](plain-wait-hangs-on-an-authorisation.md) | fixed | `TestPlainPayWaitsOnlyForVoters` |
 | [polling-till-never-recovers](polling-till-never-recovers.md) | fixed | See the entry |
 | [reboot-while-another-is-down](reboot-while-another-is-down.md) | **open** | `TestAShardGoesOnWhenItsLeaderDiesJustAfterAnotherHasRejoined` |
+| [recall-rejects-a-committed-debit](recall-rejects-a-committed-debit.md) | fixed | `TestACommitWaitsUntilAForgottenDebitIsPreparedAgain` |
 | [refilled-place-never-recognised](refilled-place-never-recognised.md) | fixed | `TestAPlaceThatIsRefilledFromAnotherIsUsedAgain` |
 | [restore-during-a-rotation-shuts-terminals-out](restore-during-a-rotation-shuts-terminals-out.md) | fixed | `TestServersKeepToTheOldAuthorityUntilTheyAreRenewed` |
 | [restored-door-hides-from-its-operators](restored-door-hides-from-its-operators.md) | fixed | `TestAnEarlierOperatorCanHelpARestoredServerThatWaits` |
@@ -245,11 +268,13 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 |---|---|---|
 | [accepted-loss-needs-a-restore](accepted-loss-needs-a-restore.md) | **open** | `TestAPaymentDecidedBeforeItsLinkStopsEnds` |
 | [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md) | fixed | `TestAnActIsRecordedThoughItsServerStopsFirst` |
+| [audit-fails-at-a-pile-up](audit-fails-at-a-pile-up.md) | fixed | `TestTheSummaryOfAPileUpCanBeRead` |
 | [authorisations-end-tracing](authorisations-end-tracing.md) | fixed | `TestOpenAuthorisationsDoNotStopPaymentsBeingTimed` |
 | [backoff-outlasts-grace](backoff-outlasts-grace.md) | fixed | See the entry |
-| [busy-client-stays-at-a-cut-off-door](busy-client-stays-at-a-cut-off-door.md) | **open** | `TestABusyClientLeavesADoorThatIsCutOffFromACallsShard` |
+| [busy-client-stays-at-a-cut-off-door](busy-client-stays-at-a-cut-off-door.md) | fixed | `TestABusyClientLeavesADoorThatIsCutOffFromACallsShard` |
 | [busy-waiter-stays-at-a-cut-off-door](busy-waiter-stays-at-a-cut-off-door.md) | fixed | `TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard` |
 | [ceiling-holds-a-distant-terminal](ceiling-holds-a-distant-terminal.md) | fixed | See the entry |
+| [checker-misses-an-overtaking-withdrawal](checker-misses-an-overtaking-withdrawal.md) | fixed | `TestAWithdrawalExplainsNotWaitingOnlyIfItWasSentBeforeTheAnswer` |
 | [close-gap-not-recorded](close-gap-not-recorded.md) | fixed | `TestEachClosingOfAGapIsAnAct` |
 | [closing-a-period-deposes-its-leader](closing-a-period-deposes-its-leader.md) | fixed | `TestAHeavyEntryDeposesNobodyUnlessItsLeaderIsStuckInIt` |
 | [credit-to-a-lost-account-stops-the-shard](credit-to-a-lost-account-stops-the-shard.md) | fixed | `TestACreditToALostAccountWaitsUntilItIsOpenedAgain` |
@@ -257,29 +282,36 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [dead-crowd-costs-two-periods](dead-crowd-costs-two-periods.md) | fixed | `TestADeadCrowdCostsOneGracePeriodAfterAnElection` |
 | [dead-waiter-costs-a-lease](dead-waiter-costs-a-lease.md) | fixed | `TestAWaiterThatDiedJustBeforeItsTurnCostsOnlyAGracePeriod` |
 | [dead-waiters-never-dropped](dead-waiters-never-dropped.md) | fixed | `TestOneMembersSilentWaitersDoNotKeepAnothers` |
-| [detour-leaves-the-sound-shards](detour-leaves-the-sound-shards.md) | **partly fixed** | `TestAWaiterDoesNotKeepItsClientsPaymentsAtACutOffDoor` |
+| [detour-leaves-the-sound-shards](detour-leaves-the-sound-shards.md) | fixed | `TestAWaiterDoesNotKeepItsClientsPaymentsAtACutOffDoor` |
 | [draining-slot-shields-holders](draining-slot-shields-holders.md) | fixed | See the entry |
 | [endless-wait-ends](endless-wait-ends.md) | fixed | `TestAWaitWithNoLimitOutlastsALongLivedLeader` |
+| [export-of-a-place-that-is-behind](export-of-a-place-that-is-behind.md) | refuted | `TestAnExportDuringAnUploadEndsBeforeItAndTheNextGoesOn` |
+| [export-refused-during-an-upload](export-refused-during-an-upload.md) | fixed | `TestAnExportDuringAnUploadEndsBeforeItAndTheNextGoesOn` |
+| [failed-backup-spoils-its-folder](failed-backup-spoils-its-folder.md) | fixed | `TestABackupThatFailsLeavesItsFolderFitForTheNext` |
 | [full-disk-start-panics](full-disk-start-panics.md) | fixed | `TestAStartThatFailsLeavesNoCompactionRunning` |
 | [further-standby-never-takes-over](further-standby-never-takes-over.md) | fixed | See the entry |
 | [grant-longer-than-the-hold](grant-longer-than-the-hold.md) | refuted | None |
 | [id-clock-falls-at-restart](id-clock-falls-at-restart.md) | fixed | `TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart` |
 | [idle-terminals-fill-the-account](idle-terminals-fill-the-account.md) | fixed | `TestThousandsOfOneMembersIdleGRPCTerminalsKeepTheirConnections` |
 | [kept-out-terminal-not-told-why](kept-out-terminal-not-told-why.md) | fixed | `TestATerminalThatIsKeptOutIsToldWhyAndHearsNothingUntilItIsLetIn` |
-| [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | **partly fixed** | `TestACrowdComputesItsHandshakesInTurns` |
+| [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | fixed | `TestACrowdComputesItsHandshakesInTurns` |
+| [listener-stays-at-a-cut-off-door](listener-stays-at-a-cut-off-door.md) | **open** | `TestAListenerAtADoorThatIsCutOffFromAShardIsStillInvited` |
 | [lock-hangs-up-stopped-bystanders](lock-hangs-up-stopped-bystanders.md) | fixed | `TestTheEndOfALocksCommandHangsUpOnNobody` |
 | [locks-of-one-terminal-evict-each-other](locks-of-one-terminal-evict-each-other.md) | fixed | `TestATerminalsWaitersDoNotEvictEachOther` |
 | [long-backup-loses-its-cut](long-backup-loses-its-cut.md) | fixed | `TestReplicasThatAreNotBeingReadKeepACutThatIsOpen` |
 | [lost-payment-to-a-lost-account](lost-payment-to-a-lost-account.md) | fixed | None |
+| [newer-cuts-evict-a-backup](newer-cuts-evict-a-backup.md) | fixed | `TestNewerCutsDoNotEvictOneThatIsBeingRead` |
 | [no-receipt-after-clock-jump](no-receipt-after-clock-jump.md) | fixed | `TestADecisionThatIsDatedBeyondTheCertificateIsDatedAtTheSigning` |
 | [node-ignores-a-repeated-invitation](node-ignores-a-repeated-invitation.md) | fixed | See the entry |
 | [oracle-misplaces-a-waiter-queued-afresh](oracle-misplaces-a-waiter-queued-afresh.md) | fixed | `TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace` |
-| [partial-partitions-of-five-drained](partial-partitions-of-five-drained.md) | **partly fixed** | `TestALeaderThatMostDoNotHearStepsDown` |
+| [partial-partitions-of-five-drained](partial-partitions-of-five-drained.md) | fixed | `TestALeaderThatMostDoNotHearStepsDown` |
 | [paused-leader-drops-waiters](paused-leader-drops-waiters.md) | fixed | `TestAnOutageIsNotAWaitersSilence` |
+| [pay-exits-141-on-closed-pipe](pay-exits-141-on-closed-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [plain-await-keeps-dead-waiters](plain-await-keeps-dead-waiters.md) | fixed | `TestAPlainAwaitIsAskedOnce` |
 | [quiet-shard-floor](quiet-shard-floor.md) | fixed | `TestTheFloorOfAQuietShardRises` |
 | [relays-skip-far-followers](relays-skip-far-followers.md) | fixed | `TestALeaderCutOffFromOtherShardsIsReachedThroughItsFollowers` |
 | [resends-fill-a-stalled-leader](resends-fill-a-stalled-leader.md) | fixed | `TestResendsToAStalledReplicaAreBoundedInBytes` |
+| [revoked-stand-in-unexplained](revoked-stand-in-unexplained.md) | fixed | `TestARevocationExplainsAnAbortOnlyOfWhatThatTerminalAgreedTo` |
 | [revoked-stand-ins-yes-stands](revoked-stand-ins-yes-stands.md) | fixed | See the entry |
 | [saved-up-deadlines](saved-up-deadlines.md) | fixed | `TestMembersTakeTurnsAtExpiring` |
 | [short-lease-crowd-costs-two-leases](short-lease-crowd-costs-two-leases.md) | fixed | `TestADeadCrowdCostsOneGracePeriodWhateverLeasesItAskedFor` |
@@ -291,7 +323,9 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [slowness-never-ends-on-a-long-path](slowness-never-ends-on-a-long-path.md) | fixed | See the entry |
 | [small-client-slips](small-client-slips.md) | fixed | `TestScriptsGetJSONAndTheDocumentedExitCodes` |
 | [small-doubt-excuses-a-long-outage](small-doubt-excuses-a-long-outage.md) | fixed | `TestAPaymentIsGivenBackNoMoreThanWasInDoubtWhenItBegan` |
+| [small-skew-shortens-a-deadline](small-skew-shortens-a-deadline.md) | **open** | `TestAClockThatIsALittleAheadShortensNoDeadline` |
 | [stalls-keep-dead-waiters](stalls-keep-dead-waiters.md) | fixed | `TestALeaderThatKeepsStallingStillDropsTheSilent` |
+| [standby-late-after-slowness](standby-late-after-slowness.md) | **open** | `TestAStandbyTakesOverInTimeAfterBothStreamsWereSlow` |
 | [start-clears-a-gibibyte](start-clears-a-gibibyte.md) | fixed | `TestAskingForHugePagesTouchesNone` |
 | [statement-between-comment](statement-between-comment.md) | fixed | `TestARangeOfDatesHasExactlyItsPostingsWhateverClocksDid` |
 | [suspended-hides-id-ahead](suspended-hides-id-ahead.md) | fixed | `TestAnIDThatIsAheadIsRefusedAsSuchWhoeverSendsIt` |
@@ -299,8 +333,11 @@ The public API only gained fields, but a plain `Await` [returns after about a se
 | [terminal-with-a-wrong-date-cannot-connect](terminal-with-a-wrong-date-cannot-connect.md) | **partly fixed** | `TestATerminalWhoseDateIsAYearSlowConnects` |
 | [tests-that-race-at-the-clients](tests-that-race-at-the-clients.md) | fixed | See the entry |
 | [tests-that-race-at-the-server](tests-that-race-at-the-server.md) | fixed | `TestAFailedSyncIsNotBelievedAfterARestart` |
+| [tests-that-race-in-the-drills](tests-that-race-in-the-drills.md) | fixed | `TestTheReaderDoesNotGiveUpOnAClusterThatKeepsAnswering` |
+| [turn-runs-out-during-a-cut](turn-runs-out-during-a-cut.md) | fixed | `TestATurnDoesNotRunOutWhileItsWaiterCannotBeHeard` |
 | [up-forgets-an-unfinished-restore](up-forgets-an-unfinished-restore.md) | fixed | `TestARestoreThatWasCutShortIsNotTakenForANewCluster` |
 | [vote-advises-asking-by-the-id](vote-advises-asking-by-the-id.md) | fixed | `TestAVoteThatGivesUpDoesNotAdviseAskingByTheIDAlone` |
+| [young-backup-loses-its-stand-ins](young-backup-loses-its-stand-ins.md) | fixed | `TestCutsThatWereReleasedGoBeforeOneThatHasYetToBeRead` |
 
 ## The leads
 
@@ -351,14 +388,16 @@ The first search also left forty suspicions that had no test.
 
 ## Leads that nobody has followed
 
-Testers suspected these, mostly from reading, and had no time to try them.
+Testers and developers suspected these, mostly from reading, and had no time to try them.
 
-- An export cannot tell that a place lacks its newest segments. Three newer cuts evict a running backup's. An export of a running cluster's folder archive can be refused during an upload.
-- A loss that is accepted in a rehearsal begins no life. A shard applies link messages while it recalls the revocations. A loss that no link shows is still backed up over a sound backup.
 - Repeated elections restart the grace of dead waiters, as leases.md says. The simulator's leases are too short to reach the acceptance of a grant.
 - With 80 ms to every door, a voter that thinks for 300 ms seems to swap its streams for nothing.
-- Garbage that spares a record's marker, raises its length and spoils the lengths in its body passes for a torn write.
-- Nobody has tried S3 archives or a company's authority across a restore, or a power cut while a log's compaction waits for the next entry.
+- On overloaded cores, waiters were dropped during a cut in three runs, and not when those were repeated. In those that were traced, an `Await` had timed out at the only good door, and its client had left.
+- An invitation that went to three doors, which all fell silent, [is not sent to a fourth](fourth-listener-deafens-the-first.md). Very many terminals with four doors each might stall a new leader.
+- Clients of one door all choose the same server for their first side stream, which might pass a terminal's limit of connections.
+- Two new replicas that are vouched for apart, and both reboot before they meet, may begin two lives. Of five, a late one that hears only disks with no entries may pass for an accepted loss. So may one that is restored very late in a rehearsal.
+- A copy of a history folder, with no label beside it, is trusted on its first export. Nothing removes an archive's draft that a crash has left.
+- Nobody has tried an upgrade under faults since the layouts changed, an accepted loss in the middle of a closing, or a power cut while a log's compaction waits for the next entry.
 
 These were refuted. The empty lists of a cluster that was wholly wiped let nobody in. A debit without a fence needs no holding back after a restore, which ends every lease.
 An id clock that gains expires no id early, as `TestAnIDClockThatGainsExpiresNoIDEarly` shows.
