@@ -67,12 +67,21 @@ func TestAnExportOfAReplicasFolderRefusesWhatItCannotCompare(t *testing.T) {
 }
 
 func TestAnExportRefusesTheWrongShard(t *testing.T) {
-	data, rows := t.TempDir(), segmenttest.Rows{Postings: segmenttest.Peak(10).Postings}
+	peak := segmenttest.Peak(10)
+	t.Run("postings", func(t *testing.T) { exportAsEachShard(t, segmenttest.Rows{Postings: peak.Postings}) })
+	t.Run("payments", func(t *testing.T) { exportAsEachShard(t, segmenttest.Rows{Payments: peak.Payments}) })
+}
+
+func exportAsEachShard(t *testing.T, rows segmenttest.Rows) {
+	data := t.TempDir()
 	topology := domain.NewTopology([]domain.ShardID{0, 1})
 	check(t, store.Format(store.Options{FS: vfs.Default, Dir: data, Label: store.LabelOf("test", topology, 2), Log: slog.New(slog.DiscardHandler)}, nil))
 	hasher := segment.NewHasher(1)
 	for _, posting := range rows.Postings {
 		hasher.AddPosting(posting)
+	}
+	for _, payment := range rows.Payments {
+		hasher.AddPayment(payment)
 	}
 	own, copied, link := filepath.Join(data, history.Folder), filepath.Join(t.TempDir(), "copy"), filepath.Join(t.TempDir(), "link")
 	for _, folder := range []string{own, copied} {

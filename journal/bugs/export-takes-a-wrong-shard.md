@@ -6,7 +6,7 @@
 
 **Cause.** A segment does not name its shard, and nothing checked the flag.
 
-**Fix.** The number must be that in the label of the data folder in which the history lies. And no export writes a segment with postings that its folder has already as another shard's.
+**Fix.** The number must be that in the label of the data folder in which the history lies. And no export writes a segment with postings or payments that its folder has already as another shard's. A tester found that at first only postings counted.
 
 **Test.** `TestAnExportRefusesTheWrongShard`.
 

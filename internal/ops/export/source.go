@@ -225,7 +225,7 @@ func (p Part) Export(ctx context.Context, from *archive.Place, dir string) (wrot
 	if err != nil {
 		return false, err
 	}
-	if s.Postings > 0 { // or else it may be the same as another shard's
+	if s.Postings+s.Payments > 0 { // or else it may be the same as another shard's
 		if err := p.checkNoTwin(dir); err != nil {
 			return false, err
 		}
