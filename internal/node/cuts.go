@@ -51,6 +51,8 @@ type CutView struct {
 type cuts struct {
 	mu   sync.Mutex
 	kept []*cut // oldest first
+	// released has the numbers of the last few releases, since one can reach a follower before its cut does.
+	released []uint64
 }
 
 func (cs *cuts) drop(unwanted func(*cut) bool) {
@@ -84,6 +86,9 @@ func (n *Node) keepCut(number uint64) {
 	c := &cut{number: number, view: CutView{n.Replica.View(), n.History.Lender(), n.History.Sources()}, usedAt: n.Clock.Now(), keepFor: keepCutFor}
 	n.cuts.mu.Lock()
 	defer n.cuts.mu.Unlock()
+	if slices.Contains(n.cuts.released, number) {
+		c.keepFor = keepReleasedFor
+	}
 	n.cuts.kept = append(n.cuts.kept, c)
 }
 
@@ -101,6 +106,7 @@ func (n *Node) expireCuts() {
 func (n *Node) ReleaseCut(number uint64) {
 	n.cuts.mu.Lock()
 	defer n.cuts.mu.Unlock()
+	n.cuts.released = append(n.cuts.released[max(len(n.cuts.released)-maxCuts, 0):], number)
 	for _, c := range n.cuts.kept {
 		if c.number == number {
 			c.keepFor = keepReleasedFor

@@ -6,10 +6,10 @@
 
 **Cause.** A backup first reads the other replicas after 2 s. Until then its cut was the oldest that was not being read.
 
-**Fix.** A cut that was released goes first.
+**Fix.** A cut that was released goes first. A replica remembers a release that comes before its cut.
 
 **Test.** `TestCutsThatWereReleasedGoBeforeOneThatHasYetToBeRead`.
 
-**Tried and dropped.** Nothing.
+**Tried and dropped.** The first half alone. A second tester found that the case still failed in six runs of seven, since followers had ignored the releases.
 
 **Cost.** None.

@@ -42,19 +42,29 @@ func TestNewerCutsDoNotEvictOneThatIsBeingRead(t *testing.T) {
 	}
 }
 
-// A backup reads one replica at first, and needs the others if that one fails.
+// A backup reads one replica at first, and needs the others if that one fails. A release can reach a follower before its cut does.
 func TestCutsThatWereReleasedGoBeforeOneThatHasYetToBeRead(t *testing.T) {
 	t.Parallel()
-	s := newStory(t, calm(1, 3))
-	for number := uint64(1); number <= 5; number++ {
-		s.expect("done", s.once(s.operator, s.servers[0], &call.Cut{Number: number}))
-		s.runFor(300 * time.Millisecond)
-		for _, server := range s.servers {
-			if _, err := server.node().Cut(1); err != nil {
-				t.Fatalf("at cut %d, server %d has let cut 1 go", number, server.id)
-			}
-			if number > 1 {
+	for _, early := range []bool{false, true} {
+		s := newStory(t, calm(1, 3))
+		release := func(number uint64) {
+			for _, server := range s.servers {
 				server.node().ReleaseCut(number)
+			}
+		}
+		for number := uint64(1); number <= 5; number++ {
+			if number > 1 && early {
+				release(number)
+			}
+			s.expect("done", s.once(s.operator, s.servers[0], &call.Cut{Number: number}))
+			s.runFor(300 * time.Millisecond)
+			if number > 1 && !early {
+				release(number)
+			}
+			for _, server := range s.servers {
+				if _, err := server.node().Cut(1); err != nil {
+					t.Fatalf("at cut %d, server %d has let cut 1 go; the releases came early: %v", number, server.id, early)
+				}
 			}
 		}
 	}
