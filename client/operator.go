@@ -20,6 +20,8 @@ type Survey struct {
 	Evidence  []Evidence      `json:"evidence,omitempty"`
 	// AwaitsActivation means that the shard has been restored, and not activated since.
 	AwaitsActivation bool `json:"awaits_activation,omitempty"`
+	// ActivationBegun means that it awaits an activation whose first step has reached it.
+	ActivationBegun bool `json:"activation_begun,omitempty"`
 }
 
 // Evidence is kept against a terminal that contradicted itself.
@@ -122,6 +124,7 @@ func (c *Client) survey(ctx context.Context, request *pb.SurveyRequest) (Survey,
 	return Survey{
 		Shard:            request.Shard,
 		AwaitsActivation: s.GetAwaitsActivation(),
+		ActivationBegun:  s.GetActivationBegun(),
 		OpenPayments:     each(s.GetOpenPayments(), paymentFrom),
 		Contended:        each(s.GetContended(), resourceStateFrom),
 		Evidence: each(s.GetEvidence(), func(e *pb.Evidence) Evidence {

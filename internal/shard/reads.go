@@ -70,6 +70,7 @@ func (s *Shard) Read(c call.Call) Result {
 	case *call.Survey:
 		survey := &domain.Survey{Contended: s.Leases.Contended(r.Limit), Evidence: s.Coordinator.Evidence(r.Limit)}
 		survey.AwaitsActivation = s.Catalogue.AwaitsActivation
+		survey.ActivationBegun = s.Catalogue.AwaitsActivation && s.Catalogue.ActivationBegun
 		open := s.Coordinator.Urgent(r.Limit)
 		if r.AuthorisedBy != 0 {
 			open = s.Coordinator.AuthorisedBy(r.AuthorisedBy, r.Limit)

@@ -19,6 +19,9 @@ type Recovery struct {
 	// AwaitsActivation lasts from a restore to the next activation, whose generation ends the last gap.
 	// That is not known before, since the same servers may have been restored and activated already.
 	AwaitsActivation bool
+	// ActivationBegun says that the first step of an activation has reached the shard since it was restored.
+	// Invariant (atomicity): no shard is activated until it has reached all. So one that lacks it, while another serves, was restored again.
+	ActivationBegun bool
 	// FloorWaits lasts until an operator closes the gap. Till then its ids can start their payments again.
 	FloorWaits bool
 
@@ -48,6 +51,7 @@ func (r *Recovery) Fields(c *codec.Coder) {
 	codec.Uints(c, &r.PastGap)
 	codec.Int(c, &r.LeasesFrom)
 	c.Bool(&r.KeepsOut)
+	c.Bool(&r.ActivationBegun)
 }
 
 // RestoreHistory gives w the changes that a backup's catalogue needs, in a cluster that starts at a
@@ -56,6 +60,7 @@ func RestoreHistory(backup rows.Disk, w rows.Writer, first domain.Generation, kn
 	k, start := CatalogueOf(backup), domain.IDTimeAt(first, 0)
 	k.Gaps = k.Gaps.With(known...).With(domain.Gap{From: k.Floor, To: start})
 	k.AwaitsActivation = true
+	k.ActivationBegun = false
 	k.FloorWaits = true
 	k.First = first
 	k.Rehearsal = rehearsal
@@ -111,6 +116,7 @@ func (s *Shard) activate(r *call.Activate) *domain.Problem {
 		s.revoke(terminal)
 	}
 	if r.OnlyRevokes {
+		s.Catalogue.ActivationBegun = true
 		return nil
 	}
 	if problem := s.Leases.Activate(r.Generation); problem != nil {

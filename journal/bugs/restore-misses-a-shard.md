@@ -8,7 +8,7 @@
 
 **Fix.** The cluster's folder records each generation after which no shard awaits an activation. If the last is such a one, and only some shards await, `activate` refuses and names the others. The restored shards go on serving nothing.
 
-**What it does not cover.** Until it is stopped, the shard that was missed serves calls [that need no other](dormant-shards-talk.md), and the next restore loses those. If the last activation after a restore failed and was never repeated, the next is [taken for its repeat](missed-shard-after-a-failed-activation.md).
+**What it does not cover.** Until it is stopped, the shard that was missed serves calls [that need no other](dormant-shards-talk.md), and the next restore loses those. An activation that failed and was never repeated needed [a fix of its own](missed-shard-after-a-failed-activation.md).
 
 **Test.** `TestARestoreThatMissedAShardIsNotActivated`. `TestAnExportHasEveryShardAfterAnActivationThatMissedOne` shows that a repeat still works.
 

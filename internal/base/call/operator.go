@@ -57,7 +57,7 @@ type (
 		Generation domain.Generation
 		// LongestLease is the longest that an earlier life can have granted.
 		LongestLease time.Duration
-		// Revoked are revoked first. A long list comes in several calls, which do nothing else and have OnlyRevokes.
+		// Revoked are revoked first. They come in earlier calls, which have OnlyRevokes, and otherwise only note that the activation has begun.
 		Revoked     []domain.TerminalID
 		OnlyRevokes bool
 		// Admits lets in those whom the folders of earlier clusters enrolled.

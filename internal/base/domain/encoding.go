@@ -209,6 +209,7 @@ func (s *Survey) Fields(c *codec.Coder) {
 	codec.Slice(c, &s.Contended)
 	codec.Slice(c, &s.Evidence)
 	c.Bool(&s.AwaitsActivation)
+	c.Bool(&s.ActivationBegun)
 }
 
 func (n *CutNumber) Fields(c *codec.Coder) { codec.Uint(c, &n.Number) }

@@ -203,6 +203,8 @@ type Survey struct {
 	Evidence  []Evidence
 	// AwaitsActivation means that it has been restored, and not activated since.
 	AwaitsActivation bool
+	// ActivationBegun means that it awaits an activation whose first step has reached it.
+	ActivationBegun bool
 }
 
 // A CutNumber is that of the last cut of which a shard has taken its part, or 0.

@@ -74,6 +74,10 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 	for some := range slices.Chunk(revoked, revokedPerCall) {
 		calls = append(calls, &call.Activate{Generation: generation, Revoked: some, OnlyRevokes: true})
 	}
+	// Such a call also tells a shard that the activation has begun, which all must know before any serves.
+	if restored && len(calls) == 0 {
+		calls = append(calls, &call.Activate{Generation: generation, OnlyRevokes: true})
+	}
 	calls = append(calls, &call.Activate{Generation: generation, LongestLease: f.longestLease(generation > f.Config.FirstGeneration()), Admits: f.Admits()})
 	for _, r := range calls {
 		warrant, err := f.Authority.Warrant(codec.Append(nil, r))
@@ -99,9 +103,11 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 //
 // Invariant (atomicity): only the repeat of an activation that failed may find some shards that await it, and some that do not.
 // Otherwise: a cluster is restored again, but one shard starts on its earlier disks, and has payments that the others have lost.
+// It is such a repeat only if the last activation was not seen to end, and every shard that awaits it knows that it began.
 func (f *Folder) awaitsActivation(ctx context.Context, c *client.Client) (bool, error) {
 	shards := uint32(f.Config.Topology().Shards())
 	var serving []uint32
+	restoredAgain := false
 	for shard := range shards {
 		survey, err := c.Survey(ctx, shard, 1)
 		if err != nil {
@@ -109,6 +115,8 @@ func (f *Folder) awaitsActivation(ctx context.Context, c *client.Client) (bool, 
 		}
 		if !survey.AwaitsActivation {
 			serving = append(serving, shard)
+		} else if !survey.ActivationBegun {
+			restoredAgain = true
 		}
 	}
 	last, err := f.lastTaken("")
@@ -116,7 +124,7 @@ func (f *Folder) awaitsActivation(ctx context.Context, c *client.Client) (bool, 
 		return false, err
 	}
 	restored := len(serving) < int(shards)
-	if restored && len(serving) > 0 && f.has(everywhere(last)) {
+	if restored && len(serving) > 0 && (restoredAgain || f.has(everywhere(last))) {
 		return false, fmt.Errorf("the other shards have been restored again, but shards %v still run on disks from before, and together they would split payments: "+
 			"stop all the servers, empty them, restore each, and activate again", serving)
 	}

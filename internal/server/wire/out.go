@@ -100,6 +100,7 @@ func AnswerOut(answer call.Answer) proto.Message {
 			Contended:        each(a.Contended, resourceStateOut),
 			Evidence:         each(a.Evidence, evidenceOut),
 			AwaitsActivation: a.AwaitsActivation,
+			ActivationBegun:  a.ActivationBegun,
 		}
 	}
 	panic(fmt.Sprintf("the API has no message for a %T", answer))

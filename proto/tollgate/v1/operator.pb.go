@@ -445,8 +445,10 @@ type ShardSurvey struct {
 	Evidence []*Evidence `protobuf:"bytes,4,rep,name=evidence,proto3" json:"evidence,omitempty"`
 	// The shard has been restored, and not activated since.
 	AwaitsActivation bool `protobuf:"varint,5,opt,name=awaits_activation,json=awaitsActivation,proto3" json:"awaits_activation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The shard awaits an activation whose first step has reached it.
+	ActivationBegun bool `protobuf:"varint,6,opt,name=activation_begun,json=activationBegun,proto3" json:"activation_begun,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardSurvey) Reset() {
@@ -510,6 +512,13 @@ func (x *ShardSurvey) GetEvidence() []*Evidence {
 func (x *ShardSurvey) GetAwaitsActivation() bool {
 	if x != nil {
 		return x.AwaitsActivation
+	}
+	return false
+}
+
+func (x *ShardSurvey) GetActivationBegun() bool {
+	if x != nil {
+		return x.ActivationBegun
 	}
 	return false
 }
@@ -2164,13 +2173,14 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\rSurveyRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12:\n" +
-	"\rauthorised_by\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\fauthorisedBy\"\xf8\x01\n" +
+	"\rauthorised_by\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\fauthorisedBy\"\xa3\x02\n" +
 	"\vShardSurvey\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\ropen_payments\x18\x02 \x03(\v2\x14.tollgate.v1.PaymentR\fopenPayments\x128\n" +
 	"\tcontended\x18\x03 \x03(\v2\x1a.tollgate.v1.ResourceStateR\tcontended\x121\n" +
 	"\bevidence\x18\x04 \x03(\v2\x15.tollgate.v1.EvidenceR\bevidence\x12+\n" +
-	"\x11awaits_activation\x18\x05 \x01(\bR\x10awaitsActivation\"\xdc\x01\n" +
+	"\x11awaits_activation\x18\x05 \x01(\bR\x10awaitsActivation\x12)\n" +
+	"\x10activation_begun\x18\x06 \x01(\bR\x0factivationBegun\"\xdc\x01\n" +
 	"\bEvidence\x121\n" +
 	"\bterminal\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bterminal\x12!\n" +
 	"\fdouble_votes\x18\x02 \x01(\x04R\vdoubleVotes\x12!\n" +

@@ -1,12 +1,9 @@
-//go:build knownissue
-
-// Known issue: missed-shard-after-a-failed-activation
-
 package server_test
 
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
@@ -33,7 +30,9 @@ func TestARestoreThatMissedAShardIsNotActivatedAfterAnActivationWithNoAnswer(t *
 	}
 	check(t, l.Restart(2))
 	check(t, l.WaitReady(t.Context()))
-	if _, err := l.Activate(t.Context(), identity.Operator(1).Terminal); err == nil {
-		t.Error("the cluster was activated, with shard 0 on its disk from before the restore")
+	for range 2 {
+		if _, err := l.Activate(t.Context(), identity.Operator(1).Terminal); err == nil || !strings.Contains(err.Error(), "shards [0] still run") {
+			t.Fatalf("with shard 0 on its disk from before the restore, activating gave error %v", err)
+		}
 	}
 }
