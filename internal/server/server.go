@@ -140,6 +140,7 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 	s.transport = transport.New(transport.Config{
 		Self: s.self.ID, Servers: s.topology.Servers(), Log: s.Log, Poller: s.poller, Mates: s.topology.Replicas(s.self.Shard),
 		Address:   func(id domain.ServerID) string { return s.current().Server(id).Peer },
+		Moves:     s.self.Moves,
 		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS, Gate: s.gate, Aside: s.swapTickets,
 		Identify: func(state tls.ConnectionState) (domain.ServerID, error) {
 			who, err := identity.Of(state)

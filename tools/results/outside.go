@@ -128,7 +128,6 @@ var breaks = map[string]string{
 	"later-payment-in-an-earlier-period":        "P69",
 	"listener-stays-at-a-cut-off-door":          "P117",
 	"machine-restored-with-its-memory":          "P4 P19 P20",
-	"old-machine-returns-after-a-move":          "P117",
 	"small-skew-shortens-a-deadline":            "P64",
 	"old-disk-brings-back-old-trust":            "P102 P104",
 	"old-disk-then-lost-disk":                   "P4 P20 P21",

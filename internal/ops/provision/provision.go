@@ -272,6 +272,7 @@ func (f *Folder) Move(id domain.ServerID, to clusterfile.Host, port int) error {
 	}
 	s := &f.Config.Servers[id-1]
 	s.SetAddresses(to.Name, port)
+	s.Moves++
 	if to.Site != "" {
 		s.Site = to.Site
 	}

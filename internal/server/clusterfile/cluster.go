@@ -117,6 +117,8 @@ type Server struct {
 	Door    string `yaml:"door"`    // host:port for terminals and operators
 	Peer    string `yaml:"peer"`    // host:port for other servers
 	Monitor string `yaml:"monitor"` // host:port for metrics, health and profiles
+	// Moves is raised by tollgate move. Of two machines that run as this server, the others keep to the one that started with more.
+	Moves uint32 `yaml:"moves,omitempty"`
 
 	Data       string `yaml:"data"`                  // the data folder
 	SyncMarker string `yaml:"sync_marker,omitempty"` // a memory-backed folder; /dev/shm by default

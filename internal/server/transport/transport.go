@@ -35,14 +35,16 @@ const (
 
 // framing is the version of the connections between servers, below the packets, which carry
 // their own. Servers that differ in it refuse each other, so it cannot change in a rolling upgrade.
-const framing = 4
+const framing = 5
 
 // Config is what a Transport needs.
 type Config struct {
 	Self    domain.ServerID
 	Servers int
 	Address func(domain.ServerID) string
-	Gate    *accept.Gate
+	// Moves is how often this server had been moved when it started.
+	Moves uint32
+	Gate  *accept.Gate
 	// AcceptTLS and DialTLS must admit only this cluster's servers, and Identify says which one it is.
 	// It is asked again every second, and a connection is closed once it fails.
 	AcceptTLS *tls.Config
@@ -169,24 +171,43 @@ func (t *Transport) serve(ctx context.Context, c *conn) error {
 	defer c.Close()
 	defer context.AfterFunc(ctx, func() { c.Close() })()
 	c.SetDeadline(time.Now().Add(deadAfter))
-	id, err := t.greet(c.secure)
+	id, err := t.greet(c)
 	if err != nil {
 		return err
 	}
 	c.SetDeadline(time.Time{})
 
-	if old := t.conns[id-1].Swap(c); old != nil {
-		old.Close()
+	if err := t.adopt(id, c); err != nil {
+		return err
 	}
 	defer t.conns[id-1].CompareAndSwap(c, nil)
 	return t.keepReading(id, c)
 }
 
-func (t *Transport) greet(secure *tls.Conn) (domain.ServerID, error) {
-	version := []byte{framing}
-	if _, err := secure.Write(version); err != nil {
+// adopt makes c the connection to a server, in place of any other, unless that is to a machine to which it has since been moved.
+// Otherwise: a moved server's old machine starts again; the two displace each other for ever; neither counts.
+func (t *Transport) adopt(id domain.ServerID, c *conn) error {
+	for {
+		old := t.conns[id-1].Load()
+		if old != nil && old.moves > c.moves {
+			return fmt.Errorf("server %d has been moved, and this is its old machine: stop it there", id)
+		}
+		if t.conns[id-1].CompareAndSwap(old, c) {
+			if old != nil {
+				old.Close()
+			}
+			return nil
+		}
+	}
+}
+
+// greet exchanges the framing and the count of moves, and returns who is at the other end.
+func (t *Transport) greet(c *conn) (domain.ServerID, error) {
+	secure := c.secure
+	if _, err := secure.Write(binary.BigEndian.AppendUint32([]byte{framing}, t.Moves)); err != nil {
 		return 0, err
 	}
+	version := make([]byte, 1)
 	if _, err := io.ReadFull(secure, version); err != nil {
 		return 0, err
 	}
@@ -199,7 +220,7 @@ func (t *Transport) greet(secure *tls.Conn) (domain.ServerID, error) {
 	case version[0] != framing:
 		return 0, fmt.Errorf("server %d frames packets in version %d and this one in %d: run the same release on both", id, version[0], framing)
 	}
-	return id, nil
+	return id, binary.Read(secure, binary.BigEndian, &c.moves)
 }
 
 // keepReading has the poller read a connection, and returns when that fails or falls silent.
@@ -285,6 +306,7 @@ func (p *packets) fill(b []byte) error {
 type conn struct {
 	*netpoll.Queue
 	secure *tls.Conn // over the queue
+	moves  uint32    // the other end's Config.Moves
 
 	mu     sync.Mutex
 	frames []byte

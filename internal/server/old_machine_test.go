@@ -1,6 +1,4 @@
-//go:build knownissue
-
-// Known issue: old-machine-returns-after-a-move
+//go:build heavy
 
 package server_test
 
