@@ -54,8 +54,25 @@ func (l *Leader) confirmClosings(account domain.AccountID) {
 	}
 	delete(l.onClosing, account)
 	for _, held := range waiting {
-		l.replyOrHoldForClosing(held.ask, held.answer)
+		l.replyOrHoldForClosing(held.ask, l.upToDate(held))
 	}
+}
+
+// upToDate returns a held answer with the credits that have come meanwhile.
+// Otherwise: an account is shown as closing with 1000 and nothing incoming, and it then has 1005.
+func (l *Leader) upToDate(held heldClosing) call.Answer {
+	if held.ask.read {
+		return l.shard.Read(held.ask.call).Answer
+	}
+	changed, ok := held.answer.(*domain.Account)
+	if !ok {
+		return held.answer
+	}
+	// The answer to a change keeps the controls and delegates that it made, though a later one may have replaced them.
+	shown, now := *changed, l.shard.Ledger.Account(changed.ID)
+	shown.Balance, shown.Held, shown.Incoming = now.Balance, now.Held, now.Incoming
+	shown.Closed = now.Closed && now.ControlsVersion == shown.ControlsVersion
+	return &shown
 }
 
 func (l *Leader) closingUnconfirmed(a *ask) {

@@ -107,3 +107,44 @@ func TestAChangeOfDelegatesThatWaitsForAClosingEndsInDoubt(t *testing.T) {
 		t.Errorf("it still holds %v", r.onClosing)
 	}
 }
+
+func TestAnAnswerThatWaitedForAClosingHasEveryCredit(t *testing.T) {
+	r, topology := newRig(), domain.NewTopology([]domain.ShardID{0, 1})
+	here := shard.Load(0, topology, rows.Memory{})
+	var accounts []domain.AccountID
+	for id := domain.AccountID(1); len(accounts) < 2; id++ {
+		if topology.ShardOfAccount(id) == 0 {
+			here.Ledger.Open(id, shardtest.Euros(1, 1000), nil, 1, 0)
+			accounts = append(accounts, id)
+		}
+	}
+	r.Leader = New(r.Config, here, 1)
+	ask := func(c call.Call) uint64 {
+		defer r.passInSteps(10 * time.Millisecond)
+		return r.ask(c, time.Second)
+	}
+	operate := func(request call.Request) uint64 { return ask(call.Call{Caller: shardtest.Operator, Request: request}) }
+	on := call.OnAccount{Account: accounts[0]}
+	closing := operate(&call.SetControls{OnAccount: on, Controls: domain.Controls{Closing: true}})
+	read, list := operate(&call.GetAccount{OnAccount: on}), operate(&call.ListAccounts{Member: 1})
+	ask(shardtest.Transfer(domain.Terminal(1, 1), 1, accounts[1], accounts[0], 5))
+	freeze := operate(&call.SetControls{OnAccount: on, Controls: domain.Controls{Closing: true, Frozen: true}, Replaces: 1})
+
+	there := shard.Load(1, topology, rows.Memory{})
+	there.Apply(&shard.Entry{Version: here.Version, Batches: []link.Batch{{First: 1, Messages: here.Ends.Unacknowledged(1, 1, 1)}}})
+	r.Receive(2, &peer.Link{Applied: 1, First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
+	r.passInSteps(10 * time.Millisecond)
+	for name, shown := range map[string]*domain.Account{
+		"closing": r.answers[closing].(*domain.Account),
+		"freeze":  r.answers[freeze].(*domain.Account),
+		"read":    r.answers[read].(*domain.Account),
+		"listing": &r.answers[list].(*domain.Accounts).Accounts[0],
+	} {
+		if !shown.Closing || shown.Balance != domain.SumOf(1005) {
+			t.Errorf("the account is closing with 1005, and the %s shows %+v", name, shown)
+		}
+	}
+	if shown := r.answers[closing].(*domain.Account); shown.Frozen || shown.ControlsVersion != 1 {
+		t.Errorf("the closing is answered with the controls of a later change: %+v", shown)
+	}
+}
