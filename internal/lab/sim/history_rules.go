@@ -2,13 +2,13 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -265,10 +265,38 @@ func (l *load) awaitCollection() {
 	}
 }
 
+// soundLender lends each segment from the replica's own file or, once copies have decayed, from the first place that has a sound one.
+// A caller's read finds that place by itself, but a History's Lender reads once, and remembers only the last place that failed.
+func (r *historyRules) soundLender(n *node.Node) history.Lender {
+	usual, sources := n.History.Lender(), n.History.Sources()
+	if r.world.counts["archived copies that decayed"] == 0 {
+		return usual
+	}
+	chosen := map[uint64]history.Lender{}
+	choose := func(g *shard.Segment) history.Lender {
+		if sources.Here().Read(g, func(*segment.Segment) error { return nil }) == nil {
+			return usual
+		}
+		places, _ := sources.Places(g.Number) // if that fails, so does the usual lender
+		for _, place := range places {
+			if there := sources.In(place); there.Read(g, (*segment.Segment).Verify) == nil {
+				return there
+			}
+		}
+		return usual
+	}
+	return func(g *shard.Segment, read func(*segment.Segment) error) error {
+		if chosen[g.Number] == nil {
+			chosen[g.Number] = choose(g)
+		}
+		return chosen[g.Number].Read(g, read)
+	}
+}
+
 // readThrough has one replica, by itself, give every posting and the outcome of every old payment.
 func (r *historyRules) readThrough(n *node.Node) {
 	home := r.world.topology.ShardOfServer(n.Self)
-	reader := past.Reader{Shard: home, Topology: r.world.topology, Recent: n.Shard.Ledger.Recent(), Segments: n.History.Lender()}
+	reader := past.Reader{Shard: home, Topology: r.world.topology, Recent: n.Shard.Ledger.Recent(), Segments: r.soundLender(n)}
 	view := n.Replica.View()
 	defer view.Close()
 	reader.Rows = view
@@ -278,12 +306,6 @@ func (r *historyRules) readThrough(n *node.Node) {
 	operator, through := domain.Terminal(0, 1), &call.InHistory{Through: reader.Recent.Count}
 	ask := func(request call.Request) call.Answer {
 		answer, err := reader.Answer(call.Call{Caller: operator, Request: request}, through)
-		// This lender reads once, and goes to another place only at the next attempt. A caller's read makes those attempts by itself.
-		for range r.world.counts["archived copies that decayed"] {
-			if errors.Is(err, segment.ErrDamaged) {
-				answer, err = reader.Answer(call.Call{Caller: operator, Request: request}, through)
-			}
-		}
 		if err != nil && !r.world.server(n.Self).corrupted && store.Collected(view) == uint64(len(reader.Sealed)) {
 			r.world.fail("history", "server %d cannot answer %s: %v", n.Self, describe(request), err)
 		}
