@@ -130,7 +130,6 @@ var breaks = map[string]string{
 	"machine-restored-with-its-memory":          "P4 P19 P20",
 	"missed-shard-after-a-failed-activation":    "P2 P110",
 	"old-machine-returns-after-a-move":          "P117",
-	"small-skew-shortens-a-deadline":            "P64",
 	"old-disk-brings-back-old-trust":            "P102 P104",
 	"old-disk-then-lost-disk":                   "P4 P20 P21",
 	"reboot-while-another-is-down":              "P7 P22",

@@ -124,7 +124,7 @@ func (o *oracle) checkDeadlines(t *truth) {
 func (o *oracle) checkTimeout(t *truth, logged *commit.Payment, early time.Duration) {
 	// Under one leader no clock can make it early at all. Across leaders, only most of them can.
 	oneLeader := o.payments.payment(logged.ID).timedFrom > t.clocks.ledSince
-	if oneLeader && early > 0 || o.mostClocksAreRight(t) && early > clocksAgreeWithin {
+	if early > 0 && (oneLeader || o.mostClocksAreRight(t)) {
 		o.world.fail("clocks", "%v timed out %v early", logged.ID, early)
 	}
 }

@@ -47,6 +47,10 @@ func (l *Leader) date(e *shard.Entry) {
 			e.Doubt = commit.Doubt{Most: time.Duration(latest - e.Wall), Blur: blur}
 		}
 	}
+	if (e.NewLeader || c.doubt > 0) && len(l.shard.Topology.Replicas(l.shard.Self)) > 1 {
+		// An earlier leader's stamps may have been behind by closeEnough, and this one may be ahead.
+		e.Doubt.Skew = closeEnough + max(time.Duration(e.Wall-estimate), 0)
+	}
 	idTime := domain.IDTimeAt(l.shard.Leases.Generation(), e.Wall)
 	if e.NewLeader || e.Suspended > 0 || c.doubt > 0 {
 		// No server may have counted this time. If a jump has left the id clock ahead of the date, nothing else would make it up.

@@ -15,7 +15,7 @@ import (
 )
 
 // Layout is the version of the folder and its files. The entries and rows in them carry their own.
-const Layout = 6
+const Layout = 7
 
 // A Label says whose a data folder is.
 type Label struct {

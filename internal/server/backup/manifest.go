@@ -29,7 +29,7 @@ import (
 
 const (
 	// Layout is the version of the files. The rows in them carry their own.
-	Layout       = 5
+	Layout       = 6
 	manifestFile = "manifest.json"
 )
 

@@ -19,11 +19,14 @@ type Doubt struct {
 	Most time.Duration
 	// Blur, unless it is zero, says that only two clocks were read, and how exactly. So the truth is within that of none, or of Most.
 	Blur time.Duration
+	// Skew is how much less time may have passed since an earlier leader's stamp than the two stamps say, because clocks that agree are not quite equal.
+	Skew time.Duration
 }
 
 func (d *Doubt) Fields(c *codec.Coder) {
 	codec.Int(c, &d.Most)
 	codec.Int(c, &d.Blur)
+	codec.Int(c, &d.Skew)
 }
 
 // madeUp returns how much of a leap, to a stamp that has the next doubt, may be this lag being made up, and not time that has passed since.
@@ -52,6 +55,9 @@ type gaps struct {
 	// If one gap was still in doubt at the next, at most earlier of that time passed before the clock showed earlierAt.
 	earlier   time.Duration
 	earlierAt domain.LeaseTime
+	// The present leader took over when the clock showed ledAt. skew is that of the last stamp whose leap was counted.
+	ledAt domain.LeaseTime
+	skew  time.Duration
 }
 
 func (g *gaps) Fields(c *codec.Coder) {
@@ -60,6 +66,8 @@ func (g *gaps) Fields(c *codec.Coder) {
 	codec.Int(c, &g.doubtedAt)
 	codec.Int(c, &g.earlier)
 	codec.Int(c, &g.earlierAt)
+	codec.Int(c, &g.ledAt)
+	codec.Int(c, &g.skew)
 }
 
 // Advance moves the deadline clock. The shard calls it before it changes Now.
@@ -83,6 +91,12 @@ func (c *Coordinator) Advance(to domain.Stamp, newLeader bool, suspended time.Du
 	c.clock = c.clock.Add(passed + leap)
 	if lag > 0 {
 		c.postpone(lag)
+	}
+	if newLeader {
+		g.ledAt = c.clock
+	}
+	if leap > 0 {
+		g.skew = doubt.Skew
 	}
 	if left := g.doubt.Most - lag; doubt.Most > left { // this gap is in doubt too
 		if g.earlier == 0 {
@@ -112,10 +126,7 @@ func (c *Coordinator) postpone(lag time.Duration) {
 	earlier := min(lag, g.earlier)
 	var younger, between []*Payment
 	for p := range c.deadlines.All() {
-		allowed := p.Terms.VoteTimeout
-		if p.State == domain.Authorised {
-			allowed = p.Terms.CaptureWithin
-		}
+		allowed := p.allowed()
 		if p.Due >= g.doubtedAt.Add(allowed) {
 			younger = append(younger, p)
 		} else if earlier > 0 && p.Due >= g.earlierAt.Add(allowed) {
@@ -126,7 +137,29 @@ func (c *Coordinator) postpone(lag time.Duration) {
 	c.moveDeadlines(between, earlier)
 	g.earlier -= earlier
 	g.doubtedAt = g.doubtedAt.Add(lag) // so that it still divides the two lots
+	g.ledAt = g.ledAt.Add(lag)         // likewise
 }
+
+// allowed returns how long an undecided payment was given, for its votes or for its capture.
+func (p *Payment) allowed() time.Duration {
+	if p.State == domain.Authorised {
+		return p.Terms.CaptureWithin
+	}
+	return p.Terms.VoteTimeout
+}
+
+// timesOutAt returns when an undecided payment has surely had its time.
+//
+// If that began under an earlier leader, it was measured between two stamps, of which the first may have been behind and the
+// last ahead. The errors of those in between cancel out, so the allowance is the same after any number of elections.
+func (c *Coordinator) timesOutAt(p *Payment) domain.LeaseTime {
+	if p.Due >= c.gaps.ledAt.Add(p.allowed()) {
+		return p.Due
+	}
+	return p.Due.Add(c.gaps.skew)
+}
+
+func (c *Coordinator) timedOut(p *Payment) bool { return c.timesOutAt(p) <= c.clock }
 
 func (c *Coordinator) moveDeadlines(payments []*Payment, by time.Duration) {
 	for _, p := range payments {

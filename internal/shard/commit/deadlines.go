@@ -15,12 +15,12 @@ func (c *Coordinator) Overdue(p *Payment, now domain.LeaseTime) time.Duration {
 // Expire aborts at most limit overdue payments, so that a great many falling
 // due together do not stall the live ones.
 func (c *Coordinator) Expire(limit int) {
-	due := c.deadlines.takeDue(c.batch[:0], c.clock, limit)
+	due := c.deadlines.takeDue(c.batch[:0], c.clock, c.timedOut, limit)
 	c.forEach(due, c.expireIfDue)
 }
 
 func (c *Coordinator) expireIfDue(p *Payment) {
-	if p.Final() || p.Due > c.clock {
+	if p.Final() || !c.timedOut(p) {
 		return
 	}
 	why := domain.Outcome{Reason: domain.TimedOut}
@@ -40,7 +40,7 @@ func (c *Coordinator) NextDue() (domain.LeaseTime, bool) {
 		return c.Now.Lease, true
 	}
 	if p, ok := c.deadlines.First(); ok {
-		return c.Now.Lease.Add(p.Due.Sub(c.clock)), true
+		return c.Now.Lease.Add(c.timesOutAt(p).Sub(c.clock)), true
 	}
 	return 0, false
 }

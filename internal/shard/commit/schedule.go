@@ -78,7 +78,8 @@ func (s *schedule) All() iter.Seq[*Payment] {
 
 // takeDue stops up to limit timers that are due, one from each member in turn, and appends their payments to an empty list, earliest first.
 // Otherwise: one member saves up half a million for one moment, and everyone's next timeout waits behind them all.
-func (s *schedule) takeDue(due []*Payment, now domain.LeaseTime, limit int) []*Payment {
+// One that is due and has yet to time out holds up those behind it, but for no longer than its own allowance.
+func (s *schedule) takeDue(due []*Payment, now domain.LeaseTime, timedOut func(*Payment) bool, limit int) []*Payment {
 	var turns []*memberSchedule
 	for m, ok := s.members.First(); ok && m.Due <= now && len(turns) < limit; m, ok = s.members.First() {
 		s.members.Stop(m)
@@ -86,7 +87,7 @@ func (s *schedule) takeDue(due []*Payment, now domain.LeaseTime, limit int) []*P
 	}
 	for i := 0; i < len(turns); i++ { // one that has more joins the end again
 		m := turns[i]
-		if p, ok := m.payments.First(); ok && p.Due <= now && len(due) < limit {
+		if p, ok := m.payments.First(); ok && timedOut(p) && len(due) < limit {
 			m.payments.Stop(p)
 			due = append(due, p)
 			turns = append(turns, m)
