@@ -25,7 +25,7 @@ and the next leader counted the lag as time without a leader, against every paym
   If a second gap adds to the doubt, those that began between the two are moved by no more than was left of the first.
 - A doubt between just two clocks says so. The next leader's bounds then often show which was right, or that they still differ by as much, so its own gap counts against every payment.
 - Stamps that fall back by under a second must make that up before a gap counts. Otherwise two clocks that nearly agree would gain at each change of leader.
-- That leaves the errors of the first stamp and the last. So a new leader logs the most that they can come to, and a payment from before its term times out [that much after its deadline](bugs/small-skew-shortens-a-deadline.md).
+- That leaves the errors of the first stamp and the last. So a new leader logs the most that they can come to, and a payment from before its term times out [up to that much after its deadline](bugs/small-skew-shortens-a-deadline.md).
 
 A suspension looks like a step of the wall clocks, which must not count. So the leader compares `CLOCK_BOOTTIME` with its monotonic clock, and logs the difference.
 

@@ -71,6 +71,7 @@ func (c *Coordinator) AuthorisedBy(terminal domain.TerminalID, limit int) []*Pay
 func (c *Coordinator) authorise(p *Payment) {
 	p.State = domain.Authorised
 	p.Deadline = c.Now.Wall + domain.WallTime(p.Terms.CaptureWithin)
+	p.leaptBefore = c.gaps.leapt
 	c.deadlines.Set(p, c.clock.Add(p.Terms.CaptureWithin))
 	c.Authorised = append(c.Authorised, p)
 }

@@ -55,9 +55,8 @@ type gaps struct {
 	// If one gap was still in doubt at the next, at most earlier of that time passed before the clock showed earlierAt.
 	earlier   time.Duration
 	earlierAt domain.LeaseTime
-	// The present leader took over when the clock showed ledAt. skew is that of the last stamp whose leap was counted.
-	ledAt domain.LeaseTime
-	skew  time.Duration
+	// leapt is how much of the clock was measured by stamps, and not by a leader's monotonic clock. skew is that of the last such stamp.
+	leapt, skew time.Duration
 }
 
 func (g *gaps) Fields(c *codec.Coder) {
@@ -66,7 +65,7 @@ func (g *gaps) Fields(c *codec.Coder) {
 	codec.Int(c, &g.doubtedAt)
 	codec.Int(c, &g.earlier)
 	codec.Int(c, &g.earlierAt)
-	codec.Int(c, &g.ledAt)
+	codec.Int(c, &g.leapt)
 	codec.Int(c, &g.skew)
 }
 
@@ -92,10 +91,8 @@ func (c *Coordinator) Advance(to domain.Stamp, newLeader bool, suspended time.Du
 	if lag > 0 {
 		c.postpone(lag)
 	}
-	if newLeader {
-		g.ledAt = c.clock
-	}
 	if leap > 0 {
+		g.leapt += leap
 		g.skew = doubt.Skew
 	}
 	if left := g.doubt.Most - lag; doubt.Most > left { // this gap is in doubt too
@@ -126,7 +123,10 @@ func (c *Coordinator) postpone(lag time.Duration) {
 	earlier := min(lag, g.earlier)
 	var younger, between []*Payment
 	for p := range c.deadlines.All() {
-		allowed := p.allowed()
+		allowed := p.Terms.VoteTimeout
+		if p.State == domain.Authorised {
+			allowed = p.Terms.CaptureWithin
+		}
 		if p.Due >= g.doubtedAt.Add(allowed) {
 			younger = append(younger, p)
 		} else if earlier > 0 && p.Due >= g.earlierAt.Add(allowed) {
@@ -137,26 +137,14 @@ func (c *Coordinator) postpone(lag time.Duration) {
 	c.moveDeadlines(between, earlier)
 	g.earlier -= earlier
 	g.doubtedAt = g.doubtedAt.Add(lag) // so that it still divides the two lots
-	g.ledAt = g.ledAt.Add(lag)         // likewise
-}
-
-// allowed returns how long an undecided payment was given, for its votes or for its capture.
-func (p *Payment) allowed() time.Duration {
-	if p.State == domain.Authorised {
-		return p.Terms.CaptureWithin
-	}
-	return p.Terms.VoteTimeout
 }
 
 // timesOutAt returns when an undecided payment has surely had its time.
 //
-// If that began under an earlier leader, it was measured between two stamps, of which the first may have been behind and the
-// last ahead. The errors of those in between cancel out, so the allowance is the same after any number of elections.
+// What it has had between leaders was measured by stamps, of which the first may have been behind and the last ahead. The errors
+// of those in between cancel out, so the allowance for that does not grow with elections. What it has had of lease time is sure.
 func (c *Coordinator) timesOutAt(p *Payment) domain.LeaseTime {
-	if p.Due >= c.gaps.ledAt.Add(p.allowed()) {
-		return p.Due
-	}
-	return p.Due.Add(c.gaps.skew)
+	return p.Due.Add(min(c.gaps.skew, c.gaps.leapt-p.leaptBefore))
 }
 
 func (c *Coordinator) timedOut(p *Payment) bool { return c.timesOutAt(p) <= c.clock }
@@ -164,6 +152,7 @@ func (c *Coordinator) timedOut(p *Payment) bool { return c.timesOutAt(p) <= c.cl
 func (c *Coordinator) moveDeadlines(payments []*Payment, by time.Duration) {
 	for _, p := range payments {
 		p.Deadline += domain.WallTime(by)
+		p.leaptBefore += by
 		c.deadlines.Set(p, p.Due.Add(by))
 		c.dirty.Touch(p)
 	}

@@ -185,6 +185,7 @@ func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms, certain u
 	c.Started++
 	p.State = domain.Pending
 	p.Timer = timers.Timer{Due: c.clock.Add(timeout), Arrival: c.arrivals}
+	p.leaptBefore = c.gaps.leapt
 	p.Proposed = c.Now.Wall
 	p.Deadline = c.Now.Wall + domain.WallTime(timeout)
 	c.track(p)

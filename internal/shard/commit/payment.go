@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -38,6 +39,8 @@ type Payment struct {
 	Record
 	timers.Timer // on the coordinator's deadline clock
 	rows.Mark
+	// leaptBefore is how much of the deadline clock's leaps does not count towards its time.
+	leaptBefore time.Duration
 
 	// Invariant (atomicity): only what is signed is asked, and only what is asked is
 	// prepared. A payment commits only with every yes, and every item prepared or certain.
@@ -84,6 +87,7 @@ func (p *Payment) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.certain)
 	codec.Slice(c, &p.owed)
 	p.standIn.Fields(c)
+	codec.Int(c, &p.leaptBefore)
 }
 
 func (p *Payment) derive(topology *domain.Topology) *Payment {
