@@ -44,9 +44,10 @@ func TestClocksThatAreALittleWrongNeitherShortenNorStretchADeadline(t *testing.T
 				}
 				s.handTo(first, second)
 				p := s.oracle.payments.payment(vote.ID)
-				s.throughout(began+timeout-s.now, "the payment is open", func() bool { return p.outcome.State == 0 })
-				s.within(time.Second, "it has timed out", func() bool { return p.outcome.Reason == domain.TimedOut })
-				t.Logf("it timed out %v after its deadline", s.now-began-timeout)
+				s.within(timeout, "it has timed out", func() bool { return p.outcome.Reason == domain.TimedOut })
+				if late := s.now - began - timeout; late < 0 || late > time.Second {
+					t.Errorf("it timed out %v after its deadline", late)
+				}
 			})
 		}
 	}
