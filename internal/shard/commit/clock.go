@@ -19,11 +19,14 @@ type Doubt struct {
 	Most time.Duration
 	// Blur, unless it is zero, says that only two clocks were read, and how exactly. So the truth is within that of none, or of Most.
 	Blur time.Duration
+	// Skew is how much less time may have passed since an earlier leader's stamp than the two stamps say, because clocks that agree are not quite equal.
+	Skew time.Duration
 }
 
 func (d *Doubt) Fields(c *codec.Coder) {
 	codec.Int(c, &d.Most)
 	codec.Int(c, &d.Blur)
+	codec.Int(c, &d.Skew)
 }
 
 // madeUp returns how much of a leap, to a stamp that has the next doubt, may be this lag being made up, and not time that has passed since.
@@ -52,6 +55,8 @@ type gaps struct {
 	// If one gap was still in doubt at the next, at most earlier of that time passed before the clock showed earlierAt.
 	earlier   time.Duration
 	earlierAt domain.LeaseTime
+	// leapt is how much of the clock was measured by stamps, and not by a leader's monotonic clock. skew is that of the last such stamp.
+	leapt, skew time.Duration
 }
 
 func (g *gaps) Fields(c *codec.Coder) {
@@ -60,6 +65,8 @@ func (g *gaps) Fields(c *codec.Coder) {
 	codec.Int(c, &g.doubtedAt)
 	codec.Int(c, &g.earlier)
 	codec.Int(c, &g.earlierAt)
+	codec.Int(c, &g.leapt)
+	codec.Int(c, &g.skew)
 }
 
 // Advance moves the deadline clock. The shard calls it before it changes Now.
@@ -83,6 +90,10 @@ func (c *Coordinator) Advance(to domain.Stamp, newLeader bool, suspended time.Du
 	c.clock = c.clock.Add(passed + leap)
 	if lag > 0 {
 		c.postpone(lag)
+	}
+	if leap > 0 {
+		g.leapt += leap
+		g.skew = doubt.Skew
 	}
 	if left := g.doubt.Most - lag; doubt.Most > left { // this gap is in doubt too
 		if g.earlier == 0 {
@@ -128,9 +139,20 @@ func (c *Coordinator) postpone(lag time.Duration) {
 	g.doubtedAt = g.doubtedAt.Add(lag) // so that it still divides the two lots
 }
 
+// timesOutAt returns when an undecided payment has surely had its time.
+//
+// What it has had between leaders was measured by stamps, of which the first may have been behind and the last ahead. The errors
+// of those in between cancel out, so the allowance for that does not grow with elections. What it has had of lease time is sure.
+func (c *Coordinator) timesOutAt(p *Payment) domain.LeaseTime {
+	return p.Due.Add(min(c.gaps.skew, c.gaps.leapt-p.leaptBefore))
+}
+
+func (c *Coordinator) timedOut(p *Payment) bool { return c.timesOutAt(p) <= c.clock }
+
 func (c *Coordinator) moveDeadlines(payments []*Payment, by time.Duration) {
 	for _, p := range payments {
 		p.Deadline += domain.WallTime(by)
+		p.leaptBefore += by
 		c.deadlines.Set(p, p.Due.Add(by))
 		c.dirty.Touch(p)
 	}
