@@ -69,7 +69,7 @@ func (s *Stream) hasRoom(rank int) bool {
 // A door that is behind with its reading cannot narrow the window, or put votes first. So a ping that waits for
 // a step, and longer than the round trip, sets a ceiling on new work, at what is then under way. Otherwise: every terminal puts all its payments
 // into its socket; the door starts them all; their votes wait behind the rest, and they time out.
-// The ceiling rises by one for each lasting answer that comes within promisedWithin, and goes with the slowness, or a prompt ping.
+// The ceiling rises by one for each lasting answer that comes within promisedWithin, and goes with the slowness, or a prompt ping or lasting answer.
 const promisedWithin = 2 * time.Second
 
 func (s *Stream) raiseCeiling(answeredIn time.Duration) {
