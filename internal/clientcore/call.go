@@ -184,10 +184,7 @@ func (c *Client) Answered(now Time, s *Stream, tag uint64, a Answer) {
 		return
 	}
 	if !a.Pending && !Passing(a.Problem.GetCode()) { // a door gives those in time however far behind it is
-		s.raiseCeiling(now - call.since)
-		if !a.OffStream {
-			c.liftCeilingIfPrompt(s, now-call.since-s.roundTrip)
-		}
+		s.raiseCeiling(now-call.since, !a.OffStream && lateMargin*(now-call.since-s.roundTrip) <= c.config.Silence)
 	}
 	if !a.OffStream {
 		s.roundTrip = min(s.roundTrip, now-call.since)

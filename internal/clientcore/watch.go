@@ -75,12 +75,6 @@ const maxRoundTrip = 400 * time.Millisecond
 func (c *Client) notePing(now Time, s *Stream, late time.Duration) {
 	c.noteSlowness(now, s, lateMargin*late)
 	s.prompt = late <= c.config.Silence/steps/2 && (s.prompt || len(s.open) == 0) // a call's answer may come just after a ping by chance
-	c.liftCeilingIfPrompt(s, late)
-}
-
-// liftCeilingIfPrompt takes how much longer than the round trip a ping or a lasting answer has taken.
-// Answers count because a stream that keeps hearing them is never pinged.
-func (c *Client) liftCeilingIfPrompt(s *Stream, late time.Duration) {
 	if lateMargin*late <= c.config.Silence {
 		s.ceiling = 0
 	}

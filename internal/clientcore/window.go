@@ -69,11 +69,14 @@ func (s *Stream) hasRoom(rank int) bool {
 // A door that is behind with its reading cannot narrow the window, or put votes first. So a ping that waits for
 // a step, and longer than the round trip, sets a ceiling on new work, at what is then under way. Otherwise: every terminal puts all its payments
 // into its socket; the door starts them all; their votes wait behind the rest, and they time out.
-// The ceiling rises by one for each lasting answer that comes within promisedWithin, and goes with the slowness, or a prompt ping or lasting answer.
+// The ceiling rises by one for each lasting answer that comes within promisedWithin, and goes with the slowness, or a prompt ping.
+// A busy stream is never pinged, so an answer as prompt as that doubles it. It does not drop it, since a slow door gives some by chance.
 const promisedWithin = 2 * time.Second
 
-func (s *Stream) raiseCeiling(answeredIn time.Duration) {
-	if s.ceiling != 0 && answeredIn <= promisedWithin {
+func (s *Stream) raiseCeiling(answeredIn time.Duration, prompt bool) {
+	if prompt && s.ceiling < s.window {
+		s.ceiling *= 2
+	} else if s.ceiling != 0 && answeredIn <= promisedWithin {
 		s.ceiling++
 	}
 }

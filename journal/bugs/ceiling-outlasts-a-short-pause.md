@@ -8,13 +8,14 @@ The cluster was idle and healthy, yet 53 to 55 of 500 payments missed a deadline
 **Cause.** The late ping set the ceiling on new work to one. Only a prompt ping dropped it within 10 s, and the reads' answers kept the stream from being pinged.
 Each payment filled a place until its "pending" came, which had raised the ceiling until `65eee0e`, and no longer did.
 
-**Fix.** In both clients, a lasting answer that is as prompt as a prompt ping drops the ceiling too. "Pending" and passing refusals still count for nothing.
+**Fix.** In both clients, a lasting answer that is as prompt as a prompt ping doubles the ceiling. "Pending" and passing refusals still count for nothing.
 
-**Test.** `slowness.txt`, for both clients. Its older case for an answer that comes in time now gives that answer after 126 ms, not at once, so that it still shows a rise by one.
+**Test.** `slowness.txt`, for both clients.
 
-**Tried and dropped.** Nothing was tried. Pinging while the ceiling holds a call back was considered. But whatever is heard next counts as a ping's answer,
+**Tried and dropped.** Dropping the ceiling for such an answer: in two pairs side by side, the burst failed 556 and 301 payments, against 25 and 17 without.
+Pinging while the ceiling holds a call back was considered. But whatever is heard next counts as a ping's answer,
 so on the busy stream of a slow door the ping would seem prompt, and drop the ceiling just when [it is needed](slow-door-reconnect-storm.md).
 
 **What it leaves.** A stream that hears only pushes and "pending", and never falls quiet enough for a ping, keeps its ceiling for the 10 s. Nothing that it hears tells a slow door from a well one.
 
-**Cost.** A slow door that answers one call promptly by chance lets that client's held work go, as it did by answering one ping so.
+**Cost.** A slow door that answers one call promptly by chance doubles that client's ceiling, where it rose by one.

@@ -335,11 +335,8 @@ export class Core {
   answered(now: number, s: Stream, tag: number, { problem, pending, more, offStream }: { problem?: Problem; pending?: boolean; more?: boolean; offStream?: boolean }): void {
     const call = s.take(tag);
     if (!call) return;
-    if (!pending && !passing(problem?.code)) {
-      // A door gives the others in time however far behind it is.
-      s.raiseCeiling(now - call.since);
-      if (!offStream) this.#liftCeilingIfPrompt(s, now - call.since - s.roundTrip);
-    }
+    const prompt = !offStream && lateMargin * (now - call.since - s.roundTrip) <= usualSilence;
+    if (!pending && !passing(problem?.code)) s.raiseCeiling(now - call.since, prompt); // a door gives those in time however far behind it is
     if (!offStream) s.roundTrip = Math.min(s.roundTrip, now - call.since); // an answer that the driver made up shows nothing of the path
     this.#judge(now, s, call, problem);
     if (call.state !== "ended") {
@@ -529,14 +526,6 @@ export class Core {
   #notePing(now: number, s: Stream, late: number): void {
     this.#noteSlowness(now, s, lateMargin * late);
     s.prompt = late <= step / 2 && (s.prompt || s.open.size === 0); // a call's answer may come just after a ping by chance
-    this.#liftCeilingIfPrompt(s, late);
-  }
-
-  /**
-   * Takes how much longer than the round trip a ping or a lasting answer has taken.
-   * Answers count because a stream that keeps hearing them is never pinged.
-   */
-  #liftCeilingIfPrompt(s: Stream, late: number): void {
     if (lateMargin * late <= usualSilence) s.liftCeiling();
   }
 

@@ -4,7 +4,8 @@ import { type Call, Rank } from "./call.js";
 // A door that is behind with its reading cannot narrow the window, or put votes first. So a ping that waits for
 // a step, and longer than the round trip, sets a ceiling on new work, at what is then under way. Otherwise: every terminal puts all its payments
 // into its socket; the door starts them all; their votes wait behind the rest, and they time out.
-// The ceiling rises by one for each lasting answer that comes within promisedWithin, and goes with the slowness, or a prompt ping or lasting answer.
+// The ceiling rises by one for each lasting answer that comes within promisedWithin, and goes with the slowness, or a prompt ping.
+// A busy stream is never pinged, so an answer as prompt as that doubles it. It does not drop it, since a slow door gives some by chance.
 const promisedWithin = 2000;
 
 /** What the core knows of one connection to one server. */
@@ -83,8 +84,9 @@ export class Stream {
     this.#ceiling = Math.max(this.#starting, 1);
   }
 
-  raiseCeiling(answeredIn: number): void {
-    if (this.#ceiling !== 0 && answeredIn <= promisedWithin) this.#ceiling++;
+  raiseCeiling(answeredIn: number, prompt: boolean): void {
+    if (prompt && this.#ceiling < this.window) this.#ceiling *= 2;
+    else if (this.#ceiling !== 0 && answeredIn <= promisedWithin) this.#ceiling++;
   }
 
   liftCeiling(): void {
