@@ -1,6 +1,6 @@
 # A live waiter's turn ran out while its shard was cut off
 
-**Kind:** broken promise (Fairness). **State:** fixed. **Found by:** a tester of the core.
+**Kind:** broken promise (Fairness). **State:** partly fixed. **Found by:** a tester of the core.
 
 **How it showed.** Twelve clients with default options waited for one lock. Its shard, one of six, was cut off from the other servers for 30 s, and the holder released.
 In 7 of 7 runs a waiter that never stopped asking was told `not_waiting`, and those behind it were served.
@@ -16,6 +16,6 @@ The leader drops a silent waiter by the same rule as before. While it hears ever
 **Tried and dropped.** On paper: letting only silence end an unaccepted lease. A caller whose calls are heard but shed could keep it for ever.
 Prolonging a lease that needs no accepting: its holder may have been told of it, and must lose it on time if it dies.
 
-**Cost.** The queue waits for such a waiter, dead or alive: until it has been silent for 18 s, or for as long as half of the servers are out of reach and 6 s more. An operator can end the lease.
+**Cost.** The queue waits for such a waiter, dead or alive: until it has been silent for 18 s, or for up to 36 s while half of the servers are out of reach. At first that had [no bound](dead-waiter-keeps-a-lock-for-an-outage.md). With one, a longer cut can still cost a live waiter its turn. An operator can end the lease.
 An entry has two more fields, so the folder layout is 6. The rules changed. The clients did not.
 A lease still runs from its grant if it was accepted, or needed no accepting, just before the leader noticed the cut: the leader cannot know that the answer was lost.

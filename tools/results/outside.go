@@ -123,6 +123,7 @@ var breaks = map[string]string{
 	"all-disks-old-serves-stale":                "P4 P21 P42",
 	"busy-waiter-stays-at-a-cut-off-door":       "P14 P96",
 	"capture-after-revocation":                  "P89",
+	"dead-waiter-keeps-a-lock-for-an-outage":    "P14 P16 P92 P96 P117",
 	"disk-of-a-lost-life-wins":                  "P4 P21 P110",
 	"idle-till-makes-lost-ids":                  "P111",
 	"later-payment-in-an-earlier-period":        "P69",

@@ -96,3 +96,40 @@ func TestADeadCrowdCostsOneGracePeriodAfterACut(t *testing.T) {
 		}
 	}
 }
+
+// hasClaim reports whether a ticket of rigAtATurnInACut still holds or waits.
+func (r *rig) hasClaim(ticket domain.Ticket) bool {
+	return r.shard.Leases.Arrival(lease.Key{Resource: onAccount.Resource, Terminal: honest, Ticket: ticket}) != 0
+}
+
+func TestADeadCrowdSharesOneBoundOnProlonging(t *testing.T) {
+	for _, ttl := range []time.Duration{time.Second, 2 * time.Second, 10 * time.Second} {
+		r := rigAtATurnInACut(ttl, mostDoors)
+		r.passInSteps(37 * time.Second)
+		if r.hasClaim(2) {
+			t.Errorf("%v: a dead waiter's lease has outlasted the bound", ttl)
+		}
+		r.passInSteps(2*ttl + time.Second)
+		if r.hasClaim(3) || r.hasClaim(4) {
+			t.Errorf("%v: those behind it were prolonged too", ttl)
+		}
+	}
+}
+
+func TestAProlongedLeaseIsHeldFromItsAcceptance(t *testing.T) {
+	const s = time.Second
+	r := rigAtATurnInACut(10*s, mostDoors)
+	r.passInSteps(30 * s)
+	k, leases := lease.Key{Resource: onAccount.Resource, Terminal: honest, Ticket: 2}, r.shard.Leases
+	if leases.Prolong(k); leases.NeedsProlonging(k) {
+		t.Error("a lease that has just been prolonged would be logged again")
+	}
+	told, problem := leases.Accept(k)
+	if problem != nil {
+		t.Fatal(problem)
+	}
+	held, problem := leases.Renew(domain.Fence{Resource: k.Resource, Token: told.Lease.Token, Holder: honest}, time.Minute)
+	if problem != nil || held.ValidFor != min(r.shard.Limits.MaxHold, r.shard.Limits.MaxLease) {
+		t.Errorf("it is renewed as %+v, %v", held, problem)
+	}
+}

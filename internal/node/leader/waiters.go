@@ -35,7 +35,7 @@ type silenceClock struct {
 	appliedAt domain.LeaseTime
 	sweptAt   domain.LeaseTime
 	found     []lease.Key // by the last sweep, and not yet in an entry
-	unheard   []lease.Key // likewise, those that it excused and that have leases to accept
+	unheard   []lease.Key // likewise, those that it excused and whose leases need prolonging
 	cutOff    bool        // it found half of the servers out of reach
 }
 
@@ -184,7 +184,7 @@ func (l *Leader) isSilent(heard lastHeard) bool {
 
 // excuseWaiters gives a new period to those whose doors are out of reach. A client spends 1.5 s at each door that cannot
 // reach this leader, so if half of them cannot, it may never find one. Then its silence does not count at all.
-// One whose turn has come gets a new lease time too. Otherwise: it keeps its place, and its lease runs out while it looks for a door.
+// One whose turn has come gets a new lease time too, up to a bound. Otherwise: it keeps its place, and its lease runs out while it looks for a door.
 func (l *Leader) excuseWaiters() {
 	servers, dark := l.shard.Topology.Servers(), map[domain.ServerID]bool{}
 	for id := domain.ServerID(1); int(id) <= servers; id++ {
@@ -207,7 +207,7 @@ func (l *Leader) excuseWaiters() {
 			continue
 		}
 		l.waiters[k] = heard
-		if l.shard.Leases.Unaccepted(k) {
+		if l.shard.Leases.NeedsProlonging(k) {
 			s.unheard = append(s.unheard, k)
 		}
 	}

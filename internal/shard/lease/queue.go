@@ -17,6 +17,11 @@ const (
 	// A lease of briefLease or less needs no accepting. Otherwise: it ends before its waiter's next call can come,
 	// and so does each that follows it, so live waiters are all told that they do not wait.
 	briefLease = 500 * time.Millisecond
+	// prolongFor is how far beyond its firm time a lease can be prolonged, so those that run out in turn share it too.
+	// Otherwise: a dead waiter keeps a lock for as long as half of the servers are out of reach.
+	prolongFor = 30 * time.Second
+	// A lease with less than prolongWithin left might not last until its leader next looks at it.
+	prolongWithin = 1500 * time.Millisecond
 	// retryAfter is the hint that comes with a refusal for want of room.
 	retryAfter = 250 * time.Millisecond
 )
@@ -90,10 +95,15 @@ func (t *Table) grant(c *claim) {
 }
 
 // Accept says where an acquisition stands. If it has been granted, its lease will now last its whole time.
+// One that was prolonged starts now, and so does its maximum hold.
 func (t *Table) Accept(k Key) (*domain.Standing, *domain.Problem) {
 	if t.Unaccepted(k) {
 		c := t.claim(k)
 		c.unaccepted = false
+		if c.Due > max(c.granted.Add(c.ttl), t.now.Lease) {
+			c.granted = t.now.Lease
+			t.timers.Set(c, t.now.Lease.Add(c.ttl))
+		}
 		t.dirty.Touch(c)
 	}
 	return t.Standing(k, t.now.Lease)
@@ -159,11 +169,20 @@ func (t *Table) Drop(k Key) {
 
 // Prolong starts a lease's time again, unless it has been accepted. Its waiter has not been told of it, and could not have been.
 func (t *Table) Prolong(k Key) {
-	if t.Unaccepted(k) {
+	if t.NeedsProlonging(k) {
 		c := t.claim(k)
-		t.timers.Set(c, t.now.Lease.Add(c.ttl))
+		t.timers.Set(c, min(t.now.Lease.Add(c.ttl), c.firmUntil.Add(prolongFor)))
 		t.dirty.Touch(c)
 	}
+}
+
+// NeedsProlonging reports whether an unaccepted lease is near its end, and may yet be prolonged.
+func (t *Table) NeedsProlonging(k Key) bool {
+	if !t.Unaccepted(k) {
+		return false
+	}
+	c := t.claim(k)
+	return c.Due < c.firmUntil.Add(prolongFor) && c.Due.Sub(t.now.Lease) < max(c.ttl/2, prolongWithin)
 }
 
 // Expire ends at most limit leases and waits that are due.

@@ -1,0 +1,19 @@
+# A dead waiter kept a lock for a whole outage
+
+**Kind:** hang. **State:** partly fixed. **Found by:** a tester of the fix for [turn-runs-out-during-a-cut](turn-runs-out-during-a-cut.md).
+
+**How it showed.** One shard of two died, and with it the door of a dead waiter. Its turn came on the live shard. The live waiter behind it was not served in 75 s, and a payment from that account timed out.
+With about 75,000 such waiters a replica wrote about 26 MB/s. And a waiter that came back late had used up its maximum hold.
+
+**Cause.** A lease whose waiter could not be heard was prolonged twice a second, with no bound.
+
+**Fix.** No lease is prolonged to more than 30 s beyond its firm 6 s: the cut of the first bug, and a grace period in which to find a door. Leases that run out in turn share their firm time, so they share this bound.
+A lease is logged and prolonged only when less than half of it, or less than 1.5 s, is left, and never once it has reached the bound. When a prolonged lease is accepted, its time and its maximum hold start again.
+
+**Test.** `TestADeadCrowdSharesOneBoundOnProlonging` and `TestAProlongedLeaseIsHeldFromItsAcceptance` in `internal/node/leader`. `TestATurnOutlastsALongCut` and `TestADeadWaiterCostsOnlyItsLeaseInACut` show what is left, and are expected to fail.
+
+**Tried and dropped.** On paper: a bound from each grant, which a dead crowd would cost once each.
+
+**Cost.** The leader cannot tell a dead waiter from one that is cut off, so two promises conflict, and each is still broken. A live waiter loses its turn in a cut that outlasts the bound, or what those before it have left of the bound.
+A dead one costs up to 36 s, or its lease if that is longer. Each dead one behind it costs its own lease while the outage lasts, as it did before leases were prolonged.
+Leases of about 2 s or less are still logged at nearly every sweep, until the bound. The rules changed, and no format did. The write rate was not measured again.
