@@ -121,7 +121,8 @@ func TestAProlongedLeaseIsHeldFromItsAcceptance(t *testing.T) {
 	r := rigAtATurnInACut(10*s, mostDoors)
 	r.passInSteps(30 * s)
 	k, leases := lease.Key{Resource: onAccount.Resource, Terminal: honest, Ticket: 2}, r.shard.Leases
-	if leases.Prolong(k); leases.NeedsProlonging(k) {
+	leases.Prolong(k)
+	if leases.NeedsProlonging(k) {
 		t.Error("a lease that has just been prolonged would be logged again")
 	}
 	told, problem := leases.Accept(k)
