@@ -29,3 +29,26 @@ func TestAnOldMachineDoesNotDisplaceAMovedServer(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerThatIsMovedWhileItsOldMachineRunsIsDialledAtTheNewOne(t *testing.T) {
+	p := newPair(t)
+	one, old := p.run(1), p.run(2)
+	talk := func() {
+		one.Write(2, nil, []byte("hello"))
+		one.Flush(2)
+		old.Write(1, nil, []byte("hello"))
+		old.Flush(1)
+	}
+	p.await(p.packets, "2 says hello", talk)
+
+	moved, calls := must(net.Listen("tcp", "127.0.0.1:0")), make(chan string, 1)
+	defer moved.Close()
+	go func() {
+		if c, err := moved.Accept(); err == nil {
+			c.Close()
+			calls <- "dialled"
+		}
+	}()
+	p.movedTo.Store(moved.Addr().String())
+	p.await(calls, "dialled", talk)
+}

@@ -137,10 +137,11 @@ func (t *Transport) keepDialling(ctx context.Context, id domain.ServerID) {
 	dialer := net.Dialer{Timeout: time.Second}
 	var last string
 	for ; ctx.Err() == nil; sleep(ctx, redialIn) {
-		raw, err := dialer.DialContext(ctx, "tcp", t.Address(id))
+		address := t.Address(id)
+		raw, err := dialer.DialContext(ctx, "tcp", address)
 		if err == nil {
 			queue := netpoll.NewQueue(netpoll.Wrap(raw.(*net.TCPConn)))
-			err = t.serve(ctx, &conn{Queue: queue, secure: tls.Client(queue, t.DialTLS(id))})
+			err = t.serve(ctx, &conn{Queue: queue, secure: tls.Client(queue, t.DialTLS(id)), dialled: address})
 		}
 		var passing *net.OpError // whose text names a new port each time
 		if errors.As(err, &passing) {
@@ -253,6 +254,9 @@ func (t *Transport) keepReading(from domain.ServerID, c *conn) error {
 		case err = <-failed:
 		case <-ticks:
 			_, err = t.Identify(handshake)
+			if c.dialled != "" && c.dialled != t.Address(from) { // or else an old machine that still runs would keep the new one out
+				err = errors.New("it has been moved")
+			}
 			quiet++
 			wasHeard := heard.Swap(false)
 			if wasHeard {
@@ -307,6 +311,8 @@ type conn struct {
 	*netpoll.Queue
 	secure *tls.Conn // over the queue
 	moves  uint32    // the other end's Config.Moves
+	// dialled is the address that this end called, or empty if the other end did.
+	dialled string
 
 	mu     sync.Mutex
 	frames []byte

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ type pair struct {
 	keepers         [2]*identity.Keeper
 	listeners       [2]net.Listener
 	packets, logged chan string
+	movedTo         atomic.Value // an address, which takes the place of the listeners'
 }
 
 func newPair(t *testing.T) *pair {
@@ -54,11 +56,18 @@ func (p *pair) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+func (p *pair) address(id domain.ServerID) string {
+	if moved, ok := p.movedTo.Load().(string); ok {
+		return moved
+	}
+	return p.listeners[id-1].Addr().String()
+}
+
 func (p *pair) run(id domain.ServerID) *Transport {
 	keeper := p.keepers[id-1]
 	poller := must(netpoll.NewPoller(time.Millisecond))
 	transport := New(Config{Poller: poller, Self: id, Servers: 2, Log: slog.New(slog.NewTextHandler(p, nil)),
-		Address:   func(id domain.ServerID) string { return p.listeners[id-1].Addr().String() },
+		Address:   p.address,
 		Gate:      accept.NewGate(netpoll.MaxFiles, slog.New(slog.DiscardHandler)),
 		AcceptTLS: keeper.PeerTLS(), DialTLS: keeper.DialTLS,
 		Identify: func(state tls.ConnectionState) (domain.ServerID, error) {
