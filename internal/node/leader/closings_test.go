@@ -108,32 +108,52 @@ func TestAChangeOfDelegatesThatWaitsForAClosingEndsInDoubt(t *testing.T) {
 	}
 }
 
-func TestAnAnswerThatWaitedForAClosingHasEveryCredit(t *testing.T) {
-	r, topology := newRig(), domain.NewTopology([]domain.ShardID{0, 1})
+// A closingScene has the leader of two accounts of 1000, and another shard that has yet to hear from it.
+type closingScene struct {
+	*rig
+	accounts []domain.AccountID
+	on       call.OnAccount // the first
+}
+
+func newClosingScene() closingScene {
+	s, topology := closingScene{rig: newRig()}, domain.NewTopology([]domain.ShardID{0, 1})
 	here := shard.Load(0, topology, rows.Memory{})
-	var accounts []domain.AccountID
-	for id := domain.AccountID(1); len(accounts) < 2; id++ {
+	for id := domain.AccountID(1); len(s.accounts) < 2; id++ {
 		if topology.ShardOfAccount(id) == 0 {
 			here.Ledger.Open(id, shardtest.Euros(1, 1000), nil, 1, 0)
-			accounts = append(accounts, id)
+			s.accounts = append(s.accounts, id)
 		}
 	}
-	r.Leader = New(r.Config, here, 1)
-	ask := func(c call.Call) uint64 {
-		defer r.passInSteps(10 * time.Millisecond)
-		return r.ask(c, time.Second)
-	}
-	operate := func(request call.Request) uint64 { return ask(call.Call{Caller: shardtest.Operator, Request: request}) }
-	on := call.OnAccount{Account: accounts[0]}
-	closing := operate(&call.SetControls{OnAccount: on, Controls: domain.Controls{Closing: true}})
-	read, list := operate(&call.GetAccount{OnAccount: on}), operate(&call.ListAccounts{Member: 1})
-	ask(shardtest.Transfer(domain.Terminal(1, 1), 1, accounts[1], accounts[0], 5))
-	freeze := operate(&call.SetControls{OnAccount: on, Controls: domain.Controls{Closing: true, Frozen: true}, Replaces: 1})
+	s.Leader = New(s.Config, here, 1)
+	s.on = call.OnAccount{Account: s.accounts[0]}
+	return s
+}
 
-	there := shard.Load(1, topology, rows.Memory{})
-	there.Apply(&shard.Entry{Version: here.Version, Batches: []link.Batch{{First: 1, Messages: here.Ends.Unacknowledged(1, 1, 1)}}})
-	r.Receive(2, &peer.Link{Applied: 1, First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
-	r.passInSteps(10 * time.Millisecond)
+func (s closingScene) call(c call.Call) uint64 {
+	defer s.passInSteps(10 * time.Millisecond)
+	return s.ask(c, time.Second)
+}
+
+func (s closingScene) operate(request call.Request) uint64 {
+	return s.call(call.Call{Caller: shardtest.Operator, Request: request})
+}
+
+// clear has the other shard answer the closing.
+func (s closingScene) clear() {
+	there := shard.Load(1, s.shard.Topology, rows.Memory{})
+	there.Apply(&shard.Entry{Version: s.shard.Version, Batches: []link.Batch{{First: 1, Messages: s.shard.Ends.Unacknowledged(1, 1, 1)}}})
+	s.Receive(2, &peer.Link{Applied: 1, AppliedSum: there.Ends.AppliedSum(0), First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
+	s.passInSteps(10 * time.Millisecond)
+}
+
+func TestAnAnswerThatWaitedForAClosingHasEveryCredit(t *testing.T) {
+	r := newClosingScene()
+	closing := r.operate(&call.SetControls{OnAccount: r.on, Controls: domain.Controls{Closing: true}})
+	read, list := r.operate(&call.GetAccount{OnAccount: r.on}), r.operate(&call.ListAccounts{Member: 1})
+	r.call(shardtest.Transfer(domain.Terminal(1, 1), 1, r.accounts[1], r.accounts[0], 5))
+	freeze := r.operate(&call.SetControls{OnAccount: r.on, Controls: domain.Controls{Closing: true, Frozen: true}, Replaces: 1})
+
+	r.clear()
 	for name, shown := range map[string]*domain.Account{
 		"closing": r.answers[closing].(*domain.Account),
 		"freeze":  r.answers[freeze].(*domain.Account),
@@ -146,5 +166,20 @@ func TestAnAnswerThatWaitedForAClosingHasEveryCredit(t *testing.T) {
 	}
 	if shown := r.answers[closing].(*domain.Account); shown.Frozen || shown.ControlsVersion != 1 {
 		t.Errorf("the closing is answered with the controls of a later change: %+v", shown)
+	}
+}
+
+func TestAnAnswerThatWaitedForAClosingIsNotShownBelowItsFloor(t *testing.T) {
+	r := newClosingScene()
+	closing := r.operate(&call.SetControls{OnAccount: r.on, Controls: domain.Controls{Closing: true}})
+	r.operate(&call.SetControls{OnAccount: r.on, Controls: domain.Controls{Floor: -1000}, Replaces: 1})
+	r.call(shardtest.Transfer(domain.Terminal(1, 1), 1, r.accounts[0], r.accounts[1], 1500))
+
+	r.clear()
+	if now := r.shard.Ledger.Account(r.accounts[0]); now.Balance != domain.SumOf(-500) {
+		t.Fatalf("the reopened account is %+v", now)
+	}
+	if shown := r.answers[closing].(*domain.Account); shown.Balance != domain.SumOf(1000) {
+		t.Errorf("the closing is answered with a state that never was: %+v", shown)
 	}
 }
