@@ -44,7 +44,7 @@ The first run of `43b0987` waited 66 core-seconds for its host. So the fixes cos
 - A new disk [cannot be vouched for alone](late-replica-vouched-still-splits.md). After an accepted loss, backups [need a new folder](backup-after-a-loss-that-no-link-shows.md).
 - For 10 s after a sign of slowness, a client [is slower to leave a server](slow-door-reconnect-storm.md), and holds new work back.
 
-**Formats.** Version 1 is unreleased, and changed: the rules, the rows, the log's records, the packets between servers and the backups. [No data carries over](earlier-release-backup-whole-but-unreadable.md) from `bc22278`, and no data folder from `43b0987`.
+**Formats.** Version 1 is unreleased, and changed: the rules, the rows, the log's records, the packets between servers and the backups. [No data carries over](earlier-release-backup-whole-but-unreadable.md) from `bc22278`, and none from `43b0987`.
 The public API only gained fields, of which [a payment's digest](pending-call-told-of-other-terms.md) adds 34 bytes to each answer. But a plain `Await` [returns after about a second](plain-await-keeps-dead-waiters.md), and `settle --csv` has one more column.
 
 ## Lost data
@@ -398,6 +398,7 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - With 80 ms to every door, a voter that thinks for 300 ms seems to swap its streams for nothing.
 - On overloaded cores, waiters were dropped during a cut in three runs, and not when those were repeated. In those that were traced, an `Await` had timed out at the only good door, and its client had left.
 - An invitation that went to three doors, which all fell silent, [is not sent to a fourth](fourth-listener-deafens-the-first.md). Very many terminals with four doors each might stall a new leader.
+- A stream that hears only pushes and "pending" [keeps its ceiling](ceiling-outlasts-a-short-pause.md) for 10 s. A door does not refund a call that it gave up for having lain unread.
 - Clients of one door all choose the same server for their first side stream, which might pass a terminal's limit of connections.
 - Two new replicas that are vouched for apart, and both reboot before they meet, may begin two lives. Of five, a late one that hears only disks with no entries may pass for an accepted loss. So may one that is restored very late in a rehearsal.
 - A copy of a history folder, with no label beside it, is trusted on its first export. Nothing removes an archive's draft that a crash has left.
