@@ -116,7 +116,7 @@ func TestADeadCrowdSharesOneBoundOnProlonging(t *testing.T) {
 	}
 }
 
-func TestAProlongedLeaseIsHeldFromItsAcceptance(t *testing.T) {
+func TestAProlongedLeaseRunsFromItsAcceptanceAndItsHoldFromItsGrant(t *testing.T) {
 	const s = time.Second
 	r := rigAtATurnInACut(10*s, mostDoors)
 	r.passInSteps(30 * s)
@@ -125,12 +125,13 @@ func TestAProlongedLeaseIsHeldFromItsAcceptance(t *testing.T) {
 	if leases.NeedsProlonging(k) {
 		t.Error("a lease that has just been prolonged would be logged again")
 	}
+	r.passInSteps(2 * s)
 	told, problem := leases.Accept(k)
-	if problem != nil {
-		t.Fatal(problem)
+	if problem != nil || told.Lease.ValidFor != 10*s {
+		t.Fatalf("it is accepted as %+v, %v", told.Lease, problem)
 	}
 	held, problem := leases.Renew(domain.Fence{Resource: k.Resource, Token: told.Lease.Token, Holder: honest}, time.Minute)
-	if problem != nil || held.ValidFor != min(r.shard.Limits.MaxHold, r.shard.Limits.MaxLease) {
+	if problem != nil || held.ValidFor > r.shard.Limits.MaxHold-30*s {
 		t.Errorf("it is renewed as %+v, %v", held, problem)
 	}
 }

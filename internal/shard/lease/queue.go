@@ -95,13 +95,12 @@ func (t *Table) grant(c *claim) {
 }
 
 // Accept says where an acquisition stands. If it has been granted, its lease will now last its whole time.
-// One that was prolonged starts now, and so does its maximum hold.
+// One that was prolonged starts now, though its maximum hold still counts from the grant.
 func (t *Table) Accept(k Key) (*domain.Standing, *domain.Problem) {
 	if t.Unaccepted(k) {
 		c := t.claim(k)
 		c.unaccepted = false
 		if c.Due > max(c.granted.Add(c.ttl), t.now.Lease) {
-			c.granted = t.now.Lease
 			t.timers.Set(c, t.now.Lease.Add(c.ttl))
 		}
 		t.dirty.Touch(c)
