@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -29,7 +30,7 @@ func main() {
 	root.SetErr(printable.Writer(os.Stderr))
 	cmd, err := root.ExecuteContextC(ctx)
 	stop()
-	if err != nil {
+	if err != nil && !errors.Is(err, cli.ErrReaderGone) {
 		cli.PrintMistake(cmd, os.Args[1:], err)
 		fmt.Fprintln(root.ErrOrStderr(), "tollgate:", err)
 	}

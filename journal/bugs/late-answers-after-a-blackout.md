@@ -25,6 +25,7 @@
 
 The second fix made [a burst on starved servers](slow-door-reconnect-storm.md) fail more payments. Clients allowed themselves more new work for each answer that came within 2 s, and a slow door now says "pending" within that time.
 So only a lasting answer counts now. The runs above are from before that change. With it, two more of the quarter had no late answer.
+Nor had three at full size of `3b3c120`, which failed 0, 1 and 3 payments. In turn with those, `43b0987` had 212, 67 and 23 late answers.
 
 **Test.** `TestACrowdComputesItsHandshakesInTurns`, `TestUnreadCountsFromWhenTheBytesCame`, `TestTheBackendIsToldHowLongACallLayUnread`, `TestTheTimeThatACallWaitedAtItsDoorCounts`,
 `TestTheTimeThatACallLayUnreadBringsItsRefusalForward`, `TestWhatHasLongLainUnreadGoesFirstForHalfOfTheTime`, and `slowness.txt` for both clients. The whole case is `tollgate drill blackout --full`, which needs 32 cores, and fails for a late answer.
@@ -39,3 +40,5 @@ Calls that a door puts together from several shards, and a feed's wait, still co
 In `drill hostile --full --attacks flap,repeats` no honest payment failed, before or after. Under ten members' `repeats` their p99 was 415 to 552 ms, against 237 to 757.
 The burst may still fail more than it did. With six busy loops on the servers' core, on a very crowded machine whose load often ran late, it failed 9 to 93 payments in six runs before,
 398 and 1,958 without the change to the clients, and 0, 2, 5, 23, 348 and 939 with it.
+A tester then ran thirteen pairs side by side, on a crowded machine. The fix made a tenth more attempts in the median, and more in every pair. It failed more payments in six pairs, and fewer in four.
+On a quiet machine, with [the last change to the clients](ceiling-outlasts-a-short-pause.md), the burst failed none in twelve runs at `43b0987`, and none in twelve at `3b3c120`.

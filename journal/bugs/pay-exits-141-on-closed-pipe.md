@@ -6,10 +6,10 @@
 
 **Cause.** Go ends a program that writes to a closed pipe on its first two outputs, unless it takes that signal. So [the earlier fix](exit-1-for-a-committed-payment.md) never saw the error.
 
-**Fix.** The program takes the signal, so every such write is an error like any other.
+**Fix.** The program takes the signal, so every such write is an error, and the exit code is 4.
 
 **Test.** `TestAPaymentThatCommitsNeverExitsAsRefused` in `cmd/tollgate`. It also shows that a followed feed still ends.
 
-**Tried and dropped.** On paper, ignoring the signal, which the command of a lock would inherit.
+**Tried and dropped.** On paper, ignoring the signal, which the command of a lock would inherit. Printing that error like any other: a listing that was piped into `head` then sometimes complained, which failed `TestCommands`.
 
-**Cost.** A listing that is piped into `head` may now say that it could not be printed.
+**Cost.** None.

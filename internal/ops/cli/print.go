@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"text/tabwriter"
 	"time"
 
@@ -49,11 +50,17 @@ func (p *printer) write(value any, text func(io.Writer)) error {
 // unprinted gives a failure to print the exit code for "unknown". The call may have had its effect,
 // so a script must not take it for a refusal, and pay again.
 func unprinted(err error) error {
-	if err == nil {
+	switch {
+	case err == nil:
 		return nil
+	case errors.Is(err, syscall.EPIPE):
+		return ErrReaderGone
 	}
 	return exit{exitUnknown, fmt.Errorf("the result could not be printed, but what was done stands: %w", err)}
 }
+
+// ErrReaderGone is a failure to print that needs no message, since a reader such as head leaves on purpose.
+var ErrReaderGone error = exit{exitUnknown, errors.New("the reader of the result has gone")}
 
 // say is print for a result of one line.
 func (p *printer) say(value any, format string, args ...any) error {

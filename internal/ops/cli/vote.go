@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -170,9 +168,9 @@ do not name. Those limits are for each payment, and anyone may send any number o
 		printing, stop := context.WithCancelCause(context.Background())
 		defer stop(nil)
 		say := func(value any, line string) error {
-			err := r.write(value, func(w io.Writer) { fmt.Fprintln(w, line) })
-			if errors.Is(err, syscall.EPIPE) {
-				stop(unprinted(err))
+			err := r.say(value, "%s", line)
+			if errors.Is(err, ErrReaderGone) {
+				stop(err)
 			}
 			return err
 		}
