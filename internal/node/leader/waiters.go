@@ -44,6 +44,7 @@ type lastHeard struct {
 	at      time.Duration
 	excused time.Duration   // when its door was last found to be out of reach
 	door    domain.ServerID // or 0 if only an earlier leader has heard it
+	left    bool            // that door has been out of reach since, so it may be looking for another
 }
 
 func keyOf(a *ask, r domain.Resource, ticket domain.Ticket) lease.Key {
@@ -183,7 +184,7 @@ func (l *Leader) isSilent(heard lastHeard) bool {
 }
 
 // excuseWaiters gives a new period to those whose doors are out of reach. A client spends 1.5 s at each door that cannot
-// reach this leader, so if half of them cannot, it may never find one. Then its silence does not count at all.
+// reach this leader, so if half of them cannot, it may never find one. Then its silence does not count at all, even if its old door returns.
 // One whose turn has come gets a new lease time too, up to a bound. Otherwise: it keeps its place, and its lease runs out while it looks for a door.
 func (l *Leader) excuseWaiters() {
 	servers, dark := l.shard.Topology.Servers(), map[domain.ServerID]bool{}
@@ -198,8 +199,9 @@ func (l *Leader) excuseWaiters() {
 		return
 	}
 	for k, heard := range l.waiters {
+		heard.left = heard.left || dark[heard.door]
 		switch {
-		case s.cutOff && (heard.door == 0 || dark[heard.door]):
+		case s.cutOff && (heard.door == 0 || heard.left):
 			heard.at = s.listened
 		case dark[heard.door]:
 			heard.excused = s.listened

@@ -112,3 +112,20 @@ func TestAWaiterIsNotBlamedForADoorThatIsCutOff(t *testing.T) {
 		}
 	}
 }
+
+// Its client has left that door, and is trying those that cannot reach the leader.
+func TestAWaiterIsNotBlamedInACutOnceItsDoorHasBeenAway(t *testing.T) {
+	r, waits := rigWithAWaiter()
+	r.Network = darkNetwork{rigNetwork{r}, map[domain.ServerID]bool{1: true, 2: true, 3: true}}
+	r.passInSteps(2 * time.Second)
+	r.Network = darkNetwork{rigNetwork{r}, map[domain.ServerID]bool{2: true, 3: true}}
+	r.passInSteps(30 * time.Second)
+	if !waits() {
+		t.Error("it was dropped during the cut")
+	}
+	r.Network = rigNetwork{r}
+	r.passInSteps(grace + time.Second)
+	if waits() {
+		t.Error("it is never dropped")
+	}
+}
