@@ -98,7 +98,7 @@ func (t *Table) Declare(r domain.Resource, replaces domain.Revision, s Settings)
 func (t *Table) Delete(r domain.Resource, replaces domain.Revision) *domain.Problem {
 	p := t.pool(r)
 	switch present := t.version(p); {
-	case present != replaces && !p.declared && !exists(t.Get(r, 0)) && !exists(t.Get(r, domain.CellOf(0))):
+	case present != replaces && !p.declared && len(p.leases) == 0 && !exists(t.Get(r, 0)) && !exists(t.Get(r, domain.CellOf(0))):
 		return nil // there is nothing to delete, as after an earlier attempt
 	case present != replaces:
 		return versionConflict(r, present, replaces)
