@@ -3,7 +3,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -30,7 +29,7 @@ func main() {
 	root.SetErr(printable.Writer(os.Stderr))
 	cmd, err := root.ExecuteContextC(ctx)
 	stop()
-	if err != nil && !errors.Is(err, cli.ErrReaderGone) {
+	if err != nil && err != cli.ErrReaderGone { // and not errors.Is, since another failure may be joined to it
 		cli.PrintMistake(cmd, os.Args[1:], err)
 		fmt.Fprintln(root.ErrOrStderr(), "tollgate:", err)
 	}

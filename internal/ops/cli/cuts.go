@@ -84,7 +84,7 @@ The exit code is 1 if anything differs, and 4 if nothing does but a server or a 
 			return exit{exitFailed, errors.New("the audit found differences: see docs/deployment.md for what to do")}
 		case len(report.Archive) > 0:
 			return exit{exitUnknown, errors.New("the archive has bad copies, which the servers replace if they can: see tollgate status, and audit again")}
-		case err != nil || report.Passed():
+		case report.Passed():
 			return err
 		}
 		return exit{exitUnknown, errors.New("the audit is not complete: see tollgate status, and audit again")}

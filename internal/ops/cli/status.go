@@ -52,7 +52,7 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := r.print(s, s.write); err != nil || s.Serving {
+		if err := r.print(s, s.write); s.Serving {
 			return err
 		}
 		if s.Up == 0 {
