@@ -68,7 +68,7 @@ func (db database) reconcile(ctx context.Context, shop *client.Client, period ui
 		fmt.Printf("%s is marked as settled, and is not in the period\n", order)
 		differences++
 	}
-	unpaid, err := db.neverPaid(ctx, shop)
+	unpaid, err := db.neverPaid(ctx, shop, settlement)
 	if err != nil {
 		return err
 	}
@@ -84,8 +84,10 @@ func (db database) reconcile(ctx context.Context, shop *client.Client, period ui
 }
 
 // neverPaid asks about the paid orders that are in no period yet. Most will be in the next.
-func (db database) neverPaid(ctx context.Context, shop *client.Client) (unpaid []string, _ error) {
-	rows, _ := db.Query(ctx, "SELECT name, payment FROM orders WHERE paid AND period IS NULL ORDER BY name") // ForEachRow returns its error
+// A period with a restore in it takes the place of the later ones that were lost, so then it asks about their orders too.
+func (db database) neverPaid(ctx context.Context, shop *client.Client, s client.Settlement) (unpaid []string, _ error) {
+	const query = "SELECT name, payment FROM orders WHERE paid AND (period IS NULL OR $1 AND period > $2) ORDER BY name"
+	rows, _ := db.Query(ctx, query, s.Restored, s.Period) // ForEachRow returns its error
 	var order, payment string
 	_, err := pgx.ForEachRow(rows, []any{&order, &payment}, func() error {
 		id, err := client.ParsePaymentID(payment)
