@@ -71,10 +71,50 @@ func (r *Replica) leaveAbandonedLife() {
 	}
 }
 
+// mergeEmptyLives takes the latest life, if the disks are of several and all show that none of them has had an entry.
+func (r *Replica) mergeEmptyLives() {
+	if r.memory.Life == 0 || !r.torn() {
+		return
+	}
+	latest := r.report()
+	for _, report := range r.reports() {
+		if report == nil || report.Lost || report.LogEnd != store.Origin {
+			return
+		}
+		if report.Life > latest.Life {
+			latest = report
+		}
+	}
+	if latest.Life > r.memory.Life {
+		r.takeLife(latest.Life, latest.Term)
+		r.rejoining.answers = nil // those of another life were kept even if they had not accepted this incarnation
+	}
+}
+
+// takeLife moves the disk to a later life if it has no entries, as when two of a new shard were vouched for before they had met.
+// It takes that life's term too: see finding.late.
+func (r *Replica) takeLife(life, term uint64) {
+	r.drain()
+	if r.Store.Log.End() != store.Origin {
+		return
+	}
+	running := r.raft != nil
+	r.stopRaft()
+	r.memory.Life = life
+	if log := r.Store.Log; term > log.Head.Term {
+		log.Head.Term = term
+		log.Vote = uint64(r.Self)
+	}
+	r.remember()
+	if running {
+		r.startRaft()
+	}
+}
+
 // sharesLife reports whether a Raft message is of this replica's life. If not, it asks the others which is the present one.
 func (r *Replica) sharesLife(m *peer.Raft) bool {
-	if m.Life > r.memory.Life && r.Sound() && r.Store.Log.End() == store.Origin {
-		r.memory.Life = m.Life // two of a new shard were vouched for before they had met
+	if m.Life > r.memory.Life && r.Sound() {
+		r.takeLife(m.Life, m.Message.GetTerm())
 	}
 	if differ(m.Life, r.memory.Life) {
 		r.rejoining.askUntil = r.Clock.Now() + keepAskingFor

@@ -144,6 +144,7 @@ func (r *Replica) keepRejoining(now time.Duration) {
 		r.rejoining.answers = nil
 		return
 	}
+	r.mergeEmptyLives()
 	r.leaveAbandonedLife()
 	if found := r.weighReports(); r.heardEnough() && !found.mayLack {
 		if found.lossAccepted { // what it was told of the commit index may never be reached now
@@ -260,6 +261,9 @@ type finding struct {
 	// mayLack means that a confirmed entry may be in no log, so the shard refuses rather than forgets.
 	mayLack      bool
 	lossAccepted bool
+	// begun is the life that some disk has joined, or 0. It is 0 too if most disks were formatted after that life
+	// was named: a majority names a life, so the shard has been restored again, and its terms must leap.
+	begun uint64
 }
 
 // weighReports relies on this: a confirmed entry was on a majority, and each of those still has it or is lost.
@@ -295,11 +299,31 @@ func (r *Replica) weighReports() (found finding) {
 	if accepted {
 		return finding{best: found.best, lossAccepted: true}
 	}
+	found.begun = begunLife(reports)
 	// If every replica has been formatted or restored anew, this is a new shard. If only some have, it was a mistake.
 	mostLost := lost > len(r.Replicas)/2 && !allNew
 	// The second shows up an old disk that came with a reboot, and so does not know that it is lost.
 	found.mayLack = mostLost || found.best.Behind(found.replicated)
 	return found
+}
+
+// begunLife returns finding.begun, from reports that are of one life or of none.
+func begunLife(reports []*peer.RejoinAnswer) (life uint64) {
+	for _, report := range reports {
+		if report != nil {
+			life = max(life, report.Life)
+		}
+	}
+	formattedSince := 0
+	for _, report := range reports {
+		if report != nil && report.Format > life {
+			formattedSince++
+		}
+	}
+	if formattedSince > len(reports)/2 {
+		return 0
+	}
+	return life
 }
 
 // showsUp reports whether a witness has heard of more syncs than the maker of a report, of some rank, had when it began to rejoin.
@@ -320,19 +344,25 @@ func (r *Replica) setRecoveryPoint(found finding) {
 	r.memory.Replicated = found.replicated
 }
 
-// late reports whether a disk is as a restore left it, while the shard has gone on. Its term is only the time of that restore,
+// late reports whether a disk is as a restore left it, while the shard has begun without it. Its term is only the time of that restore,
 // and it has promised nothing in it. If the shard took that term, it would take the leap for an accepted loss.
+//
+// So a disk takes its term with its life. Otherwise: two share a life, and their terms are an hour apart; the higher
+// is away while the shard first serves; it comes back, and the terms leap.
 func (f finding) late(report *peer.RejoinAnswer) bool {
-	return report.Rejoining && report.Life == 0 && report.LogEnd == store.Origin && store.Origin.Behind(f.best) && !f.lossAccepted
+	begunWithoutIt := store.Origin.Behind(f.best) || f.begun != 0 && report.Format > f.begun
+	return report.Rejoining && report.Life == 0 && report.LogEnd == store.Origin && begunWithoutIt && !f.lossAccepted
 }
 
-// dropLateTerm gives a late disk the others' term in place of its own. It must come before joinLife.
-func (r *Replica) dropLateTerm(found finding) {
-	if !found.late(r.report()) {
+// joinTerm gives a disk that has no life the others' term, and a late one that in place of its own. It must come before joinLife.
+func (r *Replica) joinTerm(found finding) {
+	if r.memory.Life != 0 {
 		return
 	}
+	if found.late(r.report()) {
+		r.Store.Log.Head.Term = found.best.Term
+	}
 	life, _ := presentLife(r.reports())
-	r.Store.Log.Head.Term = found.best.Term
 	for _, answer := range r.rejoining.answers {
 		if !found.late(answer) && !differ(answer.Life, life) {
 			r.Store.Log.Head.Term = max(r.Store.Log.Head.Term, answer.Term)
@@ -343,7 +373,7 @@ func (r *Replica) dropLateTerm(found finding) {
 func (r *Replica) finishRejoining(found finding) {
 	log := r.Store.Log
 	r.setRecoveryPoint(found)
-	r.dropLateTerm(found)
+	r.joinTerm(found)
 	r.joinLife()
 	maps.DeleteFunc(r.rejoining.answers, func(_ domain.ServerID, m *peer.RejoinAnswer) bool { return differ(m.Life, r.memory.Life) })
 	for id, answer := range r.rejoining.answers {

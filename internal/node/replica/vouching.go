@@ -29,7 +29,7 @@ func (r *Replica) Vouch() *domain.Problem {
 		return domain.Refuse(domain.Unavailable, "most of server %d's shard must be up and within its reach: start some of servers %v", r.Self, r.silent())
 	case r.raft == nil:
 		r.Log.Warn("an operator has vouched for this disk")
-		r.dropLateTerm(r.weighReports())
+		r.joinTerm(r.weighReports())
 		r.joinLife()
 		r.resume()
 	}
