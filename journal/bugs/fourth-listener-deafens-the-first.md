@@ -12,4 +12,4 @@ When such a terminal leaves a door, or a door of its three restarts, its open in
 **Test.** `TestTheOnlyListenerLeftIsInvited` in `internal/node/leader`.
 
 **Cost.** A terminal that listens at more than three servers takes four bytes for each of the rest, and an entry in a second map. No format changed.
-An invitation that went to three doors which then all fell silent is not sent again to a fourth, so that payment may time out.
+An invitation that went to three doors which then all fell silent was at first [not sent again to a fourth](invitation-misses-the-fourth-door.md).

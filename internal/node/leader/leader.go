@@ -458,5 +458,6 @@ func (l *Leader) Tend() {
 	}
 	l.dropSilentWaiters(now)
 	l.presence.fileSome()
+	l.followSilence(now)
 	l.meter.Age(l.Clock.Now())
 }

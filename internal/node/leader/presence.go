@@ -32,6 +32,9 @@ type presence struct {
 	// Otherwise: a voter listens at A; three more of its processes come and go; it is nowhere.
 	older map[domain.TerminalID][]place
 	alive func(domain.ServerID) bool
+	// What alive said of each server when it was last asked about all, and when to ask again.
+	silent []bool
+	lookAt domain.LeaseTime
 	// A door's era ends when it reports afresh. That voids its places without a search.
 	eras []uint16 // by server
 	// A new leader hears of every terminal at once, and filing them all would stop it
@@ -87,6 +90,7 @@ func (p *presence) init(servers int) {
 	p.older = map[domain.TerminalID][]place{}
 	p.places = map[domain.TerminalID][maxPlaces]place{}
 	p.eras = make([]uint16, servers+1)
+	p.silent = make([]bool, servers+1)
 	p.reinviting = map[domain.TerminalID]*reinvitation{}
 	p.rosters = map[domain.MemberID]*roster{}
 }
@@ -199,21 +203,55 @@ func (p *presence) note(door domain.ServerID, m *peer.Presence) {
 }
 
 // uncovered returns, in order, the terminals for which a door's news may bring an older place into use.
-func (p *presence) uncovered(door domain.ServerID, m *peer.Presence) (terminals []domain.TerminalID) {
+func (l *Leader) uncovered(door domain.ServerID, m *peer.Presence) []domain.TerminalID {
+	p := &l.presence
 	if !m.Afresh {
 		return slices.DeleteFunc(slices.Clone(m.Departed), func(t domain.TerminalID) bool { return p.older[t] == nil })
 	}
-	for terminal := range p.older {
-		if slices.Contains(slices.Collect(p.doors(terminal)), door) {
-			terminals = append(terminals, terminal)
+	return l.votersWithOlderPlaces(func(t domain.TerminalID) bool { return slices.Contains(slices.Collect(p.doors(t)), door) })
+}
+
+// votersWithOlderPlaces returns, in order, those of them that have open invitations and pass a test.
+func (l *Leader) votersWithOlderPlaces(such func(domain.TerminalID) bool) (voters []domain.TerminalID) {
+	for terminal := range l.presence.older {
+		if l.shard.Coordinator.Invitations(terminal) > 0 && such(terminal) {
+			voters = append(voters, terminal)
 		}
 	}
-	slices.Sort(terminals)
-	return terminals
+	slices.Sort(voters)
+	return voters
+}
+
+// followSilence invites a voter again if it has more places than are used, and one's door has fallen silent or come back.
+// Otherwise: an invitation goes to three doors whose site has just died; the voter listens at a fourth, and never hears of it.
+func (l *Leader) followSilence(now domain.LeaseTime) {
+	p := &l.presence
+	if now < p.lookAt {
+		return
+	}
+	p.lookAt = now.Add(tickEvery)
+	var changed []domain.ServerID
+	for door := domain.ServerID(1); int(door) < len(p.silent); door++ {
+		if silent := !p.alive(door); silent != p.silent[door] {
+			p.silent[door] = silent
+			changed = append(changed, door)
+		}
+	}
+	if len(changed) == 0 {
+		return
+	}
+	atChanged := func(at place) bool { return p.current(at) && slices.Contains(changed, at.door) }
+	for _, voter := range l.votersWithOlderPlaces(func(t domain.TerminalID) bool {
+		latest := p.places[t]
+		return slices.ContainsFunc(latest[:], atChanged) || slices.ContainsFunc(p.older[t], atChanged)
+	}) {
+		l.inviteAgain(voter)
+	}
+	l.queueReinvitations()
 }
 
 func (l *Leader) receivePresence(door domain.ServerID, m *peer.Presence) {
-	for _, terminal := range l.presence.uncovered(door, m) {
+	for _, terminal := range l.uncovered(door, m) {
 		l.inviteAgain(terminal)
 	}
 	l.presence.note(door, m)

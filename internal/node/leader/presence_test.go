@@ -113,7 +113,7 @@ func TestTheOnlyListenerLeftIsInvited(t *testing.T) {
 	}{
 		"close":             {func(r *rig, door domain.ServerID) { r.Receive(door, &peer.Presence{Term: 1, Departed: here}) }, 1},
 		"lose their doors":  {func(r *rig, door domain.ServerID) { r.Receive(door, &peer.Presence{Term: 1, Afresh: true}) }, 1},
-		"die with the site": {func(r *rig, door domain.ServerID) { r.Network.(darkNetwork).dark[door] = true }, 0},
+		"die with the site": {func(r *rig, door domain.ServerID) { r.Network.(darkNetwork).dark[door] = true }, 1},
 	} {
 		r := newRig()
 		r.Network = darkNetwork{rigNetwork{r}, map[domain.ServerID]bool{}}
@@ -136,4 +136,57 @@ func TestTheOnlyListenerLeftIsInvited(t *testing.T) {
 			t.Errorf("when the others %s, invitations by door are %v, want %d at door 1", how, r.invitations, test.open+1)
 		}
 	}
+}
+
+// All four doors fall silent just after the invitation has gone to three. The one that it did not go to comes back.
+func TestAnOpenInvitationGoesToTheOnlyDoorThatComesBack(t *testing.T) {
+	r, dark := newRig(), map[domain.ServerID]bool{}
+	r.Network = darkNetwork{rigNetwork{r}, dark}
+	r.presence.init(5)
+	for door := domain.ServerID(2); door <= 5; door++ {
+		r.Receive(door, &peer.Presence{Term: 1, Arrived: []domain.TerminalID{honest}})
+	}
+	r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
+	r.pass(tickEvery)
+	for door := domain.ServerID(2); door <= 5; door++ {
+		dark[door] = true
+	}
+	r.passInSteps(3 * tickEvery)
+	dark[2] = false
+	r.passInSteps(time.Second)
+	if r.invitations[2] != 1 {
+		t.Errorf("invitations by door are %v, want one at door 2", r.invitations)
+	}
+}
+
+// A door reports afresh, while every terminal of a full cluster listens at four.
+func BenchmarkAReportAmongTerminalsWithFourDoors(b *testing.B) {
+	r := rigWithFourDoorsEach(250_000)
+	for b.Loop() {
+		r.Receive(5, &peer.Presence{Term: 1, Afresh: true})
+	}
+}
+
+// Ordering a terminal's places asks about each door, so the count of those questions stands for the time.
+func TestADoorsReportSpendsNothingOnTerminalsThatHaveNoInvitation(t *testing.T) {
+	r, asked := rigWithFourDoorsEach(1000), 0
+	r.presence.alive = func(domain.ServerID) bool {
+		asked++
+		return true
+	}
+	r.Receive(5, &peer.Presence{Term: 1, Afresh: true})
+	if asked > 0 {
+		t.Errorf("it asked %d times whether a door is alive", asked)
+	}
+}
+
+func rigWithFourDoorsEach(terminals domain.TerminalID) *rig {
+	r := newRig()
+	r.presence.init(5)
+	for terminal := range terminals {
+		for door := range domain.ServerID(4) {
+			r.presence.move(terminal, door+1, true)
+		}
+	}
+	return r
 }
