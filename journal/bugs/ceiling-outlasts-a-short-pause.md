@@ -16,6 +16,6 @@ Each payment filled a place until its "pending" came, which had raised the ceili
 Pinging while the ceiling holds a call back was considered. But whatever is heard next counts as a ping's answer,
 so on the busy stream of a slow door the ping would seem prompt, and drop the ceiling just when [it is needed](slow-door-reconnect-storm.md).
 
-**What it leaves.** A stream that hears only pushes and "pending", and never falls quiet enough for a ping, keeps its ceiling for the 10 s. Nothing that it hears tells a slow door from a well one.
+**What it leaves.** A stream that hears only pushes and "pending", and never falls quiet enough for a ping, [keeps its ceiling](pushes-keep-a-ceiling.md) for the 10 s. Nothing that it hears tells a slow door from a well one.
 
 **Cost.** A slow door that answers one call promptly by chance doubles that client's ceiling, where it rose by one.

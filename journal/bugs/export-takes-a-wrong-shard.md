@@ -12,4 +12,4 @@
 
 **Tried and dropped.** On paper: telling the shard from the segment's accounts. That needs the number of shards, which an export does not know.
 
-**Cost.** An export lists its folders once more for each new segment. A copy of a history folder with no label beside it is still taken at the operator's word the first time.
+**Cost.** An export lists its folders once more for each new segment. A copy of a history folder with no label beside it is still [taken at the operator's word](unlabelled-copy-is-trusted.md) the first time.

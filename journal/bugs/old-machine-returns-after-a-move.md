@@ -10,7 +10,7 @@ in 10 s if server 1 or 2 had been moved. They went on once that replica was back
 **Fix.** `move` counts each server's moves in the cluster file, and a server gives the count that it started with when it connects. A connection does not displace one with a higher count. The refusal is logged.
 A tester then found that servers which had dialled the old machine before the move stayed with it, and one kill stopped the shard in 8 runs of 8. So a server now ends a connection that it dialled, once the cluster file has another address.
 
-**What it does not cover.** While the new machine is down or cut off, the old one is let in as before. The new one displaces it on its return, and rejoins. A move that is made by editing the file is not counted, and an old machine that is given the new file has the same count.
+**What it does not cover.** While the new machine is down or cut off, the old one is let in as before. The new one displaces it on its return, and rejoins. A move that is made by editing the file is not counted, and an old machine that is given the new file [has the same count](old-machine-with-the-new-file.md).
 
 **Test.** `TestAMovedServerCountsThoughItsOldMachineHasReturned`, with processes, `TestAnOldMachineDoesNotDisplaceAMovedServer` and `TestAServerThatIsMovedWhileItsOldMachineRunsIsDialledAtTheNewOne`.
 

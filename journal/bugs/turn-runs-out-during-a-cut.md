@@ -1,6 +1,6 @@
 # A live waiter's turn ran out while its shard was cut off
 
-**Kind:** broken promise (Fairness). **State:** partly fixed. **Found by:** a tester of the core.
+**Kind:** broken promise (Fairness). **State:** partly fixed; the rest is the known issue [dead-waiter-keeps-a-lock-for-an-outage](dead-waiter-keeps-a-lock-for-an-outage.md). **Found by:** a tester of the core.
 
 **How it showed.** Twelve clients with default options waited for one lock. Its shard, one of six, was cut off from the other servers for 30 s, and the holder released.
 In 7 of 7 runs a waiter that never stopped asking was told `not_waiting`, and those behind it were served.

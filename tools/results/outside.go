@@ -120,8 +120,8 @@ type promise struct {
 var breaks = map[string]string{
 	"accepted-loss-forks-feed-and-export":       "P47 P48 P49 P60",
 	"accepted-loss-readmits-the-revoked":        "P88 P107",
+	"act-unrecorded-after-a-stop":               "P103",
 	"all-disks-old-serves-stale":                "P4 P21 P42",
-	"busy-waiter-stays-at-a-cut-off-door":       "P14 P96",
 	"capture-after-revocation":                  "P89",
 	"dead-waiter-keeps-a-lock-for-an-outage":    "P14 P16 P92 P96 P117",
 	"disk-of-a-lost-life-wins":                  "P4 P21 P110",
@@ -131,6 +131,8 @@ var breaks = map[string]string{
 	"machine-restored-with-its-memory":          "P4 P19 P20",
 	"old-disk-brings-back-old-trust":            "P102 P104",
 	"old-disk-then-lost-disk":                   "P4 P20 P21",
+	"old-machine-with-the-new-file":             "P22 P117",
+	"pushes-keep-a-ceiling":                     "P117",
 	"reboot-while-another-is-down":              "P7 P22",
 	"revocation-lost-with-its-disks":            "P88 P110",
 	"revoked-listens-at-a-lagging-door":         "P88",
@@ -145,6 +147,7 @@ var breaks = map[string]string{
 	"kill-waits-for-threads":                    "P99",
 	"terminal-with-a-wrong-date-cannot-connect": "P118",
 	"vouch-for-a-damaged-last-record":           "P4 P58",
+	"vouched-apart-begin-two-lives":             "P22",
 }
 
 var (

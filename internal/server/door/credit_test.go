@@ -74,3 +74,30 @@ func TestAnOutageCostsNoCreditButRunningOutOfTimeDoes(t *testing.T) {
 		}
 	}
 }
+
+// A flood is what leaves calls unread. If those that the router then gives up were refunded, each would pay for the next.
+func TestACallThatIsGivenUpForHavingLainUnreadCostsCredit(t *testing.T) {
+	r := newRig(t)
+	r.backend.answerWith(func(call.Call) call.Answer { return domain.Refuse(domain.Overloaded, "too busy").InDoubt() })
+	spender := identity.Terminal(domain.Terminal(1, 2))
+	r.connect(spender, false)
+	r.connect(alice, false)
+	r.door.chargeCredit(r.door.caller(spender.Terminal), 1<<31-1, r.door.now())
+	c, n := r.door.caller(alice.Terminal), 0
+	waitsAfter := func(calls int) bool {
+		for range calls {
+			n++
+			reply := make(chan call.Answer, 1)
+			asked := &request{door: r.door, caller: c, call: &call.Cancel{ID: paymentID(alice, n)}, reply: reply, unread: time.Second}
+			asked.submit(r.door.now())
+			<-reply
+		}
+		return r.door.creditWait(c) > 0
+	}
+	if waitsAfter(8) {
+		t.Error("a few such calls made their caller wait")
+	}
+	if !waitsAfter(100) {
+		t.Error("many such calls cost nothing")
+	}
+}
