@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -170,7 +171,7 @@ func (c *checker) checkAnswers() {
 
 // checkOperations looks at the servers' processes, at the faults, and at the commands.
 func (c *checker) checkOperations() {
-	backedUp := false
+	backedUp, reported := false, map[Damage]bool{}
 	for _, o := range c.Ops {
 		switch o.Kind {
 		case "process", "final":
@@ -186,7 +187,12 @@ func (c *checker) checkOperations() {
 		case "audit":
 			// It may fail to begin, or to finish. In calm weather it may not.
 			calm := len(c.faultsIn(Span{o.Start - time.Second, o.End})) == 0
-			c.expect(107, o.OK || !calm && o.Exit > 0 && !strings.Contains(o.Text, "found differences") && !strings.Contains(o.Text, "panic"), "%v", o)
+			passed, differs := o.OK, strings.Contains(o.Text, "found differences")
+			if differs && c.findsOnlyOurDamage(o, reported) {
+				differs = false
+				passed = !strings.Contains(o.Text, "not checked:") && !strings.Contains(o.Text, "BAD COPY")
+			}
+			c.expect(107, (passed || !calm && o.Exit > 0 && !differs) && !strings.Contains(o.Text, "panic"), "%v", o)
 		case "final-audit":
 			c.expect(107, o.OK, "%v", o)
 			c.expect(116, o.OK, "%v", o)
@@ -247,6 +253,32 @@ func (c *checker) checkOperations() {
 			c.expect(58, f.Stuck == "" && c.broken(107) == 0, "after %v; see P22 and P107", f)
 		}
 	}
+}
+
+var damagedSegment = regexp.MustCompile(`^DIFFERS: shard \d+: (server \d+: segment \d+): damaged segment: `)
+
+// findsOnlyOurDamage reports whether each of an audit's differences is a file that a fault had damaged by then.
+// A replica learns of damage to an archived file only by reading it, which the audit may be the first to do.
+// After that it must mend the file, so each damage excuses one audit.
+func (c *checker) findsOnlyOurDamage(audit Op, reported map[Damage]bool) bool {
+	var damaged []Damage
+	for _, f := range c.Faults {
+		damaged = append(damaged, f.Damaged...)
+	}
+	for line := range strings.Lines(audit.Text) {
+		if !strings.HasPrefix(line, "DIFFERS:") {
+			continue
+		}
+		named := damagedSegment.FindStringSubmatch(line)
+		i := slices.IndexFunc(damaged, func(d Damage) bool {
+			return named != nil && named[1] == fmt.Sprintf("server %d: segment %d", d.Server, d.Segment) && d.At <= audit.End && !reported[d]
+		})
+		if i < 0 {
+			return false
+		}
+		reported[damaged[i]] = true
+	}
+	return strings.Contains("\n"+audit.Text, "\nDIFFERS:")
 }
 
 // coreSafety are the promises whose breach is plainly a wrong answer.

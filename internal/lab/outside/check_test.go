@@ -7,6 +7,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -248,6 +249,44 @@ func TestAWithdrawalExplainsNotWaitingOnlyIfItWasSentBeforeTheAnswer(t *testing.
 		s.Events[2].Sent = sent
 		if got := check(&s.Record).broken(14); got != test.broken {
 			t.Errorf("%s: %d breaches of P14, want %d", name, got, test.broken)
+		}
+	}
+}
+
+func TestAnAuditMayFindOnlyTheDamageThatAFaultDidAndOnlyOnce(t *testing.T) {
+	const ours = "DIFFERS: shard 0: server 2: segment 8: damaged segment: it does not end with a trailer whose checksum is right\n"
+	const unchecked = "not checked: server 5\n"
+	audit := func(second Time, findings string) Op {
+		return Op{Kind: "audit", Start: second * time.Second, End: (second + 1) * time.Second, Exit: 1,
+			Text: "Cut 14: 3 shards.\n" + findings + "tollgate: the audit found differences (exit 1)"}
+	}
+	other := func(old, new string) string { return strings.Replace(ours, old, new, 1) }
+	last := audit(30, ours)
+	last.Kind = "final-audit"
+	for name, test := range map[string]struct {
+		audits []Op
+		broken int
+	}{
+		"during the fault":                  {[]Op{audit(11, ours)}, 0},
+		"after it":                          {[]Op{audit(30, ours)}, 0},
+		"incomplete, during the fault":      {[]Op{audit(11, ours+unchecked)}, 0},
+		"incomplete, in calm weather":       {[]Op{audit(30, ours+unchecked)}, 1},
+		"with a bad copy, in calm weather":  {[]Op{audit(30, ours+"BAD COPY in the archive: shard 0\n")}, 1},
+		"before the damage":                 {[]Op{audit(9, ours)}, 1},
+		"again, so that it was not mended":  {[]Op{audit(11, ours), audit(30, ours)}, 1},
+		"at the end, so that it never was":  {[]Op{last}, 1},
+		"another server":                    {[]Op{audit(11, other("server 2", "server 22"))}, 1},
+		"another segment":                   {[]Op{audit(11, other("segment 8", "segment 80"))}, 1},
+		"another finding about the segment": {[]Op{audit(11, other("damaged segment", "its rows have the tally"))}, 1},
+		"another difference beside it":      {[]Op{audit(11, ours+"DIFFERS: EUR: money is not conserved\n")}, 1},
+		"differences that it does not name": {[]Op{audit(11, "")}, 1},
+		"with a panic":                      {[]Op{audit(11, ours+"panic: nil map\n")}, 1},
+	} {
+		fault := Fault{Kinds: []string{"segment-damaged"}, Start: 10 * time.Second, End: 12 * time.Second, Whole: 13 * time.Second,
+			Damaged: []Damage{{Server: 2, Segment: 8, At: 11 * time.Second}}}
+		c := check(&Record{Ops: test.audits, Faults: []Fault{fault}})
+		if c.broken(107) != test.broken || c.broken(58) != test.broken {
+			t.Errorf("%s: %d breaches of P107 and %d of P58, want %d", name, c.broken(107), c.broken(58), test.broken)
 		}
 	}
 }

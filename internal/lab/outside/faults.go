@@ -115,9 +115,14 @@ var faultKinds = map[string]func(*episode){
 				name := files[len(files)-1-e.rng.IntN(min(len(files), 3))]
 				b, err := os.ReadFile(name)
 				must(err)
-				b[len(b)-1-e.rng.IntN(16)] ^= 0x55 // in the trailer, which is checked at a start
+				b[len(b)-1-e.rng.IntN(16)] ^= 0x55 // in the trailer, which is checked whenever the file is opened
 				must(os.WriteFile(name, b, 0o600))
 				e.Kinds = append(e.Kinds, "segment-damaged")
+				damage := Damage{Server: n, At: e.rec.now()}
+				_, err = fmt.Sscanf(filepath.Base(name), "%d-", &damage.Segment)
+				must(err)
+				e.say("segment %d", damage.Segment)
+				e.Damaged = append(e.Damaged, damage)
 			}
 		})
 	},

@@ -106,6 +106,14 @@ type Fault struct {
 	Doors             []uint32 // that were down, frozen or out of the clients' reach
 	Majority          bool     // some shard may have had no majority, or no way to another shard
 	Stuck             string   // what was wrong, if the cluster did not become whole
+	Damaged           []Damage
+}
+
+// A Damage is a segment's file whose trailer a fault has spoilt.
+type Damage struct {
+	Server  uint32
+	Segment uint64
+	At      Time
 }
 
 // A Span is a stretch of time.
