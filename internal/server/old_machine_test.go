@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func TestAMovedServerCountsThoughItsOldMachineHasReturned(t *testing.T) {
 	port, _ := strconv.Atoi(door)
 
 	c.Kill(1)
-	oldBundle := t.TempDir()
+	oldBundle, oldDoor := t.TempDir(), c.Config.Server(1).Door // its ports stay reserved for this cluster
 	check(t, os.CopyFS(oldBundle, os.DirFS(c.Bundle(1))))
 	check(t, errors.Join(c.WipeDisk(1), c.DropSyncMarker(1), c.Move(1, clusterfile.Host{Name: host}, port), c.Restart(1)))
 	moved, err := client.OpenServer(c.Config.Server(1).Door, client.Config{TLS: c.Operator.ClientTLS()})
@@ -42,15 +43,29 @@ func TestAMovedServerCountsThoughItsOldMachineHasReturned(t *testing.T) {
 	})
 	payer := localtest.Dial(t, c, "1.1", client.Config{First: c.Config.Server(2).Door})
 
-	old, err := localcluster.Spawn(exec.Command(c.Binary, "server", "--bundle", oldBundle, "--sync-marker", t.TempDir()))
+	var oldLog strings.Builder
+	start := exec.Command(c.Binary, "server", "--bundle", oldBundle, "--sync-marker", t.TempDir())
+	start.Stderr = &oldLog
+	old, err := localcluster.Spawn(start)
 	check(t, err)
 	defer old.Kill()
+	returned, err := client.OpenServer(oldDoor, client.Config{TLS: c.Operator.ClientTLS()})
+	check(t, err)
+	defer returned.Close()
+	needOld := func() {
+		if !old.Running() {
+			t.Fatalf("the old machine has stopped: %v\n%s", old.Wait(), &oldLog)
+		}
+	}
+	localtest.Eventually(t, func(ctx context.Context) error {
+		needOld()
+		_, err := returned.Describe(ctx)
+		return err
+	})
 	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
 		_, _ = payAtRandom(t.Context(), payer, 100) // so that the log grows
 	}
-	if !old.Running() {
-		t.Skip("the old machine did not start")
-	}
+	needOld()
 	c.Kill(3)
 	time.Sleep(3 * time.Second) // one of the two may be in service, until the other next connects
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)

@@ -13,6 +13,7 @@ A tester then found that servers which had dialled the old machine before the mo
 **What it does not cover.** While the new machine is down or cut off, the old one is let in as before. The new one displaces it on its return, and rejoins. A move that is made by editing the file is not counted, and an old machine that is given the new file has the same count.
 
 **Test.** `TestAMovedServerCountsThoughItsOldMachineHasReturned`, with processes, `TestAnOldMachineDoesNotDisplaceAMovedServer` and `TestAServerThatIsMovedWhileItsOldMachineRunsIsDialledAtTheNewOne`.
+The first waits until the old machine answers, and fails if it stops.
 
 **Tried and dropped.** On paper: having `move` revoke the old certificates, which would void every receipt that the server has signed. Refusing a peer that calls from another address than the cluster file's would shut out sound servers behind address translation.
 Refusing every count below the cluster file's would shut out a server that is the only one of its number, if it had not been restarted since a move.
