@@ -37,7 +37,7 @@ every client and heal every fault before that.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(servers) > 0 {
-				if err := readFinalState(cmd.Context(), args[0], servers, operator); err != nil {
+				if err := readFinalState(cmd.Context(), args[0], servers, operator, options.Stall > 0); err != nil {
 					return err
 				}
 			}
@@ -66,7 +66,7 @@ every client and heal every fault before that.`,
 	return cmd
 }
 
-func readFinalState(ctx context.Context, dir string, servers []string, operator string) error {
+func readFinalState(ctx context.Context, dir string, servers []string, operator string, timed bool) error {
 	config, err := client.LoadCredentials(operator)
 	if err != nil {
 		return err
@@ -80,5 +80,5 @@ func readFinalState(ctx context.Context, dir string, servers []string, operator 
 		defer conn.Close()
 		doors = append(doors, pb.NewClearingClient(conn))
 	}
-	return check.Settle(ctx, dir, doors)
+	return check.Settle(ctx, dir, doors, timed)
 }

@@ -203,7 +203,8 @@ func (l *Load) settleAndCheck(ctx context.Context) (*check.Report, error) {
 	for _, conn := range l.target.Conns {
 		doors = append(doors, pb.NewClearingClient(conn))
 	}
-	if err := check.Settle(ctx, l.History(), doors); err != nil {
+	timed := l.options.Faults != nil || l.options.Check.Stall > 0
+	if err := check.Settle(ctx, l.History(), doors, timed); err != nil {
 		return nil, err
 	}
 	l.meter.stop()

@@ -25,6 +25,7 @@ type reader struct {
 	doors    []pb.ClearingClient
 	record   *recording.Writer
 	patience time.Duration // how long a batch is asked again for answers that settle it, and how long it may make no progress
+	timed    bool          // a batch must be read within patience, whatever its progress
 	weary    atomic.Bool   // patience ran out once, so any definite answer will now do
 }
 
@@ -69,7 +70,7 @@ type stream struct {
 	hangUp context.CancelFunc
 }
 
-// read asks until every request of a batch is settled. It gives up once none has been for all its patience.
+// read asks until every request of a batch is settled. It gives up once its patience has run out, which progress renews unless the run is timed.
 func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict) error {
 	began, size := time.Now(), len(batch)
 	progressed := began
@@ -100,7 +101,7 @@ func (s *stream) read(ctx context.Context, batch []*pb.Request, settled verdict)
 		} else if unanswered == 0 {
 			size = min(2*size, readsPerBatch)
 		}
-		if len(again) < len(batch) {
+		if len(again) < len(batch) && !s.timed {
 			progressed = now
 		}
 		batch = again

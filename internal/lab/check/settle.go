@@ -30,8 +30,8 @@ const (
 // given doors with an operator's credentials. Call it when every client has
 // stopped and every fault is healed. It waits for open payments to end and for
 // their holds to be returned; whatever outlasts its patience is left for Run
-// to report.
-func Settle(ctx context.Context, dir string, doors []pb.ClearingClient) error {
+// to report. If the run is timed, a cluster that answers too slowly is an error too.
+func Settle(ctx context.Context, dir string, doors []pb.ClearingClient, timed bool) error {
 	payments, accounts, err := questions(dir)
 	if err != nil {
 		return err
@@ -44,7 +44,7 @@ func Settle(ctx context.Context, dir string, doors []pb.ClearingClient) error {
 	for _, q := range payments {
 		timeout = max(timeout, min(q.timeout, longestTimeout))
 	}
-	err = settle(ctx, &reader{doors: doors, record: record, patience: healingTime + timeout}, payments, accounts)
+	err = settle(ctx, &reader{doors: doors, record: record, patience: healingTime + timeout, timed: timed}, payments, accounts)
 	return errors.Join(err, record.Close())
 }
 

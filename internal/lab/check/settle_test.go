@@ -101,6 +101,10 @@ func TestTheReaderDoesNotGiveUpOnAClusterThatKeepsAnswering(t *testing.T) {
 		if err := r.readAll(t.Context(), requests(accounts, accountRequest), nothingHeld); err != nil {
 			t.Error(err)
 		}
+		r.timed = true
+		if r.readAll(t.Context(), requests(accounts, accountRequest), nothingHeld) == nil {
+			t.Error("in a timed run, a batch took longer than the reader's patience, and it did not say so")
+		}
 	})
 }
 
@@ -115,7 +119,7 @@ func TestSettleOutwaitsALateProposal(t *testing.T) {
 		2: {balance(110, 0)},
 		3: {unknown, balance(100, 5), balance(100, 0)},
 	}}
-	if err := Settle(t.Context(), s.dir, []pb.ClearingClient{door}); err != nil {
+	if err := Settle(t.Context(), s.dir, []pb.ClearingClient{door}, true); err != nil {
 		t.Fatal(err)
 	}
 	if r := s.verdict(); r.Violations != 0 || r.Committed != 1 || r.FinalBalances != 3 || r.BalanceReads != 7 {
