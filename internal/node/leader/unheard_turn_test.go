@@ -131,7 +131,7 @@ func TestAProlongedLeaseRunsFromItsAcceptanceAndItsHoldFromItsGrant(t *testing.T
 		t.Fatalf("it is accepted as %+v, %v", told.Lease, problem)
 	}
 	held, problem := leases.Renew(domain.Fence{Resource: k.Resource, Token: told.Lease.Token, Holder: honest}, time.Minute)
-	if problem != nil || held.ValidFor > r.shard.Limits.MaxHold-30*s {
+	if problem != nil || held.ValidFor != r.shard.Limits.MaxHold-32*s-tickEvery { // the rig has passed one tick since the grant
 		t.Errorf("it is renewed as %+v, %v", held, problem)
 	}
 }
