@@ -12,5 +12,6 @@ It learns of damage to an archived one when a read fails, and then replaces or d
 The audit must still be complete in calm weather, and the last one is excused nothing. [The page on history](../../docs/history.md#copying-and-mending) now says how archived files are mended.
 
 **Test.** `TestAnAuditMayFindOnlyTheDamageThatAFaultDidAndOnlyOnce` has three audits that are excused and eleven planted breaches. The record of seed 251 does not name the segment. With that added by hand, P58 and P107 hold.
+In a run with `-seed 251 -faults bad-segment`, two audits found such damage and were excused, and no promise broke.
 
 **Cost.** None.

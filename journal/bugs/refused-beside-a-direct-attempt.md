@@ -16,7 +16,7 @@ So the call made no attempt, and "refused" was true of it. That edition could no
 Both clients were read too. A call has at most one open attempt. It leaves the state *sent* only by that attempt's answer, by its loss, or by being cancelled, and the last two set `Unknown`, which is never cleared.
 That is so on main, retired and side streams, in a swap, and at `Close`. A refused handshake ends only the calls that are held.
 
-**Fix.** None in the clients. [The checker here](../../internal/lab/outside/README.md) marks direct attempts, and holds a client to every one of its own.
+**Fix.** None in the clients. [The checker here](../../internal/lab/outside/README.md) marks direct attempts, and holds a client to every one of its own. By it, P23 held in 15,713 cases with seed 255, and in 15,258 more with only cuts, pauses and flapping.
 
 **Test.** `TestAClientThatSaysRefusedAnswersForEachOfItsOwnAttempts`. A script in `internal/clientcore/testdata/search.txt`, which both clients run, now has a revocation while attempts are open on a retired stream.
 
