@@ -60,7 +60,7 @@ type Entry struct {
 	Calls   []call.Call
 	// ExtraSlices is how many more slices of what is overdue it ends, since rounds of the log are slow.
 	ExtraSlices uint8
-	// Unheard are waiters that have leases to accept, and whose doors the leader cannot hear.
+	// Unheard are waiters that have leases to accept, and whom the leader could not have heard.
 	Unheard []lease.Key
 	// CutOff says that the leader cannot hear half of the servers.
 	CutOff bool

@@ -6,11 +6,12 @@
 
 **Cause.** A waiter was excused only while its last door could not be heard. The clients had left that door, and were trying those that could not reach the leader. When it came back, their silence counted again.
 
-**Fix.** The leader remembers that a waiter's door has been away since it was last heard, and excuses it for as long as half of the servers are out of reach.
+**Fix.** The leader remembers that a waiter's door has been silent, or has connected afresh, since the waiter was last heard, and excuses it for as long as half of the servers are out of reach.
 
 **Test.** `TestAWaiterIsNotBlamedInACutOnceItsDoorHasBeenAway` in `internal/node/leader`.
 
-**Tried and dropped.** On paper: excusing every waiter in such a cut. That would also cover a client that leaves a door which stays up, but no dead waiter would be dropped during an outage.
+**Tried and dropped.** Noting only a silent door. A restart is too quick for that, and the case still failed three runs of three.
+On paper: excusing every waiter in such a cut. That would also cover a client that leaves a door which stays up, but no dead waiter would be dropped during an outage.
 That case is part of [the known issue](dead-waiter-keeps-a-lock-for-an-outage.md).
 
 **Cost.** A dead waiter whose door was away for a moment now keeps its place until the cut ends, or its turn has come and gone.

@@ -146,6 +146,7 @@ var breaks = map[string]string{
 	"accepted-loss-needs-a-restore":             "P2 P7 P70",
 	"kill-waits-for-threads":                    "P99",
 	"terminal-with-a-wrong-date-cannot-connect": "P118",
+	"turn-runs-out-during-a-pause":              "P14 P96",
 	"vouch-for-a-damaged-last-record":           "P4 P58",
 	"vouched-apart-begin-two-lives":             "P22",
 }

@@ -135,3 +135,24 @@ func TestAProlongedLeaseRunsFromItsAcceptanceAndItsHoldFromItsGrant(t *testing.T
 		t.Errorf("it is renewed as %+v, %v", held, problem)
 	}
 }
+
+func TestATurnDoesNotRunOutWhileItsShardIsPaused(t *testing.T) {
+	const ttl = 10 * time.Second
+	paused := func() *rig {
+		r := rigAtATurnInACut(ttl, nil)
+		r.time += ttl + 2*time.Second
+		return r
+	}
+	r := paused()
+	tag := r.ask(call.Call{Caller: honest, Request: &call.Await{OnResource: onAccount, Ticket: 2, Wait: true}}, time.Second)
+	r.passInSteps(tickEvery)
+	if told, _ := r.answers[tag].(*domain.Standing); told == nil || told.Lease == nil || told.Lease.ValidFor < ttl-time.Second {
+		t.Errorf("after the pause, the waiter is told %+v", r.answers[tag])
+	}
+
+	r = paused()
+	r.passInSteps(grace + time.Second)
+	if r.hasClaim(2) {
+		t.Error("a dead waiter has had more than a grace period after the pause")
+	}
+}

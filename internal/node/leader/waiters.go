@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 )
 
@@ -44,7 +45,8 @@ type lastHeard struct {
 	at      time.Duration
 	excused time.Duration   // when its door was last found to be out of reach
 	door    domain.ServerID // or 0 if only an earlier leader has heard it
-	left    bool            // that door has been out of reach since, so it may be looking for another
+	era     uint16          // that door's, which ends if it restarts or connects again
+	left    bool            // that door has been away since, so the waiter may be looking for another
 }
 
 func keyOf(a *ask, r domain.Resource, ticket domain.Ticket) lease.Key {
@@ -94,7 +96,7 @@ func (l *Leader) rereadPut(a *ask, r *call.Put) {
 func (l *Leader) heardFrom(k lease.Key, door domain.ServerID) bool {
 	waits := l.shard.Leases.Waits(k)
 	if waits || l.shard.Leases.Unaccepted(k) {
-		l.waiters[k] = lastHeard{at: l.silence.listened, door: door}
+		l.waiters[k] = lastHeard{at: l.silence.listened, door: door, era: l.presence.eras[door]}
 	} else {
 		delete(l.waiters, k)
 	}
@@ -199,7 +201,7 @@ func (l *Leader) excuseWaiters() {
 		return
 	}
 	for k, heard := range l.waiters {
-		heard.left = heard.left || dark[heard.door]
+		heard.left = heard.left || dark[heard.door] || heard.era != l.presence.eras[heard.door]
 		switch {
 		case s.cutOff && (heard.door == 0 || heard.left):
 			heard.at = s.listened
@@ -214,6 +216,18 @@ func (l *Leader) excuseWaiters() {
 		}
 	}
 	slices.SortFunc(s.unheard, compareKeys)
+}
+
+// prolongTurns has the first entry after an outage prolong the leases that were waiting to be accepted.
+// Otherwise: the shard is paused just after a waiter's turn has come, and its lease runs out before its call can be read.
+func (l *Leader) prolongTurns(e *shard.Entry) {
+	for k := range l.waiters {
+		if l.shard.Leases.Unaccepted(k) {
+			e.Unheard = append(e.Unheard, k)
+		}
+	}
+	slices.SortFunc(e.Unheard, compareKeys)
+	e.Unheard = e.Unheard[:min(len(e.Unheard), maxDropped)]
 }
 
 // dropSilentWaiters has the next entry remove the waiters that were not heard from in the grace period.

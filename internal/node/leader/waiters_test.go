@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
 // rigWithAWaiter returns a rig in which a lease is held, and one waiter has just been heard for the last time.
@@ -115,17 +116,24 @@ func TestAWaiterIsNotBlamedForADoorThatIsCutOff(t *testing.T) {
 
 // Its client has left that door, and is trying those that cannot reach the leader.
 func TestAWaiterIsNotBlamedInACutOnceItsDoorHasBeenAway(t *testing.T) {
-	r, waits := rigWithAWaiter()
-	r.Network = darkNetwork{rigNetwork{r}, map[domain.ServerID]bool{1: true, 2: true, 3: true}}
-	r.passInSteps(2 * time.Second)
-	r.Network = darkNetwork{rigNetwork{r}, map[domain.ServerID]bool{2: true, 3: true}}
-	r.passInSteps(30 * time.Second)
-	if !waits() {
-		t.Error("it was dropped during the cut")
-	}
-	r.Network = rigNetwork{r}
-	r.passInSteps(grace + time.Second)
-	if waits() {
-		t.Error("it is never dropped")
+	for name, away := range map[string]func(*rig){
+		"it is paused": func(r *rig) {
+			r.Network = darkNetwork{rigNetwork{r}, map[domain.ServerID]bool{1: true, 2: true, 3: true}}
+			r.passInSteps(2 * time.Second)
+		},
+		"it restarts too quickly to be missed": func(r *rig) { r.receivePresence(1, &peer.Presence{Afresh: true}) },
+	} {
+		r, waits := rigWithAWaiter()
+		away(r)
+		r.Network = darkNetwork{rigNetwork{r}, map[domain.ServerID]bool{2: true, 3: true}}
+		r.passInSteps(30 * time.Second)
+		if !waits() {
+			t.Errorf("%s: the waiter was dropped during the cut", name)
+		}
+		r.Network = rigNetwork{r}
+		r.passInSteps(grace + time.Second)
+		if waits() {
+			t.Errorf("%s: the waiter is never dropped", name)
+		}
 	}
 }

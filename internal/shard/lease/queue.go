@@ -167,20 +167,21 @@ func (t *Table) Drop(k Key) {
 }
 
 // Prolong starts a lease's time again, unless it has been accepted. Its waiter has not been told of it, and could not have been.
+// It may have just fallen due, since it keeps its slot until Expire has ended it.
 func (t *Table) Prolong(k Key) {
-	if t.NeedsProlonging(k) {
-		c := t.claim(k)
+	if c := t.claims[claimKey{t.active[k.Resource], k.Terminal, k.Ticket}]; t.needsProlonging(c) {
 		t.timers.Set(c, min(t.now.Lease.Add(c.ttl), c.firmUntil.Add(prolongFor)))
 		t.dirty.Touch(c)
 	}
 }
 
 // NeedsProlonging reports whether an unaccepted lease is near its end, and may yet be prolonged.
-func (t *Table) NeedsProlonging(k Key) bool {
-	if !t.Unaccepted(k) {
+func (t *Table) NeedsProlonging(k Key) bool { return t.needsProlonging(t.claim(k)) }
+
+func (t *Table) needsProlonging(c *claim) bool {
+	if c == nil || c.draining || !c.unaccepted {
 		return false
 	}
-	c := t.claim(k)
 	return c.Due < c.firmUntil.Add(prolongFor) && c.Due.Sub(t.now.Lease) < max(c.ttl/2, prolongWithin)
 }
 
