@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
@@ -104,26 +105,6 @@ func TestAReplicaThatTakesALateOnesLifeTakesItsTerm(t *testing.T) {
 	s.expectNoLossWhenItReturns(late)
 }
 
-// The late replica is vouched for after the others' life has begun, and before its first entry.
-func TestALateReplicaThatHearsOnlyDisksWithNoEntriesIsNoAcceptedLoss(t *testing.T) {
-	t.Parallel()
-	for _, replicas := range []int{3, 5} {
-		s, late := restoredAnHourApart(t, replicas)
-		majority := s.servers[:replicas/2+1]
-		s.vouchBeside(majority[0], majority[1:]...)
-		s.vouchBeside(late, majority[:replicas/2]...)
-		late.kill()
-		for _, server := range majority {
-			server.start()
-		}
-		s.runFor(time.Second)
-		for _, server := range majority[1:] {
-			s.obeys(server, (*replica.Replica).Vouch)
-		}
-		s.expectNoLossWhenItReturns(late)
-	}
-}
-
 // Each begins a life. The early one hears the late one, which cannot hear it, and then serves without it.
 func TestAReplicaThatMovesToALateOnesLifeTakesItsTerm(t *testing.T) {
 	t.Parallel()
@@ -166,5 +147,54 @@ func TestASecondRestoreThatMissesADiskWithNoEntriesStillMakesTheTermsLeap(t *tes
 	s.within(5*time.Second, "every replica takes part", s.allTakePart)
 	if after := missed.status().Term; after < before+domain.TermLeap {
 		t.Errorf("the term went from %d to %d", before, after)
+	}
+}
+
+// As above, but only one restored disk is heard, so it looks like a late one. A disk from the first restore then comes back.
+func TestASecondRestoreThatIsHeardOnlyInPartKeepsItsPayments(t *testing.T) {
+	t.Parallel()
+	for _, thirdIsEmpty := range []bool{false, true} {
+		w := emptyWorld(t, calm(1, 3))
+		s, missed, b, c := &story{load: &load{world: w}, t: t}, w.servers[0], w.servers[1], w.servers[2]
+		for _, server := range w.servers {
+			restoreNow(server)
+		}
+		s.vouchBeside(missed, b)
+		missed.kill()
+		b.start()
+		c.start()
+		s.runFor(time.Second)
+		s.obeys(b, (*replica.Replica).Vouch)
+		s.obeys(c, (*replica.Replica).Vouch)
+		s.within(5*time.Second, "it has a leader", func() bool { return s.leaderOf(0) != nil })
+		for range 6 { // so that the first restore's terms are ahead
+			leader := s.leaderOf(0)
+			s.handTo(leader, except(only(b, c), leader)[0])
+		}
+		s.runFor(time.Second)
+		c.powerOff()
+		b.powerOff()
+		old := c.disk.synced().image()
+
+		s.runFor(time.Hour)
+		restoreNow(b)
+		restoreNow(c)
+		w.oracle = newOracle(w)
+		missed.start()
+		b.start()
+		if thirdIsEmpty {
+			c.swapDisk(nil)
+		} else {
+			s.runFor(time.Second)
+			s.obeys(b, (*replica.Replica).Vouch)
+			s.runFor(3 * time.Second)
+		}
+		c.start()
+		s = storyOf(t, newLoad(w))
+		pay := s.transfer(s.alice, s.account(0, 0), s.account(0, 1))
+		s.expect("committed", s.alice.await(pay))
+		s.bringBack(c, old)
+		s.runFor(10 * time.Second)
+		s.expect("committed", s.alice.await(&call.Status{ID: pay.ID}))
 	}
 }

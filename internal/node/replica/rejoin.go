@@ -261,9 +261,6 @@ type finding struct {
 	// mayLack means that a confirmed entry may be in no log, so the shard refuses rather than forgets.
 	mayLack      bool
 	lossAccepted bool
-	// begun is the life that some disk has joined, or 0. It is 0 too if most disks were formatted after that life
-	// was named: a majority names a life, so the shard has been restored again, and its terms must leap.
-	begun uint64
 }
 
 // weighReports relies on this: a confirmed entry was on a majority, and each of those still has it or is lost.
@@ -299,31 +296,11 @@ func (r *Replica) weighReports() (found finding) {
 	if accepted {
 		return finding{best: found.best, lossAccepted: true}
 	}
-	found.begun = begunLife(reports)
 	// If every replica has been formatted or restored anew, this is a new shard. If only some have, it was a mistake.
 	mostLost := lost > len(r.Replicas)/2 && !allNew
 	// The second shows up an old disk that came with a reboot, and so does not know that it is lost.
 	found.mayLack = mostLost || found.best.Behind(found.replicated)
 	return found
-}
-
-// begunLife returns finding.begun, from reports that are of one life or of none.
-func begunLife(reports []*peer.RejoinAnswer) (life uint64) {
-	for _, report := range reports {
-		if report != nil {
-			life = max(life, report.Life)
-		}
-	}
-	formattedSince := 0
-	for _, report := range reports {
-		if report != nil && report.Format > life {
-			formattedSince++
-		}
-	}
-	if formattedSince > len(reports)/2 {
-		return 0
-	}
-	return life
 }
 
 // showsUp reports whether a witness has heard of more syncs than the maker of a report, of some rank, had when it began to rejoin.
@@ -344,14 +321,13 @@ func (r *Replica) setRecoveryPoint(found finding) {
 	r.memory.Replicated = found.replicated
 }
 
-// late reports whether a disk is as a restore left it, while the shard has begun without it. Its term is only the time of that restore,
+// late reports whether a disk is as a restore left it, while the shard has gone on. Its term is only the time of that restore,
 // and it has promised nothing in it. If the shard took that term, it would take the leap for an accepted loss.
 //
 // So a disk takes its term with its life. Otherwise: two share a life, and their terms are an hour apart; the higher
 // is away while the shard first serves; it comes back, and the terms leap.
 func (f finding) late(report *peer.RejoinAnswer) bool {
-	begunWithoutIt := store.Origin.Behind(f.best) || f.begun != 0 && report.Format > f.begun
-	return report.Rejoining && report.Life == 0 && report.LogEnd == store.Origin && begunWithoutIt && !f.lossAccepted
+	return report.Rejoining && report.Life == 0 && report.LogEnd == store.Origin && store.Origin.Behind(f.best) && !f.lossAccepted
 }
 
 // joinTerm gives a disk that has no life the others' term, and a late one that in place of its own. It must come before joinLife.
