@@ -249,6 +249,7 @@ func (n *Node) work() time.Duration {
 	defer n.Mesh.Working.Stop()
 	n.resting.Store(false)
 	n.receiveAll(n.inbox.take())
+	queriesWait := n.answerQueries()
 	n.mustApply("the cluster", n.Mesh.Version())
 	n.propose()
 	wait := n.Replica.Work()
@@ -269,6 +270,9 @@ func (n *Node) work() time.Duration {
 	}
 	n.expireCuts()
 	n.watchForStall()
+	if queriesWait {
+		return 0
+	}
 	return wait
 }
 
@@ -294,7 +298,7 @@ func (n *Node) receiveAll(deliveries []peer.Delivery) {
 func (n *Node) receive(from domain.ServerID, message peer.Message) {
 	switch m := message.(type) {
 	case *peer.RevocationQuery:
-		n.answerInquiry(from, m)
+		n.receiveQuery(from, m)
 	case *peer.HistoryAsk:
 		n.askHistory(from, m)
 	case *peer.PostingsQuery:

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
-	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 // A shard judges the calls that it is sent. But some of an operator's calls go to
@@ -113,36 +115,83 @@ func (n *Node) hear(from domain.ServerID, m peer.Message) bool {
 	return true
 }
 
-// answerInquiry belongs to the replica's side.
-func (n *Node) answerInquiry(from domain.ServerID, m *peer.RevocationQuery) {
-	revoked := n.Revoked(m.Operator) || n.loggedRevocations()[m.Operator]
-	n.Mesh.Send(from, &peer.RevocationReport{Nonce: m.Nonce, Revoked: revoked, Sound: n.Replica.Sound()})
-	n.Mesh.Hurry(from)
-}
+const (
+	// revocationSlice is how much of the log one step reads for inquiries.
+	revocationSlice = 256 << 10
+	// maxQueries bounds those that wait for it to be read. An inquiry asks again.
+	maxQueries = 1024
+)
 
-// loggedRevocations returns whom the entries that have yet to be applied would revoke.
+// loggedRevocations says whom the entries that have yet to be applied would revoke.
 // After a restart those include confirmed ones, for as long as the shard has no leader.
-func (n *Node) loggedRevocations() map[domain.TerminalID]bool {
-	// A log that waits may be long, and is asked about again and again.
-	applied, end := n.Replica.Status().AppliedIndex, n.store.Log.End()
-	if n.logged.revoked == nil || n.logged.applied != applied || n.logged.end != end {
-		n.logged = loggedRevocations{applied, end, map[domain.TerminalID]bool{}}
-		n.Replica.ScanUnapplied(func(data []byte) { n.logged.note(n.decode(data)) })
-	}
-	return n.logged.revoked
-}
-
+//
+// Each entry is read once, however often it is asked about. Otherwise: a replica falls behind; an operator
+// watches it; each step reads all of its backlog, and applies a slice; it falls ever further behind.
 type loggedRevocations struct {
-	// They were read from the entries after applied, through end.
-	applied uint64
-	end     domain.Position
-	revoked map[domain.TerminalID]bool
+	read    domain.Position              // the last entry that has been read
+	revoked map[domain.TerminalID]uint64 // the last index that would revoke each
+	queries []query                      // oldest first
 }
 
-func (l loggedRevocations) note(entry *shard.Entry) {
-	for _, c := range entry.Calls {
-		if r, ok := c.Request.(*call.Revoke); ok {
-			l.revoked[r.Terminal] = true
+// A query is answered once the log has been read as far as it went when the query came.
+type query struct {
+	peer.RevocationQuery
+	from    domain.ServerID
+	through uint64
+	sound   bool // then, since what it has caught up with since may not have been read
+}
+
+// receiveQuery belongs to the replica's side, as does all that follows.
+func (n *Node) receiveQuery(from domain.ServerID, m *peer.RevocationQuery) {
+	if l := &n.logged; len(l.queries) < maxQueries {
+		l.queries = append(l.queries, query{*m, from, n.store.Log.End().Index, n.Replica.Sound()})
+	}
+}
+
+// answerQueries reads a slice of the log for them, and reports whether any still waits.
+func (n *Node) answerQueries() (more bool) {
+	l := &n.logged
+	if len(l.queries) == 0 {
+		return false
+	}
+	n.readRevocations()
+	l.queries = slices.DeleteFunc(l.queries, func(q query) bool {
+		if l.read.Index < min(q.through, n.store.Log.End().Index) {
+			return false
+		}
+		revoked := n.Revoked(q.Operator) || l.revoked[q.Operator] != 0
+		n.Mesh.Send(q.from, &peer.RevocationReport{Nonce: q.Nonce, Revoked: revoked, Sound: q.sound})
+		n.Mesh.Hurry(q.from)
+		return true
+	})
+	return len(l.queries) > 0
+}
+
+func (n *Node) readRevocations() {
+	l, log := &n.logged, n.store.Log
+	applied := max(n.Replica.Status().AppliedIndex, log.Start().Index)
+	// If the last entry that was read is still there, so are all before it. If not, a leader has replaced some.
+	if term, err := log.Term(l.read.Index); l.read.Index <= applied || err != nil || term != l.read.Term {
+		l.read = domain.Position{Index: applied}
+		l.revoked = map[domain.TerminalID]uint64{}
+	}
+	maps.DeleteFunc(l.revoked, func(_ domain.TerminalID, index uint64) bool { return index <= applied })
+	if l.read.Index >= log.End().Index {
+		return
+	}
+	entries, err := log.Entries(l.read.Index+1, log.End().Index+1, revocationSlice)
+	if err != nil {
+		panic(fmt.Sprintf("node: read the log after %d: %v", l.read.Index, err))
+	}
+	for _, e := range entries {
+		l.read = domain.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		if len(e.Data) == 0 {
+			continue
+		}
+		for _, c := range n.decode(e.Data).Calls {
+			if r, ok := c.Request.(*call.Revoke); ok {
+				l.revoked[r.Terminal] = l.read.Index
+			}
 		}
 	}
 }

@@ -55,18 +55,7 @@ func (r *Replica) applySlice(status raft.BasicStatus) {
 	}
 }
 
-// ScanUnapplied visits the entries of the log that have yet to be applied. Some may never be.
-func (r *Replica) ScanUnapplied(visit func(data []byte)) {
-	log := r.Store.Log
-	for index := r.applied.Index + 1; index <= log.End().Index; index++ {
-		entries, err := log.Entries(index, index+1, 0)
-		if err == nil && len(entries[0].Data) > 0 { // otherwise a snapshot has replaced it, or it is empty
-			visit(entries[0].Data)
-		}
-	}
-}
-
-// LastUnapplied returns the last of those that is not empty, or nil.
+// LastUnapplied returns the log's last entry that has yet to be applied and is not empty, or nil. It may never be applied.
 func (r *Replica) LastUnapplied() []byte {
 	log := r.Store.Log
 	for index := log.End().Index; index > r.applied.Index; index-- {
