@@ -25,4 +25,4 @@ Letting `impatient` wait for as long as any of a terminal's backlog is paid. In 
 A cluster that is slow but keeps answering may now take longer to be read: starved, `long-life` passed in 435 s.
 
 **Still so.** Under the race detector, `impatient` needs its four cores. With them, its backlog was paid in 10 and 18 s, of the 120 that it may take.
-In three runs that shared them with another drill, it was not paid in time.
+In three runs that shared them with another drill, it was not paid in time. So [CI now gives it eight](storm-waits-under-overload.md).

@@ -45,6 +45,7 @@ func backupRestore(r *run) {
 	_, err = r.takeCut().BackUp(r.ctx, dir)
 	r.must(err)
 	r.sleep(sized(r, time.Second, 10*time.Second))
+	r.awaitFirstSeals()
 	leases := make([]*client.Lease, len(pasts))
 	for _, shard := range r.shards() {
 		leases[shard] = r.leaseOn(p, shard)
@@ -87,6 +88,18 @@ func backupRestore(r *run) {
 	}
 	r.audit(r.takeCut(), "restored and used")
 	r.must(r.cluster.Crashes())
+}
+
+// awaitFirstSeals waits until every shard has sealed some history. Only on a slow machine has one yet to.
+func (r *run) awaitFirstSeals() {
+	for _, shard := range r.shards() {
+		r.must(localcluster.Poll(r.ctx, func() error {
+			if r.cluster.States(r.ctx, r.leader(shard))[0].GetMetrics()["segments_sealed"] == 0 {
+				return fmt.Errorf("shard %d seals no history", shard)
+			}
+			return nil
+		}))
+	}
 }
 
 // awaitOldLeases asks for what the lost cluster had leased on each shard, which must not be granted while its holder is still certain.

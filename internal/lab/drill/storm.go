@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"fmt"
 	"runtime"
 	"slices"
 	"time"
@@ -101,7 +102,7 @@ func (r *run) capacity() float64 {
 	w.Payments.Rate = workload.Rate{{PerSecond: rough * 0.9}, {At: length, PerSecond: rough * 1.7}}
 	r.startLoad(w, 0)
 	r.sleep(length - r.now())
-	best := max(rough, r.finishForBest())
+	best := max(rough, bestRate(r.finishOverload()))
 	r.say("the cluster can take %.0f payments/s; the steep rise found %.0f", best, rough)
 	return best
 }
@@ -116,7 +117,7 @@ func (r *run) sustainedCapacity(best float64, length time.Duration) (sustained f
 		w.Payments.Rate = workload.Steady(offered)
 		r.startLoad(w, 0)
 		r.sleep(length - r.now())
-		committed := commitRate(r.finishLoad(), span{0, length})
+		committed := commitRate(r.finishOverload(), span{0, length})
 		r.say("offered %.0f payments/s for %v, the cluster commits %.0f", offered, length, committed)
 		sustained = max(sustained, committed)
 		switch {
@@ -156,12 +157,30 @@ func (r *run) roughCapacity() float64 {
 	r.sleep(time.Second) // so that the cluster has two whole seconds at its limit
 	// Finishing first waits for a commit. Meanwhile the rise would go on, and make that wait ever longer.
 	r.must(r.load.Stop())
-	return r.finishForBest()
+	return bestRate(r.finishLoad())
 }
 
-// finishForBest ends the load, and returns the commits a second in its best two seconds in a row.
-func (r *run) finishForBest() (best float64) {
-	seconds := r.finishLoad().Seconds
+// finishOverload is finishLoad for a load that is meant to be all that the cluster can take, or more. While it lasts, every server must
+// answer and every shard commit. But a shard goes as fast as its quickest majority can, so a slower replica can catch up only afterwards.
+func (r *run) finishOverload() *bench.Result {
+	for _, id := range r.cluster.Servers() {
+		r.must(localcluster.Poll(r.ctx, func() error {
+			if _, err := r.cluster.Describe(r.ctx, id); err != nil {
+				return fmt.Errorf("under the load, %w:\n%s", err, r.cluster.LogTail(id))
+			}
+			return nil
+		}))
+	}
+	for _, shard := range r.shards() {
+		r.commitOn(shard)
+	}
+	r.must(r.load.Stop())
+	return r.finishLoad()
+}
+
+// bestRate returns the commits a second in a load's best two seconds in a row.
+func bestRate(result *bench.Result) (best float64) {
+	seconds := result.Seconds
 	for i := 1; i < len(seconds); i++ {
 		best = max(best, float64(seconds[i-1].Committed+seconds[i].Committed)/2)
 	}
